@@ -1,0 +1,53 @@
+// Command assay runs and inspects an Assay network.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes that scripts rely on.
+const (
+	exitBadAnswer   = 1
+	exitBadInput    = 2
+	exitUnavailable = 3
+)
+
+// exitError gives an error an exit code other than exitBadInput.
+type exitError struct {
+	code int
+	error
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// root is the top command. Each command's file adds itself in an init function.
+var root = &cobra.Command{
+	Use:           "assay",
+	Short:         "Check claimed compute work by small, weighted, randomly drawn committees",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "assay:", err)
+		os.Exit(exitCode(err))
+	}
+}
+
+func exitCode(err error) int {
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.code
+	}
+	return exitBadInput
+}
