@@ -11,6 +11,7 @@ require (
 	github.com/consensys/gnark-crypto v0.22.0 // indirect
 	github.com/drand/kyber v1.3.3 // indirect
 	github.com/drand/kyber-bls12381 v0.3.5 // indirect
+	github.com/gofrs/flock v0.13.2 // indirect
 	github.com/inconshreveable/mousetrap v1.1.0 // indirect
 	github.com/kilic/bls12-381 v0.1.0 // indirect
 	github.com/munnerz/goautoneg v0.0.0-20191010083416-a7dc8b61c822 // indirect

@@ -1,0 +1,178 @@
+// Package disk is the seam between a keeper and its storage: a folder of files
+// whose methods say exactly what survives a power cut. The operating system
+// provides one implementation and package memdisk another, for simulation.
+package disk
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strings"
+)
+
+// FS is one folder. Names have no separators, and a missing file is an error
+// that matches fs.ErrNotExist. It is safe for concurrent use.
+//
+// Create, Rename and Remove are each atomic, but a power cut may undo any of
+// them, in any combination, until Sync has returned.
+type FS interface {
+	// Create opens an empty file that only its owner can read, discarding the
+	// content of any file of that name.
+	Create(name string) (File, error)
+	// Open opens a file for reading.
+	Open(name string) (File, error)
+	// Edit opens an existing file for reading and writing.
+	Edit(name string) (File, error)
+	// Rename moves a file, replacing any file at the new name.
+	Rename(from, to string) error
+	// Remove deletes a file. Open handles can still read it.
+	Remove(name string) error
+	// List returns the sorted names of the files, without subfolders.
+	List() ([]string, error)
+	// Sync makes the folder's names durable, but not the files' contents.
+	Sync() error
+	// Sub returns a subfolder, creating it durably if it is missing.
+	Sub(name string) (FS, error)
+	// Path names a file for an error message.
+	Path(name string) string
+}
+
+// File is an open file, safe for concurrent use. A power cut may lose or tear
+// any write or truncation, in any combination, until Sync has returned.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the content durable. If it fails, the unsynced writes may be
+	// lost even though they can be read back and a later Sync succeeds.
+	Sync() error
+}
+
+// CorruptError reports damage to data that was durable.
+type CorruptError struct {
+	Path   string
+	Reason string
+}
+
+func (e *CorruptError) Error() string {
+	return fmt.Sprintf("%s is damaged: %s", e.Path, e.Reason)
+}
+
+// Corrupt returns a *CorruptError for a file of the folder.
+func Corrupt(dir FS, name, format string, args ...any) error {
+	return &CorruptError{Path: dir.Path(name), Reason: fmt.Sprintf(format, args...)}
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum is the CRC-32C with which every stored format detects damage.
+func Checksum(data []byte) uint32 {
+	return crc32.Checksum(data, castagnoli)
+}
+
+// ReadFile returns a file's whole content.
+func ReadFile(dir FS, name string) ([]byte, error) {
+	file, err := dir.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), data)
+	return data, err
+}
+
+// WriteFile replaces a file atomically and durably: after a crash it has the
+// old content or the new, and the new once WriteFile has returned.
+func WriteFile(dir FS, name string, data []byte) error {
+	draft, err := NewDraft(dir, name)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if _, err := draft.Write(data); err != nil {
+		return err
+	}
+	return draft.Commit()
+}
+
+const draftSuffix = ".draft"
+
+// Draft streams a file that takes its name only once it is whole and durable.
+// A name must have only one draft at a time.
+type Draft struct {
+	*bufio.Writer
+	dir  FS
+	name string
+	file File // nil once committed or discarded
+}
+
+// NewDraft starts a file. The caller should defer Discard.
+func NewDraft(dir FS, name string) (*Draft, error) {
+	file, err := dir.Create(name + draftSuffix)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{Writer: bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 32<<10), dir: dir, name: name, file: file}, nil
+}
+
+// ReadAt reads back what has been written.
+func (d *Draft) ReadAt(p []byte, offset int64) (int, error) {
+	if err := d.Flush(); err != nil {
+		return 0, err
+	}
+	return d.file.ReadAt(p, offset)
+}
+
+// Commit makes the content durable and then gives it its name.
+func (d *Draft) Commit() error {
+	if err := d.Flush(); err != nil {
+		return err
+	}
+	if err := d.file.Sync(); err != nil {
+		return err
+	}
+	if err := d.dir.Rename(d.name+draftSuffix, d.name); err != nil {
+		return err
+	}
+	file := d.file
+	d.file = nil
+	return errors.Join(file.Close(), d.dir.Sync())
+}
+
+// Discard drops the draft unless it was committed. What it fails to remove is
+// left to RemoveDrafts.
+func (d *Draft) Discard() {
+	if d.file != nil {
+		_ = d.file.Close()
+		_ = d.dir.Remove(d.name + draftSuffix)
+		d.file = nil
+	}
+}
+
+// RemoveDrafts deletes the drafts that a crash left in a folder, and returns
+// the sorted names of the other files, which it makes durable: a process may
+// have been killed between naming a file and syncing the folder.
+func RemoveDrafts(dir FS) ([]string, error) {
+	names, err := dir.List()
+	if err != nil {
+		return nil, err
+	}
+	kept := names[:0]
+	for _, name := range names {
+		if !strings.HasSuffix(name, draftSuffix) {
+			kept = append(kept, name)
+		} else if err := dir.Remove(name); err != nil {
+			return nil, err
+		}
+	}
+	return kept, dir.Sync()
+}

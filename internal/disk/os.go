@@ -1,0 +1,87 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// OS returns a folder of the operating system, creating it and its parents
+// durably if they are missing.
+func OS(path string) (FS, error) {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		parent, err := OS(filepath.Dir(path))
+		if err != nil {
+			return nil, err
+		}
+		return parent.Sub(filepath.Base(path))
+	} else if err != nil {
+		return nil, err
+	}
+	return osFolder(path), nil
+}
+
+type osFolder string
+
+func (d osFolder) Path(name string) string { return filepath.Join(string(d), name) }
+
+func (d osFolder) Create(name string) (File, error) {
+	return d.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+
+func (d osFolder) Open(name string) (File, error) { return d.open(name, os.O_RDONLY) }
+
+func (d osFolder) Edit(name string) (File, error) { return d.open(name, os.O_RDWR) }
+
+func (d osFolder) open(name string, flag int) (File, error) {
+	file, err := os.OpenFile(d.Path(name), flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (d osFolder) Rename(from, to string) error { return os.Rename(d.Path(from), d.Path(to)) }
+
+func (d osFolder) Remove(name string) error { return os.Remove(d.Path(name)) }
+
+func (d osFolder) List() ([]string, error) {
+	entries, err := os.ReadDir(string(d))
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, 0, len(entries))
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, nil
+}
+
+func (d osFolder) Sync() error {
+	folder, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+func (d osFolder) Sub(name string) (FS, error) {
+	if err := os.MkdirAll(d.Path(name), 0o700); err != nil {
+		return nil, err
+	}
+	return osFolder(d.Path(name)), d.Sync()
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
