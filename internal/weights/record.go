@@ -1,0 +1,91 @@
+package weights
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// A record is the text of one row's cells. A missing cell is empty.
+type record struct {
+	name, weight, key, balance string
+}
+
+func (r record) parse() (row Row, err error) {
+	row.Name = r.name
+	if err := checkName(r.name); err != nil {
+		return Row{}, fmt.Errorf("name %.80q %w", r.name, err)
+	}
+	if row.Weight, err = parseWhole(r.weight); err != nil {
+		return Row{}, fmt.Errorf("weight %.40q of %.80q %w", r.weight, r.name, err)
+	}
+	if row.Weight == 0 {
+		return Row{}, fmt.Errorf("weight %.40q of %.80q is zero: leave out hosts that have no weight", r.weight, r.name)
+	}
+	if r.key != "" {
+		row.Key, err = hex.DecodeString(strings.TrimPrefix(r.key, "0x"))
+		if err != nil || len(row.Key) != ed25519.PublicKeySize {
+			return Row{}, fmt.Errorf("key %.80q of %.80q is not an Ed25519 public key of 64 hex digits", r.key, r.name)
+		}
+	}
+	if row.HasBalance = r.balance != ""; row.HasBalance {
+		if row.Balance, err = parseWhole(r.balance); err != nil {
+			return Row{}, fmt.Errorf("balance %.40q of %.80q %w", r.balance, r.name, err)
+		}
+	}
+	return row, nil
+}
+
+func checkName(name string) error {
+	switch {
+	case name == "":
+		return errors.New("is empty")
+	case strings.ContainsRune(name, utf8.RuneError):
+		return errors.New(`is not UTF-8: save the file as "CSV UTF-8"`)
+	case strings.ContainsFunc(name, unicode.IsControl):
+		return errors.New("contains a line break or another control character")
+	}
+	return nil
+}
+
+var (
+	// wholeNumber matches the spellings that mean the same in every locale.
+	// Its groups hold the digits and their separators, without the zero decimals.
+	wholeNumber = regexp.MustCompile(`^\+?(?:` +
+		`(\d+|\d{1,3}(?:[\pZ'’_]\d{3})+)(?:[.,](?:0{1,2}|0{4,}))?` + // 1234, 1 234, 1234.00
+		`|(\d{1,3}(?:,\d{3})+)\.0+|(\d{1,3}(?:\.\d{3})+),0+` + // 1,234.00 and 1.234,00
+		`|(\d{1,3}(?:,\d{3}){2,}|\d{1,3}(?:\.\d{3}){2,})` + // 1,234,567 and 1.234.567
+		`)$`)
+	ambiguousNumber  = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
+	scientificNumber = regexp.MustCompile(`^[\d.,]+[eE][+-]?\d+$`)
+	notDigit         = regexp.MustCompile(`\D`)
+)
+
+// parseWhole reads a whole number. Its errors complete a sentence about the value.
+func parseWhole(text string) (uint64, error) {
+	const fix = "format the column as plain whole numbers"
+	if groups := wholeNumber.FindStringSubmatch(text); groups != nil {
+		value, err := strconv.ParseUint(notDigit.ReplaceAllString(strings.Join(groups[1:], ""), ""), 10, 63)
+		if err != nil {
+			return 0, errors.New("is above 2^63-1")
+		}
+		return value, nil
+	}
+	switch {
+	case text == "":
+		return 0, errors.New("is missing")
+	case strings.HasPrefix(text, "-"):
+		return 0, errors.New("is negative")
+	case ambiguousNumber.MatchString(text):
+		return 0, errors.New("could be thousands or a decimal: " + fix)
+	case scientificNumber.MatchString(text):
+		return 0, errors.New("is in scientific notation, which drops digits: " + fix)
+	}
+	return 0, errors.New("is not a whole number")
+}
