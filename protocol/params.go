@@ -1,0 +1,128 @@
+package protocol
+
+import (
+	"encoding/hex"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"kestrelgrid.example/assay/committee"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// Limits on single commands. With MaxClaims, MaxRate and puzzle.MaxScore, no
+// weight total, bond or reward can overflow.
+const (
+	MaxClaims          = 1 << 20
+	MaxRate            = 1 << 20
+	MaxFixedAmount     = 1 << 60
+	MaxEscalationSlots = 1024
+	// MaxRaises is how often a host may post its claim in one work phase.
+	MaxRaises = 8
+	// MaxVotes is the most votes in one ballot.
+	MaxVotes = 4096
+	// MaxTransfers is the most transfers in one order.
+	MaxTransfers = 10_000
+	// MaxNameSize bounds host names and order IDs, in bytes.
+	MaxNameSize = 128
+	// OrderEpochs is how long a signed order stays valid and its ID remembered.
+	OrderEpochs = 1440
+	// RecentEpochs is how long after it last had weight a host counts as known.
+	RecentEpochs = 4
+
+	minPhase = 100 * time.Millisecond
+	maxPhase = 7 * 24 * time.Hour
+)
+
+// DefaultParams returns the production settings.
+func DefaultParams() *pb.Params {
+	phase := (10 * time.Minute).Milliseconds()
+	return &pb.Params{
+		Puzzle: puzzle.KindChain, Cost: 65_536, MinScore: 16_384, MaxClaims: 200_000,
+		WorkMs: phase, ValidationMs: phase, EscalationMs: phase,
+		Fee: 100, BondFixed: 10_000, BondPerUnit: 20, RewardPerUnit: 10,
+		EscalationSlots: 512,
+	}
+}
+
+// CheckParams reports the first setting that is out of range.
+func CheckParams(p *pb.Params) error {
+	if _, err := puzzle.New(p.GetPuzzle(), p.GetCost()); err != nil {
+		return malformed("%v", err)
+	}
+	shortest, longest := uint64(minPhase.Milliseconds()), uint64(maxPhase.Milliseconds())
+	for _, s := range []struct {
+		name             string
+		value, low, high uint64
+	}{
+		{"min_score", p.GetMinScore(), 1, puzzle.MaxScore},
+		{"max_claims", uint64(p.GetMaxClaims()), 1, MaxClaims},
+		{"work_ms", uint64(max(p.GetWorkMs(), 0)), shortest, longest},
+		{"validation_ms", uint64(max(p.GetValidationMs(), 0)), shortest, longest},
+		{"escalation_ms", uint64(max(p.GetEscalationMs(), 0)), shortest, longest},
+		{"fee", p.GetFee(), 0, MaxFixedAmount},
+		{"bond_fixed", p.GetBondFixed(), 1, MaxFixedAmount},
+		{"bond_per_unit", p.GetBondPerUnit(), 0, MaxRate},
+		{"reward_per_unit", p.GetRewardPerUnit(), 0, MaxRate},
+	} {
+		if s.value < s.low || s.value > s.high {
+			return malformed("%s must be from %d to %d", s.name, s.low, s.high)
+		}
+	}
+	if slots := p.GetEscalationSlots(); slots != 0 && (slots < committee.Slots || slots > MaxEscalationSlots) {
+		return malformed("escalation_slots must be 0, or from %d to %d", committee.Slots, MaxEscalationSlots)
+	}
+	return nil
+}
+
+// Bond returns what a claim of the given score locks.
+func Bond(p *pb.Params, score uint64) uint64 {
+	return p.GetBondFixed() + p.GetBondPerUnit()*min(score, puzzle.MaxScore)
+}
+
+// Stake returns the balance that a claim of the given score needs: fee and bond.
+func Stake(p *pb.Params, score uint64) uint64 { return p.GetFee() + Bond(p, score) }
+
+// The rounds of voting.
+const (
+	FirstRound  = 1
+	SecondRound = 2
+)
+
+// NewDraw returns the draw of one round of a sealed epoch. The second round
+// has none when p.EscalationSlots is 0, and NewDraw then returns nil.
+func NewDraw(seal *pb.Seal, p *pb.Params, round uint32) *committee.Draw {
+	slots := committee.Slots
+	if round == SecondRound {
+		slots = int(p.GetEscalationSlots())
+	}
+	if slots == 0 {
+		return nil
+	}
+	return committee.NewDraw(seal.GetId(), round, int(seal.GetClaims()), slots, seal.GetTotalWeight())
+}
+
+// Key is a host's public key, in a form that can index a map.
+type Key = [32]byte
+
+// ParseKey reads a host's key from hex. No name parses as a key.
+func ParseKey(text string) (Key, bool) {
+	key, err := hex.DecodeString(text)
+	if err != nil || len(key) != len(Key{}) {
+		return Key{}, false
+	}
+	return Key(key), true
+}
+
+// CheckName reports why text cannot be a host's name or an order's ID.
+func CheckName(text string) error {
+	if text == "" || len(text) > MaxNameSize || !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+		return malformed("%.140q must be 1 to %d bytes of text with no control characters", text, MaxNameSize)
+	}
+	if _, isKey := ParseKey(text); isKey {
+		return malformed("%q could be taken for a key", text)
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+
+	"kestrelgrid.example/assay/internal/canon"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// ClaimHash returns what a host signs to make a claim.
+func ClaimHash(network []byte, c *pb.Claim) []byte {
+	return canon.New("claim").Bytes(network).Uint(c.GetEpoch()).Bytes(c.GetChallenge()).
+		Bytes(c.GetHost()).Uint(c.GetScore()).Bytes(c.GetRoot()).Sum()
+}
+
+// OpeningHash returns what a host signs to open its claim. The root already
+// binds the outputs and the proof, so they are left out.
+func OpeningHash(network []byte, o *pb.Opening) []byte {
+	return canon.New("opening").Bytes(network).Uint(o.GetEpoch()).Bytes(o.GetSealId()).
+		Bytes(o.GetHost()).Uint(o.GetScore()).Bytes(o.GetRoot()).Sum()
+}
+
+// BallotHash returns what a validator signs, which also names the ballot in its receipt.
+func BallotHash(network []byte, b *pb.Ballot) []byte {
+	f := canon.New("ballot").Bytes(network).Uint(b.GetEpoch()).Uint(uint64(b.GetRound())).Bytes(b.GetSealId()).
+		Bytes(b.GetValidator()).Uint(b.GetSeat().GetOffset()).Uint(b.GetSeat().GetWeight())
+	return list(list(list(f, b.GetClaims()), b.GetChoices()), b.GetChecks()).Sum()
+}
+
+// ReceiptHash returns what a keeper signs to acknowledge a ballot. It is the
+// same whichever keeper signs.
+func ReceiptHash(network []byte, r *pb.Receipt) []byte {
+	f := canon.New("receipt").Bytes(network).Uint(r.GetEpoch()).Bytes(r.GetBallotHash()).
+		Uint(r.GetIndex()).Uint(uint64(r.GetStamp()))
+	return list(f, r.GetFates()).Sum()
+}
+
+// OrderContentHash identifies what an order does, whenever it was signed.
+func OrderContentHash(o *pb.Order) []byte {
+	f := canon.New("order-content").Uint(uint64(len(o.GetTransfers())))
+	for _, t := range o.GetTransfers() {
+		f = f.Bytes(t.GetHost()).Text(t.GetName()).Uint(t.GetCredit()).Uint(t.GetDebit())
+	}
+	var params, roster []byte
+	if o.GetParams() != nil {
+		params = ParamsHash(o.GetParams())
+	}
+	if o.GetRoster() != nil {
+		roster = RosterHash(o.GetRoster())
+	}
+	f = f.Bytes(params).Bytes(roster)
+	if o.HoldEpoch == nil {
+		return f.Uint(0).Sum()
+	}
+	return f.Uint(1).Uint(o.GetHoldEpoch()).Sum()
+}
+
+// OrderHash returns what the operator signs.
+func OrderHash(network []byte, o *pb.Order) []byte {
+	return canon.New("order").Bytes(network).Text(o.GetId()).Uint(o.GetEpoch()).Bytes(OrderContentHash(o)).Sum()
+}
+
+// Signer signs one key's messages for one network. Each method fills in the
+// signer's identity and signature, and returns its argument.
+type Signer struct {
+	Network []byte
+	Key     ed25519.PrivateKey
+}
+
+// Public returns the signer's public key.
+func (s Signer) Public() []byte { return s.Key.Public().(ed25519.PublicKey) }
+
+// Claim signs c.
+func (s Signer) Claim(c *pb.Claim) *pb.Claim {
+	c.Host = s.Public()
+	c.Signature = ed25519.Sign(s.Key, ClaimHash(s.Network, c))
+	return c
+}
+
+// Opening signs o.
+func (s Signer) Opening(o *pb.Opening) *pb.Opening {
+	o.Host = s.Public()
+	o.Signature = ed25519.Sign(s.Key, OpeningHash(s.Network, o))
+	return o
+}
+
+// Ballot signs b.
+func (s Signer) Ballot(b *pb.Ballot) *pb.Ballot {
+	b.Validator = s.Public()
+	b.Signature = ed25519.Sign(s.Key, BallotHash(s.Network, b))
+	return b
+}
+
+// Order signs o as the operator.
+func (s Signer) Order(o *pb.Order) *pb.Order {
+	o.Signature = ed25519.Sign(s.Key, OrderHash(s.Network, o))
+	return o
+}
+
+// Receipt signs r as the given keeper.
+func (s Signer) Receipt(keeper uint64, r *pb.Receipt) *pb.Receipt {
+	r.Keeper = keeper
+	r.Signature = ed25519.Sign(s.Key, ReceiptHash(s.Network, r))
+	return r
+}
+
+// CheckSignature refuses a signature that is not key's over hash.
+func CheckSignature(key, hash, signature []byte) error {
+	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, hash, signature) {
+		return pb.Refuse(pb.Reason_REASON_BAD_SIGNATURE, "the signature is not by key %.32x for this message and network", key)
+	}
+	return nil
+}
+
+// CheckReceipt refuses a receipt that none of the keepers signed.
+func CheckReceipt(network []byte, keepers []*pb.Keeper, r *pb.Receipt) error {
+	return CheckSignature(FindKeeper(keepers, r.GetKeeper()).GetKey(), ReceiptHash(network, r), r.GetSignature())
+}
+
+func list[T ~int32 | ~uint32 | ~uint64](f canon.Frame, items []T) canon.Frame {
+	f = f.Uint(uint64(len(items)))
+	for _, item := range items {
+		f = f.Uint(uint64(item))
+	}
+	return f
+}

@@ -1,0 +1,105 @@
+package protocol
+
+import (
+	"kestrelgrid.example/assay/internal/canon"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// ParamsHash commits to an epoch's settings.
+func ParamsHash(p *pb.Params) []byte {
+	return canon.New("params").Text(p.GetPuzzle()).Uint(uint64(p.GetCost())).Uint(p.GetMinScore()).Uint(uint64(p.GetMaxClaims())).
+		Uint(uint64(p.GetWorkMs())).Uint(uint64(p.GetValidationMs())).Uint(uint64(p.GetEscalationMs())).
+		Uint(p.GetFee()).Uint(p.GetBondFixed()).Uint(p.GetBondPerUnit()).Uint(p.GetRewardPerUnit()).
+		Uint(uint64(p.GetEscalationSlots())).Sum()
+}
+
+// RosterHash commits to the keepers and their seed shares.
+func RosterHash(r *pb.Roster) []byte {
+	f := canon.New("roster").Uint(r.GetGeneration()).Uint(uint64(len(r.GetKeepers())))
+	for _, k := range r.GetKeepers() {
+		f = f.Uint(k.GetId()).Text(k.GetAddress()).Text(k.GetPeerAddress()).Bytes(k.GetKey())
+	}
+	f = f.Uint(uint64(len(r.GetCommits())))
+	for _, commit := range r.GetCommits() {
+		f = f.Bytes(commit)
+	}
+	return f.Sum()
+}
+
+// CheckpointHash commits to the whole state between two epochs, and through
+// PreviousHash to all history.
+func CheckpointHash(c *pb.Checkpoint) []byte {
+	t := c.GetTotals()
+	f := canon.New("checkpoint").Bytes(c.GetPreviousHash()).Uint(c.GetEpoch()).Uint(c.GetIndex()).Uint(uint64(c.GetStamp())).
+		Bytes(ParamsHash(c.GetParams())).Bytes(RosterHash(c.GetRoster())).Uint(c.GetHoldEpoch()).
+		Uint(t.GetCredited()).Uint(t.GetDebited()).Uint(t.GetRewarded()).Uint(t.GetFees()).Uint(t.GetBurnt()).
+		Uint(c.GetFactCount()).Bytes(c.GetFactsHash()).Uint(uint64(len(c.GetAccounts())))
+	for _, a := range c.GetAccounts() {
+		f = f.Bytes(a.GetKey()).Text(a.GetName()).Uint(a.GetBalance()).Uint(a.GetBond()).Uint(a.GetWeight()).Uint(a.GetWeightedEpoch())
+	}
+	f = f.Uint(uint64(len(c.GetOrders())))
+	for _, o := range c.GetOrders() {
+		f = f.Text(o.GetId()).Bytes(o.GetContentHash()).Uint(o.GetEpoch())
+	}
+	return f.Sum()
+}
+
+// ClaimsHash commits to a sealed claim list, in its order.
+func ClaimsHash(claims []*pb.Claim) []byte {
+	f := canon.New("claims").Uint(uint64(len(claims)))
+	for _, c := range claims {
+		f = f.Bytes(c.GetHost()).Uint(c.GetScore()).Bytes(c.GetRoot())
+	}
+	return f.Sum()
+}
+
+// SnapshotHash commits to all that a seal freezes before its seed exists.
+func SnapshotHash(network []byte, s *pb.Seal) []byte {
+	return canon.New("snapshot").Bytes(network).Uint(s.GetEpoch()).Uint(uint64(s.GetAttempt())).Bytes(s.GetCheckpointHash()).
+		Bytes(s.GetChallenge()).Bytes(s.GetParamsHash()).Bytes(s.GetTableHash()).Uint(s.GetTotalWeight()).
+		Bytes(s.GetClaimsHash()).Uint(uint64(s.GetClaims())).Uint(uint64(s.GetKnownClaims())).Sum()
+}
+
+// SealID hashes a snapshot with its seed. Samples and committees follow from it.
+func SealID(network []byte, s *pb.Seal) []byte {
+	return canon.New("seal").Bytes(SnapshotHash(network, s)).Bytes(s.GetSeed()).Sum()
+}
+
+// BeaconMessage returns what keepers sign together for the purpose, epoch,
+// attempt and state hash that s names.
+func BeaconMessage(network []byte, s *pb.Share) []byte {
+	tag := "challenge"
+	if s.GetPurpose() == pb.Purpose_PURPOSE_SEED {
+		tag = "seed"
+	}
+	return canon.New(tag).Bytes(network).Uint(s.GetEpoch()).Uint(uint64(s.GetAttempt())).Bytes(s.GetStateHash()).Sum()
+}
+
+// FactHash commits to one verdict, resolution or settlement.
+func FactHash(network []byte, f *pb.Fact) []byte {
+	return canon.New("fact").Bytes(network).Uint(f.GetSeq()).Uint(f.GetEpoch()).Uint(uint64(f.GetOutcome())).Uint(uint64(f.GetBasis())).
+		Uint(uint64(f.GetStamp())).Bytes(f.GetHost()).Uint(uint64(f.GetClaim())).Uint(f.GetScore()).
+		Uint(uint64(f.GetValidSlots())).Uint(uint64(f.GetInvalidSlots())).Bytes(f.GetDigest()).Sum()
+}
+
+// ChainFact extends the hash chain over all facts by one.
+func ChainFact(network, chain []byte, f *pb.Fact) []byte {
+	return canon.New("fact-chain").Bytes(chain).Bytes(FactHash(network, f)).Sum()
+}
+
+// ChainPayout extends the hash chain over a settlement's payouts by one host's.
+func ChainPayout(chain, host []byte, p *pb.Payout) []byte {
+	return canon.New("payout").Bytes(chain).Bytes(host).Uint(p.GetFee()).Uint(p.GetReward()).Uint(p.GetBurnt()).Uint(p.GetNextWeight()).
+		Uint(p.GetSlotsOwed()).Uint(p.GetSlotsDone()).Uint(uint64(p.GetOffence())).Uint(uint64(p.GetOffenceClaim())).
+		Uint(p.GetBalance()).Uint(p.GetBond()).Sum()
+}
+
+// Accepted reports whether an outcome gives a claim its weight.
+func Accepted(o pb.Outcome) bool {
+	return o == pb.Outcome_OUTCOME_PASSED || o == pb.Outcome_OUTCOME_UPHELD
+}
+
+// IsVerdict reports whether an outcome is a verdict, not a resolution or settlement.
+func IsVerdict(o pb.Outcome) bool {
+	return o == pb.Outcome_OUTCOME_PASSED || o == pb.Outcome_OUTCOME_FAILED || o == pb.Outcome_OUTCOME_UNDECIDED
+}
