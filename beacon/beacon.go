@@ -35,6 +35,10 @@ func Verify(groupKey, message, signature []byte) error {
 	if err != nil {
 		return fmt.Errorf("group key: %w", err)
 	}
+	return verify(key, message, signature)
+}
+
+func verify(key bls.G2Affine, message, signature []byte) error {
 	sig, err := decodeSignature(signature)
 	if err != nil {
 		return fmt.Errorf("signature: %w", err)

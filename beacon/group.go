@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"kestrelgrid.example/assay/internal/canon"
 )
 
 // ErrTooFewPartials means that [Group.Combine] needs more partial signatures.
@@ -41,6 +43,34 @@ func (g Group) Validate() error {
 func (g Group) Holds(s Share) bool {
 	p, err := g.decode()
 	return err == nil && p.holds(s)
+}
+
+// Hash identifies the group. Unlike the key, it changes with every resharing.
+func (g Group) Hash() []byte {
+	frame := canon.New("group").Uint(uint64(len(g.Commits)))
+	for _, commit := range g.Commits {
+		frame = frame.Bytes(commit)
+	}
+	return frame.Sum()
+}
+
+// Confirm returns public proof that its keeper holds s, a share of this group.
+func (g Group) Confirm(s Share) []byte { return s.Sign(g.Hash()) }
+
+// CheckConfirmation checks keeper id's result from [Group.Confirm]. It fails
+// if the keeper finished the ceremony with other deals.
+func (g Group) CheckConfirmation(id uint64, confirmation []byte) error {
+	if id == 0 {
+		return errZeroID
+	}
+	p, err := g.decode()
+	if err != nil {
+		return err
+	}
+	if err := verify(p.keyAt(id), g.Hash(), confirmation); err != nil {
+		return fmt.Errorf("keeper %d's confirmation is not for this group: %w", id, err)
+	}
+	return nil
 }
 
 // Combine returns the group's signature, given partial signatures by keeper

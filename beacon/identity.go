@@ -1,0 +1,60 @@
+package beacon
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/hpke"
+
+	"kestrelgrid.example/assay/internal/canon"
+)
+
+const (
+	exchangeKeySize = 32
+	// PublicIdentitySize is the size in bytes of [Identity.Public].
+	PublicIdentitySize = ed25519.PublicKeySize + exchangeKeySize
+)
+
+// Identity is a keeper's secret for ceremonies: 32 random bytes that never
+// leave its machine. Together with a ceremony's deals it yields the keeper's
+// share, so it needs the same care as the share.
+type Identity [32]byte
+
+// Public returns what other keepers need to check this keeper's deals and to
+// encrypt to it: an Ed25519 key, then an X25519 key.
+func (id Identity) Public() []byte {
+	public := []byte(id.signingKey().Public().(ed25519.PublicKey))
+	return append(public, id.exchangeKey().PublicKey().Bytes()...)
+}
+
+// String hides the secret, so that an identity is safe in a log.
+func (Identity) String() string { return "secret identity" }
+
+func (id Identity) signingKey() ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(canon.New("identity-sign").Bytes(id[:]).Sum())
+}
+
+func (id Identity) exchangeKey() hpke.PrivateKey {
+	key, err := hpke.DHKEM(ecdh.X25519()).NewPrivateKey(canon.New("identity-exchange").Bytes(id[:]).Sum())
+	if err != nil {
+		panic(err) // any 32 bytes are an X25519 private key
+	}
+	return key
+}
+
+func (id Identity) decrypt(info, ciphertext []byte) ([]byte, error) {
+	return hpke.Open(id.exchangeKey(), hpke.HKDFSHA256(), hpke.AES128GCM(), info, ciphertext)
+}
+
+// encryptTo encrypts to the holder of a public identity.
+func encryptTo(public, info, plaintext []byte) ([]byte, error) {
+	key, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(public[ed25519.PublicKeySize:])
+	if err != nil {
+		return nil, err
+	}
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), info, plaintext)
+}
+
+// signedBy reports whether the holder of a public identity signed message.
+func signedBy(public, message, signature []byte) bool {
+	return ed25519.Verify(public[:ed25519.PublicKeySize], message, signature)
+}
