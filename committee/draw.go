@@ -22,8 +22,11 @@ import (
 	"kestrelgrid.example/assay/internal/canon"
 )
 
-// Slots is the size of a first-round committee.
-const Slots = 128
+// Committee sizes.
+const (
+	Slots       = 128 // the first round
+	SecondSlots = 512 // the round that an undecided claim is escalated to
+)
 
 // Quorum returns the least number of slots that is more than two thirds of a
 // committee: 86 of 128, 342 of 512.
@@ -59,6 +62,13 @@ func NewDraw(sealID []byte, round uint32, claims, slots int, total uint64) *Draw
 	}
 }
 
+// Offline returns the first-round draw for a table on its own, outside any
+// network: every row claims, and claim i is row i's.
+func Offline(t *Table, seed []byte) *Draw {
+	sealID := canon.New("offline-seal").Bytes(t.hash).Bytes(seed).Sum()
+	return NewDraw(sealID, 1, t.Len(), Slots, t.Total())
+}
+
 // Committee returns the table row that holds each of the claim's slots, in
 // slot order. It panics if the claim is out of range or the table's total is
 // not the draw's.
@@ -79,20 +89,25 @@ func (d *Draw) Committee(t *Table, claim int) []uint32 {
 
 // holders fills rows with the row that holds each position.
 func (d *Draw) holders(t *Table, positions []uint64, rows []uint32) {
-	// Rounding down keeps the guide's answer at or before the right row. The
-	// look-ups have a loop of their own so that their cache misses overlap.
+	// position*step is where a stratum starts, as a fraction of 2^64. Rounding
+	// only lowers it, and the point is at most reach beyond that estimate.
 	step := math.MaxUint64 / d.strata
+	reach := d.total/d.strata + scale(d.strata, d.total) + 2
+	rows = rows[:len(positions)]
+
+	// The guide has a loop of its own so that its cache misses overlap.
+	guide, shift, ends, total := t.guide, t.guideShift&63, t.ends, d.total
 	for i, position := range positions {
-		rows[i] = t.guide[position*step>>t.guideShift]
+		rows[i] = guide[position*step>>shift]
 	}
 	for i, position := range positions {
-		row := rows[i]
-		for !productLess(position, d.total, t.ends[row], d.strata) {
-			row++ // this seat ends before the stratum starts
-		}
+		start, row := scale(position*step, total), rows[i]
+		row += uint32((ends[row] - 1 - start) >> 63) // the first step of holder, without its branch
 		// Most strata lie within one seat, and then the point does not matter.
-		if productLess(t.ends[row], d.strata, position+1, d.total) {
-			row = t.holder(d.point(position), row)
+		if ends[row] <= start+reach {
+			if row = t.holder(start, row); ends[row] <= start+reach {
+				row = t.holder(d.point(position), row)
+			}
 		}
 		rows[i] = row
 	}
@@ -106,15 +121,6 @@ func (d *Draw) point(position uint64) uint64 {
 	d.block.Encrypt(block[:], block[:])
 	jitter := scale(binary.BigEndian.Uint64(block[:]), d.total)
 	return mulAddDiv(position, d.total, jitter, d.strata)
-}
-
-// productLess reports whether a*b < c*d.
-func productLess(a, b, c, d uint64) bool {
-	leftHigh, leftLow := bits.Mul64(a, b)
-	rightHigh, rightLow := bits.Mul64(c, d)
-	_, borrow := bits.Sub64(leftLow, rightLow, 0)
-	_, borrow = bits.Sub64(leftHigh, rightHigh, borrow)
-	return borrow != 0
 }
 
 // mulAddDiv returns (a*b + c) / divisor rounded down, which must fit 64 bits.

@@ -1,0 +1,94 @@
+package odds
+
+import (
+	"fmt"
+
+	"kestrelgrid.example/assay/committee"
+)
+
+// MaxSlots is the largest committee that Compute accepts.
+const MaxSlots = 1 << 20
+
+// Setting describes a network and the trouble that it is in.
+type Setting struct {
+	Attacker    float64 `json:"attacker"`  // share of all weight
+	Silent      float64 `json:"silent"`    // share of all weight that does not vote
+	WorkDone    float64 `json:"work_done"` // share of a padded claim's work that is real
+	Claims      int     `json:"claims"`
+	Slots       int     `json:"slots"`
+	SecondSlots int     `json:"second_slots"` // size of the escalation committee
+}
+
+// Round holds the odds for committees of one size.
+type Round struct {
+	Quorum int `json:"quorum"`
+	// Capture is the chance that the attacker holds a quorum of one committee.
+	Capture float64 `json:"capture"`
+	// CaptureAny is the same for any of the claims, taken as independent.
+	CaptureAny float64 `json:"capture_any"`
+	// CaptureAnyBound is the union bound, which holds however they are related.
+	CaptureAnyBound float64 `json:"capture_any_bound"`
+	// Undecided is the chance that silence alone leaves a claim short of a quorum.
+	Undecided float64 `json:"undecided"`
+	// Blocked is the same when the attacker abstains as well.
+	Blocked float64 `json:"blocked"`
+	// FakeUndecided is the chance that a fake which the attacker backs gets
+	// neither quorum when everyone votes.
+	FakeUndecided float64 `json:"fake_undecided"`
+}
+
+// Report holds the odds for one setting.
+type Report struct {
+	Setting
+	Round
+	Second Round `json:"second"`
+	// PaddedAccepted bounds the chance that one padded claim is accepted in
+	// either round, even if every honest validator is silent.
+	PaddedAccepted float64 `json:"padded_accepted"`
+}
+
+// Compute returns the odds for a setting, or says which value is out of range.
+func Compute(s Setting) (Report, error) {
+	if err := s.check(); err != nil {
+		return Report{}, err
+	}
+	first, second := s.round(s.Slots), s.round(s.SecondSlots)
+	accepted := Accepted(s.WorkDone, min(1, first.Capture+second.Capture))
+	return Report{Setting: s, Round: first, Second: second, PaddedAccepted: accepted}, nil
+}
+
+func (s Setting) round(slots int) Round {
+	capture := Capture(slots, s.Attacker)
+	return Round{
+		Quorum:          committee.Quorum(slots),
+		Capture:         capture,
+		CaptureAny:      Any(capture, s.Claims),
+		CaptureAnyBound: min(1, capture*float64(s.Claims)),
+		Undecided:       Undecided(slots, s.Silent),
+		Blocked:         Undecided(slots, min(1, s.Silent+s.Attacker)),
+		FakeUndecided:   Split(slots, s.Attacker),
+	}
+}
+
+func (s Setting) check() error {
+	const share = "%s is %v: give a share from 0 to 1, such as 0.3 for 30%%"
+	const size = "%s is %d: a committee has 1 to %d slots"
+	switch {
+	case !isShare(s.Attacker):
+		return fmt.Errorf(share, "attacker", s.Attacker)
+	case !isShare(s.Silent):
+		return fmt.Errorf(share, "silent", s.Silent)
+	case !isShare(s.WorkDone):
+		return fmt.Errorf(share, "work done", s.WorkDone)
+	case s.Claims < 0:
+		return fmt.Errorf("claims is %d: it cannot be negative", s.Claims)
+	case s.Slots < 1 || s.Slots > MaxSlots:
+		return fmt.Errorf(size, "slots", s.Slots, MaxSlots)
+	case s.SecondSlots < 1 || s.SecondSlots > MaxSlots:
+		return fmt.Errorf(size, "second slots", s.SecondSlots, MaxSlots)
+	}
+	return nil
+}
+
+// isShare is false for NaN too.
+func isShare(x float64) bool { return x >= 0 && x <= 1 }
