@@ -1,0 +1,98 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"time"
+)
+
+// Pauses between attempts to connect.
+const (
+	firstRetry = 10 * time.Millisecond
+	lastRetry  = 200 * time.Millisecond
+)
+
+// runLane keeps one lane connected until the member is removed.
+func (t *Transport) runLane(m *member, q *queue) {
+	log := t.config.Logger.With("keeper", m.id, "lane", q.kind.protocol)
+	for retry := firstRetry; ; retry = min(2*retry, lastRetry) {
+		conn, err := t.connect(m, q.kind)
+		if err == nil {
+			if q.setDown(false) {
+				log.Info("peer reached")
+			}
+			retry, err = firstRetry, stream(m.ctx, conn, q)
+		}
+		if m.ctx.Err() == nil && q.setDown(true) {
+			log.Warn("peer unreachable", "error", err)
+		}
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-time.After(retry):
+		}
+	}
+}
+
+// connect waits for the first pulse, because in TLS 1.3 a client learns only
+// after its handshake that the server has refused its certificate.
+func (t *Transport) connect(m *member, kind laneKind) (*tls.Conn, error) {
+	conn, err := t.dial(m.ctx, m, kind.protocol)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(m.ctx, func() { abort(conn) })()
+	if err := awaitPulse(conn); err != nil {
+		abort(conn)
+		return nil, err
+	}
+	return conn, nil
+}
+
+// stream writes the queue to conn until either fails, and closes conn.
+func stream(ctx context.Context, conn *tls.Conn, q *queue) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() { abort(conn) })
+	go func() {
+		for ctx.Err() == nil {
+			if err := awaitPulse(conn); err != nil {
+				fail(err)
+			}
+		}
+	}()
+	out := bufio.NewWriterSize(conn, bufferBytes)
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-q.ready:
+			if err := drain(q, out); err != nil {
+				fail(err)
+			}
+		}
+	}
+}
+
+func drain(q *queue, out *bufio.Writer) error {
+	for message, ok := q.pop(); ok; message, ok = q.pop() {
+		if err := writeFrame(out, message); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
+}
+
+func awaitPulse(conn *tls.Conn) error {
+	if err := conn.SetReadDeadline(time.Now().Add(silence)); err != nil {
+		return err
+	}
+	if _, err := conn.Read(make([]byte, 16)); err != nil {
+		return fmt.Errorf("wait for the peer's pulse: %w", err)
+	}
+	return nil
+}
+
+// abort closes without TLS's farewell, which blocks when the peer is not reading.
+func abort(conn *tls.Conn) { _ = conn.NetConn().Close() }

@@ -1,0 +1,99 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/assay/internal/pki"
+)
+
+// Serve accepts members' connections on a plain TCP listener until ctx ends,
+// when it returns nil, or the listener fails. It then closes the Transport.
+func (t *Transport) Serve(ctx context.Context, listener net.Listener) error {
+	defer t.Close()
+	config := t.config.Identity.PeerServerConfig(func(id uint64) bool { return t.member(id) != nil })
+	config.NextProtos = []string{urgentLane.protocol, bulkLane.protocol, httpProtocol}
+	server := &http.Server{
+		Handler:           http.HandlerFunc(t.serveHTTP),
+		ReadHeaderTimeout: dialTimeout, // bounds the handshake too
+		IdleTimeout:       2 * silence,
+		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelDebug),
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			urgentLane.protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { t.receive(conn, urgentLane) },
+			bulkLane.protocol:   func(_ *http.Server, conn *tls.Conn, _ http.Handler) { t.receive(conn, bulkLane) },
+		},
+	}
+	defer server.Close()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	err := server.Serve(tls.NewListener(listener, config))
+	if ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// admit returns the member behind a connection, or nil. Close waits for an
+// admitted caller until it calls t.workers.Done.
+func (t *Transport) admit(state tls.ConnectionState) *member {
+	id, err := pki.PeerID(state)
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if err != nil || t.members[id] == nil {
+		return nil
+	}
+	t.workers.Add(1)
+	return t.members[id]
+}
+
+// reception is the one connection from which a member's lane is being read.
+type reception struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+// receive delivers a lane's messages until the connection fails or is replaced.
+func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
+	m := t.admit(conn.ConnectionState())
+	if m == nil {
+		return
+	}
+	defer t.workers.Done()
+	ctx, cancel := context.WithCancel(m.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { abort(conn) })
+	go sendPulses(ctx, conn)
+
+	current := &reception{cancel: cancel, done: make(chan struct{})}
+	defer close(current.done)
+	if old, ok := m.inbound.Swap(kind, current); ok {
+		old.(*reception).cancel()
+		<-old.(*reception).done
+	}
+	in := bufio.NewReaderSize(conn, bufferBytes)
+	for {
+		message, err := readFrame(in, kind.maxMessage)
+		if err != nil || ctx.Err() != nil {
+			t.config.Logger.Debug("peer's lane closed", "keeper", m.id, "lane", kind.protocol, "error", err)
+			return
+		}
+		t.config.Deliver(m.id, message)
+	}
+}
+
+func sendPulses(ctx context.Context, conn *tls.Conn) {
+	for {
+		if _, err := conn.Write([]byte{0}); err != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pulse):
+		}
+	}
+}
