@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -190,7 +191,8 @@ func TestOnlyMembersOfTheSameAuthorityCanJoin(t *testing.T) {
 	}
 	for name, certificates := range outsiders {
 		for _, protocol := range []string{urgentLane.protocol, bulkLane.protocol, httpProtocol} {
-			if err, ok := join(protocol, certificates).(*net.OpError); !ok || err.Op != "remote error" { //nolint:errorlint // TLS returns alerts unwrapped
+			var alert *net.OpError
+			if err := join(protocol, certificates); !errors.As(err, &alert) || alert.Op != "remote error" {
 				t.Errorf("%s on %s: got %v, want a TLS alert", name, protocol, err)
 			}
 		}
