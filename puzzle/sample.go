@@ -37,9 +37,9 @@ func Pick(sealID, host []byte, score uint64) Picks {
 // It panics if outputs ends before sample to-1: a caller's mistake must never
 // pass for a wrong sample.
 func FirstWrong(p Puzzle, job Job, picks Picks, outputs []byte, from, to int) (sample int, right Output, found bool) {
-	for s := from; s < to; s++ {
-		if computed := p.Unit(job, picks[s]); computed != outputAt(outputs, uint64(s)) {
-			return s, computed, true
+	for i, computed := range Recompute(p, job, picks[from:to]) {
+		if computed != outputAt(outputs, uint64(from+i)) {
+			return from + i, computed, true
 		}
 	}
 	return 0, Output{}, false

@@ -1,0 +1,78 @@
+//go:build !purego
+
+package puzzle
+
+import (
+	"encoding/binary"
+	"math"
+	"math/big"
+
+	"golang.org/x/sys/cpu"
+)
+
+var haveLanes = cpu.X86.HasAVX512F
+
+// stepsPerCall keeps each call to about 40 µs. Go cannot preempt assembly, so
+// a whole chain in one call would hold up garbage collection for the process.
+const stepsPerCall = 256
+
+// block is one padded SHA-256 block for each lane, indexed by word, then lane.
+type block [16][lanes]uint32
+
+// sideBySide computes up to lanes units at once. The steps of one chain are
+// serial, but different units share nothing.
+func (c chain) sideBySide(job Job, units []uint64, outputs *[lanes]Output) {
+	var b block
+	for w := range len(job) / 4 {
+		word := binary.BigEndian.Uint32(job[4*w:])
+		for lane := range lanes {
+			b[w][lane] = word
+		}
+	}
+	for lane, unit := range units {
+		b[8][lane], b[9][lane] = uint32(unit>>32), uint32(unit)
+		b[10][lane], b[15][lane] = 1<<31, 40*8 // SHA-256's padding of 40 bytes
+	}
+	for left := c.steps; left > 0; left -= min(left, stepsPerCall) {
+		b.advance(min(left, stepsPerCall))
+	}
+	for lane := range units {
+		for w := range OutputSize / 4 {
+			binary.BigEndian.PutUint32(outputs[lane][4*w:], b[w][lane])
+		}
+	}
+}
+
+// advance is not inlined because its prologue is where the scheduler gets in.
+//
+//go:noinline
+func (b *block) advance(steps uint32) { hashLanes(b, sha256Constants, steps) }
+
+// hashLanes replaces each lane's block by the padded block of its own hash,
+// steps times. Steps is at least 1.
+//
+//go:noescape
+func hashLanes(b *block, c *constants, steps uint32)
+
+// constants are those of FIPS 180-4, sections 4.2.2 and 5.3.3: the leading
+// bits of the fractions of the cube and square roots of the first primes.
+type constants struct {
+	rounds  [64]uint32
+	initial [8]uint32
+}
+
+var sha256Constants = func() *constants {
+	fraction := func(x float64) uint32 { return uint32(uint64(x * (1 << 32))) }
+	var c constants
+	for n, i := int64(2), 0; i < len(c.rounds); n++ {
+		if !big.NewInt(n).ProbablyPrime(0) {
+			continue
+		}
+		c.rounds[i] = fraction(math.Cbrt(float64(n)))
+		if i < len(c.initial) {
+			c.initial[i] = fraction(math.Sqrt(float64(n)))
+		}
+		i++
+	}
+	return &c
+}()

@@ -1,0 +1,120 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "textflag.h"
+
+// SHA-256 as in FIPS 180-4, section 6.2.2, on 16 lanes of AVX-512.
+// Z0-Z7 hold the working variables, Z8-Z10 are scratch, and Z16-Z31 hold the
+// last 16 words of the message schedule.
+
+// Truth tables for VPTERNLOGD.
+#define XOR3 $0x96
+#define CHOOSE $0xca
+#define MAJORITY $0xe8
+
+// ADD_SIGMA adds to sum the XOR of three rotations or shifts of x.
+#define ADD_SIGMA(x, r1, r2, op3, r3, sum) \
+	VPRORD $r1, x, Z8; \
+	VPRORD $r2, x, Z9; \
+	op3 $r3, x, Z10; \
+	VPTERNLOGD XOR3, Z10, Z9, Z8; \
+	VPADDD Z8, sum, sum
+
+// ADD_LOGIC adds to sum a bitwise function of x, y and z.
+#define ADD_LOGIC(table, x, y, z, sum) \
+	VMOVDQA32 x, Z8; \
+	VPTERNLOGD table, z, y, Z8; \
+	VPADDD Z8, sum, sum
+
+// ROUND leaves the new e in d and the new a in h, so the next round renames
+// the registers instead of moving them. DX points at the round constants.
+#define ROUND(i, w, a, b, c, d, e, f, g, h) \
+	VPADDD.BCST (4*i)(DX), w, Z8; \
+	VPADDD Z8, h, h; \
+	ADD_LOGIC(CHOOSE, e, f, g, h); \
+	ADD_SIGMA(e, 6, 11, VPRORD, 25, h); \
+	VPADDD h, d, d; \
+	ADD_LOGIC(MAJORITY, a, b, c, h); \
+	ADD_SIGMA(a, 2, 13, VPRORD, 22, h)
+
+// EXTEND turns word t of the schedule into word t+16.
+#define EXTEND(w, w1, w9, w14) \
+	VPADDD w9, w, w; \
+	ADD_SIGMA(w1, 7, 18, VPSRLD, 3, w); \
+	ADD_SIGMA(w14, 17, 19, VPSRLD, 10, w)
+
+// SIXTEEN_ROUNDS applies then to each word once its round has used it.
+#define SIXTEEN_ROUNDS(then) \
+	ROUND(0, Z16, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); then(Z16, Z17, Z25, Z30); \
+	ROUND(1, Z17, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6); then(Z17, Z18, Z26, Z31); \
+	ROUND(2, Z18, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5); then(Z18, Z19, Z27, Z16); \
+	ROUND(3, Z19, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4); then(Z19, Z20, Z28, Z17); \
+	ROUND(4, Z20, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3); then(Z20, Z21, Z29, Z18); \
+	ROUND(5, Z21, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2); then(Z21, Z22, Z30, Z19); \
+	ROUND(6, Z22, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1); then(Z22, Z23, Z31, Z20); \
+	ROUND(7, Z23, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0); then(Z23, Z24, Z16, Z21); \
+	ROUND(8, Z24, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); then(Z24, Z25, Z17, Z22); \
+	ROUND(9, Z25, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6); then(Z25, Z26, Z18, Z23); \
+	ROUND(10, Z26, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5); then(Z26, Z27, Z19, Z24); \
+	ROUND(11, Z27, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4); then(Z27, Z28, Z20, Z25); \
+	ROUND(12, Z28, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3); then(Z28, Z29, Z21, Z26); \
+	ROUND(13, Z29, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2); then(Z29, Z30, Z22, Z27); \
+	ROUND(14, Z30, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1); then(Z30, Z31, Z23, Z28); \
+	ROUND(15, Z31, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0); then(Z31, Z16, Z24, Z29)
+
+#define NOTHING(w, w1, w9, w14)
+
+// EACH_WORD applies do to the number and register of each word of the block.
+#define EACH_WORD(do) \
+	do(0, Z16); do(1, Z17); do(2, Z18); do(3, Z19); \
+	do(4, Z20); do(5, Z21); do(6, Z22); do(7, Z23); \
+	do(8, Z24); do(9, Z25); do(10, Z26); do(11, Z27); \
+	do(12, Z28); do(13, Z29); do(14, Z30); do(15, Z31)
+
+// EACH_VARIABLE does so for each working variable and the word that it feeds.
+#define EACH_VARIABLE(do) \
+	do(0, Z0, Z16); do(1, Z1, Z17); do(2, Z2, Z18); do(3, Z3, Z19); \
+	do(4, Z4, Z20); do(5, Z5, Z21); do(6, Z6, Z22); do(7, Z7, Z23)
+
+#define LOAD(i, w) VMOVDQU32 (64*i)(DI), w
+#define STORE(i, w) VMOVDQU32 w, (64*i)(DI)
+#define START(i, v, w) VPBROADCASTD (constants_initial+4*i)(SI), v
+#define FINISH(i, v, w) VPADDD.BCST (constants_initial+4*i)(SI), v, w
+
+// func hashLanes(b *block, c *constants, steps uint32)
+TEXT ·hashLanes(SB), NOSPLIT, $0-20
+	MOVQ b+0(FP), DI
+	MOVQ c+8(FP), SI
+	MOVL steps+16(FP), CX
+	EACH_WORD(LOAD)
+
+step:
+	EACH_VARIABLE(START)
+	LEAQ constants_rounds(SI), DX
+	MOVL $3, BX
+
+rounds:
+	SIXTEEN_ROUNDS(EXTEND)
+	ADDQ $64, DX
+	DECL BX
+	JNZ  rounds
+	SIXTEEN_ROUNDS(NOTHING)
+
+	// The next block is the hash, a one bit, zeros, and the length in bits.
+	EACH_VARIABLE(FINISH)
+	MOVL         $0x80000000, AX
+	VPBROADCASTD AX, Z24
+	VPXORD       Z25, Z25, Z25
+	VPXORD       Z26, Z26, Z26
+	VPXORD       Z27, Z27, Z27
+	VPXORD       Z28, Z28, Z28
+	VPXORD       Z29, Z29, Z29
+	VPXORD       Z30, Z30, Z30
+	MOVL         $256, AX
+	VPBROADCASTD AX, Z31
+	DECL         CX
+	JNZ          step
+
+	EACH_WORD(STORE)
+	VZEROUPPER
+	RET
