@@ -1,0 +1,195 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Action is what a fault does to its target.
+type Action string
+
+// The actions.
+const (
+	Kill      Action = "kill"
+	Pause     Action = "pause"
+	Partition Action = "partition"
+	Wipe      Action = "wipe"
+	Rollback  Action = "rollback"
+	Skew      Action = "skew"
+	Delay     Action = "delay"
+	Loss      Action = "loss"
+)
+
+// SpoilsDisk reports whether the target comes back without data that it had.
+func (a Action) SpoilsDisk() bool { return a == Wipe || a == Rollback }
+
+// Restarts reports whether the action ends the target's process.
+func (a Action) Restarts() bool { return a == Kill || a.SpoilsDisk() }
+
+// OnLinks reports whether the action works on the target's connections.
+func (a Action) OnLinks() bool { return a == Partition || a == Delay || a == Loss }
+
+const maxDelay = 10 * time.Second
+
+// Fault is one thing that goes wrong.
+type Fault struct {
+	Epoch  uint64    `toml:"epoch"`
+	At     Moment    `toml:"at"`
+	Action Action    `toml:"action"`
+	Target Target    `toml:"target"`
+	For    *Duration `toml:"for,omitempty"`  // nil: never undone
+	By     Duration  `toml:"by,omitempty"`   // Skew and Delay
+	Rate   float64   `toml:"rate,omitempty"` // Loss
+}
+
+func (f Fault) check(s *Scenario) error {
+	a := f.Action
+	err := cmp.Or(
+		within("epoch", f.Epoch, 1, s.Epochs),
+		oneOf("action", a, Kill, Pause, Partition, Wipe, Rollback, Skew, Delay, Loss),
+		onlyIf(a == Skew || a == Delay, "by", f.By.Duration != 0, a),
+		onlyIf(a == Loss, "rate", f.Rate != 0, a),
+	)
+	switch {
+	case err != nil:
+		return err
+	case f.At.Anchor == "" || f.Target.Kind == "":
+		return errors.New("a fault needs at and target")
+	case f.For != nil && f.For.Duration < 0:
+		return errors.New("for cannot be negative")
+	case f.Target.Keeper > s.Keepers:
+		return fmt.Errorf("there is no keeper %d among %d", f.Target.Keeper, s.Keepers)
+	case f.Target.Kind == Follower && s.Keepers == 1:
+		return errors.New("a lone keeper has no follower")
+	case a.SpoilsDisk() && !f.Target.oneKeeper():
+		return fmt.Errorf("%s takes one keeper, not %q", a, f.Target)
+	case a == Skew && f.By.Duration == 0:
+		return errors.New("skew needs by")
+	case a == Delay:
+		return within("by", f.By.Duration, time.Microsecond, maxDelay)
+	case a == Loss:
+		return within("rate", f.Rate, 1e-6, maxLoss)
+	}
+	return nil
+}
+
+// Anchor is a point in an epoch.
+type Anchor string
+
+// The anchors, in the order that an epoch passes them.
+const (
+	Work     Anchor = "work"
+	Seal     Anchor = "seal"
+	Deadline Anchor = "deadline"
+	Settle   Anchor = "settle"
+)
+
+// Moment is a time in an epoch, such as "seal+300ms".
+type Moment struct {
+	Anchor Anchor
+	Offset time.Duration
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *Moment) UnmarshalText(text []byte) error {
+	anchor := strings.ReplaceAll(string(text), " ", "")
+	var offset Duration
+	if sign := strings.IndexAny(anchor, "+-"); sign >= 0 {
+		if err := offset.UnmarshalText([]byte(anchor[sign:])); err != nil {
+			return fmt.Errorf("at: %w", err)
+		}
+		anchor = anchor[:sign]
+	}
+	*m = Moment{Anchor(anchor), offset.Duration}
+	return oneOf("the start of at", m.Anchor, Work, Seal, Deadline, Settle)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (m Moment) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+func (m Moment) String() string {
+	if m.Offset < 0 {
+		return string(m.Anchor) + m.Offset.String()
+	}
+	return string(m.Anchor) + "+" + m.Offset.String()
+}
+
+// SinceWork returns how long after the start of the work phase a moment comes if nothing is late.
+func (t Timing) SinceWork(m Moment) time.Duration {
+	switch m.Anchor {
+	case Seal:
+		return m.Offset + t.Work.Duration
+	case Deadline:
+		return m.Offset + t.Work.Duration + t.Validation.Duration
+	case Settle:
+		return m.Offset + t.Work.Duration + t.Validation.Duration + t.Escalation.Duration
+	}
+	return m.Offset
+}
+
+// TargetKind says how a fault's victims are chosen.
+type TargetKind string
+
+// The kinds of target.
+const (
+	Leader    TargetKind = "leader"
+	Follower  TargetKind = "follower"
+	Majority  TargetKind = "majority"
+	All       TargetKind = "all"
+	OneKeeper TargetKind = "keeper"
+	HostShare TargetKind = "hosts"
+)
+
+// Target names a fault's victims.
+type Target struct {
+	Kind    TargetKind
+	Keeper  int     // OneKeeper; from 1
+	Percent float64 // HostShare
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *Target) UnmarshalText(text []byte) error {
+	kind, detail, hasDetail := strings.Cut(string(text), ":")
+	*t = Target{Kind: TargetKind(kind)}
+	var valid bool
+	switch t.Kind {
+	case Leader, Follower, Majority, All:
+		valid = !hasDetail
+	case OneKeeper:
+		t.Keeper, _ = strconv.Atoi(detail)
+		valid = t.Keeper > 0
+	case HostShare:
+		number, isPercent := strings.CutSuffix(detail, "%")
+		t.Percent, _ = strconv.ParseFloat(number, 64)
+		valid = isPercent && t.Percent > 0 && t.Percent <= 100
+	}
+	if !valid {
+		return fmt.Errorf(`target must be "leader", "follower", "majority", "all", "keeper:N" or "hosts:N%%", not %q`, text)
+	}
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (t Target) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+func (t Target) String() string {
+	switch t.Kind {
+	case OneKeeper:
+		return fmt.Sprintf("keeper:%d", t.Keeper)
+	case HostShare:
+		return fmt.Sprintf("hosts:%g%%", t.Percent)
+	}
+	return string(t.Kind)
+}
+
+// Share returns how many of n host processes a HostShare target takes.
+func (t Target) Share(n int) int { return max(1, int(math.Round(t.Percent*float64(n)/100))) }
+
+func (t Target) oneKeeper() bool {
+	return t.Kind == Leader || t.Kind == Follower || t.Kind == OneKeeper
+}
