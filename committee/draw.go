@@ -55,7 +55,7 @@ func NewDraw(sealID []byte, round uint32, claims, slots int, total uint64) *Draw
 		panic(err) // a SHA-256 digest is always a valid key
 	}
 	return &Draw{
-		shuffle: newShuffle(block, claims, slots, shufflePasses),
+		shuffle: newShuffle(block, uint64(claims), uint64(slots)),
 		block:   block,
 		strata:  uint64(claims) * uint64(slots),
 		total:   total,
@@ -89,27 +89,21 @@ func (d *Draw) Committee(t *Table, claim int) []uint32 {
 
 // holders fills rows with the row that holds each position.
 func (d *Draw) holders(t *Table, positions []uint64, rows []uint32) {
-	// position*step is where a stratum starts, as a fraction of 2^64. Rounding
-	// only lowers it, and the point is at most reach beyond that estimate.
-	step := math.MaxUint64 / d.strata
-	reach := d.total/d.strata + scale(d.strata, d.total) + 2
-	rows = rows[:len(positions)]
-
-	// The guide has a loop of its own so that its cache misses overlap.
-	guide, shift, ends, total := t.guide, t.guideShift&63, t.ends, d.total
+	// In the guide's units a stratum lies within reach after position*step:
+	// step is rounded down, which loses less than one unit a position.
+	step := wholeLine / d.strata
+	reach := step + d.strata
+	t.guide.estimate(rows, positions, step)
+	rows, ends := rows[:len(positions)], t.guide.ends
 	for i, position := range positions {
-		rows[i] = guide[position*step>>shift]
-	}
-	for i, position := range positions {
-		start, row := scale(position*step, total), rows[i]
-		row += uint32((ends[row] - 1 - start) >> 63) // the first step of holder, without its branch
 		// Most strata lie within one seat, and then the point does not matter.
-		if ends[row] <= start+reach {
-			if row = t.holder(start, row); ends[row] <= start+reach {
-				row = t.holder(d.point(position), row)
+		if start := position * step; ends[rows[i]] <= start+reach {
+			row := holder(ends, start, rows[i])
+			if ends[row] <= start+reach {
+				row = holder(t.ends, d.point(position), row)
 			}
+			rows[i] = row
 		}
-		rows[i] = row
 	}
 }
 

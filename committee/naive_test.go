@@ -34,14 +34,11 @@ func naiveCommittee(rows []Row, sealID []byte, round uint32, claims, slots, clai
 
 	var members []string
 	for slot := range m {
-		column, line := uint64(claim), slot
-		for p := range uint64(2) {
-			column = (column + below(word(p*(m+1)+line), n)) % n
-			x := word(p*(m+1)+m) + column
-			x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9
-			x = (x ^ (x >> 27)) * 0x94d049bb133111eb
-			line = (line + below(x, m)) % m
-		}
+		column := (uint64(claim) + below(word(slot), n)) % n
+		x := (word(2*m) + column) * 0xbf58476d1ce4e5b9
+		x = (x ^ (x >> 27)) * 0x94d049bb133111eb
+		line := (slot + below(x, m)) % m
+		column = (column + below(word(m+line), n)) % n
 		position := line*n + column
 		jitter := below(binary.BigEndian.Uint64(encrypt(1, position)), total)
 		sum := new(big.Int).Add(times(position, total), integer(jitter))

@@ -7,77 +7,55 @@ import (
 	"math/bits"
 )
 
-// shufflePasses is the number of passes in the shuffle. Safety needs only the
-// first shift. The rest makes different claims' committees unrelated.
-const shufflePasses = 2
-
 // A shuffle is a keyed one-to-one map between (claim, slot) pairs and
-// positions: a Feistel network on a grid of claims columns by slots lines.
+// positions. It is a three-round Feistel network on a grid with a column for
+// each claim and a line for each slot: it rotates every line, then every
+// column, then every line again. Positions count along the lines.
+//
+// Safety rests on the first round alone, which sends each of a claim's slots to
+// an independent, uniform column. The other two need no cryptographic strength.
+// They keep a chosen layout of seats from tying one claim's luck to another's.
 type shuffle struct {
 	claims, slots uint64
-	passes        []pass
+	first, last   []uint32 // how far each line rotates
+	salt          uint64   // decides how far each column rotates
 }
 
-// A pass rotates each line of the grid, and then each column.
-type pass struct {
-	shifts []uint32 // how far each line rotates
-	salt   uint64   // decides how far each column rotates
-}
-
-func newShuffle(block cipher.Block, claims, slots, passes int) shuffle {
-	stream := make([]byte, 8*passes*(slots+1))
+func newShuffle(block cipher.Block, claims, slots uint64) shuffle {
+	stream := make([]byte, 8*(2*slots+1))
 	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(stream, stream)
-	next := func() uint64 {
-		word := binary.BigEndian.Uint64(stream)
-		stream = stream[8:]
-		return word
+	turns := make([]uint32, 2*slots)
+	for i := range turns {
+		turns[i] = uint32(scale(binary.BigEndian.Uint64(stream[8*i:]), claims))
 	}
-	s := shuffle{claims: uint64(claims), slots: uint64(slots), passes: make([]pass, passes)}
-	for i := range s.passes {
-		shifts := make([]uint32, slots)
-		for line := range shifts {
-			shifts[line] = uint32(scale(next(), s.claims))
-		}
-		s.passes[i] = pass{shifts: shifts, salt: next()}
-	}
-	return s
+	salt := binary.BigEndian.Uint64(stream[8*len(turns):])
+	return shuffle{claims: claims, slots: slots, first: turns[:slots], last: turns[slots:], salt: salt}
 }
 
-// positions fills out with the positions of the claim's slots from first on.
-// It runs a pass at a time, so that the processor can overlap the slots' work.
-func (s *shuffle) positions(out []uint64, claim, first uint64) {
-	var lines [Slots]uint64
-	columns, claims, slots := out, s.claims, s.slots
-	for i := range columns {
-		columns[i], lines[i] = claim, first+uint64(i)
-	}
-	for _, p := range s.passes {
-		for i, line := range lines[:len(columns)] {
-			column := wrap(columns[i]+uint64(p.shifts[line]), claims)
-			columns[i], lines[i] = column, wrap(line+scale(mix(p.salt+column), slots), slots)
-		}
-	}
-	for i, column := range columns {
-		out[i] = lines[i]*claims + column
+// positions fills out with the positions of the claim's slots, starting at slot.
+func (s *shuffle) positions(out []uint64, claim, slot uint64) {
+	claims, slots := s.claims, s.slots
+	for i, turn := range s.first[slot:][:len(out)] {
+		column := wrap(claim+uint64(turn), claims)
+		line := wrap(slot+uint64(i)+s.columnTurn(column), slots)
+		out[i] = line*claims + wrap(column+uint64(s.last[line]), claims)
 	}
 }
 
 // claim returns the claim that a position serves.
 func (s *shuffle) claim(position uint64) uint32 {
 	line, column := position/s.claims, position%s.claims
-	for i := len(s.passes) - 1; i >= 0; i-- {
-		p := &s.passes[i]
-		line = wrap(line+s.slots-scale(mix(p.salt+column), s.slots), s.slots)
-		column = wrap(column+s.claims-uint64(p.shifts[line]), s.claims)
-	}
-	return uint32(column)
+	column = wrap(column+s.claims-uint64(s.last[line]), s.claims)
+	slot := wrap(line+s.slots-s.columnTurn(column), s.slots)
+	return uint32(wrap(column+s.claims-uint64(s.first[slot]), s.claims))
 }
 
-// mix scrambles x with the two multiplications of SplitMix64. A table of
-// rotations would be as long as the claim list, and every host would build it.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	return (x ^ x>>27) * 0x94d049bb133111eb
+// columnTurn returns how far a column rotates, by hashing with SplitMix64's
+// multipliers. A table would be as long as the claim list, and every host
+// would have to build it.
+func (s *shuffle) columnTurn(column uint64) uint64 {
+	x := (s.salt + column) * 0xbf58476d1ce4e5b9
+	return scale((x^x>>27)*0x94d049bb133111eb, s.slots)
 }
 
 // scale maps a uniform word onto [0, n).
@@ -86,7 +64,8 @@ func scale(word, n uint64) uint64 {
 	return high
 }
 
-// wrap returns x mod n for x < 2n, without a division or a branch.
+// wrap returns x mod n for x < 2n, without a branch. min(x, x-n) would compile
+// to one wherever the result is an index, and it would be mispredicted.
 func wrap(x, n uint64) uint64 {
 	x -= n
 	return x + n&uint64(int64(x)>>63)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/bits"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/canon"
@@ -28,14 +27,10 @@ type Seat struct {
 // Table lays hosts end to end, in order of ID, on the weight line [0, Total).
 // It is immutable and safe for concurrent use.
 type Table struct {
-	rows []Row
-	ends []uint64 // where each row's seat ends
-	hash []byte
-
-	// The guide cuts the line into 2^(64-guideShift) equal parts and holds the
-	// row at the start of each, so that a look-up begins next to its answer.
-	guide      []uint32
-	guideShift uint
+	rows  []Row
+	ends  []uint64 // where each row's seat ends
+	hash  []byte
+	guide guide
 }
 
 // NewTable builds a table from rows in any order. It refuses an empty list,
@@ -64,27 +59,8 @@ func NewTable(rows []Row) (*Table, error) {
 		frame = frame.Bytes(row.ID).Uint(row.Weight)
 	}
 	t.hash = frame.Sum()
-	t.buildGuide()
+	t.guide = newGuide(t.ends)
 	return t, nil
-}
-
-func (t *Table) buildGuide() {
-	guideBits := uint(bits.Len(uint(len(t.rows)))) + 1 // 2 to 4 parts a row
-	t.guide = make([]uint32, 1<<guideBits)
-	t.guideShift = 64 - guideBits
-	var row uint32
-	for part := range t.guide {
-		row = t.holder(scale(uint64(part)<<t.guideShift, t.Total()), row)
-		t.guide[part] = row
-	}
-}
-
-// holder returns the row whose seat holds point, which must not lie before row from.
-func (t *Table) holder(point uint64, from uint32) uint32 {
-	for t.ends[from] <= point {
-		from++
-	}
-	return from
 }
 
 // Len returns the number of rows.
