@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Clock reads a keeper's wall clock, in Unix milliseconds, and a monotonic
+// clock, in milliseconds since any fixed moment before the start.
+type Clock func() (wallMs, monoMs int64)
+
+const (
+	// freshMs is the greatest age at which a reading of a clock is used.
+	freshMs = 3000
+	// keepMs is how long a reading is preferred to one that travelled slower.
+	keepMs = 1000
+)
+
+// peerClock follows another keeper's wall clock by the local monotonic one,
+// so that stamping an entry asks nobody.
+type peerClock struct {
+	heard  bool
+	echoMs int64 // the peer's monotonic clock less ours, short by one trip
+
+	read     bool
+	offsetMs int64 // the peer's wall clock less our monotonic one
+	tripMs   int64 // the round trip, twice the most that offsetMs is off
+	readMs   int64 // the earliest that the reading can have been taken
+}
+
+func (c *peerClock) echo(monoMs int64) int64 {
+	if !c.heard {
+		return -1
+	}
+	return c.echoMs + monoMs
+}
+
+// take uses the echo to bound a beat's age. Without it, a keeper that wakes
+// from a pause would take the beats in its buffers for the present, and stamp
+// late votes as timely.
+func (c *peerClock) take(b beat, monoMs int64) {
+	c.heard, c.echoMs = true, b.sentMs-monoMs
+	if b.echoMs < 0 {
+		return
+	}
+	trip := max(monoMs-b.echoMs, 0)
+	if !c.read || trip <= c.tripMs || b.echoMs-c.readMs > keepMs {
+		c.read, c.tripMs, c.readMs = true, trip, monoMs-trip
+		c.offsetMs = b.wallMs + trip/2 - monoMs
+	}
+}
+
+// recordTime is the last agreed time, as an offset from the monotonic clock.
+type recordTime struct {
+	known    bool
+	offsetMs int64
+}
+
+// agree moves to the median. Between two middle readings it moves as little
+// as it can, so that even one wrong clock of two moves nothing.
+func (t *recordTime) agree(offsets []int64) {
+	slices.Sort(offsets)
+	low, high := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
+	if !t.known {
+		t.known, t.offsetMs = true, low // time can go forward later, but never back
+	}
+	t.offsetMs = min(max(t.offsetMs, low), high)
+}
+
+// readClocks estimates record time, and reports whether a majority of fresh
+// readings stands behind the estimate.
+func (n *Node) readClocks() (nowMs int64, agreed bool) {
+	wall, mono := n.cfg.Clock()
+	offsets := make([]int64, 0, 9)
+	for _, id := range n.voters() {
+		if c := &n.link(id).clock; id == n.cfg.ID {
+			offsets = append(offsets, wall-mono)
+		} else if c.read && mono-c.readMs <= freshMs {
+			offsets = append(offsets, c.offsetMs)
+		}
+	}
+	if agreed = len(offsets) >= n.majority(); agreed {
+		n.time.agree(offsets)
+	}
+	if !n.time.known {
+		return wall, false
+	}
+	return mono + n.time.offsetMs, agreed
+}
+
+// Now is the best estimate of record time, in Unix milliseconds.
+func (n *Node) Now() int64 {
+	now, _ := n.readClocks()
+	return max(now, n.stamp)
+}
+
+// appendStamped drops the proposals if the time is not agreed.
+func (n *Node) appendStamped(proposals []*pb.Entry) {
+	now, agreed := n.readClocks()
+	if !agreed || len(proposals) == 0 {
+		return
+	}
+	for _, p := range proposals {
+		setStamp(p, max(now, n.stamp))
+	}
+	n.append(proposals)
+}

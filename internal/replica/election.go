@@ -1,0 +1,196 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// electionTicks of silence from the leader start an election. Each
+	// further keeper waits staggerTicks more, which avoids split votes.
+	electionTicks = 10
+	staggerTicks  = 2
+	// hurryTicks are what is left of the wait when there is surely no leader.
+	hurryTicks = 2
+	// leaseTicks after hearing from a leader, a keeper helps nobody depose it.
+	leaseTicks = electionTicks - hurryTicks
+	// maxBackoff caps the factor by which failed elections stretch the wait.
+	maxBackoff = 4
+
+	// A leader resigns after quorumTicks without a quorum, or diskTicks
+	// without a write finishing.
+	quorumTicks = 30
+	diskTicks   = 200
+)
+
+type election struct {
+	idle     int64  // ticks since there was last a reason not to campaign
+	jitter   int64  // a random addition to the wait
+	ledTerm  uint64 // the last term known to have had a leader
+	ledSince int64  // the tick at which this node became leader
+}
+
+func (e *election) hearLeader(term uint64) {
+	e.idle, e.ledTerm = 0, term
+}
+
+func (n *Node) tickElection() {
+	e := &n.election
+	e.idle++
+	if e.idle >= electionTicks && n.leader != raft.None {
+		n.forgetLeader()
+	}
+	if !n.mayCampaign() {
+		if n.leader == raft.None {
+			e.idle = min(e.idle, electionTicks-hurryTicks)
+		}
+		return
+	}
+	if e.idle >= electionTicks && e.idle >= n.patience() {
+		e.idle, e.jitter = 0, n.rand.Int64N(electionTicks/2)
+		n.openPoll()
+		if err := n.raft.Campaign(); err != nil {
+			n.cfg.Logger.Warn("could not campaign", "reason", err)
+		}
+	}
+}
+
+func (n *Node) mayCampaign() bool {
+	// Raft reads every unapplied entry before it campaigns, and after a start
+	// that is a whole epoch.
+	replaying := n.self.standing < current && n.applied < n.hard.GetCommit()
+	return n.leader == raft.None && n.self.standing > wiped && !replaying && n.isVoter(n.cfg.ID) && n.quorumLive()
+}
+
+func (n *Node) quorumLive() bool {
+	return n.quorate(func(l *link) standing {
+		if !n.live(l) {
+			return wiped
+		}
+		return l.standing
+	})
+}
+
+func (n *Node) patience() int64 {
+	failed := int64(min(n.hard.GetTerm()-n.election.ledTerm, maxBackoff-1))
+	ticks := electionTicks*(1+failed) + n.election.jitter
+	for _, id := range n.voters() {
+		if l := n.link(id); id < n.cfg.ID && l.standing > wiped && n.ticks-l.heardTick < leaseTicks {
+			ticks += staggerTicks
+		}
+	}
+	return ticks
+}
+
+func (n *Node) forgetLeader() {
+	n.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
+	n.drain()
+}
+
+// loseLeader acts on the knowledge that the leader has restarted.
+func (n *Node) loseLeader() {
+	n.election.idle = max(n.election.idle, electionTicks-hurryTicks)
+	n.forgetLeader()
+}
+
+func (n *Node) openPoll() {
+	for _, l := range n.links {
+		l.granted, l.witness = false, l.incarnation != 0
+	}
+}
+
+func (n *Node) changeRole(role raft.StateType, leader uint64) {
+	if leader != n.leader {
+		n.cfg.Logger.Info("the leader changed", "leader", leader, "term", n.hard.GetTerm())
+		n.restartReads()
+	}
+	before := n.role
+	n.role, n.leader = role, leader
+	if leader != raft.None {
+		n.election.jitter = 0
+	}
+	switch {
+	case role == before:
+	case role == raft.StateCandidate:
+		n.election.idle = 0
+		n.openPoll()
+	case role == raft.StateLeader:
+		n.election.hearLeader(n.hard.GetTerm())
+		n.election.ledSince = n.ticks
+		for _, l := range n.links {
+			l.acked, l.counted, l.rejoinTick = 0, 0, 0
+		}
+		n.proposeRejoins()
+	}
+}
+
+func (n *Node) takeVoteRequest(m *pb.Message) {
+	handover := len(m.GetContext()) > 0
+	if n.leader != raft.None && n.election.idle < leaseTicks && !handover {
+		return
+	}
+	// Raft would vote again for the same candidate. But a leader that was
+	// rolled back could then lead one term twice, and write two different
+	// entries under one term and index.
+	if m.GetType() == pb.MsgVote && m.GetTerm() == n.hard.GetTerm() && n.hard.GetVote() != raft.None {
+		return
+	}
+	n.step(m)
+	n.drain()
+	if m.GetType() == pb.MsgVote && n.hard.GetVote() == m.GetFrom() && n.hard.GetTerm() == m.GetTerm() {
+		n.election.idle = 0
+	}
+}
+
+// takeVote holds votes back from Raft until they make a quorum.
+func (n *Node) takeVote(from *link, as standing, m *pb.Message) {
+	if m.GetReject() {
+		n.step(m)
+		return
+	}
+	role, term := raft.StateCandidate, n.hard.GetTerm()
+	if m.GetType() == pb.MsgPreVoteResp {
+		role, term = raft.StatePreCandidate, term+1
+	}
+	if n.role != role || m.GetTerm() != term {
+		return
+	}
+	from.granted, from.grantsAs = true, from.countsAs(as)
+	// Its own vote arrives once its term is durable.
+	if !n.self.granted || n.self.grantsAs == wiped || !n.quorate((*link).vote) {
+		return
+	}
+	for _, l := range n.links {
+		if l.vote() > wiped && n.role == role {
+			n.step(&pb.Message{Type: m.Type, From: new(l.id), To: new(n.cfg.ID), Term: &term})
+			n.drain()
+		}
+	}
+}
+
+func (l *link) vote() standing {
+	if !l.granted {
+		return wiped
+	}
+	return l.grantsAs
+}
+
+// checkLeadership replaces Raft's own check, which would count untrusted
+// keepers and so keep a leader that can commit nothing.
+func (n *Node) checkLeadership() {
+	followed := n.ticks-n.election.ledSince <= quorumTicks || n.quorate(func(l *link) standing {
+		if l != n.self && n.ticks-l.answerTick > quorumTicks {
+			return wiped
+		}
+		return l.countsAs(l.standing)
+	})
+	stalled := n.ticks-n.writtenTick > diskTicks
+	if followed && !stalled {
+		return
+	}
+	n.cfg.Logger.Warn("resigning as leader", "has_quorum", followed, "disk_stalled", stalled)
+	// The first check marks every follower silent, and the second acts on it.
+	for range 2 {
+		n.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+}

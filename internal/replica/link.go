@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// link is what a node knows of one run of one keeper, itself included.
+type link struct {
+	id uint64
+	// incarnation is a random name for the run, or zero if none is known.
+	incarnation uint64
+	standing    standing
+	heardTick   int64
+	// witness is true if this run was known when the node last campaigned.
+	witness bool
+	clock   peerClock
+
+	// On a candidate.
+	granted  bool
+	grantsAs standing
+
+	// On a leader, for its term.
+	answerTick int64
+	acked      uint64 // the highest entry acknowledged
+	counted    uint64 // how much of that Raft has been told
+	rejoinTick int64  // no rejoin entry is proposed before this tick
+	resendTick int64  // no snapshot is given up before this tick
+}
+
+func (n *Node) link(id uint64) *link {
+	i, found := slices.BinarySearchFunc(n.links, id, func(l *link, id uint64) int { return cmp.Compare(l.id, id) })
+	if !found {
+		n.links = slices.Insert(n.links, i, &link{id: id})
+	}
+	return n.links[i]
+}
+
+func (n *Node) live(l *link) bool {
+	return l.incarnation != 0 && n.ticks-l.heardTick <= liveTicks
+}
+
+// hear notes who sent a message. Incarnations have no order, so a late
+// message from an earlier run also counts as a restart. That is safe, and
+// the next message from the live run undoes it.
+func (n *Node) hear(from *link, m Message) {
+	if from.incarnation != m.sender {
+		*from = link{id: from.id, incarnation: m.sender}
+		n.forgetProgress(from.id)
+		if from.id == n.leader {
+			n.loseLeader()
+		}
+		n.sendBeat(from)
+	}
+	from.standing = max(from.standing, m.standing)
+	from.heardTick = n.ticks
+}
+
+func (n *Node) address(to uint64, m Message) Message {
+	m.From, m.sender, m.standing = n.cfg.ID, n.self.incarnation, n.self.standing
+	m.To, m.receiver = to, n.link(to).incarnation
+	return m
+}
+
+func (n *Node) send(to uint64, m Message) {
+	n.out.Messages = append(n.out.Messages, n.address(to, m))
+}
+
+func (n *Node) sendRaft(m *pb.Message) {
+	if m.GetTo() == phantom {
+		return
+	}
+	to := n.link(m.GetTo())
+	if m.GetType() == pb.MsgSnap {
+		to.resendTick = n.ticks + snapshotPatience(m.GetSnapshot())
+	}
+	if to.incarnation != 0 {
+		n.send(to.id, Message{kind: kindRaft, raft: m})
+	}
+}
+
+func (n *Node) sendBeats() {
+	for _, l := range n.links {
+		if l != n.self && (n.isMember(l.id) || n.live(l)) {
+			n.sendBeat(l)
+		}
+	}
+}
+
+func (n *Node) sendBeat(to *link) {
+	wall, mono := n.cfg.Clock()
+	n.send(to.id, Message{kind: kindBeat, beat: beat{
+		wallMs: wall, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
+	}})
+}
+
+func (n *Node) takeBeat(from *link, b beat) {
+	_, mono := n.cfg.Clock()
+	first := !from.clock.heard
+	from.clock.take(b, mono)
+	if first {
+		n.sendBeat(from) // so that clocks can be read before the first election ends
+	}
+	if b.installing && n.role == raft.StateLeader {
+		from.resendTick = max(from.resendTick, n.ticks+snapshotTicks)
+	}
+}

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+const messageVersion = 1
+
+type messageKind byte
+
+const (
+	kindBeat messageKind = iota + 1
+	kindRaft
+	kindMembers
+)
+
+// headerSize covers the version, kind, standing and both incarnations.
+const headerSize = 3 + 8 + 8
+
+// Message passes between keepers. It may be lost, delayed, repeated or
+// overtaken.
+type Message struct {
+	From, To uint64
+
+	kind     messageKind
+	standing standing // the sender's, when it made the message
+	// sender and receiver name one run of each keeper, so that nothing said
+	// to a keeper before it restarted is acted on afterwards.
+	sender, receiver uint64
+
+	beat    beat
+	raft    *pb.Message
+	members []uint64
+}
+
+// beat is what every keeper regularly tells every other.
+type beat struct {
+	wallMs int64 // the sender's wall clock
+	sentMs int64 // the sender's monotonic clock
+	// echoMs is the sentMs of the receiver's latest beat plus the time for
+	// which the sender has held it, or negative if there was none.
+	echoMs     int64
+	installing bool // the sender is busy with a snapshot
+}
+
+// Urgent reports whether the message must not wait behind bulk data. Appends
+// are never urgent, however small, because they must stay in order.
+func (m Message) Urgent() bool {
+	t := m.raft.GetType()
+	return t != pb.MsgApp && t != pb.MsgProp && t != pb.MsgSnap
+}
+
+// Encode returns the bytes to send.
+func (m Message) Encode() ([]byte, error) {
+	size := 32
+	if m.kind == kindRaft {
+		size = proto.Size(m.raft)
+	}
+	data := append(make([]byte, 0, headerSize+size), messageVersion, byte(m.kind), byte(m.standing))
+	data = appendWords(data, m.sender, m.receiver)
+	switch m.kind {
+	case kindRaft:
+		return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(data, m.raft)
+	case kindMembers:
+		return appendWords(data, m.members...), nil
+	default:
+		var installing uint64
+		if m.beat.installing {
+			installing = 1
+		}
+		return appendWords(data, uint64(m.beat.wallMs), uint64(m.beat.sentMs), uint64(m.beat.echoMs), installing), nil
+	}
+}
+
+// DecodeMessage parses what one keeper sent another. It keeps no reference
+// to data.
+func DecodeMessage(from, to uint64, data []byte) (Message, error) {
+	if len(data) < headerSize {
+		return Message{}, errors.New("the message is cut short")
+	}
+	if data[0] != messageVersion {
+		return Message{}, fmt.Errorf("the message has version %d, not %d", data[0], messageVersion)
+	}
+	m := Message{
+		From: from, To: to, kind: messageKind(data[1]), standing: standing(data[2]),
+		sender: word(data[3:], 0), receiver: word(data[3:], 1),
+	}
+	if m.standing > current || m.sender == 0 {
+		return Message{}, errors.New("the message has a bad header")
+	}
+	if err := m.decodeBody(data[headerSize:]); err != nil {
+		return Message{}, err
+	}
+	return m, nil
+}
+
+func (m *Message) decodeBody(body []byte) error {
+	switch {
+	case m.kind == kindBeat && len(body) == 32:
+		m.beat = beat{int64(word(body, 0)), int64(word(body, 1)), int64(word(body, 2)), word(body, 3) != 0}
+		return nil
+	case m.kind == kindMembers && len(body)%8 == 0:
+		for i := range len(body) / 8 {
+			m.members = append(m.members, word(body, i))
+		}
+		return checkMembers(m.members)
+	case m.kind == kindRaft:
+		m.raft = &pb.Message{}
+		if err := proto.Unmarshal(body, m.raft); err != nil {
+			return err
+		}
+		return m.checkRaft()
+	}
+	return fmt.Errorf("no message of kind %d has %d bytes", m.kind, len(body))
+}
+
+func (m *Message) checkRaft() error {
+	if m.raft.GetFrom() != m.From || m.raft.GetTo() != m.To {
+		return fmt.Errorf("the message is from keeper %d to keeper %d", m.raft.GetFrom(), m.raft.GetTo())
+	}
+	switch m.raft.GetType() {
+	case pb.MsgProp:
+		for _, e := range m.raft.GetEntries() {
+			if _, ok := proposalOf(e); !ok {
+				return errors.New("the message has a malformed proposal")
+			}
+		}
+	case pb.MsgReadIndex, pb.MsgReadIndexResp:
+		if e := m.raft.GetEntries(); len(e) != 1 || len(e[0].GetData()) != 16 {
+			return errors.New("the message has a malformed read")
+		}
+	case pb.MsgSnap:
+		_, _, err := decodeSnapshot(m.raft.GetSnapshot().GetData())
+		return err
+	}
+	return nil
+}
+
+func appendWords(data []byte, words ...uint64) []byte {
+	for _, w := range words {
+		data = binary.BigEndian.AppendUint64(data, w)
+	}
+	return data
+}
+
+func word(data []byte, i int) uint64 {
+	return binary.BigEndian.Uint64(data[8*i:])
+}

@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft trusts every keeper to remember its votes and acknowledgements. A disk
+// that was rolled back looks like any other, so here no keeper is trusted
+// after a start. One rule covers elections and commits alike:
+//
+//	A quorum is a majority of trusted keepers, or a majority plus one of
+//	keepers that have a disk and were running when the leader campaigned.
+//
+// The second kind shares two keepers with every majority, so it outlives one
+// rollback. Raft is told of a vote or an acknowledgement only when counting
+// it cannot break the rule.
+//
+// A keeper is trusted again once it holds a committed rejoin entry that names
+// its incarnation. That entry follows all that the keeper ever acknowledged.
+// It also spoils any election that still holds one of its forgotten votes,
+// because that candidate lacks the entry and a quorum has it.
+
+// standing is how far a keeper's disk is trusted. It only rises within a run.
+type standing byte
+
+const (
+	wiped     standing = iota // the disk has never held the whole record
+	restarted                 // the disk may be old
+	vouched                   // an operator says that it is not
+	current                   // caught up since the start
+)
+
+// rejoinTicks spaces the rejoin entries for one keeper. It needs more than
+// one if the first reaches it inside a snapshot.
+const rejoinTicks = 20
+
+// phantom is a voter that never answers; see forgetProgress.
+const phantom = math.MaxUint64 - 2
+
+// Vouch tells the node, on an operator's word, that its disk is the one it
+// last wrote to. The keeper then counts in quorums until it stops.
+func (n *Node) Vouch() error {
+	if n.self.standing == wiped {
+		return ErrEmptyDisk
+	}
+	n.self.standing = max(n.self.standing, vouched)
+	n.cfg.Logger.Warn("an operator vouched for this disk")
+	return nil
+}
+
+func (n *Node) majority() int {
+	return len(n.voters())/2 + 1
+}
+
+// coldQuorum is the size of a quorum that includes untrusted disks.
+func (n *Node) coldQuorum() int {
+	// A lone keeper has nobody to check its disk against. But a disk that
+	// says so while the configuration names others may just be old.
+	if len(n.voters()) == 1 && len(n.cfg.Members) > 1 {
+		return 2
+	}
+	return min(n.majority()+1, len(n.voters()))
+}
+
+// quorate applies the rule to the voters, each counted at the standing given.
+func (n *Node) quorate(as func(*link) standing) bool {
+	var trusted, disks int
+	for _, id := range n.voters() {
+		switch as(n.link(id)) {
+		case wiped:
+		case restarted:
+			disks++
+		default:
+			disks++
+			trusted++
+		}
+	}
+	return trusted >= n.majority() || disks > 0 && disks >= n.coldQuorum()
+}
+
+// countsAs discounts a keeper that restarted after this node campaigned.
+// Otherwise a cold quorum could be pieced together from several rollbacks.
+func (l *link) countsAs(s standing) standing {
+	if s == restarted && !l.witness {
+		return wiped
+	}
+	return s
+}
+
+// route stands between the network and Raft.
+func (n *Node) route(from *link, as standing, m *pb.Message) {
+	leading := n.role == raft.StateLeader
+	switch m.GetType() {
+	case pb.MsgProp:
+		if leading {
+			n.appendStamped(m.GetEntries())
+		}
+	case pb.MsgReadIndex:
+		if leading && n.self.standing == current {
+			n.step(m)
+		}
+	case pb.MsgVote, pb.MsgPreVote:
+		n.takeVoteRequest(m)
+	case pb.MsgVoteResp, pb.MsgPreVoteResp:
+		n.takeVote(from, as, m)
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		if leading && m.GetTerm() == n.hard.GetTerm() {
+			n.takeAnswer(from, as, m)
+		} else {
+			n.step(m)
+		}
+	case pb.MsgSnap:
+		n.takeSnapshot(m)
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if m.GetTerm() >= n.hard.GetTerm() {
+			n.election.hearLeader(m.GetTerm())
+		}
+		n.step(m)
+	case pb.MsgTimeoutNow, pb.MsgReadIndexResp:
+		n.step(m)
+	}
+}
+
+// takeAnswer takes a keeper's answer to this leader.
+func (n *Node) takeAnswer(from *link, as standing, m *pb.Message) {
+	from.answerTick = n.ticks
+	switch {
+	case m.GetType() == pb.MsgHeartbeatResp:
+		if as < vouched {
+			m.Context = nil // it confirms no read
+		}
+		n.step(m)
+	case m.GetReject():
+		n.step(m)
+	default:
+		from.acked = max(from.acked, m.GetIndex())
+		index := m.GetIndex()
+		if as < vouched {
+			index = min(index, n.safeIndex())
+		}
+		n.count(from, index)
+		n.releaseAcks()
+	}
+}
+
+func (n *Node) count(from *link, index uint64) {
+	from.counted = max(from.counted, index)
+	if n.role == raft.StateLeader {
+		n.step(&pb.Message{
+			Type: pb.MsgAppResp.Enum(), From: new(from.id), To: new(n.cfg.ID), Term: n.hard.Term, Index: &index,
+		})
+		n.drain()
+	}
+}
+
+// releaseAcks tells Raft of untrusted acknowledgements as far as they can no
+// longer cause a commit. Raft needs them to keep entries flowing.
+func (n *Node) releaseAcks() {
+	for _, l := range n.links {
+		if l.counted < l.acked {
+			if index := min(l.acked, n.safeIndex()); index > l.counted {
+				n.count(l, index)
+			}
+		}
+	}
+}
+
+// safeIndex is the last entry that is committed or held by a cold quorum.
+func (n *Node) safeIndex() uint64 {
+	safe := n.hard.GetCommit()
+	for _, candidate := range n.links {
+		if candidate.acked > safe && n.quorate(func(l *link) standing {
+			if l.acked < candidate.acked {
+				return wiped
+			}
+			// It may have acknowledged before it was trusted.
+			return min(l.countsAs(l.standing), restarted)
+		}) {
+			safe = candidate.acked
+		}
+	}
+	return safe
+}
+
+// forgetProgress makes a leader forget how much of the log a keeper holds.
+// Raft never lowers that figure, but starts it afresh for a new member, so
+// the keeper is removed and added again, on this node only. The phantom
+// holds its place meanwhile, so that no step makes a quorum easier.
+func (n *Node) forgetProgress(id uint64) {
+	if n.role != raft.StateLeader || !n.isMember(id) {
+		return
+	}
+	add := pb.ConfChangeAddLearnerNode
+	if n.isVoter(id) {
+		add = pb.ConfChangeAddNode
+	}
+	n.raft.ApplyConfChange(memberChange(pb.ConfChangeAddNode, phantom))
+	n.raft.ApplyConfChange(memberChange(pb.ConfChangeRemoveNode, id))
+	n.raft.ApplyConfChange(memberChange(add, id))
+	n.raft.ApplyConfChange(memberChange(pb.ConfChangeRemoveNode, phantom))
+}
+
+// proposeRejoins logs a rejoin entry for each member that needs one.
+func (n *Node) proposeRejoins() {
+	for _, l := range n.links {
+		if l.standing < current && n.ticks >= l.rejoinTick && n.live(l) && n.isMember(l.id) {
+			l.rejoinTick = n.ticks + rejoinTicks
+			n.append([]*pb.Entry{{Data: frame(formatRejoin, l.incarnation, nil)}})
+		}
+	}
+}
+
+func (n *Node) append(entries []*pb.Entry) {
+	n.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(n.cfg.ID), Entries: entries})
+}
+
+func (n *Node) rejoin() {
+	if n.self.standing == current {
+		return
+	}
+	if n.self.standing == wiped {
+		n.queueWrite(Write{whole: true})
+	}
+	n.self.standing = current
+	n.cfg.Logger.Info("caught up", "commit", n.hard.GetCommit())
+	n.sendBeats()
+}

@@ -1,0 +1,76 @@
+// Package replica is the replicated log. It knows nothing of claims.
+//
+// It wraps etcd/raft and adds what Raft assumes away: a keeper may return
+// with an old or empty disk (recovery.go), and its clock may be wrong
+// (clock.go).
+//
+// A [Node] holds all the logic and has no goroutine, clock or socket, so it
+// runs unchanged in a simulation. A [Runner] drives one in a real process.
+package replica
+
+import (
+	"context"
+	"errors"
+)
+
+// MaxProposal is the size of the largest proposal, in bytes.
+const MaxProposal = 8 << 20
+
+// Errors after which the caller may try again, here or at another keeper.
+var (
+	ErrNoLeader   = errors.New("the keepers have no leader")
+	ErrNoQuorum   = errors.New("no quorum of keepers answered")
+	ErrRecovering = errors.New("this keeper is catching up")
+	ErrOverloaded = errors.New("too many proposals are waiting")
+	ErrStopped    = errors.New("this keeper has stopped")
+)
+
+// Errors that trying again does not cure.
+var (
+	ErrTooLarge  = errors.New("a proposal may have at most 8 MiB")
+	ErrEmptyDisk = errors.New("this keeper's disk holds no whole record to vouch for")
+)
+
+// Entry is a committed proposal.
+type Entry struct {
+	// Index rises from entry to entry, with gaps.
+	Index uint64
+	// Stamp is record time in Unix milliseconds. It never goes back.
+	Stamp int64
+	// Data is never empty. It may be kept, but not modified.
+	Data []byte
+}
+
+// Machine is the state that the log builds.
+type Machine interface {
+	// Apply is called for each entry after the last snapshot, in order and
+	// from one goroutine. An error halts the keeper.
+	Apply(Entry) error
+	// Restore replaces the state with a snapshot, at start or after a
+	// transfer, from the same goroutine as Apply. An error halts the keeper.
+	Restore(index uint64, snapshot []byte) error
+	// Prepare fetches whatever a snapshot from another keeper refers to,
+	// before the snapshot is accepted. It runs beside Apply and may take
+	// minutes. After an error the transfer is tried again.
+	Prepare(ctx context.Context, from uint64, snapshot []byte) error
+}
+
+// Status is one keeper's view of the record.
+type Status struct {
+	ID uint64
+	// Leader is zero when none is known.
+	Leader  uint64
+	Term    uint64
+	Commit  uint64
+	Applied uint64
+	// Members are the keepers that vote, and Joining those that are being
+	// filled before they do. Both are sorted.
+	Members []uint64
+	Joining []uint64
+	// Live are the members heard from in the last second, this one included.
+	Live []uint64
+	// Recovering is true from a start until the keeper has caught up.
+	Recovering bool
+	// Waiting says what the record waits for, and is empty when all is well.
+	Waiting string
+}

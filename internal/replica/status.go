@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Leader returns the leader's ID, or zero if none is known.
+func (n *Node) Leader() uint64 { return n.leader }
+
+// Status describes the record as this node sees it.
+func (n *Node) Status() Status {
+	members := n.voters()
+	if len(members) == 0 {
+		members = n.cfg.Members
+	}
+	s := Status{
+		ID: n.cfg.ID, Leader: n.leader, Term: n.hard.GetTerm(), Commit: n.hard.GetCommit(), Applied: n.applied,
+		Members:    slices.Sorted(slices.Values(members)),
+		Joining:    slices.Sorted(slices.Values(n.learners())),
+		Recovering: n.self.standing < current,
+	}
+	s.Live = slices.DeleteFunc(slices.Clone(s.Members), func(id uint64) bool { return !n.live(n.link(id)) })
+	s.Waiting = n.waiting(s)
+	return s
+}
+
+func (n *Node) waiting(s Status) string {
+	switch {
+	case n.leader != raft.None && !s.Recovering:
+		return ""
+	case n.leader != raft.None && n.snapshots.failure != nil:
+		return fmt.Sprintf("this keeper cannot copy the history that it lacks: %v", n.snapshots.failure)
+	case n.leader != raft.None:
+		return fmt.Sprintf("this keeper is catching up under keeper %d, and has applied entry %d", n.leader, n.applied)
+	case len(n.voters()) == 0:
+		return "this keeper's disk is empty, and it waits for a leader to fill it"
+	case !n.isMember(n.cfg.ID):
+		return fmt.Sprintf("this keeper is not one of the members %v", s.Members)
+	case n.quorumLive():
+		return "the keepers are electing a leader"
+	}
+	return n.missingQuorum(s)
+}
+
+func (n *Node) missingQuorum(s Status) string {
+	var absent, doubted []uint64
+	disks := 0
+	for _, id := range s.Members {
+		switch l := n.link(id); {
+		case !n.live(l):
+			absent = append(absent, id)
+		case l.standing == restarted:
+			doubted = append(doubted, id)
+			disks++
+		case l.standing > restarted:
+			disks++
+		}
+	}
+	text := fmt.Sprintf("the record needs %d keepers that have caught up, or %d that have a disk; %d with a disk are here",
+		n.majority(), n.coldQuorum(), disks)
+	if len(absent) > 0 {
+		text += fmt.Sprintf(", and keepers %v are not heard from", absent)
+	}
+	if disks >= n.majority() {
+		text += fmt.Sprintf("; if no more can return, vouch for the disks of keepers %v", doubted)
+	}
+	return text
+}
