@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/client"
 )
 
 // Exit codes that scripts rely on.
@@ -48,6 +50,9 @@ func main() {
 func exitCode(err error) int {
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
+	}
+	if client.Retryable(err) {
+		return exitUnavailable
 	}
 	return exitBadInput
 }

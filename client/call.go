@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// The pause after every keeper has failed. It stays short because an election
+// ends within a second and hosts' deadlines do not move.
+const (
+	firstPause   = 40 * time.Millisecond
+	longestPause = 400 * time.Millisecond
+)
+
+var errUnresponsive = errors.New("it does not answer, or has no quorum")
+
+// Retryable reports whether the same request may succeed later.
+func Retryable(err error) bool {
+	reason := pb.ReasonOf(err)
+	return reason == pb.Reason_REASON_UNAVAILABLE || reason == pb.Reason_REASON_OVERLOADED
+}
+
+// Pause waits for half to all of d, so that clients which failed together do
+// not return together, and on top of that for as long as refusal asks.
+func Pause(ctx context.Context, d time.Duration, refusal error) error {
+	d = d/2 + rand.N(d/2+1)
+	if r, ok := errors.AsType[*pb.Refusal](refusal); ok {
+		asked := time.Duration(min(max(r.GetRetryAfterMs(), 0), attemptLimit.Milliseconds())) * time.Millisecond
+		d += asked + rand.N(asked/2+1)
+	}
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-timer.C:
+		return nil
+	}
+}
+
+// failover runs try on one keeper after another until it gives a final answer
+// or patience runs out. Progress, as in a stream, renews the patience.
+func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress bool, err error)) error {
+	if c.only != 0 {
+		e := c.cluster.members.Load().find(c.only)
+		if e == nil {
+			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the network has no keeper %d", c.only)
+		}
+		_, err := try(e)
+		return err
+	}
+	var giveUp time.Time
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		var err error
+		for _, e := range c.cluster.members.Load().route(c.options.Spread) {
+			var progress bool
+			if progress, err = try(e); !Retryable(err) {
+				return err
+			}
+			if progress || giveUp.IsZero() {
+				giveUp, pause = time.Now().Add(c.options.Patience), firstPause
+			}
+			// All keepers feed one log, so another would be no less overloaded.
+			if pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED {
+				break
+			}
+		}
+		if time.Now().After(giveUp) {
+			return err
+		}
+		if err := Pause(ctx, pause, err); err != nil {
+			return err
+		}
+	}
+}
+
+// call sends a request that a keeper may hold for waitMs before it is late.
+func call[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
+	send func(context.Context, *endpoint) (R, error)) (R, error) {
+	wait := time.Duration(max(waitMs, 0)) * time.Millisecond
+	var answer R
+	err := c.failover(ctx, func(e *endpoint) (bool, error) {
+		guarded, release := e.guard(ctx, wait)
+		defer release()
+		limited, cancel := context.WithTimeout(guarded, wait+attemptLimit)
+		defer cancel()
+		start := time.Now()
+		response, err := send(limited, e)
+		if err = e.judge(ctx, guarded, err); err == nil {
+			answer = response
+		}
+		c.observe(Attempt{Keeper: e.id, Request: request, Response: response, Err: err, Start: start})
+		return false, err
+	})
+	return answer, err
+}
+
+func (c *Client) observe(a Attempt) {
+	if c.options.Observe == nil {
+		return
+	}
+	if a.End = time.Now(); a.Err != nil {
+		a.Response = nil
+	}
+	c.options.Observe(a)
+}
+
+// judge turns an attempt's error into a refusal and notes the keeper's health.
+func (e *endpoint) judge(caller, guarded context.Context, err error) error {
+	switch {
+	case err == nil:
+		e.mark(well)
+		return nil
+	case caller.Err() != nil:
+		return caller.Err()
+	case errors.Is(context.Cause(guarded), errUnresponsive):
+		return e.unavailable(errUnresponsive) // the probe has noted how it failed
+	}
+	refusal := refusalOf(err)
+	if refusal.GetReason() != pb.Reason_REASON_UNAVAILABLE {
+		e.mark(well)
+		return refusal
+	}
+	e.mark(failing)
+	return e.unavailable(refusal)
+}
+
+func (e *endpoint) unavailable(cause error) error {
+	refusal, _ := errors.AsType[*pb.Refusal](cause)
+	return &pb.Refusal{
+		Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: refusal.GetRetryAfterMs(),
+		Message: fmt.Sprintf("keeper %d at %s is unavailable: %v", e.id, e.address, cause),
+	}
+}
+
+// refusalOf returns the refusal that a keeper sent, or the nearest one to an
+// error from the layers below it.
+func refusalOf(err error) *pb.Refusal {
+	if wire, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range wire.Details() {
+			value, _ := detail.Value() // a detail of an unknown type is no refusal
+			if refusal, ok := value.(*pb.Refusal); ok {
+				return refusal
+			}
+		}
+	}
+	reason := pb.Reason_REASON_UNAVAILABLE
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument:
+		if connect.IsWireError(err) { // otherwise the answer was cut short
+			reason = pb.Reason_REASON_MALFORMED
+		}
+	case connect.CodeResourceExhausted:
+		reason = pb.Reason_REASON_LIMIT
+	}
+	return &pb.Refusal{Reason: reason, Message: err.Error()}
+}

@@ -1,0 +1,123 @@
+// Package client calls an Assay network.
+//
+// A [Client] moves to another keeper when one is down, paused or cut off, and
+// waits when one is overloaded. Every error is a *assayv1.Refusal, or the
+// context's error; assayv1.ReasonOf tells refusals apart.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// DefaultPatience is the default of Options.Patience.
+const DefaultPatience = 10 * time.Second
+
+// Options adjusts a client. The zero value is ready to use.
+type Options struct {
+	// Spread fixes the order in which keepers are preferred. Clients with
+	// different values, such as hosts' keys, spread evenly over the keepers
+	// that are up. The default is random.
+	Spread []byte
+	// Patience is how long a call goes on trying after its first failure.
+	// Then it returns the last refusal.
+	Patience time.Duration
+	// Observe is told of every attempt on every keeper, from any goroutine.
+	Observe func(Attempt)
+	// Dial opens TCP connections, for example through a proxy.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Attempt is one request to one keeper, or one message of a stream.
+type Attempt struct {
+	Keeper uint64
+	// Response is nil if Err is set. An observer must change neither message.
+	Request, Response proto.Message
+	Err               error
+	Start, End        time.Time
+}
+
+// Client calls the keepers of one network. It is safe for concurrent use.
+type Client struct {
+	cluster *cluster
+	options Options
+	// only is the one keeper that is asked, once, or 0 for any.
+	only uint64
+}
+
+// Open returns a client for the network file at path.
+func Open(path string, options Options) (*Client, error) {
+	network, err := ReadNetwork(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(network, options)
+}
+
+// ReadNetwork reads a network file.
+func ReadNetwork(path string) (*pb.Network, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the network file: %w", err)
+	}
+	network, err := protocol.ParseNetwork(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return network, nil
+}
+
+// New returns a client with connections of its own, which it opens when it
+// first needs them. It trusts only the network's certificate authority.
+func New(network *pb.Network, options Options) (*Client, error) {
+	if err := protocol.CheckKeepers(network.GetKeepers()); err != nil {
+		return nil, err
+	}
+	authority := x509.NewCertPool()
+	if !authority.AppendCertsFromPEM([]byte(network.GetCaPem())) {
+		return nil, errors.New("the network file's ca_pem holds no certificate")
+	}
+	secure := &tls.Config{RootCAs: authority, MinVersion: tls.VersionTLS13}
+	base := Client{cluster: newCluster(network, secure, options.Dial)}
+	return base.Share(options), nil
+}
+
+// Share returns a client with other options that uses c's connections, so
+// options.Dial has no effect. It costs next to nothing.
+func (c *Client) Share(options Options) *Client {
+	if len(options.Spread) == 0 {
+		options.Spread = []byte(rand.Text())
+	}
+	if options.Patience <= 0 {
+		options.Patience = DefaultPatience
+	}
+	return &Client{cluster: c.cluster, options: options}
+}
+
+// At returns a client that shares c's connections and makes each call once,
+// to the given keeper alone.
+func (c *Client) At(keeper uint64) *Client {
+	return &Client{cluster: c.cluster, options: c.options, only: keeper}
+}
+
+// Network returns the network that the client was made for.
+func (c *Client) Network() *pb.Network { return c.cluster.network }
+
+// Keepers returns the newest list of keepers that Watch or GetStatus has
+// shown, and until then the network file's.
+func (c *Client) Keepers() []*pb.Keeper { return c.cluster.members.Load().keepers }
+
+// Close drops the idle connections of c and of all that share them.
+func (c *Client) Close() { c.cluster.transport.CloseIdleConnections() }

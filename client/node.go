@@ -1,0 +1,85 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Watch waits for the open epoch to change. The client follows any roster in the answer.
+func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	return call(ctx, c, r, r.GetWaitMs(), func(ctx context.Context, e *endpoint) (*pb.WatchResponse, error) {
+		response, err := e.node().Watch(ctx, r)
+		c.cluster.learn(response.GetRoster())
+		return response, err
+	})
+}
+
+// PostClaim makes or raises a claim.
+func (c *Client) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostClaimResponse, error) {
+		return e.node().PostClaim(ctx, r)
+	})
+}
+
+// PostOpening opens a sealed claim.
+func (c *Client) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostOpeningResponse, error) {
+		return e.node().PostOpening(ctx, r)
+	})
+}
+
+// PostOrder carries out the operator's order.
+func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostOrderResponse, error) {
+		return e.node().PostOrder(ctx, r)
+	})
+}
+
+// GetBriefs returns what a validator needs to check claims.
+func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
+	return call(ctx, c, r, r.GetWaitMs(), func(ctx context.Context, e *endpoint) (*pb.GetBriefsResponse, error) {
+		return e.node().GetBriefs(ctx, r)
+	})
+}
+
+// GetOutputs returns the opened outputs of a claim in the open epoch.
+func (c *Client) GetOutputs(ctx context.Context, r *pb.GetOutputsRequest) (*pb.GetOutputsResponse, error) {
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetOutputsResponse, error) {
+		return e.node().GetOutputs(ctx, r)
+	})
+}
+
+// GetProgress says which claims of the open epoch still need votes.
+func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetProgressResponse, error) {
+		return e.node().GetProgress(ctx, r)
+	})
+}
+
+// PostBallot casts votes. The receipt that it returns is for this ballot, has
+// a fate for each vote, and is signed by one of the keepers.
+func (c *Client) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostBallotResponse, error) {
+		response, err := e.node().PostBallot(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		return response, c.checkReceipt(r.GetBallot(), response.GetReceipt())
+	})
+}
+
+func (c *Client) checkReceipt(ballot *pb.Ballot, receipt *pb.Receipt) error {
+	network := c.cluster.networkID
+	if !bytes.Equal(receipt.GetBallotHash(), protocol.BallotHash(network, ballot)) || len(receipt.GetFates()) != len(ballot.GetClaims()) {
+		return errors.New("its receipt is for another ballot")
+	}
+	if err := protocol.CheckReceipt(network, c.Keepers(), receipt); err != nil {
+		return fmt.Errorf("its receipt is not valid: %w", err)
+	}
+	return nil
+}

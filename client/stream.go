@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// errStop ends a stream whose reader wants no more.
+var errStop = errors.New("the reader has stopped")
+
+// Facts yields every verdict, resolution and settlement whose seq is cursor or
+// more, in order, once each, as they are made. It carries on across keepers
+// and outages of any length, so only ctx or a final refusal ends it, with an
+// error.
+func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, error] {
+	return func(yield func(*pb.Fact, error) bool) {
+		cursor := cursor
+		take := func(response *pb.StreamFactsResponse) error {
+			for _, fact := range response.GetFacts() {
+				if fact.GetSeq() != cursor {
+					return fmt.Errorf("it sent fact %d in place of %d", fact.GetSeq(), cursor)
+				}
+				if cursor++; !yield(fact, nil) {
+					return errStop
+				}
+			}
+			return nil
+		}
+		follow := func(e *endpoint) (bool, error) {
+			request := &pb.StreamFactsRequest{Cursor: cursor}
+			err := receive(ctx, c, e, request, e.record().StreamFacts, take)
+			if err == nil {
+				err = e.unavailable(errors.New("it ended the stream"))
+			}
+			return cursor > request.GetCursor(), err
+		}
+		err := c.failover(ctx, follow)
+		for Retryable(err) && c.only == 0 {
+			if err = Pause(ctx, longestPause, err); err == nil {
+				err = c.failover(ctx, follow)
+			}
+		}
+		if !errors.Is(err, errStop) {
+			yield(nil, err)
+		}
+	}
+}
+
+// Export yields all that is needed to recompute a settled epoch. Every keeper
+// sends the same items, so after a failure it goes on from another. An error
+// ends it.
+func (c *Client) Export(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
+	return func(yield func(*pb.ExportResponse, error) bool) {
+		yielded := 0
+		err := c.failover(ctx, func(e *endpoint) (bool, error) {
+			before, seen := yielded, 0
+			err := receive(ctx, c, e, &pb.ExportRequest{Epoch: epoch}, e.record().Export, func(item *pb.ExportResponse) error {
+				if seen++; seen <= before {
+					return nil
+				}
+				if yielded++; !yield(item, nil) {
+					return errStop
+				}
+				return nil
+			})
+			return yielded > before, err
+		})
+		if err != nil && !errors.Is(err, errStop) {
+			yield(nil, err)
+		}
+	}
+}
+
+// receive hands take each message of one keeper's stream.
+func receive[Q proto.Message, R any, P interface {
+	*R
+	proto.Message
+}](ctx context.Context, c *Client, e *endpoint, request Q,
+	open func(context.Context, Q) (*connect.ServerStreamForClient[R], error), take func(P) error) error {
+	guarded, release := e.guard(ctx, 0)
+	defer release()
+	attempt := Attempt{Keeper: e.id, Request: request, Start: time.Now()}
+	stream, err := open(guarded, request)
+	if err == nil {
+		defer stream.Close()
+		defer release() // first, or Close would wait for the keeper to finish
+		for err == nil && stream.Receive() {
+			e.mark(well)
+			attempt.Response = P(stream.Msg())
+			c.observe(attempt)
+			err = take(stream.Msg())
+		}
+		if errors.Is(err, errStop) {
+			return err
+		}
+		err = errors.Join(err, stream.Err())
+	}
+	if attempt.Err = e.judge(ctx, guarded, err); attempt.Err != nil {
+		c.observe(attempt)
+	}
+	return attempt.Err
+}
