@@ -37,7 +37,8 @@ type Config struct {
 
 // Runner drives a Node in a real process. Disk writes, the Machine and
 // snapshot transfers each have a goroutine, so none delays a heartbeat.
-// All methods are safe for concurrent use, also from inside the Machine.
+// All methods are safe for concurrent use. Apply may call those that do not
+// wait for it, which leaves out Barrier and ChangeMembers.
 type Runner struct {
 	cfg   Config
 	start time.Time
