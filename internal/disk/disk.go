@@ -4,12 +4,9 @@
 package disk
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"strings"
 )
 
 // FS is one folder. Names have no separators, and a missing file is an error
@@ -88,91 +85,4 @@ func ReadFile(dir FS, name string) ([]byte, error) {
 	data := make([]byte, size)
 	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), data)
 	return data, err
-}
-
-// WriteFile replaces a file atomically and durably: after a crash it has the
-// old content or the new, and the new once WriteFile has returned.
-func WriteFile(dir FS, name string, data []byte) error {
-	draft, err := NewDraft(dir, name)
-	if err != nil {
-		return err
-	}
-	defer draft.Discard()
-	if _, err := draft.Write(data); err != nil {
-		return err
-	}
-	return draft.Commit()
-}
-
-const draftSuffix = ".draft"
-
-// Draft streams a file that takes its name only once it is whole and durable.
-// A name must have only one draft at a time.
-type Draft struct {
-	*bufio.Writer
-	dir  FS
-	name string
-	file File // nil once committed or discarded
-}
-
-// NewDraft starts a file. The caller should defer Discard.
-func NewDraft(dir FS, name string) (*Draft, error) {
-	file, err := dir.Create(name + draftSuffix)
-	if err != nil {
-		return nil, err
-	}
-	return &Draft{Writer: bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 32<<10), dir: dir, name: name, file: file}, nil
-}
-
-// ReadAt reads back what has been written.
-func (d *Draft) ReadAt(p []byte, offset int64) (int, error) {
-	if err := d.Flush(); err != nil {
-		return 0, err
-	}
-	return d.file.ReadAt(p, offset)
-}
-
-// Commit makes the content durable and then gives it its name.
-func (d *Draft) Commit() error {
-	if err := d.Flush(); err != nil {
-		return err
-	}
-	if err := d.file.Sync(); err != nil {
-		return err
-	}
-	if err := d.dir.Rename(d.name+draftSuffix, d.name); err != nil {
-		return err
-	}
-	file := d.file
-	d.file = nil
-	return errors.Join(file.Close(), d.dir.Sync())
-}
-
-// Discard drops the draft unless it was committed. What it fails to remove is
-// left to RemoveDrafts.
-func (d *Draft) Discard() {
-	if d.file != nil {
-		_ = d.file.Close()
-		_ = d.dir.Remove(d.name + draftSuffix)
-		d.file = nil
-	}
-}
-
-// RemoveDrafts deletes the drafts that a crash left in a folder, and returns
-// the sorted names of the other files, which it makes durable: a process may
-// have been killed between naming a file and syncing the folder.
-func RemoveDrafts(dir FS) ([]string, error) {
-	names, err := dir.List()
-	if err != nil {
-		return nil, err
-	}
-	kept := names[:0]
-	for _, name := range names {
-		if !strings.HasSuffix(name, draftSuffix) {
-			kept = append(kept, name)
-		} else if err := dir.Remove(name); err != nil {
-			return nil, err
-		}
-	}
-	return kept, dir.Sync()
 }

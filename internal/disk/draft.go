@@ -1,0 +1,106 @@
+package disk
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"strings"
+)
+
+const draftSuffix = ".draft"
+
+// WriteFile replaces a file atomically and durably: after a crash it has the
+// old content or the new, and the new once WriteFile has returned. Calls for
+// one name must not overlap.
+func WriteFile(dir FS, name string, data []byte) error {
+	draft, err := NewDraft(dir, name)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if _, err := draft.Write(data); err != nil {
+		return err
+	}
+	return draft.Commit(name)
+}
+
+// Draft streams a file that takes its name only once it is whole and durable.
+// After a failed Write, every later call fails.
+type Draft struct {
+	dir    FS
+	temp   string
+	file   File
+	out    *bufio.Writer
+	closed bool
+}
+
+// NewDraft starts a file, under a label that no other open draft of the folder
+// has. The caller should defer Discard.
+func NewDraft(dir FS, label string) (*Draft, error) {
+	file, err := dir.Create(label + draftSuffix)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{dir: dir, temp: label + draftSuffix, file: file, out: bufio.NewWriter(io.NewOffsetWriter(file, 0))}, nil
+}
+
+// Write appends to the draft.
+func (d *Draft) Write(p []byte) (int, error) { return d.out.Write(p) }
+
+// ReadAt reads back what has been written.
+func (d *Draft) ReadAt(p []byte, offset int64) (int, error) {
+	if err := d.out.Flush(); err != nil {
+		return 0, err
+	}
+	return d.file.ReadAt(p, offset)
+}
+
+// Sync makes the content durable, which is the slow part of Commit.
+func (d *Draft) Sync() error {
+	if err := d.out.Flush(); err != nil {
+		return err
+	}
+	return d.file.Sync()
+}
+
+// Commit makes the content durable and then gives it a name, replacing any file
+// that has it.
+func (d *Draft) Commit(name string) error {
+	if err := d.Sync(); err != nil {
+		return err
+	}
+	if err := d.dir.Rename(d.temp, name); err != nil {
+		return err
+	}
+	d.closed = true
+	return errors.Join(d.file.Close(), d.dir.Sync())
+}
+
+// Discard drops the draft unless it was committed. What it fails to remove is
+// left to RemoveDrafts.
+func (d *Draft) Discard() {
+	if !d.closed {
+		d.closed = true
+		_ = d.file.Close()
+		_ = d.dir.Remove(d.temp)
+	}
+}
+
+// RemoveDrafts deletes the drafts that a crash left in a folder, and returns
+// the sorted names of the other files, which it makes durable: a process may
+// have been killed between naming a file and syncing the folder.
+func RemoveDrafts(dir FS) ([]string, error) {
+	names, err := dir.List()
+	if err != nil {
+		return nil, err
+	}
+	kept := names[:0]
+	for _, name := range names {
+		if !strings.HasSuffix(name, draftSuffix) {
+			kept = append(kept, name)
+		} else if err := dir.Remove(name); err != nil {
+			return nil, err
+		}
+	}
+	return kept, dir.Sync()
+}
