@@ -3,8 +3,8 @@ package puzzle
 import "fmt"
 
 // keptUnits sets how much of the tree is kept: only nodes over more units
-// than this. They add 4.7% to the outputs, and Open rehashes the rest.
-const keptUnits = 32
+// than this. They add 9.4% to the outputs, and Open rehashes the rest.
+const keptUnits = 16
 
 // Tree is a Merkle tree over the outputs of a claim. It is immutable.
 type Tree struct {

@@ -162,7 +162,7 @@ func FuzzOnlyOneOpeningVerifies(f *testing.F) {
 }
 
 func BenchmarkTree(b *testing.B) {
-	for _, score := range []uint64{256, 16384, 1 << 20} {
+	for _, score := range []uint64{256, 4096, 16384, 1 << 20} {
 		all := randomOutputs(score)
 		tree, o := NewTree(all), openingOf(score)
 		b.Run(fmt.Sprintf("build/score=%d", score), func(b *testing.B) {
