@@ -1,13 +1,13 @@
 package keys
 
 import (
-	"crypto"
 	"crypto/ed25519"
-	"crypto/tls"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -24,49 +24,46 @@ const (
 
 // Identity is who a keeper is.
 type Identity struct {
-	ID uint64
+	*pki.Identity
 	// Signing signs receipts.
 	Signing ed25519.PrivateKey
-	TLS     tls.Certificate
 }
 
 // Path returns the path of a file in the folder.
 func (f Folder) Path(name string) string { return filepath.Join(string(f), name) }
 
-// Generate makes the folder's signing key and TLS key, and returns their public halves.
-func (f Folder) Generate() (signing []byte, tlsKey crypto.PublicKey, err error) {
+// Generate makes the folder's signing key and TLS key, and returns their
+// public halves: one for the roster, and one for pki.Authority.Sign.
+func (f Folder) Generate() (signing, tlsPEM []byte, err error) {
 	signingSecret, err := Generate(f.Path(SigningFile))
 	if err != nil {
 		return nil, nil, err
 	}
-	tlsSecret, err := NewTLSKey()
+	tlsSecret, tlsPEM, err := pki.NewKey()
 	if err != nil {
 		return nil, nil, err
 	}
-	return Public(signingSecret), tlsSecret.Public(), Save(f.Path(TLSKeyFile), tlsSecret)
+	return Public(signingSecret), tlsPEM, WriteNew(f.Path(TLSKeyFile), tlsSecret)
 }
 
-// SaveCertificate stores what Authority.Issue returned.
-func (f Folder) SaveCertificate(der []byte) error {
-	return writeBlock(f.Path(CertificateFile), blockCertificate, der)
-}
-
-// Identity reads the keeper's keys. Its ID is the one in its certificate.
-func (f Folder) Identity() (*Identity, error) {
+// Identity reads the keeper's keys, and checks its certificate against the
+// network's authority. Its ID is the one in the certificate.
+func (f Folder) Identity(network *pb.Network) (*Identity, error) {
 	signing, err := Load(f.Path(SigningFile))
 	if err != nil {
 		return nil, err
 	}
-	pair, err := tls.LoadX509KeyPair(f.Path(CertificateFile), f.Path(TLSKeyFile))
+	tlsKey, err := os.ReadFile(f.Path(TLSKeyFile))
 	if err != nil {
-		return nil, fmt.Errorf("%s and its key: %w", f.Path(CertificateFile), err)
+		return nil, err
 	}
-	identity := &Identity{Signing: signing, TLS: pair}
-	name := pair.Leaf.Subject.CommonName
-	if _, err := fmt.Sscanf(name, namePattern, &identity.ID); err != nil || identity.ID == 0 {
-		return nil, fmt.Errorf("%s is for %q, which is not a keeper", f.Path(CertificateFile), name)
+	identity, err := load(f.Path(CertificateFile), func(certificate []byte) (*pki.Identity, error) {
+		return pki.LoadIdentity([]byte(network.GetCaPem()), certificate, tlsKey)
+	})
+	if err != nil {
+		return nil, err
 	}
-	return identity, nil
+	return &Identity{Identity: identity, Signing: signing}, nil
 }
 
 // SaveShare stores the keeper's seed share for one generation of the roster.

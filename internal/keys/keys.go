@@ -5,7 +5,6 @@
 package keys
 
 import (
-	"crypto"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
@@ -19,9 +18,8 @@ import (
 )
 
 const (
-	blockKey         = "PRIVATE KEY"
-	blockCertificate = "CERTIFICATE"
-	blockShare       = "ASSAY SEED SHARE"
+	blockKey   = "PRIVATE KEY"
+	blockShare = "ASSAY SEED SHARE"
 )
 
 // Generate makes an Ed25519 key and saves it to a new file.
@@ -34,7 +32,7 @@ func Generate(path string) (ed25519.PrivateKey, error) {
 }
 
 // Save writes a private key to a new file as PKCS #8, making its folder if need be.
-func Save(path string, key crypto.Signer) error {
+func Save(path string, key ed25519.PrivateKey) error {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
@@ -86,11 +84,13 @@ func decodeBlock(text []byte, kind string) ([]byte, error) {
 	return block.Bytes, nil
 }
 
-func encodeBlock(kind string, der []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
+func writeBlock(path, kind string, der []byte) error {
+	return WriteNew(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
 }
 
-func writeBlock(path, kind string, der []byte) error {
+// WriteNew durably writes a file that only its owner can read, making its
+// folder if need be. If the file exists, the error matches fs.ErrExist.
+func WriteNew(path string, data []byte) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w, and a key is never replaced", path, fs.ErrExist)
 	}
@@ -98,5 +98,5 @@ func writeBlock(path, kind string, der []byte) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(folder, filepath.Base(path), encodeBlock(kind, der))
+	return disk.WriteFile(folder, filepath.Base(path), data)
 }

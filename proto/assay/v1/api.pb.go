@@ -595,7 +595,8 @@ type GetBriefsRequest struct {
 	Round     uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	Validator []byte                 `protobuf:"bytes,3,opt,name=validator,proto3" json:"validator,omitempty"`
 	Claims    []uint32               `protobuf:"varint,4,rep,packed,name=claims,proto3" json:"claims,omitempty"`
-	// Return when every claim is answered, or linger_ms has passed and one is, or wait_ms has passed.
+	// If some claims cannot be answered yet, wait linger_ms for more openings, and then
+	// up to wait_ms in all for one answer. The wait ends once the whole epoch is opened.
 	LingerMs      int64 `protobuf:"varint,5,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
 	WaitMs        int64 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -969,10 +970,18 @@ type GetStatusResponse struct {
 	Live       []uint64 `protobuf:"varint,5,rep,packed,name=live,proto3" json:"live,omitempty"`
 	Recovering bool     `protobuf:"varint,6,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// What the record waits for, if it is not running.
-	Waiting       string  `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Epoch         *Epoch  `protobuf:"bytes,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Roster        *Roster `protobuf:"bytes,9,opt,name=roster,proto3" json:"roster,omitempty"`
-	Now           int64   `protobuf:"varint,10,opt,name=now,proto3" json:"now,omitempty"`
+	Waiting string  `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Epoch   *Epoch  `protobuf:"bytes,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Roster  *Roster `protobuf:"bytes,9,opt,name=roster,proto3" json:"roster,omitempty"`
+	Now     int64   `protobuf:"varint,10,opt,name=now,proto3" json:"now,omitempty"`
+	// Drawn anew each time the keeper starts.
+	StartId []byte `protobuf:"bytes,11,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	// It is caught up and has a leader.
+	Ready bool `protobuf:"varint,12,opt,name=ready,proto3" json:"ready,omitempty"`
+	// The last entry that it knows to be committed.
+	Commit uint64 `protobuf:"varint,13,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The keepers that vote. They differ from the roster while it changes.
+	Members       []uint64 `protobuf:"varint,14,rep,packed,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1086,115 @@ func (x *GetStatusResponse) GetNow() int64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetStartId() []byte {
+	if x != nil {
+		return x.StartId
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetMembers() []uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type VouchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The operator's, over the keeper's ID and its start_id. It is void once the keeper restarts.
+	Signature     []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *VouchRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type VouchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchResponse) Reset() {
+	*x = VouchResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchResponse) ProtoMessage() {}
+
+func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
+func (*VouchResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
 type GetEpochRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1086,7 +1204,7 @@ type GetEpochRequest struct {
 
 func (x *GetEpochRequest) Reset() {
 	*x = GetEpochRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1216,7 @@ func (x *GetEpochRequest) String() string {
 func (*GetEpochRequest) ProtoMessage() {}
 
 func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1229,7 @@ func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetEpochRequest) GetEpoch() uint64 {
@@ -1130,7 +1248,7 @@ type GetEpochResponse struct {
 
 func (x *GetEpochResponse) Reset() {
 	*x = GetEpochResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1260,7 @@ func (x *GetEpochResponse) String() string {
 func (*GetEpochResponse) ProtoMessage() {}
 
 func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1273,7 @@ func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetEpochResponse) GetEpoch() *Epoch {
@@ -1174,7 +1292,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1304,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1317,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetAccountRequest) GetHost() string {
@@ -1218,7 +1336,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1348,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1361,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetAccountResponse) GetAccount() *Account {
@@ -1263,7 +1381,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1393,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1406,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetVerdictRequest) GetEpoch() uint64 {
@@ -1315,7 +1433,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1445,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1458,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetVerdictResponse) GetVerdict() *Fact {
@@ -1369,7 +1487,7 @@ type GetCommitteeRequest struct {
 
 func (x *GetCommitteeRequest) Reset() {
 	*x = GetCommitteeRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1499,7 @@ func (x *GetCommitteeRequest) String() string {
 func (*GetCommitteeRequest) ProtoMessage() {}
 
 func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1512,7 @@ func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetCommitteeRequest) GetEpoch() uint64 {
@@ -1431,7 +1549,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1561,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1574,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Slot) GetKey() []byte {
@@ -1490,7 +1608,7 @@ type GetCommitteeResponse struct {
 
 func (x *GetCommitteeResponse) Reset() {
 	*x = GetCommitteeResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1620,7 @@ func (x *GetCommitteeResponse) String() string {
 func (*GetCommitteeResponse) ProtoMessage() {}
 
 func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1633,7 @@ func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetCommitteeResponse) GetSealId() []byte {
@@ -1542,7 +1660,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1672,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1685,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetHostRequest) GetEpoch() uint64 {
@@ -1593,7 +1711,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1723,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1736,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetHostResponse) GetHost() *HostRecord {
@@ -1639,7 +1757,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1769,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1782,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListHostsRequest) GetEpoch() uint64 {
@@ -1698,7 +1816,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1828,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1841,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostRecord {
@@ -1751,7 +1869,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1881,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1894,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHistoryRequest) GetHost() string {
@@ -1810,7 +1928,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1940,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1953,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListHistoryResponse) GetHosts() []*HostRecord {
@@ -1862,7 +1980,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1992,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2005,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -1906,7 +2024,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2036,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2049,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -1942,15 +2060,18 @@ func (x *StreamFactsResponse) GetFacts() []*Fact {
 }
 
 type ExportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Leaves out the outputs and proofs of openings, which keepers hold only for recent epochs.
+	// Such an export shows every ballot, but cannot be audited.
+	WithoutOpenings bool `protobuf:"varint,2,opt,name=without_openings,json=withoutOpenings,proto3" json:"without_openings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2083,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2096,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -1983,6 +2104,13 @@ func (x *ExportRequest) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ExportRequest) GetWithoutOpenings() bool {
+	if x != nil {
+		return x.WithoutOpenings
+	}
+	return false
 }
 
 // An export is these items in the order of the fields. An export file is the same messages,
@@ -2005,7 +2133,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2145,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2158,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -2207,7 +2335,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x13GetProgressResponse\x12\x18\n" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\"\x12\n" +
-	"\x10GetStatusRequest\"\xa2\x02\n" +
+	"\x10GetStatusRequest\"\x85\x03\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -2221,7 +2349,14 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\b \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12(\n" +
 	"\x06roster\x18\t \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x10\n" +
 	"\x03now\x18\n" +
-	" \x01(\x03R\x03now\"'\n" +
+	" \x01(\x03R\x03now\x12\x19\n" +
+	"\bstart_id\x18\v \x01(\fR\astartId\x12\x14\n" +
+	"\x05ready\x18\f \x01(\bR\x05ready\x12\x16\n" +
+	"\x06commit\x18\r \x01(\x04R\x06commit\x12\x18\n" +
+	"\amembers\x18\x0e \x03(\x04R\amembers\",\n" +
+	"\fVouchRequest\x12\x1c\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x0f\n" +
+	"\rVouchResponse\"'\n" +
 	"\x0fGetEpochRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"9\n" +
 	"\x10GetEpochResponse\x12%\n" +
@@ -2273,9 +2408,10 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x12StreamFactsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\";\n" +
 	"\x13StreamFactsResponse\x12$\n" +
-	"\x05facts\x18\x01 \x03(\v2\x0e.assay.v1.FactR\x05facts\"%\n" +
+	"\x05facts\x18\x01 \x03(\v2\x0e.assay.v1.FactR\x05facts\"P\n" +
 	"\rExportRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xc9\x02\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
+	"\x10without_openings\x18\x02 \x01(\bR\x0fwithoutOpenings\"\xc9\x02\n" +
 	"\x0eExportResponse\x12-\n" +
 	"\anetwork\x18\x01 \x01(\v2\x11.assay.v1.NetworkH\x00R\anetwork\x12.\n" +
 	"\x06before\x18\x02 \x01(\v2\x14.assay.v1.CheckpointH\x00R\x06before\x12'\n" +
@@ -2308,7 +2444,9 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\tListHosts\x12\x1a.assay.v1.ListHostsRequest\x1a\x1b.assay.v1.ListHostsResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListHistory\x12\x1c.assay.v1.ListHistoryRequest\x1a\x1d.assay.v1.ListHistoryResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\vStreamFacts\x12\x1c.assay.v1.StreamFactsRequest\x1a\x1d.assay.v1.StreamFactsResponse0\x01\x12=\n" +
-	"\x06Export\x12\x17.assay.v1.ExportRequest\x1a\x18.assay.v1.ExportResponse0\x01B2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
+	"\x06Export\x12\x17.assay.v1.ExportRequest\x1a\x18.assay.v1.ExportResponse0\x012H\n" +
+	"\fAdminService\x128\n" +
+	"\x05Vouch\x12\x16.assay.v1.VouchRequest\x1a\x17.assay.v1.VouchResponseB2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
 
 var (
 	file_assay_v1_api_proto_rawDescOnce sync.Once
@@ -2322,7 +2460,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),         // 0: assay.v1.WatchRequest
 	(*Standing)(nil),             // 1: assay.v1.Standing
@@ -2343,69 +2481,71 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*GetProgressResponse)(nil),  // 16: assay.v1.GetProgressResponse
 	(*GetStatusRequest)(nil),     // 17: assay.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),    // 18: assay.v1.GetStatusResponse
-	(*GetEpochRequest)(nil),      // 19: assay.v1.GetEpochRequest
-	(*GetEpochResponse)(nil),     // 20: assay.v1.GetEpochResponse
-	(*GetAccountRequest)(nil),    // 21: assay.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),   // 22: assay.v1.GetAccountResponse
-	(*GetVerdictRequest)(nil),    // 23: assay.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),   // 24: assay.v1.GetVerdictResponse
-	(*GetCommitteeRequest)(nil),  // 25: assay.v1.GetCommitteeRequest
-	(*Slot)(nil),                 // 26: assay.v1.Slot
-	(*GetCommitteeResponse)(nil), // 27: assay.v1.GetCommitteeResponse
-	(*GetHostRequest)(nil),       // 28: assay.v1.GetHostRequest
-	(*GetHostResponse)(nil),      // 29: assay.v1.GetHostResponse
-	(*ListHostsRequest)(nil),     // 30: assay.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),    // 31: assay.v1.ListHostsResponse
-	(*ListHistoryRequest)(nil),   // 32: assay.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),  // 33: assay.v1.ListHistoryResponse
-	(*StreamFactsRequest)(nil),   // 34: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),  // 35: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),        // 36: assay.v1.ExportRequest
-	(*ExportResponse)(nil),       // 37: assay.v1.ExportResponse
-	(*Account)(nil),              // 38: assay.v1.Account
-	(*Seat)(nil),                 // 39: assay.v1.Seat
-	(*Epoch)(nil),                // 40: assay.v1.Epoch
-	(*Roster)(nil),               // 41: assay.v1.Roster
-	(*Claim)(nil),                // 42: assay.v1.Claim
-	(*Opening)(nil),              // 43: assay.v1.Opening
-	(*Ballot)(nil),               // 44: assay.v1.Ballot
-	(*Receipt)(nil),              // 45: assay.v1.Receipt
-	(*Order)(nil),                // 46: assay.v1.Order
-	(*Fact)(nil),                 // 47: assay.v1.Fact
-	(*HostRecord)(nil),           // 48: assay.v1.HostRecord
-	(*Network)(nil),              // 49: assay.v1.Network
-	(*Checkpoint)(nil),           // 50: assay.v1.Checkpoint
-	(*Entry)(nil),                // 51: assay.v1.Entry
+	(*VouchRequest)(nil),         // 19: assay.v1.VouchRequest
+	(*VouchResponse)(nil),        // 20: assay.v1.VouchResponse
+	(*GetEpochRequest)(nil),      // 21: assay.v1.GetEpochRequest
+	(*GetEpochResponse)(nil),     // 22: assay.v1.GetEpochResponse
+	(*GetAccountRequest)(nil),    // 23: assay.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),   // 24: assay.v1.GetAccountResponse
+	(*GetVerdictRequest)(nil),    // 25: assay.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),   // 26: assay.v1.GetVerdictResponse
+	(*GetCommitteeRequest)(nil),  // 27: assay.v1.GetCommitteeRequest
+	(*Slot)(nil),                 // 28: assay.v1.Slot
+	(*GetCommitteeResponse)(nil), // 29: assay.v1.GetCommitteeResponse
+	(*GetHostRequest)(nil),       // 30: assay.v1.GetHostRequest
+	(*GetHostResponse)(nil),      // 31: assay.v1.GetHostResponse
+	(*ListHostsRequest)(nil),     // 32: assay.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),    // 33: assay.v1.ListHostsResponse
+	(*ListHistoryRequest)(nil),   // 34: assay.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),  // 35: assay.v1.ListHistoryResponse
+	(*StreamFactsRequest)(nil),   // 36: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),  // 37: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),        // 38: assay.v1.ExportRequest
+	(*ExportResponse)(nil),       // 39: assay.v1.ExportResponse
+	(*Account)(nil),              // 40: assay.v1.Account
+	(*Seat)(nil),                 // 41: assay.v1.Seat
+	(*Epoch)(nil),                // 42: assay.v1.Epoch
+	(*Roster)(nil),               // 43: assay.v1.Roster
+	(*Claim)(nil),                // 44: assay.v1.Claim
+	(*Opening)(nil),              // 45: assay.v1.Opening
+	(*Ballot)(nil),               // 46: assay.v1.Ballot
+	(*Receipt)(nil),              // 47: assay.v1.Receipt
+	(*Order)(nil),                // 48: assay.v1.Order
+	(*Fact)(nil),                 // 49: assay.v1.Fact
+	(*HostRecord)(nil),           // 50: assay.v1.HostRecord
+	(*Network)(nil),              // 51: assay.v1.Network
+	(*Checkpoint)(nil),           // 52: assay.v1.Checkpoint
+	(*Entry)(nil),                // 53: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	38, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	39, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	40, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	40, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	41, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	42, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	41, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	42, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	43, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	44, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	45, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	46, // 9: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	40, // 10: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	41, // 11: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	40, // 12: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	38, // 13: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	47, // 14: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	47, // 15: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	26, // 16: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	48, // 17: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	48, // 18: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	48, // 19: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	47, // 20: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	49, // 21: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	50, // 22: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	51, // 23: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	40, // 24: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	47, // 25: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	48, // 26: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	50, // 27: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	43, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	44, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	45, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	46, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	47, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	48, // 9: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	42, // 10: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	43, // 11: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	42, // 12: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	40, // 13: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	49, // 14: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	49, // 15: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	28, // 16: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	50, // 17: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	50, // 18: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	50, // 19: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	49, // 20: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	51, // 21: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	52, // 22: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	53, // 23: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	42, // 24: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	49, // 25: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	50, // 26: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	52, // 27: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
 	0,  // 28: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
 	3,  // 29: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
 	5,  // 30: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
@@ -2415,35 +2555,37 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	13, // 34: assay.v1.NodeService.GetOutputs:input_type -> assay.v1.GetOutputsRequest
 	15, // 35: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
 	17, // 36: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	19, // 37: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	21, // 38: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	23, // 39: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	25, // 40: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	28, // 41: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	30, // 42: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	32, // 43: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	34, // 44: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	36, // 45: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	2,  // 46: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 47: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 48: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 49: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 50: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	12, // 51: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	14, // 52: assay.v1.NodeService.GetOutputs:output_type -> assay.v1.GetOutputsResponse
-	16, // 53: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 54: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	20, // 55: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	22, // 56: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	24, // 57: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	27, // 58: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	29, // 59: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	31, // 60: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	33, // 61: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	35, // 62: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	37, // 63: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	46, // [46:64] is the sub-list for method output_type
-	28, // [28:46] is the sub-list for method input_type
+	21, // 37: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	23, // 38: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	25, // 39: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	27, // 40: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	30, // 41: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	32, // 42: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	34, // 43: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	36, // 44: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	38, // 45: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	19, // 46: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 47: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 48: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 49: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 50: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 51: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	12, // 52: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	14, // 53: assay.v1.NodeService.GetOutputs:output_type -> assay.v1.GetOutputsResponse
+	16, // 54: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 55: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	22, // 56: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	24, // 57: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	26, // 58: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	29, // 59: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	31, // 60: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	33, // 61: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	35, // 62: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	37, // 63: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	39, // 64: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	20, // 65: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	47, // [47:66] is the sub-list for method output_type
+	28, // [28:47] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -2455,7 +2597,7 @@ func file_assay_v1_api_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_init()
-	file_assay_v1_api_proto_msgTypes[37].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[39].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -2470,9 +2612,9 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_assay_v1_api_proto_goTypes,
 		DependencyIndexes: file_assay_v1_api_proto_depIdxs,

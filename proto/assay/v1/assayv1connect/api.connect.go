@@ -28,6 +28,8 @@ const (
 	NodeServiceName = "assay.v1.NodeService"
 	// RecordServiceName is the fully-qualified name of the RecordService service.
 	RecordServiceName = "assay.v1.RecordService"
+	// AdminServiceName is the fully-qualified name of the AdminService service.
+	AdminServiceName = "assay.v1.AdminService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -79,6 +81,8 @@ const (
 	RecordServiceStreamFactsProcedure = "/assay.v1.RecordService/StreamFacts"
 	// RecordServiceExportProcedure is the fully-qualified name of the RecordService's Export RPC.
 	RecordServiceExportProcedure = "/assay.v1.RecordService/Export"
+	// AdminServiceVouchProcedure is the fully-qualified name of the AdminService's Vouch RPC.
+	AdminServiceVouchProcedure = "/assay.v1.AdminService/Vouch"
 )
 
 // NodeServiceClient is a client for the assay.v1.NodeService service.
@@ -739,4 +743,80 @@ func (UnimplementedRecordServiceHandler) StreamFacts(context.Context, *v1.Stream
 
 func (UnimplementedRecordServiceHandler) Export(context.Context, *v1.ExportRequest, *connect.ServerStream[v1.ExportResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.Export is not implemented"))
+}
+
+// AdminServiceClient is a client for the assay.v1.AdminService service.
+type AdminServiceClient interface {
+	// Tells a recovering keeper that its disk is the one it last wrote to, so that it may count in quorums.
+	Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error)
+}
+
+// NewAdminServiceClient constructs a client for the assay.v1.AdminService service. By default, it
+// uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) AdminServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	adminServiceMethods := v1.File_assay_v1_api_proto.Services().ByName("AdminService").Methods()
+	return &adminServiceClient{
+		vouch: connect.NewClient[v1.VouchRequest, v1.VouchResponse](
+			httpClient,
+			baseURL+AdminServiceVouchProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Vouch")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// adminServiceClient implements AdminServiceClient.
+type adminServiceClient struct {
+	vouch *connect.Client[v1.VouchRequest, v1.VouchResponse]
+}
+
+// Vouch calls assay.v1.AdminService.Vouch.
+func (c *adminServiceClient) Vouch(ctx context.Context, req *v1.VouchRequest) (*v1.VouchResponse, error) {
+	response, err := c.vouch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AdminServiceHandler is an implementation of the assay.v1.AdminService service.
+type AdminServiceHandler interface {
+	// Tells a recovering keeper that its disk is the one it last wrote to, so that it may count in quorums.
+	Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error)
+}
+
+// NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
+// path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	adminServiceMethods := v1.File_assay_v1_api_proto.Services().ByName("AdminService").Methods()
+	adminServiceVouchHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceVouchProcedure,
+		svc.Vouch,
+		connect.WithSchema(adminServiceMethods.ByName("Vouch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/assay.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case AdminServiceVouchProcedure:
+			adminServiceVouchHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedAdminServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedAdminServiceHandler struct{}
+
+func (UnimplementedAdminServiceHandler) Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.AdminService.Vouch is not implemented"))
 }

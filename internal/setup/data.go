@@ -1,0 +1,75 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/wal"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// ownerFile says whose a data folder is, and in which format.
+const ownerFile = "owner"
+
+// Data is an open data folder.
+type Data struct {
+	// Log must be closed by the caller.
+	Log *wal.Log
+	// Archive is the folder of settled epochs.
+	Archive disk.FS
+}
+
+// OpenData opens a keeper's data folder, which may be empty. It refuses the
+// folder of another keeper or network, whose votes and log are not this one's.
+func OpenData(dir disk.FS, network *pb.Network, id uint64) (*Data, error) {
+	owner := fmt.Sprintf("format %d, keeper %d, network %x", protocol.Version, id, protocol.NetworkID(network))
+	found, err := disk.ReadFile(dir, ownerFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = disk.WriteFile(dir, ownerFile, []byte(owner))
+	} else if err == nil && string(found) != owner {
+		err = fmt.Errorf("this is another keeper's data folder: %s says %.120q, not %q", dir.Path(ownerFile), found, owner)
+	}
+	if err != nil {
+		return nil, err
+	}
+	archive, err := dir.Sub("archive")
+	if err != nil {
+		return nil, err
+	}
+	logFolder, err := dir.Sub("log")
+	if err != nil {
+		return nil, err
+	}
+	log, err := wal.Open(logFolder, wal.Options{})
+	if err != nil {
+		return nil, err
+	}
+	return &Data{Log: log, Archive: archive}, nil
+}
+
+// Found makes the data folder of one of a new network's first keepers. It is
+// for set-up only: a keeper that lost its disk starts empty and is refilled.
+func Found(path string, network *pb.Network, id uint64) error {
+	dir, err := disk.OS(path)
+	if err != nil {
+		return err
+	}
+	data, err := OpenData(dir, network, id)
+	if err != nil {
+		return err
+	}
+	return errors.Join(replica.Bootstrap(data.Log, IDs(network.GetKeepers())), data.Log.Close())
+}
+
+// IDs returns the keepers' IDs, in order.
+func IDs(keepers []*pb.Keeper) []uint64 {
+	ids := make([]uint64, len(keepers))
+	for i, k := range keepers {
+		ids[i] = k.GetId()
+	}
+	return ids
+}
