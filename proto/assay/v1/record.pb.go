@@ -1655,7 +1655,7 @@ type Receipt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	BallotHash []byte                 `protobuf:"bytes,2,opt,name=ballot_hash,json=ballotHash,proto3" json:"ballot_hash,omitempty"`
-	// The log entry that holds the ballot, and its stamp. Both are 0 if no vote counted.
+	// The log entry that holds the ballot, and its stamp. Both are 0 if it was not logged.
 	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Stamp         int64  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Fates         []Fate `protobuf:"varint,5,rep,packed,name=fates,proto3,enum=assay.v1.Fate" json:"fates,omitempty"`

@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"bytes"
+
+	"kestrelgrid.example/assay/committee"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// claim is one host's claim, from its posting to its final outcome.
+type claim struct {
+	host  protocol.Key
+	score uint64
+	root  [32]byte
+	posts int
+	// index is its place in the sealed list.
+	index uint32
+
+	openedAt int64
+	outputs  []byte
+	brief    *protocol.Brief
+	check    uint32
+
+	// panels are its two committees. Either is nil until it sits.
+	panels   [2]*panel
+	calledAt int64
+	// rerunAt is when keepers stop leaving it to the committees; 0 until it is escalated.
+	rerunAt int64
+
+	evidence
+	verdict, resolution *pb.Fact
+}
+
+func (c *claim) opened() bool { return c.brief != nil }
+
+// outcome returns the claim's final outcome, or OUTCOME_UNSPECIFIED while it is open.
+func (c *claim) outcome() pb.Outcome {
+	if c.verdict.GetOutcome() == pb.Outcome_OUTCOME_UNDECIDED {
+		return c.resolution.GetOutcome()
+	}
+	return c.verdict.GetOutcome()
+}
+
+func (c *claim) closed() bool { return c.outcome() != pb.Outcome_OUTCOME_UNSPECIFIED }
+
+func (l *Ledger) beginWork(challenge []byte) {
+	e := l.epoch
+	e.summary.Challenge, e.summary.WorkAt, e.summary.SealAt = challenge, l.now, l.now+e.params().GetWorkMs()
+	e.clock = clock{sealAt: e.summary.GetSealAt()}
+	l.enter(pb.Phase_PHASE_WORK)
+}
+
+// restartWork gives up a work phase that an outage spoiled, and refunds its claims.
+func (l *Ledger) restartWork() {
+	e := l.epoch
+	for key := range e.claims {
+		l.bank.byKey[key].stake(0)
+	}
+	clear(e.claims)
+	e.counts().Claims = 0
+	e.summary.Attempt++
+	e.summary.Challenge, e.summary.WorkAt, e.summary.SealAt = nil, 0, 0
+	l.enter(pb.Phase_PHASE_CHALLENGE)
+}
+
+func (l *Ledger) planClaim(posted *pb.Claim) (plan, error) {
+	e, key := l.epoch, protocol.Key(posted.GetHost())
+	if err := l.needWork(posted); err != nil {
+		return plan{}, err
+	}
+	c := e.claims[key]
+	switch {
+	case c == nil:
+		c = &claim{host: key}
+	case c.is(posted.GetScore(), posted.GetRoot()):
+		return plan{}, nil
+	case posted.GetScore() <= c.score:
+		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", c.score)
+	case c.posts >= protocol.MaxRaises:
+		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in an epoch; the score of %d stands", protocol.MaxRaises, c.score)
+	}
+	a, stake := l.bank.byKey[key], protocol.Stake(e.params(), posted.GetScore())
+	var funds uint64
+	if a != nil {
+		funds = a.balance + a.staked
+	}
+	if funds < stake {
+		return plan{}, pb.Refuse(pb.Reason_REASON_UNFUNDED, "a score of %d needs %d for fee and bond, and this key has %d; ask the operator for credit", posted.GetScore(), stake, funds)
+	}
+	return plan{change: func() {
+		a.stake(stake)
+		c.score, c.root = posted.GetScore(), [32]byte(posted.GetRoot())
+		c.posts++
+		e.claims[key] = c
+		e.counts().Claims = uint32(len(e.claims))
+	}}, nil
+}
+
+func (c *claim) is(score uint64, root []byte) bool {
+	return c.score == score && bytes.Equal(c.root[:], root)
+}
+
+// needWork refuses a claim that is not for the work phase now running.
+func (l *Ledger) needWork(posted *pb.Claim) error {
+	if err := l.needEpoch(posted.GetEpoch()); err != nil {
+		return err
+	}
+	switch e := l.epoch; {
+	case e.Phase() < pb.Phase_PHASE_WORK:
+		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "epoch %d has no challenge yet", e.Number())
+	case e.Phase() > pb.Phase_PHASE_WORK:
+		return pb.Refuse(pb.Reason_REASON_TOO_LATE, "epoch %d is sealed, so its claims cannot change", e.Number())
+	case !bytes.Equal(posted.GetChallenge(), e.summary.GetChallenge()):
+		return pb.Refuse(pb.Reason_REASON_DRIFTED, "the claim is not for the current challenge; fetch that and work on it")
+	case posted.GetScore() < e.params().GetMinScore():
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "the minimum score is %d, and the claim is for %d", e.params().GetMinScore(), posted.GetScore())
+	}
+	return nil
+}
+
+func (l *Ledger) planOpening(o *pb.Opening) (plan, error) {
+	if err := l.needSeal(o.GetEpoch(), o.GetSealId()); err != nil {
+		return plan{}, err
+	}
+	c := l.epoch.claims[protocol.Key(o.GetHost())]
+	switch {
+	case c == nil:
+		return plan{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no claim in the snapshot of epoch %d", o.GetEpoch())
+	case !c.is(o.GetScore(), o.GetRoot()):
+		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "the sealed claim has score %d and root %x; open that one", c.score, c.root)
+	case c.opened():
+		return plan{}, nil
+	case c.closed():
+		return plan{}, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the claim stayed unopened for too long, and is abandoned")
+	}
+	return plan{change: func() { l.open(c, o.GetOutputs()) }}, nil
+}
+
+func (l *Ledger) open(c *claim, outputs []byte) {
+	e := l.epoch
+	c.openedAt, c.outputs = l.now, bytes.Clone(outputs)
+	c.brief = protocol.NewBrief(c.index, c.host, c.score, outputs)
+	c.check = c.brief.Check()
+	e.counts().Opened++
+	if !e.clock.pastMidpoint {
+		e.seat(c, protocol.FirstRound)
+		e.counts().Slots += committee.Slots
+	}
+	l.review(c)
+}

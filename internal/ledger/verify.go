@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// Verified is a command whose signature and proof have been checked.
+type Verified struct{ cmd *pb.Command }
+
+// Command returns the command.
+func (v Verified) Command() *pb.Command { return v.cmd }
+
+// Verify does the costly checks on a command, which need no state. Rulings and
+// shares come only from keepers, so they carry no signature of their own.
+func Verify(network *pb.Network, cmd *pb.Command) (Verified, error) {
+	err := checkShape(cmd)
+	if err != nil {
+		return Verified{}, err
+	}
+	id := protocol.NetworkID(network)
+	switch kind := cmd.GetKind().(type) {
+	case *pb.Command_Claim:
+		err = protocol.CheckSignature(kind.Claim.GetHost(), protocol.ClaimHash(id, kind.Claim), kind.Claim.GetSignature())
+	case *pb.Command_Opening:
+		err = verifyOpening(id, kind.Opening)
+	case *pb.Command_Ballot:
+		err = protocol.CheckSignature(kind.Ballot.GetValidator(), protocol.BallotHash(id, kind.Ballot), kind.Ballot.GetSignature())
+	case *pb.Command_Order:
+		err = protocol.CheckSignature(network.GetOperatorKey(), protocol.OrderHash(id, kind.Order), kind.Order.GetSignature())
+	}
+	if err != nil {
+		return Verified{}, err
+	}
+	return Verified{cmd}, nil
+}
+
+func verifyOpening(network []byte, o *pb.Opening) error {
+	if err := protocol.CheckSignature(o.GetHost(), protocol.OpeningHash(network, o), o.GetSignature()); err != nil {
+		return err
+	}
+	picks := puzzle.Pick(o.GetSealId(), o.GetHost(), o.GetScore())
+	if err := puzzle.Verify(o.GetRoot(), o.GetScore(), picks, o.GetOutputs(), o.GetProof()); err != nil {
+		return pb.Refuse(pb.Reason_REASON_BAD_PROOF, "the outputs are not the ones that the claim committed to: %v", err)
+	}
+	return nil
+}
+
+// checkShape refuses a command whose sizes are wrong, so that the rules can rely on them.
+func checkShape(cmd *pb.Command) error {
+	switch kind := cmd.GetKind().(type) {
+	case *pb.Command_Claim:
+		return checkCommitment(kind.Claim.GetHost(), kind.Claim.GetScore(), kind.Claim.GetRoot())
+	case *pb.Command_Opening:
+		o := kind.Opening
+		if len(o.GetOutputs()) != puzzle.Samples*puzzle.OutputSize || len(o.GetProof()) > puzzle.MaxProofSize {
+			return malformed("an opening has %d bytes of outputs and at most %d of proof", puzzle.Samples*puzzle.OutputSize, puzzle.MaxProofSize)
+		}
+		return checkCommitment(o.GetHost(), o.GetScore(), o.GetRoot())
+	case *pb.Command_Ballot:
+		return checkBallotShape(kind.Ballot)
+	case *pb.Command_Ruling:
+		r := kind.Ruling
+		if from, to := samplesOf(r.GetScope(), r.GetSample()); int(r.GetSample()) < from || int(r.GetSample()) >= min(to, puzzle.Samples) {
+			return malformed("sample %d is outside the ruling's scope", r.GetSample())
+		}
+		return nil
+	case *pb.Command_Share:
+		return nil
+	case *pb.Command_Order:
+		return checkOrderShape(kind.Order)
+	}
+	return malformed("the command is empty")
+}
+
+func checkCommitment(host []byte, score uint64, root []byte) error {
+	if len(root) != sha256.Size {
+		return malformed("a root has %d bytes, not %d", sha256.Size, len(root))
+	}
+	if score == 0 || score > puzzle.MaxScore {
+		return malformed("a score is from 1 to %d, not %d", uint64(puzzle.MaxScore), score)
+	}
+	return checkKey(host)
+}
+
+func checkBallotShape(b *pb.Ballot) error {
+	votes := len(b.GetClaims())
+	switch {
+	case votes == 0:
+		return malformed("the ballot is empty")
+	case votes > protocol.MaxVotes:
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "a ballot holds at most %d votes, not %d; split it", protocol.MaxVotes, votes)
+	case len(b.GetChoices()) != votes || len(b.GetChecks()) != votes:
+		return malformed("the ballot has %d claims, %d choices and %d checks; they must be as many", votes, len(b.GetChoices()), len(b.GetChecks()))
+	}
+	return cmp.Or(checkRound(b.GetRound()), checkKey(b.GetValidator()))
+}
+
+func checkRound(round uint32) error {
+	if round != protocol.FirstRound && round != protocol.SecondRound {
+		return malformed("the round is 1 or 2, not %d", round)
+	}
+	return nil
+}
+
+func checkKey(key []byte) error {
+	if len(key) != ed25519.PublicKeySize {
+		return malformed("a host's key has %d bytes, not %d", ed25519.PublicKeySize, len(key))
+	}
+	return nil
+}
+
+func malformed(format string, args ...any) error {
+	return pb.Refuse(pb.Reason_REASON_MALFORMED, format, args...)
+}
