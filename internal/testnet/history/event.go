@@ -1,0 +1,63 @@
+package history
+
+import (
+	"runtime"
+	"slices"
+	"syscall"
+
+	"kestrelgrid.example/assay/internal/canon"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// EndUs returns when the event ended.
+func (x *Event) EndUs() int64 { return x.GetAtUs() + x.GetTookUs() }
+
+// OK reports whether the call succeeded.
+func (x *Event) OK() bool { return x.GetRefusal() == pb.Reason_REASON_UNSPECIFIED }
+
+// Absent reports whether a keeper answered that what was asked for does not
+// exist yet.
+func (x *Event) Absent() bool {
+	r := x.GetRefusal()
+	return r == pb.Reason_REASON_NOT_SEALED || r == pb.Reason_REASON_TOO_EARLY || r == pb.Reason_REASON_NOT_FOUND
+}
+
+// BehaviourIn returns what the host does in an epoch: "" if it is honest then.
+func (x *Role) BehaviourIn(epoch uint64) string {
+	if len(x.GetEpochs()) == 0 || slices.Contains(x.GetEpochs(), epoch) {
+		return x.GetBehaviour()
+	}
+	return ""
+}
+
+// MembersHash returns the value of [CommitteeRead.Members] for a committee.
+func MembersHash(keys [][]byte) []byte {
+	f := canon.New("history-members")
+	for _, key := range keys {
+		f = f.Bytes(key)
+	}
+	return f.Sum()
+}
+
+// ShortChallenge returns the value of [Claimed.Challenge] for a challenge.
+func ShortChallenge(challenge []byte) []byte { return challenge[:min(8, len(challenge))] }
+
+func refusalOf(err error) pb.Reason {
+	reason := pb.ReasonOf(err)
+	if err != nil && reason == pb.Reason_REASON_UNSPECIFIED {
+		return pb.Reason_REASON_UNAVAILABLE
+	}
+	return reason
+}
+
+func usage() *End {
+	var u syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &u) != nil {
+		return &End{}
+	}
+	rss := uint64(u.Maxrss)
+	if runtime.GOOS != "darwin" { // only macOS counts in bytes
+		rss *= 1024
+	}
+	return &End{PeakRssBytes: rss, CpuUs: (u.Utime.Nano() + u.Stime.Nano()) / 1000}
+}

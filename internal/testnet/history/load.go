@@ -1,0 +1,53 @@
+package history
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Load reads and merges every history file in dir.
+func Load(dir string) (*History, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, fmt.Errorf("read the history: %w", err)
+	}
+	files := make([]File, len(entries))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, entry := range entries {
+		if strings.HasSuffix(entry.Name(), suffix) {
+			group.Go(func() error { return files[i].read(filepath.Join(dir, entry.Name())) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	h, err := Merge(files)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return h, nil
+}
+
+// File is the events of one run of one process.
+type File struct {
+	Name   string
+	Events []*Event
+}
+
+func (f *File) read(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("read the history: %w", err)
+	}
+	f.Name = filepath.Base(path)
+	if f.Events, err = Decode(data); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}

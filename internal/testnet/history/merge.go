@@ -1,0 +1,189 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Bounds on what a file can make a reader allocate.
+const (
+	maxEpochs = 1 << 20
+	maxHosts  = 1 << 24
+)
+
+// History is all that a run's clients saw.
+type History struct {
+	Network *pb.Network
+	// Hosts is the size of the scenario's population.
+	Hosts int
+	// Roles holds every host that left a history, by its index.
+	Roles     map[uint32]*Role
+	Processes []Process
+	// Epochs holds each of the scenario's epochs, from 1. Events of later ones are dropped.
+	Epochs []*Epoch
+	Events int
+}
+
+// Process is one run of one process.
+type Process struct {
+	Name string
+	// PlaysHosts is false for an observer.
+	PlaysHosts bool
+	// End is nil if it was killed.
+	End *End
+}
+
+// Epoch holds one epoch's events by kind, each in the order of its file.
+type Epoch struct {
+	Number                  uint64
+	Claims, Openings, Seats []*Event
+	Ballots                 []*Ballot
+	Checks, Samples         uint64
+	// Observers are kept apart because their clocks cannot be compared.
+	Observers []*Observed
+}
+
+// Ballot is a ballot and what came of it.
+type Ballot struct {
+	*Sent
+	Host uint32
+	// Receipt is nil if the ballot was refused or never answered.
+	Receipt *Answer
+	Refusal pb.Reason
+	TookUs  int64
+}
+
+// Observed is what one observer saw of one epoch.
+type Observed struct {
+	Streamed, VerdictReads, CommitteeReads, EpochReads, Readbacks []*Event
+	// Results holds host records by the digest in their readbacks.
+	Results map[string][]*pb.HostRecord
+}
+
+// Merge joins the files of one run. It refuses files of different runs.
+func Merge(files []File) (*History, error) {
+	h := &History{Roles: map[uint32]*Role{}}
+	for _, f := range files {
+		if len(f.Events) == 0 {
+			continue
+		}
+		if err := h.add(f.Events); err != nil {
+			return nil, fmt.Errorf("%s: %w", f.Name, err)
+		}
+	}
+	if h.Network == nil {
+		return nil, errors.New("there are no history files")
+	}
+	return h, nil
+}
+
+func (h *History) begin(start *Start) error {
+	if start.GetNetwork() == nil || start.GetEpochs() == 0 || start.GetEpochs() > maxEpochs || start.GetHosts() > maxHosts {
+		return errors.New("it does not begin by naming its run")
+	}
+	if h.Network == nil {
+		h.Network, h.Hosts = start.GetNetwork(), int(start.GetHosts())
+		for n := range start.GetEpochs() {
+			h.Epochs = append(h.Epochs, &Epoch{Number: n + 1})
+		}
+	}
+	if !bytes.Equal(protocol.NetworkID(h.Network), protocol.NetworkID(start.GetNetwork())) ||
+		uint64(len(h.Epochs)) != start.GetEpochs() || h.Hosts != int(start.GetHosts()) {
+		return errors.New("it is from another network or scenario than the files before it")
+	}
+	return nil
+}
+
+func (h *History) add(events []*Event) error {
+	if err := h.begin(events[0].GetStart()); err != nil {
+		return err
+	}
+	h.Events += len(events)
+	process := Process{Name: events[0].GetStart().GetProcess()}
+	file := sorter{waiting: map[uint64]*Ballot{}, observed: map[*Epoch]*Observed{}}
+	for _, e := range events[1:] {
+		switch {
+		case e.GetRole() != nil:
+			h.Roles[e.GetHost()], process.PlaysHosts = e.GetRole(), true
+		case e.GetEnd() != nil:
+			process.End = e.GetEnd()
+		case e.GetEpoch()-1 < uint64(len(h.Epochs)):
+			if err := file.add(h.Epochs[e.GetEpoch()-1], e); err != nil {
+				return err
+			}
+		}
+	}
+	h.Processes = append(h.Processes, process)
+	return nil
+}
+
+// sorter files one process's events under their epochs.
+type sorter struct {
+	waiting  map[uint64]*Ballot
+	observed map[*Epoch]*Observed
+}
+
+func (s sorter) add(epoch *Epoch, e *Event) error {
+	switch kind := e.GetKind().(type) {
+	case *Event_Sent:
+		if len(kind.Sent.GetClaims()) != len(kind.Sent.GetChoices()) {
+			return fmt.Errorf("ballot %d has not one choice for each claim", kind.Sent.GetId())
+		}
+		b := &Ballot{Sent: kind.Sent, Host: e.GetHost()}
+		s.waiting[b.GetId()], epoch.Ballots = b, append(epoch.Ballots, b)
+	case *Event_Answer:
+		return s.answer(e)
+	case *Event_Claimed:
+		epoch.Claims = append(epoch.Claims, e)
+	case *Event_Opened:
+		epoch.Openings = append(epoch.Openings, e)
+	case *Event_Seated:
+		epoch.Seats = append(epoch.Seats, e)
+	case *Event_Effort:
+		epoch.Checks += kind.Effort.GetChecks()
+		epoch.Samples += kind.Effort.GetSamples()
+	default:
+		if s.observed[epoch] == nil {
+			s.observed[epoch] = &Observed{Results: map[string][]*pb.HostRecord{}}
+			epoch.Observers = append(epoch.Observers, s.observed[epoch])
+		}
+		s.observed[epoch].add(e)
+	}
+	return nil
+}
+
+func (s sorter) answer(e *Event) error {
+	id := e.GetAnswer().GetId()
+	b := s.waiting[id]
+	if b == nil {
+		return fmt.Errorf("ballot %d is answered but was not sent", id)
+	}
+	delete(s.waiting, id)
+	b.Refusal, b.TookUs = e.GetRefusal(), e.GetTookUs()
+	if e.OK() {
+		b.Receipt = e.GetAnswer()
+	}
+	return nil
+}
+
+func (o *Observed) add(e *Event) {
+	switch kind := e.GetKind().(type) {
+	case *Event_Streamed:
+		o.Streamed = append(o.Streamed, e)
+	case *Event_VerdictRead:
+		o.VerdictReads = append(o.VerdictReads, e)
+	case *Event_CommitteeRead:
+		o.CommitteeReads = append(o.CommitteeReads, e)
+	case *Event_EpochRead:
+		o.EpochReads = append(o.EpochReads, e)
+	case *Event_Readback:
+		o.Readbacks = append(o.Readbacks, e)
+	case *Event_Results:
+		digest := string(kind.Results.GetDigest())
+		o.Results[digest] = append(o.Results[digest], kind.Results.GetHosts()...)
+	}
+}

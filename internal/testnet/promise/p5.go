@@ -1,0 +1,80 @@
+package promise
+
+import (
+	"bytes"
+
+	"kestrelgrid.example/assay/internal/testnet/history"
+)
+
+// acknowledgedMeansDurable checks P5: whatever failed afterwards, every vote
+// that a receipt counted is on the final record, and so is every claim and
+// opening that was acknowledged.
+func acknowledgedMeansDurable(r *run, result *Result) {
+	for rec := range r.settled(result) {
+		checkVotesKept(r, rec, result)
+		checkPostsKept(r, rec, result)
+	}
+	if missing := r.Hosts - len(r.Roles); missing > 0 {
+		result.unproven("%d of the %d hosts left no history", missing, r.Hosts)
+	}
+}
+
+func checkVotesKept(r *run, rec *record, result *Result) {
+	answered := 0
+	for _, b := range rec.Ballots {
+		if b.Receipt == nil {
+			continue
+		}
+		if answered++; len(b.Receipt.GetFates()) != len(b.GetClaims()) {
+			result.broken(rec.Number, "a receipt gives %d fates for %d votes", len(b.Receipt.GetFates()), len(b.GetClaims()))
+		}
+	}
+	if answered == 0 && rec.summary.GetCounts().GetSlotsVoted() > 0 {
+		result.unproven("epoch %d has votes on the record, but no host kept a receipt", rec.Number)
+	}
+	for s := range rec.sittings() {
+		for _, m := range s.members {
+			for _, v := range m.votes {
+				// A counted vote with no slot is for P2 to report.
+				if !v.counted() || m.slots == 0 {
+					continue
+				}
+				if result.Checked++; v.mark() != m.mark {
+					result.broken(rec.Number, "%v: the vote of %s was acknowledged at log index %d, and is not on the record",
+						s, r.voter(rec, m), v.ballot.Receipt.GetIndex())
+				}
+			}
+		}
+	}
+}
+
+func checkPostsKept(r *run, rec *record, result *Result) {
+	challenge := history.ShortChallenge(rec.summary.GetChallenge())
+	displaced := int(rec.summary.GetCounts().GetDisplaced())
+	gone := map[uint32]bool{}
+	for _, e := range rec.Claims {
+		// A restart of the work phase drops the claims made under the old challenge.
+		if !e.OK() || !bytes.Equal(e.GetClaimed().GetChallenge(), challenge) {
+			continue
+		}
+		result.Checked++
+		key := r.Roles[e.GetHost()].GetKey()
+		claim := rec.hosts[string(key)].GetClaim()
+		if claim == nil {
+			gone[e.GetHost()] = true
+		}
+		if claim.GetScore() < e.GetClaimed().GetScore() && (claim != nil || len(gone) > displaced) {
+			result.broken(rec.Number, "the claim of %s for %d was acknowledged, and the record has %d",
+				r.label(key), e.GetClaimed().GetScore(), claim.GetScore())
+		}
+	}
+	for _, e := range rec.Openings {
+		if !e.OK() {
+			continue
+		}
+		key := r.Roles[e.GetHost()].GetKey()
+		if result.Checked++; rec.hosts[string(key)].GetClaim().GetOpenedAt() == 0 {
+			result.broken(rec.Number, "the opening of %s was acknowledged, and is not on the record", r.label(key))
+		}
+	}
+}

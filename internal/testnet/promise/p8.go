@@ -1,0 +1,33 @@
+package promise
+
+import (
+	"kestrelgrid.example/assay/internal/testnet/history"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// rightOutcomes checks P8 against the work that each host really did: no claim
+// overstated by a tenth or more is accepted, and no claim that was worked for
+// is failed, rejected or ruled false.
+func rightOutcomes(r *run, result *Result) {
+	for rec := range r.settled(result) {
+		for _, h := range rec.claims {
+			role, c := r.roles[string(h.GetKey())], h.GetClaim()
+			if role == nil {
+				result.unproven("epoch %d has a claim by %s, which left no history", rec.Number, r.label(h.GetKey()))
+				continue
+			}
+			result.Checked++
+			outcome := history.Closing(c).GetOutcome()
+			condemned := c.GetRuledFalse() || outcome == pb.Outcome_OUTCOME_FAILED || outcome == pb.Outcome_OUTCOME_REJECTED
+			switch {
+			case c.GetScore() <= role.GetUnits() && condemned:
+				result.broken(rec.Number, "the honest claim of %s has %v (ruled false: %t)", role.GetName(), outcome, c.GetRuledFalse())
+			case 10*c.GetScore() >= 11*role.GetUnits() && history.Accepted(c):
+				result.broken(rec.Number, "%s did %d units and claimed %d, and has %v", role.GetName(), role.GetUnits(), c.GetScore(), outcome)
+			}
+		}
+	}
+	if result.Checked == 0 {
+		result.unproven("no claim was sealed")
+	}
+}
