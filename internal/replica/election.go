@@ -189,6 +189,10 @@ func (n *Node) checkLeadership() {
 		return
 	}
 	n.cfg.Logger.Warn("resigning as leader", "has_quorum", followed, "disk_stalled", stalled)
+	n.resign()
+}
+
+func (n *Node) resign() {
 	// The first check marks every follower silent, and the second acts on it.
 	for range 2 {
 		n.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})

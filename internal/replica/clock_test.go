@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// expectTrueStamp commits through a keeper and compares the stamp with true
+// time. The slack is for whole milliseconds and uneven trips.
+func (c *cluster) expectTrueStamp(via uint64) {
+	c.Helper()
+	const slackMs = 3
+	from := epochMs + c.nowMs
+	if stamp := c.commit(via).Stamp; stamp < from-slackMs || stamp > epochMs+c.nowMs+slackMs {
+		c.Errorf("the stamp is off by %d ms", stamp-from)
+	}
+}
+
+func TestOneWrongClockMovesNothing(t *testing.T) {
+	for _, size := range []struct{ keepers, up int }{{5, 5}, {5, 4}, {5, 3}, {3, 3}, {3, 2}} {
+		for _, wrong := range []uint64{1, 2} { // the leader, and a follower
+			t.Run(fmt.Sprintf("keeper %d of %v", wrong, size), func(t *testing.T) {
+				c := running(t, size.keepers)
+				c.delayMs = 75
+				c.stop(c.ids[size.up:]...)
+				c.run(5 * time.Second)
+				c.commit(1)
+				for _, skew := range []int64{90_000, -90_000, 0} {
+					c.keepers[wrong].skewMs = skew
+					for range 20 {
+						c.expectTrueStamp(1)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestStampsNeverGoBackAcrossLeadersAndRestarts(t *testing.T) {
+	c := running(t, 3)
+	first := c.commit(1)
+	c.run(time.Second)
+	c.keepers[2].Compact(c.keepers[2].journal.snapshot())
+	c.run(time.Second)
+	for _, k := range c.keepers {
+		k.skewMs = -60_000
+	}
+	for _, leader := range c.ids {
+		c.start(c.ids...)
+		c.settle()
+		c.campaign(leader)
+		if stamp := c.commit(leader).Stamp; stamp != first.Stamp {
+			t.Errorf("under keeper %d time moved by %d ms", leader, stamp-first.Stamp)
+		}
+	}
+}
+
+func TestBeatsThatWaitedOutAPauseDoNotTurnTimeBack(t *testing.T) {
+	c := running(t, 5)
+	c.run(time.Second)
+	k := c.keepers[1]
+	k.paused = true
+	c.run(400 * time.Millisecond)
+	for _, id := range c.ids[1:] { // the whole cluster is frozen, so keeper 1 still leads
+		c.keepers[id].paused = true
+	}
+	c.run(20 * time.Second)
+	k.paused = false
+	c.run(time.Millisecond)
+	if now, agreed := k.readClocks(); agreed || now < epochMs+c.nowMs-3 {
+		t.Errorf("the time is off by %d ms, and agreed is %v", now-epochMs-c.nowMs, agreed)
+	}
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestTheLeaderStaysThroughLongTripsAndStalls(t *testing.T) {
+	c := newCluster(t, 5, 1)
+	c.delayMs = 75
+	c.settle()
+	term := c.keepers[1].Status().Term
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range 100 {
+		k := c.keepers[c.ids[rng.IntN(5)]]
+		k.paused = true
+		c.run(300 * time.Millisecond)
+		k.paused = false
+		c.run(100 * time.Millisecond)
+	}
+	if s := c.keepers[1].Status(); s.Term != term {
+		t.Errorf("term %d became %d", term, s.Term)
+	}
+}
+
+func TestAKeeperThatWasCutOffDoesNotDeposeTheLeader(t *testing.T) {
+	c := running(t, 5)
+	term := c.keepers[1].Status().Term
+	c.divert = func(m Message) bool { return m.From == 1 && m.To == 2 }
+	c.run(10 * time.Second)
+	c.divert = nil
+	c.commit(2)
+	if s := c.keepers[2].Status(); s.Term != term || s.Leader != 1 {
+		t.Errorf("keeper 2 has %+v", s)
+	}
+}
+
+func TestALeaderThatCannotHearIsReplaced(t *testing.T) {
+	c := running(t, 5)
+	c.divert = func(m Message) bool { return m.To == 1 }
+	if c.commit(2); c.leads(1) {
+		t.Error("keeper 1 still leads")
+	}
+}
+
+// BenchmarkOutage reports how long, in virtual time, five keepers take to
+// commit again after a fault.
+func BenchmarkOutage(b *testing.B) {
+	for _, fault := range []struct {
+		name   string
+		strike func(c *cluster, leader, follower uint64)
+	}{
+		{"none", func(*cluster, uint64, uint64) {}},
+		{"leader-dies", func(c *cluster, leader, _ uint64) { c.stop(leader) }},
+		{"leader-restarts", func(c *cluster, leader, _ uint64) { c.start(leader) }},
+		{"follower-rejoins", func(c *cluster, _, follower uint64) { c.start(follower); c.settle() }},
+		{"power-cut", func(c *cluster, _, _ uint64) { c.start(c.ids...) }},
+	} {
+		for _, tripMs := range []int64{2, 150} {
+			b.Run(fmt.Sprintf("%s/trip=%dms", fault.name, tripMs), func(b *testing.B) {
+				var outages []int64
+				for seed := uint64(0); b.Loop(); seed++ {
+					c := newCluster(b, 5, seed)
+					c.delayMs = tripMs / 2
+					c.settle()
+					c.run(time.Duration(1000+c.rand.IntN(200)) * time.Millisecond)
+					leader := c.keepers[1].Leader()
+					follower := (leader+c.rand.Uint64N(4))%5 + 1
+					start := c.nowMs
+					fault.strike(c, leader, follower)
+					c.commit(follower)
+					outages = append(outages, c.nowMs-start)
+				}
+				slices.Sort(outages)
+				b.ReportMetric(float64(outages[len(outages)/2]), "median-ms")
+				b.ReportMetric(float64(outages[len(outages)-1]), "max-ms")
+			})
+		}
+	}
+}

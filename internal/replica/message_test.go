@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// traffic returns one encoded message of each sort that a cluster sends,
+// readdressed from keeper 1 to keeper 2.
+func traffic(t testing.TB) (samples [][]byte) {
+	c := newCluster(t, 3, 1)
+	seen := map[[2]int]bool{}
+	c.divert = func(m Message) bool {
+		if sort := [2]int{int(m.kind), int(m.raft.GetType())}; !seen[sort] {
+			seen[sort] = true
+			m = must(DecodeMessage(m.From, m.To, must(m.Encode())))
+			if m.raft != nil {
+				m.raft.From, m.raft.To = new(uint64(1)), new(uint64(2))
+			}
+			samples = append(samples, must(m.Encode()))
+		}
+		return false
+	}
+	c.settle()
+	c.commit(2)
+	must(c.keepers[2].Read())
+	must(c.keepers[2].ChangeMembers([]uint64{2, 3}))
+	c.wipe(3)
+	c.run(3 * time.Second)
+	return samples
+}
+
+func TestDecodeRefusesForeignMessages(t *testing.T) {
+	for _, data := range traffic(t) {
+		if m := must(DecodeMessage(1, 2, data)); m.kind == kindRaft {
+			if _, err := DecodeMessage(3, 2, data); err == nil {
+				t.Errorf("accepted keeper 1's %v from keeper 3", m.raft.GetType())
+			}
+		}
+		data[0]++
+		if _, err := DecodeMessage(1, 2, data); err == nil {
+			t.Error("accepted an unknown version")
+		}
+	}
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	for _, data := range traffic(f) {
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, err := DecodeMessage(1, 2, data)
+		if err != nil {
+			return
+		}
+		again, err := DecodeMessage(1, 2, must(m.Encode()))
+		if err != nil || again.kind != m.kind || again.beat != m.beat || again.raft.GetType() != m.raft.GetType() {
+			t.Errorf("%+v came back as %+v: %v", m, again, err)
+		}
+	})
+}
+
+func FuzzStoredEntry(f *testing.F) {
+	for _, format := range []byte{formatProposal, formatRejoin, formatSnapshot} {
+		f.Add(frame(format, 7, []byte("payload")))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		e := &pb.Entry{Data: data}
+		entry, proposal := proposalOf(e)
+		if proposal && (checkFormat(e) != nil || string(frame(formatProposal, uint64(entry.Stamp), entry.Data)) != string(data)) {
+			t.Errorf("%x was read as %+v", data, entry)
+		}
+		if stamp, state, err := decodeSnapshot(data); err == nil && string(frame(formatSnapshot, uint64(stamp), state)) != string(data) {
+			t.Errorf("%x was read as %d and %x", data, stamp, state)
+		}
+	})
+}
