@@ -46,7 +46,7 @@ than the table, so its committees differ from these.`,
 		if err != nil {
 			return err
 		}
-		claim, found := table.Find([]byte(*participant))
+		claim, found := table.Find([]byte(weights.Name(*participant)))
 		if !found {
 			return fmt.Errorf("--participant %q is not a name in %s", *participant, *path)
 		}

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // A record is the text of one row's cells. A missing cell is empty.
@@ -18,7 +20,7 @@ type record struct {
 }
 
 func (r record) parse() (row Row, err error) {
-	row.Name = r.name
+	row.Name = Name(r.name)
 	if err := checkName(r.name); err != nil {
 		return Row{}, fmt.Errorf("name %.80q %w", r.name, err)
 	}
@@ -41,6 +43,10 @@ func (r record) parse() (row Row, err error) {
 	}
 	return row, nil
 }
+
+// Name returns a name as Read spells it. Systems store accents in different
+// ways, and the bytes of a name decide its place in the table.
+func Name(text string) string { return norm.NFC.String(text) }
 
 func checkName(name string) error {
 	switch {
@@ -85,7 +91,7 @@ func parseWhole(text string) (uint64, error) {
 	case ambiguousNumber.MatchString(text):
 		return 0, errors.New("could be thousands or a decimal: " + fix)
 	case scientificNumber.MatchString(text):
-		return 0, errors.New("is in scientific notation, which drops digits: " + fix)
+		return 0, errors.New("is in scientific notation, which can drop digits: " + fix)
 	}
 	return 0, errors.New("is not a whole number")
 }

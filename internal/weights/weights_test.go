@@ -28,6 +28,7 @@ func TestSavedFormsGiveTheSameRows(t *testing.T) {
 		"UTF-16 with tabs":   utf16,
 		"Windows line ends":  strings.ReplaceAll(plain, "\n", "\r\n"),
 		"old Mac line ends":  strings.ReplaceAll(plain, "\n", "\r"),
+		"separate accents":   strings.ReplaceAll(plain, "ë", "e\u0308"),
 		"semicolons":         "sep=;\nname;weight\nzoë;1.234.567\nbob;20,00\n",
 		"title and blanks":   "Hosts on 19\" racks,\n,\nname,weight\n\nzoë,1234567\n,\nbob,20\n \n",
 		"spaces and quotes":  " Name , \"WEIGHT\"\n\"zoë\", \"1,234,567.00\"\n bob\u00a0, 20.0 \n",
