@@ -5,15 +5,31 @@ package skew
 import (
 	"context"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const pollInterval = 20 * time.Millisecond
 
-// Set moves the clocks that follow path to offset from the machine's.
-func Set(path string, offset time.Duration) error {
-	return os.WriteFile(path, []byte(offset.String()), 0o600)
+// File sets the offset of the clocks that follow Path.
+type File struct {
+	Path string
+
+	mu     sync.Mutex
+	offset time.Duration
+}
+
+// Move adds to the offset.
+func (f *File) Move(by time.Duration) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.offset += by
+	draft := f.Path + ".draft"
+	if err := os.WriteFile(draft, []byte(f.offset.String()), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(draft, f.Path)
 }
 
 // Clock returns the machine's clock moved by the offset in the file at path,
@@ -24,7 +40,7 @@ func Clock(ctx context.Context, path string) func() time.Time {
 	}
 	var offset atomic.Int64
 	read := func() {
-		// A file that is missing or half written leaves the offset as it was.
+		// The file is missing until the first move.
 		text, _ := os.ReadFile(path)
 		if d, err := time.ParseDuration(string(text)); err == nil {
 			offset.Store(int64(d))

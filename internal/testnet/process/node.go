@@ -1,0 +1,133 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+)
+
+// Node is a program that should keep running, across the kills and pauses that
+// faults deal it. Faults may overlap: it runs only while none of them lasts.
+type Node struct {
+	Name    string
+	spec    Spec
+	crashed func(error)
+
+	mu      sync.Mutex
+	process *Process // nil while it is down
+	kills   int
+	pauses  int
+	usage   Usage
+}
+
+// StartNode starts a node. If it ever ends unasked, crashed is told why.
+func StartNode(name string, spec Spec, crashed func(error)) (*Node, error) {
+	n := &Node{Name: name, spec: spec, crashed: crashed}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n, n.start()
+}
+
+func (n *Node) start() error {
+	p, err := Start(n.spec)
+	if err != nil {
+		return fmt.Errorf("start %s: %w", n.Name, err)
+	}
+	n.process = p
+	go func() {
+		err := p.Wait(context.Background())
+		n.mu.Lock()
+		unasked := n.process == p
+		n.mu.Unlock()
+		if unasked {
+			n.crashed(errors.Join(fmt.Errorf("%s ended by itself", n.Name), err))
+		}
+	}()
+	return nil
+}
+
+// Ready waits until the node, which must be up, writes to its standard output.
+func (n *Node) Ready(ctx context.Context) error {
+	n.mu.Lock()
+	p := n.process
+	n.mu.Unlock()
+	if err := p.Ready(ctx); err != nil {
+		return fmt.Errorf("%s: %w", n.Name, err)
+	}
+	return nil
+}
+
+// Running reports whether the node is neither killed nor paused.
+func (n *Node) Running() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.kills == 0 && n.pauses == 0
+}
+
+// Kill crashes the node, and keeps it down until a matching Restart.
+func (n *Node) Kill() { n.end((*Process).Kill) }
+
+// Stop ends the node for good, by force once ctx ends, and returns the highest
+// peak of memory and the total CPU time of all its starts.
+func (n *Node) Stop(ctx context.Context) Usage {
+	return n.end(func(p *Process) { p.Stop(ctx) })
+}
+
+func (n *Node) end(how func(*Process)) Usage {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.kills++
+	if p := n.process; p != nil {
+		n.process = nil
+		how(p)
+		n.usage = n.usage.Plus(p.Usage())
+	}
+	return n.usage
+}
+
+// Restart undoes one Kill.
+func (n *Node) Restart() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.kills--; n.kills > 0 {
+		return nil
+	}
+	if err := n.start(); err != nil || n.pauses == 0 {
+		return err
+	}
+	return n.process.Pause()
+}
+
+// Pause freezes the node until a matching Resume.
+func (n *Node) Pause() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.pauses++; n.pauses > 1 || n.process == nil {
+		return nil
+	}
+	return n.process.Pause()
+}
+
+// Resume undoes one Pause.
+func (n *Node) Resume() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.pauses--; n.pauses > 0 || n.process == nil {
+		return nil
+	}
+	return n.process.Resume()
+}
+
+// Frozen calls do while the node can neither run nor be started, so that do has its files to itself.
+func (n *Node) Frozen(do func() error) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process == nil || n.pauses > 0 {
+		return do()
+	}
+	if err := n.process.Pause(); err != nil {
+		return err
+	}
+	return errors.Join(do(), n.process.Resume())
+}

@@ -1,0 +1,45 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// start must be called on a thread that lasts as long as the child.
+func start(cmd *exec.Cmd, nice int) error {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	// The system call answers with 20 minus the nice value.
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())
+	if err == nil {
+		err = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 20-priority+nice)
+	}
+	if err != nil {
+		return fmt.Errorf("lower the priority of %s: %w", cmd.Path, err)
+	}
+	return cmd.Start()
+}
+
+// awaitStop returns once every thread of a child has stopped, or it has ended.
+func awaitStop(pid int) {
+	var info unix.Siginfo
+	for {
+		if err := unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil); !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
+}
+
+// peakRSS avoids the figure that wait returns, which starts at the parent's size.
+func peakRSS(pid int) uint64 {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	status, _ := proc.NewStatus() // zero if it has just ended
+	return status.VmHWM
+}

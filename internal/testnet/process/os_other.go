@@ -1,0 +1,14 @@
+//go:build !linux
+
+package process
+
+import "os/exec"
+
+// Other systems have no signal on a parent's death and no /proc. A child there
+// keeps its parent's group and priority, and its memory is not measured.
+
+func start(cmd *exec.Cmd, _ int) error { return cmd.Start() }
+
+func awaitStop(int) {}
+
+func peakRSS(int) uint64 { return 0 }
