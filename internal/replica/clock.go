@@ -10,11 +10,17 @@ import (
 // clock, in milliseconds since any fixed moment before the start.
 type Clock func() (wallMs, monoMs int64)
 
+// MaxClockErrorMs bounds how far a stamp is from the right clocks. A reading
+// is off by at most half its round trip, and slower ones are ignored.
+const MaxClockErrorMs = 500
+
 const (
 	// freshMs is the greatest age at which a reading of a clock is used.
 	freshMs = 3000
-	// keepMs is how long a reading is preferred to one that travelled slower.
-	keepMs = 1000
+	// A reading gives way to one whose trip was slower by this part of its
+	// age, and to any at all after keepMs.
+	ageDivisor = 16
+	keepMs     = 2000
 )
 
 // peerClock follows another keeper's wall clock by the local monotonic one,
@@ -41,11 +47,11 @@ func (c *peerClock) echo(monoMs int64) int64 {
 // late votes as timely.
 func (c *peerClock) take(b beat, monoMs int64) {
 	c.heard, c.echoMs = true, b.sentMs-monoMs
-	if b.echoMs < 0 {
+	trip := max(monoMs-b.echoMs, 0)
+	if b.echoMs < 0 || trip > 2*MaxClockErrorMs {
 		return
 	}
-	trip := max(monoMs-b.echoMs, 0)
-	if !c.read || trip <= c.tripMs || b.echoMs-c.readMs > keepMs {
+	if age := b.echoMs - c.readMs; !c.read || trip <= c.tripMs+age/ageDivisor || age > keepMs {
 		c.read, c.tripMs, c.readMs = true, trip, monoMs-trip
 		c.offsetMs = b.wallMs + trip/2 - monoMs
 	}
@@ -55,17 +61,20 @@ func (c *peerClock) take(b beat, monoMs int64) {
 type recordTime struct {
 	known    bool
 	offsetMs int64
+	agreed   bool // at the last tick
 }
 
 // agree moves to the median. Between two middle readings it moves as little
-// as it can, so that even one wrong clock of two moves nothing.
-func (t *recordTime) agree(offsets []int64) {
+// as it can, so that even one wrong clock of two moves nothing. With no
+// earlier time to go by, the two must be close.
+func (t *recordTime) agree(offsets []int64) bool {
 	slices.Sort(offsets)
 	low, high := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
 	if !t.known {
-		t.known, t.offsetMs = true, low // time can go forward later, but never back
+		t.known, t.offsetMs = high-low <= MaxClockErrorMs, low
 	}
 	t.offsetMs = min(max(t.offsetMs, low), high)
+	return t.known
 }
 
 // readClocks estimates record time, and reports whether a majority of fresh
@@ -80,9 +89,7 @@ func (n *Node) readClocks() (nowMs int64, agreed bool) {
 			offsets = append(offsets, c.offsetMs)
 		}
 	}
-	if agreed = len(offsets) >= n.majority(); agreed {
-		n.time.agree(offsets)
-	}
+	agreed = len(offsets) >= n.majority() && n.time.agree(offsets)
 	if !n.time.known {
 		return wall, false
 	}

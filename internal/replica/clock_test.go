@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -71,4 +72,16 @@ func TestBeatsThatWaitedOutAPauseDoNotTurnTimeBack(t *testing.T) {
 	if now, agreed := k.readClocks(); agreed || now < epochMs+c.nowMs-3 {
 		t.Errorf("the time is off by %d ms, and agreed is %v", now-epochMs-c.nowMs, agreed)
 	}
+}
+
+func TestTwoClocksThatNeverAgreedStampNothing(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.keepers[2].skewMs = -90_000
+	c.settle()
+	c.expectStuck(1)
+	if waiting := c.keepers[1].Status().Waiting; !strings.Contains(waiting, "clock") {
+		t.Errorf("the status says %q", waiting)
+	}
+	c.keepers[2].skewMs = 0
+	c.expectTrueStamp(1)
 }

@@ -192,8 +192,8 @@ func (c *cluster) work(id uint64, k *member) {
 	}
 }
 
-// until runs until a condition holds, and returns how long that took.
-func (c *cluster) until(what string, done func() bool) time.Duration {
+// until runs until a condition holds, for at most 30 seconds.
+func (c *cluster) until(what string, done func() bool) {
 	c.Helper()
 	start := c.nowMs
 	for ; !done(); c.run(time.Millisecond) {
@@ -201,13 +201,12 @@ func (c *cluster) until(what string, done func() bool) time.Duration {
 			c.Fatalf("gave up waiting for %s", what)
 		}
 	}
-	return time.Duration(c.nowMs-start) * time.Millisecond
 }
 
 // settle runs until every running keeper has caught up under a leader.
-func (c *cluster) settle() time.Duration {
+func (c *cluster) settle() {
 	c.Helper()
-	return c.until("every keeper to catch up", func() bool {
+	c.until("every keeper to catch up", func() bool {
 		return !slices.ContainsFunc(c.ids, func(id uint64) bool {
 			k := c.keepers[id]
 			return k.Node != nil && (k.self.standing < current || k.leader == 0 || !c.leads(k.leader))
@@ -244,8 +243,9 @@ func (c *cluster) expectStuck(via uint64) {
 	}
 }
 
-// expectEverywhere heals the network and checks that an item survived.
-func (c *cluster) expectEverywhere(item string) {
+// expectSurvival heals the network and checks that every keeper has "x".
+func (c *cluster) expectSurvival() {
+	const item = "x"
 	c.Helper()
 	c.sides, c.divert = nil, nil
 	c.settle()

@@ -109,12 +109,12 @@ func (n *Node) changeRole(role raft.StateType, leader uint64) {
 	if leader != raft.None {
 		n.election.jitter = 0
 	}
-	switch {
-	case role == before:
-	case role == raft.StateCandidate:
+	switch role {
+	case before:
+	case raft.StateCandidate:
 		n.election.idle = 0
 		n.openPoll()
-	case role == raft.StateLeader:
+	case raft.StateLeader:
 		n.election.hearLeader(n.hard.GetTerm())
 		n.election.ledSince = n.ticks
 		for _, l := range n.links {

@@ -166,6 +166,7 @@ func (n *Node) Tick() {
 		if n.writing == 0 {
 			n.writtenTick = n.ticks
 		}
+		_, n.time.agreed = n.readClocks()
 		if n.ticks%beatTicks == 1 {
 			n.sendBeats()
 		}

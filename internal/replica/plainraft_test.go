@@ -71,7 +71,7 @@ func TestNodeKeepsTheCommittedEntry(t *testing.T) {
 		t.Errorf("keeper 1 applied %q and keeper 4 %q", c.applied(1), c.applied(4))
 	}
 	c.expectStuck(4)
-	c.expectEverywhere("x")
+	c.expectSurvival()
 }
 
 func TestPlainRaftHasTwoLeadersInOneTerm(t *testing.T) {

@@ -31,7 +31,7 @@ func TestARestartedKeeperDoesNotHelpADeposedLeaderCommit(t *testing.T) {
 	if out := c.keepers[1].out; out.ReadsDone >= read || out.ReadsFailed < read {
 		t.Errorf("the deposed leader's read ended as %+v", out)
 	}
-	c.expectEverywhere("x")
+	c.expectSurvival()
 }
 
 // Candidate 4 holds a vote that keeper 3 has forgotten, and needs one more.
@@ -65,7 +65,7 @@ func TestAForgottenVoteCannotFinishAnElection(t *testing.T) {
 	if !slices.Contains(c.applied(1), "x") || c.leads(4) {
 		t.Errorf("keeper 1 applied %q, and keeper 4 has %+v", c.applied(1), c.keepers[4].Status())
 	}
-	c.expectEverywhere("x")
+	c.expectSurvival()
 }
 
 // Keeper 2 wins a term, but its voters never hear from it. The cluster fails
@@ -103,7 +103,7 @@ func TestMessagesForAnEarlierRunAreIgnored(t *testing.T) {
 	c.divert = nil
 	c.wipe(3)
 	c.flying = append(c.flying, late...)
-	c.expectEverywhere("x")
+	c.expectSurvival()
 }
 
 func TestColdStartNeedsAMajorityPlusOneAndSurvivesARollback(t *testing.T) {
@@ -121,7 +121,7 @@ func TestColdStartNeedsAMajorityPlusOneAndSurvivesARollback(t *testing.T) {
 		t.Errorf("the status says %q", waiting)
 	}
 	c.start(2)
-	c.expectEverywhere("x")
+	c.expectSurvival()
 }
 
 func TestVouchingForAMajorityEndsTheWait(t *testing.T) {
@@ -132,7 +132,7 @@ func TestVouchingForAMajorityEndsTheWait(t *testing.T) {
 	must(0, errors.Join(c.keepers[3].Vouch(), c.keepers[4].Vouch()))
 	c.expectStuck(4)
 	must(0, c.keepers[5].Vouch())
-	c.expectEverywhere("x")
+	c.expectSurvival()
 }
 
 func TestWipedKeepersNeverFoundASecondRecord(t *testing.T) {
@@ -161,17 +161,17 @@ func TestAHalfFilledDiskStillCountsAsEmptyAfterARestart(t *testing.T) {
 	c.start(2, 3, 4, 5)
 	c.expectStuck(2)
 	c.start(1)
-	c.expectEverywhere("x")
+	c.expectSurvival()
 	c.stop(c.ids...)
 	c.start(2, 3, 4, 5)
-	c.expectEverywhere("x")
+	c.expectSurvival()
 }
 
 func TestALoneKeeperRestartsByItself(t *testing.T) {
 	c := running(t, 1)
 	c.propose(1, "x")
 	c.start(1)
-	c.expectEverywhere("x")
+	c.expectSurvival()
 }
 
 func TestADiskFromBeforeGrowthDoesNotRunAlone(t *testing.T) {
@@ -186,7 +186,7 @@ func TestADiskFromBeforeGrowthDoesNotRunAlone(t *testing.T) {
 	c.partition([]uint64{1})
 	c.rollBack(1)
 	c.expectStuck(1)
-	c.expectEverywhere("x")
+	c.expectSurvival()
 }
 
 func TestAFailedOrLostTransferIsTriedAgain(t *testing.T) {
@@ -202,7 +202,7 @@ func TestAFailedOrLostTransferIsTriedAgain(t *testing.T) {
 	c.keepers[3].journal.refuse = nil
 	c.divert = func(m Message) bool { return m.raft.GetType() == pb.MsgSnap }
 	c.run(5 * time.Second)
-	c.expectEverywhere("x")
+	c.expectSurvival()
 }
 
 func TestAnUnknownEntryFormatHaltsTheKeeper(t *testing.T) {

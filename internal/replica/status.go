@@ -29,6 +29,8 @@ func (n *Node) Status() Status {
 
 func (n *Node) waiting(s Status) string {
 	switch {
+	case n.leader == n.cfg.ID && !n.time.agreed:
+		return "the leader lacks a majority of fresh clock readings that agree"
 	case n.leader != raft.None && !s.Recovering:
 		return ""
 	case n.leader != raft.None && n.snapshots.failure != nil:
