@@ -299,7 +299,8 @@ func FuzzTable(f *testing.F) {
 				continue
 			}
 			check(t, err)
-			for row := range table.Scan(nil) {
+			for row, err := range table.Scan(nil) {
+				check(t, err)
 				if value, found, _ := table.Get(row.Key); !found || !bytes.Equal(value, row.Value) {
 					t.Fatalf("Get misses key %x, which Scan yields", row.Key)
 				}
