@@ -15,6 +15,9 @@ type Task struct {
 	Scope pb.Scope
 	// Sample is set for SCOPE_SAMPLE.
 	Sample uint32
+	// Confirms is set when another keeper has already ruled on the sample. Such
+	// tasks should go first: each may void an accuser, and so cancel many others.
+	Confirms bool
 }
 
 // samplesOf returns the samples that a scope covers, as a half-open range.
@@ -82,9 +85,10 @@ func (l *Ledger) needsRerun(c *claim) bool {
 }
 
 // ask hands out a task each time that it comes to be needed.
-func (l *Ledger) ask(asked *bool, needed bool, c *claim, scope pb.Scope, sample uint32) {
+func (l *Ledger) ask(asked *bool, needed bool, c *claim, t Task) {
 	if needed && !*asked {
-		l.tasks = append(l.tasks, Task{Epoch: l.epoch.Number(), Claim: c.index, Scope: scope, Sample: sample})
+		t.Epoch, t.Claim = l.epoch.Number(), c.index
+		l.tasks = append(l.tasks, t)
 	}
 	*asked = needed
 }

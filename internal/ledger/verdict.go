@@ -19,8 +19,8 @@ func (l *Ledger) review(c *claim) {
 	if !c.closed() && c.rerunAt == 0 && c.cleared() && (c.verdict != nil || l.epoch.clock.pastMidpoint) {
 		l.escalate(c)
 	}
-	l.ask(&c.spotAsked, c.needsSpot(), c, pb.Scope_SCOPE_SPOT, 0)
-	l.ask(&c.allAsked, l.needsRerun(c), c, pb.Scope_SCOPE_ALL, 0)
+	l.ask(&c.spotAsked, c.needsSpot(), c, Task{Scope: pb.Scope_SCOPE_SPOT})
+	l.ask(&c.allAsked, l.needsRerun(c), c, Task{Scope: pb.Scope_SCOPE_ALL})
 }
 
 func (l *Ledger) reviewAll() {
@@ -36,7 +36,7 @@ func (l *Ledger) reviewDisputes(c *claim) {
 	c.disputed = false
 	for _, d := range c.disputes {
 		waits := c.waits(d)
-		l.ask(&d.asked, waits, c, pb.Scope_SCOPE_SAMPLE, d.sample)
+		l.ask(&d.asked, waits, c, Task{Scope: pb.Scope_SCOPE_SAMPLE, Sample: d.sample, Confirms: len(d.wrongBy)+len(d.rightBy) > 0})
 		c.disputed = c.disputed || waits
 	}
 	if c.disputed {

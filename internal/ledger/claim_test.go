@@ -1,0 +1,167 @@
+package ledger_test
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+func TestAClaimCannotChangeAfterTheSeal(t *testing.T) {
+	tr := newTrial(t, ledgertest.Config{})
+	raised := tr.claimant.ClaimCommand(tr.claimant.Work(2*score, 2*score))
+	raisedTree := tr.claimant.Tree
+	cmd := tr.claimant.ClaimCommand(tr.claimant.Work(score, score))
+	accept(t, tr.Post(cmd))
+	tr.Seal()
+	opening := tr.claimant.OpeningCommand()
+	wantRefusal(t, tr.Post(cmd), pb.Reason_REASON_TOO_LATE)
+	wantRefusal(t, tr.Post(raised), pb.Reason_REASON_TOO_LATE)
+	tr.claimant.Tree = raisedTree
+	wantRefusal(t, tr.claimant.Open(), pb.Reason_REASON_CONFLICT)
+	accept(t, tr.Post(opening))
+}
+
+func TestAClaimCanOnlyBeRaisedAndOnlyAFewTimes(t *testing.T) {
+	tr := newTrial(t, ledgertest.Config{})
+	h := tr.claimant
+	wantRefusal(t, h.Claim(score-1, 0), pb.Reason_REASON_LIMIT)
+	for i := range uint64(protocol.MaxRaises) {
+		accept(t, h.Claim(score+i, 0))
+		equal(t, "a repeat changes the claim", h.Claim(score+i, 0).Changes, false)
+	}
+	wantRefusal(t, h.Claim(score, 0), pb.Reason_REASON_CONFLICT)
+	wantRefusal(t, h.Claim(2*score, 0), pb.Reason_REASON_LIMIT)
+	equal(t, "staked", tr.Account(h.Name).GetStaked(), protocol.Stake(ledgertest.Params(), score+protocol.MaxRaises-1))
+}
+
+func TestAnUnfundedOrForgedClaimIsRefusedBeforeTheLog(t *testing.T) {
+	tr := newTrial(t, ledgertest.Config{})
+	before := tr.Index()
+	stranger := tr.NewHost("stranger")
+	cmd := stranger.ClaimCommand(stranger.Work(score, 0))
+	wantRefusal(t, tr.Preview(cmd), pb.Reason_REASON_UNFUNDED)
+	cmd.GetClaim().Host = tr.claimant.Public()
+	wantRefusal(t, tr.Post(cmd), pb.Reason_REASON_BAD_SIGNATURE)
+	equal(t, "log index", tr.Index(), before)
+}
+
+func TestAnOpeningOfOtherOutputsIsRefused(t *testing.T) {
+	tr := sealedTrial(t, 0)
+	cmd := tr.claimant.OpeningCommand()
+	cmd.GetOpening().Outputs[0]++
+	wantRefusal(t, tr.Post(cmd), pb.Reason_REASON_BAD_PROOF)
+}
+
+func TestBorrowedWorkFails(t *testing.T) {
+	for name, borrow := range map[string]func(*trial) []byte{
+		"one real unit as every leaf": func(tr *trial) []byte { return bytes.Repeat(tr.claimant.Work(1, 1), score) },
+		"another host's":              func(tr *trial) []byte { return tr.validators[0].Work(score, score) },
+		"last epoch's": func(tr *trial) []byte {
+			outputs := tr.claimant.Work(score, score)
+			tr.Settle()
+			tr.epoch = tr.Open()
+			return outputs
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr := newTrial(t, ledgertest.Config{})
+			accept(t, tr.Post(tr.claimant.ClaimCommand(borrow(tr))))
+			tr.Seal()
+			accept(t, tr.claimant.Open())
+			tr.Vote(tr.validators, first, tr.Honest)
+			tr.Rule()
+			tr.want(failed, none)
+		})
+	}
+}
+
+func TestNothingOfACommitteeExistsBeforeTheSeed(t *testing.T) {
+	tr := newTrial(t, ledgertest.Config{})
+	accept(t, tr.claimant.Claim(score, score))
+	tr.RunTo(tr.epoch.Summary().GetSealAt() - 2000)
+	if share := tr.WantedShare(1); share != nil {
+		t.Fatalf("a share is wanted during the work phase: %v", share)
+	}
+	tr.Now = tr.epoch.Summary().GetSealAt()
+	tr.Log()
+	for keeper := uint64(1); keeper <= 3; keeper++ {
+		_, _, _, err := tr.epoch.Briefs(first, tr.validators[0].Public(), []uint32{0})
+		wantRefusal(t, ledger.Result{Err: err}, pb.Reason_REASON_NOT_SEALED)
+		if tr.epoch.Summary().GetSeal() != nil || tr.Standing(tr.validators[0].Public()).GetSeat() != nil {
+			t.Fatalf("the seal shows after %d shares", keeper-1)
+		}
+		share := &pb.Command{Kind: &pb.Command_Share{Share: tr.WantedShare(keeper)}}
+		tr.Log(share, share)
+	}
+	equal(t, "phase after a majority of shares", tr.epoch.Phase(), pb.Phase_PHASE_VALIDATION)
+}
+
+func TestOneWeightChangedByOneGivesAnotherSeal(t *testing.T) {
+	var seals []*pb.Seal
+	for _, weight := range []uint64{1 << 33, 1<<33 + 1} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{weight, 1 << 34}})
+		playHonestly(t, n, n.Hosts)
+		n.Vote(n.Hosts, first, valid)
+		seals = append(seals, n.Open().Summary().GetSeal())
+		equal(t, "passed with a total weight above 2^32", n.Settle().Summary().GetCounts().GetPassed(), 2)
+	}
+	same := protocol.SealID(nil, seals[0])
+	seals[0].TableHash = seals[1].GetTableHash()
+	if bytes.Equal(same, protocol.SealID(nil, seals[0])) {
+		t.Fatal("with the same seed, the seal's ID ignores the table")
+	}
+}
+
+func TestGenesisRefusesATableThatCannotBeDrawnFrom(t *testing.T) {
+	key := func(b byte) []byte { return bytes.Repeat([]byte{b}, 32) }
+	for name, accounts := range map[string][]*pb.Account{
+		"overflowing weight":  {{Key: key(1), Weight: math.MaxInt64}, {Key: key(2), Weight: 1}},
+		"overflowing balance": {{Key: key(1), Weight: 1, Balance: math.MaxInt64}, {Key: key(2), Balance: 1}},
+		"no weight":           {{Key: key(1), Balance: 1}},
+		"repeated key":        {{Key: key(1), Weight: 1}, {Key: key(1), Weight: 1}},
+		"repeated name":       {{Key: key(1), Weight: 1, Name: "a"}, {Key: key(2), Weight: 1, Name: "a"}},
+		"short key":           {{Key: key(1)[1:], Weight: 1}},
+	} {
+		if _, err := ledger.Genesis(ledgertest.Params(), ledgertest.Roster(1, 3), accounts, 0); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func TestPastTheLimitTheSmallestNewBondsGiveWay(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1, 0, 0, 0}, Tune: func(p *pb.Params) { p.MaxClaims = 2 }})
+	for i, h := range n.Hosts {
+		accept(t, h.Claim(score+uint64(i), 0))
+	}
+	n.Seal()
+	var placed []bool
+	for _, h := range n.Hosts {
+		placed = append(placed, h.In(n.Open()).GetClaim() != nil)
+	}
+	if !slices.Equal(placed, []bool{true, false, false, true}) {
+		t.Fatalf("placed: %v, want the known host and the last and largest newcomer", placed)
+	}
+	equal(t, "refunded balance", n.Account(n.Hosts[1].Name).GetBalance(), ledgertest.Funds)
+	equal(t, "known claims", n.Open().Summary().GetSeal().GetKnownClaims(), 1)
+}
+
+func TestABriefCarriesEachOutputsFirstByte(t *testing.T) {
+	tr := openTrial(t, score)
+	outputs, err := tr.epoch.Outputs(0)
+	accept(t, ledger.Result{Err: err})
+	tr.validators[0].Draft(first, func(b *protocol.Brief) (uint64, bool) {
+		equal(t, "digest matches", b.Matches(outputs), true)
+		equal(t, "last hint", b.Hint(puzzle.Samples-1), outputs[len(outputs)-puzzle.OutputSize])
+		equal(t, "host", string(b.Host()), string(tr.claimant.Public()))
+		outputs = nil
+		return 0, false
+	})
+	equal(t, "briefs seen", len(outputs), 0)
+}

@@ -1,0 +1,180 @@
+package ledger_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestAcceptedScoresBecomeWeightAndRewardsFollowDutiesDone(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{900, 100, 50}})
+	diligent, half, gone := n.Hosts[0], n.Hosts[1], n.Hosts[2]
+	playHonestly(t, n, n.Hosts[:2])
+	n.Vote(n.Hosts[:1], first, valid)
+	n.Vote(n.Hosts[1:2], first, func(b *protocol.Brief) (uint64, bool) { return protocol.ChoiceValid, b.Claim() == 0 })
+	e := n.Settle()
+
+	params := ledgertest.Params()
+	full := score * params.GetRewardPerUnit()
+	equal(t, "balance", n.Account(diligent.Name).GetBalance(), ledgertest.Funds+full-protocol.Stake(params, score))
+	equal(t, "bond", n.Account(diligent.Name).GetBond(), protocol.Bond(params, score))
+	p := half.In(e).GetPayout()
+	if p.GetSlotsDone() == 0 || p.GetSlotsDone() >= p.GetSlotsOwed() || p.GetReward() != full*p.GetSlotsDone()/p.GetSlotsOwed() {
+		t.Errorf("with part of its duties done: %v", p)
+	}
+	equal(t, "balance of a host that left", n.Account(gone.Name).GetBalance(), ledgertest.Funds)
+	equal(t, "next total weight", n.Open().Table().Total(), 2*score)
+}
+
+func TestAnEpochWithNoClaimsSettlesOnTimeAndKeepsTheTable(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{7, 9}})
+	e := n.Settle()
+	equal(t, "time of settlement", e.Summary().GetSettledAt(), e.Summary().GetDeadline()+1)
+	equal(t, "table", string(n.Open().Table().Hash()), string(e.Table().Hash()))
+	equal(t, "bond", n.Account(n.Hosts[0].Name).GetBond(), protocol.Bond(ledgertest.Params(), 7))
+}
+
+func TestTheTableSurvivesEveryValidatorBeingPunished(t *testing.T) {
+	tr := openTrial(t, 0)
+	tr.Vote(tr.validators, first, valid)
+	tr.Settle()
+	equal(t, "validators", tr.Open().Table().Len(), len(tr.validators))
+}
+
+func TestASpentIdentityIsForgottenButStaysInItsEpoch(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}})
+	fake := n.NewHost("fake")
+	accept(t, n.Order(&pb.Order{Id: "fund", Transfers: []*pb.Transfer{{Host: fake.Public(), Name: "fake", Credit: protocol.Stake(ledgertest.Params(), score)}}}))
+	accept(t, fake.Claim(score, 0))
+	e := n.Settle()
+	if _, listed := e.Find("fake"); !listed || n.Account("fake") != nil || len(e.After().GetAccounts()) != 1 {
+		t.Fatalf("listed in its epoch: %t; accounts after: %v", listed, e.After().GetAccounts())
+	}
+}
+
+// eventfulEpoch plays an epoch with an honest, a padded and an unopened claim, and returns its entries.
+func eventfulEpoch(t *testing.T, n *ledgertest.Net) (*ledger.Epoch, []*pb.Entry) {
+	t.Helper()
+	var entries []*pb.Entry
+	e := n.Open()
+	n.OnEntry = func(entry *pb.Entry) {
+		if n.Open() == e {
+			entries = append(entries, entry)
+		}
+	}
+	n.Sign()
+	accept(t, n.Hosts[0].Claim(score, score/2))
+	accept(t, n.Hosts[1].Claim(score, score))
+	playHonestly(t, n, n.Hosts[2:])
+	accept(t, n.Hosts[0].Open())
+	n.Vote(n.Hosts[1:], first, n.Honest)
+	n.RunWhile(func() bool { return n.Open() == e })
+	return e, entries
+}
+
+// secondEpoch returns a network, and an epoch of it with all its entries.
+func secondEpoch(t *testing.T) (*ledgertest.Net, *ledger.Epoch, []*pb.Entry) {
+	t.Helper()
+	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, 6)})
+	eventfulEpoch(t, n)
+	e, entries := eventfulEpoch(t, n)
+	return n, e, entries
+}
+
+func replay(n *ledgertest.Net, from *pb.Checkpoint, entries []*pb.Entry) (settled *ledger.Epoch, err error) {
+	l, err := ledger.New(n.Network, from, ledgertest.Combine)
+	for i := 0; err == nil && i < len(entries); i++ {
+		var applied ledger.Applied
+		applied, err = l.Apply(entries[i])
+		settled = applied.Settled
+	}
+	return settled, err
+}
+
+func TestACheckpointAndItsEntriesRebuildTheSameEpoch(t *testing.T) {
+	n, e, entries := secondEpoch(t)
+	again, err := replay(n, proto.CloneOf(e.Before()), entries)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !proto.Equal(again.Summary(), e.Summary()) || !bytes.Equal(protocol.CheckpointHash(again.After()), protocol.CheckpointHash(e.After())) {
+		t.Fatalf("played {%v}, replayed {%v}", e.Summary(), again.Summary())
+	}
+	equal(t, "first fact", e.Facts()[0].GetSeq(), e.Before().GetFactCount())
+}
+
+func TestADriftedLedgerHaltsAtTheNextSignature(t *testing.T) {
+	n, e, entries := secondEpoch(t)
+	drifted := proto.CloneOf(e.Before())
+	drifted.Accounts[slices.IndexFunc(drifted.Accounts, func(a *pb.Account) bool { return a.GetWeight() > 0 })].Weight++
+	if _, err := replay(n, drifted, entries); !errors.Is(err, ledger.ErrDrift) {
+		t.Fatalf("with a weight off by one: %v", err)
+	}
+	lostClaim := slices.DeleteFunc(entries, func(entry *pb.Entry) bool {
+		return slices.ContainsFunc(entry.GetBatch().GetCommands(), func(c *pb.Command) bool { return bytes.Equal(c.GetClaim().GetHost(), n.Hosts[1].Public()) })
+	})
+	if _, err := replay(n, e.Before(), lostClaim); !errors.Is(err, ledger.ErrDrift) {
+		t.Fatalf("with a claim lost: %v", err)
+	}
+}
+
+func TestADriftedKeepersShareIsIgnored(t *testing.T) {
+	tr := newTrial(t, ledgertest.Config{})
+	tr.RunWhile(func() bool { return tr.epoch.Phase() < pb.Phase_PHASE_SEALED })
+	for keeper := uint64(1); keeper <= 4; keeper++ {
+		share := tr.WantedShare(keeper)
+		if keeper <= 2 {
+			share.StateHash = []byte("another state")
+		}
+		tr.Log(&pb.Command{Kind: &pb.Command_Share{Share: share}})
+	}
+	equal(t, "phase with two good shares", tr.epoch.Phase(), pb.Phase_PHASE_SEALED)
+}
+
+// FuzzCommand gives the rules any bytes as a command, unverified, in the middle of an epoch.
+func FuzzCommand(f *testing.F) {
+	start := func(tb testing.TB) *ledgertest.Net {
+		n := ledgertest.New(tb, ledgertest.Config{Weights: []uint64{3, 1}, Tune: func(p *pb.Params) { p.WorkMs, p.ValidationMs, p.EscalationMs = 200, 200, 200 }})
+		n.Hosts[0].Claim(score, score)
+		n.Hosts[1].Claim(score, score)
+		n.Seal()
+		n.Hosts[0].Open()
+		return n
+	}
+	n := start(f)
+	for _, cmd := range []*pb.Command{
+		n.Hosts[1].OpeningCommand(), n.Hosts[1].BallotCommand(n.Hosts[1].Draft(first, invalid)), n.Hosts[1].ClaimCommand(make([]byte, 16)),
+		{Kind: &pb.Command_Ruling{Ruling: n.Rerun(n.Tasks[0]).Run(1)}},
+		{Kind: &pb.Command_Share{Share: &pb.Share{Epoch: 2, Keeper: 1, Generation: 1}}},
+		{Kind: &pb.Command_Order{Order: &pb.Order{Id: "a", Params: ledgertest.Params(), Roster: ledgertest.Roster(2, 3), Transfers: []*pb.Transfer{{Host: n.Hosts[0].Public(), Debit: 1}}}}},
+	} {
+		data, err := proto.Marshal(cmd)
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		cmd := new(pb.Command)
+		if proto.Unmarshal(data, cmd) != nil {
+			return
+		}
+		n := start(t)
+		if _, err := ledger.Verify(n.Network, cmd); err != nil && pb.ReasonOf(err) == pb.Reason_REASON_UNSPECIFIED {
+			t.Fatalf("an error with no reason: %v", err)
+		}
+		preview, result := n.Preview(cmd), n.Log(cmd)[0]
+		if preview.Changes != result.Changes || pb.ReasonOf(preview.Err) != pb.ReasonOf(result.Err) {
+			t.Fatalf("previewed %+v, applied %+v", preview, result)
+		}
+		n.Settle()
+	})
+}
