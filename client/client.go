@@ -8,9 +8,6 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -18,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -85,11 +83,10 @@ func New(network *pb.Network, options Options) (*Client, error) {
 	if err := protocol.CheckKeepers(network.GetKeepers()); err != nil {
 		return nil, err
 	}
-	authority := x509.NewCertPool()
-	if !authority.AppendCertsFromPEM([]byte(network.GetCaPem())) {
-		return nil, errors.New("the network file's ca_pem holds no certificate")
+	secure, err := pki.ClientConfig([]byte(network.GetCaPem()))
+	if err != nil {
+		return nil, fmt.Errorf("the network file's ca_pem: %w", err)
 	}
-	secure := &tls.Config{RootCAs: authority, MinVersion: tls.VersionTLS13}
 	base := Client{cluster: newCluster(network, secure, options.Dial)}
 	return base.Share(options), nil
 }

@@ -49,7 +49,8 @@ func newCluster(network *pb.Network, secure *tls.Config, dial func(context.Conte
 		// Pings only clear away dead connections. Calls leave them much sooner.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: attemptLimit},
 	}}
-	c.members.Store(c.connect(new(members), 0, network.GetKeepers()))
+	// The file stands for the first roster, so that it can give a proxy's address.
+	c.members.Store(c.connect(new(members), 1, network.GetKeepers()))
 	return c
 }
 

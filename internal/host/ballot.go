@@ -1,0 +1,122 @@
+package host
+
+import (
+	"errors"
+	"time"
+
+	"kestrelgrid.example/assay/committee"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// vote is a duty that has been checked.
+type vote struct {
+	duty committee.Duty
+	lane *lane
+	finding
+}
+
+// ballotBox gathers one round's votes into ballots.
+type ballotBox struct {
+	votes []vote
+	// ripe is set by timer once the oldest vote has waited long enough.
+	ripe  bool
+	timer *time.Timer
+	// sending is the number of votes that wait for a receipt.
+	sending int
+}
+
+// cast puts a vote in its box.
+func (v *validator) cast(next vote) {
+	box := &v.boxes[next.lane.round-1]
+	if box.votes = append(box.votes, next); len(box.votes) == 1 {
+		box.timer = time.AfterFunc(v.holdTime(next.lane.round), func() {
+			v.change(func() { box.ripe = len(box.votes) > 0 })
+		})
+	}
+}
+
+// holdTime returns how long a vote may wait for others while checks go on. A
+// tenth of the time since the seed delays no verdict by more than that share,
+// and the number of ballots grows only with the logarithm of the time taken.
+func (v *validator) holdTime(round uint32) time.Duration {
+	const shortestMs = 250
+	now := v.host.view.Load()
+	hold := min(max((now.clock.now()-now.epoch.GetSeedAt())/10, shortestMs), v.params().GetValidationMs()/40)
+	deadline := now.epoch.GetDeadline()
+	if round == protocol.SecondRound {
+		deadline = max(deadline, now.epoch.GetSecondDeadline())
+	}
+	return millis(min(hold, (deadline-now.clock.now())/4))
+}
+
+// startBallot sends a round's votes if the box is full, or if they are ripe or
+// no more are coming. While a ballot is under way the next one grows, so a
+// slow keeper gets fewer.
+func (v *validator) startBallot(round uint32, idle bool) {
+	box := &v.boxes[round-1]
+	votes := box.votes
+	if due := box.sending == 0 && (idle || box.ripe); len(votes) == 0 || len(votes) < protocol.MaxVotes && !due {
+		return
+	}
+	box.timer.Stop()
+	box.votes, box.ripe = nil, false
+	box.sending += len(votes)
+	v.host.running.Go(func() {
+		fates := v.send(round, votes)
+		v.change(func() {
+			box.sending -= len(votes)
+			v.takeFates(votes, fates)
+		})
+	})
+}
+
+// send posts a ballot and returns each vote's fate, or nil if it was refused.
+func (v *validator) send(round uint32, votes []vote) (fates []pb.Fate) {
+	ballot := &pb.Ballot{
+		Epoch: v.seal.GetEpoch(), Round: round, SealId: v.seal.GetId(), Seat: v.seat,
+		Claims: make([]uint64, len(votes)), Choices: make([]uint64, len(votes)), Checks: make([]uint32, len(votes)),
+	}
+	for i, vote := range votes {
+		ballot.Claims[i], ballot.Choices[i], ballot.Checks[i] = uint64(vote.duty.Claim), uint64(vote.choice), vote.check
+	}
+	request := &pb.PostBallotRequest{Ballot: v.host.signer.Ballot(ballot)}
+	err := v.persist(v.ctx, "post a ballot", func() error {
+		response, err := v.host.config.API.PostBallot(v.ctx, request)
+		if fates = response.GetReceipt().GetFates(); err == nil && len(fates) != len(votes) {
+			return errors.New("the receipt does not give every vote's fate")
+		}
+		return err
+	})
+	if err != nil {
+		return nil
+	}
+	v.counters.Ballots.Add(1)
+	return fates
+}
+
+func (v *validator) takeFates(votes []vote, fates []pb.Fate) {
+	tally := map[pb.Fate]int{}
+	for i, fate := range fates {
+		tally[fate]++
+		switch {
+		case fate == pb.Fate_FATE_DAMAGED_BRIEF:
+			v.refetch(votes[i].lane, votes[i].duty)
+		case votes[i].lane.round == protocol.FirstRound && (fate == pb.Fate_FATE_COUNTED || fate == pb.Fate_FATE_DUPLICATE):
+			v.voted++
+		}
+	}
+	for fate, count := range tally {
+		switch fate {
+		case pb.Fate_FATE_COUNTED:
+			v.counters.Votes.Add(uint64(count))
+		case pb.Fate_FATE_DUPLICATE:
+			if v.first {
+				v.host.noticeTwin(v.seal.GetEpoch(), "the record already had votes that this process sent once")
+			}
+		default:
+			v.counters.Refusals.Add(uint64(count))
+			v.log.Warn("votes did not count", "votes", count, "reason", fate, "advice", fateAdvice[fate])
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package host
+
+import (
+	"context"
+	"runtime"
+	"time"
+)
+
+const (
+	// turn is how long a worker keeps a core while others wait. It lets most
+	// hosts of a swarm finish a batch of cheap checks, for one ballot, in one go.
+	turn = 50 * time.Millisecond
+	// maxWrites bounds the threads that a swarm has blocked in fsync.
+	maxWrites = 8
+)
+
+// Pool shares a machine between hosts, first come first served.
+type Pool struct {
+	cores, writes chan struct{}
+}
+
+// NewPool returns a pool of the given number of cores, or with 0 of all that
+// the process may use.
+func NewPool(cores int) *Pool {
+	if cores <= 0 {
+		cores = runtime.GOMAXPROCS(0)
+	}
+	return &Pool{cores: make(chan struct{}, cores), writes: make(chan struct{}, maxWrites)}
+}
+
+// Cores returns the size of the pool.
+func (p *Pool) Cores() int { return cap(p.cores) }
+
+// workers returns how many goroutines to spread the given number of units
+// over, so that each has some milliseconds of work.
+func (p *Pool) workers(units uint64, cost uint32) int {
+	const stepsEach = 1 << 18
+	each := max(stepsEach/uint64(cost), 1)
+	return int(min(max(units/each, 1), uint64(p.Cores())))
+}
+
+// write runs a function that waits for the disk.
+func (p *Pool) write(f func() error) error {
+	p.writes <- struct{}{}
+	defer func() { <-p.writes }()
+	return f()
+}
+
+// lease is one goroutine's use of a core.
+type lease struct {
+	pool  *Pool
+	since time.Time // zero without a core
+}
+
+// hold returns once the goroutine has a core. It queues again when its turn is over.
+func (l *lease) hold(ctx context.Context) error {
+	if !l.since.IsZero() && time.Since(l.since) < turn {
+		return ctx.Err()
+	}
+	l.release()
+	select {
+	case l.pool.cores <- struct{}{}:
+		l.since = time.Now()
+		return ctx.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l *lease) release() {
+	if !l.since.IsZero() {
+		l.since = time.Time{}
+		<-l.pool.cores
+	}
+}

@@ -1,0 +1,52 @@
+package host
+
+import (
+	"math"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// earlyPosts is how many claims a host posts before its last. It leaves room
+// under protocol.MaxRaises for a restart or a late credit.
+const earlyPosts = 4
+
+// nextEarlyPost returns the first time for an early claim that is after the
+// given one. Those times are in the first, third, fifth and seventh eighth of
+// the work phase, at a point that differs by key so that hosts spread out.
+func nextEarlyPost(e *pb.Epoch, key []byte, after int64) int64 {
+	eighth := (e.GetSealAt() - e.GetWorkAt()) / (2 * earlyPosts)
+	spread := eighth / 2 * int64(key[0]) / 256
+	for post := range int64(earlyPosts) {
+		if at := e.GetWorkAt() + (2*post+1)*eighth - spread; at > after {
+			return at
+		}
+	}
+	return math.MaxInt64
+}
+
+// lastPost returns when work stops for the last raise. It leaves time to
+// change keepers, and for a post twice as slow as the previous one.
+func lastPost(e *pb.Epoch, previous time.Duration) int64 {
+	const leastMarginMs = 1500
+	length := e.GetParams().GetWorkMs()
+	margin := max(length/60, leastMarginMs) + 2*previous.Milliseconds()
+	return e.GetSealAt() - min(margin, length/4)
+}
+
+// funds returns what a host can stake on a claim in the open epoch.
+func funds(account *pb.Account) uint64 { return account.GetBalance() + account.GetStaked() }
+
+// affordable returns the highest score whose fee and bond the funds cover.
+func affordable(p *pb.Params, funds uint64) uint64 {
+	fixed := p.GetFee() + p.GetBondFixed()
+	switch {
+	case funds < fixed:
+		return 0
+	case p.GetBondPerUnit() == 0:
+		return puzzle.MaxScore
+	default:
+		return min((funds-fixed)/p.GetBondPerUnit(), puzzle.MaxScore)
+	}
+}
