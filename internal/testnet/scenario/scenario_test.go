@@ -157,3 +157,26 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestGeneratedSchedulesRepeatAndCoverEveryAction(t *testing.T) {
+	actions, targets := map[Action]bool{}, map[TargetKind]bool{}
+	for seed := range int64(100) {
+		s := Generate(seed)
+		text, err := s.Format()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !reflect.DeepEqual(mustParse(t, string(text)), Generate(seed)) {
+			t.Fatalf("seed %d does not give the schedule that it prints:\n%s", seed, text)
+		}
+		for _, f := range s.Faults {
+			actions[f.Action], targets[f.Target.Kind] = true, true
+			if f.For == nil {
+				t.Errorf("seed %d has a fault that never ends", seed)
+			}
+		}
+	}
+	if len(actions) != 8 || len(targets) != 5 {
+		t.Errorf("covered only %v and %v", actions, targets)
+	}
+}
