@@ -72,7 +72,8 @@ func (v *validator) fetch(l *lane, batch []committee.Duty, more bool) {
 		}
 		return err
 	})
-	if now := v.view(); got.done > 0 && v.first && now != nil && now.clock.now() < now.epoch.GetMidpoint()-shortestPollMs {
+	// Until the midpoint, only a vote makes a first-round duty done.
+	if now := v.host.view.Load(); got.done > 0 && v.first && l.round == protocol.FirstRound && now.clock.now() < now.epoch.GetMidpoint()-shortestPollMs && v.view() != nil {
 		v.host.noticeTwin(v.seal.GetEpoch(), "the record holds votes that this process has not sent")
 	}
 	v.change(func() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -20,19 +21,24 @@ type task struct {
 type queue struct {
 	tasks []task
 	// known is the number of claims by known hosts.
-	known   uint32
-	decided protocol.Bitmap
+	known uint32
+	// progress is nil until the validator has had reason to ask for it.
+	progress *pb.GetProgressResponse
 	// salt gives each validator its own order among equals, so that those who
 	// cannot finish do not all leave the same claims short.
 	salt uint32
 }
 
 // urgency orders duties, the highest first: the first round before the second,
-// claims without a verdict before those with one, known hosts before
+// claims that need the vote before the rest, known hosts before
 // newcomers, and then more slots before fewer.
 func (q *queue) urgency(round uint32, duty committee.Duty) uint64 {
+	needed := !protocol.Bitmap(q.progress.GetDecided()).Has(duty.Claim)
+	if round == protocol.SecondRound {
+		needed = protocol.Bitmap(q.progress.GetCalled()).Has(duty.Claim)
+	}
 	var class uint64
-	for _, ahead := range []bool{round == protocol.FirstRound, !q.decided.Has(duty.Claim), duty.Claim < q.known} {
+	for _, ahead := range []bool{round == protocol.FirstRound, needed, duty.Claim < q.known} {
 		if class <<= 1; ahead {
 			class |= 1
 		}

@@ -18,9 +18,10 @@ func (v *validator) reviewPeriod() time.Duration {
 // and which of its claims still need a vote.
 func (v *validator) review(now *view) {
 	left := millis(now.epoch.GetDeadline() - now.clock.now())
-	var needed time.Duration
+	var backlog time.Duration
 	v.change(func() {
-		needed = v.timeNeeded()
+		needed := v.timeNeeded(v.lanes[:secondLane])
+		backlog = v.timeNeeded(v.lanes[:])
 		behind := !v.closed && needed > max(left, 0)
 		if behind && !v.behind {
 			v.log.Warn("cannot finish the checks before the deadline", "needs", needed.Round(time.Millisecond), "has", left,
@@ -29,7 +30,7 @@ func (v *validator) review(now *view) {
 		v.behind = behind
 	})
 	// Order makes no difference to a backlog that is about to be cleared.
-	if needed <= v.reviewPeriod() {
+	if backlog <= v.reviewPeriod() {
 		return
 	}
 	v.readProgress(v.called)
@@ -42,13 +43,13 @@ func (v *validator) review(now *view) {
 	})
 }
 
-// timeNeeded projects the first round's remaining checks from each lane's own
+// timeNeeded projects the remaining checks from each lane's own
 // pace, since newcomers' fakes take a fraction of the time of real claims.
-func (v *validator) timeNeeded() (needed time.Duration) {
+func (v *validator) timeNeeded(lanes []lane) (needed time.Duration) {
 	if v.checking == 0 {
 		return 0
 	}
-	for _, l := range v.lanes[:secondLane] {
+	for _, l := range lanes {
 		if l.checks > 0 {
 			needed += l.spent / time.Duration(l.checks) * time.Duration(l.left())
 		}
@@ -80,7 +81,7 @@ func (v *validator) readProgress(called uint32) {
 			}
 			return wanted.Has(duty.Claim)
 		})
-		v.queue.decided = progress.GetDecided()
+		v.queue.progress = progress
 		v.queue.push()
 		for i := range v.lanes {
 			if l := &v.lanes[i]; len(l.pending) > maxBriefs {

@@ -14,6 +14,8 @@ type Status struct {
 	Account *pb.Account
 	// Left is the time to the seal or the deadline, whichever is next.
 	Left time.Duration
+	// Silence is the time since a keeper last answered a Watch, to within seconds.
+	Silence time.Duration
 	// Units have been computed, and Score is claimed on the record.
 	Units, Score uint64
 	Opened       bool
@@ -42,7 +44,8 @@ func (h *Host) Status() Status {
 	e, now, twin := v.epoch, v.clock.now(), h.twinEpoch.Load()
 	s := Status{
 		Epoch: e, Account: v.standing.GetAccount(), Left: millis(max(max(e.GetSealAt(), e.GetDeadline())-now, 0)),
-		Units: t.units.Load(), Score: t.score.Load(), Opened: t.opened.Load(), Twin: twin > 0 && twin+1 >= e.GetNumber(),
+		Silence: time.Since(v.clock.readAt),
+		Units:   t.units.Load(), Score: t.score.Load(), Opened: t.opened.Load(), Twin: twin > 0 && twin+1 >= e.GetNumber(),
 	}
 	owesVotes := t.validator.Load().report(&s, now <= e.GetMidpoint())
 	switch phase := e.GetPhase(); {

@@ -31,7 +31,7 @@ func saveOutputs(dir disk.FS, job puzzle.Job, outputs []byte) error {
 			return err
 		}
 	}
-	return draft.Commit()
+	return draft.Commit(outputsFile)
 }
 
 // loadOutputs returns what was saved for the job, which may be nothing.

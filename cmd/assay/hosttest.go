@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func hostTestCommand(f *hostFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "test",
+		Short: "Say what score to expect, what funds it needs, and whether this machine keeps up",
+		Long:  "Times the network's puzzle on this machine. Exits with 1 if the machine cannot reach the minimum score or keep up with its duties.",
+		Args:  cobra.NoArgs,
+	}
+	asJSON := jsonFlag(cmd)
+	length := cmd.Flags().Duration("for", 4*time.Second, "how long to time the puzzle")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		forecast, key, err := f.forecast(cmd.Context(), *length)
+		switch {
+		case err != nil:
+			return err
+		case *asJSON:
+			if err := printJSON(cmd, forecast); err != nil {
+				return err
+			}
+		default:
+			printForecast(cmd.OutOrStdout(), forecast, key)
+		}
+		switch {
+		case forecast.Score < forecast.MinScore:
+			return exitError{exitBadAnswer, errors.New("the score is below the minimum: raise --cores or --max-score")}
+		case !forecast.KeepsUp:
+			return exitError{exitBadAnswer, errors.New("this machine would not keep up with its duties: raise --cores, or lower --max-score")}
+		}
+		return nil
+	}
+	return cmd
+}
+
+// forecast also returns the host's public key in hex.
+func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Forecast, string, error) {
+	key, c, pool, err := f.join()
+	if err != nil {
+		return host.Forecast{}, "", err
+	}
+	defer c.Close()
+	now, err := c.Watch(ctx, &pb.WatchRequest{Host: keys.Public(key)})
+	if err != nil {
+		return host.Forecast{}, "", err
+	}
+	epoch := now.GetEpoch()
+	seal := epoch.GetSeal()
+	if seal == nil && epoch.GetNumber() > 1 {
+		last, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch.GetNumber() - 1})
+		if err != nil {
+			return host.Forecast{}, "", err
+		}
+		seal = last.GetEpoch().GetSeal()
+	}
+	pace, err := host.MeasurePace(ctx, epoch.GetParams(), pool, length/2)
+	if err != nil {
+		return host.Forecast{}, "", err
+	}
+	return host.NewForecast(epoch.GetParams(), pace, f.maxScore, now.GetStanding().GetAccount(), seal), hex.EncodeToString(keys.Public(key)), nil
+}
+
+func printForecast(w io.Writer, f host.Forecast, key string) {
+	fmt.Fprintf(w, "Speed    %.0f units or %.1f checks a second on %d cores\n", f.Units, f.Checks, f.Cores)
+	fmt.Fprintf(w, "Score    about %d (the minimum is %d)\n", f.Score, f.MinScore)
+	fmt.Fprintf(w, "Stake    a bond of %d and a fee of %d a claim\n", f.Bond, f.Fee)
+	fmt.Fprintf(w, "Funds    %d held, %d needed for two bonds and a fee\n", f.Held, f.Needed)
+	verdict := "keeps up"
+	if !f.KeepsUp {
+		verdict = "does not keep up"
+	}
+	fmt.Fprintf(w, "Duties   about %d checks, in %.1f s of a %.0f s window: %s\n", f.Duties, f.DutySeconds, f.WindowSeconds, verdict)
+	if f.Held < f.Needed {
+		fmt.Fprintf(w, "\nAsk the market's operator to credit %d to %s.\nWith less, the host claims the highest score that it can cover.\n", f.Needed-f.Held, key)
+	}
+}

@@ -1,0 +1,123 @@
+package monitor
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/assay/internal/host"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Record looks up how a host fared. *client.Client implements it.
+type Record interface {
+	GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResponse, error)
+}
+
+// glance is how often the host's status is read.
+const glance = 500 * time.Millisecond
+
+// Progress logs, until ctx ends, each phase, the progress of work and checks,
+// when a restart is safe, and the outcome and payout of each epoch. The host's
+// key is given in hex.
+func Progress(ctx context.Context, h Source, record Record, key string, log *slog.Logger) {
+	p := progress{record: record, key: key, log: log}
+	ticker := time.NewTicker(glance)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			p.show(ctx, h.Status())
+		}
+	}
+}
+
+type progress struct {
+	record Record
+	key    string
+	log    *slog.Logger
+
+	last   host.Status
+	nextAt time.Time
+	// told is the last epoch whose outcome has been logged.
+	told uint64
+}
+
+func (p *progress) show(ctx context.Context, s host.Status) {
+	last, e := p.last, s.Epoch
+	if p.last = s; e == nil {
+		return
+	}
+	if ended := last.Epoch.GetNumber(); ended != e.GetNumber() && (last.Score > 0 || last.Duties > 0) {
+		p.lookUp(ctx, ended)
+	}
+	log := p.log.With("epoch", e.GetNumber())
+	moved := e.GetNumber() != last.Epoch.GetNumber() || e.GetPhase() != last.Epoch.GetPhase()
+	if moved || time.Now().After(p.nextAt) {
+		p.nextAt = time.Now().Add(max(time.Duration(e.GetParams().GetWorkMs())*time.Millisecond/20, 2*time.Second))
+		showPhase(log, s, moved)
+		if s.Opened && p.told < e.GetNumber() {
+			p.lookUp(ctx, e.GetNumber())
+		}
+	}
+	switch {
+	case s.RestartCost == last.RestartCost && last.Epoch != nil:
+	case s.RestartCost == "":
+		log.Info("a restart is safe until the next work phase", "earliest_in", s.Left.Round(time.Second))
+	default:
+		log.Info("a restart would resume, at a cost", "cost", s.RestartCost)
+	}
+}
+
+func showPhase(log *slog.Logger, s host.Status, moved bool) {
+	switch phase := s.Epoch.GetPhase(); {
+	case phase == pb.Phase_PHASE_WORK:
+		log.Info("working", "units", s.Units, "claimed", s.Score, "seal_in", s.Left.Round(time.Second))
+	case phase == pb.Phase_PHASE_VALIDATION && (moved || s.RestartCost != ""):
+		log.Info("checking", "done", s.Voted, "duties", s.Duties, "deadline_in", s.Left.Round(time.Second))
+	case moved:
+		log.Info("waiting", "phase", word(phase.String()))
+	}
+}
+
+// lookUp logs what the record says of the host's part in an epoch.
+func (p *progress) lookUp(ctx context.Context, epoch uint64) {
+	log := p.log.With("epoch", epoch)
+	response, err := p.record.GetHost(ctx, &pb.GetHostRequest{Epoch: epoch, Host: p.key})
+	if err != nil {
+		log.Debug("cannot look up the outcome", "why", err)
+		return
+	}
+	claim, payout := response.GetHost().GetClaim(), response.GetHost().GetPayout()
+	final := claim.GetVerdict()
+	if final.GetOutcome() == pb.Outcome_OUTCOME_UNDECIDED {
+		final = claim.GetResolution()
+	}
+	if final != nil && p.told < epoch {
+		p.told = epoch
+		if outcome := word(final.GetOutcome().String()); protocol.Accepted(final.GetOutcome()) {
+			log.Info("the claim is accepted", "outcome", outcome, "score", final.GetScore())
+		} else {
+			log.Error("the claim is not accepted", "outcome", outcome, "basis", word(final.GetBasis().String()))
+		}
+	}
+	if payout == nil {
+		return
+	}
+	log.Info("settled", "reward", payout.GetReward(), "weight", payout.GetNextWeight(), "balance", payout.GetBalance(),
+		"slots_done", payout.GetSlotsDone(), "slots_owed", payout.GetSlotsOwed())
+	if payout.GetBurnt() > 0 {
+		log.Error("the bond is burnt", "amount", payout.GetBurnt(), "offence", word(payout.GetOffence().String()),
+			"advice", "`assay explain` shows the evidence. A host that was up and is unmodified computes wrongly: test its memory and cooling.")
+	}
+}
+
+// word turns the name of an enum value, such as PHASE_WORK, into a plain word.
+func word(name string) string {
+	_, rest, _ := strings.Cut(name, "_")
+	return strings.ToLower(rest)
+}
