@@ -2,10 +2,10 @@ package history
 
 import (
 	"runtime"
-	"slices"
 	"syscall"
 
 	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -22,12 +22,19 @@ func (x *Event) Absent() bool {
 	return r == pb.Reason_REASON_NOT_SEALED || r == pb.Reason_REASON_TOO_EARLY || r == pb.Reason_REASON_NOT_FOUND
 }
 
-// BehaviourIn returns what the host does in an epoch: "" if it is honest then.
-func (x *Role) BehaviourIn(epoch uint64) string {
-	if len(x.GetEpochs()) == 0 || slices.Contains(x.GetEpochs(), epoch) {
-		return x.GetBehaviour()
+// BehaviourIn returns what the host does in an epoch.
+func (x *Role) BehaviourIn(epoch uint64) scenario.Behaviour {
+	var h scenario.Host
+	if x.GetBehaviour() != "" {
+		h.Group = &scenario.Group{Behaviour: scenario.Behaviour(x.GetBehaviour()), Epochs: x.GetEpochs()}
 	}
-	return ""
+	return h.Behaviour(epoch)
+}
+
+// Works reports whether the host really does the work that it claims in an epoch.
+func (x *Role) Works(epoch uint64) bool {
+	b := x.BehaviourIn(epoch)
+	return b != scenario.Fake && b != scenario.Inflate
 }
 
 // MembersHash returns the value of [CommitteeRead.Members] for a committee.

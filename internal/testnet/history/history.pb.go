@@ -556,12 +556,12 @@ type Role struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// A scenario's behaviour. Empty for an honest host.
+	// Its group's behaviour. Empty if it is in none.
 	Behaviour string `protobuf:"bytes,3,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
 	// When it behaves so. Empty means always.
 	Epochs []uint64 `protobuf:"varint,4,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
-	// The units of work that it really does in an epoch, which is also its first weight.
-	Units         uint64 `protobuf:"varint,5,opt,name=units,proto3" json:"units,omitempty"`
+	// How many times its work an inflating host claims.
+	Factor        float64 `protobuf:"fixed64,5,opt,name=factor,proto3" json:"factor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,9 +624,9 @@ func (x *Role) GetEpochs() []uint64 {
 	return nil
 }
 
-func (x *Role) GetUnits() uint64 {
+func (x *Role) GetFactor() float64 {
 	if x != nil {
-		return x.Units
+		return x.Factor
 	}
 	return 0
 }
@@ -1358,13 +1358,13 @@ const file_history_proto_rawDesc = "" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\"B\n" +
 	"\x03End\x12$\n" +
 	"\x0epeak_rss_bytes\x18\x01 \x01(\x04R\fpeakRssBytes\x12\x15\n" +
-	"\x06cpu_us\x18\x02 \x01(\x03R\x05cpuUs\"x\n" +
+	"\x06cpu_us\x18\x02 \x01(\x03R\x05cpuUs\"z\n" +
 	"\x04Role\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
 	"\tbehaviour\x18\x03 \x01(\tR\tbehaviour\x12\x16\n" +
-	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x14\n" +
-	"\x05units\x18\x05 \x01(\x04R\x05units\"=\n" +
+	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x16\n" +
+	"\x06factor\x18\x05 \x01(\x01R\x06factor\"=\n" +
 	"\aClaimed\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x04R\x05score\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\"\b\n" +

@@ -53,3 +53,16 @@ func Closing(c *pb.ClaimRecord) *pb.Fact {
 
 // Accepted reports whether a claim was passed or upheld.
 func Accepted(c *pb.ClaimRecord) bool { return protocol.Accepted(Closing(c).GetOutcome()) }
+
+// KeepersReadBack returns how many keepers showed the epoch settled.
+func (e *Epoch) KeepersReadBack() int {
+	keepers := map[uint64]bool{}
+	for _, o := range e.Observers {
+		for _, event := range o.Readbacks {
+			if event.OK() {
+				keepers[event.GetKeeper()] = true
+			}
+		}
+	}
+	return len(keepers)
+}

@@ -48,6 +48,11 @@ func verdictsStay(r *run, result *Result) {
 					seen++
 				}
 			}
+			for _, e := range o.Readbacks {
+				if e.Absent() {
+					result.broken(rec.Number, "after its settlement, keeper %d answered %v", e.GetKeeper(), e.GetRefusal())
+				}
+			}
 		}
 	}
 	for rec := range r.settled(result) {

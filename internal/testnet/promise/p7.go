@@ -27,22 +27,21 @@ func noDivergence(r *run, result *Result) {
 
 func checkReadbacks(r *run, rec *record, result *Result) {
 	var first *history.Event
-	keepers := map[uint64]bool{}
 	for _, o := range rec.Observers {
 		for _, e := range o.Readbacks {
 			if !e.OK() {
 				continue
 			}
 			result.Checked++
-			first, keepers[e.GetKeeper()] = cmp.Or(first, e), true
+			first = cmp.Or(first, e)
 			a, b := first.GetReadback(), e.GetReadback()
 			if !bytes.Equal(a.GetDigest(), b.GetDigest()) || !proto.Equal(a.GetSummary(), b.GetSummary()) {
 				result.broken(rec.Number, "keepers %d and %d show different results", first.GetKeeper(), e.GetKeeper())
 			}
 		}
 	}
-	if all := len(r.Network.GetKeepers()); len(keepers) < protocol.Majority(all) {
-		result.unproven("epoch %d was read back from %d of %d keepers", rec.Number, len(keepers), all)
+	if read, all := rec.KeepersReadBack(), len(r.Network.GetKeepers()); read < protocol.Majority(all) {
+		result.unproven("epoch %d was read back from %d of %d keepers", rec.Number, read, all)
 	}
 }
 

@@ -2,8 +2,12 @@ package promise
 
 import (
 	"kestrelgrid.example/assay/internal/testnet/history"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
+
+// fakeFactor is the least overstatement that P8 promises to catch.
+const fakeFactor = 1.1
 
 // rightOutcomes checks P8 against the work that each host really did: no claim
 // overstated by a tenth or more is accepted, and no claim that was worked for
@@ -20,14 +24,19 @@ func rightOutcomes(r *run, result *Result) {
 			outcome := history.Closing(c).GetOutcome()
 			condemned := c.GetRuledFalse() || outcome == pb.Outcome_OUTCOME_FAILED || outcome == pb.Outcome_OUTCOME_REJECTED
 			switch {
-			case c.GetScore() <= role.GetUnits() && condemned:
+			case role.Works(rec.Number) && condemned:
 				result.broken(rec.Number, "the honest claim of %s has %v (ruled false: %t)", role.GetName(), outcome, c.GetRuledFalse())
-			case 10*c.GetScore() >= 11*role.GetUnits() && history.Accepted(c):
-				result.broken(rec.Number, "%s did %d units and claimed %d, and has %v", role.GetName(), role.GetUnits(), c.GetScore(), outcome)
+			case isFake(role, rec.Number) && history.Accepted(c):
+				result.broken(rec.Number, "the fake claim of %s has %v", role.GetName(), outcome)
 			}
 		}
 	}
 	if result.Checked == 0 {
 		result.unproven("no claim was sealed")
 	}
+}
+
+func isFake(role *history.Role, epoch uint64) bool {
+	b := role.BehaviourIn(epoch)
+	return b == scenario.Fake || b == scenario.Inflate && role.GetFactor() >= fakeFactor
 }

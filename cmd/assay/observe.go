@@ -1,0 +1,45 @@
+package main
+
+import (
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/testnet/observer"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "observe",
+		Short: "Watch a scenario as a client, and record what it sees",
+		Long: `Watch a scenario as a client: time every outcome, ask one keeper after another
+for verdicts and committees, and read each settled epoch back from every keeper
+that is up. Start it before the first seal. It prints "ready" once it has
+started, and exits when the last epoch has been read back.`,
+		Example: "  assay observe --scenario run/scenario.toml --network run/network.json --history run/history",
+		Args:    cobra.NoArgs,
+	}
+	network, play := networkFlag(cmd), playFlags(cmd)
+	wait := cmd.Flags().Bool("until-stdin-closes", false, "keep reading, and put off the last read-back, until standard input ends")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		config := observer.Config{History: play.history, Ready: sayReady(cmd), Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+		if config.Scenario, err = scenario.Load(play.scenario); err != nil {
+			return err
+		}
+		if config.Client, err = network.connect(); err != nil {
+			return err
+		}
+		if *wait {
+			closed := make(chan struct{})
+			config.Until = closed
+			go func() {
+				defer close(closed)
+				_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error ends the input too
+			}()
+		}
+		return observer.Run(cmd.Context(), config)
+	}
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/testnet/scenario"
+	"kestrelgrid.example/assay/internal/testnet/swarm"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "swarm",
+		Short: "Run one process's share of a scenario's hosts",
+		Long: `Run one process's share of a scenario's hosts until interrupted, and record
+what they send and get. It prints "ready" once they have started.
+
+Each host has its own key, draw, checks and ballots. Its key follows from the
+scenario, so use this on test networks only.`,
+		Example: "  assay swarm --scenario run/scenario.toml --network run/network.json --history run/history --process 3",
+		Args:    cobra.NoArgs,
+	}
+	var config swarm.Config
+	network, play := networkFlag(cmd), playFlags(cmd)
+	flags := cmd.Flags()
+	flags.IntVar(&config.Process, "process", 0, "which of the scenario's host processes this is, from 0")
+	flags.StringVar(&config.Data, "data", "", "the `folder` in which a host that has the process to itself keeps its work")
+	flags.BoolVar(&config.OwnConnections, "own-connections", false, "give each host its own connections, instead of one to each keeper for all")
+	flags.StringToStringVar(&config.Routes, "route", nil, "dial a keeper's address elsewhere, as `ADDRESS=OTHER` (repeatable)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if config.Scenario, err = scenario.Load(play.scenario); err != nil {
+			return err
+		}
+		if config.Network, err = network.read(); err != nil {
+			return err
+		}
+		// Thousands of hosts share the log, so it keeps to what goes wrong.
+		config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+		config.History, config.Ready = play.history, sayReady(cmd)
+		return swarm.Run(cmd.Context(), config)
+	}
+	root.AddCommand(cmd)
+}
+
+// playPaths are what every client in a scenario is started with.
+type playPaths struct{ scenario, history string }
+
+func playFlags(cmd *cobra.Command) *playPaths {
+	p := new(playPaths)
+	cmd.Flags().StringVar(&p.scenario, "scenario", "scenario.toml", "the scenario `file`")
+	cmd.Flags().StringVar(&p.history, "history", "history", "the `folder` to add a history file to")
+	return p
+}
+
+func sayReady(cmd *cobra.Command) func() {
+	return func() { fmt.Fprintln(cmd.OutOrStdout(), "ready") }
+}

@@ -1,0 +1,145 @@
+package behaviour
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/host"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+const (
+	// maxFakeScore bounds the made-up outputs of one group to 1 GiB.
+	maxFakeScore = 1 << 26
+	// fakePosts is how many requests a crowd has in flight.
+	fakePosts  = 128
+	watchMs    = 20_000
+	retryPause = 200 * time.Millisecond
+)
+
+// Crowd plays many fakes at the cost of little more than their signatures, as
+// an attacker would. They share one watch on the epoch, and one made-up tree
+// for each score.
+type Crowd struct {
+	api              host.API
+	funded, unfunded []Player
+	trees            map[uint64]*puzzle.Tree
+}
+
+// NewCrowd prepares fakes that follow the epoch through api.
+func NewCrowd(api host.API, fakes []Player) (*Crowd, error) {
+	c := &Crowd{api: api, trees: map[uint64]*puzzle.Tree{}}
+	for _, p := range fakes {
+		if p.Score > maxFakeScore {
+			return nil, fmt.Errorf("a fake can claim at most %d units, not %d", maxFakeScore, p.Score)
+		}
+		if c.trees[p.Score] == nil {
+			outputs := make([]byte, p.Score*puzzle.OutputSize)
+			_, _ = rand.NewChaCha8([32]byte(p.Signer.Public())).Read(outputs) // it never fails
+			c.trees[p.Score] = puzzle.NewTree(outputs)
+		}
+		if p.Funded {
+			c.funded = append(c.funded, p)
+		} else {
+			c.unfunded = append(c.unfunded, p)
+		}
+	}
+	return c, nil
+}
+
+// step is the stretch of an epoch in which fakes have one thing to do.
+type step struct {
+	epoch   uint64
+	attempt uint32
+	phase   pb.Phase
+}
+
+// Run plays the fakes until ctx ends.
+func (c *Crowd) Run(ctx context.Context) {
+	var (
+		revision uint64
+		current  step
+		stop     = func() {}
+	)
+	defer func() { stop() }()
+	for ctx.Err() == nil {
+		response, err := c.api.Watch(ctx, &pb.WatchRequest{AfterRevision: revision, WaitMs: watchMs})
+		if err != nil {
+			_ = client.Pause(ctx, retryPause, err) // its only error is the end of ctx
+			continue
+		}
+		epoch := response.GetEpoch()
+		if epoch.GetRevision() < revision {
+			continue
+		}
+		revision = epoch.GetRevision()
+		if next := (step{epoch.GetNumber(), epoch.GetAttempt(), min(epoch.GetPhase(), pb.Phase_PHASE_VALIDATION)}); next != current {
+			stop()
+			current, stop = next, c.start(ctx, next.phase, epoch)
+		}
+	}
+}
+
+// start begins the posts of one step. The function that it returns ends them.
+func (c *Crowd) start(ctx context.Context, phase pb.Phase, epoch *pb.Epoch) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group errgroup.Group
+	each := func(players []Player, post func(context.Context, Player, *pb.Epoch) error) {
+		group.Go(func() error { return postAll(ctx, players, epoch, post) })
+	}
+	switch phase {
+	case pb.Phase_PHASE_WORK:
+		each(c.funded, c.claim)
+		each(c.unfunded, c.claim)
+	case pb.Phase_PHASE_VALIDATION:
+		each(c.funded, c.open)
+	}
+	return func() {
+		cancel()
+		_ = group.Wait() // its only error is the end of ctx
+	}
+}
+
+// postAll makes one post for each active fake. Funded ones insist until they have an answer.
+func postAll(ctx context.Context, players []Player, epoch *pb.Epoch, post func(context.Context, Player, *pb.Epoch) error) error {
+	var group errgroup.Group
+	group.SetLimit(fakePosts)
+	for _, p := range players {
+		if ctx.Err() != nil || !p.Group.Active(epoch.GetNumber()) {
+			continue
+		}
+		group.Go(func() error {
+			for err := post(ctx, p, epoch); p.Funded && client.Retryable(err); err = post(ctx, p, epoch) {
+				if err := client.Pause(ctx, retryPause, err); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+func (c *Crowd) claim(ctx context.Context, p Player, epoch *pb.Epoch) error {
+	claim := &pb.Claim{Epoch: epoch.GetNumber(), Challenge: epoch.GetChallenge(), Score: p.Score, Root: c.trees[p.Score].Root()}
+	_, err := p.Line.PostClaim(ctx, &pb.PostClaimRequest{Claim: p.Signer.Claim(claim)})
+	return err
+}
+
+func (c *Crowd) open(ctx context.Context, p Player, epoch *pb.Epoch) error {
+	if p.Group.Vanish {
+		return nil
+	}
+	tree := c.trees[p.Score]
+	opening := &pb.Opening{Epoch: epoch.GetNumber(), SealId: epoch.GetSeal().GetId(), Score: p.Score, Root: tree.Root()}
+	opening.Outputs, opening.Proof = tree.Open(puzzle.Pick(opening.GetSealId(), p.Signer.Public(), p.Score))
+	_, err := p.Line.PostOpening(ctx, &pb.PostOpeningRequest{Opening: p.Signer.Opening(opening)})
+	return err
+}

@@ -1,0 +1,170 @@
+package report
+
+import (
+	"kestrelgrid.example/assay/internal/testnet/history"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Epoch is the figures of one settled epoch.
+type Epoch struct {
+	Epoch uint64 `json:"epoch"`
+	// Attempts is above 1 if outages made the work phase start again.
+	Attempts int `json:"attempts"`
+	// Honest claims are those whose work was done, whatever their hosts do as validators.
+	Honest Claims `json:"honest"`
+	Fake   Claims `json:"fake"`
+	// HonestHostsWithoutClaim counts hosts that were to claim and have no claim in the seal.
+	HonestHostsWithoutClaim int         `json:"honest_hosts_without_claim"`
+	OpenAfterSettlement     int         `json:"open_after_settlement"`
+	HonestHostsPunished     int         `json:"honest_hosts_punished"`
+	CheatsPunished          int         `json:"cheats_punished"`
+	AttackerWeightShare     WeightShare `json:"attacker_weight_share"`
+	ValidatorChecks         uint64      `json:"validator_checks"`
+	ValidatorSamples        uint64      `json:"validator_samples"`
+	KeeperSamples           uint64      `json:"keeper_samples"`
+	Ballots                 int         `json:"ballots"`
+	// Fates counts votes by what their receipt or refusal said.
+	Fates map[string]int `json:"fates"`
+	Times
+	KeepersReadBack int `json:"keepers_read_back"`
+}
+
+// Claims counts claims by outcome. Claims is Refused plus the three verdicts,
+// and Undecided is the three resolutions.
+type Claims struct {
+	Claims int `json:"claims"`
+	// Refused claims were posted and are not in the seal.
+	Refused   int `json:"refused"`
+	Passed    int `json:"passed"`
+	Failed    int `json:"failed"`
+	Undecided int `json:"undecided"`
+	Upheld    int `json:"upheld"`
+	Rejected  int `json:"rejected"`
+	Abandoned int `json:"abandoned"`
+	// ResolvedBy counts resolutions by how they were reached.
+	ResolvedBy map[string]int `json:"resolved_by"`
+}
+
+// WeightShare is the colluders' share of the epoch's table and of the next.
+type WeightShare struct {
+	Before float64 `json:"before"`
+	After  float64 `json:"after"`
+}
+
+// settled is what one epoch's figures are worked out from.
+type settled struct {
+	run     *history.History
+	events  *history.Epoch
+	roles   map[string]*history.Role
+	summary *pb.Epoch
+	hosts   []*pb.HostRecord
+}
+
+func (s settled) sumUp() Epoch {
+	e := Epoch{
+		Epoch: s.events.Number, Attempts: int(s.summary.GetAttempt()) + 1,
+		Honest: Claims{ResolvedBy: map[string]int{}}, Fake: Claims{ResolvedBy: map[string]int{}},
+		ValidatorChecks: s.events.Checks, ValidatorSamples: s.events.Samples, KeeperSamples: s.summary.GetCounts().GetKeeperSamples(),
+		AttackerWeightShare: WeightShare{
+			Before: s.share(func(h *pb.HostRecord) uint64 { return h.GetSeat().GetWeight() }),
+			After:  s.share(func(h *pb.HostRecord) uint64 { return h.GetPayout().GetNextWeight() }),
+		},
+		Ballots: len(s.events.Ballots), Fates: s.fates(), Times: s.times(), KeepersReadBack: s.events.KeepersReadBack(),
+	}
+	s.countClaims(&e)
+	for _, h := range s.hosts {
+		if h.GetPayout().GetBurnt() == 0 {
+			continue
+		}
+		switch s.roles[string(h.GetKey())].BehaviourIn(e.Epoch) {
+		case scenario.Lazy, scenario.Collude, scenario.Inflate, scenario.Fake:
+			e.CheatsPunished++
+		default:
+			e.HonestHostsPunished++
+		}
+	}
+	return e
+}
+
+func (s settled) countClaims(e *Epoch) {
+	kind := func(role *history.Role) *Claims {
+		if role.Works(e.Epoch) {
+			return &e.Honest
+		}
+		return &e.Fake
+	}
+	sealed, posted := map[*history.Role]bool{}, map[*history.Role]bool{}
+	for _, h := range s.hosts {
+		if c, role := h.GetClaim(), s.roles[string(h.GetKey())]; c != nil {
+			sealed[role] = true
+			kind(role).add(c)
+			if history.Closing(c) == nil {
+				e.OpenAfterSettlement++
+			}
+		}
+	}
+	for _, event := range s.events.Claims {
+		posted[s.run.Roles[event.GetHost()]] = true
+	}
+	for _, role := range s.run.Roles {
+		if sealed[role] {
+			continue
+		}
+		if posted[role] {
+			kind(role).Claims++
+			kind(role).Refused++
+		}
+		if role.Works(e.Epoch) && role.BehaviourIn(e.Epoch) != scenario.Offline {
+			e.HonestHostsWithoutClaim++
+		}
+	}
+}
+
+func (c *Claims) add(claim *pb.ClaimRecord) {
+	c.Claims++
+	counts := map[pb.Outcome]*int{
+		pb.Outcome_OUTCOME_PASSED: &c.Passed, pb.Outcome_OUTCOME_FAILED: &c.Failed, pb.Outcome_OUTCOME_UNDECIDED: &c.Undecided,
+		pb.Outcome_OUTCOME_UPHELD: &c.Upheld, pb.Outcome_OUTCOME_REJECTED: &c.Rejected, pb.Outcome_OUTCOME_ABANDONED: &c.Abandoned,
+	}
+	for _, fact := range []*pb.Fact{claim.GetVerdict(), claim.GetResolution()} {
+		if count := counts[fact.GetOutcome()]; count != nil {
+			*count++
+		}
+	}
+	if resolution := claim.GetResolution(); resolution != nil {
+		c.ResolvedBy[word(resolution.GetBasis())]++
+	}
+}
+
+// share returns the part of a weight that is held by members of collude groups.
+func (s settled) share(weight func(*pb.HostRecord) uint64) float64 {
+	var held, total float64
+	for _, h := range s.hosts {
+		total += float64(weight(h))
+		if s.roles[string(h.GetKey())].GetBehaviour() == string(scenario.Collude) {
+			held += float64(weight(h))
+		}
+	}
+	return held / max(total, 1)
+}
+
+func (s settled) fates() map[string]int {
+	counted, fates := map[pb.Fate]int{}, map[string]int{}
+	for _, b := range s.events.Ballots {
+		for _, fate := range b.Receipt.GetFates() {
+			counted[fate]++
+		}
+		switch {
+		case b.Receipt != nil:
+		case b.Refusal == pb.Reason_REASON_UNSPECIFIED:
+			fates["unanswered"] += len(b.GetClaims())
+		default:
+			fates[word(b.Refusal)] += len(b.GetClaims())
+		}
+	}
+	for fate, n := range counted {
+		fates[word(fate)] += n
+	}
+	return fates
+}

@@ -1,0 +1,73 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Print writes a report for people to read.
+func Print(w io.Writer, r *Report) {
+	for _, e := range r.Epochs {
+		fmt.Fprintf(w, "Epoch %d, settled %.1f s after its seal\n", e.Epoch, e.SettledS)
+		fmt.Fprintf(w, "  honest claims  %s\n", e.Honest.describe())
+		fmt.Fprintf(w, "  fake claims    %s\n", e.Fake.describe())
+		fmt.Fprintf(w, "  bonds lost     %d by cheats, %d by honest hosts\n", e.CheatsPunished, e.HonestHostsPunished)
+		if e.HonestHostsWithoutClaim > 0 {
+			fmt.Fprintf(w, "  missed out     %d honest hosts have no claim in the seal\n", e.HonestHostsWithoutClaim)
+		}
+		if share := e.AttackerWeightShare; share.Before > 0 {
+			fmt.Fprintf(w, "  colluders      %.1f%% of the weight before, %.1f%% after\n", 100*share.Before, 100*share.After)
+		}
+		fmt.Fprintf(w, "  seal to final  p50 %.2f s, p99 %.2f s, max %.2f s\n", e.HonestFinalS.P50, e.HonestFinalS.P99, e.HonestFinalS.Max)
+		fmt.Fprintf(w, "  ballots        %d, acknowledged in p50 %.0f ms, p99 %.0f ms\n", e.Ballots, e.AckMS.P50, e.AckMS.P99)
+		fmt.Fprintf(w, "  votes          %s\n", listCounts(e.Fates))
+	}
+	fmt.Fprintln(w, "Promises")
+	for _, p := range r.Promises {
+		state := "kept"
+		if p.Violations > 0 {
+			state = "NOT KEPT"
+		}
+		fmt.Fprintf(w, "  %s  %-29s %-8s %9d observations\n", p.Promise, p.Name, state, p.Checked)
+		for _, v := range r.Violations {
+			if v.Promise == p.Promise {
+				fmt.Fprintf(w, "      %s\n", v.Detail)
+			}
+		}
+	}
+}
+
+func (c Claims) describe() string {
+	text := fmt.Sprintf("%d: %s", c.Claims,
+		listCounts(map[string]int{"refused": c.Refused, "passed": c.Passed, "failed": c.Failed, "undecided": c.Undecided}))
+	switch {
+	case c.Claims == 0:
+		return "none"
+	case c.Undecided > 0:
+		return fmt.Sprintf("%s, then %s", text, listCounts(map[string]int{"upheld": c.Upheld, "rejected": c.Rejected, "abandoned": c.Abandoned}))
+	}
+	return text
+}
+
+// listCounts lists the counts that are not zero, in order of name.
+func listCounts(counts map[string]int) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		if counts[name] > 0 {
+			parts = append(parts, fmt.Sprint(counts[name], " ", strings.ReplaceAll(name, "_", " ")))
+		}
+	}
+	if len(parts) == 0 {
+		return "none"
+	}
+	return strings.Join(parts, ", ")
+}
+
+// word turns an enum value such as BASIS_SECOND_COMMITTEE into second_committee.
+func word(value fmt.Stringer) string {
+	_, name, _ := strings.Cut(value.String(), "_")
+	return strings.ToLower(name)
+}

@@ -1,0 +1,70 @@
+// Package report sums up a run from its history alone, so every figure is what
+// clients saw through the public API.
+package report
+
+import (
+	"fmt"
+
+	"kestrelgrid.example/assay/internal/testnet/history"
+	"kestrelgrid.example/assay/internal/testnet/promise"
+)
+
+// Report is the result of a run.
+type Report struct {
+	Violations    []Violation `json:"violations"`
+	HostProcesses int         `json:"host_processes"`
+	// Clients cannot see what keepers use, so these two are for whoever ran them to fill in.
+	KeeperPeakRSSMB float64 `json:"keeper_peak_rss_mb"`
+	KeeperCPUS      float64 `json:"keeper_cpu_s"`
+	// These two leave out processes that were killed or are still running.
+	HostPeakRSSMB float64          `json:"host_peak_rss_mb"`
+	HostCPUS      float64          `json:"host_cpu_s"`
+	HistoryEvents int              `json:"history_events"`
+	Promises      []promise.Result `json:"promises"`
+	// Epochs holds those that were seen to settle.
+	Epochs []Epoch `json:"epochs"`
+}
+
+// Violation is one sign that a promise was broken, or that too little was observed to tell.
+type Violation struct {
+	Promise string `json:"promise"`
+	Detail  string `json:"detail"`
+}
+
+// FromHistory checks and sums up the history files in dir.
+func FromHistory(dir string) (*Report, error) {
+	h, err := history.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	return New(h), nil
+}
+
+// New checks and sums up a history.
+func New(h *history.History) *Report {
+	r := &Report{Violations: []Violation{}, Epochs: []Epoch{}, HistoryEvents: h.Events, Promises: promise.Check(h)}
+	for _, result := range r.Promises {
+		for _, detail := range result.Details {
+			r.Violations = append(r.Violations, Violation{result.Promise, detail})
+		}
+		if more := result.Violations - len(result.Details); more > 0 {
+			r.Violations = append(r.Violations, Violation{result.Promise, fmt.Sprintf("and %d more", more)})
+		}
+	}
+	names := map[string]bool{}
+	for _, p := range h.Processes {
+		if p.PlaysHosts {
+			names[p.Name] = true
+			r.HostPeakRSSMB = max(r.HostPeakRSSMB, float64(p.End.GetPeakRssBytes()>>10)/1024)
+			r.HostCPUS += float64(p.End.GetCpuUs()) / 1e6
+		}
+	}
+	r.HostProcesses = len(names)
+	roles := h.RolesByKey()
+	for _, e := range h.Epochs {
+		if summary, hosts := e.Settled(); summary != nil {
+			r.Epochs = append(r.Epochs, settled{h, e, roles, summary, hosts}.sumUp())
+		}
+	}
+	return r
+}

@@ -1,0 +1,167 @@
+// Package swarm runs one process's share of a scenario's hosts, and records
+// their history.
+//
+// Every host is the real one, with its own key, watch, draw, checks and
+// ballots. They share the cores, and by default one connection to each keeper.
+package swarm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/testnet/behaviour"
+	"kestrelgrid.example/assay/internal/testnet/history"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Config describes a swarm.
+type Config struct {
+	Scenario *scenario.Scenario
+	Network  *pb.Network
+	// Process says which of the scenario's host processes this is, from 0.
+	Process int
+	// History is the folder to write to.
+	History string
+	// Data, if set, is where a host that has the process to itself keeps its
+	// work. Hosts that share a process work again after a restart, since
+	// thousands of them would share one disk too.
+	Data string
+	// OwnConnections gives each host with weight its own connections.
+	OwnConnections bool
+	// Routes maps a keeper's address to the one to dial in its place.
+	Routes map[string]string
+	// Ready, if set, is called once every host has been set up.
+	Ready func()
+	Log   *slog.Logger
+}
+
+type swarm struct {
+	Config
+	record   *recorder
+	director *behaviour.Director
+	pool     *host.Pool
+}
+
+// Run plays the process's hosts until ctx ends.
+func Run(ctx context.Context, c Config) (err error) {
+	population := c.Scenario.Populate()
+	if c.Process < 0 || c.Process >= population.Processes() {
+		return fmt.Errorf("the scenario has host processes 0 to %d, and no process %d", population.Processes()-1, c.Process)
+	}
+	writer, err := history.Create(c.History, &history.Start{
+		Process: fmt.Sprint("swarm-", c.Process), Network: c.Network, Epochs: c.Scenario.Epochs, Hosts: uint32(population.Len()),
+	})
+	if err != nil {
+		return err
+	}
+	s := &swarm{
+		Config: c, record: &recorder{Writer: writer, network: protocol.NetworkID(c.Network)},
+		director: behaviour.NewDirector(population), pool: host.NewPool(0),
+	}
+	defer func() { err = errors.Join(err, s.record.close()) }()
+
+	members := population.HostsOf(c.Process)
+	weighted := len(members)
+	if i := slices.IndexFunc(members, func(h scenario.Host) bool { return h.Weight == 0 }); i >= 0 {
+		weighted = i
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	if err := errors.Join(s.startHosts(ctx, group, members[:weighted]), s.startFakes(ctx, group, members[weighted:])); err != nil {
+		cancel()
+		return errors.Join(err, group.Wait())
+	}
+	if c.Ready != nil {
+		c.Ready()
+	}
+	return group.Wait()
+}
+
+func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members []scenario.Host) (err error) {
+	var connections *client.Client
+	for _, member := range members {
+		if connections == nil || s.OwnConnections {
+			if connections, err = s.connect(); err != nil {
+				return err
+			}
+		}
+		player := s.cast(member, connections)
+		script := s.director.Script(player)
+		config := host.Config{
+			Network: s.record.network, Key: player.Signer.Key, API: script.API, Pool: s.pool, Log: s.Log.With("host", member.Name),
+			Plan: func(epoch uint64) host.Plan {
+				plan := script.Plan(epoch)
+				plan.Counters = s.record.counters(epoch)
+				return plan
+			},
+		}
+		if s.Data != "" && len(members) == 1 {
+			if config.Dir, err = disk.OS(filepath.Join(s.Data, fmt.Sprint("host-", member.Index+1))); err != nil {
+				return err
+			}
+		}
+		group.Go(func() error { return host.New(config).Run(ctx) })
+		if script.Beside != nil {
+			group.Go(func() error { script.Beside(ctx); return nil })
+		}
+	}
+	return nil
+}
+
+// startFakes gives fakes connections apart from the other hosts', as an attacker's would be.
+func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members []scenario.Host) error {
+	if len(members) == 0 {
+		return nil
+	}
+	connections, err := s.connect()
+	if err != nil {
+		return err
+	}
+	players := make([]behaviour.Player, len(members))
+	for i, member := range members {
+		players[i] = s.cast(member, connections)
+	}
+	crowd, err := behaviour.NewCrowd(connections, players)
+	if err != nil {
+		return err
+	}
+	group.Go(func() error { crowd.Run(ctx); return nil })
+	return nil
+}
+
+// cast gives a host its key and its line, and enters it in the history.
+func (s *swarm) cast(member scenario.Host, connections *client.Client) behaviour.Player {
+	signer := protocol.Signer{Network: s.record.network, Key: member.Key()}
+	role := &history.Role{Key: signer.Public(), Name: member.Name}
+	if g := member.Group; g != nil {
+		role.Behaviour, role.Epochs, role.Factor = string(g.Behaviour), g.Epochs, g.Factor
+	}
+	s.record.Write(&history.Event{Host: uint32(member.Index), Kind: &history.Event_Role{Role: role}})
+	api := connections.Share(client.Options{Spread: role.GetKey()})
+	return behaviour.Player{Host: member, Signer: signer, Line: &line{API: api, record: s.record, host: uint32(member.Index)}}
+}
+
+func (s *swarm) connect() (*client.Client, error) {
+	if len(s.Routes) == 0 {
+		return client.New(s.Network, client.Options{})
+	}
+	return client.New(s.Network, client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if detour, ok := s.Routes[address]; ok {
+			address = detour
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+}
