@@ -1,0 +1,104 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/testnet/report"
+	"kestrelgrid.example/assay/internal/testnet/run"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
+)
+
+// errInterrupted has the code that shells report for a program that Ctrl-C ended.
+var errInterrupted = exitError{130, errors.New("interrupted")}
+
+func init() { root.AddCommand(runCommand()) }
+
+func runCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "run FILE",
+		Short: "Play a scenario with real processes on this machine, and check the promises",
+		Long: `Play a scenario with real processes on free loopback ports, and check the promises
+against what clients saw. docs/scenarios.md describes the file.
+
+The exit code is 1 if a promise is broken or a process crashes, and 3 if the record stalls.`,
+		Example: "  assay run scenarios/kestrel.toml --report kestrel.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	out := cmd.Flags().String("report", "", "write the report to this JSON `file`")
+	dir := cmd.Flags().String("dir", "", "keep keys, data, logs, the history and exports in this new `folder`")
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s, err := scenario.Load(args[0])
+		if err != nil {
+			return err
+		}
+		if err := checkReportPath(*out, *dir); err != nil {
+			return err
+		}
+		result, err := play(cmd, run.Config{Scenario: s, Dir: *dir})
+		if result == nil {
+			return err
+		}
+		return cmp.Or(saveReport(*out, result), showReport(cmd, result, *asJSON), err)
+	}
+	return cmd
+}
+
+// play plays a scenario with this program, and gives any error its exit code.
+func play(cmd *cobra.Command, config run.Config) (result *report.Report, err error) {
+	if config.Binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	config.Progress = cmd.ErrOrStderr()
+	result, err = run.Play(cmd.Context(), config)
+	switch {
+	case cmd.Context().Err() != nil:
+		return nil, errInterrupted
+	case err == nil && len(result.Violations) > 0:
+		return result, exitError{exitBadAnswer, errors.New("the history does not show that every promise was kept")}
+	case err == nil || errors.Is(err, run.ErrNotStarted) || client.Retryable(err):
+		return result, err
+	}
+	return result, exitError{exitBadAnswer, err}
+}
+
+// checkReportPath finds a mistyped path before the run instead of after it.
+func checkReportPath(path, runDir string) error {
+	if path == "" || runDir != "" && filepath.Dir(path) == filepath.Clean(runDir) {
+		return nil
+	}
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return fmt.Errorf("--report %s is a folder", path)
+	}
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("--report: %w", err)
+	}
+	return nil
+}
+
+func saveReport(path string, result *report.Report) error {
+	if path == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(result, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+func showReport(cmd *cobra.Command, result *report.Report, asJSON bool) error {
+	if asJSON {
+		return printJSON(cmd, result)
+	}
+	report.Print(cmd.OutOrStdout(), result)
+	return nil
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/testnet/scenario"
+	"kestrelgrid.example/assay/internal/testnet/soak"
+)
+
+func init() { root.AddCommand(soakCommand()) }
+
+func soakCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "soak",
+		Short: "Play random fault schedules with real processes",
+		Long: `Play random fault schedules with real processes, each for about 40 seconds. One fails if
+it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
+		Example: "  assay soak --runs 100\n  assay soak --seed 17 --print > 17.toml",
+		Args:    cobra.NoArgs,
+	}
+	var config soak.Config
+	cmd.Flags().Int64Var(&config.FirstSeed, "seed", 1, "the seed of the first schedule; the others follow it")
+	cmd.Flags().IntVar(&config.Runs, "runs", 10, "how many schedules to play")
+	cmd.Flags().IntVar(&config.Parallel, "parallel", max(1, runtime.GOMAXPROCS(0)/2), "how many to play at a time")
+	cmd.Flags().StringVar(&config.Dir, "dir", "soak", "the `folder` that keeps the files of those that fail")
+	printOnly := cmd.Flags().Bool("print", false, "print the first schedule as a scenario file, and play none")
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !*printOnly {
+			return playSoak(cmd, config, *asJSON)
+		}
+		text, err := scenario.Generate(config.FirstSeed).Format()
+		if err == nil {
+			_, err = cmd.OutOrStdout().Write(text)
+		}
+		return err
+	}
+	return cmd
+}
+
+func playSoak(cmd *cobra.Command, config soak.Config, asJSON bool) (err error) {
+	if config.Runs < 1 || config.Parallel < 1 {
+		return errors.New("--runs and --parallel must be at least 1")
+	}
+	if config.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	var results []soak.Result
+	var faults, failed int
+	err = soak.Play(cmd.Context(), config, func(r soak.Result) {
+		results, faults = append(results, r), faults+r.Faults
+		outcome := "ok"
+		if r.Failure != "" {
+			failed++
+			outcome = fmt.Sprintf("FAILED, files in %s: %s", r.Dir, r.Failure)
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "%d/%d  seed %d, %d faults: %s\n", len(results), config.Runs, r.Seed, r.Faults, outcome)
+	})
+	switch {
+	case cmd.Context().Err() != nil:
+		return errInterrupted
+	case err != nil:
+		return err
+	case asJSON:
+		err = printJSON(cmd, results)
+	default:
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d of %d schedules passed, with %d faults in all\n", len(results)-failed, len(results), faults)
+	}
+	if failed > 0 {
+		return exitError{exitBadAnswer, fmt.Errorf("%d of the schedules failed", failed)}
+	}
+	return err
+}

@@ -1,0 +1,140 @@
+package run
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/testnet/fault"
+	"kestrelgrid.example/assay/internal/testnet/process"
+	"kestrelgrid.example/assay/internal/testnet/proxy"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
+	"kestrelgrid.example/assay/internal/testnet/skew"
+	"kestrelgrid.example/assay/internal/testnet/stage"
+)
+
+const (
+	// hostNice stands in for keepers having machines of their own: thousands
+	// of busy hosts must not starve the heartbeats of five keepers.
+	hostNice = 10
+	// stopGrace is how long processes get to end by themselves.
+	stopGrace = 20 * time.Second
+)
+
+// cluster is the keepers and host processes of a run, and the links between them.
+type cluster struct {
+	*stage.Stage
+	binary string
+	fail   func(error) // ends the run
+
+	keepers, hosts []*fault.Member
+}
+
+func (c *cluster) spec(name string, args []string, nice int) process.Spec {
+	return process.Spec{Binary: c.binary, Args: args, Log: c.Folder.Join("logs", name+".log"), Nice: nice}
+}
+
+// has reports whether a fault of some kind is aimed at hosts, or else at keepers.
+func (c *cluster) has(hosts bool, kind func(scenario.Action) bool) bool {
+	return slices.ContainsFunc(c.Scenario.Faults, func(f scenario.Fault) bool {
+		return kind(f.Action) && hosts == (f.Target.Kind == scenario.HostShare)
+	})
+}
+
+func (c *cluster) startKeepers(ctx context.Context) error {
+	if err := os.MkdirAll(c.Folder.Logs(), 0o700); err != nil {
+		return err
+	}
+	for _, k := range c.Network.GetKeepers() {
+		m := &fault.Member{Keeper: k.GetId(), Data: c.Layout.Data(k.GetId())}
+		if err := c.start(ctx, m, pki.KeeperName(m.Keeper), c.KeeperArgs(m.Keeper), 0); err != nil {
+			return err
+		}
+		c.keepers = append(c.keepers, m)
+	}
+	return nil
+}
+
+// startHosts starts n host processes, a few at a time, and waits until all are ready.
+func (c *cluster) startHosts(ctx context.Context, n int) error {
+	var group errgroup.Group
+	group.SetLimit(4 * runtime.GOMAXPROCS(0))
+	for i := 0; i < n && ctx.Err() == nil; i++ {
+		m := new(fault.Member)
+		if err := c.start(ctx, m, fmt.Sprintf("swarm-%d", i), c.SwarmArgs(i), hostNice); err != nil {
+			return err
+		}
+		c.hosts = append(c.hosts, m)
+		group.Go(func() error { return m.Ready(ctx) })
+	}
+	return group.Wait()
+}
+
+// start starts a member, with a movable clock and proxies only if the scenario needs them.
+func (c *cluster) start(ctx context.Context, m *fault.Member, name string, args []string, nice int) (err error) {
+	isHost := m.Keeper == 0
+	if c.has(isHost, func(a scenario.Action) bool { return a == scenario.Skew }) {
+		m.Clock = &skew.File{Path: c.Folder.Join(name + ".clock")}
+		args = append(args, "--clock-offset-file", m.Clock.Path)
+	}
+	lasting := proxy.Condition{Delay: c.Scenario.Network.KeeperDelay.Duration, Loss: c.Scenario.Network.Loss}
+	if isHost {
+		lasting.Delay = c.Scenario.Network.HostDelay.Duration
+	}
+	if lasting != (proxy.Condition{}) || c.has(isHost, scenario.Action.OnLinks) {
+		routes, err := c.route(ctx, m, lasting)
+		if err != nil {
+			return err
+		}
+		args = append(args, routes...)
+	}
+	m.Node, err = process.StartNode(name, c.spec(name, args, nice), c.fail)
+	return err
+}
+
+// route gives a member a proxied link to each other keeper, and returns the arguments that make it dial them.
+func (c *cluster) route(ctx context.Context, m *fault.Member, lasting proxy.Condition) (args []string, err error) {
+	m.Links = map[uint64]*proxy.Link{}
+	for _, k := range c.Network.GetKeepers() {
+		if k.GetId() == m.Keeper {
+			continue
+		}
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		target, arg := k.GetPeerAddress(), fmt.Sprintf("--peer=%d=%s", k.GetId(), listener.Addr())
+		if m.Keeper == 0 {
+			target, arg = k.GetAddress(), fmt.Sprintf("--route=%s=%s", k.GetAddress(), listener.Addr())
+		}
+		link := new(proxy.Link)
+		link.Impose(lasting)
+		go func() { c.fail(link.Serve(ctx, listener, target)) }()
+		m.Links[k.GetId()], args = link, append(args, arg)
+	}
+	return args, nil
+}
+
+// stop ends the members together, by force once ctx ends, and returns their highest peak of memory and total CPU time.
+func stop(ctx context.Context, members []*fault.Member) (all process.Usage) {
+	ctx, cancel := context.WithTimeout(ctx, stopGrace)
+	defer cancel()
+	usages := make([]process.Usage, len(members))
+	var wg sync.WaitGroup
+	for i, m := range members {
+		wg.Go(func() { usages[i] = m.Stop(ctx) })
+	}
+	wg.Wait()
+	for _, usage := range usages {
+		all = all.Plus(usage)
+	}
+	return all
+}

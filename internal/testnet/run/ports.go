@@ -1,0 +1,31 @@
+package run
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+)
+
+// Keepers' ports lie below those that systems give to outgoing connections,
+// one of which could otherwise take the port of a keeper that is down.
+const lowestPort, highestPort = 10_000, 32_767
+
+// reservePort returns a free loopback address. It holds the UDP port of the
+// same number, which tells other runs on the machine to choose another.
+func reservePort() (address string, reservation io.Closer, err error) {
+	const tries = 200
+	for range tries {
+		address = fmt.Sprintf("127.0.0.1:%d", lowestPort+rand.IntN(highestPort-lowestPort+1))
+		if reservation, err = net.ListenPacket("udp", address); err != nil {
+			continue
+		}
+		var listener net.Listener
+		if listener, err = net.Listen("tcp", address); err == nil {
+			return address, reservation, listener.Close()
+		}
+		reservation.Close()
+	}
+	return "", nil, errors.Join(errors.New("found no free loopback port"), err)
+}

@@ -1,0 +1,213 @@
+// Package run plays a scenario on one machine, with real processes on loopback ports.
+package run
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/testnet/fault"
+	"kestrelgrid.example/assay/internal/testnet/monitor"
+	"kestrelgrid.example/assay/internal/testnet/process"
+	"kestrelgrid.example/assay/internal/testnet/report"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
+	"kestrelgrid.example/assay/internal/testnet/stage"
+)
+
+// Config describes a run.
+type Config struct {
+	Scenario *scenario.Scenario
+	// Binary is the path of the assay program.
+	Binary string
+	// Dir keeps the run's files and gets each epoch's export. Without it, a
+	// temporary folder is used, and is kept only if the run goes wrong.
+	Dir      string
+	Progress io.Writer
+	// Linger, if set, is called once the scenario is played. Epochs go on until ctx ends.
+	Linger func(*report.Report, *stage.Stage) error
+}
+
+// ErrNotStarted marks a failure to set the network up, such as a folder that cannot be written.
+var ErrNotStarted = errors.New("cannot set the network up")
+
+// runner is one run.
+type runner struct {
+	Config
+	cluster
+	*progress
+	client  *client.Client
+	monitor *monitor.Monitor
+}
+
+// Play plays a scenario and leaves no process behind. If the network breaks
+// down or stalls, it returns the error together with any report that the
+// history so far allows.
+func Play(ctx context.Context, config Config) (result *report.Report, err error) {
+	dir := config.Dir
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "assay-run-"); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotStarted, err)
+		}
+		defer func() {
+			if ctx.Err() != nil || errors.Is(err, ErrNotStarted) || err == nil && len(result.Violations) == 0 {
+				os.RemoveAll(dir)
+			} else {
+				fmt.Fprintln(config.Progress, "The files of this run are kept in", dir)
+			}
+		}()
+	}
+	addresses := make([]setup.Addresses, config.Scenario.Keepers)
+	for i := range addresses {
+		for _, address := range []*string{&addresses[i].API, &addresses[i].Peer} {
+			var reservation io.Closer
+			if *address, reservation, err = reservePort(); err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrNotStarted, err)
+			}
+			defer reservation.Close()
+		}
+	}
+	r := &runner{Config: config, progress: newProgress(config.Progress)}
+	if err := r.prepare(dir, addresses); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotStarted, err)
+	}
+	defer r.client.Close()
+	return r.playAndStop(ctx)
+}
+
+func (r *runner) prepare(dir string, addresses []setup.Addresses) (err error) {
+	r.binary = r.Binary
+	if r.Stage, err = stage.Prepare(dir, r.Scenario, addresses); err != nil {
+		return err
+	}
+	// The watchdog, not the client, decides when the network has been away too long.
+	r.client, err = client.New(r.Network, client.Options{Patience: r.patience()})
+	return err
+}
+
+func (r *runner) playAndStop(parent context.Context) (*report.Report, error) {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	r.fail = cancel
+	r.monitor = monitor.Start(ctx, r.client)
+	go r.narrate(ctx, r.client, r.monitor)
+	go r.watchForStall(ctx)
+	err := r.play(ctx)
+	if err == nil && r.Linger != nil {
+		err = r.linger(ctx)
+	}
+	// Whatever ended the run first is the reason; later errors only follow from it.
+	err = cmp.Or(context.Cause(ctx), err)
+	r.silence()
+	hosts, keepers := stop(parent, r.hosts), stop(parent, r.keepers)
+	if parent.Err() != nil {
+		return nil, context.Cause(parent)
+	}
+	result, reportErr := report.FromHistory(r.Folder.History())
+	if reportErr != nil {
+		return nil, cmp.Or(err, reportErr)
+	}
+	const megabyte = 1 << 20
+	result.HostProcesses = len(r.hosts)
+	result.HostPeakRSSMB = float64(hosts.PeakRSSBytes / megabyte)
+	result.KeeperPeakRSSMB = float64(keepers.PeakRSSBytes / megabyte)
+	result.KeeperCPUS = keepers.CPU.Round(10 * time.Millisecond).Seconds()
+	return result, err
+}
+
+// play starts the network and returns when the observer has read the last epoch back.
+func (r *runner) play(ctx context.Context) error {
+	population := r.Scenario.Populate()
+	if err := r.startNetwork(ctx, population); err != nil {
+		return err
+	}
+	observer, err := process.Start(r.spec("observer", append(r.ObserverArgs(), "--until-stdin-closes"), 0))
+	if err != nil {
+		return err
+	}
+	defer observer.Kill()
+	if err := observer.Ready(ctx); err != nil {
+		return fmt.Errorf("the observer: %w", err)
+	}
+	go func() {
+		player := fault.Player{
+			Scenario: r.Scenario, Keepers: r.keepers, Hosts: r.hosts[:population.Targets()],
+			Monitor: r.monitor, Say: r.say,
+		}
+		if err := player.Play(ctx); err != nil {
+			r.fail(err)
+		}
+		observer.CloseInput()
+	}()
+	if err := r.Release(ctx, r.client, r.Linger != nil); err != nil {
+		return err
+	}
+	if err := observer.Wait(ctx); err != nil {
+		return fmt.Errorf("the observer: %w", err)
+	}
+	return r.export(ctx)
+}
+
+func (r *runner) startNetwork(ctx context.Context, population *scenario.Population) error {
+	r.say("starting %d keepers, and %d hosts in %d processes", len(r.Network.GetKeepers()), population.Len(), population.Processes())
+	if err := r.startKeepers(ctx); err != nil {
+		return err
+	}
+	if err := r.awaitKeepers(ctx); err != nil {
+		return err
+	}
+	return r.startHosts(ctx, population.Processes())
+}
+
+// awaitKeepers waits until every keeper that no fault holds down has a leader and has caught up.
+func (r *runner) awaitKeepers(ctx context.Context) error {
+	return r.monitor.Await(ctx, func(view monitor.View) bool {
+		for _, m := range r.keepers {
+			if m.Running() && !view.Ready(m.Keeper) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func (r *runner) export(ctx context.Context) error {
+	if r.Dir == "" {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(r.Folder.Export(1)), 0o700); err != nil {
+		return err
+	}
+	for epoch := uint64(1); epoch <= r.Scenario.Epochs; epoch++ {
+		args := []string{"export", "--network", r.Layout.Network(), "--epoch", strconv.FormatUint(epoch, 10), "--out", r.Folder.Export(epoch)}
+		p, err := process.Start(r.spec("export", args, 0))
+		if err == nil {
+			err = p.Wait(ctx)
+			p.Kill()
+		}
+		if err != nil {
+			return fmt.Errorf("export epoch %d: %w", epoch, err)
+		}
+	}
+	return nil
+}
+
+func (r *runner) linger(ctx context.Context) error {
+	result, err := report.FromHistory(r.Folder.History())
+	if err != nil {
+		return err
+	}
+	r.silence()
+	if err := r.Linger(result, r.Stage); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return context.Cause(ctx)
+}

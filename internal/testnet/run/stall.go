@@ -1,0 +1,55 @@
+package run
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/internal/testnet/monitor"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// slack covers starting, reading back and exporting on a busy machine.
+const slack = 2 * time.Minute
+
+// patience returns how long one epoch may stay open: its phases twice over,
+// since an outage can restart them, and every fault's length on top.
+func (r *runner) patience() time.Duration {
+	s := r.Scenario
+	seconds := slack.Seconds() + 2*s.Timing.SinceWork(scenario.Moment{Anchor: scenario.Settle}).Seconds()
+	for _, f := range s.Faults {
+		seconds += max(f.At.Offset, 0).Seconds()
+		if f.For != nil {
+			seconds += f.For.Seconds()
+		}
+	}
+	const year = 365 * 24 * 3600
+	return time.Duration(min(seconds, year)) * time.Second
+}
+
+// watchForStall ends the run if the record stops moving, as it does after a
+// majority is lost for good.
+func (r *runner) watchForStall(ctx context.Context) {
+	for epoch := uint64(1); epoch <= r.Scenario.Epochs+1; epoch++ {
+		wait, cancel := context.WithTimeout(ctx, r.patience())
+		err := r.monitor.Await(wait, func(view monitor.View) bool { return view.Open.GetNumber() > epoch })
+		cancel()
+		if err != nil {
+			r.fail(pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the run has stalled in epoch %d for %s: %s", epoch, r.patience(), obstacle(r.monitor.View())))
+			return
+		}
+	}
+}
+
+// obstacle says what the record waits for.
+func obstacle(view monitor.View) string {
+	for _, id := range slices.Sorted(maps.Keys(view.Keepers)) {
+		if waiting := view.Keepers[id].GetWaiting(); waiting != "" {
+			return fmt.Sprintf("keeper %d says: %s", id, waiting)
+		}
+	}
+	return fmt.Sprintf("%d keepers answer, and the last phase seen was %s", len(view.Keepers), view.Open.GetPhase())
+}
