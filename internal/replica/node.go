@@ -240,6 +240,9 @@ func (n *Node) Written(writes []Write) {
 				n.snapshots.installing--
 				n.out.Batches = append(n.out.Batches, Batch{snapshot: w.install})
 			}
+			if w.whole {
+				n.becomeCurrent()
+			}
 			for _, m := range w.local {
 				n.step(m)
 			}

@@ -217,14 +217,20 @@ func (n *Node) append(entries []*pb.Entry) {
 	n.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(n.cfg.ID), Entries: entries})
 }
 
+// rejoin acts on this run's own rejoin entry. A refilled disk is marked whole
+// first, so that a keeper that has said it is caught up never restarts as wiped.
 func (n *Node) rejoin() {
-	if n.self.standing == current {
-		return
-	}
 	if n.self.standing == wiped {
 		n.queueWrite(Write{whole: true})
+	} else {
+		n.becomeCurrent()
 	}
-	n.self.standing = current
-	n.cfg.Logger.Info("caught up", "commit", n.hard.GetCommit())
-	n.sendBeats()
+}
+
+func (n *Node) becomeCurrent() {
+	if n.self.standing < current {
+		n.self.standing = current
+		n.cfg.Logger.Info("caught up", "commit", n.hard.GetCommit())
+		n.sendBeats()
+	}
 }
