@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 
@@ -48,7 +49,7 @@ func demoCommand() *cobra.Command {
 		fmt.Fprint(cmd.ErrOrStderr(), demoIntroduction)
 		result, err := play(cmd, config)
 		switch {
-		case kept && cmd.Context().Err() != nil:
+		case kept && errors.Is(err, errInterrupted):
 			return nil
 		case result == nil:
 			return err

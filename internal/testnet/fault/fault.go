@@ -20,9 +20,9 @@ import (
 // Member is a keeper or a host process, as faults see it.
 type Member struct {
 	*process.Node
-	Keeper uint64 // 0 for a host process
-	Data   string // a keeper's data folder
-	Clock  *skew.File
+	Keeper uint64     // 0 for a host process
+	Data   string     // a keeper's data folder
+	Clock  *skew.File // a keeper's, if the scenario moves it
 	// Links are the paths on which it dials each keeper, by ID. They exist if the scenario needs them.
 	Links map[uint64]*proxy.Link
 }
@@ -88,6 +88,9 @@ func (p *Player) inflict(index int, f scenario.Fault, victims []*Member) (undo f
 		return p.impair(f, victims), nil
 	case f.Action == scenario.Pause:
 		return each((*Member).Resume), together(victims, (*Member).Pause)
+	case f.Action == scenario.Skew && f.Target.Kind == scenario.HostShare:
+		// A host has no wall clock to move: it takes record time from keepers' answers.
+		return func() error { return nil }, nil
 	case f.Action == scenario.Skew:
 		back := each(func(m *Member) error { return m.Clock.Move(-f.By.Duration) })
 		return back, together(victims, func(m *Member) error { return m.Clock.Move(f.By.Duration) })

@@ -81,7 +81,7 @@ func (c *cluster) startHosts(ctx context.Context, n int) error {
 // start starts a member, with a movable clock and proxies only if the scenario needs them.
 func (c *cluster) start(ctx context.Context, m *fault.Member, name string, args []string, nice int) (err error) {
 	isHost := m.Keeper == 0
-	if c.has(isHost, func(a scenario.Action) bool { return a == scenario.Skew }) {
+	if !isHost && c.has(false, func(a scenario.Action) bool { return a == scenario.Skew }) {
 		m.Clock = &skew.File{Path: c.Folder.Join(name + ".clock")}
 		args = append(args, "--clock-offset-file", m.Clock.Path)
 	}

@@ -72,11 +72,11 @@ func draftFault(epoch uint64, rng *rand.Rand) Fault {
 		f.Rate = choice(rng, 0.01, 0.1, 0.3)
 	}
 	switch kind := f.Target.Kind; {
+	case f.Action == Skew && kind != Follower:
+		// Hosts read no wall clock, and record time follows a majority of keepers' clocks even if they are wrong.
+		f.Target.Kind = Leader
 	case kind == HostShare:
 		f.Target.Percent = choice(rng, 25.0, 50, 100)
-	case f.Action == Skew && kind != Follower:
-		// Record time follows a majority of clocks, even a wrong one.
-		f.Target.Kind = Leader
 	case f.Action == Partition && kind == All:
 		// All keepers are one group, so this would cut nothing.
 		f.Target.Kind = Majority
