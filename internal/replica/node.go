@@ -110,6 +110,7 @@ func NewNode(cfg NodeConfig) (n *Node, err error) {
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:      cfg.ID,
 		Storage: cfg.Log,
+		Applied: n.members[0].index, // the log may keep entries from before its snapshot
 		Logger:  raftLogger{},
 		// Raft's clock runs only on a leader, where it sends heartbeats and
 		// times a handover. Elections are timed in election.go.

@@ -224,3 +224,18 @@ func TestBootstrapRefusesBadMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestEntriesKeptForASlowFollowerAreNotAppliedTwice(t *testing.T) {
+	c := running(t, 3)
+	c.partition([]uint64{3})
+	c.propose(1, "x")
+	k := c.keepers[1]
+	index, state := k.journal.snapshot()
+	k.Compact(index, state)
+	c.run(time.Millisecond)
+	if first := must(k.cfg.Log.FirstIndex()); first > index {
+		t.Fatalf("the leader kept entries from %d on, and keeper 3 needs %d", first, index)
+	}
+	c.start(1)
+	c.expectSurvival()
+}
