@@ -1,0 +1,159 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/testnet/skew"
+	"kestrelgrid.example/assay/protocol"
+)
+
+type keeperFlags struct {
+	network                   *networkFile
+	keys, data, genesis       string
+	listen, peerListen, pprof string
+	dial                      map[string]string
+	keepOpenings              uint64
+	clockOffsetFile           string
+	logLevel, logFormat       string
+}
+
+func init() {
+	var f keeperFlags
+	cmd := &cobra.Command{
+		Use:   "keeper --keys DIR --data DIR",
+		Short: "Run a record keeper",
+		Long: `Run a record keeper until it is stopped.
+
+A keeper whose data folder is empty is refilled by the others. One that finds its
+state or its disk at fault says why and exits with code 1.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	f.network = networkFlag(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.keys, "keys", "", "the keeper's key `folder`")
+	flags.StringVar(&f.data, "data", "", "the keeper's data `folder`")
+	flags.StringVar(&f.genesis, "genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
+	flags.StringVar(&f.listen, "listen", "", "`HOST:PORT` for the API (default: its address in the network file)")
+	flags.StringVar(&f.peerListen, "peer-listen", "", "`HOST:PORT` for other keepers (default: its peer address in the network file)")
+	flags.StringToStringVar(&f.dial, "peer", nil, "reach another keeper at `ID=HOST:PORT` in place of its peer address; may be repeated")
+	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep the openings that an audit needs")
+	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
+	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
+	flags.StringVar(&f.clockOffsetFile, "clock-offset-file", "", "move the wall clock by the duration in a `file`, for tests")
+	cobra.CheckErr(errors.Join(flags.MarkHidden("clock-offset-file"), cmd.MarkFlagRequired("keys"), cmd.MarkFlagRequired("data")))
+	root.AddCommand(cmd)
+}
+
+func (f *keeperFlags) run(cmd *cobra.Command) error {
+	config, err := f.config(cmd)
+	if err != nil {
+		return err
+	}
+	if err := serveProfiler(cmd.Context(), f.pprof); err != nil {
+		return err
+	}
+	lock, err := disk.Lock(f.data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if config.Data, err = disk.OS(f.data); err != nil {
+		return err
+	}
+	k, err := keeper.Open(config)
+	if _, damaged := errors.AsType[*disk.CorruptError](err); damaged {
+		return exitError{exitBadAnswer, err}
+	} else if err != nil {
+		return err
+	}
+	listed := protocol.FindKeeper(config.Network.GetKeepers(), k.ID())
+	api, err := net.Listen("tcp", cmp.Or(f.listen, listed.GetAddress()))
+	if err != nil {
+		return errors.Join(err, k.Close())
+	}
+	peers, err := net.Listen("tcp", cmp.Or(f.peerListen, listed.GetPeerAddress()))
+	if err != nil {
+		return errors.Join(err, api.Close(), k.Close())
+	}
+	if err := k.Run(cmd.Context(), api, peers); err != nil {
+		return exitError{exitBadAnswer, fmt.Errorf("keeper %d halted: %w", k.ID(), err)}
+	}
+	return nil
+}
+
+func (f *keeperFlags) config(cmd *cobra.Command) (config keeper.Config, err error) {
+	config = keeper.Config{
+		Keys: keys.Folder(f.keys), KeepOpenings: f.keepOpenings, Dial: map[uint64]string{},
+		Clock: skew.Clock(cmd.Context(), f.clockOffsetFile),
+	}
+	for text, address := range f.dial {
+		id, idErr := strconv.ParseUint(text, 10, 64)
+		if _, _, err := net.SplitHostPort(address); err != nil || idErr != nil {
+			return config, fmt.Errorf("--peer takes ID=HOST:PORT, not %s=%s", text, address)
+		}
+		config.Dial[id] = address
+	}
+	if config.Logger, err = f.logger(cmd); err != nil {
+		return config, err
+	}
+	if config.Network, err = f.network.read(); err != nil {
+		return config, err
+	}
+	config.Genesis, err = setup.LoadGenesis(cmp.Or(f.genesis, setup.Layout(filepath.Dir(f.network.path)).Genesis()), config.Network)
+	return config, err
+}
+
+func (f *keeperFlags) logger(cmd *cobra.Command) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
+		return nil, fmt.Errorf("--log-level is debug, info, warn or error, not %q", f.logLevel)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); f.logFormat {
+	case "text":
+		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is text or json, not %q", f.logFormat)
+}
+
+// serveProfiler serves pprof until ctx ends. It has no authentication, so only loopback will do.
+func serveProfiler(ctx context.Context, address string) error {
+	if address == "" {
+		return nil
+	}
+	at, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil || !at.IP.IsLoopback() {
+		return fmt.Errorf("--pprof takes a loopback address such as 127.0.0.1:6060, not %q", address)
+	}
+	listener, err := net.ListenTCP("tcp", at)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go func() { _ = server.Serve(listener) }()
+	return nil
+}

@@ -1,0 +1,101 @@
+package core
+
+import (
+	"sort"
+
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Epoch reads an epoch, open or settled. Number 0 is the open one, and a later
+// one is refused with REASON_NOT_SEALED.
+func (c *Core) Epoch(number uint64) (epochs.Epoch, error) {
+	if epoch, err := c.inMemory(number); epoch != nil || err != nil {
+		return epoch, err
+	}
+	return c.store.Epoch(number)
+}
+
+// inMemory returns nil for an epoch that is in the archive.
+func (c *Core) inMemory(number uint64) (epochs.Epoch, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	open := c.ledger.Open()
+	if number == 0 || number == open.Number() {
+		return epochs.InMemory(open, c.mu.RLocker()), nil
+	}
+	if number > open.Number() {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_SEALED, "epoch %d has not begun, so it is not sealed; the open epoch is %d", number, open.Number())
+	}
+	for _, settled := range c.settled {
+		if settled.Number() == number {
+			return epochs.InMemory(settled, c.mu.RLocker()), nil
+		}
+	}
+	return nil, nil
+}
+
+// Position is how far a keeper has come.
+type Position struct {
+	// Open is the open epoch, and Archived the last one in the archive.
+	Open, Archived uint64
+	// FirstFact is the seq of the open epoch's first fact, and Facts the number of all facts.
+	FirstFact, Facts uint64
+}
+
+// Position returns how far this keeper has come.
+func (c *Core) Position() Position {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	open := c.ledger.Open()
+	first := open.Before().GetFactCount()
+	return Position{
+		Open: open.Number(), Archived: open.Number() - 1 - uint64(len(c.settled)),
+		FirstFact: first, Facts: first + uint64(len(open.Facts())),
+	}
+}
+
+// Facts returns up to limit facts of one epoch, the first of which has the
+// given seq, or none if this keeper has not come that far.
+func (c *Core) Facts(from uint64, limit int) ([]*pb.Fact, error) {
+	number, err := c.epochOfFact(from)
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := c.Epoch(number)
+	if err != nil {
+		return nil, err
+	}
+	return epoch.Facts(from, limit)
+}
+
+func (c *Core) epochOfFact(seq uint64) (number uint64, failure error) {
+	at := c.Position()
+	if seq >= at.FirstFact {
+		return at.Open, nil
+	}
+	// Index i stands for epoch i + 1, so the first that starts later is also the answer's number.
+	later := sort.Search(int(at.Open), func(i int) bool {
+		epoch, err := c.Epoch(uint64(i + 1))
+		if err != nil {
+			failure = err
+			return true
+		}
+		return epoch.Summary().GetFirstFact() > seq
+	})
+	return uint64(later), failure
+}
+
+// Export sends all that is needed to recompute an epoch up to Position.Archived.
+// The items are the same on every keeper.
+func (c *Core) Export(number uint64, withOpenings bool, send func(*pb.ExportResponse) error) error {
+	// The network waits for the first item, so that a refusal comes before anything is sent.
+	return c.store.Export(number, withOpenings, func(item *pb.ExportResponse) error {
+		if item.GetBefore() != nil {
+			if err := send(&pb.ExportResponse{Item: &pb.ExportResponse_Network{Network: c.config.Network}}); err != nil {
+				return err
+			}
+		}
+		return send(item)
+	})
+}

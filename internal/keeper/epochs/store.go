@@ -1,0 +1,174 @@
+package epochs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/archive"
+	"kestrelgrid.example/assay/internal/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Store holds settled epochs in an archive. It is safe for concurrent use.
+// A file that is damaged, or is missing though its epoch was stored, is a
+// *disk.CorruptError.
+type Store struct {
+	archive *archive.Archive
+
+	// The table read last is kept, since look-ups of committees come in runs.
+	// Holding the lock while reading another bounds the memory that they use.
+	seatsLock  sync.Mutex
+	seatsEpoch uint64
+	seats      *Seats
+}
+
+// NewStore returns a store that reads and writes a.
+func NewStore(a *archive.Archive) *Store { return &Store{archive: a} }
+
+// Epoch reads an epoch that has been stored.
+func (s *Store) Epoch(number uint64) (Epoch, error) {
+	e := stored{store: s, number: number, summary: new(pb.Epoch)}
+	missing := e.damaged(archive.Index, fmt.Errorf("it has no summary in layout version %d", layoutVersion))
+	return e, e.get(numberKey(sectionSummary, layoutVersion), e.summary, missing)
+}
+
+type stored struct {
+	store   *Store
+	number  uint64
+	summary *pb.Epoch
+}
+
+func (e stored) damaged(part archive.Part, cause error) error {
+	return &disk.CorruptError{Path: "archive/" + archive.File{Epoch: e.number, Part: part}.Name(), Reason: cause.Error()}
+}
+
+// decode parses a value that was read with the given error.
+func (e stored) decode(part archive.Part, value []byte, err error, into proto.Message) error {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err == nil {
+		err = proto.Unmarshal(value, into)
+	}
+	if err != nil {
+		return e.damaged(part, err)
+	}
+	return nil
+}
+
+// get reads one row of the index, or returns missing.
+func (e stored) get(key []byte, into proto.Message, missing error) error {
+	value, found, err := e.store.archive.Get(e.number, key)
+	if err == nil && !found {
+		return missing
+	}
+	return e.decode(archive.Index, value, err, into)
+}
+
+// message is a pointer to a generated message type.
+type message[T any] interface {
+	*T
+	proto.Message
+}
+
+// row is one decoded row of a section, with the section's byte cut from its key.
+type row[M any] struct {
+	key   []byte
+	value M
+}
+
+// scan yields the rest of the section that the key from is in. An error ends it.
+func scan[T any, M message[T]](e stored, from []byte) iter.Seq2[row[M], error] {
+	return func(yield func(row[M], error) bool) {
+		for r, err := range e.store.archive.Scan(e.number, from) {
+			if err == nil && (len(r.Key) == 0 || r.Key[0] != from[0]) {
+				return
+			}
+			value := M(new(T))
+			if err := e.decode(archive.Index, r.Value, err, value); err != nil {
+				yield(row[M]{}, err)
+				return
+			}
+			if !yield(row[M]{r.Key[1:], value}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func page[T any, M message[T]](e stored, from []byte, limit int) (values []M, _ error) {
+	for r, err := range scan[T, M](e, from) {
+		if err != nil || len(values) == limit {
+			return values, err
+		}
+		values = append(values, r.value)
+	}
+	return values, nil
+}
+
+func (e stored) Summary() *pb.Epoch { return e.summary }
+
+func (e stored) Host(host string) (*pb.HostRecord, error) {
+	missing := NoHost(e.number, host)
+	key, isKey := protocol.ParseKey(host)
+	if !isKey {
+		return e.follow(textKey(sectionNames, host), missing)
+	}
+	record := new(pb.HostRecord)
+	return record, e.get(textKey(sectionHosts, key[:]), record, missing)
+}
+
+func (e stored) Claimant(claim uint32) (*pb.HostRecord, error) {
+	return e.follow(numberKey(sectionClaims, uint64(claim)), NoClaim(e.number, claim))
+}
+
+// follow reads the host that a row of the claims or names points to.
+func (e stored) follow(key []byte, missing error) (*pb.HostRecord, error) {
+	record := new(pb.HostRecord)
+	if err := e.get(key, record, missing); err != nil {
+		return nil, err
+	}
+	dangling := e.damaged(archive.Index, errors.New("it points to a host that it does not hold"))
+	return record, e.get(textKey(sectionHosts, record.GetKey()), record, dangling)
+}
+
+func (e stored) Hosts(from []byte, limit int) ([]*pb.HostRecord, error) {
+	return page[pb.HostRecord](e, textKey(sectionHosts, from), limit)
+}
+
+func (e stored) Facts(from uint64, limit int) ([]*pb.Fact, error) {
+	return page[pb.Fact](e, numberKey(sectionFacts, from), limit)
+}
+
+func (e stored) Seats() (*Seats, error) {
+	s := e.store
+	s.seatsLock.Lock()
+	defer s.seatsLock.Unlock()
+	if s.seatsEpoch == e.number {
+		return s.seats, nil
+	}
+	var rows []committee.Row
+	var names []string
+	for r, err := range scan[pb.Account](e, []byte{sectionSeats}) {
+		if err != nil {
+			return nil, err
+		}
+		rows, names = append(rows, committee.Row{ID: r.key, Weight: r.value.GetWeight()}), append(names, r.value.GetName())
+	}
+	table, err := committee.NewTable(rows)
+	if err == nil && table.Total() != e.summary.GetSeal().GetTotalWeight() {
+		err = errors.New("its weight table is not the one that was sealed")
+	}
+	if err != nil {
+		return nil, e.damaged(archive.Index, err)
+	}
+	s.seatsEpoch, s.seats = e.number, &Seats{Table: table, Name: func(row int) string { return names[row] }}
+	return s.seats, nil
+}

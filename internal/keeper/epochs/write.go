@@ -1,0 +1,127 @@
+package epochs
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/archive"
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// An epoch's index has these sections, each named by the first byte of its keys.
+//
+// Its record stream holds the checkpoint before, the entries and the
+// checkpoint after, each as an ExportResponse. Openings in those entries lack
+// their outputs and proof, which are in the openings stream in the same order.
+const (
+	sectionClaims  = 'c' // claim index: HostRecord with only the key
+	sectionSummary = 'e' // layout version: Epoch
+	sectionFacts   = 'f' // seq: Fact
+	sectionHosts   = 'h' // host key: HostRecord
+	sectionNames   = 'n' // host name: HostRecord with only the key
+	sectionSeats   = 's' // host key: Account with only the name and weight
+)
+
+// layoutVersion is the version of the layout above.
+const layoutVersion = 1
+
+func numberKey(section byte, n uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{section}, n)
+}
+
+func textKey[T string | []byte](section byte, text T) []byte { return append([]byte{section}, text...) }
+
+// Write stores a settled epoch with its log entries, unless it is stored already.
+func (s *Store) Write(epoch *ledger.Epoch, entries iter.Seq2[*pb.Entry, error]) error {
+	begun, err := s.archive.Begin(epoch.Number())
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer begun.Discard()
+	w := &writer{Writer: begun}
+	w.index(epoch)
+	w.record(&pb.ExportResponse{Item: &pb.ExportResponse_Before{Before: epoch.Before()}})
+	for entry, err := range entries {
+		if err = cmp.Or(err, w.err); err != nil {
+			return fmt.Errorf("archive epoch %d: %w", epoch.Number(), err)
+		}
+		w.entry(entry)
+	}
+	w.record(&pb.ExportResponse{Item: &pb.ExportResponse_After{After: epoch.After()}})
+	if w.err != nil {
+		return fmt.Errorf("archive epoch %d: %w", epoch.Number(), w.err)
+	}
+	return w.Commit()
+}
+
+// writer encodes messages into an epoch's files, and keeps the first error.
+type writer struct {
+	*archive.Writer
+	err error
+}
+
+func (w *writer) encode(m proto.Message) []byte {
+	data, err := proto.Marshal(m)
+	w.note(err)
+	return data
+}
+
+func (w *writer) note(err error) { w.err = cmp.Or(w.err, err) }
+
+func (w *writer) put(key []byte, m proto.Message) { w.note(w.Put(key, w.encode(m))) }
+
+func (w *writer) record(item *pb.ExportResponse) { w.note(w.Append(archive.Record, w.encode(item))) }
+
+// entry moves the bulk of each opening out of the entry, which it modifies.
+func (w *writer) entry(entry *pb.Entry) {
+	for _, command := range entry.GetBatch().GetCommands() {
+		if o := command.GetOpening(); o != nil {
+			w.note(w.Append(archive.Openings, w.encode(&pb.Opening{Outputs: o.GetOutputs(), Proof: o.GetProof()})))
+			o.Outputs, o.Proof = nil, nil
+		}
+	}
+	w.record(&pb.ExportResponse{Item: &pb.ExportResponse_Entry{Entry: entry}})
+}
+
+func (w *writer) index(epoch *ledger.Epoch) {
+	summary := epoch.Summary()
+	for claim := range summary.GetSeal().GetClaims() {
+		position, _ := epoch.Claimant(claim)
+		w.put(numberKey(sectionClaims, uint64(claim)), &pb.HostRecord{Key: epoch.Host(position).GetKey()})
+	}
+	w.put(numberKey(sectionSummary, layoutVersion), summary)
+	for _, fact := range epoch.Facts() {
+		w.put(numberKey(sectionFacts, fact.GetSeq()), fact)
+	}
+	type named struct {
+		name string
+		key  []byte
+	}
+	var names []named
+	for position := range epoch.Hosts() {
+		host := epoch.Host(position)
+		w.put(textKey(sectionHosts, host.GetKey()), host)
+		if host.GetName() != "" {
+			names = append(names, named{host.GetName(), host.GetKey()})
+		}
+	}
+	slices.SortFunc(names, func(a, b named) int { return cmp.Compare(a.name, b.name) })
+	for _, n := range names {
+		w.put(textKey(sectionNames, n.name), &pb.HostRecord{Key: n.key})
+	}
+	table := epoch.Table()
+	for i := range table.Len() {
+		row := table.Row(i)
+		w.put(textKey(sectionSeats, row.ID), &pb.Account{Name: epoch.Name(row.ID), Weight: row.Weight})
+	}
+}

@@ -1,0 +1,68 @@
+package keeper
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// signal wakes all who wait for one kind of change. To miss none, take the
+// channel before looking at the state.
+type signal struct{ next atomic.Pointer[chan struct{}] }
+
+func newSignal() *signal {
+	s := new(signal)
+	s.next.Store(new(make(chan struct{})))
+	return s
+}
+
+// wait returns a channel that the next fire closes.
+func (s *signal) wait() <-chan struct{} { return *s.next.Load() }
+
+func (s *signal) fire() { close(*s.next.Swap(new(make(chan struct{})))) }
+
+// nudge wakes the one goroutine that has work to do.
+type nudge chan struct{}
+
+func (n nudge) send() {
+	select {
+	case n <- struct{}{}:
+	default:
+	}
+}
+
+// events has one signal for each thing that clients wait for, so that an entry
+// wakes only those whom it concerns.
+type events struct {
+	// revised fires when the open epoch's revision rises.
+	revised *signal
+	// briefed fires when a claim may have become a duty, or ceased to be one.
+	briefed *signal
+	// allOpened fires when the last claim is opened.
+	allOpened *signal
+	facts     *signal
+	archived  *signal
+
+	toPropose, toRule, toArchive nudge
+	// stopped is closed when the keeper stops.
+	stopped <-chan struct{}
+}
+
+func newEvents() *events {
+	return &events{
+		revised: newSignal(), briefed: newSignal(), allOpened: newSignal(), facts: newSignal(), archived: newSignal(),
+		toPropose: make(nudge, 1), toRule: make(nudge, 1), toArchive: make(nudge, 1),
+	}
+}
+
+// pause waits for wake or for d to pass, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+	case <-wake:
+	case <-timer.C:
+	}
+	return ctx.Err() == nil
+}

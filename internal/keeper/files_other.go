@@ -1,0 +1,8 @@
+//go:build !unix
+
+package keeper
+
+import "math"
+
+// openFileLimit returns how many descriptors the process may have open.
+func openFileLimit() int64 { return math.MaxInt32 }

@@ -1,0 +1,234 @@
+// Package keeper is a record keeper's server. It drives package core with the
+// replica, goroutines and clocks, and serves the API over TLS.
+package keeper
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/archive"
+	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/peer"
+	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/wal"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// DefaultKeepOpenings keeps a day of openings at the production timing.
+const DefaultKeepOpenings = 48
+
+// Config is what a keeper needs.
+type Config struct {
+	Network *pb.Network
+	Genesis *pb.Checkpoint
+	Keys    keys.Folder
+	// Data is the data folder, which the caller has locked.
+	Data disk.FS
+	// KeepOpenings is how many of the latest settled epochs keep their openings.
+	KeepOpenings uint64
+	// Dial gives, by keeper ID, addresses to dial in place of the roster's.
+	Dial map[uint64]string
+	// Clock is the wall clock; time.Now if nil.
+	Clock  func() time.Time
+	Logger *slog.Logger
+}
+
+// Keeper is one record keeper.
+type Keeper struct {
+	config   Config
+	identity *keys.Identity
+	signer   protocol.Signer
+	log      *slog.Logger
+	started  time.Time
+	startID  []byte
+
+	wal     *wal.Log
+	archive *archive.Archive
+	// archiving keeps this keeper's own archiving apart from copies from others.
+	archiving sync.Mutex
+	core      *core.Core
+	replica   *replica.Runner
+	peers     *peer.Transport
+
+	// announced is the state after the last entry, for readers that must never wait.
+	announced atomic.Pointer[overview]
+	progress  progressCache
+	events    *events
+	presence  presence
+	limits    *limits
+	metrics   *metrics
+	mux       *http.ServeMux
+	// halts carries the first damage that a request came upon.
+	halts chan error
+}
+
+// Open checks a keeper's keys and opens its data. The caller must then call Run or Close.
+func Open(config Config) (*Keeper, error) {
+	identity, err := loadIdentity(config)
+	if err != nil {
+		return nil, err
+	}
+	k := &Keeper{
+		config: config, identity: identity, log: cmp.Or(config.Logger, slog.Default()).With("keeper", identity.ID()),
+		signer:  protocol.Signer{Network: protocol.NetworkID(config.Network), Key: identity.Signing},
+		started: time.Now(), startID: []byte(rand.Text()),
+		events: newEvents(), limits: newLimits(), halts: make(chan error, 1),
+	}
+	k.presence.start()
+	data, err := setup.OpenData(config.Data, config.Network, k.ID())
+	if err != nil {
+		return nil, explain(err)
+	}
+	k.wal = data.Log
+	if err := k.assemble(data); err != nil {
+		return nil, errors.Join(explain(err), data.Log.Close())
+	}
+	return k, nil
+}
+
+// loadIdentity refuses keys that are not those of one keeper of the network.
+func loadIdentity(config Config) (*keys.Identity, error) {
+	identity, err := config.Keys.Identity(config.Network)
+	if err != nil {
+		return nil, err
+	}
+	listed := protocol.FindKeeper(config.Network.GetKeepers(), identity.ID())
+	if listed == nil {
+		return nil, fmt.Errorf("the network file has no keeper %d", identity.ID())
+	}
+	if !bytes.Equal(listed.GetKey(), keys.Public(identity.Signing)) {
+		return nil, fmt.Errorf("%s is not the key that the network file gives keeper %d", config.Keys.Path(keys.SigningFile), identity.ID())
+	}
+	// A keeper that joined later, or has shared the key anew, has no share of the first roster.
+	share, err := config.Keys.Share(config.Genesis.GetRoster())
+	if err == nil && share.Index != identity.ID() {
+		err = fmt.Errorf("%s holds the seed share of keeper %d, not of keeper %d", config.Keys, share.Index, identity.ID())
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return identity, nil
+}
+
+func (k *Keeper) assemble(data *setup.Data) (err error) {
+	if k.archive, err = archive.Open(data.Archive); err != nil {
+		return err
+	}
+	k.core, err = core.New(core.Config{
+		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
+		Combine: ledger.CombineBLS, Sign: k.signShare, FirstNonce: mathrand.Uint64(),
+	})
+	if err != nil {
+		return err
+	}
+	k.refresh()
+	k.replica, err = replica.NewRunner(replica.Config{
+		ID: k.ID(), Members: setup.IDs(k.config.Network.GetKeepers()), Log: data.Log, Machine: machine{k},
+		Send:  func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
+		Clock: k.config.Clock, Logger: k.log,
+	})
+	if err != nil {
+		return err
+	}
+	k.peers = peer.New(peer.Config{Identity: k.identity.Identity, Deliver: k.replica.Deliver, Handler: k.archive.Handler(), Logger: k.log})
+	k.metrics = newMetrics(k)
+	k.mux = k.routes()
+	return nil
+}
+
+// signShare reads the share each time, so one that is added for a new roster needs no restart.
+func (k *Keeper) signShare(roster *pb.Roster, message []byte) ([]byte, error) {
+	share, err := k.config.Keys.Share(roster)
+	if err != nil {
+		return nil, err
+	}
+	return share.Sign(message), nil
+}
+
+// ID returns the keeper's ID.
+func (k *Keeper) ID() uint64 { return k.identity.ID() }
+
+// Handle adds a handler to the API port, under the limits on look-ups. Call it before Run.
+func (k *Keeper) Handle(pattern string, handler http.Handler) { k.mux.Handle(pattern, handler) }
+
+// Close releases what Open took. Run does so itself.
+func (k *Keeper) Close() error {
+	k.peers.Close()
+	return k.wal.Close()
+}
+
+// Run serves the API and the other keepers on two plain TCP listeners, and
+// closes them. It returns nil once ctx ends, or the reason why it had to halt.
+func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
+	k.log.Info("starting", "network", k.config.Network.GetName(), "api", api.Addr(), "peer", peers.Addr())
+	book := newAddressBook(k)
+	book.update()
+	group, ctx := errgroup.WithContext(ctx)
+	k.events.stopped = ctx.Done()
+	for _, loop := range []func(context.Context) error{
+		k.replica.Run, k.propose, k.rule, k.archiveSettled, k.watchLeader, book.follow, k.followRoster, k.awaitHalt,
+		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
+		func(ctx context.Context) error { return k.serve(ctx, api) },
+	} {
+		group.Go(func() error { return loop(ctx) })
+	}
+	err := explain(group.Wait())
+	if err != nil {
+		k.log.Error("halted", "reason", err)
+	}
+	return cmp.Or(err, k.Close())
+}
+
+func (k *Keeper) awaitHalt(ctx context.Context) error {
+	select {
+	case err := <-k.halts:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// explain adds the remedy to a failure after which the data folder cannot be trusted.
+func explain(err error) error {
+	if _, corrupt := errors.AsType[*disk.CorruptError](err); corrupt || errors.Is(err, ledger.ErrDrift) {
+		return fmt.Errorf("%w; move the data folder aside and start again, and the other keepers will refill this one", err)
+	}
+	return err
+}
+
+func (k *Keeper) view() core.View {
+	return core.View{Status: k.replica.Status(), Now: time.Since(k.started), Record: k.replica.Now()}
+}
+
+// overview is the ledger in brief.
+type overview struct {
+	epoch  *pb.Epoch
+	roster *pb.Roster
+	facts  uint64
+}
+
+// refresh brings announced up to date, and returns it with the one before.
+func (k *Keeper) refresh() (was, now *overview) {
+	now = &overview{facts: k.core.Position().Facts}
+	k.core.Read(func(l *ledger.Ledger) { now.epoch, now.roster = l.Open().Summary(), l.Roster() })
+	return k.announced.Swap(now), now
+}

@@ -1,0 +1,94 @@
+package keeper
+
+import (
+	"context"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/archive"
+	"kestrelgrid.example/assay/internal/peer"
+	"kestrelgrid.example/assay/internal/replica"
+)
+
+const (
+	// maxUnarchived bounds the settled epochs in memory when the disk is slow.
+	maxUnarchived = 2
+	// fillStreams is how many archive files are copied at once, to hide round trips.
+	fillStreams = 8
+)
+
+// machine is the keeper as the replica sees it. It tells waiters what each entry changed.
+type machine struct{ *Keeper }
+
+func (m machine) Apply(entry replica.Entry) error {
+	if err := m.core.Apply(entry); err != nil {
+		return err
+	}
+	m.announce()
+	for {
+		archived := m.events.archived.wait()
+		if m.core.Unarchived() <= maxUnarchived {
+			return nil
+		}
+		select {
+		case <-archived:
+		case <-m.events.stopped:
+			return nil
+		}
+	}
+}
+
+func (m machine) Restore(index uint64, snapshot []byte) error {
+	if err := m.core.Restore(index, snapshot); err != nil {
+		return err
+	}
+	m.log.Info("restored a checkpoint", "index", index)
+	m.announce()
+	m.events.archived.fire()
+	return nil
+}
+
+func (m machine) Prepare(ctx context.Context, from uint64, snapshot []byte) error {
+	last, firstOpenings, err := m.core.Needs(snapshot)
+	if err != nil {
+		return err
+	}
+	m.archiving.Lock()
+	defer m.archiving.Unlock()
+	m.log.Info("copying settled epochs", "from", from, "through", last)
+	source := archive.HTTPSource(m.peers.Client(), peer.URL(from, ""))
+	group, ctx := errgroup.WithContext(ctx)
+	for first, span := uint64(1), last/fillStreams+1; first <= last; first += span {
+		group.Go(func() error { return m.archive.Fill(ctx, source, first, min(first+span-1, last), firstOpenings) })
+	}
+	return group.Wait()
+}
+
+func (m machine) announce() {
+	before, after := m.refresh()
+	events, was, now := m.events, before.epoch, after.epoch
+	counts, counted := now.GetCounts(), was.GetCounts()
+	revised, opened := now.GetRevision() != was.GetRevision(), counts.GetOpened() != counted.GetOpened()
+	if revised {
+		events.revised.fire()
+	}
+	if revised || opened || counts.GetCalled() != counted.GetCalled() || counts.GetUndecided() != counted.GetUndecided() {
+		events.briefed.fire()
+	}
+	if opened && counts.GetOpened() == counts.GetClaims() {
+		events.allOpened.fire()
+	}
+	if after.facts != before.facts {
+		events.facts.fire()
+	}
+	if now.GetNumber() != was.GetNumber() {
+		events.toArchive.send()
+	}
+	if now.GetNumber() != was.GetNumber() || now.GetPhase() != was.GetPhase() {
+		phase := strings.ToLower(strings.TrimPrefix(now.GetPhase().String(), "PHASE_"))
+		m.log.Info("entered a phase", "epoch", now.GetNumber(), "phase", phase, "claims", counts.GetClaims())
+	}
+	events.toPropose.send()
+	events.toRule.send()
+}

@@ -1,0 +1,72 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"strconv"
+
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+var errPageToken = pb.Refuse(pb.Reason_REASON_MALFORMED, "page_token is not one that this call returned")
+
+func pageSize(asked uint32) int { return int(min(cmp.Or(asked, defaultPageSize), maxPageSize)) }
+
+// ListHosts uses the next host's key as the page token.
+func (s recordService) ListHosts(ctx context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
+	from, ok := protocol.ParseKey(r.GetPageToken())
+	if !ok && r.GetPageToken() != "" {
+		return nil, errPageToken
+	}
+	size := pageSize(r.GetPageSize())
+	return Lookup(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
+		hosts, err := e.Hosts(from[:], size+1)
+		if len(hosts) <= size {
+			return &pb.ListHostsResponse{Hosts: hosts}, err
+		}
+		return &pb.ListHostsResponse{Hosts: hosts[:size], NextPageToken: hex.EncodeToString(hosts[size].GetKey())}, err
+	})
+}
+
+// ListHistory uses the next epoch's number as the page token. A page may be
+// short, or empty, and still have a next one.
+func (s recordService) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*pb.ListHistoryResponse, error) {
+	if err := checkHost(r.GetHost()); err != nil {
+		return nil, err
+	}
+	number, err := s.historyStart(ctx, r.GetPageToken())
+	if err != nil {
+		return nil, err
+	}
+	answer := new(pb.ListHistoryResponse)
+	for last := number - min(number, maxHistoryEpochs); number > last && len(answer.Hosts) < pageSize(r.GetPageSize()); number-- {
+		host, err := peek(ctx, s.Keeper, number, func(e epochs.Epoch) (*pb.HostRecord, error) { return e.Host(r.GetHost()) })
+		if reason := pb.ReasonOf(err); reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_NOT_SEALED {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		answer.Hosts = append(answer.Hosts, host)
+	}
+	if number > 0 {
+		answer.NextPageToken = strconv.FormatUint(number, 10)
+	}
+	return answer, nil
+}
+
+// historyStart returns the newest epoch of a page, once this keeper is sure to have it.
+func (s recordService) historyStart(ctx context.Context, token string) (uint64, error) {
+	number, err := strconv.ParseUint(token, 10, 64)
+	switch {
+	case token != "" && (err != nil || number == 0):
+		return 0, errPageToken
+	case token != "" && number < s.core.Position().Open:
+		return number, nil
+	}
+	err = s.barrier(ctx)
+	open := s.core.Position().Open
+	return min(cmp.Or(number, open), open), err
+}

@@ -1,0 +1,173 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+
+	"kestrelgrid.example/assay/internal/keeper/admit"
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// recordService reads the record.
+type recordService struct{ *Keeper }
+
+// Records returns the record service, for handlers in this process to call.
+// Its errors are refusals.
+func (k *Keeper) Records() api.RecordServiceHandler { return recordService{k} }
+
+// Lookup calls read with an epoch that shows all that was committed before the
+// call. Number 0 is the open epoch. A settled epoch needs no quorum.
+func Lookup[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error)) (none T, err error) {
+	if number == 0 || number >= k.core.Position().Open {
+		if err := k.barrier(ctx); err != nil {
+			return none, err
+		}
+	}
+	return peek(ctx, k, number, read)
+}
+
+// peek is Lookup on this keeper's own copy, which may lag.
+func peek[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error)) (answer T, err error) {
+	err = k.reading(ctx, func() error {
+		epoch, err := k.core.Epoch(number)
+		if err == nil {
+			answer, err = read(epoch)
+		}
+		return err
+	})
+	return answer, err
+}
+
+// reading runs read in its turn, so that look-ups leave cores for posts.
+func (k *Keeper) reading(ctx context.Context, read func() error) error {
+	if err := k.limits.readers.Enter(ctx, admit.Known, visitOf(ctx).source, 1); err != nil {
+		return err
+	}
+	defer k.limits.readers.Leave(1)
+	return k.vet(read())
+}
+
+func checkHost(host string) error {
+	if _, isKey := protocol.ParseKey(host); isKey {
+		return nil
+	}
+	if err := protocol.CheckName(host); err != nil {
+		return pb.Refuse(pb.Reason_REASON_MALFORMED, "give a host's name or its key in hex: %v", err)
+	}
+	return nil
+}
+
+func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	view, last := s.view(), s.announced.Load()
+	return &pb.GetStatusResponse{
+		Keeper: s.ID(), Leader: view.Leader, Term: view.Term, Applied: view.Applied, Commit: view.Commit,
+		Live: view.Live, Members: view.Members, Recovering: view.Recovering, Waiting: view.Waiting, Ready: s.ready(),
+		Epoch: last.epoch, Roster: last.roster, Now: view.Record, StartId: s.startID,
+	}, nil
+}
+
+func (s recordService) GetEpoch(ctx context.Context, r *pb.GetEpochRequest) (*pb.GetEpochResponse, error) {
+	return Lookup(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetEpochResponse, error) {
+		return &pb.GetEpochResponse{Epoch: e.Summary()}, nil
+	})
+}
+
+func (s recordService) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
+	if err := checkHost(r.GetHost()); err != nil {
+		return nil, err
+	}
+	if err := s.barrier(ctx); err != nil {
+		return nil, err
+	}
+	answer := new(pb.GetAccountResponse)
+	s.core.Read(func(l *ledger.Ledger) { answer.Account = l.Account(r.GetHost()) })
+	if answer.GetAccount() == nil {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "host %q has no account", r.GetHost())
+	}
+	return answer, nil
+}
+
+// claimOf returns the claim that a host made in an epoch.
+func claimOf(e epochs.Epoch, host string) (*pb.ClaimRecord, error) {
+	record, err := e.Host(host)
+	if err == nil && record.GetClaim() == nil {
+		err = pb.Refuse(pb.Reason_REASON_NOT_FOUND, "host %q has no claim in epoch %d", host, record.GetEpoch())
+	}
+	return record.GetClaim(), err
+}
+
+// GetVerdict serves a final outcome from this keeper's copy, with or without
+// a quorum. All else is an absence, which only a quorum read can confirm.
+func (s recordService) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) (*pb.GetVerdictResponse, error) {
+	if err := checkHost(r.GetHost()); err != nil {
+		return nil, err
+	}
+	read := func(e epochs.Epoch) (*pb.GetVerdictResponse, error) {
+		claim, err := claimOf(e, r.GetHost())
+		return &pb.GetVerdictResponse{Verdict: claim.GetVerdict(), Resolution: claim.GetResolution()}, err
+	}
+	if r.GetEpoch() != 0 {
+		answer, err := peek(ctx, s.Keeper, r.GetEpoch(), read)
+		outcome := cmp.Or(answer.GetResolution().GetOutcome(), answer.GetVerdict().GetOutcome())
+		if err == nil && outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_UNDECIDED {
+			return answer, nil
+		}
+	}
+	return Lookup(ctx, s.Keeper, r.GetEpoch(), read)
+}
+
+func (s recordService) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostResponse, error) {
+	if err := checkHost(r.GetHost()); err != nil {
+		return nil, err
+	}
+	return Lookup(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetHostResponse, error) {
+		host, err := e.Host(r.GetHost())
+		return &pb.GetHostResponse{Host: host}, err
+	})
+}
+
+func (s recordService) GetCommittee(ctx context.Context, r *pb.GetCommitteeRequest) (*pb.GetCommitteeResponse, error) {
+	round := cmp.Or(r.GetRound(), protocol.FirstRound)
+	if round > protocol.SecondRound {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "round %d is neither the first nor the second", round)
+	}
+	if err := checkHost(r.GetHost()); err != nil {
+		return nil, err
+	}
+	return Lookup(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetCommitteeResponse, error) {
+		claim, err := claimOf(e, r.GetHost())
+		if err != nil {
+			return nil, err
+		}
+		return committeeOf(e, claim, round)
+	})
+}
+
+func committeeOf(e epochs.Epoch, claim *pb.ClaimRecord, round uint32) (*pb.GetCommitteeResponse, error) {
+	summary := e.Summary()
+	draw := protocol.NewDraw(summary.GetSeal(), summary.GetParams(), round)
+	if draw == nil {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no second committees", summary.GetNumber())
+	}
+	seats, err := e.Seats()
+	if err != nil {
+		return nil, err
+	}
+	votes := claim.GetFirstVotes()
+	if round == protocol.SecondRound {
+		votes = claim.GetSecondVotes()
+	}
+	answer := &pb.GetCommitteeResponse{SealId: summary.GetSeal().GetId()}
+	for i, row := range draw.Committee(seats.Table, int(claim.GetIndex())) {
+		slot := &pb.Slot{Key: seats.Table.Row(int(row)).ID, Name: seats.Name(int(row))}
+		if i < len(votes) {
+			slot.Vote = uint32(votes[i])
+		}
+		answer.Slots = append(answer.Slots, slot)
+	}
+	return answer, nil
+}

@@ -1,0 +1,99 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+const (
+	livePath    = "/livez"
+	readyPath   = "/readyz"
+	metricsPath = "/metrics"
+
+	// readTimeout bounds a TLS handshake, and the reading of one request.
+	readTimeout = 30 * time.Second
+	// answerTimeout bounds a request from its start to the end of its answer.
+	answerTimeout = maxWait + 30*time.Second
+	exportTimeout = time.Hour
+	idleTimeout   = 5 * time.Minute
+)
+
+func (k *Keeper) routes() *http.ServeMux {
+	options := connect.WithHandlerOptions(
+		connect.WithInterceptors(interceptor{k}),
+		connect.WithCodec(binaryCodec{}),
+		// Hashes and signatures do not compress, and clients ask for gzip by default.
+		connect.WithCompression("gzip", nil, nil),
+		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
+			return []connect.HandlerOption{connect.WithReadMaxBytes(int(k.limits.laneOf(spec.Procedure).maxBytes))}
+		}),
+	)
+	mux := http.NewServeMux()
+	mux.Handle(api.NewNodeServiceHandler(nodeService{k}, options))
+	mux.Handle(api.NewAdminServiceHandler(adminService{k}, options))
+	path, records := api.NewRecordServiceHandler(k.Records(), options)
+	mux.Handle(path, records)
+	mux.Handle(api.RecordServiceStreamFactsProcedure, withTimeout(records, 0))
+	mux.Handle(api.RecordServiceExportProcedure, withTimeout(records, exportTimeout))
+
+	reflector := grpcreflect.NewStaticReflector(api.NodeServiceName, api.RecordServiceName, api.AdminServiceName)
+	small := connect.WithReadMaxBytes(int(k.limits.lookups.maxBytes))
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, small))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, small))
+
+	mux.Handle("GET "+metricsPath, promhttp.HandlerFor(k.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.HandleFunc("GET "+livePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET "+readyPath, func(w http.ResponseWriter, _ *http.Request) {
+		if !k.ready() {
+			http.Error(w, k.unavailable().Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	return mux
+}
+
+// withTimeout replaces answerTimeout for a stream. Zero sets no limit.
+func withTimeout(next http.Handler, timeout time.Duration) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var deadline time.Time
+		if timeout > 0 {
+			deadline = time.Now().Add(timeout)
+		}
+		// This fails only if the client has gone, which the stream finds out by itself.
+		_ = http.NewResponseController(w).SetWriteDeadline(deadline)
+		next.ServeHTTP(w, r)
+	})
+}
+
+// serve runs the API until ctx ends. It then drops every connection at once:
+// all posts are safe to repeat, and clients move to another keeper.
+func (k *Keeper) serve(ctx context.Context, plain net.Listener) error {
+	server := &http.Server{
+		Handler: k.door(k.mux), TLSConfig: k.identity.APIConfig(), ConnContext: withSource,
+		ReadTimeout: readTimeout, WriteTimeout: answerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 8 * kib,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 * kib, MaxReceiveBufferPerConnection: 2 * mib,
+			SendPingTimeout: 2 * maxWait, WriteByteTimeout: readTimeout,
+		},
+		ErrorLog: slog.NewLogLogger(k.log.Handler(), slog.LevelDebug),
+	}
+	defer server.Close()
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	err := server.ServeTLS(&listener{Listener: plain, budget: k.limits.connections}, "", "")
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return fmt.Errorf("serve the API: %w", err)
+}
