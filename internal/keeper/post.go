@@ -95,7 +95,7 @@ func classOf(l *ledger.Ledger, p *post) admit.Class {
 		return admit.Known
 	}
 	account := l.Standing(p.signer).GetAccount()
-	if account.GetWeight() > 0 || account.GetWeightedEpoch() > 0 && l.Open().Number()-account.GetWeightedEpoch() <= protocol.RecentEpochs {
+	if account.GetWeight() > 0 || account.GetWeightedEpoch() > 0 && l.Open().Number()-account.GetWeightedEpoch() < protocol.RecentEpochs {
 		return admit.Known
 	}
 	return admit.Newcomer
