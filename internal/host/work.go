@@ -30,25 +30,28 @@ func (w *work) units() uint64 { return uint64(len(w.outputs)) / puzzle.OutputSiz
 // step works for about the given time on all cores, but not past goal. If ctx
 // ends first, it keeps what was done.
 func (w *work) step(ctx context.Context, goal uint64, length time.Duration) {
-	const firstSteps, chunkSteps = 1 << 20, 1 << 14
+	const firstSteps, chunkSteps = 1 << 20, 1 << 11
 	chunk := lanes * max(chunkSteps/lanes/uint64(w.cost), 1)
-	size := max(uint64(w.perSecond*length.Seconds()), firstSteps/uint64(w.cost), 1)
-	// Whole chunks for every worker keep them all busy to the end of the step.
-	workers := w.pool.workers(max(size, uint64(w.pool.Cores())*lanes), w.cost)
-	round := chunk * uint64(workers)
+	// There is room for more than the last pace gives, so that time ends the step.
+	room := max(uint64(1.5*w.perSecond*length.Seconds()), firstSteps/uint64(w.cost), chunk*uint64(w.pool.Cores()))
 	first := w.units()
-	end := min(goal, first+(size+round-1)/round*round)
+	end := min(goal, first+room/chunk*chunk)
 	outputs := slices.Grow(w.outputs, int(end-first)*puzzle.OutputSize)[:end*puzzle.OutputSize]
 
 	start := time.Now()
 	var taken atomic.Uint64
 	var group sync.WaitGroup
-	for range min(workers, w.pool.workers(end-first, w.cost)) {
+	for range w.pool.workers(end-first, w.cost) {
 		group.Go(func() {
 			core := lease{pool: w.pool}
 			defer core.release()
 			// A chunk that is taken is finished, so the units done have no gap.
-			for first+taken.Load() < end && core.hold(ctx) == nil {
+			for stop := (time.Time{}); first+taken.Load() < end && core.hold(ctx) == nil; {
+				if stop.IsZero() {
+					stop = time.Now().Add(length)
+				} else if time.Now().After(stop) {
+					return
+				}
 				if from := first + taken.Add(chunk) - chunk; from < end {
 					puzzle.Work(w.puzzle, w.job, from, outputs[from*puzzle.OutputSize:min(from+chunk, end)*puzzle.OutputSize])
 				}
@@ -57,5 +60,5 @@ func (w *work) step(ctx context.Context, goal uint64, length time.Duration) {
 	}
 	group.Wait()
 	w.outputs = outputs[:min(first+taken.Load(), end)*puzzle.OutputSize]
-	w.perSecond = float64(w.units()-first) / max(time.Since(start), time.Microsecond).Seconds()
+	w.perSecond = float64(w.units()-first) / max(time.Since(start), time.Millisecond).Seconds()
 }

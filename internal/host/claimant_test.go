@@ -1,0 +1,220 @@
+package host
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/disk/memdisk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+func onDisk(dir disk.FS) func(*Config) { return func(c *Config) { c.Dir = dir } }
+
+func claimed(e *pb.Epoch) bool { return e.GetCounts().GetClaims() > 0 }
+
+func TestHostPostsEarlyAndRaisesUntilJustBeforeTheSeal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		e := r.until(func(*pb.Epoch) bool { return true })
+		var times []int64
+		var score uint64
+		spy := &tap{after: func(request, _ proto.Message) error {
+			if q, ok := request.(*pb.PostClaimRequest); ok {
+				times, score = append(times, r.clock.now()), q.GetClaim().GetScore()
+			}
+			return nil
+		}}
+		h := r.start(0, Plan{Target: puzzle.MaxScore, Work: slowWork}, spy.install, func(c *Config) { c.Pool = NewPool(1) })
+		r.until(sealed)
+		posts, units := len(times), h.Status().Units
+		if posts != earlyPosts+1 || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()/4 {
+			t.Errorf("posted at %v in a phase from %d", times, e.GetWorkAt())
+		}
+		if margin := e.GetSealAt() - times[posts-1]; margin < 1000 || margin > 2000 || score != units {
+			t.Errorf("the last raise was %d ms before the seal, for %d of %d units", margin, score, units)
+		}
+		want := score
+		r.wantPaid(r.settle(), 0, want)
+	})
+}
+
+func TestLostLastRaiseLeavesTheEarlierClaimToOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		var first uint64
+		lose := &tap{before: func(request proto.Message) error {
+			q, ok := request.(*pb.PostClaimRequest)
+			if ok && first > 0 {
+				return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "lost")
+			} else if ok {
+				first = q.GetClaim().GetScore()
+			}
+			return nil
+		}}
+		r.start(0, Plan{Target: 200_000, Work: slowWork}, lose.install)
+		r.wantPaid(r.settle(), 0, first)
+	})
+}
+
+func TestOutputsAreDurableBeforeTheyAreClaimed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, claims := newRecord(t, testScore), memdisk.New(), 0
+		cut := &tap{before: func(request proto.Message) error {
+			if q, ok := request.(*pb.PostClaimRequest); ok {
+				c := q.GetClaim()
+				claims++
+				dir.Crash(nil)
+				outputs, err := loadOutputs(dir, puzzle.NewJob(r.net.Operator.Network, c.GetEpoch(), c.GetChallenge(), c.GetHost()))
+				if err != nil || len(outputs) == 0 || !bytes.Equal(puzzle.NewTree(outputs).Root(), c.GetRoot()) {
+					t.Errorf("a power cut at a claim of %d left %d bytes, %v", c.GetScore(), len(outputs), err)
+				}
+			}
+			return nil
+		}}
+		r.start(0, Plan{Target: 200_000, Work: slowWork}, cut.install, onDisk(dir))
+		if r.until(sealed); claims < 2 {
+			t.Errorf("only %d claims were made", claims)
+		}
+	})
+}
+
+func TestFullDiskHoldsTheClaimBackUntilItIsFreed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := newRecord(t, testScore), memdisk.New()
+		dir.SetFull(true)
+		h := r.start(0, honest, onDisk(dir))
+		time.Sleep(20 * time.Second)
+		if h.log.want(t, "cannot save the outputs"); h.Status().Score > 0 {
+			t.Error("outputs that were not saved were claimed")
+		}
+		dir.SetFull(false)
+		r.wantPaid(r.settle(), 0, testScore)
+	})
+}
+
+func TestRestartOpensTheClaimWhateverIsLeftOnDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		harm  func(*memdisk.Disk) error
+		units uint64
+	}{
+		"intact":  {func(*memdisk.Disk) error { return nil }, 0},
+		"wiped":   {func(d *memdisk.Disk) error { d.Wipe(); return nil }, testScore},
+		"damaged": {func(d *memdisk.Disk) error { return disk.WriteFile(d, outputsFile, []byte("noise")) }, testScore},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, dir := newRecord(t, testScore), memdisk.New()
+				h := r.start(0, honest, onDisk(dir))
+				r.until(claimed)
+				h.stop()
+				if err := c.harm(dir); err != nil {
+					t.Fatal(err)
+				}
+				r.until(sealed)
+				h = r.start(0, honest, onDisk(dir))
+				r.until(func(e *pb.Epoch) bool { return e.GetCounts().GetOpened() == 1 })
+				if units := h.Counters().Units.Load(); units != c.units {
+					t.Errorf("computed %d units again, want %d", units, c.units)
+				}
+				r.wantPaid(r.settle(), 0, testScore)
+			})
+		})
+	}
+}
+
+func TestStopSavesWorkThatIsNotClaimedYet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := newRecord(t, testScore), memdisk.New()
+		h := r.start(0, Plan{Target: puzzle.MaxScore, Work: slowWork}, onDisk(dir))
+		time.Sleep(2 * time.Second)
+		h.stop()
+		done := h.Status().Units
+		h = r.start(0, Plan{Target: done}, onDisk(dir))
+		if r.until(claimed); done == 0 || h.Counters().Units.Load() > 0 {
+			t.Errorf("of %d units, %d were computed again", done, h.Counters().Units.Load())
+		}
+		r.wantPaid(r.settle(), 0, done)
+	})
+}
+
+func TestHostWorksAgainWhenAnOutageRestartsThePhase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		r.start(0, honest, onDisk(memdisk.New()))
+		first := r.until(claimed)
+		r.write(func() { r.down = true })
+		time.Sleep(30 * time.Second)
+		r.write(func() { r.down = false })
+		e := r.settle()
+		if r.wantPaid(e, 0, testScore); e.Summary().GetAttempt() == first.GetAttempt() {
+			t.Error("the outage did not restart the work phase")
+		}
+	})
+}
+
+func TestUnfundedHostSaysWhatToDoAndClaimsWhatACreditCovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		newcomer := r.net.NewHost("newcomer")
+		r.net.Hosts = append(r.net.Hosts, newcomer)
+		h := r.startFrom(0, honest)[1]
+		time.Sleep(20 * time.Second)
+		if h.log.want(t, "credit this host's key"); h.Counters().Refusals.Load() != 1 {
+			t.Errorf("an unfunded host was refused %d times", h.Counters().Refusals.Load())
+		}
+		const covered = testScore - 100
+		r.write(func() {
+			credit := protocol.Stake(r.net.Open().Summary().GetParams(), covered)
+			if err := r.net.Order(&pb.Order{Id: "fund", Transfers: []*pb.Transfer{{Host: newcomer.Public(), Credit: credit}}}).Err; err != nil {
+				t.Error(err)
+			}
+		})
+		r.wantPaid(r.settle(), 1, covered)
+	})
+}
+
+func TestHostNoticesItsKeyRunningElsewhereAndStillOpens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		h := r.start(0, honest)
+		if r.until(claimed); h.Status().Twin {
+			t.Error("a lone host saw a twin")
+		}
+		twin := r.start(0, Plan{Target: 2 * testScore})
+		time.Sleep(20 * time.Second)
+		twin.stop()
+		if h.log.want(t, "running elsewhere"); !h.Status().Twin {
+			t.Error("the status does not show the twin")
+		}
+		r.wantPaid(r.settle(), 0, 2*testScore)
+	})
+}
+
+func TestStatusSaysWhenARestartIsSafe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, equalWeights(3)...)
+		h := r.startFrom(0, Plan{Target: testScore, Vote: slowVote(time.Second, func(uint32) {})})[0]
+		r.until(claimed)
+		synctest.Wait()
+		if cost := h.Status().RestartCost; !strings.Contains(cost, "work stops") {
+			t.Errorf("during work: %q", cost)
+		}
+		r.until(sealed)
+		time.Sleep(time.Second)
+		if cost := h.Status().RestartCost; !strings.Contains(cost, "votes are still owed") {
+			t.Errorf("during checks: %q", cost)
+		}
+		time.Sleep(5 * time.Second)
+		if s := h.Status(); s.RestartCost != "" || s.Duties != 3 || s.Voted != 3 || !s.Opened {
+			t.Errorf("after the checks: %+v", s)
+		}
+	})
+}

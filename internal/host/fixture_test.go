@@ -1,0 +1,191 @@
+package host
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+const testScore = 512
+
+func equalWeights(hosts int) []uint64 { return slices.Repeat([]uint64{testScore}, hosts) }
+
+// running is a host under test.
+type running struct {
+	*Host
+	stop func()
+	log  logText
+}
+
+// start runs host i of the record. An honest plan has testScore as its target.
+func (r *record) start(i int, plan Plan, adjust ...func(*Config)) *running {
+	h := new(running)
+	signer := r.net.Hosts[i].Signer
+	config := Config{
+		Network: signer.Network, Key: signer.Key, API: r, Pool: NewPool(2),
+		Plan: func(uint64) Plan { return plan }, Log: slog.New(slog.NewTextHandler(&h.log, nil)),
+	}
+	for _, f := range adjust {
+		f(&config)
+	}
+	h.Host = New(config)
+	ctx, cancel := context.WithCancel(r.tb.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := h.Run(ctx); err != nil {
+			r.tb.Error(err)
+		}
+	}()
+	h.stop = func() { cancel(); <-done }
+	r.tb.Cleanup(h.stop)
+	return h
+}
+
+var honest = Plan{Target: testScore}
+
+// startFrom runs every host from the given one on.
+func (r *record) startFrom(first int, plan Plan) (hosts []*running) {
+	for i := first; i < len(r.net.Hosts); i++ {
+		hosts = append(hosts, r.start(i, plan))
+	}
+	return hosts
+}
+
+// wantPaid fails the test unless host i's claim was accepted, it did all its duties and it kept its bond.
+func (r *record) wantPaid(e *ledger.Epoch, i int, score uint64) {
+	r.tb.Helper()
+	p := r.net.Hosts[i].In(e).GetPayout()
+	if p.GetNextWeight() != score || p.GetBurnt() > 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
+		r.tb.Errorf("host %d should have weight %d, its bond and all duties done, but its payout is %v", i, score, p)
+	}
+}
+
+type logText struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (l *logText) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(p)
+}
+
+func (l *logText) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.String()
+}
+
+func (l *logText) want(tb testing.TB, phrase string) {
+	tb.Helper()
+	if !strings.Contains(l.String(), phrase) {
+		tb.Errorf("the log lacks %q:\n%s", phrase, l)
+	}
+}
+
+// tap sees each call on its way to the record, one at a time, and may change
+// the answer or replace it with an error.
+type tap struct {
+	API
+	mu     sync.Mutex
+	before func(request proto.Message) error
+	after  func(request, response proto.Message) error
+}
+
+func (t *tap) install(c *Config) { t.API, c.API = c.API, t }
+
+func through[Q, R proto.Message](ctx context.Context, t *tap, request Q, call func(context.Context, Q) (R, error)) (response R, err error) {
+	locked := func(hook func() error) error {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return hook()
+	}
+	if t.before != nil {
+		if err := locked(func() error { return t.before(request) }); err != nil {
+			return response, err
+		}
+	}
+	if response, err = call(ctx, request); err == nil && t.after != nil {
+		err = locked(func() error { return t.after(request, response) })
+	}
+	return response, err
+}
+
+func (t *tap) Watch(ctx context.Context, q *pb.WatchRequest) (*pb.WatchResponse, error) {
+	return through(ctx, t, q, t.API.Watch)
+}
+
+func (t *tap) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+	return through(ctx, t, q, t.API.PostClaim)
+}
+
+func (t *tap) PostOpening(ctx context.Context, q *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
+	return through(ctx, t, q, t.API.PostOpening)
+}
+
+func (t *tap) PostBallot(ctx context.Context, q *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
+	return through(ctx, t, q, t.API.PostBallot)
+}
+
+func (t *tap) GetBriefs(ctx context.Context, q *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
+	return through(ctx, t, q, t.API.GetBriefs)
+}
+
+func (t *tap) GetOutputs(ctx context.Context, q *pb.GetOutputsRequest) (*pb.GetOutputsResponse, error) {
+	return through(ctx, t, q, t.API.GetOutputs)
+}
+
+// unitFunc is a puzzle made of a function.
+type unitFunc func(puzzle.Job, uint64) puzzle.Output
+
+func (f unitFunc) Unit(job puzzle.Job, i uint64) puzzle.Output { return f(job, i) }
+
+// spoil returns work in which one byte of every output is wrong.
+func spoil(at int) func(puzzle.Puzzle) puzzle.Puzzle {
+	return func(p puzzle.Puzzle) puzzle.Puzzle {
+		return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
+			output := p.Unit(job, i)
+			output[at]++
+			return output
+		})
+	}
+}
+
+// slowWork takes about 100 µs a unit, in virtual time.
+func slowWork(p puzzle.Puzzle) puzzle.Puzzle {
+	return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
+		if i%1024 == 0 {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return p.Unit(job, i)
+	})
+}
+
+type voter = func(context.Context, *protocol.Brief, func() (uint64, error)) (uint64, error)
+
+// slowVote takes the given virtual time over each check, and tells seen of it.
+func slowVote(delay time.Duration, seen func(claim uint32)) voter {
+	return func(ctx context.Context, brief *protocol.Brief, check func() (uint64, error)) (uint64, error) {
+		seen(brief.Claim())
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+		return check()
+	}
+}
+
+func sealed(e *pb.Epoch) bool { return e.GetSeal() != nil }

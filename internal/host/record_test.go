@@ -1,0 +1,164 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// record serves the real rules as an API, with no network. In a synctest
+// bubble its time is virtual, and decades away from the machine's clock.
+type record struct {
+	tb  testing.TB
+	net *ledgertest.Net
+
+	mu      sync.Mutex
+	changed chan struct{}
+	clock   clock
+	down    bool
+}
+
+func newRecord(tb testing.TB, weights ...uint64) *record {
+	return serve(tb, ledgertest.New(tb, ledgertest.Config{Weights: weights}))
+}
+
+func serve(tb testing.TB, net *ledgertest.Net) *record {
+	r := &record{tb: tb, net: net, changed: make(chan struct{}), clock: clock{net.Now, time.Now()}}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for ticker := time.NewTicker(100 * time.Millisecond); ; {
+			select {
+			case <-tb.Context().Done():
+				return
+			case <-ticker.C:
+				r.write(r.tick)
+			}
+		}
+	}()
+	tb.Cleanup(func() { <-done })
+	return r
+}
+
+func (r *record) tick() {
+	if !r.down {
+		r.net.Log()
+		r.net.Sign()
+		r.net.Rule()
+	}
+}
+
+func (r *record) read(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+func (r *record) write(f func()) {
+	r.read(func() {
+		r.net.Now = r.clock.now()
+		f()
+		close(r.changed)
+		r.changed = make(chan struct{})
+	})
+}
+
+// await calls ready under the lock until it returns true.
+func (r *record) await(ctx context.Context, ready func() bool) error {
+	for {
+		var done bool
+		var changed chan struct{}
+		r.read(func() { done, changed = !r.down && ready(), r.changed })
+		if done {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// until lets the epoch run until a condition holds, and returns it then.
+func (r *record) until(condition func(*pb.Epoch) bool) (e *pb.Epoch) {
+	r.tb.Helper()
+	ctx, cancel := context.WithTimeout(r.tb.Context(), time.Hour)
+	defer cancel()
+	if r.await(ctx, func() bool { e = r.net.Open().Summary(); return condition(e) }) != nil {
+		r.tb.Fatalf("still waiting in %v", e)
+	}
+	return e
+}
+
+// settle lets the open epoch run to its end.
+func (r *record) settle() (e *ledger.Epoch) {
+	r.tb.Helper()
+	r.read(func() { e = r.net.Open() })
+	r.until(func(now *pb.Epoch) bool { return now.GetNumber() > e.Number() })
+	return e
+}
+
+func (r *record) post(ctx context.Context, command *pb.Command) (result ledger.Result) {
+	if err := r.await(ctx, func() bool { return true }); err != nil {
+		return ledger.Result{Err: err}
+	}
+	r.write(func() { result = r.net.Post(command) })
+	return result
+}
+
+func (r *record) Watch(ctx context.Context, q *pb.WatchRequest) (response *pb.WatchResponse, err error) {
+	end := r.clock.now() + q.GetWaitMs()
+	err = r.await(ctx, func() bool {
+		if r.net.Open().Revision() <= q.GetAfterRevision() && r.clock.now() < end {
+			return false
+		}
+		response = &pb.WatchResponse{Epoch: r.net.Open().Summary(), Now: r.clock.now(), Standing: r.net.Standing(q.GetHost())}
+		return true
+	})
+	return response, err
+}
+
+func (r *record) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+	return new(pb.PostClaimResponse), r.post(ctx, &pb.Command{Kind: &pb.Command_Claim{Claim: q.GetClaim()}}).Err
+}
+
+func (r *record) PostOpening(ctx context.Context, q *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
+	return new(pb.PostOpeningResponse), r.post(ctx, &pb.Command{Kind: &pb.Command_Opening{Opening: q.GetOpening()}}).Err
+}
+
+func (r *record) PostBallot(ctx context.Context, q *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
+	result := r.post(ctx, &pb.Command{Kind: &pb.Command_Ballot{Ballot: q.GetBallot()}})
+	return &pb.PostBallotResponse{Receipt: result.Receipt}, result.Err
+}
+
+func (r *record) GetBriefs(ctx context.Context, q *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
+	start, response := r.clock.now(), new(pb.GetBriefsResponse)
+	var refusal error
+	err := r.await(ctx, func() bool {
+		var missing int
+		response.Briefs, response.Done, missing, refusal = r.net.Open().Briefs(q.GetRound(), q.GetValidator(), q.GetClaims())
+		waited := r.clock.now() - start
+		return missing == 0 || waited >= q.GetWaitMs() || waited >= q.GetLingerMs() && missing < len(q.GetClaims())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, refusal
+}
+
+func (r *record) GetOutputs(_ context.Context, q *pb.GetOutputsRequest) (_ *pb.GetOutputsResponse, err error) {
+	var outputs []byte
+	r.read(func() { outputs, err = r.net.Open().Outputs(q.GetClaim()) })
+	return &pb.GetOutputsResponse{Outputs: append([]byte(nil), outputs...)}, err
+}
+
+func (r *record) GetProgress(context.Context, *pb.GetProgressRequest) (response *pb.GetProgressResponse, _ error) {
+	r.read(func() { response = r.net.Open().Progress() })
+	return response, nil
+}
