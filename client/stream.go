@@ -58,11 +58,21 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 // sends the same items, so after a failure it goes on from another. An error
 // ends it.
 func (c *Client) Export(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
+	return c.export(ctx, &pb.ExportRequest{Epoch: epoch})
+}
+
+// ExportWithoutOpenings is Export less the outputs and proofs of openings,
+// which keepers hold only for recent epochs.
+func (c *Client) ExportWithoutOpenings(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
+	return c.export(ctx, &pb.ExportRequest{Epoch: epoch, WithoutOpenings: true})
+}
+
+func (c *Client) export(ctx context.Context, request *pb.ExportRequest) iter.Seq2[*pb.ExportResponse, error] {
 	return func(yield func(*pb.ExportResponse, error) bool) {
 		yielded := 0
 		err := c.failover(ctx, func(e *endpoint) (bool, error) {
 			before, seen := yielded, 0
-			err := receive(ctx, c, e, &pb.ExportRequest{Epoch: epoch}, e.record().Export, func(item *pb.ExportResponse) error {
+			err := receive(ctx, c, e, request, e.record().Export, func(item *pb.ExportResponse) error {
 				if seen++; seen <= before {
 					return nil
 				}

@@ -68,19 +68,6 @@ func (l Layout) Publish(network *pb.Network, genesis *pb.Checkpoint) error {
 	return disk.WriteFile(folder, filepath.Base(l.Network()), append(text, '\n'))
 }
 
-// LoadNetwork reads a network file.
-func LoadNetwork(path string) (*pb.Network, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the network file: %w", err)
-	}
-	network, err := protocol.ParseNetwork(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return network, nil
-}
-
 // LoadGenesis reads a genesis file and checks it against the network file's hash.
 func LoadGenesis(path string, network *pb.Network) (*pb.Checkpoint, error) {
 	data, err := os.ReadFile(path)

@@ -14,7 +14,9 @@ const minTakeover = time.Second
 
 // The priorities of tasks, most urgent first.
 const (
-	knownSamples = iota
+	// A confirmation may void an accuser, and so cancel many other tasks.
+	confirmations = iota
+	knownSamples
 	newcomerSamples
 	wholeReruns
 	priorities
@@ -54,11 +56,16 @@ func (q *tasks) add(epoch *pb.Epoch, added []ledger.Task) {
 	q.takeover = max(minTakeover, time.Duration(epoch.GetParams().GetValidationMs())*time.Millisecond/100)
 	for _, t := range added {
 		priority := knownSamples
-		if t.Scope == pb.Scope_SCOPE_ALL {
+		switch {
+		case t.Confirms:
+			priority = confirmations
+		case t.Scope == pb.Scope_SCOPE_ALL:
 			priority = wholeReruns
-		} else if t.Claim >= epoch.GetSeal().GetKnownClaims() {
+		case t.Claim >= epoch.GetSeal().GetKnownClaims():
 			priority = newcomerSamples
 		}
+		// Without the flag, a task that is handed out again equals the one under way.
+		t.Confirms = false
 		q.fresh[priority] = append(q.fresh[priority], queuedTask{Task: t, priority: priority})
 	}
 }

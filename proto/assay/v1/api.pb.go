@@ -1114,6 +1114,85 @@ func (x *GetStatusResponse) GetMembers() []uint64 {
 	return nil
 }
 
+// What `assay status --json` prints.
+type NetworkStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// At least one keeper is ready.
+	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
+	// The open epoch and record time, from the keeper that has applied most.
+	Epoch         *Epoch                  `protobuf:"bytes,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Now           int64                   `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
+	Keepers       []*NetworkStatus_Report `protobuf:"bytes,5,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkStatus) Reset() {
+	*x = NetworkStatus{}
+	mi := &file_assay_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkStatus) ProtoMessage() {}
+
+func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
+func (*NetworkStatus) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *NetworkStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NetworkStatus) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *NetworkStatus) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+func (x *NetworkStatus) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+func (x *NetworkStatus) GetKeepers() []*NetworkStatus_Report {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The operator's, over the keeper's ID and its start_id. It is void once the keeper restarts.
@@ -1124,7 +1203,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1215,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1228,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VouchRequest) GetSignature() []byte {
@@ -1167,7 +1246,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1258,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1271,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 type GetEpochRequest struct {
@@ -1204,7 +1283,7 @@ type GetEpochRequest struct {
 
 func (x *GetEpochRequest) Reset() {
 	*x = GetEpochRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1295,7 @@ func (x *GetEpochRequest) String() string {
 func (*GetEpochRequest) ProtoMessage() {}
 
 func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1308,7 @@ func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetEpochRequest) GetEpoch() uint64 {
@@ -1248,7 +1327,7 @@ type GetEpochResponse struct {
 
 func (x *GetEpochResponse) Reset() {
 	*x = GetEpochResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1339,7 @@ func (x *GetEpochResponse) String() string {
 func (*GetEpochResponse) ProtoMessage() {}
 
 func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1352,7 @@ func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetEpochResponse) GetEpoch() *Epoch {
@@ -1292,7 +1371,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1383,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1396,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetAccountRequest) GetHost() string {
@@ -1336,7 +1415,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1427,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1440,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetAccountResponse) GetAccount() *Account {
@@ -1381,7 +1460,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1472,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1485,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetVerdictRequest) GetEpoch() uint64 {
@@ -1433,7 +1512,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1524,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1537,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetVerdictResponse) GetVerdict() *Fact {
@@ -1487,7 +1566,7 @@ type GetCommitteeRequest struct {
 
 func (x *GetCommitteeRequest) Reset() {
 	*x = GetCommitteeRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1578,7 @@ func (x *GetCommitteeRequest) String() string {
 func (*GetCommitteeRequest) ProtoMessage() {}
 
 func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1591,7 @@ func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetCommitteeRequest) GetEpoch() uint64 {
@@ -1549,7 +1628,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1640,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1653,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Slot) GetKey() []byte {
@@ -1608,7 +1687,7 @@ type GetCommitteeResponse struct {
 
 func (x *GetCommitteeResponse) Reset() {
 	*x = GetCommitteeResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1699,7 @@ func (x *GetCommitteeResponse) String() string {
 func (*GetCommitteeResponse) ProtoMessage() {}
 
 func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1712,7 @@ func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetCommitteeResponse) GetSealId() []byte {
@@ -1660,7 +1739,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1751,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1764,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetHostRequest) GetEpoch() uint64 {
@@ -1711,7 +1790,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1802,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1815,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetHostResponse) GetHost() *HostRecord {
@@ -1757,7 +1836,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1848,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1861,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListHostsRequest) GetEpoch() uint64 {
@@ -1816,7 +1895,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1907,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1920,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostRecord {
@@ -1869,7 +1948,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1960,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1973,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListHistoryRequest) GetHost() string {
@@ -1928,7 +2007,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2019,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2032,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListHistoryResponse) GetHosts() []*HostRecord {
@@ -1980,7 +2059,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2071,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2084,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -2024,7 +2103,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2115,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2128,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -2063,7 +2142,6 @@ type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Leaves out the outputs and proofs of openings, which keepers hold only for recent epochs.
-	// Such an export shows every ballot, but cannot be audited.
 	WithoutOpenings bool `protobuf:"varint,2,opt,name=without_openings,json=withoutOpenings,proto3" json:"without_openings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2071,7 +2149,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2161,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2174,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -2133,7 +2211,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2223,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2236,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -2278,6 +2356,75 @@ func (*ExportResponse_Host) isExportResponse_Item() {}
 
 func (*ExportResponse_After) isExportResponse_Item() {}
 
+// One keeper's status, or why there is none.
+type NetworkStatus_Report struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keeper        uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Status        *GetStatusResponse     `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Error         string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkStatus_Report) Reset() {
+	*x = NetworkStatus_Report{}
+	mi := &file_assay_v1_api_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkStatus_Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkStatus_Report) ProtoMessage() {}
+
+func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkStatus_Report.ProtoReflect.Descriptor instead.
+func (*NetworkStatus_Report) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{19, 0}
+}
+
+func (x *NetworkStatus_Report) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *NetworkStatus_Report) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NetworkStatus_Report) GetStatus() *GetStatusResponse {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *NetworkStatus_Report) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 var File_assay_v1_api_proto protoreflect.FileDescriptor
 
 const file_assay_v1_api_proto_rawDesc = "" +
@@ -2353,7 +2500,18 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\bstart_id\x18\v \x01(\fR\astartId\x12\x14\n" +
 	"\x05ready\x18\f \x01(\bR\x05ready\x12\x16\n" +
 	"\x06commit\x18\r \x01(\x04R\x06commit\x12\x18\n" +
-	"\amembers\x18\x0e \x03(\x04R\amembers\",\n" +
+	"\amembers\x18\x0e \x03(\x04R\amembers\"\xb4\x02\n" +
+	"\rNetworkStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05ready\x18\x02 \x01(\bR\x05ready\x12%\n" +
+	"\x05epoch\x18\x03 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
+	"\x03now\x18\x04 \x01(\x03R\x03now\x128\n" +
+	"\akeepers\x18\x05 \x03(\v2\x1e.assay.v1.NetworkStatus.ReportR\akeepers\x1a\x85\x01\n" +
+	"\x06Report\x12\x16\n" +
+	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x123\n" +
+	"\x06status\x18\x03 \x01(\v2\x1b.assay.v1.GetStatusResponseR\x06status\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\",\n" +
 	"\fVouchRequest\x12\x1c\n" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x0f\n" +
 	"\rVouchResponse\"'\n" +
@@ -2460,7 +2618,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),         // 0: assay.v1.WatchRequest
 	(*Standing)(nil),             // 1: assay.v1.Standing
@@ -2481,114 +2639,119 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*GetProgressResponse)(nil),  // 16: assay.v1.GetProgressResponse
 	(*GetStatusRequest)(nil),     // 17: assay.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),    // 18: assay.v1.GetStatusResponse
-	(*VouchRequest)(nil),         // 19: assay.v1.VouchRequest
-	(*VouchResponse)(nil),        // 20: assay.v1.VouchResponse
-	(*GetEpochRequest)(nil),      // 21: assay.v1.GetEpochRequest
-	(*GetEpochResponse)(nil),     // 22: assay.v1.GetEpochResponse
-	(*GetAccountRequest)(nil),    // 23: assay.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),   // 24: assay.v1.GetAccountResponse
-	(*GetVerdictRequest)(nil),    // 25: assay.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),   // 26: assay.v1.GetVerdictResponse
-	(*GetCommitteeRequest)(nil),  // 27: assay.v1.GetCommitteeRequest
-	(*Slot)(nil),                 // 28: assay.v1.Slot
-	(*GetCommitteeResponse)(nil), // 29: assay.v1.GetCommitteeResponse
-	(*GetHostRequest)(nil),       // 30: assay.v1.GetHostRequest
-	(*GetHostResponse)(nil),      // 31: assay.v1.GetHostResponse
-	(*ListHostsRequest)(nil),     // 32: assay.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),    // 33: assay.v1.ListHostsResponse
-	(*ListHistoryRequest)(nil),   // 34: assay.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),  // 35: assay.v1.ListHistoryResponse
-	(*StreamFactsRequest)(nil),   // 36: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),  // 37: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),        // 38: assay.v1.ExportRequest
-	(*ExportResponse)(nil),       // 39: assay.v1.ExportResponse
-	(*Account)(nil),              // 40: assay.v1.Account
-	(*Seat)(nil),                 // 41: assay.v1.Seat
-	(*Epoch)(nil),                // 42: assay.v1.Epoch
-	(*Roster)(nil),               // 43: assay.v1.Roster
-	(*Claim)(nil),                // 44: assay.v1.Claim
-	(*Opening)(nil),              // 45: assay.v1.Opening
-	(*Ballot)(nil),               // 46: assay.v1.Ballot
-	(*Receipt)(nil),              // 47: assay.v1.Receipt
-	(*Order)(nil),                // 48: assay.v1.Order
-	(*Fact)(nil),                 // 49: assay.v1.Fact
-	(*HostRecord)(nil),           // 50: assay.v1.HostRecord
-	(*Network)(nil),              // 51: assay.v1.Network
-	(*Checkpoint)(nil),           // 52: assay.v1.Checkpoint
-	(*Entry)(nil),                // 53: assay.v1.Entry
+	(*NetworkStatus)(nil),        // 19: assay.v1.NetworkStatus
+	(*VouchRequest)(nil),         // 20: assay.v1.VouchRequest
+	(*VouchResponse)(nil),        // 21: assay.v1.VouchResponse
+	(*GetEpochRequest)(nil),      // 22: assay.v1.GetEpochRequest
+	(*GetEpochResponse)(nil),     // 23: assay.v1.GetEpochResponse
+	(*GetAccountRequest)(nil),    // 24: assay.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),   // 25: assay.v1.GetAccountResponse
+	(*GetVerdictRequest)(nil),    // 26: assay.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),   // 27: assay.v1.GetVerdictResponse
+	(*GetCommitteeRequest)(nil),  // 28: assay.v1.GetCommitteeRequest
+	(*Slot)(nil),                 // 29: assay.v1.Slot
+	(*GetCommitteeResponse)(nil), // 30: assay.v1.GetCommitteeResponse
+	(*GetHostRequest)(nil),       // 31: assay.v1.GetHostRequest
+	(*GetHostResponse)(nil),      // 32: assay.v1.GetHostResponse
+	(*ListHostsRequest)(nil),     // 33: assay.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),    // 34: assay.v1.ListHostsResponse
+	(*ListHistoryRequest)(nil),   // 35: assay.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),  // 36: assay.v1.ListHistoryResponse
+	(*StreamFactsRequest)(nil),   // 37: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),  // 38: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),        // 39: assay.v1.ExportRequest
+	(*ExportResponse)(nil),       // 40: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil), // 41: assay.v1.NetworkStatus.Report
+	(*Account)(nil),              // 42: assay.v1.Account
+	(*Seat)(nil),                 // 43: assay.v1.Seat
+	(*Epoch)(nil),                // 44: assay.v1.Epoch
+	(*Roster)(nil),               // 45: assay.v1.Roster
+	(*Claim)(nil),                // 46: assay.v1.Claim
+	(*Opening)(nil),              // 47: assay.v1.Opening
+	(*Ballot)(nil),               // 48: assay.v1.Ballot
+	(*Receipt)(nil),              // 49: assay.v1.Receipt
+	(*Order)(nil),                // 50: assay.v1.Order
+	(*Fact)(nil),                 // 51: assay.v1.Fact
+	(*HostRecord)(nil),           // 52: assay.v1.HostRecord
+	(*Network)(nil),              // 53: assay.v1.Network
+	(*Checkpoint)(nil),           // 54: assay.v1.Checkpoint
+	(*Entry)(nil),                // 55: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	40, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	41, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	42, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	42, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	43, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	44, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	43, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	44, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	45, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	46, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	47, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	48, // 9: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	42, // 10: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	43, // 11: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	42, // 12: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	40, // 13: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	49, // 14: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	49, // 15: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	28, // 16: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	50, // 17: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	50, // 18: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	50, // 19: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	49, // 20: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	51, // 21: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	52, // 22: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	53, // 23: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	42, // 24: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	49, // 25: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	50, // 26: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	52, // 27: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	0,  // 28: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 29: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 30: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 31: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 32: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	11, // 33: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	13, // 34: assay.v1.NodeService.GetOutputs:input_type -> assay.v1.GetOutputsRequest
-	15, // 35: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	17, // 36: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	21, // 37: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	23, // 38: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	25, // 39: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	27, // 40: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	30, // 41: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	32, // 42: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	34, // 43: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	36, // 44: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	38, // 45: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	19, // 46: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 47: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 48: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 49: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 50: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 51: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	12, // 52: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	14, // 53: assay.v1.NodeService.GetOutputs:output_type -> assay.v1.GetOutputsResponse
-	16, // 54: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 55: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	22, // 56: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	24, // 57: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	26, // 58: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	29, // 59: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	31, // 60: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	33, // 61: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	35, // 62: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	37, // 63: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	39, // 64: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	20, // 65: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	47, // [47:66] is the sub-list for method output_type
-	28, // [28:47] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	45, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	46, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	47, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	48, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	49, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	50, // 9: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	44, // 10: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	45, // 11: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	44, // 12: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	41, // 13: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	44, // 14: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	42, // 15: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	51, // 16: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	51, // 17: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	29, // 18: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	52, // 19: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	52, // 20: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	52, // 21: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	51, // 22: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	53, // 23: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	54, // 24: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	55, // 25: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	44, // 26: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	51, // 27: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	52, // 28: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	54, // 29: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	18, // 30: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 31: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 32: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 33: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 34: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 35: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	11, // 36: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	13, // 37: assay.v1.NodeService.GetOutputs:input_type -> assay.v1.GetOutputsRequest
+	15, // 38: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	17, // 39: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	22, // 40: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	24, // 41: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	26, // 42: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	28, // 43: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	31, // 44: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	33, // 45: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	35, // 46: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	37, // 47: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	39, // 48: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 49: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 50: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 51: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 52: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 53: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 54: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	12, // 55: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	14, // 56: assay.v1.NodeService.GetOutputs:output_type -> assay.v1.GetOutputsResponse
+	16, // 57: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 58: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 59: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 60: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 61: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	30, // 62: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	32, // 63: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	34, // 64: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	36, // 65: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	38, // 66: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	40, // 67: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 68: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	50, // [50:69] is the sub-list for method output_type
+	31, // [31:50] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -2597,7 +2760,7 @@ func file_assay_v1_api_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_init()
-	file_assay_v1_api_proto_msgTypes[39].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[40].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -2612,7 +2775,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

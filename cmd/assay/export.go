@@ -1,0 +1,103 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"kestrelgrid.example/assay/internal/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// exported describes an export that was written.
+type exported struct {
+	Epoch   uint64 `json:"epoch"`
+	File    string `json:"file"`
+	Entries int    `json:"entries"`
+	Bytes   int    `json:"bytes"`
+}
+
+func init() {
+	var result exported
+	var withoutOpenings bool
+	cmd := &cobra.Command{
+		Use:   "export --epoch N [--out FILE]",
+		Short: "Save all that is needed to audit a settled epoch",
+		Args:  cobra.NoArgs,
+	}
+	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
+	cmd.Flags().Uint64Var(&result.Epoch, "epoch", 0, "the epoch's `number`")
+	cmd.Flags().StringVar(&result.File, "out", "", "the `file` to write, or - for standard output (default: epoch-N)")
+	cmd.Flags().BoolVar(&withoutOpenings, "without-openings", false, "leave out openings' outputs and proofs, which keepers hold only for recent epochs")
+	cobra.CheckErr(cmd.MarkFlagRequired("epoch"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := network.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		items := c.Export(cmd.Context(), result.Epoch)
+		if withoutOpenings {
+			items = c.ExportWithoutOpenings(cmd.Context(), result.Epoch)
+		}
+		switch result.File {
+		case "-":
+			out := bufio.NewWriter(cmd.OutOrStdout())
+			return errors.Join(result.write(out, items), out.Flush())
+		case "":
+			result.File = fmt.Sprintf("epoch-%d", result.Epoch)
+		}
+		if err := result.save(items); err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, result)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote epoch %d to %s: %d entries, %d bytes.\n", result.Epoch, result.File, result.Entries, result.Bytes)
+		return err
+	}
+	root.AddCommand(cmd)
+}
+
+// save gives the file its name only once it is whole.
+func (x *exported) save(items iter.Seq2[*pb.ExportResponse, error]) error {
+	if info, err := os.Stat(x.File); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; give --out a file's name, or - for standard output", x.File)
+	}
+	folder, err := disk.OS(filepath.Dir(x.File))
+	if err != nil {
+		return err
+	}
+	draft, err := disk.NewDraft(folder, filepath.Base(x.File))
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if err := x.write(draft, items); err != nil {
+		return err
+	}
+	return draft.Commit(filepath.Base(x.File))
+}
+
+func (x *exported) write(w io.Writer, items iter.Seq2[*pb.ExportResponse, error]) error {
+	for item, err := range items {
+		if err != nil {
+			return err
+		}
+		size, err := protodelim.MarshalTo(w, item)
+		if err != nil {
+			return err
+		}
+		if x.Bytes += size; item.GetEntry() != nil {
+			x.Entries++
+		}
+	}
+	return nil
+}
