@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/assay/internal/archive"
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/prover"
 	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/peer"
@@ -68,6 +69,7 @@ type Keeper struct {
 	core      *core.Core
 	replica   *replica.Runner
 	peers     *peer.Transport
+	prover    *prover.Prover
 
 	// announced is the state after the last entry, for readers that must never wait.
 	announced atomic.Pointer[overview]
@@ -149,7 +151,12 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	if err != nil {
 		return err
 	}
-	k.peers = peer.New(peer.Config{Identity: k.identity.Identity, Deliver: k.replica.Deliver, Handler: k.archive.Handler(), Logger: k.log})
+	peerMux := http.NewServeMux()
+	peerMux.Handle("/", k.archive.Handler())
+	k.peers = peer.New(peer.Config{Identity: k.identity.Identity, Deliver: k.replica.Deliver, Handler: peerMux, Logger: k.log})
+	if err := k.openProver(peerMux); err != nil {
+		return err
+	}
 	k.metrics = newMetrics(k)
 	k.mux = k.routes()
 	return nil
@@ -173,7 +180,7 @@ func (k *Keeper) Handle(pattern string, handler http.Handler) { k.mux.Handle(pat
 // Close releases what Open took. Run does so itself.
 func (k *Keeper) Close() error {
 	k.peers.Close()
-	return k.wal.Close()
+	return errors.Join(k.prover.Close(), k.wal.Close())
 }
 
 // Run serves the API and the other keepers on two plain TCP listeners, and
@@ -185,7 +192,7 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	k.events.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
-		k.replica.Run, k.propose, k.rule, k.archiveSettled, k.watchLeader, book.follow, k.followRoster, k.awaitHalt,
+		k.replica.Run, k.propose, k.rule, k.archiveSettled, k.watchLeader, book.follow, k.followRoster, k.prover.Run, k.awaitHalt,
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.serve(ctx, api) },
 	} {

@@ -1,0 +1,187 @@
+package prover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/peer"
+	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// PeerPath is where the peer port must serve PeerHandler.
+const PeerPath = "/cosign/1"
+
+const (
+	// gatherGap is the least time between two heads that this keeper has a
+	// majority sign, however many clients ask.
+	gatherGap     = 500 * time.Millisecond
+	gatherTimeout = 5 * time.Second
+	maxCosigBytes = 4 << 10
+)
+
+// agreedHead returns a head of at least size facts that a majority has signed.
+func (p *Prover) agreedHead(ctx context.Context, size int64) (*proof.Head, error) {
+	// A gathering that is already under way may be for too few facts. The next is not.
+	for range 2 {
+		if head := p.agreed.Load(); head != nil && head.N >= size {
+			return head, nil
+		}
+		select {
+		case result := <-p.gathering.DoChan("", func() (any, error) { return nil, p.gather() }):
+			if result.Err != nil {
+				return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no majority of keepers signed a head: %v", result.Err)
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	if head := p.agreed.Load(); head.N >= size {
+		return head, nil
+	}
+	return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is catching up")
+}
+
+// gather has a majority sign this keeper's newest head. It serves many
+// requests, so it does not end with the one that began it.
+func (p *Prover) gather() error {
+	time.Sleep(gatherGap - time.Since(p.gatheredAt))
+	p.gatheredAt = time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), gatherTimeout)
+	defer cancel()
+
+	roster := p.Record.Roster()
+	head, err := p.ownHead(int64(p.Record.Count()))
+	if err != nil {
+		return err
+	}
+	type answer struct {
+		keeper uint64
+		*pb.Cosignature
+		err error
+	}
+	answers := make(chan answer, len(roster.GetKeepers()))
+	for _, k := range roster.GetKeepers() {
+		go func() {
+			cosignature, err := p.ask(ctx, k, head.Tree)
+			answers <- answer{k.GetId(), cosignature, err}
+		}()
+	}
+	text, partials := proof.Text(p.network, head.Tree), map[uint64][]byte{}
+	var notes []string
+	var failures []error
+	for range roster.GetKeepers() {
+		a := <-answers
+		if a.err != nil {
+			failures = append(failures, fmt.Errorf("keeper %d: %w", a.keeper, a.err))
+			continue
+		}
+		partials[a.keeper], notes = a.GetPartial(), append(notes, a.GetHead())
+		if len(partials) < protocol.Majority(len(roster.GetKeepers())) {
+			continue
+		}
+		signature, err := beacon.Group{Commits: roster.GetCommits()}.Combine(proof.GroupMessage(text), partials)
+		if err == nil {
+			return p.agree(head.Tree, signature, notes)
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+func (p *Prover) agree(tree tlog.Tree, signature []byte, notes []string) error {
+	joined, err := proof.JoinHead(proof.Text(p.network, tree), p.Network.GetGroupKey(), signature, notes)
+	if err == nil {
+		p.agreed.Store(&proof.Head{Tree: tree, Note: joined})
+	}
+	return err
+}
+
+func (p *Prover) ownHead(size int64) (head *proof.Head, err error) {
+	err = p.read(size, func(hashes tlog.HashReader) (err error) {
+		head, err = p.sign(size, hashes)
+		return err
+	})
+	return head, err
+}
+
+// ask returns a keeper's cosignature, if its own tree of that size is the same.
+func (p *Prover) ask(ctx context.Context, keeper *pb.Keeper, tree tlog.Tree) (*pb.Cosignature, error) {
+	if keeper.GetId() == p.ID {
+		return p.cosign(ctx, tree.N)
+	}
+	cosignature, err := p.fetch(ctx, keeper.GetId(), tree.N)
+	if err != nil {
+		return nil, err
+	}
+	head, err := proof.OpenHead(p.Network, []*pb.Keeper{keeper}, cosignature.GetHead())
+	if err == nil && head.Tree != tree {
+		p.Logger.Error("another keeper holds different facts", "other", keeper.GetId(), "head", head.Note)
+		err = fmt.Errorf("its first %d facts differ from this keeper's", tree.N)
+	}
+	return cosignature, err
+}
+
+func (p *Prover) fetch(ctx context.Context, keeper uint64, size int64) (*pb.Cosignature, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peer.URL(keeper, fmt.Sprint(PeerPath, "?size=", size)), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := p.Peers.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxCosigBytes))
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %.200q", response.Status, body)
+	}
+	cosignature := new(pb.Cosignature)
+	return cosignature, proto.Unmarshal(body, cosignature)
+}
+
+// cosign signs this keeper's own tree of a size. It is never told a hash, so
+// no other keeper can lead it to sign a history that it does not hold.
+func (p *Prover) cosign(ctx context.Context, size int64) (*pb.Cosignature, error) {
+	if err := p.needFact(ctx, uint64(size-1)); err != nil {
+		return nil, err
+	}
+	head, err := p.ownHead(size)
+	if err != nil {
+		return nil, err
+	}
+	partial, err := p.SignShare(p.Record.Roster(), proof.GroupMessage(proof.Text(p.network, head.Tree)))
+	return &pb.Cosignature{Head: head.Note, Partial: partial}, err
+}
+
+// PeerHandler answers other keepers' requests for a cosignature.
+func (p *Prover) PeerHandler(w http.ResponseWriter, r *http.Request) {
+	size, err := strconv.ParseInt(r.FormValue("size"), 10, 64)
+	if err != nil || size < 1 {
+		http.Error(w, "size must be a number from 1", http.StatusBadRequest)
+		return
+	}
+	var body []byte
+	cosignature, err := p.cosign(r.Context(), size)
+	if err == nil {
+		body, err = proto.Marshal(cosignature)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = w.Write(body) // the asker notices a short answer by itself
+}

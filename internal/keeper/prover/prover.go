@@ -1,0 +1,145 @@
+// Package prover serves a keeper's proofs. It only reads facts that are
+// already committed, so it adds nothing to the log and nothing to applying it.
+// Keepers sign a head together only when a proof needs a newer one.
+package prover
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/singleflight"
+
+	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/keeper/admit"
+	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// stride is the most blocks that are hashed at one go, which is some tens of milliseconds.
+	stride = 64
+	// growPause is how often Run looks for new facts.
+	growPause = time.Second
+	// restFactor is how much longer the prover rests after a client's request
+	// than it worked on it. So all clients together get a quarter of one core.
+	restFactor = 3
+)
+
+// Record is a keeper's own copy of the record.
+type Record interface {
+	// Count returns how many facts it holds.
+	Count() uint64
+	// Facts returns from 1 to limit facts, the first of which has the given seq.
+	Facts(from uint64, limit int) ([]*pb.Fact, error)
+	Roster() *pb.Roster
+	// CatchUp returns once Count includes every fact that was made before the call.
+	CatchUp(context.Context) error
+}
+
+// Config is what a Prover needs.
+type Config struct {
+	Network *pb.Network
+	ID      uint64
+	Key     ed25519.PrivateKey
+	// SignShare returns this keeper's partial signature under a roster.
+	SignShare func(roster *pb.Roster, message []byte) ([]byte, error)
+	Record    Record
+	// Dir holds one file, which may be deleted while the keeper is stopped.
+	Dir disk.FS
+	// Peers reaches other keepers' PeerHandler by peer.URL.
+	Peers *http.Client
+	// Source says whose request a context belongs to, so that clients take turns.
+	Source func(context.Context) admit.Source
+	Logger *slog.Logger
+}
+
+// Prover is one keeper's ProofService. It is safe for concurrent use.
+type Prover struct {
+	Config
+	network []byte
+	tree    *tree
+	turns   *admit.Gate
+
+	// own and agreed are the last heads that this keeper alone, and a majority, signed.
+	own, agreed atomic.Pointer[proof.Head]
+	gathering   singleflight.Group
+	// gatheredAt belongs to the one call in gathering.
+	gatheredAt time.Time
+}
+
+// New returns a prover, which the caller must Close.
+func New(config Config) (*Prover, error) {
+	network := protocol.NetworkID(config.Network)
+	tree, err := openTree(config.Dir, network, config.Record)
+	if err != nil {
+		return nil, err
+	}
+	return &Prover{Config: config, network: network, tree: tree, turns: admit.NewGate(1)}, nil
+}
+
+// Close releases the prover's file.
+func (p *Prover) Close() error { return p.tree.file.Close() }
+
+// Run keeps the tree up with the record until ctx ends, so that no request has
+// a long history to hash. Its failures stop proofs, and nothing else.
+func (p *Prover) Run(ctx context.Context) error {
+	for failing := false; ctx.Err() == nil; {
+		covered, err := p.tree.grow(int64(p.Record.Count()), stride)
+		if err != nil && !failing {
+			p.Logger.Warn("could not extend the tree of facts", "reason", err)
+		}
+		if failing = err != nil; covered || failing {
+			sleep(ctx, growPause)
+		}
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// inTurn does a client's work on the tree of the first size facts.
+func (p *Prover) inTurn(ctx context.Context, size int64, work func(tlog.HashReader) error) error {
+	if err := p.turns.Enter(ctx, admit.Known, p.Source(ctx), 1); err != nil {
+		return err
+	}
+	start := time.Now()
+	defer func() { time.AfterFunc(restFactor*time.Since(start), func() { p.turns.Leave(1) }) }()
+	return p.read(size, work)
+}
+
+func (p *Prover) read(size int64, work func(tlog.HashReader) error) error {
+	err := p.tree.read(size, work)
+	if errors.Is(err, errBehind) || errors.Is(err, errDamaged) {
+		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "%v", err)
+	}
+	return err
+}
+
+// sign returns the head of the first size facts under this keeper's own key.
+func (p *Prover) sign(size int64, hashes tlog.HashReader) (*proof.Head, error) {
+	if last := p.own.Load(); last != nil && last.N == size {
+		return last, nil
+	}
+	hash, err := tlog.TreeHash(size, hashes)
+	if err != nil {
+		return nil, err
+	}
+	head := &proof.Head{Tree: tlog.Tree{N: size, Hash: hash}}
+	if head.Note, err = proof.SignHead(proof.Text(p.network, head.Tree), p.ID, p.Key); err != nil {
+		return nil, err
+	}
+	p.own.Store(head)
+	return head, nil
+}
