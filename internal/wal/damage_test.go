@@ -79,6 +79,44 @@ func TestAMissingOrMisplacedSegmentIsAnError(t *testing.T) {
 	}
 }
 
+func TestEitherMarkAloneProtectsAllButTheLastSync(t *testing.T) {
+	rng, whole := rand.New(rand.NewPCG(1, 1)), memdisk.New()
+	l := must(Open(whole, Options{}))
+	for i := uint64(1); i <= 3; i++ {
+		check(t, l.Append(nil, randomEntries(rng, i, 1, 1)))
+		check(t, l.Sync())
+	}
+	for mark := range 2 {
+		d := whole.Clone()
+		file := must(d.Edit(segmentName(1)))
+		must(file.WriteAt([]byte{0xFF}, int64(len(segmentMagic)+mark*markSize)))
+		must(file.WriteAt([]byte{0xFF}, l.index.places[1].offset+10))
+		if _, err := Open(d, Options{}); damagedPath(err) == "" {
+			t.Errorf("with mark %d torn, damage to the second of three syncs gave %v", mark, err)
+		}
+	}
+}
+
+func TestAMarkLostToAFailedSyncIsWrittenAgain(t *testing.T) {
+	d := memdisk.New()
+	l := must(Open(d, small))
+	tear := func(mark int) {
+		file := must(d.Edit(segmentName(1)))
+		must(file.WriteAt([]byte{0xFF}, int64(len(segmentMagic)+mark*markSize)))
+		check(t, file.Sync())
+	}
+	check(t, l.SetMeta([]byte("kept")))
+	tear(l.tail().nextMark)
+	check(t, l.Sync())
+	failSegmentSync(t, d)
+	tear(1 - must(Open(d, small)).tail().nextMark)
+	d.Crash(nil)
+	l, err := Open(d, small)
+	if check(t, err); string(l.Meta()) != "kept" {
+		t.Fatalf("meta is %q", l.Meta())
+	}
+}
+
 func TestDamageAfterOpeningIsFoundOnRead(t *testing.T) {
 	d, l := populated(t)
 	p := l.index.places[0]

@@ -41,12 +41,7 @@ func (l *Log) replay() error {
 			return err
 		}
 	}
-	// A killed process leaves whole batches that were never synced. Raft is
-	// about to acknowledge them.
-	if err := l.tail().file.Truncate(l.tail().size); err != nil {
-		return err
-	}
-	return l.tail().sync()
+	return l.tail().mend()
 }
 
 func (l *Log) readCheckpoint(names []string) (checkpoint, error) {

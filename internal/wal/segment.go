@@ -95,13 +95,27 @@ func (s *segment) readHeader(dir disk.FS) (err error) {
 // next sync, and so costs no sync of its own.
 func (s *segment) sync() error {
 	if err := s.file.Sync(); err != nil {
-		// Linux keeps the lost writes readable. Left in the file, they would
-		// pass for durable when the process starts again.
-		return errors.Join(err, s.file.Truncate(s.synced))
+		return err
 	}
 	s.synced = s.size
 	offset := len(segmentMagic) + s.nextMark*markSize
 	s.nextMark = 1 - s.nextMark
 	_, err := s.file.WriteAt(encodeMark(s.number, s.synced), int64(offset))
+	return err
+}
+
+// mend cuts a torn tail and makes the whole batches before it durable, since
+// Raft is about to acknowledge them. The header and the batches past the mark are
+// written again: after a failed sync Linux keeps lost writes readable, and does
+// not retry them.
+func (s *segment) mend() error {
+	if err := errors.Join(s.rewrite(0, segmentHead), s.rewrite(s.synced, s.size), s.file.Truncate(s.size)); err != nil {
+		return err
+	}
+	return s.sync()
+}
+
+func (s *segment) rewrite(from, to int64) error {
+	_, err := io.Copy(io.NewOffsetWriter(s.file, from), io.NewSectionReader(s.file, from, to-from))
 	return err
 }

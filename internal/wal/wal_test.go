@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -15,6 +16,8 @@ import (
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/disk/memdisk"
 )
+
+var seeds = flag.Uint64("seeds", 400, "fault schedules to run")
 
 // small makes a short test cross many segments and miss the cache.
 var small = Options{SegmentBytes: 600, CacheBytes: 500}
@@ -156,7 +159,7 @@ func TestFaultsLoseOnlyUnsyncedBatchesFromTheEnd(t *testing.T) {
 		{func(d *memdisk.Disk, _ *rand.Rand) { d.SetFull(true) }, syscall.ENOSPC},
 		{func(d *memdisk.Disk, _ *rand.Rand) { d.SetFailSync(true) }, syscall.EIO},
 	}
-	for seed := range uint64(400) {
+	for seed := range *seeds {
 		rng, d := rand.New(rand.NewPCG(seed, 1)), memdisk.New()
 		l := must(Open(d, small))
 		for range 12 {
@@ -181,8 +184,24 @@ func TestFaultsLoseOnlyUnsyncedBatchesFromTheEnd(t *testing.T) {
 	}
 }
 
-// restart kills the process or cuts the power, perhaps again during recovery,
-// and checks that what Open returns survives one more power cut.
+// failingDisk lets the folder sync, and starts to fail once a segment is opened.
+type failingDisk struct{ *memdisk.Disk }
+
+func (d failingDisk) Edit(name string) (disk.File, error) {
+	d.SetFailSync(true)
+	return d.Disk.Edit(name)
+}
+
+func failSegmentSync(t *testing.T, d *memdisk.Disk) {
+	t.Helper()
+	if _, err := Open(failingDisk{d}, small); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Open on a failing disk gave %v", err)
+	}
+	d.SetFailSync(false)
+}
+
+// restart kills the process or cuts the power, perhaps with more faults during
+// recovery, and checks that what Open returns survives one more power cut.
 func restart(t *testing.T, rng *rand.Rand, d *memdisk.Disk) *Log {
 	t.Helper()
 	stop := func() {
@@ -194,10 +213,14 @@ func restart(t *testing.T, rng *rand.Rand, d *memdisk.Disk) *Log {
 	}
 	stop()
 	if rng.IntN(3) == 0 {
-		d.StopAfter(rng.IntN(4))
+		d.StopAfter(rng.IntN(7))
 		if _, err := Open(d, small); err != nil && !errors.Is(err, memdisk.ErrStopped) {
 			t.Fatal(err)
 		}
+		stop()
+	}
+	if rng.IntN(3) == 0 {
+		failSegmentSync(t, d)
 		stop()
 	}
 	l, err := Open(d, small)
