@@ -3,11 +3,14 @@ package disk
 import (
 	"bufio"
 	"errors"
-	"io"
 	"strings"
 )
 
 const draftSuffix = ".draft"
+
+// paceBytes is how much of a draft may be unsynced. Flushing gigabytes at once
+// would hold up the log's syncs on the same disk.
+const paceBytes = 8 << 20
 
 // WriteFile replaces a file atomically and durably: after a crash it has the
 // old content or the new, and the new once WriteFile has returned. Calls for
@@ -41,7 +44,7 @@ func NewDraft(dir FS, label string) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{dir: dir, temp: label + draftSuffix, file: file, out: bufio.NewWriter(io.NewOffsetWriter(file, 0))}, nil
+	return &Draft{dir: dir, temp: label + draftSuffix, file: file, out: bufio.NewWriter(&pacedWriter{file: file})}, nil
 }
 
 // Write appends to the draft.
@@ -84,6 +87,20 @@ func (d *Draft) Discard() {
 		_ = d.file.Close()
 		_ = d.dir.Remove(d.temp)
 	}
+}
+
+// pacedWriter appends to a file and syncs it every paceBytes.
+type pacedWriter struct {
+	file         File
+	size, synced int64
+}
+
+func (w *pacedWriter) Write(p []byte) (int, error) {
+	n, err := w.file.WriteAt(p, w.size)
+	if w.size += int64(n); err == nil && w.size-w.synced >= paceBytes {
+		w.synced, err = w.size, w.file.Sync()
+	}
+	return n, err
 }
 
 // RemoveDrafts deletes the drafts that a crash left in a folder, and returns
