@@ -14,9 +14,13 @@ const (
 	lastRetry  = 200 * time.Millisecond
 )
 
+// warnEvery repeats the reason for an outage, which may change while it lasts.
+const warnEvery = time.Minute
+
 // runLane keeps one lane connected until the member is removed.
 func (t *Transport) runLane(m *member, q *queue) {
 	log := t.config.Logger.With("keeper", m.id, "lane", q.kind.protocol)
+	var warned time.Time
 	for retry := firstRetry; ; retry = min(2*retry, lastRetry) {
 		conn, err := t.connect(m, q.kind)
 		if err == nil {
@@ -25,8 +29,9 @@ func (t *Transport) runLane(m *member, q *queue) {
 			}
 			retry, err = firstRetry, stream(m.ctx, conn, q)
 		}
-		if m.ctx.Err() == nil && q.setDown(true) {
+		if m.ctx.Err() == nil && (q.setDown(true) || time.Since(warned) > warnEvery) {
 			log.Warn("peer unreachable", "error", err)
+			warned = time.Now()
 		}
 		select {
 		case <-m.ctx.Done():
