@@ -36,7 +36,7 @@ Pebble's open time and memory after the restart include replaying its unflushed 
 
 The price is a table format of our own, with its fuzz target, and three files an epoch.
 
-**The same rows as 700 epochs of 100,000 hosts** (`-epochs 700 -hosts 100000`): open 2 ms, cold look-up p50 0.20 ms and p99 3.8 ms, 38 MB resident. That run met a load average of up to 78 on the 32 cores. Each look-up reads the whole directory, here 42 KB, so a table of many millions of rows would need a second level. `Archive.Table` keeps it for a run of reads.
+**The same rows as 700 epochs of 100,000 hosts** (`-epochs 700 -hosts 100000`): open 2 ms, cold look-up p50 0.20 ms and p99 3.8 ms, 38 MB resident. That run met a load average of up to 78 on the 32 cores. Each look-up reads the whole directory, here about 41 KB, so a table of many millions of rows would need a second level. `Archive.Table` keeps it for a run of reads.
 
 **What is measured** is the archive alone, with an index and empty streams. A keeper's look-up adds decoding and the API, and its rows may be larger.
 

@@ -29,7 +29,7 @@ With one entry to a sync (`-batch 1 -syncs 3000`) they tie: p50 is 277–294 µs
 
 **Chosen: segments.** Pebble writes each entry to its own log and again to a table, for an ordering that a log already has. It also runs goroutines of its own, so a seeded simulation could not have included the real storage code.
 
-**What it costs.** `Open` checks every live byte, so it grows with the open epoch: up to 3.7 s for 2 GB. A restart replays those entries anyway, and open plus read is 2.0–4.5 s against 1.5–2.1 s. Dropping 2 GB also holds up appends for 0.3 s, once an epoch. An index at the end of each segment and deletion outside the write lock would remove both; neither is built.
+**What it costs.** `Open` checks every live byte, so it grows with the open epoch: up to 3.7 s for 2 GB. A restart replays those entries anyway, and open plus read is 2.0–4.5 s against 1.4–2.1 s. Dropping 2 GB also holds up appends for 0.3 s, once an epoch. An index at the end of each segment and deletion outside the write lock would remove both; neither is built.
 
 ## Telling a torn tail from damage
 
