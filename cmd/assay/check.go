@@ -32,9 +32,7 @@ The exit code is 1 if a promise was broken, or too little was observed to tell.`
 		if err != nil {
 			return err
 		}
-		if !*asJSON {
-			report.Print(cmd.OutOrStdout(), result)
-		} else if err := printJSON(cmd, result); err != nil {
+		if err := showReport(cmd, result, *asJSON); err != nil {
 			return err
 		}
 		if len(result.Violations) > 0 {

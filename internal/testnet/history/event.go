@@ -1,9 +1,6 @@
 package history
 
 import (
-	"runtime"
-	"syscall"
-
 	"kestrelgrid.example/assay/internal/canon"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -55,16 +52,4 @@ func refusalOf(err error) pb.Reason {
 		return pb.Reason_REASON_UNAVAILABLE
 	}
 	return reason
-}
-
-func usage() *End {
-	var u syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &u) != nil {
-		return &End{}
-	}
-	rss := uint64(u.Maxrss)
-	if runtime.GOOS != "darwin" { // only macOS counts in bytes
-		rss *= 1024
-	}
-	return &End{PeakRssBytes: rss, CpuUs: (u.Utime.Nano() + u.Stime.Nano()) / 1000}
 }

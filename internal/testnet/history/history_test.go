@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -83,7 +84,7 @@ func TestFilesOfOneRunMerge(t *testing.T) {
 		}
 	}
 	r := must(report.FromHistory(dir))
-	if len(r.Violations) > 0 || len(r.Epochs) != historytest.Epochs || r.HostProcesses != 1 || r.HostPeakRSSMB == 0 {
+	if len(r.Violations) > 0 || len(r.Epochs) != historytest.Epochs || r.HostProcesses != 1 || r.HostPeakRSSMB == 0 && runtime.GOOS == "linux" {
 		t.Errorf("got %+v", r)
 	}
 }

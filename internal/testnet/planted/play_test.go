@@ -1,0 +1,120 @@
+package planted
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/testnet/report"
+	"kestrelgrid.example/assay/internal/testnet/run"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
+)
+
+const network = `
+seed = 1
+epochs = 1
+keepers = 3
+swarms = 2
+timing = { work = "3s", validation = "6s", escalation = "4s" }
+puzzle = { cost = 1 }
+hosts = { count = 80, weights = "equal", mean_score = 512 }
+`
+
+// patch replaces the one place where old stands in a file of the module.
+type patch struct{ file, old, new string }
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// build returns the path of the program with patches applied.
+func build(t *testing.T, patches []patch) string {
+	root, err := filepath.Abs("../../..")
+	check(t, err)
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, p := range patches {
+		original, patched := filepath.Join(root, p.file), filepath.Join(dir, strings.ReplaceAll(p.file, "/", "-"))
+		source := original
+		if replace[original] != "" {
+			source = patched
+		}
+		text, err := os.ReadFile(source)
+		check(t, err)
+		if n := strings.Count(string(text), p.old); n != 1 {
+			t.Fatalf("%s has %q in %d places; fit the patch to the new code", p.file, p.old, n)
+		}
+		check(t, os.WriteFile(patched, []byte(strings.Replace(string(text), p.old, p.new, 1)), 0o600))
+		replace[original] = patched
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	check(t, err)
+	overlayPath, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "assay")
+	check(t, os.WriteFile(overlayPath, overlay, 0o600))
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlayPath, "-o", binary, filepath.Join(root, "cmd/assay")).CombinedOutput(); err != nil {
+		t.Fatalf("build: %v\n%s", err, out)
+	}
+	return binary
+}
+
+// play runs the network with more groups and faults, on a patched program.
+func play(t *testing.T, more string, patches ...patch) *report.Report {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "scenario.toml")
+	check(t, os.WriteFile(path, []byte(network+more), 0o600))
+	s, err := scenario.Load(path)
+	check(t, err)
+	r, err := run.Play(t.Context(), run.Config{Scenario: s, Binary: build(t, patches), Dir: filepath.Join(dir, "run"), Progress: io.Discard})
+	check(t, err)
+	var text strings.Builder
+	report.Print(&text, r)
+	t.Log("\n", &text)
+	return r
+}
+
+func TestEveryBehaviourMeetsItsFate(t *testing.T) {
+	r := play(t, `group = [
+		{ behaviour = "rogue", count = 4 },
+		{ behaviour = "drift", count = 2 },
+		{ behaviour = "silent", count = 2 },
+		{ behaviour = "offline", count = 1 },
+		{ behaviour = "slow", count = 2, check_delay = "2ms" },
+		{ behaviour = "lazy", count = 2 },
+		{ behaviour = "collude", count = 4, on_honest = "invalid" },
+		{ behaviour = "inflate", count = 3, factor = 1.5 },
+		{ behaviour = "fake", count = 20 },
+		{ behaviour = "fake", count = 2, vanish = true },
+		{ behaviour = "fake", count = 10, funded = false },
+	]`)
+	if len(r.Violations) > 0 || len(r.Epochs) != 1 {
+		t.Fatalf("%d epochs, violations %v", len(r.Epochs), r.Violations)
+	}
+	e := r.Epochs[0]
+	for what, pair := range map[string][2]int{
+		"honest claims accepted": {e.Honest.Passed + e.Honest.Upheld, 80 - 1 - 3},
+		"fakes caught":           {e.Fake.Failed + e.Fake.Rejected, 3 + 20},
+		"fakes abandoned":        {e.Fake.Abandoned, 2},
+		"fakes refused":          {e.Fake.Refused, 10},
+		"honest hosts punished":  {e.HonestHostsPunished, 0},
+		"cheats punished":        {e.CheatsPunished, 2 + 4 + 3 + 22},
+		"keepers read back":      {e.KeepersReadBack, 3},
+	} {
+		if pair[0] != pair[1] {
+			t.Errorf("%s: got %d, want %d", what, pair[0], pair[1])
+		}
+	}
+	for _, fate := range []string{"duplicate", "not_in_committee", "late", "bad_signature", "drifted"} {
+		if e.Fates[fate] == 0 {
+			t.Errorf("no vote was turned down as %s", fate)
+		}
+	}
+	if share := e.AttackerWeightShare; share.Before != 0.05 || share.After != 0 {
+		t.Errorf("the colluders' share is %+v", share)
+	}
+}
