@@ -34,7 +34,12 @@ func (l *Ledger) planBallot(b *pb.Ballot) (plan, error) {
 	if len(slots) == 0 && len(voter.refused) == maxRefusedVotes {
 		return plan{receipt: receipt}, nil
 	}
+	refused := len(fates) - len(slots)
+	if refused > 0 && voter.junk > protocol.MaxVotes {
+		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", e.Number())
+	}
 	return plan{receipt: receipt, change: func() {
+		voter.junk += refused - len(slots)
 		receipt.Index, receipt.Stamp = l.index, l.now
 		e.receipts[[32]byte(hash)] = proto.CloneOf(receipt)
 		for i, index := range b.GetClaims() {

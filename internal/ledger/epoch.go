@@ -52,6 +52,9 @@ type member struct {
 	// accused lists the claims on which its accusations wait for a ruling.
 	accused []*claim
 	refused []*pb.RefusedVote
+	// junk is its logged votes that were refused, less those that counted. It is capped,
+	// or each duty could carry a full ballot into the log and into keepers' memory.
+	junk int
 	// offence is the first that it is punished for as a voter. A false accusation voids its others.
 	offence      pb.Offence
 	offenceClaim uint32

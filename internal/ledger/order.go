@@ -70,6 +70,7 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	if o.GetRoster() != nil {
 		// Shares of two generations do not combine, so any signing starts again.
 		l.roster, l.epoch.signing = o.GetRoster(), signing{}
+		l.askNewKeepers()
 		l.revise()
 	}
 	if o.HoldEpoch != nil {

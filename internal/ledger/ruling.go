@@ -29,8 +29,10 @@ type dispute struct {
 	accusers []*member
 	// wrongBy and rightBy list the keepers that have ruled each way.
 	wrongBy, rightBy []uint64
-	ruledRight       bool
-	asked            bool
+	// found is set once any keeper has found the sample wrong. It outlasts that keeper's ruling.
+	found      bool
+	ruledRight bool
+	asked      bool
 }
 
 // cleared reports whether keepers have no veto on the claim.
@@ -68,7 +70,7 @@ func (v *evidence) waits(d *dispute) bool {
 	return d.suspected() || slices.ContainsFunc(d.accusers, func(m *member) bool { return !m.void() })
 }
 
-func (d *dispute) suspected() bool { return !d.ruledRight && len(d.wrongBy) > 0 }
+func (d *dispute) suspected() bool { return !d.ruledRight && d.found }
 
 func (d *dispute) ruledBy(keeper uint64) bool {
 	return d != nil && (slices.Contains(d.wrongBy, keeper) || slices.Contains(d.rightBy, keeper))
@@ -140,7 +142,7 @@ func (l *Ledger) rule(c *claim, r *pb.Ruling) {
 func (l *Ledger) weigh(c *claim, d *dispute, r *pb.Ruling) {
 	d.asked = false
 	if r.GetWrong() {
-		d.wrongBy = append(d.wrongBy, r.GetKeeper())
+		d.wrongBy, d.found = append(d.wrongBy, r.GetKeeper()), true
 	} else {
 		d.rightBy = append(d.rightBy, r.GetKeeper())
 	}
@@ -160,4 +162,20 @@ func (l *Ledger) weigh(c *claim, d *dispute, r *pb.Ruling) {
 			d.wrongBy = nil
 		}
 	}
+}
+
+// askNewKeepers hands every task out again, and starts unfinished disputes
+// afresh. Otherwise a new roster could have nobody left to rule, or could be
+// small enough for the word of a keeper that has left to punish on its own.
+func (l *Ledger) askNewKeepers() {
+	if l.epoch.needSeed() != nil {
+		return
+	}
+	for _, c := range l.epoch.sealed {
+		c.spotAsked, c.allAsked = false, false
+		for _, d := range c.disputes {
+			d.wrongBy, d.rightBy, d.asked = nil, nil, false
+		}
+	}
+	l.reviewAll()
 }

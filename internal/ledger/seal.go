@@ -49,8 +49,10 @@ func (l *Ledger) admitClaims() (known, newcomers []*claim) {
 	return known, l.displace(newcomers, places-len(known))
 }
 
-// displace keeps the claims with the largest scores, and so the largest bonds,
-// and refunds the rest. Ties go by lot, so that neither speed nor choice of key wins.
+// displace keeps validators' claims, then those with the largest scores and so
+// the largest bonds, and refunds the rest. A score is still unproven here, so it
+// must not be able to push weight out of the table. Ties go by lot, so that
+// neither speed nor choice of key wins.
 func (l *Ledger) displace(claims []*claim, places int) []*claim {
 	if len(claims) <= places {
 		return claims
@@ -60,8 +62,9 @@ func (l *Ledger) displace(claims []*claim, places int) []*claim {
 	for _, c := range claims {
 		lots[c] = canon.New("lot").Bytes(e.summary.GetChallenge()).Bytes(c.host[:]).Sum()
 	}
+	seats := func(c *claim) uint64 { return min(l.bank.byKey[c.host].weight, 1) }
 	ranked := slices.SortedFunc(slices.Values(claims), func(a, b *claim) int {
-		return cmp.Or(cmp.Compare(b.score, a.score), bytes.Compare(lots[a], lots[b]))
+		return cmp.Or(cmp.Compare(seats(b), seats(a)), cmp.Compare(b.score, a.score), bytes.Compare(lots[a], lots[b]))
 	})
 	for _, c := range ranked[places:] {
 		l.bank.byKey[c.host].stake(0)

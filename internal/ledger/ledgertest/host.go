@@ -80,11 +80,14 @@ func Always(choice uint64) Voter {
 
 // Honest is the voter that checks all samples.
 func (n *Net) Honest(b *protocol.Brief) (uint64, bool) {
-	ruling := n.Rerun(ledger.Task{Epoch: n.Open().Number(), Claim: b.Claim(), Scope: pb.Scope_SCOPE_ALL}).Run(0)
-	if ruling.GetWrong() {
-		return protocol.Accuse(int(ruling.GetSample())), true
+	choice, known := n.checked[b.Claim()]
+	if !known {
+		if ruling := n.Rerun(ledger.Task{Epoch: n.Open().Number(), Claim: b.Claim(), Scope: pb.Scope_SCOPE_ALL}).Run(0); ruling.GetWrong() {
+			choice = protocol.Accuse(int(ruling.GetSample()))
+		}
+		n.checked[b.Claim()] = choice
 	}
-	return protocol.ChoiceValid, true
+	return choice, true
 }
 
 // Draft returns an unsigned ballot on the host's duties that are open for its vote. It may be empty.

@@ -45,8 +45,12 @@ type Net struct {
 	Settled *ledger.Epoch
 	// OnEntry, if set, sees each entry before it is applied.
 	OnEntry func(*pb.Entry)
+	// OnRuling, if set, may change each ruling before it is logged, as a faulty keeper would.
+	OnRuling func(*pb.Ruling)
 
 	tb testing.TB
+	// checked holds the honest choice on each claim of the open epoch that has been worked out.
+	checked map[uint32]uint64
 }
 
 // Params returns production settings with the cheapest puzzle and phases of a minute.
@@ -100,18 +104,28 @@ func New(tb testing.TB, c Config) *Net {
 	var err error
 	n.Genesis, err = ledger.Genesis(params, roster, accounts, 0)
 	n.must(err)
+	n.Start(c.Name)
+	return n
+}
+
+// Start begins again from the genesis under a name, which decides the seeds.
+// It is much quicker than New, as the hosts keep their keys.
+func (n *Net) Start(name string) {
+	n.tb.Helper()
+	roster := n.Genesis.GetRoster()
 	n.Network = &pb.Network{
-		Version: protocol.Version, Name: c.Name, GroupKey: roster.GetCommits()[0], OperatorKey: n.Operator.Public(),
+		Version: protocol.Version, Name: name, GroupKey: roster.GetCommits()[0], OperatorKey: n.Operator.Public(),
 		GenesisHash: protocol.CheckpointHash(n.Genesis), Keepers: roster.GetKeepers(),
 	}
 	n.Operator.Network = protocol.NetworkID(n.Network)
 	for _, h := range n.Hosts {
 		h.Network = n.Operator.Network
 	}
+	var err error
 	n.Ledger, err = ledger.New(n.Network, n.Genesis, Combine)
 	n.must(err)
+	n.Tasks, n.Settled, n.checked = nil, nil, map[uint32]uint64{}
 	n.Sign()
-	return n
 }
 
 func (n *Net) must(err error) {
@@ -139,6 +153,7 @@ func (n *Net) Log(commands ...*pb.Command) []ledger.Result {
 	}
 	if applied.Settled != nil {
 		n.Settled = applied.Settled
+		clear(n.checked)
 	}
 	return applied.Results
 }
@@ -183,7 +198,11 @@ func (n *Net) Rule() {
 		task := n.Tasks[0]
 		n.Tasks = n.Tasks[1:]
 		if keepers := n.Eligible(task); len(keepers) > 0 {
-			n.Log(&pb.Command{Kind: &pb.Command_Ruling{Ruling: n.Rerun(task).Run(keepers[int(task.Claim)%len(keepers)])}})
+			ruling := n.Rerun(task).Run(keepers[int(task.Claim)%len(keepers)])
+			if n.OnRuling != nil {
+				n.OnRuling(ruling)
+			}
+			n.Log(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
 		}
 	}
 }
