@@ -38,7 +38,9 @@ type hostFlags struct {
 	maxScore uint64
 }
 
-func init() {
+func init() { root.AddCommand(hostCommand()) }
+
+func hostCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "host",
 		Short: "Work, claim a score and check other hosts' claims, epoch after epoch",
@@ -53,11 +55,16 @@ func init() {
 	cmd.PersistentFlags().IntVar(&f.cores, "cores", 0, "use at most this many cores (default all)")
 	cmd.PersistentFlags().Uint64Var(&f.maxScore, "max-score", defaultMaxScore, "stop working at this score; each unit takes 16 bytes of memory")
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics at this `address`, such as 127.0.0.1:9464")
+	logs := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.run(cmd.Context(), *metrics, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+		log, err := logs.logger(cmd)
+		if err != nil {
+			return err
+		}
+		return f.run(cmd.Context(), *metrics, log)
 	}
 	cmd.AddCommand(hostInitCommand(f), hostTestCommand(f))
-	root.AddCommand(cmd)
+	return cmd
 }
 
 func (f *hostFlags) keyPath() string { return filepath.Join(f.dir, "host.key") }
@@ -77,7 +84,7 @@ func (f *hostFlags) key() (ed25519.PrivateKey, error) {
 }
 
 // join returns the key, a client and a pool, as the flags describe them.
-func (f *hostFlags) join() (ed25519.PrivateKey, *client.Client, *host.Pool, error) {
+func (f *hostFlags) join(observe func(client.Attempt)) (ed25519.PrivateKey, *client.Client, *host.Pool, error) {
 	if f.cores < 0 {
 		return nil, nil, nil, fmt.Errorf("--cores cannot be %d", f.cores)
 	}
@@ -85,12 +92,12 @@ func (f *hostFlags) join() (ed25519.PrivateKey, *client.Client, *host.Pool, erro
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	c, err := client.Open(f.network.path, client.Options{Spread: keys.Public(key)})
+	c, err := client.Open(f.network.path, client.Options{Spread: keys.Public(key), Observe: observe})
 	return key, c, host.NewPool(f.cores), err
 }
 
 func (f *hostFlags) run(ctx context.Context, metrics string, log *slog.Logger) error {
-	key, c, pool, err := f.join()
+	key, c, pool, err := f.join(monitor.Receipts(filepath.Join(f.dir, "receipts"), log))
 	if err != nil {
 		return err
 	}

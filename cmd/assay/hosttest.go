@@ -49,7 +49,7 @@ func hostTestCommand(f *hostFlags) *cobra.Command {
 
 // forecast also returns the host's public key in hex.
 func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Forecast, string, error) {
-	key, c, pool, err := f.join()
+	key, c, pool, err := f.join(nil)
 	if err != nil {
 		return host.Forecast{}, "", err
 	}

@@ -34,6 +34,7 @@ func TestHostPostsEarlyAndRaisesUntilJustBeforeTheSeal(t *testing.T) {
 		}}
 		h := r.start(0, Plan{Target: puzzle.MaxScore, Work: slowWork}, spy.install, func(c *Config) { c.Pool = NewPool(1) })
 		r.until(sealed)
+		synctest.Wait()
 		posts, units := len(times), h.Status().Units
 		if posts != earlyPosts+1 || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()/4 {
 			t.Errorf("posted at %v in a phase from %d", times, e.GetWorkAt())
@@ -59,8 +60,10 @@ func TestLostLastRaiseLeavesTheEarlierClaimToOpen(t *testing.T) {
 			}
 			return nil
 		}}
-		r.start(0, Plan{Target: 200_000, Work: slowWork}, lose.install)
-		r.wantPaid(r.settle(), 0, first)
+		h := r.start(0, Plan{Target: 200_000, Work: slowWork}, lose.install)
+		e := r.settle()
+		h.stop()
+		r.wantPaid(e, 0, first)
 	})
 }
 
@@ -80,7 +83,8 @@ func TestOutputsAreDurableBeforeTheyAreClaimed(t *testing.T) {
 			return nil
 		}}
 		r.start(0, Plan{Target: 200_000, Work: slowWork}, cut.install, onDisk(dir))
-		if r.until(sealed); claims < 2 {
+		r.until(sealed)
+		if synctest.Wait(); claims < 2 {
 			t.Errorf("only %d claims were made", claims)
 		}
 	})

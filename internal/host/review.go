@@ -45,14 +45,17 @@ func (v *validator) review(now *view) {
 
 // timeNeeded projects the remaining checks from each lane's own
 // pace, since newcomers' fakes take a fraction of the time of real claims.
+// A lane that has not begun is taken to go at the pace of the one before.
 func (v *validator) timeNeeded(lanes []lane) (needed time.Duration) {
 	if v.checking == 0 {
 		return 0
 	}
+	var pace time.Duration
 	for _, l := range lanes {
 		if l.checks > 0 {
-			needed += l.spent / time.Duration(l.checks) * time.Duration(l.left())
+			pace = l.spent / time.Duration(l.checks)
 		}
+		needed += pace * time.Duration(l.left())
 	}
 	return needed / time.Duration(v.checking)
 }

@@ -91,6 +91,8 @@ func (v *validator) run() {
 	if v.seat.GetWeight() == 0 {
 		return
 	}
+	// A timer's dispatch that saw ctx live must be over before the host stops waiting.
+	defer v.change(v.stop)
 	ticker := time.NewTicker(v.reviewPeriod())
 	defer ticker.Stop()
 	for ; now != nil && v.ctx.Err() == nil; now = v.view() {

@@ -186,7 +186,8 @@ func TestDamagedOrDriftedDataIsFetchedAgainAtNoCost(t *testing.T) {
 				once := &tap{after: func(_, response proto.Message) error { damaged = damaged || damage(response); return nil }}
 				r.startFrom(1, honest)
 				h := r.start(0, honest, once.install)
-				if r.wantPaid(r.settle(), 0, testScore); !damaged || h.Counters().Checks.Load() > 4 {
+				r.wantPaid(r.settle(), 0, testScore)
+				if h.stop(); !damaged || h.Counters().Checks.Load() > 4 {
 					t.Errorf("damaged: %t, checks: %d", damaged, h.Counters().Checks.Load())
 				}
 			})

@@ -1,0 +1,206 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/pki"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func claim(t *testing.T, c *Client) error {
+	_, err := c.PostClaim(t.Context(), new(pb.PostClaimRequest))
+	return err
+}
+
+func TestCallLeavesAKeeperThatIsLostAndStaysAway(t *testing.T) {
+	for name, lose := range map[string]func(*mock){
+		"dead":    func(m *mock) { m.server.CloseClientConnections(); m.server.Close() },
+		"paused":  func(m *mock) { m.paused.Store(true) },
+		"cut off": func(m *mock) { m.cutOff.Store(true) },
+		"cut off and holding the call": func(m *mock) {
+			m.cutOff.Store(true)
+			m.onClaim = func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, mocks := startMocks(t, 3)
+			var tried []uint64
+			c, preferred := newClient(t, network, mocks, Options{Observe: func(a Attempt) { tried = append(tried, a.Keeper) }})
+			lose(preferred[0])
+			err := errors.Join(claim(t, c), claim(t, c))
+			if want := []uint64{preferred[0].id, preferred[1].id, preferred[1].id}; err != nil || !slices.Equal(tried, want) {
+				t.Errorf("tried keepers %v, want %v: %v", tried, want, err)
+			}
+		})
+	}
+}
+
+func TestCallStaysWithAKeeperThatIsOnlySlow(t *testing.T) {
+	network, mocks := startMocks(t, 2)
+	c, preferred := newClient(t, network, mocks, Options{})
+	preferred[0].onClaim = func(context.Context) error { time.Sleep(overdue + probeLimit + overdue/2); return nil }
+	if err := claim(t, c); err != nil || preferred[0].claims.Load() != 1 || preferred[1].claims.Load() != 0 {
+		t.Errorf("the claim was sent %d and %d times: %v", preferred[0].claims.Load(), preferred[1].claims.Load(), err)
+	}
+}
+
+func TestClientGoesBackToAKeeperThatIsWellAgain(t *testing.T) {
+	network, mocks := startMocks(t, 2)
+	c, preferred := newClient(t, network, mocks, Options{})
+	preferred[0].cutOff.Store(true)
+	for limit := time.Now().Add(time.Minute); preferred[0].claims.Load() < 2; preferred[0].cutOff.Store(false) {
+		if err := claim(t, c); err != nil || time.Now().After(limit) {
+			t.Fatalf("still away: %v", err)
+		}
+	}
+}
+
+func TestClientsSpreadEvenlyOverTheKeepersThatAreUp(t *testing.T) {
+	network, mocks := startMocks(t, 5)
+	c, _ := newClient(t, network, mocks, Options{})
+	members := c.cluster.members.Load()
+	mocks[0].paused.Store(true)
+	members.find(1).mark(silent)
+	load := map[uint64]int{}
+	for i := range 4000 {
+		load[members.route(fmt.Append(nil, i))[0].id]++
+	}
+	for id := uint64(2); id <= 5; id++ {
+		if load[id] < 900 || load[id] > 1100 {
+			t.Errorf("clients by keeper: %v", load)
+		}
+	}
+}
+
+func TestFinalRefusalIsTypedAndNotRepeated(t *testing.T) {
+	network, mocks := startMocks(t, 2)
+	c, preferred := newClient(t, network, mocks, Options{})
+	preferred[0].onClaim = func(context.Context) error {
+		return refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNFUNDED, Message: "no funds"})
+	}
+	err := claim(t, c)
+	if pb.ReasonOf(err) != pb.Reason_REASON_UNFUNDED || err.Error() != "no funds" || Retryable(err) || preferred[1].claims.Load() > 0 {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOverloadIsWaitedOutAtTheSameKeeper(t *testing.T) {
+	network, mocks := startMocks(t, 2)
+	var attempts []Attempt
+	c, preferred := newClient(t, network, mocks, Options{Observe: func(a Attempt) { attempts = append(attempts, a) }})
+	preferred[0].onClaim = func(context.Context) error {
+		if preferred[0].claims.Load() > 1 {
+			return nil
+		}
+		return refuse(&pb.Refusal{Reason: pb.Reason_REASON_OVERLOADED, RetryAfterMs: 300})
+	}
+	err := claim(t, c)
+	if err != nil || len(attempts) != 2 || attempts[1].Keeper != attempts[0].Keeper || attempts[1].Start.Sub(attempts[0].End) < 300*time.Millisecond {
+		t.Errorf("attempts %v: %v", attempts, err)
+	}
+}
+
+func TestNetworkWithoutAQuorumIsUnavailableOncePatienceEnds(t *testing.T) {
+	network, mocks := startMocks(t, 2)
+	c, _ := newClient(t, network, mocks, Options{Patience: 100 * time.Millisecond})
+	mocks[0].cutOff.Store(true)
+	mocks[1].server.Close()
+	if err := claim(t, c); pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || mocks[0].claims.Load() == 0 {
+		t.Errorf("got %v", err)
+	}
+	before := mocks[0].claims.Load()
+	if err := claim(t, c.At(1)); !Retryable(err) || mocks[0].claims.Load() != before+1 {
+		t.Errorf("a client of one keeper made %d attempts: %v", mocks[0].claims.Load()-before, err)
+	}
+}
+
+func TestKeeperOfAnotherAuthorityGetsNoRequest(t *testing.T) {
+	network, mocks := startMocks(t, 1)
+	network.CaPem = string(must[*pki.Authority](t)(pki.NewAuthority("other")).CertPEM)
+	c, _ := newClient(t, network, mocks, Options{})
+	if err := claim(t, c.At(1)); err == nil || mocks[0].claims.Load() > 0 {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestReceiptThatProvesNothingIsNotReturned(t *testing.T) {
+	for name, spoil := range map[string]func(*mock, *pb.Receipt){
+		"changed fate":   func(_ *mock, r *pb.Receipt) { r.Fates[0] = pb.Fate_FATE_LATE },
+		"unknown keeper": func(m *mock, r *pb.Receipt) { m.signer.Receipt(9, r) },
+		"other ballot":   func(m *mock, r *pb.Receipt) { r.BallotHash[0]++; m.signer.Receipt(m.id, r) },
+		"no fates":       func(m *mock, r *pb.Receipt) { r.Fates = nil; m.signer.Receipt(m.id, r) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, mocks := startMocks(t, 2)
+			c, preferred := newClient(t, network, mocks, Options{})
+			preferred[0].onReceipt = func(r *pb.Receipt) { spoil(preferred[0], r) }
+			response, err := c.PostBallot(t.Context(), &pb.PostBallotRequest{Ballot: &pb.Ballot{Claims: []uint64{4}}})
+			if err != nil || response.GetReceipt().GetKeeper() != preferred[1].id {
+				t.Errorf("got %v, %v", response, err)
+			}
+		})
+	}
+}
+
+func TestClientFollowsTheRosterToANewKeeper(t *testing.T) {
+	network, mocks := startMocks(t, 2)
+	mocks[0].roster = &pb.Roster{Generation: 2, Keepers: network.GetKeepers()[1:]}
+	network.Keepers = network.GetKeepers()[:1]
+	c, _ := newClient(t, network, mocks, Options{})
+	_, err := c.GetStatus(t.Context(), new(pb.GetStatusRequest))
+	if err = errors.Join(err, claim(t, c)); err != nil || mocks[1].claims.Load() != 1 {
+		t.Errorf("the keepers are %v: %v", c.Keepers(), err)
+	}
+}
+
+func TestFactsResumeInTheMiddleOf14000WithNoGap(t *testing.T) {
+	network, mocks := startMocks(t, 3)
+	c, preferred := newClient(t, network, mocks, Options{})
+	preferred[1].cutOff.Store(true)
+	next := uint64(7)
+	for fact, err := range c.Facts(t.Context(), next) {
+		if err != nil || fact.GetSeq() != next {
+			t.Fatalf("want fact %d, got %v, %v", next, fact, err)
+		}
+		if next++; next == mockFacts {
+			return
+		}
+	}
+	t.Errorf("the stream ended at %d", next)
+}
+
+func TestExportGoesOnFromAnotherKeeper(t *testing.T) {
+	network, mocks := startMocks(t, 2)
+	c, preferred := newClient(t, network, mocks, Options{})
+	preferred[0].cutOff.Store(true)
+	var got []uint64
+	for item, err := range c.Export(t.Context(), 1) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, item.GetEntry().GetIndex())
+	}
+	if !slices.Equal(got, []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}) {
+		t.Errorf("got entries %v", got)
+	}
+}
+
+func TestHostsYieldsEveryPage(t *testing.T) {
+	network, mocks := startMocks(t, 1)
+	c, _ := newClient(t, network, mocks, Options{})
+	var names []string
+	for record, err := range c.Hosts(t.Context(), 1) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		names = append(names, record.GetName())
+	}
+	if !slices.Equal(names, []string{"", "b", "c"}) {
+		t.Errorf("got %q", names)
+	}
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+)
+
+// logging is the value of a node's --log-level and --log-format flags.
+type logging struct{ level, format string }
+
+// logFlags gives a command that runs a node the flags for its log.
+func logFlags(cmd *cobra.Command) *logging {
+	l := new(logging)
+	cmd.Flags().StringVar(&l.level, "log-level", "info", "debug, info, warn or error")
+	cmd.Flags().StringVar(&l.format, "log-format", "text", "text or json")
+	return l
+}
+
+// logger returns a logger that writes to standard error.
+func (l *logging) logger(cmd *cobra.Command) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(l.level)); err != nil {
+		return nil, fmt.Errorf("--log-level is debug, info, warn or error, not %q", l.level)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); l.format {
+	case "text":
+		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is text or json, not %q", l.format)
+}

@@ -1,0 +1,80 @@
+package monitor
+
+import (
+	"context"
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/host"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+type still struct {
+	status   host.Status
+	counters host.Counters
+}
+
+func (s *still) Status() host.Status      { return s.status }
+func (s *still) Counters() *host.Counters { return &s.counters }
+
+func wantAll(t *testing.T, text string, phrases ...string) {
+	t.Helper()
+	for _, phrase := range phrases {
+		if strings.Count(text, phrase) != 1 {
+			t.Errorf("want %q once in:\n%s", phrase, text)
+		}
+	}
+}
+
+func TestMetricsShowAHostThatIsBehind(t *testing.T) {
+	h := &still{status: host.Status{Epoch: &pb.Epoch{Number: 7}, Duties: 600, Behind: true, RestartCost: "votes"}}
+	h.counters.Checks.Add(12)
+	page := httptest.NewRecorder()
+	Metrics(h).ServeHTTP(page, httptest.NewRequest("GET", "/metrics", nil))
+	wantAll(t, page.Body.String(), "\nassay_host_epoch 7\n", "\nassay_host_duties 600\n", "\nassay_host_behind 1\n",
+		"\nassay_host_restart_safe 0\n", "\nassay_host_checks_total 12\n")
+}
+
+type oneRecord struct{ *pb.HostRecord }
+
+func (r oneRecord) GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResponse, error) {
+	return &pb.GetHostResponse{Host: r.HostRecord}, nil
+}
+
+func TestProgressTellsEachStepOfAnEpochOnce(t *testing.T) {
+	var text strings.Builder
+	record := &pb.HostRecord{Claim: &pb.ClaimRecord{Verdict: &pb.Fact{Outcome: pb.Outcome_OUTCOME_UNDECIDED}}}
+	p := progress{record: oneRecord{record}, log: slog.New(slog.NewTextHandler(&text, nil))}
+	show := func(epoch uint64, phase pb.Phase, s host.Status) {
+		s.Epoch = &pb.Epoch{Number: epoch, Phase: phase, Params: &pb.Params{WorkMs: 1 << 30}}
+		p.show(t.Context(), s)
+		p.show(t.Context(), s)
+	}
+	show(1, pb.Phase_PHASE_WORK, host.Status{Units: 90, RestartCost: "work stops"})
+	show(1, pb.Phase_PHASE_VALIDATION, host.Status{Score: 300, Opened: true, Duties: 9, Voted: 9})
+	if strings.Contains(text.String(), "accepted") {
+		t.Errorf("an undecided claim was given an outcome:\n%s", &text)
+	}
+	record.Claim.Resolution, record.Payout = &pb.Fact{Outcome: pb.Outcome_OUTCOME_UPHELD}, &pb.Payout{Reward: 3000}
+	show(2, pb.Phase_PHASE_WAITING, host.Status{})
+	wantAll(t, text.String(), "units=90", `cost="work stops"`, "done=9 duties=9", "a restart is safe", `is accepted" epoch=1 outcome=upheld`, "reward=3000", "phase=waiting")
+}
+
+func TestReceiptsAreKeptByEpochForAMonth(t *testing.T) {
+	folder := filepath.Join(t.TempDir(), "receipts")
+	observe := Receipts(folder, slog.New(slog.DiscardHandler))
+	observe(client.Attempt{Response: new(pb.WatchResponse)})
+	for _, epoch := range []uint64{1, 2, 2, keptEpochs + 1} {
+		observe(client.Attempt{Response: &pb.PostBallotResponse{Receipt: &pb.Receipt{Epoch: epoch}}})
+	}
+	files, _ := os.ReadDir(folder)
+	second, err := os.ReadFile(filepath.Join(folder, "epoch-2.jsonl"))
+	if len(files) != 2 || err != nil || strings.Count(string(second), "\n") != 2 {
+		t.Errorf("the folder holds %v, and epoch 2 has %q, %v", files, second, err)
+	}
+}
