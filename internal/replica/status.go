@@ -43,6 +43,8 @@ func (n *Node) waiting(s Status) string {
 		return fmt.Sprintf("this keeper is not one of the members %v", s.Members)
 	case n.quorumLive():
 		return "the keepers are electing a leader"
+	case n.ticks <= liveTicks:
+		return "this keeper has just started, and is looking for the others"
 	}
 	return n.missingQuorum(s)
 }

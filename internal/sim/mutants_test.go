@@ -1,0 +1,78 @@
+//go:build mutants
+
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// mutants are bugs to plant in the real code, each by replacing one piece of
+// text in one file under internal/.
+var mutants = []struct{ name, file, right, wrong string }{
+	{"trust a restarted disk", "replica/node.go", "n.self.standing = restarted", "n.self.standing = vouched"},
+	{"count an empty disk in a cold quorum", "replica/node.go", `case "":`, `case "": n.self.standing = restarted`},
+	{"cold quorum of a bare majority", "replica/recovery.go", "min(n.majority()+1,", "min(n.majority(),"},
+	{"count untrusted acknowledgements", "replica/recovery.go", "index = min(index, n.safeIndex())", "_ = index"},
+	{"count untrusted keepers in reads", "replica/recovery.go", "m.Context = nil", "_ = m"},
+	{"keep a restarted follower's progress", "replica/link.go", "n.forgetProgress(from.id)", ""},
+	{"take messages for an earlier run", "replica/node.go", "if m.receiver != n.self.incarnation {", "if false {"},
+	{"rejoin on any keeper's entry", "replica/node.go", "ok && incarnation == n.self.incarnation", "ok && incarnation != 0"},
+	{"acknowledge without fsync", "replica/storage.go", "if err := log.Sync(); err != nil {", "if err := error(nil); err != nil {"},
+	{"commit on the leader's word", "replica/recovery.go", "n.count(from, index)", "n.count(from, index); for _, l := range n.links { n.count(l, index) }"},
+	{"end a read before it is applied", "replica/read.go", " && r.unapplied[0].index <= n.applied", ""},
+	{"stamp by the leader's clock", "replica/clock.go", "return mono + n.time.offsetMs, agreed", "return wall, agreed"},
+	{"take stale clock readings", "replica/clock.go", "trip := max(monoMs-b.echoMs, 0)", "trip := int64(0)"},
+	{"let stamps go back", "replica/clock.go", "setStamp(p, max(now, n.stamp))", "setStamp(p, now)"},
+	{"never resend a snapshot", "replica/node.go", "n.retrySnapshots()", ""},
+	{"replay entries kept before a snapshot", "replica/node.go", "Applied: n.members[0].index,", ""},
+	{"count a late vote", "ledger/ballot.go", "case e.votingClosed(b.GetRound()):", "case false:"},
+	{"count a vote twice in one ballot", "ledger/ballot.go", "case repeated:", "case repeated && false:"},
+	{"give out the seed before the seal", "ledger/beacon.go", "	case pb.Phase_PHASE_SEALED:", "	case pb.Phase_PHASE_SEALED, pb.Phase_PHASE_WORK:"},
+	{"ignore outages", "ledger/clock.go", "e.noteOutage(l.now, stamp)", ""},
+}
+
+// TestPlantedBugsAreCaught rebuilds the simulation with each bug, and expects
+// some schedule to fail. It takes minutes:
+//
+//	go test ./internal/sim -tags mutants -run Planted -v -timeout 0
+func TestPlantedBugsAreCaught(t *testing.T) {
+	violation := regexp.MustCompile(`-replay \d+: \w+ broken`)
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			path, err := filepath.Abs(filepath.Join("..", m.file))
+			if err != nil {
+				t.Fatal(err)
+			}
+			source, err := os.ReadFile(path)
+			if err != nil || strings.Count(string(source), m.right) != 1 {
+				t.Fatalf("%s must hold %q once: %v", m.file, m.right, err)
+			}
+			mutated := write(t, []byte(strings.Replace(string(source), m.right, m.wrong, 1)))
+			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutated}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", write(t, overlay), "-vet", "off", "-timeout", "0",
+				"-run", "TestSchedules", "-schedules", "5000", "-violations", "1").CombinedOutput()
+			caught := violation.FindAll(out, -1)
+			if len(caught) == 0 {
+				t.Fatalf("not caught:\n%.2000s", out)
+			}
+			t.Logf("%s", caught)
+		})
+	}
+}
+
+func write(t *testing.T, content []byte) string {
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"time"
+
+	"kestrelgrid.example/assay/internal/replica"
+)
+
+// network carries messages between keepers.
+type network struct {
+	delay time.Duration // one way
+	// cut marks the directions, by sender and receiver, that lose everything.
+	cut links[bool]
+	// bulkDue keeps bulk messages in order, as a connection does.
+	bulkDue links[time.Duration]
+	// Chances for each message. A straggler is held up for seconds, so it may
+	// arrive after an election or a restart.
+	loss, repeat, straggle float64
+}
+
+type links[T any] [maxKeepers + 1][maxKeepers + 1]T
+
+func (w *world) send(m replica.Message) {
+	net := &w.net
+	if net.cut[m.From][m.To] || w.chance(net.loss) {
+		return
+	}
+	data, err := m.Encode()
+	if err != nil {
+		w.fail("halt", "keeper %d cannot encode a message: %v", m.From, err)
+	}
+	from, to := m.From, m.To
+	deliver := func() { w.deliver(from, to, data) }
+	delay := w.between(net.delay, net.delay*3/2)
+	if w.chance(net.repeat) {
+		w.after(delay+w.span(), deliver)
+	}
+	if w.chance(net.straggle) {
+		delay += w.span()
+	} else if !m.Urgent() {
+		delay = max(delay, net.bulkDue[from][to]-w.now)
+		net.bulkDue[from][to] = w.now + delay
+	}
+	w.after(delay, deliver)
+}
+
+func (w *world) deliver(from, to uint64, data []byte) {
+	p := w.keepers[to-1].process
+	if p == nil {
+		return
+	}
+	m, err := replica.DecodeMessage(from, to, data)
+	if err != nil {
+		w.fail("halt", "keeper %d cannot decode keeper %d's message: %v", to, from, err)
+		return
+	}
+	p.do(func() { p.node.Step(m) })
+}

@@ -1,0 +1,135 @@
+// Package sim runs whole networks in virtual time, on one goroutine each.
+//
+// The keepers are the real replica.Node, wal, core, ledger and archive. Hosts,
+// clocks, the network and the disks are simulated, and the threshold signature
+// is replaced by a hash. A seed decides everything, so a run replays exactly.
+//
+// A schedule is a storm of faults and then a calm. Safety is checked
+// throughout, and progress in the calm.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+)
+
+// calmLimit is how long the network has to settle an epoch once faults end.
+const calmLimit = time.Minute
+
+// Violation is a broken promise.
+type Violation struct {
+	// Promise is P2 to P9, or one of "time", "fairness", "halt" and "progress".
+	Promise string
+	At      time.Duration
+	Detail  string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("%s broken at %v: %s", v.Promise, v.At, v.Detail)
+}
+
+// Result describes a schedule that was run.
+type Result struct {
+	// Counts says how often each kind of fault and event happened.
+	Counts map[string]int
+	// Length is the virtual time that it took.
+	Length time.Duration
+}
+
+// Run plays the schedule of a seed, and returns a *Violation if it breaks a
+// promise. If trace is not nil, it gets a line for all that happens.
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
+	if err := w.found(); err != nil {
+		return Result{}, err
+	}
+	w.planFaults()
+	for w.failure == nil && !w.finished {
+		next := heap.Pop(&w.events).(*event)
+		w.now = next.at
+		next.run()
+	}
+	return Result{Counts: w.counts, Length: w.now}, w.failure
+}
+
+// world is one simulated network.
+type world struct {
+	rand   *rand.Rand
+	now    time.Duration
+	events events
+	serial uint64
+
+	trace    io.Writer
+	counts   map[string]int
+	failure  error
+	finished bool
+
+	charter
+	keepers  []*keeper // by ID, from 1
+	hosts    []*host
+	net      network
+	auditor  auditor
+	operator operator
+	calm     bool
+}
+
+func (w *world) after(d time.Duration, run func()) {
+	w.serial++
+	heap.Push(&w.events, &event{w.now + d, w.serial, run})
+}
+
+func (w *world) every(d time.Duration, run func()) {
+	w.after(w.between(d/2, d*3/2), func() {
+		run()
+		w.every(d, run)
+	})
+}
+
+func (w *world) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(w.rand.Int64N(int64(high-low)+1))
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }
+
+// note counts and traces an event.
+func (w *world) note(kind string, details ...any) {
+	w.counts[kind]++
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%9.3f %s %v\n", w.now.Seconds(), kind, details)
+	}
+}
+
+// fail keeps the first violation.
+func (w *world) fail(promise, format string, args ...any) {
+	if w.failure == nil {
+		w.failure = &Violation{promise, w.now, fmt.Sprintf(format, args...)}
+	}
+}
+
+type event struct {
+	at     time.Duration
+	serial uint64
+	run    func()
+}
+
+// events is a heap, earliest first.
+type events []*event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(*event)) }
+
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].serial < e[j].serial
+}
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
