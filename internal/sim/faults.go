@@ -39,7 +39,9 @@ func (w *world) heal() {
 	w.net = network{delay: w.net.delay}
 	for _, k := range w.keepers {
 		k.syncMax = usualSync
-		k.mendDisk()
+		if k.failing { // or the fault might strike in the calm
+			k.stop(w.chance(0.5), w.span())
+		}
 	}
 }
 

@@ -135,14 +135,10 @@ func (k *keeper) stop(powerCut bool, downtime time.Duration) {
 	} else {
 		k.disk.Kill()
 	}
-	k.mendDisk()
-	k.failing = false
-	k.w.after(downtime, k.start)
-}
-
-func (k *keeper) mendDisk() {
 	k.disk.SetFull(false)
 	k.disk.SetFailSync(false)
+	k.failing = false
+	k.w.after(downtime, k.start)
 }
 
 // halt is a process giving up, which only a failing disk excuses.
