@@ -38,6 +38,7 @@ type member struct {
 	skewMs  int64
 	phaseMs int64
 	paused  bool
+	stalled bool   // its writes never finish
 	out     Output // the latest
 }
 
@@ -171,7 +172,7 @@ func (c *cluster) work(id uint64, k *member) {
 				c.flying = append(c.flying, flight{m, c.nowMs + c.delayMs})
 			}
 		}
-		if len(k.out.Writes) > 0 {
+		if len(k.out.Writes) > 0 && !k.stalled {
 			must(0, Persist(k.cfg.Log, k.out.Writes))
 			k.Written(k.out.Writes)
 		}

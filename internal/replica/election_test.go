@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -46,6 +47,20 @@ func TestALeaderThatCannotHearIsReplaced(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseDiskHangsResignsAndLaterHalts(t *testing.T) {
+	c := running(t, 3)
+	k := c.keepers[1]
+	k.stalled = true
+	c.commit(2)
+	c.until("another leader", func() bool { return c.leads(2) || c.leads(3) })
+	for range deadDiskTicks {
+		k.Tick()
+	}
+	if _, err := k.Output(); err == nil || !strings.Contains(err.Error(), "no write") {
+		t.Errorf("the node gave %v", err)
+	}
+}
+
 // BenchmarkOutage reports how long, in virtual time, five keepers take to
 // commit again after a fault.
 func BenchmarkOutage(b *testing.B) {
@@ -57,6 +72,7 @@ func BenchmarkOutage(b *testing.B) {
 		{"leader-dies", func(c *cluster, leader, _ uint64) { c.stop(leader) }},
 		{"leader-restarts", func(c *cluster, leader, _ uint64) { c.start(leader) }},
 		{"follower-rejoins", func(c *cluster, _, follower uint64) { c.start(follower); c.settle() }},
+		{"three-followers-restart", func(c *cluster, leader, _ uint64) { c.start(leader%5+1, (leader+1)%5+1, (leader+2)%5+1) }},
 		{"power-cut", func(c *cluster, _, _ uint64) { c.start(c.ids...) }},
 	} {
 		for _, tripMs := range []int64{2, 150} {

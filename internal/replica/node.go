@@ -23,6 +23,9 @@ const (
 	heartbeatTicks = 2
 	beatTicks      = 4
 	liveTicks      = 20 // a keeper heard from within this many ticks is live
+	// A keeper halts after this long without a write finishing, which bounds
+	// the writes that can pile up.
+	deadDiskTicks = 6000
 
 	maxMessageBytes   = 1 << 20
 	maxInflightCount  = 1024
@@ -166,6 +169,8 @@ func (n *Node) Tick() {
 		n.self.heardTick = n.ticks
 		if n.writing == 0 {
 			n.writtenTick = n.ticks
+		} else if n.ticks-n.writtenTick > deadDiskTicks {
+			n.err = fmt.Errorf("the disk has finished no write for %v", deadDiskTicks*TickInterval)
 		}
 		_, n.time.agreed = n.readClocks()
 		if n.ticks%beatTicks == 1 {

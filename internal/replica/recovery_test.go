@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/wal"
 )
 
@@ -124,6 +126,15 @@ func TestColdStartNeedsAMajorityPlusOneAndSurvivesARollback(t *testing.T) {
 	c.expectSurvival()
 }
 
+func TestKeepersThatRestartUnderALeaderCountOnlyAfterAnElection(t *testing.T) {
+	c := running(t, 5)
+	term := c.keepers[1].Status().Term
+	c.start(3, 4, 5)
+	if c.commit(1); c.keepers[1].Status().Term == term {
+		t.Error("three restarted keepers made a quorum for the old term")
+	}
+}
+
 func TestVouchingForAMajorityEndsTheWait(t *testing.T) {
 	c := running(t, 5)
 	c.propose(1, "x")
@@ -213,6 +224,23 @@ func TestAnUnknownEntryFormatHaltsTheKeeper(t *testing.T) {
 	must(0, Persist(k.cfg.Log, writes))
 	k.Written(writes)
 	if _, err := k.Output(); err == nil || !strings.Contains(err.Error(), "unknown format") {
+		t.Errorf("the node gave %v", err)
+	}
+}
+
+func TestADamagedEntryHaltsTheKeeperAndNamesTheFile(t *testing.T) {
+	c := running(t, 1)
+	c.propose(1, "soon damaged")
+	c.commit(1)
+	c.start(1)
+	k := c.keepers[1]
+	for _, name := range must(k.disk.List()) {
+		if at := bytes.Index(must(disk.ReadFile(k.disk, name)), []byte("soon damaged")); at >= 0 {
+			must(must(k.disk.Edit(name)).WriteAt([]byte("now!"), int64(at)))
+		}
+	}
+	k.Tick()
+	if _, err := k.Output(); err == nil || !strings.Contains(err.Error(), ".segment is damaged") {
 		t.Errorf("the node gave %v", err)
 	}
 }
