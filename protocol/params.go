@@ -36,14 +36,16 @@ const (
 	maxPhase = 7 * 24 * time.Hour
 )
 
-// DefaultParams returns the production settings.
+// DefaultParams returns the production settings. At the reward's rate, the fee
+// covers the 136 samples that any claim can make keepers re-run. The bond is
+// two epochs' reward, so a false vote costs a key that has no claim at stake.
 func DefaultParams() *pb.Params {
 	phase := (10 * time.Minute).Milliseconds()
 	return &pb.Params{
 		Puzzle: puzzle.KindChain, Cost: 65_536, MinScore: 16_384, MaxClaims: 200_000,
 		WorkMs: phase, ValidationMs: phase, EscalationMs: phase,
-		Fee: 100, BondFixed: 10_000, BondPerUnit: 20, RewardPerUnit: 10,
-		EscalationSlots: 512,
+		Fee: 1_500, BondFixed: 10_000, BondPerUnit: 20, RewardPerUnit: 10,
+		EscalationSlots: committee.SecondSlots,
 	}
 }
 

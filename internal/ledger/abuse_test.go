@@ -52,6 +52,19 @@ func TestLapsedKeysCannotOutbidValidatorsForTheirPlaces(t *testing.T) {
 	equal(t, "validators", n.Open().Table().Len(), len(validators))
 }
 
+func TestDustCannotShutOutALargerNewcomer(t *testing.T) {
+	const places = 16
+	n := ledgertest.New(t, ledgertest.Config{Weights: append(slices.Repeat([]uint64{score}, places), 0), Tune: func(p *pb.Params) { p.MaxClaims = places }})
+	newcomer := n.Hosts[places]
+	accept(t, newcomer.Claim(score+1, score+1))
+	for _, h := range n.Hosts[:places] {
+		accept(t, h.Claim(score, score))
+	}
+	n.Seal()
+	accept(t, newcomer.Open())
+	equal(t, "known hosts' claims", n.Open().Summary().GetSeal().GetKnownClaims(), places-1)
+}
+
 func TestOneGoodVoteDoesNotCarryABallotOfJunkIntoTheLog(t *testing.T) {
 	const claims = 50
 	n := ledgertest.New(t, ledgertest.Config{Weights: append(make([]uint64, claims), 1)})

@@ -77,12 +77,11 @@ func (c *chaos) send(cmd *pb.Command) {
 }
 
 // log applies a command at the time of the last entry, where Preview must foretell the result.
-func (c *chaos) log(cmd *pb.Command) ledger.Result {
+func (c *chaos) log(cmd *pb.Command) {
 	preview, result := c.Preview(cmd), c.Log(cmd)[0]
 	if preview.Changes != result.Changes || pb.ReasonOf(preview.Err) != pb.ReasonOf(result.Err) {
 		c.t.Fatalf("previewed %+v, applied %+v", preview, result)
 	}
-	return result
 }
 
 // deliver logs the delayed commands in any order, in an entry whose stamp may bring about a new phase.

@@ -2,11 +2,8 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
-	"maps"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -32,46 +29,6 @@ func (l *Ledger) seal() {
 	revision := e.Revision()
 	l.enter(pb.Phase_PHASE_SEALED)
 	e.summary.Revision = revision
-}
-
-// admitClaims returns the claims that get a place in the snapshot, each list in order of key.
-func (l *Ledger) admitClaims() (known, newcomers []*claim) {
-	e := l.epoch
-	for _, key := range slices.SortedFunc(maps.Keys(e.claims), compareKeys) {
-		if l.bank.byKey[key].known(e.Number()) {
-			known = append(known, e.claims[key])
-		} else {
-			newcomers = append(newcomers, e.claims[key])
-		}
-	}
-	places := int(e.params().GetMaxClaims())
-	known = l.displace(known, places)
-	return known, l.displace(newcomers, places-len(known))
-}
-
-// displace keeps validators' claims, then those with the largest scores and so
-// the largest bonds, and refunds the rest. A score is still unproven here, so it
-// must not be able to push weight out of the table. Ties go by lot, so that
-// neither speed nor choice of key wins.
-func (l *Ledger) displace(claims []*claim, places int) []*claim {
-	if len(claims) <= places {
-		return claims
-	}
-	e := l.epoch
-	lots := make(map[*claim][]byte, len(claims))
-	for _, c := range claims {
-		lots[c] = canon.New("lot").Bytes(e.summary.GetChallenge()).Bytes(c.host[:]).Sum()
-	}
-	seats := func(c *claim) uint64 { return min(l.bank.byKey[c.host].weight, 1) }
-	ranked := slices.SortedFunc(slices.Values(claims), func(a, b *claim) int {
-		return cmp.Or(cmp.Compare(seats(b), seats(a)), cmp.Compare(b.score, a.score), bytes.Compare(lots[a], lots[b]))
-	})
-	for _, c := range ranked[places:] {
-		l.bank.byKey[c.host].stake(0)
-		delete(e.claims, c.host)
-		e.counts().Displaced++
-	}
-	return slices.DeleteFunc(claims, func(c *claim) bool { return e.claims[c.host] == nil })
 }
 
 func (l *Ledger) listMembers() {
