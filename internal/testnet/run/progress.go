@@ -41,30 +41,33 @@ func (p *progress) silence() {
 	p.silenced = true
 }
 
-// narrate reports new leaders, phases, counts and settlements until ctx ends.
-func (p *progress) narrate(ctx context.Context, c *client.Client, m *monitor.Monitor) {
+// narrate reports new leaders, phases, counts and settlements, until it has
+// reported that of the last epoch or ctx ends.
+func (p *progress) narrate(ctx context.Context, c *client.Client, m *monitor.Monitor, epochs uint64) {
 	var (
 		leader uint64
 		last   *pb.Epoch
 		lastAt time.Time
 	)
-	for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-ticks {
+	for epoch, ticks := uint64(1), time.Tick(100*time.Millisecond); epoch <= epochs && ctx.Err() == nil; <-ticks {
 		view := m.View()
 		if now := view.Leader(); now != 0 && now != leader {
 			leader = now
 			p.say("keeper %d leads", leader)
 		}
-		open := view.Open
-		if last != nil && open.GetNumber() > last.GetNumber() {
-			if settled, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: last.GetNumber()}); err == nil {
-				p.say("%s", describe(settled.GetEpoch()))
-			}
-			last = nil
+		current := view.Open
+		if current.GetNumber() > epoch {
+			// After an error there is no line, and the next tick asks again.
+			response, _ := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch})
+			current = response.GetEpoch()
 		}
-		line := describe(open)
-		if line != "" && line != describe(last) && (open.GetPhase() != last.GetPhase() || time.Since(lastAt) >= countsInterval) {
-			last, lastAt = open, time.Now()
+		line := describe(current)
+		if line != "" && line != describe(last) && (current.GetPhase() != last.GetPhase() || time.Since(lastAt) >= countsInterval) {
+			last, lastAt = current, time.Now()
 			p.say("%s", line)
+		}
+		if current.GetPhase() == pb.Phase_PHASE_SETTLED {
+			epoch, last = epoch+1, nil
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/assay/client"
@@ -97,9 +98,13 @@ func (r *runner) playAndStop(parent context.Context) (*report.Report, error) {
 	defer cancel(nil)
 	r.fail = cancel
 	r.monitor = monitor.Start(ctx, r.client)
-	go r.narrate(ctx, r.client, r.monitor)
+	var narrator sync.WaitGroup
+	narrator.Go(func() { r.narrate(ctx, r.client, r.monitor, r.Scenario.Epochs) })
 	go r.watchForStall(ctx)
 	err := r.play(ctx)
+	if err == nil {
+		narrator.Wait()
+	}
 	if err == nil && r.Linger != nil {
 		err = r.linger(ctx)
 	}
@@ -204,7 +209,6 @@ func (r *runner) linger(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.silence()
 	if err := r.Linger(result, r.Stage); err != nil {
 		return err
 	}
