@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/testnet/history"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
@@ -108,10 +110,12 @@ func (d *Director) Script(p Player) Script {
 
 // slowly checks one claim at a time, each for longer.
 func slowly(delay time.Duration) voteFunc {
-	var turn sync.Mutex
+	turn := semaphore.NewWeighted(1)
 	return func(ctx context.Context, _ *protocol.Brief, check func() (uint64, error)) (uint64, error) {
-		turn.Lock()
-		defer turn.Unlock()
+		if err := turn.Acquire(ctx, 1); err != nil {
+			return 0, err
+		}
+		defer turn.Release(1)
 		select {
 		case <-ctx.Done():
 			return 0, ctx.Err()

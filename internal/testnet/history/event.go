@@ -34,6 +34,11 @@ func (x *Role) Works(epoch uint64) bool {
 	return b != scenario.Fake && b != scenario.Inflate
 }
 
+// ShouldClaim reports whether the host sets out to make an honest claim in an epoch.
+func (x *Role) ShouldClaim(epoch uint64) bool {
+	return x.Works(epoch) && x.BehaviourIn(epoch) != scenario.Offline
+}
+
 // MembersHash returns the value of [CommitteeRead.Members] for a committee.
 func MembersHash(keys [][]byte) []byte {
 	f := canon.New("history-members")

@@ -65,6 +65,11 @@ func (o *observer) readKeeper(ctx context.Context, keeper, first, last uint64) e
 			}
 		}
 	}
+	// Verdicts that come with the settlement leave the readers no time for them.
+	if t, ok := o.targets.newest(); ok {
+		o.readVerdict(ctx, keeper, t)
+		o.readCommittee(ctx, keeper, t, protocol.FirstRound)
+	}
 	return nil
 }
 

@@ -62,6 +62,13 @@ func (t *targets) sawFact(f *pb.Fact) {
 	}
 }
 
+// newest returns the claim in the newest fact, if there has been one.
+func (t *targets) newest() (target, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.latest, t.facts > 0
+}
+
 // pick returns, equally often, a watched host in the open epoch, whose claim is
 // read from before its seal to after its verdict; the claim in the newest fact,
 // which a lagging keeper lacks; and an earlier one, which a lost disk would take.

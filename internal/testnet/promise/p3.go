@@ -59,6 +59,8 @@ func requirement(c *pb.ClaimRecord, fact *pb.Fact, told tally, slots int) (needs
 		return "over two thirds valid", 3*told.valid > 2*slots
 	case outcome == pb.Outcome_OUTCOME_FAILED:
 		return "over two thirds invalid and a ruling that it is false", 3*told.invalid > 2*slots && c.GetRuledFalse()
+	case outcome == pb.Outcome_OUTCOME_UNDECIDED:
+		return "too few valid slots or a ruling that it is false", 3*told.valid <= 2*slots || c.GetRuledFalse()
 	case outcome == pb.Outcome_OUTCOME_REJECTED:
 		return "a ruling that it is false", c.GetRuledFalse()
 	case outcome == pb.Outcome_OUTCOME_ABANDONED:

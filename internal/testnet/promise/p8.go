@@ -13,7 +13,11 @@ const fakeFactor = 1.1
 // overstated by a tenth or more is accepted, and no claim that was worked for
 // is failed, rejected or ruled false.
 func rightOutcomes(r *run, result *Result) {
+	expected := false
 	for rec := range r.settled(result) {
+		for _, role := range r.Roles {
+			expected = expected || role.ShouldClaim(rec.Number)
+		}
 		for _, h := range rec.claims {
 			role, c := r.roles[string(h.GetKey())], h.GetClaim()
 			if role == nil {
@@ -31,8 +35,8 @@ func rightOutcomes(r *run, result *Result) {
 			}
 		}
 	}
-	if result.Checked == 0 {
-		result.unproven("no claim was sealed")
+	if expected && result.Checked == 0 {
+		result.unproven("hosts were to claim, and no claim was sealed")
 	}
 }
 

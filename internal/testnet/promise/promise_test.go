@@ -146,6 +146,7 @@ func TestP3CatchesUnearnedOutcomes(t *testing.T) {
 		{"a verdict ahead of its votes", "the receipts give 0 to 0", func(p patient) { p.claim(2).Verdict.Stamp -= historytest.VerdictMs }},
 		{"failed with no ruling", "a ruling that it is false", func(p patient) { p.claim(historytest.Fake).RuledFalse = false }},
 		{"guessed at the deadline", "needs over two thirds valid", func(p patient) { p.claim(historytest.Upheld).Verdict.Outcome = pb.Outcome_OUTCOME_PASSED }},
+		{"undecided though it passed", "too few valid slots", func(p patient) { p.claim(2).Verdict.Outcome = pb.Outcome_OUTCOME_UNDECIDED }},
 		{"upheld with no re-run", "a clean re-run", func(p patient) { p.claim(historytest.Upheld).Resolution.Basis = pb.Basis_BASIS_RERUN }},
 		{"abandoned though opened", "to be unopened", func(p patient) { p.claim(historytest.Upheld).Resolution.Outcome = pb.Outcome_OUTCOME_ABANDONED }},
 	})

@@ -115,7 +115,7 @@ func (s settled) countClaims(e *Epoch) {
 			kind(role).Claims++
 			kind(role).Refused++
 		}
-		if role.Works(e.Epoch) && role.BehaviourIn(e.Epoch) != scenario.Offline {
+		if role.ShouldClaim(e.Epoch) {
 			e.HonestHostsWithoutClaim++
 		}
 	}
