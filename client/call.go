@@ -58,9 +58,10 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		return err
 	}
 	var giveUp time.Time
+	var err error
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		var err error
-		for _, e := range c.cluster.members.Load().route(c.options.Spread) {
+		afresh := pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE
+		for _, e := range c.cluster.members.Load().route(c.options.Spread, afresh) {
 			var progress bool
 			if progress, err = try(e); !Retryable(err) {
 				return err

@@ -68,7 +68,7 @@ func TestClientsSpreadEvenlyOverTheKeepersThatAreUp(t *testing.T) {
 	members.find(1).mark(silent)
 	load := map[uint64]int{}
 	for i := range 4000 {
-		load[members.route(fmt.Append(nil, i))[0].id]++
+		load[members.route(fmt.Append(nil, i), i%2 == 0)[0].id]++
 	}
 	for id := uint64(2); id <= 5; id++ {
 		if load[id] < 900 || load[id] > 1100 {
@@ -202,5 +202,24 @@ func TestHostsYieldsEveryPage(t *testing.T) {
 	}
 	if !slices.Equal(names, []string{"", "b", "c"}) {
 		t.Errorf("got %q", names)
+	}
+}
+
+func TestCallThatWaitedOutAnElectionGoesToItsOwnKeeper(t *testing.T) {
+	network, mocks := startMocks(t, 2)
+	var c *Client
+	var preferred []*mock
+	var last Attempt
+	c, preferred = newClient(t, network, mocks, Options{Observe: func(a Attempt) {
+		if last = a; a.Err != nil && a.Keeper == preferred[1].id {
+			mocks[0].cutOff.Store(false)
+			mocks[1].cutOff.Store(false)
+			c.cluster.members.Load().find(a.Keeper).mark(well) // as another client's call would
+		}
+	}})
+	mocks[0].cutOff.Store(true)
+	mocks[1].cutOff.Store(true)
+	if err := claim(t, c); err != nil || last.Keeper != preferred[0].id {
+		t.Errorf("keeper %d took the claim: %v", last.Keeper, err)
 	}
 }

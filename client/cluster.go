@@ -91,7 +91,11 @@ func (m *members) find(keeper uint64) *endpoint {
 // route returns the keepers to try, best first. Each client ranks them by a
 // hash of its own, so the clients of a lost keeper spread evenly over the
 // rest, and go back to it once it is well.
-func (m *members) route(spread []byte) []*endpoint {
+//
+// After an election, the first keeper to answer would get the calls of all
+// clients that share the connections. So a call that has found every keeper
+// failing starts afresh, from its own first choice.
+func (m *members) route(spread []byte, afresh bool) []*endpoint {
 	type ranked struct {
 		*endpoint
 		health health
@@ -101,7 +105,11 @@ func (m *members) route(spread []byte) []*endpoint {
 	for _, e := range m.endpoints {
 		var input [64]byte
 		sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(input[:0], e.id), spread...))
-		ranks = append(ranks, ranked{e, e.review(), binary.BigEndian.Uint64(sum[:])})
+		h := e.review()
+		if afresh && h == failing {
+			h = well
+		}
+		ranks = append(ranks, ranked{e, h, binary.BigEndian.Uint64(sum[:])})
 	}
 	slices.SortFunc(ranks, func(a, b ranked) int {
 		return cmp.Or(cmp.Compare(a.health, b.health), cmp.Compare(a.rank, b.rank))

@@ -79,7 +79,7 @@ func newClient(t *testing.T, network *pb.Network, mocks []*mock, options Options
 	options.Spread = []byte("test")
 	c = must[*Client](t)(New(network, options))
 	t.Cleanup(c.Close)
-	for _, e := range c.cluster.members.Load().route(options.Spread) {
+	for _, e := range c.cluster.members.Load().route(options.Spread, false) {
 		preferred = append(preferred, mocks[e.id-1])
 	}
 	return c, preferred

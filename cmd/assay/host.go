@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -77,7 +78,7 @@ func (f *hostFlags) key() (ed25519.PrivateKey, error) {
 		return nil, fmt.Errorf("there is no key at %s: run `assay host init`, or name the host's folder with --dir", f.keyPath())
 	case err != nil:
 		return nil, err
-	case info.Mode().Perm()&0o077 != 0:
+	case info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows": // which has no such modes
 		return nil, fmt.Errorf("other users have access to %[1]s, and whoever reads it can burn the bond: run `chmod 600 %[1]s`", f.keyPath())
 	}
 	return keys.Load(f.keyPath())

@@ -103,8 +103,9 @@ func (v *validator) patience(l *lane, more bool) (lingerMs, waitMs int64) {
 		lingerMs = max(lingerMs, baseMs+int64(v.seal.GetClaims())/claimsPerMs)
 	}
 	window := v.params().GetValidationMs()
-	if lingerMs = min(lingerMs, window/16, longestLingerMs); more {
-		return baseMs, baseMs
+	lingerMs = min(lingerMs, window/16, longestLingerMs)
+	if more { // the lane's other claims may be opened already
+		return baseMs, max(baseMs, lingerMs/8)
 	}
 	return lingerMs, min(max(elapsed, 2*lingerMs, shortestPollMs/2), max(window/8, shortestPollMs/2), longestPollMs)
 }
