@@ -84,3 +84,21 @@ func TestOneGoodVoteDoesNotCarryABallotOfJunkIntoTheLog(t *testing.T) {
 	}
 	equal(t, "votes in logged ballots of junk", logged, 2*protocol.MaxVotes)
 }
+
+func TestVotesOnFakesDoNotHideACartelsSilence(t *testing.T) {
+	const fakes = 10
+	n := ledgertest.New(t, ledgertest.Config{Weights: append([]uint64{51, 49}, make([]uint64, fakes)...)})
+	for _, h := range n.Hosts[2:] {
+		accept(t, h.Claim(score, 0))
+	}
+	playHonestly(t, n, n.Hosts[:1])
+	for _, h := range n.Hosts[2:] {
+		accept(t, h.Open())
+	}
+	n.Vote(n.Hosts[:1], first, n.Honest)
+	n.Vote(n.Hosts[1:2], first, func(b *protocol.Brief) (uint64, bool) { return protocol.ChoiceValid, b.Claim() > 0 })
+	counts := n.Settle().Summary().GetCounts()
+	if 10*counts.GetSlotsVoted() < 9*counts.GetSlots() || counts.GetUpheld() != 1 || counts.GetCalled() != 0 {
+		t.Fatalf("want a turnout of over 90%%, and yet no second committee: {%v}", counts)
+	}
+}

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"google.golang.org/protobuf/proto"
+	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -11,6 +11,14 @@ import (
 // maxRefusedVotes bounds how many of a validator's refused votes the record
 // notes in an epoch. Past it, a ballot in which nothing counts is not logged.
 const maxRefusedVotes = 64
+
+// loggedBallot is the least from which a ballot's receipt can be made again.
+// Validators may send every vote on its own, so there can be one for each slot.
+type loggedBallot struct {
+	index uint64
+	stamp int64
+	fates []pb.Fate
+}
 
 func (l *Ledger) planBallot(b *pb.Ballot) (plan, error) {
 	if err := l.needSeal(b.GetEpoch(), b.GetSealId()); err != nil {
@@ -26,11 +34,13 @@ func (l *Ledger) planBallot(b *pb.Ballot) (plan, error) {
 			seat.Weight, seat.Offset, b.GetSeat().GetWeight(), b.GetSeat().GetOffset())
 	}
 	hash := protocol.BallotHash(l.network, b)
-	if earlier := e.receipts[[32]byte(hash)]; earlier != nil {
-		return plan{receipt: proto.CloneOf(earlier)}, nil
+	receipt := &pb.Receipt{Epoch: e.Number(), BallotHash: hash}
+	if earlier, ok := e.ballots[[32]byte(hash)]; ok {
+		receipt.Index, receipt.Stamp, receipt.Fates = earlier.index, earlier.stamp, slices.Clone(earlier.fates)
+		return plan{receipt: receipt}, nil
 	}
 	fates, slots := e.judgeVotes(voter, b)
-	receipt := &pb.Receipt{Epoch: e.Number(), BallotHash: hash, Fates: fates}
+	receipt.Fates = fates
 	if len(slots) == 0 && len(voter.refused) == maxRefusedVotes {
 		return plan{receipt: receipt}, nil
 	}
@@ -41,7 +51,7 @@ func (l *Ledger) planBallot(b *pb.Ballot) (plan, error) {
 	return plan{receipt: receipt, change: func() {
 		voter.junk += refused - len(slots)
 		receipt.Index, receipt.Stamp = l.index, l.now
-		e.receipts[[32]byte(hash)] = proto.CloneOf(receipt)
+		e.ballots[[32]byte(hash)] = loggedBallot{l.index, l.now, slices.Clone(fates)}
 		for i, index := range b.GetClaims() {
 			if fates[i] == pb.Fate_FATE_COUNTED {
 				l.countVote(voter, e.sealed[index], b.GetRound(), slots[index], b.GetChoices()[i])

@@ -33,8 +33,8 @@ type Epoch struct {
 	byName  map[string]*member
 	draws   [2]*committee.Draw
 
-	receipts map[[32]byte]*pb.Receipt
-	facts    []*pb.Fact
+	ballots map[[32]byte]loggedBallot
+	facts   []*pb.Fact
 	// open counts claims with no final outcome; disputed, those that wait for a ruling on a sample.
 	open, disputed int
 	// skipSecond is set while too many duties are undone for a second committee to succeed.
@@ -88,7 +88,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 			Counts: &pb.Counts{Validators: uint32(table.Len())},
 		},
 		before: from, beforeHash: protocol.CheckpointHash(from), table: table, puzzle: work,
-		claims: map[protocol.Key]*claim{}, receipts: map[[32]byte]*pb.Receipt{},
+		claims: map[protocol.Key]*claim{}, ballots: map[[32]byte]loggedBallot{},
 	}
 	l.enter(pb.Phase_PHASE_WAITING)
 	l.hold(l.holdEpoch)
