@@ -10,7 +10,9 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 )
 
-func init() {
+func init() { root.AddCommand(checkCommand()) }
+
+func checkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check DIR",
 		Short: "Check a run's client history against the promises",
@@ -40,5 +42,5 @@ The exit code is 1 if a promise was broken, or too little was observed to tell.`
 		}
 		return nil
 	}
-	root.AddCommand(cmd)
+	return cmd
 }

@@ -76,13 +76,7 @@ func TestDamageIsAnErrorThatNamesTheFile(t *testing.T) {
 func TestFilesOfOneRunMerge(t *testing.T) {
 	dir, files := t.TempDir(), historytest.Files(t)
 	// The swarm is started again, and does nothing more.
-	for _, events := range [][]*history.Event{files[0].Events, files[1].Events, files[0].Events[:2]} {
-		w := must(history.Create(dir, events[0].GetStart()))
-		w.Write(events[1:]...)
-		if err := w.Close(); err != nil {
-			t.Fatal(err)
-		}
-	}
+	historytest.Save(t, dir, append(files, history.File{Events: files[0].Events[:2]}))
 	r := must(report.FromHistory(dir))
 	if len(r.Violations) > 0 || len(r.Epochs) != historytest.Epochs || r.HostProcesses != 1 || r.HostPeakRSSMB == 0 && runtime.GOOS == "linux" {
 		t.Errorf("got %+v", r)

@@ -97,6 +97,20 @@ func New(tb testing.TB) *history.History {
 	return h
 }
 
+// Save writes files into dir, as the processes would.
+func Save(tb testing.TB, dir string, files []history.File) {
+	for _, file := range files {
+		w, err := history.Create(dir, file.Events[0].GetStart())
+		if err == nil {
+			w.Write(file.Events[1:]...)
+			err = w.Close()
+		}
+		if err != nil {
+			tb.Fatal(err)
+		}
+	}
+}
+
 func (w *writer) must(err error) {
 	if err != nil {
 		w.tb.Fatal(err)
