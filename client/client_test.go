@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -222,4 +225,35 @@ func TestCallThatWaitedOutAnElectionGoesToItsOwnKeeper(t *testing.T) {
 	if err := claim(t, c); err != nil || last.Keeper != preferred[0].id {
 		t.Errorf("keeper %d took the claim: %v", last.Keeper, err)
 	}
+}
+
+func TestManyCallsShareFewConnections(t *testing.T) {
+	const calls = 600 // a mock allows 250 a connection
+	network, mocks := startMocks(t, 1)
+	var dials atomic.Int32
+	c, _ := newClient(t, network, mocks, Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+	var arrived, group sync.WaitGroup
+	arrived.Add(calls)
+	var once atomic.Int32
+	mocks[0].onClaim = func(context.Context) error {
+		if once.Add(1) <= calls {
+			arrived.Done()
+		}
+		arrived.Wait()
+		return nil
+	}
+	for range calls {
+		group.Go(func() {
+			if err := claim(t, c.Share(Options{})); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if group.Wait(); dials.Load() > calls/10 {
+		t.Errorf("%d calls at once made %d connections", calls, dials.Load())
+	}
+	t.Log(dials.Load(), "connections")
 }

@@ -43,6 +43,9 @@ func newCluster(network *pb.Network, secure *tls.Config, dial func(context.Conte
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: attemptLimit,
 		ForceAttemptHTTP2:   true,
+		// This bounds handshakes under way: without it each waiting call makes its
+		// own. A connection that is out of streams no longer counts.
+		MaxConnsPerHost: 1,
 		// Answers are mostly hashes, which do not compress.
 		DisableCompression: true,
 		IdleConnTimeout:    time.Minute,

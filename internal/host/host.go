@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -64,6 +65,9 @@ func (h *Host) Run(ctx context.Context) error {
 		switch {
 		case err == nil:
 			pause = backoff{}
+			if now := h.view.Load(); known.epoch.GetSeal() == nil && now.rest() > 0 {
+				_ = client.Pause(ctx, now.rest(), nil) // the next watch notices the end of ctx
+			}
 		case pause.wait(ctx, h.log, "follow the record", err):
 		default:
 			return nil

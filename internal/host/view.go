@@ -43,17 +43,27 @@ func (v *view) next(r *pb.WatchResponse) *view {
 // noticed only once that has passed, so a poll ends soon after each published time.
 func (v *view) pollMs() int64 {
 	e, now := v.epoch, v.clock.now()
-	length := e.GetParams().GetWorkMs()
-	if e.GetSeal() != nil {
-		length = e.GetParams().GetValidationMs()
+	wait := int64(longestPollMs)
+	// Outside the window, a challenge may come at any time.
+	if e.GetPhase() != pb.Phase_PHASE_VALIDATION || now > e.GetDeadline() {
+		wait = min(wait, max(e.GetParams().GetWorkMs()/4, shortestPollMs))
 	}
-	wait := min(max(length/4, shortestPollMs), longestPollMs)
 	for _, at := range []int64{e.GetSealAt(), e.GetMidpoint(), e.GetDeadline()} {
 		if at > now-shortestPollMs {
 			wait = min(wait, max(at-now, 0)+shortestPollMs/2)
 		}
 	}
 	return wait
+}
+
+// rest returns how long the next Watch can be put off. Nothing is urgent early
+// in the window, and keepers are then at their busiest.
+func (v *view) rest() time.Duration {
+	e := v.epoch
+	if e.GetPhase() != pb.Phase_PHASE_VALIDATION {
+		return 0
+	}
+	return millis(min(e.GetSeedAt()+e.GetParams().GetValidationMs()/4-v.clock.now(), longestPollMs))
 }
 
 // checkEpoch refuses an epoch that does not hash to its seal. Checking claims
