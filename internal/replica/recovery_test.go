@@ -70,23 +70,19 @@ func TestAForgottenVoteCannotFinishAnElection(t *testing.T) {
 	c.expectSurvival()
 }
 
-// Keeper 2 wins a term, but its voters never hear from it. The cluster fails
-// the test if its next run wins that term too.
+// Keeper 2 wins a term, but its voters get none of its entries, so they would
+// find its old log good enough a second time.
 func TestARolledBackLeaderCannotLeadItsTermAgain(t *testing.T) {
 	c := running(t, 5)
 	c.backUp(2)
 	c.divert = func(m Message) bool { return m.From == 2 && m.raft.GetType() == pb.MsgApp }
 	c.campaign(2)
 	term := c.keepers[2].Status().Term
+	c.partition([]uint64{1})
 	c.rollBack(2)
-	c.run(10 * time.Millisecond)
-	k := c.keepers[2]
-	k.input(func() { // as if pre-votes from before the first election had arrived late
-		k.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(1)), Term: new(term - 1)})
-	})
-	c.run(20 * time.Millisecond)
-	if s := k.Status(); s.Term != term || c.leads(2) {
-		t.Errorf("keeper 2 has %+v after standing again in term %d", s, term)
+	c.until("keeper 2 to stand again", func() bool { return c.keepers[2].Status().Term == term })
+	if c.run(100 * time.Millisecond); c.leads(2) {
+		t.Errorf("keeper 2 leads term %d again", term)
 	}
 }
 

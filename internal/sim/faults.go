@@ -13,7 +13,7 @@ func (w *world) planFaults() {
 	var faults []func()
 	for _, fault := range []func(){
 		w.crash, w.crashMany, w.crashInWrite, w.pause, w.failDisk, w.slowDisk, w.wipe, w.rollBack,
-		w.partition, w.cutLinks, w.garble, w.ambush, w.skewer(), w.changeKeepers, w.vouchEarly,
+		w.partition, w.cutLinks, w.garble, w.ambush, w.coup, w.skewer(), w.changeKeepers, w.vouchEarly,
 	} {
 		if w.chance(0.45) {
 			faults = append(faults, fault)
@@ -34,7 +34,7 @@ func (w *world) planFaults() {
 
 func (w *world) heal() {
 	w.note("calm")
-	w.calm = true
+	w.calm, w.onElection = true, nil
 	w.operator.calmAt, w.operator.goal = w.now, w.auditor.ledger.Open().Number()
 	w.net = network{delay: w.net.delay}
 	for _, k := range w.keepers {
@@ -255,6 +255,28 @@ func (w *world) ambush() {
 		}
 		w.divide(side[1:])
 	})
+}
+
+// coup deposes the leader and lets its successor reach one follower only. It
+// then rolls the successor back to before its election, and hides the follower.
+func (w *world) coup() {
+	old := w.leader()
+	if old == nil || w.onElection != nil {
+		return
+	}
+	w.note("coup", old.id)
+	w.backUp(w.keepers...)
+	old.stop(false, 0)
+	w.onElection = func(successor *keeper) {
+		follower := pick(w, w.operator.members...)
+		w.divide([]uint64{successor.id, follower})
+		w.after(w.between(0, 300*time.Millisecond), func() {
+			if !w.calm && successor.inUse {
+				w.rollBackKeeper(successor, 1, 0)
+				w.divide([]uint64{follower})
+			}
+		})
+	}
 }
 
 // skewer returns a fault that moves one clock, the same for the whole schedule.

@@ -22,6 +22,7 @@ var mutants = []struct{ name, file, right, wrong string }{
 	{"count untrusted keepers in reads", "replica/recovery.go", "m.Context = nil", "_ = m"},
 	{"keep a restarted follower's progress", "replica/link.go", "n.forgetProgress(from.id)", ""},
 	{"take messages for an earlier run", "replica/node.go", "if m.receiver != n.self.incarnation {", "if false {"},
+	{"vote again for the same candidate", "replica/election.go", "&& n.hard.GetVote() != raft.None", "&& false"},
 	{"rejoin on any keeper's entry", "replica/node.go", "ok && incarnation == n.self.incarnation", "ok && incarnation != 0"},
 	{"acknowledge without fsync", "replica/storage.go", "if err := log.Sync(); err != nil {", "if err := error(nil); err != nil {"},
 	{"commit on the leader's word", "replica/recovery.go", "n.count(from, index)", "n.count(from, index); for _, l := range n.links { n.count(l, index) }"},

@@ -70,6 +70,10 @@ func (p *process) dispatch() {
 		p.halt(err)
 		return
 	}
+	if strike := p.w.onElection; strike != nil && p.node.Leader() == p.id {
+		p.w.onElection = nil
+		strike(p.keeper)
+	}
 	for _, m := range out.Messages {
 		p.w.send(m)
 	}

@@ -74,6 +74,8 @@ type world struct {
 	auditor  auditor
 	operator operator
 	calm     bool
+	// onElection, if set, strikes the next leader before it has sent anything.
+	onElection func(*keeper)
 }
 
 func (w *world) after(d time.Duration, run func()) {
