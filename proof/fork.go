@@ -31,6 +31,8 @@ func (h Head) Signers() string {
 	switch {
 	case h.Majority:
 		return "a majority of keepers"
+	case len(h.Keepers) == 0:
+		return "a keeper that the network file does not list"
 	case len(h.Keepers) == 1:
 		return fmt.Sprint("keeper ", h.Keepers[0])
 	}

@@ -71,6 +71,17 @@ func OpenHead(network *pb.Network, keepers []*pb.Keeper, signed string) (Head, e
 	return head, err
 }
 
+// RecallHead reads a head that the caller has verified before and kept. Its
+// signer may since have left the roster, or be newer than the network file.
+func RecallHead(network *pb.Network, signed string) (Head, error) {
+	head, err := OpenHead(network, network.GetKeepers(), signed)
+	if unknown, ok := errors.AsType[*note.UnverifiedNoteError](err); ok {
+		head.Note = signed
+		head.Tree, err = parseText(protocol.NetworkID(network), unknown.Note.Text)
+	}
+	return head, err
+}
+
 // parseText accepts only what Text returns, so that a tree has one text.
 func parseText(network []byte, text string) (tlog.Tree, error) {
 	if lines := strings.Split(text, "\n"); len(lines) == 4 {

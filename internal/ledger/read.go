@@ -83,7 +83,7 @@ func (e *Epoch) Host(position int) *pb.HostRecord {
 		record.Claim = &pb.ClaimRecord{
 			Index: c.index, Score: c.score, Root: c.root[:], Bond: protocol.Bond(e.params(), c.score),
 			OpenedAt: c.openedAt, CalledAt: c.calledAt, FirstVotes: c.panels[0].record(), SecondVotes: c.panels[1].record(),
-			Rulings: slices.Clip(c.rulings), RuledFalse: c.ruledFalse, Verdict: c.verdict, Resolution: c.resolution,
+			Rulings: slices.Clip(c.rulings), RuledFalse: c.ruledFalse, Verdict: c.verdict, Resolution: c.resolution, Check: c.check,
 		}
 	}
 	return record

@@ -2781,12 +2781,14 @@ type ClaimRecord struct {
 	CalledAt int64 `protobuf:"varint,6,opt,name=called_at,json=calledAt,proto3" json:"called_at,omitempty"`
 	// One byte a slot: 0 no vote, 255 valid, n from 1 to 128 an accusation of sample n - 1.
 	// Empty if that committee never sat.
-	FirstVotes    []byte    `protobuf:"bytes,7,opt,name=first_votes,json=firstVotes,proto3" json:"first_votes,omitempty"`
-	SecondVotes   []byte    `protobuf:"bytes,8,opt,name=second_votes,json=secondVotes,proto3" json:"second_votes,omitempty"`
-	Rulings       []*Ruling `protobuf:"bytes,9,rep,name=rulings,proto3" json:"rulings,omitempty"`
-	RuledFalse    bool      `protobuf:"varint,10,opt,name=ruled_false,json=ruledFalse,proto3" json:"ruled_false,omitempty"`
-	Verdict       *Fact     `protobuf:"bytes,11,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Resolution    *Fact     `protobuf:"bytes,12,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	FirstVotes  []byte    `protobuf:"bytes,7,opt,name=first_votes,json=firstVotes,proto3" json:"first_votes,omitempty"`
+	SecondVotes []byte    `protobuf:"bytes,8,opt,name=second_votes,json=secondVotes,proto3" json:"second_votes,omitempty"`
+	Rulings     []*Ruling `protobuf:"bytes,9,rep,name=rulings,proto3" json:"rulings,omitempty"`
+	RuledFalse  bool      `protobuf:"varint,10,opt,name=ruled_false,json=ruledFalse,proto3" json:"ruled_false,omitempty"`
+	Verdict     *Fact     `protobuf:"bytes,11,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Resolution  *Fact     `protobuf:"bytes,12,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	// The check value of its brief, by which votes can be recounted once the opening is pruned.
+	Check         uint32 `protobuf:"fixed32,13,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2903,6 +2905,13 @@ func (x *ClaimRecord) GetResolution() *Fact {
 		return x.Resolution
 	}
 	return nil
+}
+
+func (x *ClaimRecord) GetCheck() uint32 {
+	if x != nil {
+		return x.Check
+	}
+	return 0
 }
 
 // A vote that is in the log but did not count.
@@ -3696,7 +3705,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\roffence_claim\x18\b \x01(\rR\foffenceClaim\x12\x18\n" +
 	"\abalance\x18\t \x01(\x04R\abalance\x12\x12\n" +
 	"\x04bond\x18\n" +
-	" \x01(\x04R\x04bond\"\x86\x03\n" +
+	" \x01(\x04R\x04bond\"\x9c\x03\n" +
 	"\vClaimRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -3714,7 +3723,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\averdict\x18\v \x01(\v2\x0e.assay.v1.FactR\averdict\x12.\n" +
 	"\n" +
 	"resolution\x18\f \x01(\v2\x0e.assay.v1.FactR\n" +
-	"resolution\"]\n" +
+	"resolution\x12\x14\n" +
+	"\x05check\x18\r \x01(\aR\x05check\"]\n" +
 	"\vRefusedVote\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x14\n" +
 	"\x05claim\x18\x02 \x01(\x04R\x05claim\x12\"\n" +

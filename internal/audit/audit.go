@@ -1,0 +1,193 @@
+// Package audit recomputes settled epochs from their exports, with no keeper.
+// It checks every signature and proof, runs the log through the rules, re-runs
+// every ruling, and compares the results with those that the export states.
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// ErrPruned is the error for an export without openings, unless Options.WithoutOpenings is set.
+var ErrPruned = errors.New("the export has no openings, so its rulings and opening proofs cannot be checked")
+
+// Options holds what the auditor knows apart from the exports.
+type Options struct {
+	// Network is the network that the exports must be of. If it is nil, the first export names it.
+	Network *pb.Network
+	// Receipts and Proofs are keepers' signed words, which the exports must bear out.
+	Receipts []*pb.Receipt
+	Proofs   []*pb.Proof
+	// WithoutOpenings has an export whose openings were pruned recounted, which is less than an audit.
+	WithoutOpenings bool
+
+	// combine lets tests get past the group's signatures. It is ledger.CombineBLS if nil.
+	combine ledger.Combine
+}
+
+// Report is the result of an audit.
+type Report struct {
+	// Network is the network's ID, in hex.
+	Network string `json:"network"`
+	// Epochs lists those that were recomputed with no discrepancy.
+	Epochs []Epoch `json:"epochs"`
+	// Discrepancy is the first one found, or nil. The audit stops there.
+	Discrepancy *Discrepancy `json:"discrepancy"`
+	// Unchecked says in sentences what this audit could not establish.
+	Unchecked []string `json:"unchecked"`
+}
+
+// Epoch counts what was recomputed of one epoch.
+type Epoch struct {
+	Number     uint64 `json:"epoch"`
+	File       string `json:"file"`
+	Entries    int    `json:"entries"`
+	Signatures int    `json:"signatures"`
+	Openings   int    `json:"opening_proofs"`
+	Rulings    int    `json:"rulings"`
+	Facts      int    `json:"facts"`
+	Payouts    int    `json:"payouts"`
+	// Receipts and Proven count the auditor's own receipts and proven facts that it bore out.
+	Receipts int `json:"receipts"`
+	Proven   int `json:"proven_facts"`
+	// Counts are the recomputed outcomes.
+	Counts *pb.Counts `json:"counts"`
+	// Before and After are the hashes of its two checkpoints, in hex.
+	Before string `json:"before"`
+	After  string `json:"after"`
+	// Pruned is set if it was only recounted.
+	Pruned bool `json:"pruned"`
+
+	settlementProven bool
+}
+
+// Discrepancy is something in an export that does not follow from the rest.
+type Discrepancy struct {
+	Epoch  uint64 `json:"epoch"`
+	File   string `json:"file"`
+	Detail string `json:"detail"`
+}
+
+func (d *Discrepancy) Error() string { return fmt.Sprintf("epoch %d: %s", d.Epoch, d.Detail) }
+
+func discrepancy(format string, args ...any) error {
+	return &Discrepancy{Detail: fmt.Sprintf(format, args...)}
+}
+
+// Run audits one export, or a folder of them in order of epoch. A discrepancy
+// is in the report. An error means that the audit could not be made.
+func Run(ctx context.Context, path string, options Options) (*Report, error) {
+	exports, err := list(path)
+	if err != nil {
+		return nil, err
+	}
+	return run(ctx, exports, options)
+}
+
+func run(ctx context.Context, exports []export, options Options) (*Report, error) {
+	report := &Report{Epochs: []Epoch{}, Unchecked: []string{}}
+	if options.Network == nil {
+		options.Network = exports[0].network
+		report.unchecked("Whose network this is: the keys are the export's own. Pin them with the network file.")
+	}
+	if options.combine == nil {
+		options.combine = ledger.CombineBLS
+	}
+	report.Network = fmt.Sprintf("%x", protocol.NetworkID(options.Network))
+	if err := options.checkEvidence(exports); err != nil {
+		return nil, err
+	}
+	for _, x := range exports {
+		epoch, err := auditEpoch(ctx, x, options, report.find(x.epoch-1))
+		if d, found := errors.AsType[*Discrepancy](err); found {
+			d.Epoch, d.File, report.Discrepancy = x.epoch, x.name, d
+			return report, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: %w", x.name, err)
+		}
+		report.Epochs = append(report.Epochs, *epoch)
+	}
+	report.listGaps()
+	return report, nil
+}
+
+// checkEvidence refuses receipts and proofs that no export would be held to.
+func (o Options) checkEvidence(exports []export) error {
+	given := map[uint64]bool{}
+	for _, x := range exports {
+		given[x.epoch] = true
+	}
+	for _, r := range o.Receipts {
+		if !given[r.GetEpoch()] {
+			return fmt.Errorf("a receipt is for epoch %d, which is not among the exports", r.GetEpoch())
+		}
+	}
+	for _, p := range o.Proofs {
+		if _, err := proof.Verify(o.Network, p); err != nil {
+			return fmt.Errorf("a proof is not valid: %w", err)
+		}
+		for _, fact := range proof.Facts(p) {
+			if !given[fact.GetEpoch()] {
+				return fmt.Errorf("a proof is for epoch %d, which is not among the exports", fact.GetEpoch())
+			}
+		}
+	}
+	return nil
+}
+
+// checkStart ties an export's first checkpoint to the network, and to the epoch before if that is at hand.
+func checkStart(network *pb.Network, x export, before *pb.Checkpoint, previous *Epoch) error {
+	hash, commits := protocol.CheckpointHash(before), before.GetRoster().GetCommits()
+	switch {
+	case !bytes.Equal(protocol.NetworkID(x.network), protocol.NetworkID(network)):
+		return discrepancy("the export is of network %x, not %x", protocol.NetworkID(x.network), protocol.NetworkID(network))
+	case len(commits) == 0 || !bytes.Equal(commits[0], network.GetGroupKey()):
+		return discrepancy("its roster's seed shares are not of the network's group key")
+	case before.GetEpoch() == 0:
+		return discrepancy("epochs count from 1")
+	case before.GetEpoch() == 1 && !bytes.Equal(hash, network.GetGenesisHash()):
+		return discrepancy("it starts from checkpoint %x, but the network's genesis is %x", hash, network.GetGenesisHash())
+	case previous != nil && fmt.Sprintf("%x", hash) != previous.After:
+		return discrepancy("it starts from checkpoint %x, but epoch %d ends in %s", hash, previous.Number, previous.After)
+	}
+	return nil
+}
+
+func (r *Report) find(number uint64) *Epoch {
+	if i, found := slices.BinarySearchFunc(r.Epochs, number, func(e Epoch, n uint64) int { return cmp.Compare(e.Number, n) }); found {
+		return &r.Epochs[i]
+	}
+	return nil
+}
+
+func (r *Report) unchecked(format string, args ...any) {
+	r.Unchecked = append(r.Unchecked, fmt.Sprintf(format, args...))
+}
+
+// listGaps says what rests on exports or evidence that the audit was not given.
+func (r *Report) listGaps() {
+	var pruned []uint64
+	for _, e := range r.Epochs {
+		if e.Number > 1 && r.find(e.Number-1) == nil {
+			r.unchecked("The weights and balances that epoch %d starts from: a majority of keepers signed them, but recomputing them takes epoch %d.", e.Number, e.Number-1)
+		}
+		if r.find(e.Number+1) == nil && !e.settlementProven {
+			r.unchecked("That the keepers stand behind this ending of epoch %d: that takes epoch %d, or a proof of its settlement.", e.Number, e.Number+1)
+		}
+		if e.Pruned {
+			pruned = append(pruned, e.Number)
+		}
+	}
+	if len(pruned) > 0 {
+		r.unchecked("Opening proofs, rulings and briefs' check values, in the epochs without openings, %v: a false ruling there would go unnoticed.", pruned)
+	}
+}

@@ -1,0 +1,123 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// replay is the audit of one epoch.
+type replay struct {
+	Options
+	export  export
+	id      []byte
+	tally   Epoch
+	ledger  *ledger.Ledger
+	settled *ledger.Epoch
+
+	// challenges holds each challenge of the epoch: an outage makes a new one.
+	challenges map[string]bool
+	// unsigned is why the last shares did not combine, until some do.
+	unsigned error
+	// keepers lists all that may have signed a receipt.
+	keepers []*pb.Keeper
+	// logged has a key for the ballot of each of the auditor's receipts, and the receipt that the log gives it.
+	logged map[string]*pb.Receipt
+	reruns *reruns
+	// standIns is nil unless the openings are pruned.
+	standIns standIns
+}
+
+func auditEpoch(ctx context.Context, x export, options Options, previous *Epoch) (*Epoch, error) {
+	in, before, err := x.start()
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	if err := checkStart(options.Network, x, before, previous); err != nil {
+		return nil, err
+	}
+	r := &replay{
+		Options: options, export: x, id: protocol.NetworkID(options.Network), tally: Epoch{Number: x.epoch, File: x.name},
+		challenges: map[string]bool{}, logged: map[string]*pb.Receipt{}, reruns: newReruns(),
+		keepers: slices.Concat(options.Network.GetKeepers(), before.GetRoster().GetKeepers()),
+	}
+	for _, receipt := range options.Receipts {
+		r.logged[string(receipt.GetBallotHash())] = nil
+	}
+	if r.ledger, err = ledger.New(options.Network, before, r.combineShares); err != nil {
+		return nil, discrepancy("the rules cannot run from its first checkpoint: %v", err)
+	}
+	if options.WithoutOpenings {
+		if r.standIns, err = findStandIns(x); err != nil {
+			return nil, err
+		}
+	}
+	next, err := r.runLog(ctx, in)
+	// A false ruling comes before whatever stopped the log, and may be its cause.
+	if err = cmp.Or(ctx.Err(), r.reruns.wait(ctx), err); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(r.checkReceipts(), r.checkResults(next, in), r.checkProofs()); err != nil {
+		return nil, err
+	}
+	r.tally.Before, r.tally.After = fmt.Sprintf("%x", protocol.CheckpointHash(before)), fmt.Sprintf("%x", protocol.CheckpointHash(r.settled.After()))
+	r.tally.Counts, r.tally.Facts, r.tally.Payouts = r.settled.Summary().GetCounts(), len(r.settled.Facts()), r.settled.Hosts()
+	r.tally.Pruned = r.standIns != nil
+	return &r.tally, nil
+}
+
+// combineShares makes the challenge or the seed. Combining verifies it under the group key.
+func (r *replay) combineShares(roster *pb.Roster, message []byte, partials map[uint64][]byte) (signature []byte, _ error) {
+	signature, r.unsigned = r.combine(roster, message, partials)
+	return signature, r.unsigned
+}
+
+// pending is an entry whose signatures and proofs are being checked.
+type pending struct {
+	entry   *pb.Entry
+	checked chan error
+}
+
+// runLog applies the entries in order, while all cores check those ahead. It returns the item after them.
+func (r *replay) runLog(ctx context.Context, in *reader) (*pb.ExportResponse, error) {
+	var ahead []pending
+	var item *pb.ExportResponse
+	var readErr error
+	for more := true; ; ahead = ahead[1:] {
+		for more && len(ahead) < 8*runtime.GOMAXPROCS(0) {
+			item, readErr = in.next()
+			if more = item.GetEntry() != nil; more {
+				p := pending{item.GetEntry(), make(chan error, 1)}
+				go func() { p.checked <- r.verify(p.entry) }()
+				ahead = append(ahead, p)
+			}
+		}
+		if len(ahead) == 0 {
+			break
+		}
+		if err := cmp.Or(<-ahead[0].checked, ctx.Err(), r.reruns.first()); err != nil {
+			return nil, err
+		}
+		if err := r.apply(ctx, ahead[0].entry); err != nil {
+			return nil, err
+		}
+	}
+	if readErr == nil && r.settled == nil {
+		return nil, discrepancy("the log ends at entry %d, before the epoch is settled%s", r.ledger.Index(), r.whyUnsigned())
+	}
+	return item, readErr
+}
+
+func (r *replay) whyUnsigned() string {
+	if r.unsigned == nil {
+		return ""
+	}
+	return fmt.Sprintf(" (the keepers' shares make no valid challenge or seed: %v)", r.unsigned)
+}

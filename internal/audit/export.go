@@ -1,0 +1,131 @@
+package audit
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// maxItemBytes bounds one item of an export. The largest are its checkpoints.
+	maxItemBytes = 256 << 20
+	bufferBytes  = 1 << 16
+)
+
+// export is a file that starts as an export does.
+type export struct {
+	name    string
+	open    func() (io.ReadCloser, error)
+	network *pb.Network
+	epoch   uint64
+}
+
+// list returns the export at path, or those in the folder there in order of epoch.
+func list(path string) ([]export, error) {
+	names, err := fileNames(path)
+	if err != nil {
+		return nil, err
+	}
+	exports := make([]export, len(names))
+	for i, name := range names {
+		if exports[i], err = identify(name, func() (io.ReadCloser, error) { return os.Open(name) }); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(exports, func(a, b export) int { return cmp.Compare(a.epoch, b.epoch) })
+	for i, x := range exports[1:] {
+		if x.epoch == exports[i].epoch {
+			return nil, fmt.Errorf("%s and %s are both of epoch %d", exports[i].name, x.name, x.epoch)
+		}
+	}
+	return exports, nil
+}
+
+func fileNames(path string) (names []string, _ error) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return nil, err
+	case info.Mode().IsRegular():
+		return []string{path}, nil
+	case !info.IsDir():
+		return nil, fmt.Errorf("%s is neither a regular file nor a folder", path)
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+			names = append(names, filepath.Join(path, entry.Name()))
+		}
+	}
+	if err == nil && len(names) == 0 {
+		err = fmt.Errorf("%s holds no export", path)
+	}
+	return names, err
+}
+
+// identify reads which network and epoch a file is an export of.
+func identify(name string, open func() (io.ReadCloser, error)) (export, error) {
+	x := export{name: name, open: open}
+	r, before, err := x.start()
+	if err != nil {
+		return x, err
+	}
+	x.network, x.epoch = r.network, before.GetEpoch()
+	return x, r.Close()
+}
+
+// reader reads an export's items in order.
+type reader struct {
+	io.Closer
+	in      *bufio.Reader
+	network *pb.Network
+	items   int
+}
+
+// start opens the export, and reads up to its entries.
+func (x export) start() (*reader, *pb.Checkpoint, error) {
+	file, err := x.open()
+	if err != nil {
+		return nil, nil, err
+	}
+	r := &reader{Closer: file, in: bufio.NewReaderSize(file, bufferBytes)}
+	first, _ := r.next()
+	second, _ := r.next()
+	switch r.network = first.GetNetwork(); {
+	case r.network == nil || second.GetBefore() == nil:
+		err = fmt.Errorf("%s is not an export: it does not start with a network and a checkpoint", x.name)
+	case r.network.GetVersion() != protocol.Version:
+		err = fmt.Errorf("%s has format version %d, and this program reads version %d", x.name, r.network.GetVersion(), protocol.Version)
+	default:
+		return r, second.GetBefore(), nil
+	}
+	return nil, nil, errors.Join(err, file.Close())
+}
+
+// next returns nil at the end of the file.
+func (r *reader) next() (*pb.ExportResponse, error) {
+	item := new(pb.ExportResponse)
+	err := protodelim.UnmarshalOptions{MaxSize: maxItemBytes}.UnmarshalFrom(r.in, item)
+	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+		return nil, err
+	}
+	switch r.items++; {
+	case errors.Is(err, io.EOF):
+		return nil, nil
+	case err != nil:
+		return nil, discrepancy("item %d of the file is damaged or cut short: %v", r.items, err)
+	}
+	return item, nil
+}
