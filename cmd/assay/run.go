@@ -34,6 +34,7 @@ The exit code is 1 if a promise is broken or a process crashes, and 3 if the rec
 	}
 	out := cmd.Flags().String("report", "", "write the report to this JSON `file`")
 	dir := cmd.Flags().String("dir", "", "keep keys, data, logs, the history and exports in this new `folder`")
+	profile := cmd.Flags().Bool("pprof", false, "make each keeper serve Go's profiles, and print the addresses")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])
@@ -43,7 +44,7 @@ The exit code is 1 if a promise is broken or a process crashes, and 3 if the rec
 		if err := checkReportPath(*out, *dir); err != nil {
 			return err
 		}
-		result, err := play(cmd, run.Config{Scenario: s, Dir: *dir})
+		result, err := play(cmd, run.Config{Scenario: s, Dir: *dir, Profile: *profile})
 		if result == nil {
 			return err
 		}

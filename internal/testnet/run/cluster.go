@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -39,7 +39,7 @@ type cluster struct {
 }
 
 func (c *cluster) spec(name string, args []string, nice int) process.Spec {
-	return process.Spec{Binary: c.binary, Args: args, Log: c.Folder.Join("logs", name+".log"), Nice: nice}
+	return process.Spec{Binary: c.binary, Args: args, Log: filepath.Join(c.Folder.Logs(), name+".log"), Nice: nice}
 }
 
 // has reports whether a fault of some kind is aimed at hosts, or else at keepers.
@@ -49,17 +49,12 @@ func (c *cluster) has(hosts bool, kind func(scenario.Action) bool) bool {
 	})
 }
 
-func (c *cluster) startKeepers(ctx context.Context) error {
-	if err := os.MkdirAll(c.Folder.Logs(), 0o700); err != nil {
+func (c *cluster) startKeeper(ctx context.Context, id uint64, args []string) error {
+	m := &fault.Member{Keeper: id, Data: c.Layout.Data(id)}
+	if err := c.start(ctx, m, pki.KeeperName(id), args, 0); err != nil {
 		return err
 	}
-	for _, k := range c.Network.GetKeepers() {
-		m := &fault.Member{Keeper: k.GetId(), Data: c.Layout.Data(k.GetId())}
-		if err := c.start(ctx, m, pki.KeeperName(m.Keeper), c.KeeperArgs(m.Keeper), 0); err != nil {
-			return err
-		}
-		c.keepers = append(c.keepers, m)
-	}
+	c.keepers = append(c.keepers, m)
 	return nil
 }
 

@@ -12,6 +12,27 @@ import (
 // one of which could otherwise take the port of a keeper that is down.
 const lowestPort, highestPort = 10_000, 32_767
 
+// ports holds a run's reservations.
+type ports []io.Closer
+
+// reserve sets each address to a free one.
+func (p *ports) reserve(addresses ...*string) (err error) {
+	for _, address := range addresses {
+		var reservation io.Closer
+		if *address, reservation, err = reservePort(); err != nil {
+			return err
+		}
+		*p = append(*p, reservation)
+	}
+	return nil
+}
+
+func (p *ports) release() {
+	for _, reservation := range *p {
+		reservation.Close()
+	}
+}
+
 // reservePort returns a free loopback address. It holds the UDP port of the
 // same number, which tells other runs on the machine to choose another.
 func reservePort() (address string, reservation io.Closer, err error) {

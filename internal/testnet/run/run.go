@@ -32,6 +32,8 @@ type Config struct {
 	// temporary folder is used, and is kept only if the run goes wrong.
 	Dir      string
 	Progress io.Writer
+	// Profile makes each keeper serve profiles, at an address that Progress is told.
+	Profile bool
 	// Linger, if set, is called once the scenario is played. Epochs go on until ctx ends.
 	Linger func(*report.Report, *stage.Stage) error
 }
@@ -44,6 +46,7 @@ type runner struct {
 	Config
 	cluster
 	*progress
+	ports   ports
 	client  *client.Client
 	monitor *monitor.Monitor
 }
@@ -65,26 +68,23 @@ func Play(ctx context.Context, config Config) (result *report.Report, err error)
 			}
 		}()
 	}
-	addresses := make([]setup.Addresses, config.Scenario.Keepers)
-	for i := range addresses {
-		for _, address := range []*string{&addresses[i].API, &addresses[i].Peer} {
-			var reservation io.Closer
-			if *address, reservation, err = reservePort(); err != nil {
-				return nil, fmt.Errorf("%w: %w", ErrNotStarted, err)
-			}
-			defer reservation.Close()
-		}
-	}
 	r := &runner{Config: config, progress: newProgress(config.Progress)}
-	if err := r.prepare(dir, addresses); err != nil {
+	defer r.ports.release()
+	if err := r.prepare(dir); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotStarted, err)
 	}
 	defer r.client.Close()
 	return r.playAndStop(ctx)
 }
 
-func (r *runner) prepare(dir string, addresses []setup.Addresses) (err error) {
+func (r *runner) prepare(dir string) (err error) {
 	r.binary = r.Binary
+	addresses := make([]setup.Addresses, r.Scenario.Keepers)
+	for i := range addresses {
+		if err := r.ports.reserve(&addresses[i].API, &addresses[i].Peer); err != nil {
+			return err
+		}
+	}
 	if r.Stage, err = stage.Prepare(dir, r.Scenario, addresses); err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func (r *runner) play(ctx context.Context) error {
 			Scenario: r.Scenario, Keepers: r.keepers, Hosts: r.hosts[:population.Targets()],
 			Monitor: r.monitor, Say: r.say,
 		}
-		if err := player.Play(ctx); err != nil {
+		if err := cmp.Or(player.Play(ctx), r.checkMajority()); err != nil {
 			r.fail(err)
 		}
 		observer.CloseInput()
@@ -162,8 +162,22 @@ func (r *runner) play(ctx context.Context) error {
 
 func (r *runner) startNetwork(ctx context.Context, population *scenario.Population) error {
 	r.say("starting %d keepers, and %d hosts in %d processes", len(r.Network.GetKeepers()), population.Len(), population.Processes())
-	if err := r.startKeepers(ctx); err != nil {
+	if err := os.MkdirAll(r.Folder.Logs(), 0o700); err != nil {
 		return err
+	}
+	for _, k := range r.Network.GetKeepers() {
+		args := r.KeeperArgs(k.GetId())
+		if r.Profile {
+			var address string
+			if err := r.ports.reserve(&address); err != nil {
+				return err
+			}
+			args = append(args, "--pprof", address)
+			r.say("keeper %d serves profiles at http://%s/debug/pprof/", k.GetId(), address)
+		}
+		if err := r.startKeeper(ctx, k.GetId(), args); err != nil {
+			return err
+		}
 	}
 	if err := r.awaitKeepers(ctx); err != nil {
 		return err

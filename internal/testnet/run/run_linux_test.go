@@ -157,6 +157,14 @@ func TestUnplannedDeathOfAKeeperFailsTheRun(t *testing.T) {
 	}
 }
 
+func TestMajorityLostForGoodIsUnavailable(t *testing.T) {
+	t.Parallel()
+	cmd, _ := runCommand(t, network+`fault = [{epoch = 1, at = "work", action = "kill", target = "majority"}]`)
+	if out, err := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 3 || !bytes.Contains(out, []byte("2 of 5 keepers")) {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
 func TestBadScenarioStartsNothing(t *testing.T) {
 	cmd, dir := runCommand(t, network+"keeprs = 3")
 	out, err := cmd.CombinedOutput()

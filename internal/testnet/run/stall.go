@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/monitor"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // slack covers starting, reading back and exporting on a busy machine.
@@ -30,8 +31,21 @@ func (r *runner) patience() time.Duration {
 	return time.Duration(min(seconds, year)) * time.Second
 }
 
-// watchForStall ends the run if the record stops moving, as it does after a
-// majority is lost for good.
+// checkMajority spares a run the wait for a stall when faults that are never undone have made it certain.
+func (r *runner) checkMajority() error {
+	running := 0
+	for _, m := range r.keepers {
+		if m.Running() {
+			running++
+		}
+	}
+	if running < protocol.Majority(len(r.keepers)) {
+		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the faults leave %d of %d keepers running for good, which is no majority", running, len(r.keepers))
+	}
+	return nil
+}
+
+// watchForStall ends the run if the record stops moving.
 func (r *runner) watchForStall(ctx context.Context) {
 	for epoch := uint64(1); epoch <= r.Scenario.Epochs+1; epoch++ {
 		wait, cancel := context.WithTimeout(ctx, r.patience())

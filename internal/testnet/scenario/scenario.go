@@ -47,6 +47,8 @@ type Scenario struct {
 	Hosts   Hosts   `toml:"hosts"`
 	Groups  []Group `toml:"group,omitempty"`
 	Faults  []Fault `toml:"fault,omitempty"`
+	// OwnConnections stops the hosts of a swarm from sharing one connection to each keeper.
+	OwnConnections bool `toml:"own_connections,omitempty"`
 
 	rows []weights.Row // the content of Hosts.WeightsFile
 }
