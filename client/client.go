@@ -117,4 +117,8 @@ func (c *Client) Network() *pb.Network { return c.cluster.network }
 func (c *Client) Keepers() []*pb.Keeper { return c.cluster.members.Load().keepers }
 
 // Close drops the idle connections of c and of all that share them.
-func (c *Client) Close() { c.cluster.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	for _, e := range c.cluster.members.Load().endpoints {
+		e.transport.Load().CloseIdleConnections()
+	}
+}

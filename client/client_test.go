@@ -257,3 +257,34 @@ func TestManyCallsShareFewConnections(t *testing.T) {
 	}
 	t.Log(dials.Load(), "connections")
 }
+
+// blackHole is a connection that loses all that is written once it is cut.
+type blackHole struct {
+	net.Conn
+	cut *atomic.Bool
+}
+
+func (b blackHole) Write(p []byte) (int, error) {
+	if b.cut.Load() {
+		return len(p), nil
+	}
+	return b.Conn.Write(p)
+}
+
+func TestConnectionThatLosesEverythingIsReplaced(t *testing.T) {
+	network, mocks := startMocks(t, 1)
+	var dials atomic.Int32
+	cut := new(atomic.Bool)
+	c, _ := newClient(t, network, mocks, Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil && dials.Add(1) == 1 {
+			conn = blackHole{conn, cut}
+		}
+		return conn, err
+	}})
+	err := claim(t, c)
+	cut.Store(true)
+	if err = errors.Join(err, claim(t, c)); err != nil || dials.Load() < 2 {
+		t.Errorf("%d connections: %v", dials.Load(), err)
+	}
+}

@@ -21,6 +21,7 @@ import (
 type cluster struct {
 	network   *pb.Network
 	networkID []byte
+	// transport is the model for each endpoint's own.
 	transport *http.Transport
 
 	members  atomic.Pointer[members]
@@ -75,7 +76,7 @@ func (c *cluster) connect(old *members, generation uint64, keepers []*pb.Keeper)
 	for _, keeper := range keepers {
 		e := old.find(keeper.GetId())
 		if e == nil || e.address != keeper.GetAddress() {
-			e = newEndpoint(keeper, c.transport)
+			e = newEndpoint(keeper, c.transport.Clone())
 		}
 		next.endpoints = append(next.endpoints, e)
 	}

@@ -41,11 +41,12 @@ const (
 
 // endpoint is one keeper's API and its health.
 type endpoint struct {
-	id      uint64
-	address string
-	node    func() assayv1connect.NodeServiceClient
-	record  func() assayv1connect.RecordServiceClient
-	probes  singleflight.Group
+	id        uint64
+	address   string
+	transport atomic.Pointer[http.Transport]
+	node      func() assayv1connect.NodeServiceClient
+	record    func() assayv1connect.RecordServiceClient
+	probes    singleflight.Group
 
 	mu       sync.Mutex
 	health   health
@@ -55,18 +56,23 @@ type endpoint struct {
 }
 
 func newEndpoint(keeper *pb.Keeper, transport *http.Transport) *endpoint {
-	web, url := &http.Client{Transport: transport}, "https://"+keeper.GetAddress()
+	e := &endpoint{id: keeper.GetId(), address: keeper.GetAddress()}
+	e.transport.Store(transport)
+	url := "https://" + keeper.GetAddress()
 	options := connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxAnswer))
 	// Most clients use one service of one keeper, and a swarm has thousands of clients.
-	return &endpoint{
-		id: keeper.GetId(), address: keeper.GetAddress(),
-		node: sync.OnceValue(func() assayv1connect.NodeServiceClient {
-			return assayv1connect.NewNodeServiceClient(web, url, options)
-		}),
-		record: sync.OnceValue(func() assayv1connect.RecordServiceClient {
-			return assayv1connect.NewRecordServiceClient(web, url, options)
-		}),
-	}
+	e.node = sync.OnceValue(func() assayv1connect.NodeServiceClient {
+		return assayv1connect.NewNodeServiceClient(e, url, options)
+	})
+	e.record = sync.OnceValue(func() assayv1connect.RecordServiceClient {
+		return assayv1connect.NewRecordServiceClient(e, url, options)
+	})
+	return e
+}
+
+// Do sends a request over the current transport.
+func (e *endpoint) Do(r *http.Request) (*http.Response, error) {
+	return e.transport.Load().RoundTrip(r)
 }
 
 func (e *endpoint) mark(h health) {
@@ -103,6 +109,8 @@ func (e *endpoint) probe() health {
 		switch {
 		case connect.CodeOf(err) == connect.CodeDeadlineExceeded:
 			h = silent
+			// The fault may be in the connection, as when a router has forgotten it.
+			e.transport.Swap(e.transport.Load().Clone()).CloseIdleConnections()
 		case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		case status.GetLeader() == 0 || status.GetRecovering():
 			h = failing
