@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net/http"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -11,6 +10,6 @@ import (
 // Vouch passes on the operator's word for one keeper's disk. [Client.At] chooses the keeper.
 func (c *Client) Vouch(ctx context.Context, r *pb.VouchRequest) (*pb.VouchResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.VouchResponse, error) {
-		return assayv1connect.NewAdminServiceClient(&http.Client{Transport: c.cluster.transport}, "https://"+e.address).Vouch(ctx, r)
+		return assayv1connect.NewAdminServiceClient(e, "https://"+e.address).Vouch(ctx, r)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -104,5 +103,5 @@ func (c *Client) GetPrefix(ctx context.Context, r *pb.GetPrefixRequest) (*pb.Get
 const maxProofAnswer = 64 << 10
 
 func (c *Client) proofs(e *endpoint) assayv1connect.ProofServiceClient {
-	return assayv1connect.NewProofServiceClient(&http.Client{Transport: c.cluster.transport}, "https://"+e.address, connect.WithReadMaxBytes(maxProofAnswer))
+	return assayv1connect.NewProofServiceClient(e, "https://"+e.address, connect.WithReadMaxBytes(maxProofAnswer))
 }
