@@ -24,7 +24,9 @@ type exported struct {
 	Bytes   int    `json:"bytes"`
 }
 
-func init() {
+func init() { root.AddCommand(exportCommand()) }
+
+func exportCommand() *cobra.Command {
 	var result exported
 	var withoutOpenings bool
 	cmd := &cobra.Command{
@@ -63,7 +65,7 @@ func init() {
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote epoch %d to %s: %d entries, %d bytes.\n", result.Epoch, result.File, result.Entries, result.Bytes)
 		return err
 	}
-	root.AddCommand(cmd)
+	return cmd
 }
 
 // save gives the file its name only once it is whole.

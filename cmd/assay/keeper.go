@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -30,10 +29,12 @@ type keeperFlags struct {
 	dial                      map[string]string
 	keepOpenings              uint64
 	clockOffsetFile           string
-	logLevel, logFormat       string
+	logs                      *logging
 }
 
-func init() {
+func init() { root.AddCommand(keeperCommand()) }
+
+func keeperCommand() *cobra.Command {
 	var f keeperFlags
 	cmd := &cobra.Command{
 		Use:   "keeper --keys DIR --data DIR",
@@ -45,7 +46,7 @@ state or its disk at fault says why and exits with code 1.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
-	f.network = networkFlag(cmd)
+	f.network, f.logs = networkFlag(cmd), logFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.keys, "keys", "", "the keeper's key `folder`")
 	flags.StringVar(&f.data, "data", "", "the keeper's data `folder`")
@@ -55,11 +56,9 @@ state or its disk at fault says why and exits with code 1.`,
 	flags.StringToStringVar(&f.dial, "peer", nil, "reach another keeper at `ID=HOST:PORT` in place of its peer address; may be repeated")
 	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep the openings that an audit needs")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
-	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
-	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&f.clockOffsetFile, "clock-offset-file", "", "move the wall clock by the duration in a `file`, for tests")
 	cobra.CheckErr(errors.Join(flags.MarkHidden("clock-offset-file"), cmd.MarkFlagRequired("keys"), cmd.MarkFlagRequired("data")))
-	root.AddCommand(cmd)
+	return cmd
 }
 
 func (f *keeperFlags) run(cmd *cobra.Command) error {
@@ -111,7 +110,7 @@ func (f *keeperFlags) config(cmd *cobra.Command) (config keeper.Config, err erro
 		}
 		config.Dial[id] = address
 	}
-	if config.Logger, err = f.logger(cmd); err != nil {
+	if config.Logger, err = f.logs.logger(cmd); err != nil {
 		return config, err
 	}
 	if config.Network, err = f.network.read(); err != nil {
@@ -119,20 +118,6 @@ func (f *keeperFlags) config(cmd *cobra.Command) (config keeper.Config, err erro
 	}
 	config.Genesis, err = setup.LoadGenesis(cmp.Or(f.genesis, setup.Layout(filepath.Dir(f.network.path)).Genesis()), config.Network)
 	return config, err
-}
-
-func (f *keeperFlags) logger(cmd *cobra.Command) (*slog.Logger, error) {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
-		return nil, fmt.Errorf("--log-level is debug, info, warn or error, not %q", f.logLevel)
-	}
-	switch options := (&slog.HandlerOptions{Level: level}); f.logFormat {
-	case "text":
-		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)), nil
-	}
-	return nil, fmt.Errorf("--log-format is text or json, not %q", f.logFormat)
 }
 
 // serveProfiler serves pprof until ctx ends. It has no authentication, so only loopback will do.

@@ -19,7 +19,9 @@ import (
 
 const statusTimeout = 3 * time.Second
 
-func init() {
+func init() { root.AddCommand(statusCommand()) }
+
+func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show each keeper, the open epoch, and what the record waits for",
@@ -44,7 +46,7 @@ func init() {
 		}
 		return err
 	}
-	root.AddCommand(cmd)
+	return cmd
 }
 
 // askKeepers asks every keeper at once, and again if one of them knows a newer roster.

@@ -12,7 +12,9 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-func init() {
+func init() { root.AddCommand(vouchCommand()) }
+
+func vouchCommand() *cobra.Command {
 	var id uint64
 	var keyFile string
 	cmd := &cobra.Command{
@@ -58,5 +60,5 @@ keeper restarts.`,
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Keeper %d now counts in quorums.\n", id)
 		return err
 	}
-	root.AddCommand(cmd)
+	return cmd
 }

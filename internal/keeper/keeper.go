@@ -142,7 +142,7 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	if err != nil {
 		return err
 	}
-	k.refresh()
+	k.refresh(0)
 	k.replica, err = replica.NewRunner(replica.Config{
 		ID: k.ID(), Members: setup.IDs(k.config.Network.GetKeepers()), Log: data.Log, Machine: machine{k},
 		Send:  func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
@@ -231,11 +231,13 @@ type overview struct {
 	epoch  *pb.Epoch
 	roster *pb.Roster
 	facts  uint64
+	// stamp is that of the last entry, or 0 at a checkpoint.
+	stamp int64
 }
 
 // refresh brings announced up to date, and returns it with the one before.
-func (k *Keeper) refresh() (was, now *overview) {
-	now = &overview{facts: k.core.Position().Facts}
+func (k *Keeper) refresh(stamp int64) (was, now *overview) {
+	now = &overview{facts: k.core.Position().Facts, stamp: stamp}
 	k.core.Read(func(l *ledger.Ledger) { now.epoch, now.roster = l.Open().Summary(), l.Roster() })
 	return k.announced.Swap(now), now
 }

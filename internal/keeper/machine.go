@@ -25,7 +25,7 @@ func (m machine) Apply(entry replica.Entry) error {
 	if err := m.core.Apply(entry); err != nil {
 		return err
 	}
-	m.announce()
+	m.announce(entry.Stamp)
 	for {
 		archived := m.events.archived.wait()
 		if m.core.Unarchived() <= maxUnarchived {
@@ -44,7 +44,7 @@ func (m machine) Restore(index uint64, snapshot []byte) error {
 		return err
 	}
 	m.log.Info("restored a checkpoint", "index", index)
-	m.announce()
+	m.announce(0)
 	m.events.archived.fire()
 	return nil
 }
@@ -65,8 +65,8 @@ func (m machine) Prepare(ctx context.Context, from uint64, snapshot []byte) erro
 	return group.Wait()
 }
 
-func (m machine) announce() {
-	before, after := m.refresh()
+func (m machine) announce(stamp int64) {
+	before, after := m.refresh(stamp)
 	events, was, now := m.events, before.epoch, after.epoch
 	counts, counted := now.GetCounts(), was.GetCounts()
 	revised, opened := now.GetRevision() != was.GetRevision(), counts.GetOpened() != counted.GetOpened()

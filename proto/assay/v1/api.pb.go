@@ -981,7 +981,9 @@ type GetStatusResponse struct {
 	// The last entry that it knows to be committed.
 	Commit uint64 `protobuf:"varint,13,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The keepers that vote. They differ from the roster while it changes.
-	Members       []uint64 `protobuf:"varint,14,rep,packed,name=members,proto3" json:"members,omitempty"`
+	Members []uint64 `protobuf:"varint,14,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// The stamp of the last entry applied since the last checkpoint, or 0.
+	AppliedAt     int64 `protobuf:"varint,15,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1114,13 @@ func (x *GetStatusResponse) GetMembers() []uint64 {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetAppliedAt() int64 {
+	if x != nil {
+		return x.AppliedAt
+	}
+	return 0
 }
 
 // What `assay status --json` prints.
@@ -2482,7 +2491,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x13GetProgressResponse\x12\x18\n" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\"\x12\n" +
-	"\x10GetStatusRequest\"\x85\x03\n" +
+	"\x10GetStatusRequest\"\xa4\x03\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -2500,7 +2509,9 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\bstart_id\x18\v \x01(\fR\astartId\x12\x14\n" +
 	"\x05ready\x18\f \x01(\bR\x05ready\x12\x16\n" +
 	"\x06commit\x18\r \x01(\x04R\x06commit\x12\x18\n" +
-	"\amembers\x18\x0e \x03(\x04R\amembers\"\xb4\x02\n" +
+	"\amembers\x18\x0e \x03(\x04R\amembers\x12\x1d\n" +
+	"\n" +
+	"applied_at\x18\x0f \x01(\x03R\tappliedAt\"\xb4\x02\n" +
 	"\rNetworkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12%\n" +

@@ -1,0 +1,101 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/replica"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// sender is an outbox with the results that it has given.
+type sender struct {
+	outbox
+	t       *testing.T
+	results []ledger.Result
+	// refusal is what the replica answers.
+	refusal error
+}
+
+func newSender(t *testing.T) *sender { return &sender{outbox: outbox{keeper: 1}, t: t} }
+
+func (s *sender) submit(command *pb.Command) {
+	s.add(command, func(r ledger.Result) { s.results = append(s.results, r) })
+}
+
+// expect flushes under a term's leader, or none for term 0, and checks how many batches are accepted.
+func (s *sender) expect(want int, now time.Duration, term uint64) (batches []*pb.Batch) {
+	s.t.Helper()
+	_, err := s.flush(View{Status: replica.Status{Leader: min(term, 1), Term: term}, Now: now}, func(data []byte) error {
+		if s.refusal != nil {
+			return s.refusal
+		}
+		batches = append(batches, new(pb.Batch))
+		return proto.Unmarshal(data, batches[len(batches)-1])
+	})
+	if err != nil || len(batches) != want {
+		s.t.Fatalf("at %v it proposed %d batches, want %d (%v)", now, len(batches), want, err)
+	}
+	return batches
+}
+
+var (
+	aBallot   = &pb.Command{Kind: &pb.Command_Ballot{Ballot: &pb.Ballot{Epoch: 1}}}
+	anOpening = &pb.Command{Kind: &pb.Command_Opening{Opening: &pb.Opening{Proof: make([]byte, maxBatchBytes/2)}}}
+)
+
+func TestBurstSharesBatchesWithBallotsAheadOfOpenings(t *testing.T) {
+	s := newSender(t)
+	s.submit(aBallot)
+	s.expect(1, 0, 1)
+	for range 4 {
+		s.submit(anOpening)
+		s.submit(aBallot)
+	}
+	s.expect(0, batchGap/2, 1)
+	batches := s.expect(3, batchGap, 1)
+	if first := batches[0].GetCommands(); len(first) != 4 || first[0].GetBallot() == nil {
+		t.Errorf("the first batch has %d commands", len(first))
+	}
+}
+
+func TestBatchIsProposedUntilAppliedAndAnsweredOnce(t *testing.T) {
+	s := newSender(t)
+	s.submit(nil)
+	s.submit(aBallot)
+	s.expect(0, 0, 0)
+	s.refusal = replica.ErrOverloaded
+	s.expect(0, 1, 1)
+	s.refusal = nil
+	s.expect(1, 2, 1)
+	s.expect(0, 3, 1)
+	s.expect(1, 4, 2)
+	s.expect(0, lightPatience, 2)
+	batch := s.expect(1, lightPatience+4, 2)[0]
+
+	s.land(&pb.Batch{Keeper: 2, Nonce: batch.GetNonce()}, nil)
+	if len(s.results) > 0 {
+		t.Fatal("it answered before its own batch was applied")
+	}
+	s.land(batch, []ledger.Result{{Changes: true}})
+	s.land(batch, []ledger.Result{{}})
+	s.expect(0, time.Hour, 3)
+	if len(s.results) != 2 || !s.results[0].Changes {
+		t.Errorf("the ballot and the tick got %v", s.results)
+	}
+}
+
+func TestBatchThatIsNeverAppliedIsGivenUp(t *testing.T) {
+	s := newSender(t)
+	s.submit(anOpening)
+	batch := s.expect(1, 0, 1)[0]
+	s.expect(0, lightPatience, 1)
+	s.expect(0, submitLife, 1)
+	s.land(batch, []ledger.Result{{Changes: true}})
+	if len(s.results) != 1 || pb.ReasonOf(s.results[0].Err) != pb.Reason_REASON_UNAVAILABLE {
+		t.Errorf("got %v", s.results)
+	}
+}

@@ -1,0 +1,338 @@
+// Package keepertest runs real keepers inside a test, over loopback TLS and on
+// simulated disks. Their wall clock stands still until the test moves it, so a
+// phase lasts as long as the test needs, however slow the machine.
+package keepertest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/disk/memdisk"
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/setup"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// patience only turns a hang into a failure.
+	patience = 2 * time.Minute
+	phaseMs  = 40_000
+	// stepMs is well short of the gap that counts as an outage.
+	stepMs = 3500
+)
+
+// Options describes a cluster.
+type Options struct {
+	// Keepers is 1 by default.
+	Keepers int
+	// Hosts hold equal weight; 4 by default. Newcomers are funded and hold none.
+	Hosts, Newcomers int
+	// Configure may change a keeper's settings each time it starts.
+	Configure func(id uint64, config *keeper.Config)
+	// Opened sees each keeper before it runs.
+	Opened func(*keeper.Keeper)
+}
+
+// Cluster is a running network. Its methods fail the test on any error.
+type Cluster struct {
+	*setup.Dealt
+	// Client moves between keepers and tries again. Client.At does neither.
+	Client *client.Client
+	// Hosts are named host-0, host-1 and so on. Those with weight come first.
+	Hosts []*Host
+
+	t       testing.TB
+	options Options
+	wallMs  atomic.Int64
+	members map[uint64]*member
+}
+
+// member is one keeper's machine. It holds its ports while the keeper is down.
+type member struct {
+	disk      *memdisk.Disk
+	api, peer *os.File
+	// stop ends the keeper or, while that is down, what turns callers away in its place.
+	stop func()
+	// ended is nil while the keeper is down.
+	ended chan error
+}
+
+// New starts a cluster, and returns once it is in the work phase of epoch 1.
+func New(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, options: options, members: map[uint64]*member{}}
+	c.wallMs.Store(time.Now().UnixMilli())
+	plan := setup.Plan{Name: "test", Genesis: c.genesis}
+	dir := t.TempDir()
+	for id := range uint64(cmp.Or(options.Keepers, 1)) {
+		plan.Keepers = append(plan.Keepers, c.Reserve(id+1))
+	}
+	var err error
+	c.Dealt, err = setup.Deal(dir, plan)
+	c.must(err)
+	c.Client, err = client.New(c.Network, client.Options{Patience: patience})
+	c.must(err)
+	t.Cleanup(c.Client.Close)
+	for _, h := range c.Hosts {
+		h.Network = c.Operator.Network
+	}
+	ids := setup.IDs(c.Network.GetKeepers())
+	for _, id := range ids {
+		data, err := setup.OpenData(c.Disk(id), c.Network, id)
+		c.must(err)
+		c.must(replica.Bootstrap(data.Log, ids))
+		c.must(data.Log.Close())
+		c.Start(id)
+	}
+	c.RunTo(1, pb.Phase_PHASE_WORK)
+	return c
+}
+
+func (c *Cluster) genesis(roster *pb.Roster) (*pb.Checkpoint, error) {
+	params := ledgertest.Params()
+	params.WorkMs, params.ValidationMs, params.EscalationMs = phaseMs, phaseMs, phaseMs
+	weighted := cmp.Or(c.options.Hosts, 4)
+	accounts := make([]*pb.Account, weighted+c.options.Newcomers)
+	for i := range accounts {
+		h := c.NewHost(fmt.Sprint("host-", i))
+		c.Hosts, accounts[i] = append(c.Hosts, h), &pb.Account{Key: h.Public(), Name: h.Name, Balance: ledgertest.Funds}
+		if i < weighted {
+			accounts[i].Weight = Score
+		}
+	}
+	return ledger.Genesis(params, roster, accounts, 0)
+}
+
+func (c *Cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Reserve gives a keeper its ports and an empty disk.
+func (c *Cluster) Reserve(id uint64) (at setup.Addresses) {
+	m := &member{disk: memdisk.New(), stop: func() {}}
+	m.api, at.API = c.port()
+	m.peer, at.Peer = c.port()
+	c.members[id] = m
+	c.t.Cleanup(func() {
+		c.Stop(id)
+		m.stop()
+	})
+	return at
+}
+
+func (c *Cluster) port() (*os.File, string) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	c.must(err)
+	defer listener.Close()
+	file, err := listener.File()
+	c.must(err)
+	c.t.Cleanup(func() { _ = file.Close() })
+	return file, listener.Addr().String()
+}
+
+// Disk returns a keeper's data folder.
+func (c *Cluster) Disk(id uint64) *memdisk.Disk { return c.members[id].disk }
+
+// Config returns the settings that a keeper starts with.
+func (c *Cluster) Config(id uint64) keeper.Config {
+	config := keeper.Config{
+		Network: c.Network, Genesis: c.Genesis, Keys: c.Layout.Keys(id), Data: c.Disk(id), KeepOpenings: keeper.DefaultKeepOpenings,
+		Clock:  func() time.Time { return time.UnixMilli(c.wallMs.Load()) },
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(id, &config)
+	}
+	return config
+}
+
+// Start runs a keeper that is down.
+func (c *Cluster) Start(id uint64) {
+	c.t.Helper()
+	m := c.members[id]
+	k, err := keeper.Open(c.Config(id))
+	c.must(err)
+	if c.options.Opened != nil {
+		c.options.Opened(k)
+	}
+	m.stop()
+	api, peers := c.listen(m.api), c.listen(m.peer)
+	ctx, stop := context.WithCancel(context.Background())
+	ended := make(chan error, 1)
+	m.stop, m.ended = stop, ended
+	go func() { ended <- k.Run(ctx, api, peers) }()
+}
+
+// Stop ends a keeper, unless it is down. The test fails if it had halted.
+func (c *Cluster) Stop(id uint64) {
+	if m := c.members[id]; m.ended != nil {
+		m.stop()
+		if err := c.Halt(id); err != nil {
+			c.t.Errorf("keeper %d halted: %v", id, err)
+		}
+	}
+}
+
+// Halt waits for a keeper to end, and returns why it did.
+func (c *Cluster) Halt(id uint64) (reason error) {
+	m := c.members[id]
+	select {
+	case reason = <-m.ended:
+	case <-time.After(patience):
+		c.t.Fatalf("keeper %d did not end", id)
+	}
+	m.stop()
+	api, peers := c.listen(m.api), c.listen(m.peer)
+	go hangUp(api)
+	go hangUp(peers)
+	m.ended, m.stop = nil, func() { _, _ = api.Close(), peers.Close() }
+	return reason
+}
+
+func (c *Cluster) listen(port *os.File) net.Listener {
+	listener, err := net.FileListener(port)
+	c.must(err)
+	return listener
+}
+
+// hangUp makes a port that is held fail its callers at once, as a closed one would.
+func hangUp(listener net.Listener) {
+	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+		_ = conn.Close()
+	}
+}
+
+// Until polls for a condition that only the keepers' own timers bring about.
+func (c *Cluster) Until(what string, holds func() bool) {
+	c.t.Helper()
+	giveUp := time.After(patience)
+	for poll := time.Tick(2 * time.Millisecond); !holds(); <-poll {
+		select {
+		case <-giveUp:
+			c.t.Fatalf("gave up waiting until %s", what)
+		default:
+		}
+	}
+}
+
+// Status returns a keeper's own view, or nil if it gives none.
+func (c *Cluster) Status(id uint64) *pb.GetStatusResponse {
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+	defer cancel()
+	status, _ := c.Client.At(id).GetStatus(ctx, new(pb.GetStatusRequest))
+	return status
+}
+
+// Leader returns the status of the leader, once every running keeper is ready.
+func (c *Cluster) Leader() (leader *pb.GetStatusResponse) {
+	c.t.Helper()
+	c.Until("every running keeper is ready", func() bool {
+		leader = nil
+		for id, m := range c.members {
+			if m.ended == nil || len(m.ended) > 0 {
+				continue
+			}
+			status := c.Status(id)
+			if !status.GetReady() {
+				return false
+			}
+			if status.GetLeader() == id {
+				leader = status
+			}
+		}
+		return leader != nil
+	})
+	return leader
+}
+
+// RunTo moves the clock, with no outage, until an epoch has reached a phase.
+// It returns the open epoch.
+func (c *Cluster) RunTo(epoch uint64, phase pb.Phase) (open *pb.Epoch) {
+	c.t.Helper()
+	c.Until(fmt.Sprintf("epoch %d reaches %v", epoch, phase), func() bool {
+		leader := c.Leader()
+		open = leader.GetEpoch()
+		if open.GetNumber() > epoch || open.GetNumber() == epoch && open.GetPhase() >= phase {
+			return true
+		}
+		// Signing takes no record time, and the phase that follows it must get all of its own.
+		if p := open.GetPhase(); p != pb.Phase_PHASE_CHALLENGE && p != pb.Phase_PHASE_SEALED {
+			c.wallMs.Store(max(c.wallMs.Load(), leader.GetAppliedAt()+stepMs))
+		}
+		return false
+	})
+	return open
+}
+
+// Epoch returns the open epoch as a quorum has it.
+func (c *Cluster) Epoch() *pb.Epoch {
+	c.t.Helper()
+	answer, err := c.Client.GetEpoch(c.t.Context(), new(pb.GetEpochRequest))
+	c.must(err)
+	return answer.GetEpoch()
+}
+
+// Seal has the hosts claim in the open epoch, and runs to its validation.
+func (c *Cluster) Seal(hosts ...*Host) *pb.Epoch {
+	c.t.Helper()
+	e := c.RunTo(c.Epoch().GetNumber(), pb.Phase_PHASE_WORK)
+	for _, h := range hosts {
+		_, err := c.Client.PostClaim(c.t.Context(), h.Claim(e))
+		c.must(err)
+	}
+	return c.RunTo(e.GetNumber(), pb.Phase_PHASE_VALIDATION)
+}
+
+// Open has the hosts open their claims.
+func (c *Cluster) Open(e *pb.Epoch, hosts ...*Host) {
+	c.t.Helper()
+	for _, h := range hosts {
+		_, err := c.Client.PostOpening(c.t.Context(), h.Opening(e))
+		c.must(err)
+	}
+}
+
+// Vote has the hosts that sit on any committee vote valid on every opened claim.
+func (c *Cluster) Vote(e *pb.Epoch, hosts ...*Host) {
+	c.t.Helper()
+	for _, h := range hosts {
+		if ballot := h.Ballot(e); ballot != nil {
+			_, err := c.Client.PostBallot(c.t.Context(), ballot)
+			c.must(err)
+		}
+	}
+}
+
+// Play settles the open epoch with every host claiming, opening and voting,
+// and runs to the work phase of the next.
+func (c *Cluster) Play() {
+	c.t.Helper()
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts...)
+	c.Vote(e, c.Hosts...)
+	c.RunTo(e.GetNumber()+1, pb.Phase_PHASE_WORK)
+}
+
+// NewHost returns a host that has no account.
+func (c *Cluster) NewHost(name string) *Host {
+	h := &Host{Signer: protocol.Signer{Key: ledgertest.Key(name)}, Name: name, cluster: c}
+	if c.Dealt != nil {
+		h.Network = c.Operator.Network
+	}
+	return h
+}

@@ -1,0 +1,205 @@
+package keeper_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+// postAllOnce opens and votes with no retry, so any refusal fails the test.
+func postAllOnce(t *testing.T, c *keepertest.Cluster, e *pb.Epoch) {
+	for _, h := range c.Hosts {
+		get(c.Client.At(1).PostOpening(t.Context(), h.Opening(e)))
+	}
+	for _, h := range c.Hosts {
+		get(c.Client.At(1).PostBallot(t.Context(), h.Ballot(e)))
+	}
+	c.Until("every claim has passed", func() bool { return int(c.Epoch().GetCounts().GetPassed()) == len(c.Hosts) })
+}
+
+func TestFloodOfForgeriesFromTheSameAddressKeepsNoHostOut(t *testing.T) {
+	c := keepertest.New(t, keepertest.Options{})
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts[0])
+	ballot, opening := c.Hosts[0].Ballot(e), c.Hosts[1].Opening(e)
+	ballot.GetBallot().GetSignature()[0]++
+	opening.GetOpening().GetSignature()[0]++
+
+	noisy := get(client.New(c.Network, client.Options{}))
+	defer noisy.Close()
+	get(noisy.GetStatus(t.Context(), new(pb.GetStatusRequest)))
+	ctx, stop := context.WithCancel(t.Context())
+	var flood sync.WaitGroup
+	var refused atomic.Int64
+	for range 64 {
+		flood.Go(func() {
+			for ctx.Err() == nil {
+				for _, err := range []error{failure(noisy.At(1).PostBallot(ctx, ballot)), failure(noisy.At(1).PostOpening(ctx, opening))} {
+					if err == nil {
+						t.Error("a forgery was accepted")
+					} else if pb.ReasonOf(err) == pb.Reason_REASON_BAD_SIGNATURE {
+						refused.Add(1)
+					}
+				}
+			}
+		})
+	}
+	defer flood.Wait()
+	defer stop()
+	c.Until("the flood is under way", func() bool { return refused.Load() > 256 })
+	postAllOnce(t, c, e)
+}
+
+// stall sends posts whose bodies never end, until the keeper refuses one.
+func stall(ctx context.Context, web *http.Client, url string, senders *sync.WaitGroup) {
+	refused := make(chan struct{}, 1024)
+	for range cap(refused) {
+		body, writer := io.Pipe()
+		context.AfterFunc(ctx, func() { _ = writer.Close() })
+		request := get(http.NewRequestWithContext(ctx, http.MethodPost, url, body))
+		request.Header.Set("Content-Type", "application/proto")
+		senders.Go(func() {
+			if response, err := web.Do(request); err == nil {
+				if response.StatusCode == http.StatusTooManyRequests && response.Header.Get("Retry-After") != "" {
+					refused <- struct{}{}
+				}
+				_ = writer.Close()
+				_ = response.Body.Close()
+			}
+		})
+	}
+	<-refused
+}
+
+func TestClientThatFillsItsLanesKeepsNoHostOut(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	e := c.Seal(c.Hosts...)
+	noisy, url := web(t, c, true)
+	fetch(noisy, url+"/livez", "")
+	ctx, stop := context.WithCancel(t.Context())
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer stop()
+	stall(ctx, noisy, url+api.NodeServicePostBallotProcedure, &senders)
+	stall(ctx, noisy, url+api.NodeServicePostOpeningProcedure, &senders)
+	postAllOnce(t, c, e)
+}
+
+func TestOverloadIsTypedAndSparesOtherConnections(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
+	subscribe := func(records api.RecordServiceClient) error {
+		stream := get(records.StreamFacts(ctx, new(pb.StreamFactsRequest)))
+		stream.Receive()
+		return stream.Err()
+	}
+	greedy := api.NewRecordServiceClient(web(t, c, true))
+	var err error
+	for held := 0; err == nil; held++ {
+		if err = subscribe(greedy); held > 4000 {
+			t.Fatal("subscriptions have no bound")
+		}
+	}
+	if connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Fatalf("got %v", err)
+	}
+	wantRetryTime(t, get(err.(*connect.Error).Details()[0].Value()).(*pb.Refusal)) //nolint:errorlint // the client does not wrap it
+	get(greedy.GetEpoch(ctx, new(pb.GetEpochRequest)))
+	if err := subscribe(api.NewRecordServiceClient(web(t, c, true))); err != nil {
+		t.Errorf("another connection got %v", err)
+	}
+}
+
+func TestOneKeyCannotFillTheLogWithCopies(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
+	opening := c.Hosts[0].Opening(c.Seal(c.Hosts[0]))
+	var copies sync.WaitGroup
+	for range 300 {
+		copies.Go(func() {
+			if _, err := c.Client.At(1).PostOpening(ctx, opening); err != nil && !client.Retryable(err) {
+				t.Error(err)
+			}
+		})
+	}
+	copies.Wait()
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+	batches := map[uint64]int{}
+	for _, item := range get(exportOf(t, c, 1, 1)) {
+		batch, openings := item.GetEntry().GetBatch(), 0
+		for _, command := range batch.GetCommands() {
+			if proto.Equal(command.GetOpening(), opening.GetOpening()) {
+				openings++
+			}
+		}
+		batches[batch.GetNonce()] = openings
+	}
+	logged := 0
+	for _, openings := range batches {
+		logged += openings
+	}
+	if logged < 1 || logged > 4 {
+		t.Errorf("the opening was proposed %d times", logged)
+	}
+}
+
+// FuzzAPI sends any bytes to any method of a keeper in the middle of validation.
+func FuzzAPI(f *testing.F) {
+	c := keepertest.New(f, keepertest.Options{})
+	claim := c.Hosts[0].Claim(c.Epoch())
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts[0])
+	validator := c.Hosts[0].Public()
+	seeds := []struct {
+		path    string
+		request proto.Message
+	}{
+		{api.NodeServicePostClaimProcedure, claim},
+		{api.NodeServicePostOpeningProcedure, c.Hosts[1].Opening(e)},
+		{api.NodeServicePostBallotProcedure, c.Hosts[1].Ballot(e)},
+		{api.NodeServicePostOrderProcedure, &pb.PostOrderRequest{Order: c.Operator.Order(&pb.Order{Id: "a", Epoch: 1, Params: e.GetParams()})}},
+		{api.NodeServiceWatchProcedure, &pb.WatchRequest{Host: validator, WaitMs: -1, AfterRevision: 1 << 63}},
+		{api.NodeServiceGetBriefsProcedure, &pb.GetBriefsRequest{Epoch: 1, Round: 1, Validator: validator, Claims: []uint32{0, 3}}},
+		{api.NodeServiceGetOutputsProcedure, &pb.GetOutputsRequest{Epoch: 1, Claim: 1<<32 - 1}},
+		{api.NodeServiceGetProgressProcedure, &pb.GetProgressRequest{Epoch: 1}},
+		{api.RecordServiceGetEpochProcedure, &pb.GetEpochRequest{Epoch: 1<<64 - 1}},
+		{api.RecordServiceGetAccountProcedure, &pb.GetAccountRequest{Host: "host-1"}},
+		{api.RecordServiceGetVerdictProcedure, &pb.GetVerdictRequest{Epoch: 1, Host: "host-1"}},
+		{api.RecordServiceGetCommitteeProcedure, &pb.GetCommitteeRequest{Host: "host-1", Round: 2}},
+		{api.RecordServiceGetHostProcedure, &pb.GetHostRequest{Host: "host-1"}},
+		{api.RecordServiceListHostsProcedure, &pb.ListHostsRequest{PageSize: 1<<32 - 1}},
+		{api.RecordServiceListHistoryProcedure, &pb.ListHistoryRequest{Host: "host-1", PageToken: "18446744073709551615"}},
+		{api.AdminServiceVouchProcedure, &pb.VouchRequest{Signature: validator}},
+	}
+	for method, seed := range seeds {
+		f.Add(uint8(method), get(proto.Marshal(seed.request)))
+	}
+	client, url := web(f, c, true)
+	f.Fuzz(func(t *testing.T, method uint8, body []byte) {
+		path := seeds[int(method)%len(seeds)].path
+		request := get(http.NewRequestWithContext(t.Context(), http.MethodPost, url+path, bytes.NewReader(body)))
+		request.Header.Set("Content-Type", "application/proto")
+		request.Header.Set("Connect-Timeout-Ms", "100") // cuts long polls short
+		response, err := client.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if text := get(io.ReadAll(response.Body)); response.StatusCode >= 500 && response.StatusCode != http.StatusGatewayTimeout {
+			t.Errorf("%s gives %d %s", path, response.StatusCode, text)
+		}
+	})
+}
