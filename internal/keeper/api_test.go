@@ -296,7 +296,8 @@ func TestGRPCClientsAndReflectionWork(t *testing.T) {
 	}
 	unstated := io.MultiReader(bytes.NewReader(get(proto.Marshal(claim))))
 	response, err := client.Post(url+api.NodeServicePostClaimProcedure, "application/proto", unstated)
-	defer get(response, err).Body.Close()
+	get(0, err)
+	defer response.Body.Close()
 	if text := get(io.ReadAll(response.Body)); !bytes.Contains(text, []byte("larger than configured max 2048")) {
 		t.Errorf("an oversized claim of unstated length gives %s", text)
 	}

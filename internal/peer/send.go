@@ -19,7 +19,7 @@ const warnEvery = time.Minute
 
 // runLane keeps one lane connected until the member is removed.
 func (t *Transport) runLane(m *member, q *queue) {
-	log := t.config.Logger.With("keeper", m.id, "lane", q.kind.protocol)
+	log := t.config.Logger.With("peer", m.id, "lane", q.kind.protocol)
 	var warned time.Time
 	for retry := firstRetry; ; retry = min(2*retry, lastRetry) {
 		conn, err := t.connect(m, q.kind)

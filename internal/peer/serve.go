@@ -78,7 +78,7 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 	for {
 		message, err := readFrame(in, kind.maxMessage)
 		if err != nil || ctx.Err() != nil {
-			t.config.Logger.Debug("peer's lane closed", "keeper", m.id, "lane", kind.protocol, "error", err)
+			t.config.Logger.Debug("peer's lane closed", "peer", m.id, "lane", kind.protocol, "error", err)
 			return
 		}
 		t.config.Deliver(m.id, message)

@@ -79,8 +79,8 @@ func (r *record) newCore(folder disk.FS) *core.Core {
 
 // replay applies the whole record, and calls after with each entry.
 func (r *record) replay(c *core.Core, after func(replica.Entry)) *core.Core {
-	for entry := range r.Entries(0, 1<<63) {
-		get(0, c.Apply(entry))
+	for entry, err := range r.Entries(0, 1<<63) {
+		get(0, c.Apply(get(entry, err)))
 		if after != nil {
 			after(entry)
 		}
@@ -196,8 +196,8 @@ func FuzzLog(f *testing.F) {
 	get(r.replay(r.newCore(stored), nil).Archive(r))
 	f.Fuzz(func(t *testing.T, applied uint8, data []byte) {
 		c, next := r.newCore(stored), r.entries[int(applied)%len(r.entries)]
-		for entry := range r.Entries(0, next.GetIndex()-1) {
-			get(0, c.Apply(entry))
+		for entry, err := range r.Entries(0, next.GetIndex()-1) {
+			get(0, c.Apply(get(entry, err)))
 		}
 		_ = c.Apply(replica.Entry{Index: next.GetIndex(), Stamp: next.GetStamp(), Data: data})
 		restoreErr := c.Restore(r.settled.After().GetIndex(), data)
