@@ -22,6 +22,8 @@ type Result struct {
 	// Checked counts the observations that it judged.
 	Checked    int `json:"checked"`
 	Violations int `json:"violations"`
+	// Unproven counts those of the violations that say too little was observed.
+	Unproven int `json:"unproven"`
 	// Details describes the first few violations.
 	Details []string `json:"-"`
 }
@@ -61,6 +63,7 @@ func (r *Result) broken(epoch uint64, format string, args ...any) {
 
 // unproven records that the history cannot show the promise was kept.
 func (r *Result) unproven(format string, args ...any) {
+	r.Unproven++
 	r.add("too little was observed: ", format, args)
 }
 

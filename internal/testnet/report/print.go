@@ -28,10 +28,12 @@ func Print(w io.Writer, r *Report) {
 	fmt.Fprintln(w, "Promises")
 	for _, p := range r.Promises {
 		state := "kept"
-		if p.Violations > 0 {
-			state = "NOT KEPT"
+		if p.Violations > p.Unproven {
+			state = "BROKEN"
+		} else if p.Unproven > 0 {
+			state = "NOT SHOWN"
 		}
-		fmt.Fprintf(w, "  %s  %-29s %-8s %9d observations\n", p.Promise, p.Name, state, p.Checked)
+		fmt.Fprintf(w, "  %s  %-29s %-9s %9d observations\n", p.Promise, p.Name, state, p.Checked)
 		for _, v := range r.Violations {
 			if v.Promise == p.Promise {
 				fmt.Fprintf(w, "      %s\n", v.Detail)

@@ -51,15 +51,15 @@ func New(h *history.History) *Report {
 			r.Violations = append(r.Violations, Violation{result.Promise, fmt.Sprintf("and %d more", more)})
 		}
 	}
-	names := map[string]bool{}
+	names, cpuUs := map[string]bool{}, int64(0)
 	for _, p := range h.Processes {
 		if p.PlaysHosts {
 			names[p.Name] = true
 			r.HostPeakRSSMB = max(r.HostPeakRSSMB, float64(p.End.GetPeakRssBytes()>>10)/1024)
-			r.HostCPUS += float64(p.End.GetCpuUs()) / 1e6
+			cpuUs += p.End.GetCpuUs()
 		}
 	}
-	r.HostProcesses = len(names)
+	r.HostProcesses, r.HostCPUS = len(names), float64(cpuUs/usPerMs)/1000
 	roles := h.RolesByKey()
 	for _, e := range h.Epochs {
 		if summary, hosts := e.Settled(); summary != nil {

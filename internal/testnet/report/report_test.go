@@ -84,9 +84,17 @@ func TestViolationsArePrintedUnderTheirPromise(t *testing.T) {
 	Print(&text, New(h))
 	_, rest, _ := strings.Cut(text.String(), "P2")
 	under, _, _ := strings.Cut(rest, "P3")
-	for _, want := range []string{"NOT KEPT", "never sent", " more\n"} {
+	for _, want := range []string{"BROKEN", "never sent", " more\n"} {
 		if !strings.Contains(under, want) {
 			t.Errorf("%q is not under P2 in:\n%s", want, &text)
 		}
 	}
+}
+
+func TestAPromiseThatWasNotObservedIsNotCalledBroken(t *testing.T) {
+	h := historytest.New(t)
+	h.Epochs[1].Observers = nil
+	var text strings.Builder
+	Print(&text, New(h))
+	same(t, "not shown, broken", [2]int{strings.Count(text.String(), "NOT SHOWN"), strings.Count(text.String(), "BROKEN")}, [2]int{9, 0})
 }
