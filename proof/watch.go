@@ -26,11 +26,14 @@ type Watcher struct {
 	network *pb.Network
 	// heads holds the largest head that each keeper has shown. Under ID 0 is the one given to Remember.
 	heads map[uint64]Head
+	// behind holds a keeper's last head while that is smaller than its largest,
+	// as it is after a restart or a refill.
+	behind map[uint64]Head
 }
 
 // NewWatcher returns a watcher that has seen nothing.
 func NewWatcher(network *pb.Network) *Watcher {
-	return &Watcher{network: network, heads: map[uint64]Head{}}
+	return &Watcher{network: network, heads: map[uint64]Head{}, behind: map[uint64]Head{}}
 }
 
 // Remember holds keepers to a head from elsewhere, such as an earlier run or a proof.
@@ -59,14 +62,7 @@ func (w *Watcher) Check(ctx context.Context, keeper *pb.Keeper, source Source) (
 	if err != nil {
 		return Head{}, fmt.Errorf("keeper %d: %w: %w", keeper.GetId(), ErrUnproven, err)
 	}
-	// The keeper's own earlier head goes first, as a fork from that names the culprit.
-	earlier := []Head{w.heads[keeper.GetId()]}
-	for _, id := range slices.Sorted(maps.Keys(w.heads)) {
-		if !slices.ContainsFunc(earlier, func(h Head) bool { return h.Tree == w.heads[id].Tree }) {
-			earlier = append(earlier, w.heads[id])
-		}
-	}
-	for _, seen := range earlier {
+	for _, seen := range w.seen(keeper.GetId()) {
 		if seen.N == 0 || seen.N > head.N {
 			continue
 		}
@@ -74,18 +70,34 @@ func (w *Watcher) Check(ctx context.Context, keeper *pb.Keeper, source Source) (
 			return Head{}, fmt.Errorf("keeper %d: %w", keeper.GetId(), err)
 		}
 	}
-	// A keeper that restarts or is refilled is behind itself for a while, and must still reach its old head.
-	if head.N >= earlier[0].N {
-		w.heads[keeper.GetId()] = head
+	if id := keeper.GetId(); head.N < w.heads[id].N {
+		w.behind[id] = head
+	} else {
+		w.heads[id] = head
+		delete(w.behind, id)
 	}
 	return head, nil
+}
+
+// seen lists the distinct heads held. A keeper's own come first, as a fork from those names the culprit.
+func (w *Watcher) seen(keeper uint64) (heads []Head) {
+	for _, id := range append([]uint64{keeper}, slices.Sorted(maps.Keys(w.heads))...) {
+		for _, head := range []Head{w.heads[id], w.behind[id]} {
+			if !slices.ContainsFunc(heads, func(h Head) bool { return h.Tree == head.Tree }) {
+				heads = append(heads, head)
+			}
+		}
+	}
+	return heads
 }
 
 func extends(ctx context.Context, source Source, smaller, larger Head) error {
 	var prefix *pb.Prefix
 	if smaller.N < larger.N {
 		answer, err := source.GetPrefix(ctx, &pb.GetPrefixRequest{Size: uint64(smaller.N), TreeSize: uint64(larger.N)})
-		if err != nil {
+		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+			return fmt.Errorf("%w: it denies the tree that it signed: %w", ErrUnproven, err)
+		} else if err != nil {
 			return err
 		}
 		prefix = answer.GetPrefix()
