@@ -120,15 +120,20 @@ func (h *Host) BallotCommand(b *pb.Ballot) *pb.Command {
 // Cast signs a ballot and posts it.
 func (h *Host) Cast(b *pb.Ballot) ledger.Result { return h.net.Post(h.BallotCommand(b)) }
 
-// Vote has each host cast one ballot on all its open duties, until the epoch settles.
+// Vote has each host vote on all its open duties, in as few ballots as it can, until the epoch settles.
 func (n *Net) Vote(hosts []*Host, round uint32, voter Voter) {
 	n.tb.Helper()
 	for _, h := range hosts {
 		if n.Open().Phase() < pb.Phase_PHASE_VALIDATION {
 			return
 		}
-		if b := h.Draft(round, voter); len(b.GetClaims()) > 0 {
-			n.must(h.Cast(b).Err)
+		all := h.Draft(round, voter)
+		for from := 0; from < len(all.GetClaims()); from += protocol.MaxVotes {
+			to := min(from+protocol.MaxVotes, len(all.GetClaims()))
+			n.must(h.Cast(&pb.Ballot{
+				Epoch: all.GetEpoch(), Round: round, SealId: all.GetSealId(), Seat: all.GetSeat(),
+				Claims: all.GetClaims()[from:to], Choices: all.GetChoices()[from:to], Checks: all.GetChecks()[from:to],
+			}).Err)
 		}
 	}
 }
