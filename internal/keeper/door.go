@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -60,8 +61,34 @@ func addressOf(remote net.Addr) string {
 // visit is what the keeper holds for one request.
 type visit struct {
 	source admit.Source
-	// answerBytes are taken from the lane for answers until the request ends.
-	answerBytes int64
+	lane   *lane
+	// Until the request ends, cost is taken from its lane and answerBytes from the lane for answers.
+	cost, answerBytes int64
+	// unsized is set if the request did not state its length, as gRPC clients need not.
+	unsized bool
+}
+
+// enter takes a request's cost from its lane. A negative length is unknown.
+func (v *visit) enter(length int64) error {
+	if length > v.lane.maxBytes {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "the request has %d bytes, and %s may have %d", length, v.lane.name, v.lane.maxBytes)
+	}
+	if v.unsized = length < 0; v.unsized {
+		length = v.lane.maxBytes
+	}
+	if v.cost = v.lane.cost(length); !v.lane.Take(v.source, v.cost) {
+		return v.lane.overloaded()
+	}
+	return nil
+}
+
+// resize gives back what a request of unknown length turned out not to need.
+func (v *visit) resize(request proto.Message) {
+	if v.unsized {
+		spare := max(v.cost-v.lane.cost(int64(proto.Size(request))), 0)
+		v.lane.Return(v.source, spare)
+		v.cost -= spare
+	}
 }
 
 type visitKey struct{}
@@ -83,33 +110,18 @@ func visitOf(ctx context.Context) *visit {
 func (k *Keeper) door(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		lane, v := k.limits.laneOf(r.URL.Path), &visit{source: visitOf(r.Context()).source}
-		cost, err := enter(lane, v.source, r.ContentLength)
-		if err != nil {
-			k.metrics.turnedAway.WithLabelValues(lane.name).Inc()
+		v := &visit{source: visitOf(r.Context()).source, lane: k.limits.laneOf(r.URL.Path)}
+		if err := v.enter(r.ContentLength); err != nil {
+			k.metrics.turnedAway.WithLabelValues(v.lane.name).Inc()
 			_ = refusals.Write(w, r, k.wireError(err))
 			return
 		}
 		defer func() {
-			lane.Return(v.source, cost)
+			v.lane.Return(v.source, v.cost)
 			if v.answerBytes > 0 {
 				k.limits.answers.Return(v.source, v.answerBytes)
 			}
 		}()
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), visitKey{}, v)))
 	})
-}
-
-// enter takes a request's cost from its lane. A length of -1 is unknown, as with gRPC.
-func enter(lane *lane, source admit.Source, length int64) (cost int64, err error) {
-	if length > lane.maxBytes {
-		return 0, pb.Refuse(pb.Reason_REASON_LIMIT, "the request has %d bytes, and %s may have %d", length, lane.name, lane.maxBytes)
-	}
-	if length < 0 {
-		length = lane.maxBytes
-	}
-	if cost = lane.cost(length); !lane.Take(source, cost) {
-		return 0, lane.overloaded()
-	}
-	return cost, nil
 }

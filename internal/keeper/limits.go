@@ -47,13 +47,13 @@ type lane struct {
 	name string
 	// maxBytes bounds one request, with room for its JSON form.
 	maxBytes int64
-	// overhead is what a request costs besides its body.
-	overhead int64
-	retry    time.Duration
+	// A request costs overhead, and its body growth times over: at least once
+	// decoded and once in a batch, and more where small fields decode to large values.
+	overhead, growth int64
+	retry            time.Duration
 }
 
-// cost counts a body twice, as it is held both decoded and in a batch.
-func (l *lane) cost(bodyBytes int64) int64 { return l.overhead + 2*bodyBytes }
+func (l *lane) cost(bodyBytes int64) int64 { return l.overhead + l.growth*bodyBytes }
 
 func (l *lane) overloaded() error {
 	return overloaded(l.retry, "this keeper holds too many "+l.name+", or too many of this client's")
@@ -95,12 +95,12 @@ func newLimits() *limits {
 		bulk: admit.NewGate(bulkWindow), ballots: admit.NewGate(ballotWindow),
 	}
 	const soon, later = 100 * time.Millisecond, time.Second
-	l.add("ballots", 192*mib, 256*kib, soon, api.NodeServicePostBallotProcedure)
+	l.add("ballots", 192*mib, 128*kib, soon, api.NodeServicePostBallotProcedure).growth = 10
 	l.add("openings", 256*mib, 256*kib, later, api.NodeServicePostOpeningProcedure)
 	l.add("claims", 128*mib, 2*kib, soon, api.NodeServicePostClaimProcedure)
-	l.add("orders", 64*mib, 4*mib, later, api.NodeServicePostOrderProcedure)
+	l.add("orders", 288*mib, 2*mib, later, api.NodeServicePostOrderProcedure).growth = 64
 	l.add("polls", 1536*mib, 64*kib, later, api.NodeServiceWatchProcedure, api.NodeServiceGetBriefsProcedure,
-		api.NodeServiceGetOutputsProcedure, api.NodeServiceGetProgressProcedure)
+		api.NodeServiceGetOutputsProcedure, api.NodeServiceGetProgressProcedure).growth = 4
 	l.add("probes", 128*mib, 2*kib, soon, api.RecordServiceGetStatusProcedure, api.AdminServiceVouchProcedure, livePath, readyPath, metricsPath)
 	l.add("subscriptions", 256*mib, 2*kib, later, api.RecordServiceStreamFactsProcedure).overhead = 128 * kib
 	l.add("exports", 256*mib, 2*kib, 5*later, api.RecordServiceExportProcedure).overhead = 16 * mib
@@ -111,7 +111,7 @@ func newLimits() *limits {
 }
 
 func (l *limits) add(name string, capacity, maxBytes int64, retry time.Duration, paths ...string) *lane {
-	added := &lane{Budget: admit.NewBudget(capacity), name: name, maxBytes: maxBytes, overhead: requestCost, retry: retry}
+	added := &lane{Budget: admit.NewBudget(capacity), name: name, maxBytes: maxBytes, overhead: requestCost, growth: 2, retry: retry}
 	l.lanes = append(l.lanes, added)
 	for _, path := range paths {
 		l.byPath[path] = added

@@ -74,11 +74,13 @@ type interceptor struct{ *Keeper }
 
 func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		v := visitOf(ctx)
+		v.resize(request.Any().(proto.Message))
 		err = i.call(request.Spec(), func() error {
 			if response, err = next(ctx, request); err != nil {
 				return err
 			}
-			return i.holdAnswer(visitOf(ctx), int64(proto.Size(response.Any().(proto.Message))))
+			return i.holdAnswer(v, int64(proto.Size(response.Any().(proto.Message))))
 		})
 		return response, err
 	}

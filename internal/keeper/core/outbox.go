@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -47,6 +48,21 @@ type flight struct {
 	sent   bool
 	sentAt time.Duration
 	sentTo leadership
+	// overdueAt is the commit index when its patience ran out, or 0.
+	overdueAt uint64
+}
+
+// due reports whether the batch should be proposed now. One that is overdue
+// may only be waiting to be applied, and a second copy would delay it further.
+func (f *flight) due(view View) bool {
+	if !f.sent || f.sentTo != (leadership{view.Leader, view.Term}) {
+		return true
+	}
+	if view.Now-f.sentAt < f.patience {
+		return false
+	}
+	f.overdueAt = cmp.Or(f.overdueAt, view.Commit)
+	return view.Applied >= f.overdueAt
 }
 
 // leadership tells one leader's time in office from any other.
@@ -83,10 +99,9 @@ func (o *outbox) flush(view View, propose func([]byte) error) (waiting bool, err
 	if err := o.pack(bulk, view.Now, bulkPatience); err != nil {
 		return false, err
 	}
-	office := leadership{view.Leader, view.Term}
 	for _, f := range o.sweep(view.Now) {
-		if view.Ready() && (!f.sent || f.sentTo != office || view.Now-f.sentAt >= f.patience) {
-			f.sent, f.sentAt, f.sentTo = propose(f.data) == nil, view.Now, office
+		if view.Ready() && f.due(view) {
+			f.sent, f.sentAt, f.sentTo, f.overdueAt = propose(f.data) == nil, view.Now, leadership{view.Leader, view.Term}, 0
 		}
 	}
 	return waiting, nil

@@ -17,7 +17,8 @@ type sender struct {
 	t       *testing.T
 	results []ledger.Result
 	// refusal is what the replica answers.
-	refusal error
+	refusal         error
+	commit, applied uint64
 }
 
 func newSender(t *testing.T) *sender { return &sender{outbox: outbox{keeper: 1}, t: t} }
@@ -29,7 +30,7 @@ func (s *sender) submit(command *pb.Command) {
 // expect flushes under a term's leader, or none for term 0, and checks how many batches are accepted.
 func (s *sender) expect(want int, now time.Duration, term uint64) (batches []*pb.Batch) {
 	s.t.Helper()
-	_, err := s.flush(View{Status: replica.Status{Leader: min(term, 1), Term: term}, Now: now}, func(data []byte) error {
+	_, err := s.flush(View{Status: replica.Status{Leader: min(term, 1), Term: term, Commit: s.commit, Applied: s.applied}, Now: now}, func(data []byte) error {
 		if s.refusal != nil {
 			return s.refusal
 		}
@@ -86,6 +87,16 @@ func TestBatchIsProposedUntilAppliedAndAnsweredOnce(t *testing.T) {
 	if len(s.results) != 2 || !s.results[0].Changes {
 		t.Errorf("the ballot and the tick got %v", s.results)
 	}
+}
+
+func TestBatchIsNotRepeatedWhileItMayOnlyBeUnapplied(t *testing.T) {
+	s := newSender(t)
+	s.submit(aBallot)
+	s.expect(1, 0, 1)
+	s.commit, s.applied = 10, 5
+	s.expect(0, 2*lightPatience, 1)
+	s.commit, s.applied = 20, 10
+	s.expect(1, 3*lightPatience, 1)
 }
 
 func TestBatchThatIsNeverAppliedIsGivenUp(t *testing.T) {
