@@ -51,6 +51,8 @@ type Config struct {
 	// Clock is the wall clock; time.Now if nil.
 	Clock  func() time.Time
 	Logger *slog.Logger
+	// NewReplica makes the replicated log; replica.NewRunner if nil.
+	NewReplica func(replica.Config) (Replica, error)
 }
 
 // Keeper is one record keeper.
@@ -67,7 +69,7 @@ type Keeper struct {
 	// archiving keeps this keeper's own archiving apart from copies from others.
 	archiving sync.Mutex
 	core      *core.Core
-	replica   *replica.Runner
+	replica   Replica
 	peers     *peer.Transport
 	prover    *prover.Prover
 
@@ -143,7 +145,7 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 		return err
 	}
 	k.refresh(0)
-	k.replica, err = replica.NewRunner(replica.Config{
+	k.replica, err = k.config.newReplica(replica.Config{
 		ID: k.ID(), Members: setup.IDs(k.config.Network.GetKeepers()), Log: data.Log, Machine: machine{k},
 		Send:  func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
 		Clock: k.config.Clock, Logger: k.log,

@@ -1,0 +1,30 @@
+package keeper
+
+import (
+	"context"
+
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/replica"
+)
+
+// Replica is the replicated log as a keeper uses it. [replica.Runner] is the
+// real one, and documents each method. bench/ puts another in its place.
+type Replica interface {
+	core.Log
+	Run(ctx context.Context) error
+	Deliver(from uint64, data []byte)
+	Propose(data []byte) error
+	Barrier(ctx context.Context) error
+	Now() int64
+	Status() replica.Status
+	LeaderChanged() <-chan struct{}
+	Vouch(ctx context.Context) error
+	ChangeMembers(ctx context.Context, ids []uint64) error
+}
+
+func (c Config) newReplica(config replica.Config) (Replica, error) {
+	if c.NewReplica != nil {
+		return c.NewReplica(config)
+	}
+	return replica.NewRunner(config)
+}
