@@ -73,6 +73,7 @@ Try, in another terminal:
 
   export ASSAY_NETWORK=%[1]s
   assay status
-  curl --cacert %[2]s --json '{"epoch": 1, "host": "fake-1"}' https://%[4]s/assay.v1.RecordService/GetVerdict
+  assay explain --epoch 1 --host fake-1
+  curl -s --cacert %[2]s --json '{"epoch": 1, "host": "fake-1"}' https://%[4]s/assay.v1.RecordService/GetVerdict
 `, st.Layout.Network(), st.Layout.Authority(), st.Layout.OperatorKey(), st.Network.GetKeepers()[0].GetAddress())
 }

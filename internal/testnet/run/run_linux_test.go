@@ -93,8 +93,8 @@ fault = [
 	if got.HostProcesses != 2 || got.KeeperPeakRSSMB == 0 || got.HostPeakRSSMB == 0 || got.KeeperCPUS == 0 {
 		t.Errorf("usage is missing:\n%s", text)
 	}
-	if info, err := os.Stat(filepath.Join(dir, "exports", "epoch-1")); err != nil || info.Size() == 0 {
-		t.Errorf("no export: %v", err)
+	if out, err := exec.Command(binary, "audit", filepath.Join(dir, "exports", "epoch-1")).CombinedOutput(); err != nil {
+		t.Errorf("the export fails its audit: %v\n%s", err, out)
 	}
 	if left := processes(t, dir); len(left) > 0 {
 		t.Errorf("%d processes are left", len(left))

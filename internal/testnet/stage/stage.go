@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
@@ -60,10 +61,11 @@ func Open(dir string) (*Stage, error) {
 // KeeperArgs returns the arguments that start or restart a keeper. It keeps
 // the openings of all the scenario's epochs, so that each can be exported.
 func (st *Stage) KeeperArgs(id uint64) []string {
-	return []string{
-		"keeper", "--network", st.Layout.Network(), "--keys", string(st.Layout.Keys(id)), "--data", st.Layout.Data(id),
-		"--keep-openings", strconv.FormatUint(st.Scenario.Epochs+1, 10),
+	args := []string{"keeper", "--network", st.Layout.Network(), "--keys", string(st.Layout.Keys(id)), "--data", st.Layout.Data(id)}
+	if epochs := st.Scenario.Epochs; epochs > keeper.DefaultKeepOpenings {
+		args = append(args, "--keep-openings", strconv.FormatUint(epochs, 10))
 	}
+	return args
 }
 
 // SwarmArgs returns the arguments that start or restart a host process.
