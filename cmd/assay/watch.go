@@ -34,8 +34,8 @@ func watchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "watch",
 		Short: "Check that all keepers show one history, which only grows",
-		Long: `Ask every keeper for the head of its tree of facts, again and again, and have each
-prove that its tree starts with all the others seen. Print each larger head.
+		Long: `Ask every keeper in the network file for the head of its tree of facts, again and again,
+and have each prove that its tree starts with all the others seen. Print each larger head.
 
 The exit code is 1 if a keeper shows two histories, or a proof that is not valid.
 Two histories leave evidence, which is printed and which --verify checks offline.`,
@@ -50,6 +50,9 @@ Two histories leave evidence, which is printed and which --verify checks offline
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if *evidence != "" {
 			return w.verify(network, *evidence)
+		}
+		if *every <= 0 {
+			return errors.New("--every must be more than 0")
 		}
 		if w.client, err = network.connect(); err != nil {
 			return err
@@ -87,13 +90,13 @@ func (w *watch) run(ctx context.Context, once bool, every time.Duration) error {
 	}
 }
 
-// round checks every keeper twice, which compares every pair, and prints the largest head.
+// round checks every keeper twice, which compares every pair, and prints the
+// largest head. It does not follow the roster: a keeper that lies could give
+// one that leaves out all who would contradict it.
 func (w *watch) round(ctx context.Context) error {
-	// This brings the roster up to date. If no keeper answers, the checks say so.
-	_, _ = w.client.GetStatus(ctx, new(pb.GetStatusRequest))
 	reached := int64(-1)
 	for pass := range 2 {
-		for _, keeper := range w.client.Keepers() {
+		for _, keeper := range w.client.Network().GetKeepers() {
 			head, err := w.watcher.Check(ctx, keeper, w.client.At(keeper.GetId()))
 			switch {
 			case err == nil:

@@ -42,8 +42,10 @@ func main() {
 	defer stop()
 	var facts atomic.Uint64
 	go func() {
-		for fact := range c.Facts(ctx, 0) {
-			facts.Store(max(facts.Load(), fact.GetSeq()+1))
+		for fact, err := range c.Facts(ctx, 0) {
+			if err == nil {
+				facts.Store(fact.GetSeq() + 1)
+			}
 		}
 	}()
 	var mu sync.Mutex

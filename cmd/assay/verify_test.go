@@ -1,0 +1,92 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func fileHolding(t *testing.T, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestAnOutsiderChecksAnEpochFromEndToEnd(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts...)
+	expectOn(t, c, verdictCommand(), exitBadInput, "", "--host", "host-0")
+	posted, err := c.Client.PostBallot(t.Context(), c.Hosts[0].Ballot(e))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Vote(e, c.Hosts[1:]...)
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+
+	expectOn(t, c, explainCommand(), 0, `4 validators voted valid: "host-`, "--epoch", "1", "--host", "host-0")
+	expectOn(t, c, explainCommand(), exitBadInput, "", "--epoch", "1", "--host", "nobody")
+	proven := expectOn(t, c, verdictCommand(), 0, "OUTCOME_PASSED", "--epoch", "1", "--host", "host-0", "--json")
+	folder, pruned := t.TempDir(), filepath.Join(t.TempDir(), "pruned")
+	export := filepath.Join(folder, "epoch-1")
+	expectOn(t, c, exportCommand(), 0, "Wrote", "--epoch", "1", "--out", export)
+	expectOn(t, c, exportCommand(), 0, "Wrote", "--epoch", "1", "--out", pruned, "--without-openings")
+	for id := range uint64(3) {
+		c.Stop(id + 1)
+	}
+
+	expectOn(t, c, verdictCommand(), 0, "Verdict: passed", "--verify", fileHolding(t, proven))
+	expectOn(t, c, verdictCommand(), exitBadAnswer, "", "--verify", fileHolding(t, strings.Replace(proven, "PASSED", "FAILED", 1)))
+	expectOn(t, c, verdictCommand(), exitBadInput, "", "--verify", export)
+	receipt := fileHolding(t, protojson.Format(posted.GetReceipt()))
+	if out := expectOn(t, c, auditCommand(), 0, "1 receipts and 2 proven facts", folder, "--receipt", receipt, "--proof", fileHolding(t, proven)); strings.Contains(out, "Not checked") {
+		t.Errorf("it leaves something unchecked:\n%s", out)
+	}
+	expectOn(t, c, auditCommand(), exitBadInput, "", export, "--receipt", fileHolding(t, ""))
+	expectOn(t, c, auditCommand(), exitBadInput, "", pruned)
+	expectOn(t, c, auditCommand(), 0, "false ruling there would go unnoticed", pruned, "--without-openings")
+	whole, err := os.ReadFile(export)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectOn(t, c, auditCommand(), exitBadAnswer, `"detail": "item`, fileHolding(t, string(whole[:len(whole)-1])), "--json")
+}
+
+func TestWatchLeavesEvidenceOfASecondHistory(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Play()
+	state := filepath.Join(t.TempDir(), "head")
+	expectOn(t, c, watchCommand(), 0, "One history of 5 facts", "--once", "--state", state)
+	c.Play()
+	expectOn(t, c, watchCommand(), 0, "One history of 10 facts", "--once", "--state", state)
+
+	identity, err := c.Layout.Keys(1).Identity(c.Network)
+	if err != nil {
+		t.Fatal(err)
+	}
+	signed := func(size int64) string {
+		head, err := proof.SignHead(proof.Text(protocol.NetworkID(c.Network), tlog.Tree{N: size}), 1, identity.Signing)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return fileHolding(t, head)
+	}
+	evidence := expectOn(t, c, watchCommand(), exitBadAnswer, "smaller", "--once", "--state", signed(7))
+	expectOn(t, c, watchCommand(), 0, "keeper 1 signed a tree of 7 facts", "--verify", fileHolding(t, evidence))
+	expectOn(t, c, watchCommand(), exitUnavailable, "", "--once", "--state", signed(11))
+	expectOn(t, c, watchCommand(), exitBadInput, "", "--once", "--state", fileHolding(t, "some notes"))
+}
