@@ -32,8 +32,9 @@ const (
 // cluster is the keepers and host processes of a run, and the links between them.
 type cluster struct {
 	*stage.Stage
-	binary string
-	fail   func(error) // ends the run
+	binary        string
+	keeperCommand []string
+	fail          func(error) // ends the run
 
 	keepers, hosts []*fault.Member
 }
@@ -91,7 +92,11 @@ func (c *cluster) start(ctx context.Context, m *fault.Member, name string, args 
 		}
 		args = append(args, routes...)
 	}
-	m.Node, err = process.StartNode(name, c.spec(name, args, nice), c.fail)
+	spec := c.spec(name, args, nice)
+	if !isHost && len(c.keeperCommand) > 0 {
+		spec.Binary, spec.Args = c.keeperCommand[0], slices.Concat(c.keeperCommand[1:], args)
+	}
+	m.Node, err = process.StartNode(name, spec, c.fail)
 	return err
 }
 

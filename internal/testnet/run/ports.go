@@ -19,7 +19,7 @@ type ports []io.Closer
 func (p *ports) reserve(addresses ...*string) (err error) {
 	for _, address := range addresses {
 		var reservation io.Closer
-		if *address, reservation, err = reservePort(); err != nil {
+		if *address, reservation, err = ReservePort(); err != nil {
 			return err
 		}
 		*p = append(*p, reservation)
@@ -33,9 +33,9 @@ func (p *ports) release() {
 	}
 }
 
-// reservePort returns a free loopback address. It holds the UDP port of the
+// ReservePort returns a free loopback address. It holds the UDP port of the
 // same number, which tells other runs on the machine to choose another.
-func reservePort() (address string, reservation io.Closer, err error) {
+func ReservePort() (address string, reservation io.Closer, err error) {
 	const tries = 200
 	for range tries {
 		address = fmt.Sprintf("127.0.0.1:%d", lowestPort+rand.IntN(highestPort-lowestPort+1))

@@ -28,6 +28,8 @@ type Config struct {
 	Scenario *scenario.Scenario
 	// Binary is the path of the assay program.
 	Binary string
+	// Keeper, if set, is a program and its first arguments that keepers run in place of Binary.
+	Keeper []string
 	// Dir keeps the run's files and gets each epoch's export. Without it, a
 	// temporary folder is used, and is kept only if the run goes wrong.
 	Dir      string
@@ -78,7 +80,7 @@ func Play(ctx context.Context, config Config) (result *report.Report, err error)
 }
 
 func (r *runner) prepare(dir string) (err error) {
-	r.binary = r.Binary
+	r.binary, r.keeperCommand = r.Binary, r.Keeper
 	addresses := make([]setup.Addresses, r.Scenario.Keepers)
 	for i := range addresses {
 		if err := r.ports.reserve(&addresses[i].API, &addresses[i].Peer); err != nil {
