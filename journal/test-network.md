@@ -1,0 +1,84 @@
+# The test network: what the runner must not distort
+
+`assay run` puts five keepers, thousands of hosts and the fault machinery on one machine, and its
+figures are the project's headline. So each part of the runner was judged by how much it changes what
+it measures.
+
+The runs below are `kestrel.toml` with the work phase cut to 6 s, on a 32-core machine that other jobs
+kept at a load average of 33 to 80. There are two runs of each, so read the direction and not the digits.
+
+## Links: proxies, and only when a scenario needs them
+
+Partitions, delay and loss need something in the path. Network namespaces with `tc netem` would be
+the real thing, but need root and Linux, so they were not built. A switch inside the keeper that drops
+messages would test code that production never runs. That left TCP proxies in the runner, one for each
+ordered pair of processes, and the question of whether they could simply always be there.
+
+| links | runner's CPU | honest p99 | ballot acknowledged, p99 |
+| --- | --- | --- | --- |
+| direct | 1.3 s, 2.7 s | 1.30 s, 1.58 s | 691 ms, 835 ms |
+| all proxied (`keeper_delay` and `host_delay` of `"1ns"`) | 9.5 s, 11.3 s | 1.79 s, 1.69 s | 1,009 ms, 1,019 ms |
+
+Proxies that do nothing cost about 8 core-seconds, where all five keepers use 36 to 41. So keepers' links
+are proxied only if a fault or condition touches them, and likewise hosts' links.
+
+A cut link holds data and stays silent. Closing the connection would be easier, but a reset tells both
+ends at once, which is the easy case. The difference shows. With one keeper out from the seal on (200
+hosts, four runs each: leader or follower, 20 ms before or 60 ms after the seal):
+
+| the keeper is | honest p99 |
+| --- | --- |
+| killed, so its connections are reset | 0.7 to 1.4 s |
+| partitioned, and can tell hosts so | 1.6 to 2.8 s |
+| paused, so hosts must time out | 1.8 to 3.5 s |
+
+A proxy cannot drop a TCP segment, so loss is a 200 ms stall of the stream. It leaves out the shrinking
+of the congestion window, and so is kinder to bulk transfers than a real lossy link.
+
+## Hosts run below keepers
+
+Real keepers have their own machines. On a shared one, the kernel gives 16 busy swarms three times the
+share of 5 keepers. Confined to 2 cores (which other jobs also used), with only the constant `hostNice` changed:
+
+| hosts at | leaders | honest p99 | ballot acknowledged, p50 | honest claims lost |
+| --- | --- | --- | --- | --- |
+| nice 0 | 1, 4 | 26.1 s, 51.1 s | 5,758 ms, 43,781 ms | none; 386 abandoned |
+| nice 10 | 1, 1 | 17.1 s, 18.2 s | 352 ms, 364 ms | none; over 1,000 missed the seal |
+
+Nice 10 is kept: the record stays stable, and the shortage falls on the hosts. It is not free. In the
+second run the hosts got too little of the shortened work phase, and only 2,954 of 4,000 were sealed.
+The scenario takes about 54 core-seconds there, so 2 shared cores are too few for it either way.
+
+Priority on Linux belongs to a thread, and setting it after the start would miss threads that the child
+already has. The runner lowers a thread of its own and starts the child from it. The same thread then
+waits for the child, because the parent-death signal fires when the starting *thread* ends.
+
+## Peak memory comes from /proc
+
+The obvious source, `ru_maxrss` from `wait`, starts at the parent's size: `/bin/true`, started by a Go
+program that holds 500 MiB, reports 503 MiB. Against a target of 30 MB a host, that would have measured
+the runner. It reads `VmHWM` just before it ends a process, and a test holds ballast to keep it so.
+
+## The readers are not free
+
+The observer's readers ask keepers for quorum reads throughout, and the runner polls each keeper's
+status ten times a second. In a 31 s run with no claims at all, the keepers used 38 core-seconds, and the
+leader's profile was mostly peer messages and scheduler wake-ups. `keeper_cpu_s` includes this, so
+subtract a run with every host `offline` before dividing it by the number of hosts.
+
+## Ports
+
+Asking the kernel for a free port gives one from the range of outgoing connections. While a killed keeper
+is down, any host's connection could take it, and the restart would fail for a reason that is not the
+keeper's. Keepers' ports come from below that range, and the runner holds the UDP port of the same number
+so that parallel runs avoid each other. This was designed in, not found by a failure.
+
+## Random schedules
+
+Faults placed evenly over an epoch would mostly hit an idle network, since nearly all traffic falls in the
+second after the seal. The generator puts two fifths of its general faults within 400 ms of the seal, a fifth
+near the deadline, and every disk fault in the second after the seal. It leaves out what the promises do
+not cover: faults that never end, wrong clocks on a majority, and a wipe among three keepers.
+
+`assay soak --runs 100 --parallel 4` passed 100 of 100 schedules, with 555 faults, at nice 19 on the busy
+machine. It found no bug, which also means that it has not yet shown that it can find one.
