@@ -1,0 +1,32 @@
+// Package checks times the puzzle work of checking claims, with no network.
+package checks
+
+import (
+	"math"
+	"time"
+
+	"kestrelgrid.example/assay/puzzle"
+)
+
+const (
+	timingRounds = 20
+	minRound     = 20 * time.Millisecond
+)
+
+// SampleSeconds returns how long one core takes for one sample, by the path
+// that validators use. It takes the best of several rounds, because other work
+// on the machine can only slow a round down.
+func SampleSeconds(p puzzle.Puzzle) float64 {
+	picks := puzzle.Pick(nil, nil, puzzle.MaxScore)
+	best := math.Inf(1)
+	for range timingRounds {
+		samples, start := 0, time.Now()
+		for time.Since(start) < minRound {
+			for range puzzle.Recompute(p, puzzle.Job{}, picks[:]) {
+				samples++
+			}
+		}
+		best = min(best, time.Since(start).Seconds()/float64(samples))
+	}
+	return best
+}
