@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -65,7 +66,8 @@ func playOne(ctx context.Context, config Config, seed int64) (Result, error) {
 		return result, err
 	}
 	var progress strings.Builder
-	result.Failure = judge(run.Play(ctx, run.Config{Scenario: s, Binary: config.Binary, Dir: dir, Progress: &progress}))
+	figures, err := run.Play(ctx, run.Config{Scenario: s, Binary: config.Binary, Dir: dir, Progress: &progress})
+	result.Failure = judge(s, figures, err)
 	if result.Failure == "" || ctx.Err() != nil {
 		os.RemoveAll(dir)
 		return result, context.Cause(ctx)
@@ -75,7 +77,7 @@ func playOne(ctx context.Context, config Config, seed int64) (Result, error) {
 }
 
 // judge returns the first thing that is wrong with a run, or nothing.
-func judge(r *report.Report, err error) string {
+func judge(s *scenario.Scenario, r *report.Report, err error) string {
 	switch {
 	case err != nil:
 		return err.Error()
@@ -86,6 +88,11 @@ func judge(r *report.Report, err error) string {
 		lost := e.Honest.Claims - e.Honest.Passed - e.Honest.Upheld
 		if lost > 0 || e.HonestHostsPunished > 0 {
 			return fmt.Sprintf("epoch %d: %d honest claims were not accepted, and %d honest hosts were punished", e.Epoch, lost, e.HonestHostsPunished)
+		}
+		// A host may miss a seal through its own outage, but never through the keepers'.
+		hitsHosts := func(f scenario.Fault) bool { return f.Epoch <= e.Epoch && f.Target.Kind == scenario.HostShare }
+		if e.HonestHostsWithoutClaim > 0 && !slices.ContainsFunc(s.Faults, hitsHosts) {
+			return fmt.Sprintf("epoch %d: %d honest hosts have no claim in the seal", e.Epoch, e.HonestHostsWithoutClaim)
 		}
 	}
 	return ""

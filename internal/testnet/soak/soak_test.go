@@ -8,18 +8,21 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/testnet/report"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
 )
 
 func TestOnlyACleanRunPasses(t *testing.T) {
+	calm := new(scenario.Scenario)
 	epoch := func(e report.Epoch) *report.Report { return &report.Report{Epochs: []report.Epoch{e}} }
-	if got := judge(epoch(report.Epoch{Honest: report.Claims{Claims: 3, Passed: 2, Upheld: 1}}), nil); got != "" {
+	if got := judge(calm, epoch(report.Epoch{Honest: report.Claims{Claims: 3, Passed: 2, Upheld: 1}}), nil); got != "" {
 		t.Errorf("a clean run failed: %s", got)
 	}
 	for want, got := range map[string]string{
-		"stalled":         judge(nil, errors.New("stalled")),
-		"P4: it changed":  judge(&report.Report{Violations: []report.Violation{{Promise: "P4", Detail: "it changed"}}}, nil),
-		"1 honest claims": judge(epoch(report.Epoch{Honest: report.Claims{Claims: 3, Passed: 2, Abandoned: 1}}), nil),
-		"2 honest hosts":  judge(epoch(report.Epoch{HonestHostsPunished: 2}), nil),
+		"stalled":         judge(calm, nil, errors.New("stalled")),
+		"P4: it changed":  judge(calm, &report.Report{Violations: []report.Violation{{Promise: "P4", Detail: "it changed"}}}, nil),
+		"1 honest claims": judge(calm, epoch(report.Epoch{Honest: report.Claims{Claims: 3, Passed: 2, Abandoned: 1}}), nil),
+		"have no claim":   judge(calm, epoch(report.Epoch{HonestHostsWithoutClaim: 1}), nil),
+		"2 honest hosts":  judge(calm, epoch(report.Epoch{HonestHostsPunished: 2}), nil),
 	} {
 		if !strings.Contains(got, want) {
 			t.Errorf("want %q in %q", want, got)
