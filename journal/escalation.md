@@ -42,7 +42,7 @@ Keepers' samples include the spot checks, 8 a claim. At 100,000 hosts those take
 
 So 512 is the default. It costs nothing in an epoch with no silence.
 
-We expected uneven weights to pull the undecided count well below the binomial 852 (standard deviation 26), since the draw is stratified. They did not: the five runs gave 831 to 870. With equal weights it was 870 and the committee resolved 94.1% (measured with the fee at 100, which gives other seeds).
+We expected uneven weights to pull the undecided count well below the binomial 852 (standard deviation 26), since the draw is stratified. They did not: the five runs gave 831 to 870. With equal weights it was 869, and the committee resolved 95.2%.
 
 ## Calling it at the midpoint
 
@@ -64,6 +64,6 @@ Re-running from the moment of the call would race the committee and spend the "n
 
 ## Nothing piles up
 
-An epoch settles only when every claim is closed, so none is carried over. Over 200 epochs of 20 hosts at 30% silent, the heap of the rules and their harness was 541,712 bytes after 20 epochs and 542,192 after 200. This covers the rules, not a whole keeper process. A cartel that abstains on all others' claims held exactly its 33, 45 or 49.9% of the weight in each of 50 epochs, and over 1,000 it earned a quarter of honest play.
+An epoch settles only when every claim is closed, so none is carried over. Over 200 epochs of 20 hosts at 30% silent, the heap of the rules and their harness was 1,047,944 bytes after 20 epochs and 1,055,272 after 200. This covers the rules, not a whole keeper process. A cartel that abstains on all others' claims held exactly its 33, 45 or 49.9% of the weight in each of 50 epochs, and over 1,000 it earned a quarter of honest play.
 
 The worst case is everyone silent: keepers re-run every claim, which at 100,000 hosts is 29 minutes (4.4 with AVX-512). The epoch still settles, late.

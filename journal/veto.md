@@ -27,13 +27,13 @@ The rules had a test for each fault that we knew of, and all passed. We then rea
 | --- | --- | --- | --- |
 | The roster shrinks until every keeper left has ruled on a dispute. | Nobody may rule, and the epoch never settles. | reading, then the property test | A new roster starts unfinished disputes afresh. |
 | Tasks handed out before a roster change are not handed out again. | New keepers never hear of them, and the epoch never settles. | the keepers' simulation | The same order hands every task out again. |
-| The roster shrinks to one, and the word of a faulty keeper that has left now counts as enough. | An honest host loses its bond. | the property test | As the first. |
+| The roster shrinks to one, and the word of a faulty keeper that has left now counts as enough. | An honest host loses its bond. | reading, then the property test | As the first. |
 | Of two keepers, one finds a sample wrong and the other says right. The first ruling is dropped so that it can be run again, but with no accuser nothing waits for that. | A false claim that a keeper had caught passes. | reading | The dispute remembers the finding, and waits until two keepers agree. |
 | A ballot is logged if any one vote counts. | Each duty can carry 4,095 junk votes, which hold 16 KB of a keeper's memory for the epoch. | reading | Refused votes may outnumber a validator's counted ones by 4,096. After that only clean ballots are logged. |
 
 `economics.md` has two more, about places in a full list of claims.
 
-Before the fixes, 205 of 1,000 seeds failed: 85 never settled, and the rest punished an honest host or ruled a true claim false. After them all 1,000 pass, over 21,830 claims. Changing the roster far more often than any operator would is what made these common.
+Before the fixes, 205 of 1,000 seeds failed: 84 never settled, and the rest punished an honest host or ruled a true claim false. After them all 1,000 pass, over 21,796 claims. Changing the roster far more often than any operator would is what made these common.
 
     go test ./internal/ledger -run RulesHold -seeds 1000
 
