@@ -75,7 +75,9 @@ own factor. That figure is worked out from the struct's size, not measured.
 Only posts that would change the state are proposed, which leaves three ways to inflate the log, all closed:
 
 - *Copies in flight.* Until the first copy of an opening is applied, every copy looks new. A key may
-  have 4 posts (16 ballots) under way, and they stay counted if the client hangs up.
+  have 4 posts (16 ballots) under way, and they stay counted if the client hangs up. The quota alone
+  was not enough: copies that had been previewed and were waiting for a core would follow, four at a time.
+  So a post is previewed again just before it is proposed.
 - *Padding.* Protobuf keeps unknown fields, and no signature covers them. The API's codec drops them.
 - *The keeper's own retries.* A batch that is not seen in time is proposed again. On a keeper whose apply
   loop lags, that would add load when it hurts most, so it first applies all that was committed by then.

@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,6 +53,18 @@ type post struct {
 // majority has made durable: either the command's own, or a quorum read.
 func (k *Keeper) post(ctx context.Context, signer []byte, command *pb.Command) (ledger.Result, error) {
 	p := &post{command: command, signer: signer, source: visitOf(ctx).source, size: int64(proto.Size(command))}
+	for {
+		if result, err := k.attempt(ctx, p); !errors.Is(err, errOvertaken) {
+			return result, err
+		}
+	}
+}
+
+// errOvertaken means that a post ceased to count while it waited its turn,
+// as all copies of one do when the first is applied.
+var errOvertaken = errors.New("the post was overtaken")
+
+func (k *Keeper) attempt(ctx context.Context, p *post) (ledger.Result, error) {
 	preview, err := k.preview(ctx, p)
 	if err = cmp.Or(err, preview.Err); err != nil {
 		return preview, err
@@ -127,11 +140,19 @@ func (k *Keeper) commit(ctx context.Context, p *post, verified ledger.Verified) 
 		k.limits.underWay.Return(who)
 		return ledger.Result{}, err
 	}
-	var result ledger.Result
-	size, applied := p.size, make(chan struct{})
-	k.core.Submit(verified, func(r ledger.Result) {
+	size := p.size // so that the command itself need not be kept
+	release := func() {
 		window.Leave(size)
 		k.limits.underWay.Return(who)
+	}
+	if !k.core.Preview(p.command).Changes {
+		release()
+		return ledger.Result{}, errOvertaken
+	}
+	var result ledger.Result
+	applied := make(chan struct{})
+	k.core.Submit(verified, func(r ledger.Result) {
+		release()
 		result = r
 		close(applied)
 	})

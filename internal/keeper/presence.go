@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/core"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // leaderGrace is how long requests go on waiting once the leader is lost. Most
@@ -35,7 +36,8 @@ func (p *presence) begin() {
 func (p *presence) current() context.Context { return *p.spell.Load() }
 
 // watchLeader puts the keeper in service once a quorum read shows that it has
-// caught up, and takes it out when it has had no leader for leaderGrace.
+// caught up, and takes it out when it has had no leader for leaderGrace, or
+// hears too few keepers to elect one.
 func (k *Keeper) watchLeader(ctx context.Context) error {
 	defer func() { k.presence.end() }()
 	var lastReady time.Duration
@@ -49,7 +51,7 @@ func (k *Keeper) watchLeader(ctx context.Context) error {
 		case !serving && view.Ready() && k.replica.Barrier(ctx) == nil:
 			k.presence.begin()
 			k.log.Info("serving", "leader", view.Leader)
-		case serving && view.Now-lastReady > leaderGrace:
+		case serving && (view.Now-lastReady > leaderGrace || !view.Ready() && len(view.Live) < protocol.Majority(len(view.Members))):
 			k.presence.end()
 			k.log.Warn("out of service", "waiting", view.Waiting)
 		}

@@ -221,7 +221,7 @@ func hangUp(listener net.Listener) {
 func (c *Cluster) Until(what string, holds func() bool) {
 	c.t.Helper()
 	giveUp := time.After(patience)
-	for poll := time.Tick(2 * time.Millisecond); !holds(); <-poll {
+	for poll := time.Tick(10 * time.Millisecond); !holds(); <-poll {
 		select {
 		case <-giveUp:
 			c.t.Fatalf("gave up waiting until %s", what)
