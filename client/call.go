@@ -32,10 +32,8 @@ func Retryable(err error) bool {
 // not return together, and on top of that for as long as refusal asks.
 func Pause(ctx context.Context, d time.Duration, refusal error) error {
 	d = d/2 + rand.N(d/2+1)
-	if r, ok := errors.AsType[*pb.Refusal](refusal); ok {
-		asked := time.Duration(min(max(r.GetRetryAfterMs(), 0), attemptLimit.Milliseconds())) * time.Millisecond
-		d += asked + rand.N(asked/2+1)
-	}
+	asked := retryAfter(refusal)
+	d += asked + rand.N(asked/2+1)
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {
@@ -44,6 +42,21 @@ func Pause(ctx context.Context, d time.Duration, refusal error) error {
 	case <-timer.C:
 		return nil
 	}
+}
+
+func retryAfter(err error) time.Duration {
+	refusal, _ := errors.AsType[*pb.Refusal](err)
+	return time.Duration(min(max(refusal.GetRetryAfterMs(), 0), attemptLimit.Milliseconds())) * time.Millisecond
+}
+
+// nextPause doubles a pause. While overload lasts it grows to several times
+// what the keeper asks, or refused requests would use up what capacity there is.
+func nextPause(pause time.Duration, err error) time.Duration {
+	if pb.ReasonOf(err) != pb.Reason_REASON_OVERLOADED {
+		return min(2*pause, longestPause)
+	}
+	asked := retryAfter(err)
+	return min(2*max(pause, asked), max(4*asked, longestPause))
 }
 
 // failover runs try on one keeper after another until it gives a final answer
@@ -59,7 +72,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 	}
 	var giveUp time.Time
 	var err error
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+	for pause := firstPause; ; pause = nextPause(pause, err) {
 		afresh := pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE
 		for _, e := range c.cluster.members.Load().route(c.options.Spread, afresh) {
 			var progress bool

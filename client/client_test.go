@@ -288,3 +288,15 @@ func TestConnectionThatLosesEverythingIsReplaced(t *testing.T) {
 		t.Errorf("%d connections: %v", dials.Load(), err)
 	}
 }
+
+func TestPauseGrowsFurtherUnderOverloadThanInAnElection(t *testing.T) {
+	for reason, want := range map[pb.Reason]time.Duration{pb.Reason_REASON_OVERLOADED: 4 * time.Second, pb.Reason_REASON_UNAVAILABLE: longestPause} {
+		pause := firstPause
+		for range 5 {
+			pause = nextPause(pause, &pb.Refusal{Reason: reason, RetryAfterMs: 1000})
+		}
+		if pause != want {
+			t.Errorf("after five refusals as %v the pause is %v, want %v", reason, pause, want)
+		}
+	}
+}

@@ -222,3 +222,22 @@ func TestStatusSaysWhenARestartIsSafe(t *testing.T) {
 		}
 	})
 }
+
+func TestOpeningsTakeTurnsOnlyInALargeEpochAndEndBeforeTheMidpoint(t *testing.T) {
+	for _, c := range []struct {
+		claims, index    uint32
+		windowMs, wantMs int64
+	}{
+		{14_000, 13_999, 600_000, 0},
+		{100_000, 16_384, 600_000, 0},
+		{100_000, 21_384, 600_000, 999},
+		{100_000, 99_999, 600_000, 16_722},
+		{100_000, 99_999, 6_000, 999},
+		{100_000, 1 << 31, 6_000, 1000},
+	} {
+		e := &pb.Epoch{Seal: &pb.Seal{Claims: c.claims}, Params: &pb.Params{ValidationMs: c.windowMs}}
+		if got := openingDelayMs(e, c.index); got != c.wantMs {
+			t.Errorf("%+v: waits %d ms", c, got)
+		}
+	}
+}

@@ -51,11 +51,11 @@ func (v *validator) startFetch(l *lane) {
 	l.fetching = min(len(l.pending), maxBriefs)
 	batch := slices.Clone(l.pending[:l.fetching])
 	l.pending = l.pending[l.fetching:]
-	more := len(l.pending) > 0
-	v.host.running.Go(func() { v.fetch(l, batch, more) })
+	batches := 1 + (len(l.pending)+maxBriefs-1)/maxBriefs
+	v.host.running.Go(func() { v.fetch(l, batch, batches) })
 }
 
-func (v *validator) fetch(l *lane, batch []committee.Duty, more bool) {
+func (v *validator) fetch(l *lane, batch []committee.Duty, batches int) {
 	slices.SortFunc(batch, func(a, b committee.Duty) int { return cmp.Compare(a.Claim, b.Claim) })
 	request := &pb.GetBriefsRequest{
 		Epoch: v.seal.GetEpoch(), Round: l.round, Validator: v.host.signer.Public(), Claims: make([]uint32, len(batch)),
@@ -65,7 +65,7 @@ func (v *validator) fetch(l *lane, batch []committee.Duty, more bool) {
 	}
 	var got delivery
 	err := v.persist(v.ctx, "fetch briefs", func() error {
-		request.LingerMs, request.WaitMs = v.patience(l, more)
+		request.LingerMs, request.WaitMs = v.patience(l, int64(batches))
 		response, err := v.host.config.API.GetBriefs(v.ctx, request)
 		if err == nil {
 			got, err = unpack(l, batch, response)
@@ -94,18 +94,20 @@ func (v *validator) fetch(l *lane, batch []committee.Duty, more bool) {
 // answer leads to a ballot, which costs more than many cheap checks, so it
 // pays to linger for about as long as the openings take to come in. That grows
 // with the time since the seed, so stragglers cause few further requests.
-func (v *validator) patience(l *lane, more bool) (lingerMs, waitMs int64) {
+// A lane that needs several batches shares the time out between them.
+func (v *validator) patience(l *lane, batches int64) (lingerMs, waitMs int64) {
 	const baseMs, claimsPerMs, longestLingerMs = 100, 50, 10_000
-	now := v.host.view.Load()
+	now, window := v.host.view.Load(), v.params().GetValidationMs()
 	elapsed := now.clock.now() - now.epoch.GetSeedAt()
-	lingerMs = max(baseMs+int64(v.seal.GetKnownClaims())/claimsPerMs, elapsed/2)
+	claims := v.seal.GetKnownClaims()
 	if l == &v.lanes[newcomerLane] {
-		lingerMs = max(lingerMs, baseMs+int64(v.seal.GetClaims())/claimsPerMs)
+		claims = v.seal.GetClaims()
 	}
-	window := v.params().GetValidationMs()
+	lingerMs = max(baseMs+int64(claims)/claimsPerMs, openingDelayMs(now.epoch, claims)/2, elapsed/2)
 	lingerMs = min(lingerMs, window/16, longestLingerMs)
-	if more { // the lane's other claims may be opened already
-		return baseMs, max(baseMs, lingerMs/8)
+	if batches > 1 {
+		share := max(lingerMs/batches, baseMs)
+		return share, share
 	}
 	return lingerMs, min(max(elapsed, 2*lingerMs, shortestPollMs/2), max(window/8, shortestPollMs/2), longestPollMs)
 }

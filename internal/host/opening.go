@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"context"
+	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -26,6 +27,13 @@ func (c *claimant) open() {
 	tree := c.sealedTree(v.standing)
 	if tree == nil {
 		return
+	}
+	if delay := openingDelayMs(v.epoch, v.standing.GetClaimIndex()); delay > 0 {
+		select {
+		case <-time.After(millis(min(v.epoch.GetSeedAt()+delay-v.clock.now(), delay))):
+		case <-c.ctx.Done():
+			return
+		}
 	}
 	var request *pb.PostOpeningRequest
 	err := c.persist(c.ctx, "open the claim", func() error {

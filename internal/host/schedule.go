@@ -35,6 +35,20 @@ func lastPost(e *pb.Epoch, previous time.Duration) int64 {
 	return e.GetSealAt() - min(margin, length/4)
 }
 
+// openingDelayMs returns how long after the seed the claim with an index is
+// opened. Keepers queue a burst, but refuse what they cannot hold, and a
+// refused opening is uploaded again. So in a large epoch hosts take turns, at
+// about the rate that keepers take them, and all well before the midpoint.
+func openingDelayMs(e *pb.Epoch, index uint32) int64 {
+	const burst, openingsPerMs = 16_384, 5
+	late := int64(e.GetSeal().GetClaims()) - burst
+	if late <= 0 || index <= burst {
+		return 0
+	}
+	spread := min(late/openingsPerMs, e.GetParams().GetValidationMs()/6)
+	return spread * min(int64(index)-burst, late) / late
+}
+
 // funds returns what a host can stake on a claim in the open epoch.
 func funds(account *pb.Account) uint64 { return account.GetBalance() + account.GetStaked() }
 
