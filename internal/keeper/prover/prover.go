@@ -28,8 +28,8 @@ const (
 	// growPause is how often Run looks for new facts.
 	growPause = time.Second
 	// restFactor is how much longer the prover rests after a client's request
-	// than it worked on it. So all clients together get a quarter of one core.
-	restFactor = 3
+	// than it worked on it. So all clients together get 5% of one core.
+	restFactor = 19
 )
 
 // Record is a keeper's own copy of the record.
