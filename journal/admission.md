@@ -15,7 +15,8 @@ from the honest hosts' own address.
 
 `experiments/admission` runs a lone keeper with `GOMAXPROCS=2`. A noisy client keeps 4,000 forged claims
 in flight over 8 connections and ignores retry times. Honest claims come one at a time on a ninth
-connection from the same address, for 3 s. Each losing option is a patch in that folder.
+connection from the same address, for 3 s. Each losing option is a patch in that folder, against
+the commit that added it.
 
     go build -o assay ./cmd/assay
     GOMAXPROCS=10 go run ./experiments/admission -connections 8 -streams 4000 -for 3s ./assay
@@ -84,3 +85,20 @@ Only posts that would change the state are proposed, which leaves three ways to 
 
 Ballots have their own window in the log. With one window and a priority, a ballot would wait for an
 opening to commit before being proposed at all. That choice is by reasoning; it was not measured both ways.
+
+## Overload by honest hosts
+
+A first run of `growth.toml`, with all 100,000 hosts and five keepers on one machine at a load average
+above 250, did not finish: 16,350 claims were opened by the midpoint, and hosts logged about 220,000
+refused openings. The machine was far too small for it, but two things in the keeper made it worse.
+
+- Every refused opening came back, whole, after a fixed second. Retry times now spread out, to as much as
+  eight times the least, for as long as a lane refuses more than it answers.
+- The apply loop queued behind clients. In a block profile of `kestrel.toml` on the same loaded machine it
+  waited 5.2 s for the ledger's lock, over five keepers, in an epoch decided in 5 s. Go's `RWMutex` lets in
+  every reader that queued during one entry before the next, and each needs a core first. Now at most four
+  clients queue there, and batches are sent less often as more are in flight, so there are fewer entries.
+
+Whether this is enough is not known: `growth.toml` has not been run since. At 1,000 hosts, in three
+alternating pairs at load averages of 120 to 160, honest p99 was 1.88, 0.95 and 1.34 s before and 1.12,
+1.45 and 0.76 s after, which is within the noise.

@@ -117,9 +117,9 @@ func (k *Keeper) door(next http.Handler) http.Handler {
 			return
 		}
 		defer func() {
-			v.lane.Return(v.source, v.cost)
+			v.lane.leave(v.source, v.cost)
 			if v.answerBytes > 0 {
-				k.limits.answers.Return(v.source, v.answerBytes)
+				k.limits.answers.leave(v.source, v.answerBytes)
 			}
 		}()
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), visitKey{}, v)))

@@ -39,6 +39,8 @@ const (
 	// A key may have this many ballots, and this many other posts, on their way.
 	ballotsPerKey = 16
 	postsPerKey   = 4
+
+	maxLedgerReaders = 4
 )
 
 // lane is the memory for one kind of request, so that no kind crowds out another.
@@ -50,13 +52,19 @@ type lane struct {
 	// A request costs overhead, and its body growth times over: at least once
 	// decoded and once in a batch, and more where small fields decode to large values.
 	overhead, growth int64
-	retry            time.Duration
+	retry            admit.Backoff
 }
 
 func (l *lane) cost(bodyBytes int64) int64 { return l.overhead + l.growth*bodyBytes }
 
+// leave gives back what an admitted request took.
+func (l *lane) leave(source admit.Source, cost int64) {
+	l.Return(source, cost)
+	l.retry.Served()
+}
+
 func (l *lane) overloaded() error {
-	return overloaded(l.retry, "this keeper holds too many "+l.name+", or too many of this client's")
+	return overloaded(l.retry.Refused(), "this keeper holds too many "+l.name+", or too many of this client's")
 }
 
 func overloaded(retry time.Duration, message string) error {
@@ -79,6 +87,8 @@ type limits struct {
 	verifiers, readers *admit.Gate
 	bulk, ballots      *admit.Gate
 	underWay           admit.Quota[poster]
+	// ledgerReaders has a place for each client that holds or awaits the ledger's lock.
+	ledgerReaders chan struct{}
 }
 
 // poster is a key, with its ballots counted apart from its other posts.
@@ -91,10 +101,10 @@ func newLimits() *limits {
 	cores := int64(runtime.GOMAXPROCS(0))
 	l := &limits{
 		byPath: map[string]*lane{}, connections: admit.NewBudget(min(maxConnections, max(openFileLimit()-spareFiles, spareFiles))),
-		verifiers: admit.NewGate(cores), readers: admit.NewGate(cores),
+		verifiers: admit.NewGate(cores), readers: admit.NewGate(cores), ledgerReaders: make(chan struct{}, min(cores, maxLedgerReaders)),
 		bulk: admit.NewGate(bulkWindow), ballots: admit.NewGate(ballotWindow),
 	}
-	const soon, later = 100 * time.Millisecond, time.Second
+	const soon, later = 250 * time.Millisecond, time.Second
 	l.add("ballots", 192*mib, 128*kib, soon, api.NodeServicePostBallotProcedure).growth = 10
 	l.add("openings", 256*mib, 256*kib, later, api.NodeServicePostOpeningProcedure)
 	l.add("claims", 128*mib, 2*kib, soon, api.NodeServicePostClaimProcedure)
@@ -111,7 +121,7 @@ func newLimits() *limits {
 }
 
 func (l *limits) add(name string, capacity, maxBytes int64, retry time.Duration, paths ...string) *lane {
-	added := &lane{Budget: admit.NewBudget(capacity), name: name, maxBytes: maxBytes, overhead: requestCost, growth: 2, retry: retry}
+	added := &lane{Budget: admit.NewBudget(capacity), name: name, maxBytes: maxBytes, overhead: requestCost, growth: 2, retry: admit.Backoff{Least: retry}}
 	l.lanes = append(l.lanes, added)
 	for _, path := range paths {
 		l.byPath[path] = added

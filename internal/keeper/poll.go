@@ -32,7 +32,7 @@ func (s nodeService) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 	for waiting := r.GetAfterRevision() > 0; ; {
 		revised := s.events.revised.wait()
 		var answer *pb.WatchResponse
-		s.core.Read(func(l *ledger.Ledger) {
+		s.readLedger(func(l *ledger.Ledger) {
 			if !waiting || l.Open().Revision() > r.GetAfterRevision() {
 				answer = &pb.WatchResponse{Epoch: l.Open().Summary(), Now: s.replica.Now(), Standing: l.Standing(r.GetHost())}
 				if l.Roster().GetGeneration() != r.GetKnownGeneration() {
@@ -53,7 +53,7 @@ func (s nodeService) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 // inOpenEpoch reads the epoch that a host names, which must be the open one.
 func inOpenEpoch[T any](ctx context.Context, k *Keeper, number uint64, read func(*ledger.Epoch) (T, error)) (T, error) {
 	return confirmed(ctx, k, func() (answer T, err error) {
-		k.core.Read(func(l *ledger.Ledger) {
+		k.readLedger(func(l *ledger.Ledger) {
 			switch open := l.Open().Number(); {
 			case number == 0 || number == open:
 				answer, err = read(l.Open())

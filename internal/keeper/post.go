@@ -74,7 +74,7 @@ func (k *Keeper) attempt(ctx context.Context, p *post) (ledger.Result, error) {
 		if !newcomers.Take(p.source, newcomers.cost(p.size)) {
 			return preview, newcomers.overloaded()
 		}
-		defer newcomers.Return(p.source, newcomers.cost(p.size))
+		defer newcomers.leave(p.source, newcomers.cost(p.size))
 	}
 	verified, err := k.verify(ctx, p)
 	if err != nil || !preview.Changes {
@@ -92,14 +92,14 @@ func (k *Keeper) preview(ctx context.Context, p *post) (result ledger.Result, er
 			p.class = classOf(l, p)
 		}
 	}
-	k.core.Read(look)
+	k.readLedger(look)
 	if result.Changes || pb.ReasonOf(result.Err) == pb.Reason_REASON_MALFORMED {
 		return result, nil
 	}
 	if err := k.barrier(ctx); err != nil {
 		return result, err
 	}
-	k.core.Read(look)
+	k.readLedger(look)
 	return result, nil
 }
 
@@ -145,7 +145,9 @@ func (k *Keeper) commit(ctx context.Context, p *post, verified ledger.Verified) 
 		window.Leave(size)
 		k.limits.underWay.Return(who)
 	}
-	if !k.core.Preview(p.command).Changes {
+	var changes bool
+	k.readLedger(func(l *ledger.Ledger) { changes = l.Preview(p.command).Changes })
+	if !changes {
 		release()
 		return ledger.Result{}, errOvertaken
 	}

@@ -51,6 +51,14 @@ func (k *Keeper) reading(ctx context.Context, read func() error) error {
 	return k.vet(read())
 }
 
+// readLedger reads the ledger for a client. Each entry waits until all who
+// queued on the lock during the last one have had a core, so few may queue there.
+func (k *Keeper) readLedger(read func(*ledger.Ledger)) {
+	k.limits.ledgerReaders <- struct{}{}
+	defer func() { <-k.limits.ledgerReaders }()
+	k.core.Read(read)
+}
+
 func checkHost(host string) error {
 	if _, isKey := protocol.ParseKey(host); isKey {
 		return nil
@@ -84,7 +92,7 @@ func (s recordService) GetAccount(ctx context.Context, r *pb.GetAccountRequest) 
 		return nil, err
 	}
 	answer := new(pb.GetAccountResponse)
-	s.core.Read(func(l *ledger.Ledger) { answer.Account = l.Account(r.GetHost()) })
+	s.readLedger(func(l *ledger.Ledger) { answer.Account = l.Account(r.GetHost()) })
 	if answer.GetAccount() == nil {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "host %q has no account", r.GetHost())
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -135,4 +136,26 @@ func TestWaiterThatLeavesTakesNoRoom(t *testing.T) {
 			t.Errorf("%d of 10 are free, or the queue is not empty", g.free)
 		}
 	})
+}
+
+func TestRetryTimesSpreadWhileRefusalsOutnumberAnswers(t *testing.T) {
+	b := Backoff{Least: time.Second}
+	longest := func(refusals int) (longest time.Duration) {
+		for range refusals {
+			d := b.Refused()
+			if longest = max(longest, d); d < b.Least || d > maxSpread*b.Least {
+				t.Fatalf("a retry time of %v", d)
+			}
+		}
+		return longest
+	}
+	if first, inStorm := longest(10), longest(100_000); first > 1100*time.Millisecond || inStorm < 7*time.Second {
+		t.Errorf("the longest is %v at first, and %v in a storm", first, inStorm)
+	}
+	for range 20_000 {
+		b.Served()
+	}
+	if after := longest(10); after > 1100*time.Millisecond {
+		t.Errorf("the longest is %v after the storm", after)
+	}
 }

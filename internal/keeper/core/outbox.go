@@ -16,9 +16,11 @@ import (
 const (
 	// maxBatchBytes keeps one entry from holding the state's lock for long.
 	maxBatchBytes = 256 << 10
-	// batchGap is the least time between two rounds of batches. The first
-	// command after a pause goes at once, and a burst fills few entries.
-	batchGap = 2 * time.Millisecond
+	// batchGap is the time between two rounds of batches for each batch in
+	// flight, up to maxBatchGap. The first command after a pause goes at once,
+	// and a log that falls behind gets fewer and fuller entries.
+	batchGap    = 2 * time.Millisecond
+	maxBatchGap = 100 * time.Millisecond
 	// A batch that is not applied in this time is proposed again. Openings
 	// wait longer, since sending them twice would add to the load that delays them.
 	lightPatience = time.Second
@@ -76,7 +78,7 @@ type outbox struct {
 	light, bulk []item
 	flights     []*flight
 	nonce       uint64
-	nextRound   time.Duration
+	lastRound   time.Duration
 }
 
 func (o *outbox) add(command *pb.Command, done func(ledger.Result)) {
@@ -110,10 +112,11 @@ func (o *outbox) flush(view View, propose func([]byte) error) (waiting bool, err
 func (o *outbox) take(now time.Duration) (light, bulk []item, waiting bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if waiting = len(o.light)+len(o.bulk) > 0; !waiting || now < o.nextRound {
+	gap := min(time.Duration(len(o.flights))*batchGap, maxBatchGap)
+	if waiting = len(o.light)+len(o.bulk) > 0; !waiting || now < o.lastRound+gap {
 		return nil, nil, waiting
 	}
-	light, bulk, o.light, o.bulk, o.nextRound = o.light, o.bulk, nil, nil, now+batchGap
+	light, bulk, o.light, o.bulk, o.lastRound = o.light, o.bulk, nil, nil, now
 	return light, bulk, false
 }
 
