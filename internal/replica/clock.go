@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"slices"
-
-	pb "go.etcd.io/raft/v3/raftpb"
-)
+import "slices"
 
 // Clock reads a keeper's wall clock, in Unix milliseconds, and a monotonic
 // clock, in milliseconds since any fixed moment before the start.
@@ -100,16 +96,4 @@ func (n *Node) readClocks() (nowMs int64, agreed bool) {
 func (n *Node) Now() int64 {
 	now, _ := n.readClocks()
 	return max(now, n.stamp)
-}
-
-// appendStamped drops the proposals if the time is not agreed.
-func (n *Node) appendStamped(proposals []*pb.Entry) {
-	now, agreed := n.readClocks()
-	if !agreed || len(proposals) == 0 {
-		return
-	}
-	for _, p := range proposals {
-		setStamp(p, max(now, n.stamp))
-	}
-	n.append(proposals)
 }

@@ -74,6 +74,30 @@ func TestBeatsThatWaitedOutAPauseDoNotTurnTimeBack(t *testing.T) {
 	}
 }
 
+func TestALeaderThatCannotCommitLeavesAGapInTheStamps(t *testing.T) {
+	c := running(t, 3)
+	first := c.commit(1)
+	c.divert = func(m Message) bool { return !m.Urgent() } // heartbeats pass, so it stays leader
+	c.expectStuck(1)
+	if waiting := c.keepers[1].Status().Waiting; !strings.Contains(waiting, "not reaching") {
+		t.Errorf("the status says %q", waiting)
+	}
+	healed := epochMs + c.nowMs
+	c.divert = nil
+	kept := 0
+	for e, err := range Entries(c.keepers[1].cfg.Log, first.Index, c.commit(1).Index) {
+		if must(e, err).Stamp > first.Stamp+maxLagMs+5 && e.Stamp < healed-5 {
+			t.Errorf("entry %d is stamped %d ms into the outage", e.Index, e.Stamp-first.Stamp)
+		}
+		if string(e.Data) == "must wait" {
+			kept++
+		}
+	}
+	if kept != 20 {
+		t.Errorf("%d of 20 proposals outlasted the outage", kept)
+	}
+}
+
 func TestTwoClocksThatNeverAgreedStampNothing(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.keepers[2].skewMs = -90_000

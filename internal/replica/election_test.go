@@ -82,7 +82,7 @@ func BenchmarkOutage(b *testing.B) {
 					c := newCluster(b, 5, seed)
 					c.delayMs = tripMs / 2
 					c.settle()
-					c.run(time.Duration(1000+c.rand.IntN(200)) * time.Millisecond)
+					c.run(time.Duration(2000+c.rand.IntN(200)) * time.Millisecond)
 					leader := c.keepers[1].Leader()
 					follower := (leader+c.rand.Uint64N(4))%5 + 1
 					start := c.nowMs

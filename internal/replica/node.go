@@ -89,6 +89,7 @@ type Node struct {
 	writtenTick int64 // when the disk last made progress or was idle
 
 	election  election
+	intake    intake
 	reads     reads
 	snapshots snapshots
 	time      recordTime
@@ -229,7 +230,7 @@ func (n *Node) propose(proposals []*pb.Entry) {
 		switch n.leader {
 		case raft.None:
 		case n.cfg.ID:
-			n.appendStamped(proposals)
+			n.intake.hold(proposals)
 		default:
 			n.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(n.cfg.ID), Entries: proposals})
 		}
@@ -294,6 +295,7 @@ func (n *Node) input(act func()) {
 	}()
 	act()
 	n.drain()
+	n.stampHeld()
 }
 
 // step passes a message to Raft. Raft refuses only what the network might as
@@ -340,6 +342,9 @@ func (n *Node) queueAppend(m *pb.Message, promise bool) {
 		if entry, ok := proposalOf(e); ok {
 			n.stamp = max(n.stamp, entry.Stamp)
 		}
+	}
+	if n.role == raft.StateLeader && len(w.entries) > 0 {
+		n.noteAppended(w.entries[len(w.entries)-1])
 	}
 	for _, r := range m.GetResponses() {
 		if r.GetType() == pb.MsgStorageAppendResp {

@@ -248,7 +248,7 @@ func (r *Runner) forward(proposals []*pb.Entry) error {
 		for ; count < len(proposals) && size < maxMessageBytes; count++ {
 			size += len(proposals[count].Data)
 		}
-		r.with(func(n *Node) { n.propose(proposals[:count]) })
+		r.with(func(n *Node) { n.propose(proposals[:count:count]) })
 		r.queuedBytes.Add(-int64(size))
 		proposals = proposals[count:]
 	}

@@ -7,6 +7,9 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
+// stalledMs is the wait for a commit past which the record counts as stalled.
+const stalledMs = 5000
+
 // Leader returns the leader's ID, or zero if none is known.
 func (n *Node) Leader() uint64 { return n.leader }
 
@@ -31,6 +34,8 @@ func (n *Node) waiting(s Status) string {
 	switch {
 	case n.leader == n.cfg.ID && !n.time.agreed:
 		return "the leader lacks a majority of fresh clock readings that agree"
+	case n.lagMs() > stalledMs:
+		return "the leader's entries are not reaching a majority of disks"
 	case n.leader != raft.None && !s.Recovering:
 		return ""
 	case n.leader != raft.None && n.snapshots.failure != nil:

@@ -13,7 +13,7 @@ func (w *world) planFaults() {
 	var faults []func()
 	for _, fault := range []func(){
 		w.crash, w.crashMany, w.crashInWrite, w.pause, w.failDisk, w.slowDisk, w.wipe, w.rollBack,
-		w.partition, w.cutLinks, w.garble, w.ambush, w.coup, w.skewer(), w.changeKeepers, w.vouchEarly,
+		w.partition, w.cutLinks, w.garble, w.clog, w.ambush, w.coup, w.skewer(), w.changeKeepers, w.vouchEarly,
 	} {
 		if w.chance(0.45) {
 			faults = append(faults, fault)
@@ -233,6 +233,14 @@ func (w *world) garble() {
 	net.loss, net.repeat, net.straggle = pick(w, 0, 0.02, 0.2), pick(w, 0, 0.1), pick(w, 0, 0.02, 0.3)
 	w.note("lossy network", net.loss, net.repeat, net.straggle)
 	w.after(w.span()+time.Second, func() { net.loss, net.repeat, net.straggle = 0, 0, 0 })
+}
+
+func (w *world) clog() {
+	if !w.net.clogged {
+		w.note("clogged network")
+		w.net.clogged = true
+		w.after(w.span(), func() { w.net.clogged = false })
+	}
 }
 
 // ambush lets a bare majority commit or elect, then makes one of them forget

@@ -13,6 +13,8 @@ type network struct {
 	cut links[bool]
 	// bulkDue keeps bulk messages in order, as a connection does.
 	bulkDue links[time.Duration]
+	// clogged loses all bulk messages, while heartbeats and votes pass.
+	clogged bool
 	// Chances for each message. A straggler is held up for seconds, so it may
 	// arrive after an election or a restart.
 	loss, repeat, straggle float64
@@ -22,7 +24,7 @@ type links[T any] [maxKeepers + 1][maxKeepers + 1]T
 
 func (w *world) send(m replica.Message) {
 	net := &w.net
-	if net.cut[m.From][m.To] || w.chance(net.loss) {
+	if net.cut[m.From][m.To] || net.clogged && !m.Urgent() || w.chance(net.loss) {
 		return
 	}
 	data, err := m.Encode()

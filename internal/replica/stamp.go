@@ -1,0 +1,75 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// maxLagMs is how far stamping may run ahead of committing. The rules read
+	// a gap between stamps as an outage, so a leader that cannot commit must
+	// not go on stamping as if the record were up.
+	maxLagMs = 500
+	// maxHeldBytes bounds the proposals that wait for a stamp. More are dropped.
+	maxHeldBytes = 128 << 20
+)
+
+// intake is a leader's proposals on their way to being committed.
+type intake struct {
+	held        [][]*pb.Entry // not stamped yet
+	heldBytes   int
+	uncommitted []appended // oldest first
+}
+
+type appended struct {
+	lastIndex uint64
+	monoMs    int64
+}
+
+func sizeOf(entries []*pb.Entry) (size int) {
+	for _, e := range entries {
+		size += len(e.GetData())
+	}
+	return size
+}
+
+func (in *intake) hold(proposals []*pb.Entry) {
+	if size := sizeOf(proposals); size > 0 && in.heldBytes+size <= maxHeldBytes {
+		in.held, in.heldBytes = append(in.held, proposals), in.heldBytes+size
+	}
+}
+
+func (n *Node) noteAppended(last *pb.Entry) {
+	_, mono := n.cfg.Clock()
+	n.intake.uncommitted = append(n.intake.uncommitted, appended{last.GetIndex(), mono})
+}
+
+// lagMs is the age of the leader's oldest uncommitted entry.
+func (n *Node) lagMs() int64 {
+	in := &n.intake
+	for len(in.uncommitted) > 0 && in.uncommitted[0].lastIndex <= n.hard.GetCommit() {
+		in.uncommitted = in.uncommitted[1:]
+	}
+	if len(in.uncommitted) == 0 {
+		return 0
+	}
+	_, mono := n.cfg.Clock()
+	return mono - in.uncommitted[0].monoMs
+}
+
+// stampHeld appends the held proposals, if commits keep up and the time is agreed.
+func (n *Node) stampHeld() {
+	in := &n.intake
+	for n.lagMs() <= maxLagMs && len(in.held) > 0 {
+		now, agreed := n.readClocks()
+		if !agreed {
+			return
+		}
+		proposals := in.held[0]
+		in.held[0], in.held, in.heldBytes = nil, in.held[1:], in.heldBytes-sizeOf(proposals)
+		for _, p := range proposals {
+			setStamp(p, max(now, n.stamp))
+		}
+		n.append(proposals)
+		n.drain()
+	}
+}
