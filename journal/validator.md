@@ -80,3 +80,6 @@ requests, so a host now polls only at the midpoint and the deadline during the w
 One process with all 4,000 hosts used 36 CPU seconds and peaked at 1,264 MB, or 0.3 MB a host. In that
 run, with a 10 s window and a load near 200, 236 claims went undecided and were upheld before the
 deadline, as happens to claims opened after the midpoint.
+
+A lone host peaks at 26.6 MB, of which 15.5 MB are pages of the binary. Collecting garbage four times
+as often gave 27.1 MB, so the collector keeps its default.

@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -104,8 +103,6 @@ func (f *hostFlags) run(ctx context.Context, metrics string, log *slog.Logger) e
 		return err
 	}
 	defer c.Close()
-	// The heap is a few megabytes of outputs, so collecting it often costs little.
-	defer debug.SetGCPercent(debug.SetGCPercent(25))
 	lock, err := disk.Lock(f.dir)
 	if errors.Is(err, disk.ErrLocked) {
 		return fmt.Errorf("%w: this host is already running, so stop it first", err)
