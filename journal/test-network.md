@@ -81,4 +81,6 @@ near the deadline, and every disk fault in the second after the seal. It leaves 
 not cover: faults that never end, wrong clocks on a majority, and a wipe among three keepers.
 
 `assay soak --runs 100 --parallel 4` passed 100 of 100 schedules, with 555 faults, at nice 19 on the busy
-machine. It found no bug, which also means that it has not yet shown that it can find one.
+machine. Its judge then had a gap: a host that never got a claim in leaves no trace in the outcome counts.
+With that closed, seeds 101 to 150 passed too, with 266 faults. The soak has found no bug, which also
+means that it has not yet shown that it can find one.
