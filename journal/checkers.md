@@ -51,7 +51,9 @@ matters. So a ballot is written before it leaves. The file is not synced: after 
 The history of `flood.toml` (114,000 identities, 1.6 million votes) is 29 MB. Signatures and check
 values are left out, since the client has verified the receipt, and identical read-backs are stored
 once. `assay check` on it takes 1.0 s, 3.7 core-seconds and 364 MB.
-SCALE
+A made-up history of 100,000 hosts and 12.8 million votes (`historytest` with its count raised) is
+116 MB, and takes 11 s on 4 cores, 33 core-seconds and 2.0 GB.
+
 ## Fakes: whole hosts or a crowd
 
 The first idea was to run each fake on the real host code, with made-up work. It measures the load
@@ -96,7 +98,8 @@ Doctored histories show only that a checker can read the evidence, not that a ru
 | Keepers have no veto | 90% of the weight votes valid unchecked | P8 |
 | An epoch settles with a claim open | a fake that vanishes | P9 |
 
-The same faults and attacks without the bugs give no violation. RELIABILITY
+The same faults and attacks without the bugs give no violation. The set was run twice, and caught all
+13 bugs both times.
 
 Three things had to be arranged for a bug to show at all:
 
