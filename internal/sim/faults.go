@@ -239,7 +239,7 @@ func (w *world) clog() {
 	if !w.net.clogged {
 		w.note("clogged network")
 		w.net.clogged = true
-		w.after(w.span(), func() { w.net.clogged = false })
+		w.after(w.between(0, 2*phase), func() { w.net.clogged = false })
 	}
 }
 
