@@ -39,22 +39,23 @@ func (l *Ledger) planBallot(b *pb.Ballot) (plan, error) {
 		receipt.Index, receipt.Stamp, receipt.Fates = earlier.index, earlier.stamp, slices.Clone(earlier.fates)
 		return plan{receipt: receipt}, nil
 	}
-	fates, slots := e.judgeVotes(voter, b)
+	fates, duties := e.judgeVotes(voter, b)
 	receipt.Fates = fates
-	if len(slots) == 0 && len(voter.refused) == maxRefusedVotes {
+	if len(duties) == 0 && len(voter.refused) == maxRefusedVotes {
 		return plan{receipt: receipt}, nil
 	}
-	refused := len(fates) - len(slots)
+	refused := len(fates) - len(duties)
 	if refused > 0 && voter.junk > protocol.MaxVotes {
 		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", e.Number())
 	}
 	return plan{receipt: receipt, change: func() {
-		voter.junk += refused - len(slots)
+		voter.junk += refused - len(duties)
 		receipt.Index, receipt.Stamp = l.index, l.now
 		e.ballots[[32]byte(hash)] = loggedBallot{l.index, l.now, slices.Clone(fates)}
 		for i, index := range b.GetClaims() {
 			if fates[i] == pb.Fate_FATE_COUNTED {
-				l.countVote(voter, e.sealed[index], b.GetRound(), slots[index], b.GetChoices()[i])
+				l.countVote(voter, duties[0], b.GetRound(), b.GetChoices()[i])
+				duties = duties[1:]
 			} else if len(voter.refused) < maxRefusedVotes {
 				voter.refused = append(voter.refused, &pb.RefusedVote{Round: b.GetRound(), Claim: index, Fate: fates[i]})
 			}
@@ -74,12 +75,14 @@ func (e *Epoch) validator(key []byte) (*member, error) {
 	return m, nil
 }
 
-// judgeVotes returns each vote's fate and, by claim, the voter's first slot for each vote that counts.
-func (e *Epoch) judgeVotes(voter *member, b *pb.Ballot) ([]pb.Fate, map[uint64]int) {
-	fates, slots := make([]pb.Fate, len(b.GetClaims())), make(map[uint64]int, len(b.GetClaims()))
+// judgeVotes returns each vote's fate, and the duty of each vote that counts.
+func (e *Epoch) judgeVotes(voter *member, b *pb.Ballot) ([]pb.Fate, []*duty) {
+	fates, duties := make([]pb.Fate, len(b.GetClaims())), make([]*duty, 0, len(b.GetClaims()))
+	cursor := dutyCursor{epoch: e, voter: voter, round: b.GetRound()}
+	var taken protocol.Bitmap // by place in the rota
 	for i, index := range b.GetClaims() {
-		slot, fate := e.duty(voter, b.GetRound(), index)
-		_, repeated := slots[index]
+		d, fate := cursor.find(index)
+		repeated := taken.Has(uint32(cursor.at))
 		switch {
 		case fate != pb.Fate_FATE_COUNTED:
 		case repeated:
@@ -91,30 +94,15 @@ func (e *Epoch) judgeVotes(voter *member, b *pb.Ballot) ([]pb.Fate, map[uint64]i
 		case e.votingClosed(b.GetRound()):
 			fate = pb.Fate_FATE_LATE
 		default:
-			slots[index] = slot
+			if taken == nil {
+				taken = protocol.NewBitmap(len(e.duties(voter, b.GetRound())))
+			}
+			taken.Add(uint32(cursor.at))
+			duties = append(duties, d)
 		}
 		fates[i] = fate
 	}
-	return fates, slots
-}
-
-// duty returns FATE_COUNTED and the voter's first slot if it has a vote to cast on a claim, or else why it has none.
-func (e *Epoch) duty(voter *member, round uint32, index uint64) (int, pb.Fate) {
-	if index >= uint64(len(e.sealed)) {
-		return 0, pb.Fate_FATE_NO_SUCH_CLAIM
-	}
-	p := e.sealed[index].panels[round-1]
-	if p == nil {
-		return 0, pb.Fate_FATE_NOT_CALLED
-	}
-	slot := p.firstSlot(voter)
-	switch {
-	case slot < 0:
-		return 0, pb.Fate_FATE_NOT_IN_COMMITTEE
-	case p.votes[slot] != protocol.SlotSilent:
-		return 0, pb.Fate_FATE_DUPLICATE
-	}
-	return slot, pb.Fate_FATE_COUNTED
+	return fates, duties
 }
 
 func (e *Epoch) votingClosed(round uint32) bool {
@@ -128,13 +116,19 @@ func (e *Epoch) tally(c *claim, round uint32) tally {
 	return c.panels[round-1].count(e.votingClosed(round))
 }
 
-func (l *Ledger) countVote(voter *member, c *claim, round uint32, slot int, choice uint64) {
-	slots := c.panels[round-1].cast(slot, choice)
-	if round == protocol.FirstRound {
-		l.epoch.counts().SlotsVoted += uint64(slots)
-	}
+func (l *Ledger) countVote(voter *member, d *duty, round uint32, choice uint64) {
+	c := l.epoch.sealed[d.claim]
+	p := &c.panels[round-1]
+	p.cast(d, choice)
 	if choice != protocol.ChoiceValid {
 		l.accuse(voter, c, uint32(choice-1))
+	}
+	if round == protocol.FirstRound {
+		l.epoch.counts().SlotsVoted += uint64(d.slots)
+		// Nearly all votes are on a claim that nobody opposes, and complete no quorum.
+		if p.invalid == 0 && !c.ruledFalse && (c.verdict != nil || !p.count(false).saysValid()) {
+			return
+		}
 	}
 	l.review(c)
 }

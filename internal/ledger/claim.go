@@ -10,6 +10,11 @@ import (
 
 // claim is one host's claim, from its posting to its final outcome.
 type claim struct {
+	// What every vote touches comes first, to share a cache line.
+	panels              [2]panel
+	check               uint32
+	verdict, resolution *pb.Fact
+
 	host  protocol.Key
 	score uint64
 	root  [32]byte
@@ -20,16 +25,12 @@ type claim struct {
 	openedAt int64
 	outputs  []byte
 	brief    *protocol.Brief
-	check    uint32
 
-	// panels are its two committees. Either is nil until it sits.
-	panels   [2]*panel
 	calledAt int64
 	// rerunAt is when keepers stop leaving it to the committees; 0 until it is escalated.
 	rerunAt int64
 
 	evidence
-	verdict, resolution *pb.Fact
 }
 
 func (c *claim) opened() bool { return c.brief != nil }
@@ -144,7 +145,7 @@ func (l *Ledger) open(c *claim, outputs []byte) {
 	c.check = c.brief.Check()
 	e.counts().Opened++
 	if !e.clock.pastMidpoint {
-		e.seat(c, protocol.FirstRound)
+		c.panels[0].slots = committee.Slots
 		e.counts().Slots += committee.Slots
 	}
 	l.review(c)

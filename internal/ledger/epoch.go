@@ -49,6 +49,7 @@ type member struct {
 	// row is its place in the weight table, or -1.
 	row   int
 	claim *claim
+	rotas [2]rota
 	// accused lists the claims on which its accusations wait for a ruling.
 	accused []*claim
 	refused []*pb.RefusedVote

@@ -1,44 +1,22 @@
 package ledger
 
 import (
-	"slices"
-
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// panel is one committee of one claim, with its votes. A nil panel has no slots.
-type panel struct {
-	// rows and votes have one item a slot: the validator's table row, and its vote as the record keeps it.
-	rows           []uint32
-	votes          []byte
-	valid, invalid int
-}
+// panel counts the votes of one committee of one claim. It has no slots until it sits.
+type panel struct{ slots, valid, invalid int32 }
 
-// seat draws a claim's committee for a round.
-func (e *Epoch) seat(c *claim, round uint32) {
-	rows := e.draws[round-1].Committee(e.table, int(c.index))
-	c.panels[round-1] = &panel{rows: rows, votes: make([]byte, len(rows))}
-}
+func (p *panel) sits() bool { return p.slots > 0 }
 
-// firstSlot returns the first slot that a validator holds, or -1.
-func (p *panel) firstSlot(m *member) int { return slices.Index(p.rows, uint32(m.row)) }
-
-// cast gives a vote to the slot, and to every later one of the same validator.
-// It returns how many that is.
-func (p *panel) cast(slot int, choice uint64) int {
-	vote, tally := byte(choice), &p.invalid
+// cast gives a vote to all the slots of a duty.
+func (p *panel) cast(d *duty, choice uint64) {
 	if choice == protocol.ChoiceValid {
-		vote, tally = protocol.SlotValid, &p.valid
+		d.vote, p.valid = protocol.SlotValid, p.valid+int32(d.slots)
+	} else {
+		d.vote, p.invalid = byte(choice), p.invalid+int32(d.slots)
 	}
-	before, row := *tally, p.rows[slot]
-	for i := slot; i < len(p.rows); i++ {
-		if p.rows[i] == row {
-			p.votes[i] = vote
-			*tally++
-		}
-	}
-	return *tally - before
 }
 
 // tally is a panel's count at one moment.
@@ -51,12 +29,12 @@ type tally struct {
 
 // count returns the panel's tally. Once voting is closed, no slot is still to come.
 func (p *panel) count(closed bool) tally {
-	if p == nil {
+	if !p.sits() {
 		return tally{quorum: committee.Quorum(committee.Slots)}
 	}
-	t := tally{valid: p.valid, invalid: p.invalid, quorum: committee.Quorum(len(p.rows))}
+	t := tally{valid: int(p.valid), invalid: int(p.invalid), quorum: committee.Quorum(int(p.slots))}
 	if !closed {
-		t.toCome = len(p.rows) - p.valid - p.invalid
+		t.toCome = int(p.slots - p.valid - p.invalid)
 	}
 	return t
 }
@@ -65,10 +43,3 @@ func (t tally) saysValid() bool     { return t.valid >= t.quorum }
 func (t tally) saysInvalid() bool   { return t.invalid >= t.quorum }
 func (t tally) maySayValid() bool   { return t.valid+t.toCome >= t.quorum }
 func (t tally) maySayInvalid() bool { return t.invalid+t.toCome >= t.quorum }
-
-func (p *panel) record() []byte {
-	if p == nil {
-		return nil
-	}
-	return slices.Clone(p.votes)
-}

@@ -82,7 +82,7 @@ func (e *Epoch) Host(position int) *pb.HostRecord {
 	if c := m.claim; c != nil {
 		record.Claim = &pb.ClaimRecord{
 			Index: c.index, Score: c.score, Root: c.root[:], Bond: protocol.Bond(e.params(), c.score),
-			OpenedAt: c.openedAt, CalledAt: c.calledAt, FirstVotes: c.panels[0].record(), SecondVotes: c.panels[1].record(),
+			OpenedAt: c.openedAt, CalledAt: c.calledAt, FirstVotes: e.votesOn(c, protocol.FirstRound), SecondVotes: e.votesOn(c, protocol.SecondRound),
 			Rulings: slices.Clip(c.rulings), RuledFalse: c.ruledFalse, Verdict: c.verdict, Resolution: c.resolution, Check: c.check,
 		}
 	}
@@ -127,8 +127,9 @@ func (e *Epoch) Briefs(round uint32, validator []byte, claims []uint32) (briefs 
 		return nil, nil, 0, err
 	}
 	briefs = make([]byte, 0, len(claims)*protocol.BriefSize)
+	cursor := dutyCursor{epoch: e, voter: voter, round: round}
 	for _, index := range claims {
-		switch _, fate := e.duty(voter, round, uint64(index)); {
+		switch _, fate := cursor.find(uint64(index)); {
 		case fate == pb.Fate_FATE_NO_SUCH_CLAIM:
 			return nil, nil, 0, malformed("epoch %d has %d claims, so none has index %d", e.Number(), len(e.sealed), index)
 		case fate == pb.Fate_FATE_NOT_CALLED && e.maySit(e.sealed[index], round):

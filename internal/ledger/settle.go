@@ -19,8 +19,11 @@ func (l *Ledger) settle() error {
 	for _, m := range e.members {
 		m.payout = new(pb.Payout)
 	}
+	for _, m := range e.seats {
+		e.creditDuties(m)
+	}
 	for _, c := range e.sealed {
-		e.reviewVoters(c)
+		e.punishBackers(c)
 	}
 	for _, m := range e.members {
 		m.payout.Offence, m.payout.OffenceClaim = m.finalOffence(), m.offenceClaim
@@ -41,26 +44,27 @@ func (l *Ledger) settle() error {
 	return l.openEpoch(e.after)
 }
 
-// reviewVoters credits the duties done on a claim, and punishes those who backed it if it is false.
-func (e *Epoch) reviewVoters(c *claim) {
-	if first := c.panels[0]; first != nil {
-		for slot, row := range first.rows {
-			payout := e.seats[row].payout
-			if first.votes[slot] != protocol.SlotSilent {
-				payout.SlotsDone++
-				payout.SlotsOwed++
-			} else if !e.summary.GetDutiesExcused() {
-				payout.SlotsOwed++
-			}
+// creditDuties counts a validator's first-round slots, done and owed.
+func (e *Epoch) creditDuties(m *member) {
+	for _, d := range e.duties(m, protocol.FirstRound) {
+		if d.vote != protocol.SlotSilent {
+			m.payout.SlotsDone += uint64(d.slots)
+			m.payout.SlotsOwed += uint64(d.slots)
+		} else if e.sealed[d.claim].panels[0].sits() && !e.summary.GetDutiesExcused() {
+			m.payout.SlotsOwed += uint64(d.slots)
 		}
 	}
-	for _, p := range c.panels {
-		if p == nil || !c.ruledFalse {
+}
+
+// punishBackers punishes those who voted a false claim valid.
+func (e *Epoch) punishBackers(c *claim) {
+	for i, p := range c.panels {
+		if !c.ruledFalse || p.valid == 0 {
 			continue
 		}
-		for slot, row := range p.rows {
-			if p.votes[slot] == protocol.SlotValid {
-				e.seats[row].punish(pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, c)
+		for voter, vote := range e.slotVotes(c, uint32(i+1)) {
+			if vote == protocol.SlotValid {
+				voter.punish(pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, c)
 			}
 		}
 	}

@@ -50,7 +50,7 @@ func (l *Ledger) judge(c *claim) {
 	t := e.tally(c, protocol.FirstRound)
 	mayBeFalse := c.ruledFalse || t.toCome > 0 || !c.cleared()
 	switch {
-	case c.panels[0] == nil:
+	case !c.panels[0].sits():
 		if e.clock.pastMidpoint {
 			l.conclude(c, pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_UNOPENED)
 		}
@@ -89,7 +89,7 @@ func (l *Ledger) escalate(c *claim) {
 	c.rerunAt = l.now + e.params().GetValidationMs()/headStartDivisor
 	e.clock.escalated = append(e.clock.escalated, c)
 	if e.draws[1] != nil && !e.skipSecond && !e.votingClosed(protocol.SecondRound) {
-		e.seat(c, protocol.SecondRound)
+		c.panels[1].slots = int32(e.params().GetEscalationSlots())
 		c.calledAt = l.now
 		e.counts().Called++
 	}
@@ -100,8 +100,8 @@ func (l *Ledger) escalate(c *claim) {
 func (e *Epoch) tooManyUndone() bool {
 	var slots, voted int
 	for _, c := range e.sealed {
-		if p := c.panels[0]; p != nil && !c.ruledFalse {
-			slots, voted = slots+committee.Slots, voted+p.valid+p.invalid
+		if p := c.panels[0]; p.sits() && !c.ruledFalse {
+			slots, voted = slots+committee.Slots, voted+int(p.valid+p.invalid)
 		}
 	}
 	return 3*(slots-voted) > slots

@@ -57,10 +57,10 @@ var bugs = []struct {
 		{"internal/ledger/ballot.go", "case e.votingClosed(b.GetRound()):", "case false:"},
 	}},
 	{"a second vote counts", rogues, "P2", "two of its votes", []patch{
-		{"internal/ledger/ballot.go", "case p.votes[slot] != protocol.SlotSilent:", "case false:"},
+		{"internal/ledger/duty.go", "case d.vote != protocol.SlotSilent:", "case false:"},
 	}},
 	{"an outsider's vote counts", rogues, "P2", "it has no slot", []patch{
-		{"internal/ledger/ballot.go", "return 0, pb.Fate_FATE_NOT_IN_COMMITTEE", "return 0, pb.Fate_FATE_COUNTED"},
+		{"internal/ledger/duty.go", "return nil, pb.Fate_FATE_NOT_IN_COMMITTEE", "return &duty{claim: uint32(claim), slots: 1}, pb.Fate_FATE_COUNTED"},
 	}},
 	{"signatures are not checked", rogues, "P2", "FLAW_FORGED", []patch{
 		{"protocol/signed.go", "!ed25519.Verify(key, hash, signature)", "false"},

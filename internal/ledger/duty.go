@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sync"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// duty is a validator's place on one committee. Votes are kept by validator
+// and not by claim, so that applying a ballot walks one short list in order
+// instead of searching a committee for each vote.
+type duty struct {
+	claim uint32
+	slots uint16
+	// vote is in the form that the record keeps.
+	vote byte
+}
+
+// rota holds a validator's duties of one round in order of claim. They follow
+// from the seal, so whichever reader first needs them may draw them.
+type rota struct {
+	drawn  sync.Once
+	duties []duty
+}
+
+// duties returns a validator's duties of a round, on committees that sit or not.
+func (e *Epoch) duties(m *member, round uint32) []duty {
+	r := &m.rotas[round-1]
+	r.drawn.Do(func() {
+		drawn := e.draws[round-1].Duties(e.table.Seat(m.row))
+		r.duties = make([]duty, len(drawn))
+		for i, d := range drawn {
+			r.duties[i] = duty{claim: d.Claim, slots: uint16(d.Slots)}
+		}
+	})
+	return r.duties
+}
+
+// dutyCursor looks up one validator's duties, fastest if claims come in order.
+type dutyCursor struct {
+	epoch *Epoch
+	voter *member
+	round uint32
+	// at is the place in the rota of the duty last found.
+	at int
+}
+
+// find returns FATE_COUNTED and the duty if the validator has a vote to cast on a claim, or else why it has none.
+func (c *dutyCursor) find(claim uint64) (*duty, pb.Fate) {
+	if claim >= uint64(len(c.epoch.sealed)) {
+		return nil, pb.Fate_FATE_NO_SUCH_CLAIM
+	}
+	if !c.epoch.sealed[claim].panels[c.round-1].sits() {
+		return nil, pb.Fate_FATE_NOT_CALLED
+	}
+	d := c.seek(uint32(claim))
+	switch {
+	case d == nil:
+		return nil, pb.Fate_FATE_NOT_IN_COMMITTEE
+	case d.vote != protocol.SlotSilent:
+		return nil, pb.Fate_FATE_DUPLICATE
+	}
+	return d, pb.Fate_FATE_COUNTED
+}
+
+func (c *dutyCursor) seek(claim uint32) *duty {
+	duties := c.epoch.duties(c.voter, c.round)
+	at := c.at + 1
+	if at >= len(duties) || duties[at].claim != claim {
+		var found bool
+		if at, found = slices.BinarySearchFunc(duties, claim, func(d duty, claim uint32) int { return cmp.Compare(d.claim, claim) }); !found {
+			return nil
+		}
+	}
+	c.at = at
+	return &duties[at]
+}
+
+// slotVotes yields the validator and the vote of each slot of a committee, in slot order.
+func (e *Epoch) slotVotes(c *claim, round uint32) iter.Seq2[*member, byte] {
+	return func(yield func(*member, byte) bool) {
+		if !c.panels[round-1].sits() {
+			return
+		}
+		for _, row := range e.draws[round-1].Committee(e.table, int(c.index)) {
+			cursor := dutyCursor{epoch: e, voter: e.seats[row], round: round}
+			if !yield(cursor.voter, cursor.seek(c.index).vote) {
+				return
+			}
+		}
+	}
+}
+
+// votesOn returns a committee's votes as the record keeps them, or nil if it does not sit.
+func (e *Epoch) votesOn(c *claim, round uint32) []byte {
+	votes := slices.Grow([]byte(nil), int(c.panels[round-1].slots))
+	for _, vote := range e.slotVotes(c, round) {
+		votes = append(votes, vote)
+	}
+	return votes
+}
