@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 
 	"kestrelgrid.example/assay/internal/canon"
@@ -29,7 +29,8 @@ func NewBrief(claim uint32, host Key, score uint64, outputs []byte) *Brief {
 	binary.BigEndian.PutUint32(b[:], claim)
 	copy(b[briefHost:], host[:])
 	binary.BigEndian.PutUint64(b[briefScore:], score)
-	copy(b[briefDigest:], outputsDigest(outputs))
+	digest := outputsDigest(outputs)
+	copy(b[briefDigest:], digest[:])
 	for i := range puzzle.Samples {
 		b[briefHints+i] = outputs[i*puzzle.OutputSize]
 	}
@@ -50,15 +51,16 @@ func (b *Brief) Hint(sample int) byte { return b[briefHints+sample] }
 
 // Matches reports whether outputs are the ones that were opened.
 func (b *Brief) Matches(outputs []byte) bool {
-	return bytes.Equal(b[briefDigest:briefHints], outputsDigest(outputs))
+	return [sha256.Size]byte(b[briefDigest:]) == outputsDigest(outputs)
 }
 
 // Check returns the value that a vote carries to show which brief it rests
 // on. It guards against damage, so 32 bits are enough.
 func (b *Brief) Check() uint32 {
-	return binary.BigEndian.Uint32(canon.New("brief").Bytes(b[:]).Sum())
+	sum := canon.New("brief").SumAfter(b[:])
+	return binary.BigEndian.Uint32(sum[:])
 }
 
-func outputsDigest(outputs []byte) []byte {
-	return canon.New("outputs").Bytes(outputs).Sum()
+func outputsDigest(outputs []byte) [sha256.Size]byte {
+	return canon.New("outputs").SumAfter(outputs)
 }

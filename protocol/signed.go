@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -24,6 +25,7 @@ func OpeningHash(network []byte, o *pb.Opening) []byte {
 func BallotHash(network []byte, b *pb.Ballot) []byte {
 	f := canon.New("ballot").Bytes(network).Uint(b.GetEpoch()).Uint(uint64(b.GetRound())).Bytes(b.GetSealId()).
 		Bytes(b.GetValidator()).Uint(b.GetSeat().GetOffset()).Uint(b.GetSeat().GetWeight())
+	f = slices.Grow(f, 3*8*(1+len(b.GetClaims())))
 	return list(list(list(f, b.GetClaims()), b.GetChoices()), b.GetChecks()).Sum()
 }
 

@@ -43,8 +43,7 @@ func Recompute(p Puzzle, job Job, units []uint64) iter.Seq2[int, Output] {
 // computeSome computes the first of units, and as many more as come at no
 // extra cost, into batch.
 func computeSome(p Puzzle, job Job, units []uint64, batch *[lanes]Output) []Output {
-	// A batch takes about as long as two single chains, however full it is.
-	if c, ok := p.(chain); ok && haveLanes && len(units) > 2 {
+	if c, ok := p.(chain); ok && haveLanes && len(units) > 1 {
 		units = units[:min(lanes, len(units))]
 		c.sideBySide(job, units, batch)
 		return batch[:len(units)]

@@ -7,10 +7,15 @@ import (
 	"math"
 	"math/big"
 
+	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sys/cpu"
 )
 
-var haveLanes = cpu.X86.HasAVX512F
+var (
+	haveWide  = cpu.X86.HasAVX512F
+	havePairs = cpuid.CPU.Has(cpuid.SHA)
+	haveLanes = haveWide || havePairs
+)
 
 // stepsPerCall keeps each call to about 40 µs. Go cannot preempt assembly, so
 // a whole chain in one call would hold up garbage collection for the process.
@@ -22,6 +27,10 @@ type block [16][lanes]uint32
 // sideBySide computes up to lanes units at once. The steps of one chain are
 // serial, but different units share nothing.
 func (c chain) sideBySide(job Job, units []uint64, outputs *[lanes]Output) {
+	if !haveWide || havePairs && len(units) <= len(pair{}) {
+		c.inPairs(job, units, outputs)
+		return
+	}
 	var b block
 	for w := range len(job) / 4 {
 		word := binary.BigEndian.Uint32(job[4*w:])
@@ -59,6 +68,10 @@ func hashLanes(b *block, c *constants, steps uint32)
 type constants struct {
 	rounds  [64]uint32
 	initial [8]uint32
+	// packed is initial in the order of the SHA extensions.
+	packed [8]uint32
+	// padding follows a message of 32 bytes.
+	padding [8]uint32
 }
 
 var sha256Constants = func() *constants {
@@ -74,5 +87,9 @@ var sha256Constants = func() *constants {
 		}
 		i++
 	}
+	for i, from := range [...]int{5, 4, 1, 0, 7, 6, 3, 2} {
+		c.packed[i] = c.initial[from]
+	}
+	c.padding = [8]uint32{0: 1 << 31, 7: 32 * 8}
 	return &c
 }()

@@ -61,5 +61,5 @@ func New(kind string, cost uint32) (Puzzle, error) {
 
 // NewJob returns the job of the host with the given public key.
 func NewJob(network []byte, epoch uint64, challenge, host []byte) Job {
-	return Job(canon.New("job").Bytes(network).Uint(epoch).Bytes(challenge).Bytes(host).Sum())
+	return canon.New("job").Bytes(network).Uint(epoch).Bytes(challenge).SumAfter(host)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"math/bits"
+	"sync"
 
 	"kestrelgrid.example/assay/internal/canon"
 )
@@ -12,6 +13,9 @@ import (
 // Picks holds the unit number of each sample, in draw order. A unit may be
 // picked more than once.
 type Picks = [Samples]uint64
+
+// streams holds buffers for Pick, which runs once for each check.
+var streams = sync.Pool{New: func() any { return new([8 * Samples]byte) }}
 
 // Pick draws the samples of a host's claim from the seal. The draws are
 // independent, and no unit's chance differs from 1/score by more than 2^-64.
@@ -21,7 +25,9 @@ func Pick(sealID, host []byte, score uint64) Picks {
 		panic(err) // a SHA-256 digest is always a valid AES key
 	}
 	var iv [aes.BlockSize]byte
-	var stream [8 * Samples]byte
+	stream := streams.Get().(*[8 * Samples]byte)
+	defer streams.Put(stream)
+	clear(stream[:])
 	cipher.NewCTR(block, iv[:]).XORKeyStream(stream[:], stream[:])
 
 	var picks Picks

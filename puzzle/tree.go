@@ -1,6 +1,9 @@
 package puzzle
 
-import "fmt"
+import (
+	"fmt"
+	"math/bits"
+)
 
 // keptUnits sets how much of the tree is kept: only nodes over more units
 // than this. They add 9.4% to the outputs, and Open rehashes the rest.
@@ -41,7 +44,13 @@ func (t *Tree) Open(picks Picks) (outputs, proof []byte) {
 	for _, unit := range picks {
 		outputs = append(outputs, t.units(span{unit, unit + 1})...)
 	}
-	return outputs, t.appendProof(nil, t.whole(), draws[:])
+	return outputs, t.appendProof(make([]byte, 0, usualProofSize(t.Score())), t.whole(), draws[:])
+}
+
+// usualProofSize is a little more than nearly all proofs take: below the top
+// levels, which the picks fill between them, each pick needs a node a level.
+func usualProofSize(score uint64) int {
+	return Samples * nodeSize * max(bits.Len64(score/Samples)-1, 1)
 }
 
 // appendProof adds, from left to right, whatever under s the draws leave out.

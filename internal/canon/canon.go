@@ -17,7 +17,15 @@ type Frame []byte
 
 // New starts a frame whose first field is the versioned tag.
 func New(tag string) Frame {
-	return make(Frame, 0, 256).Text(prefix + tag)
+	return make(Frame, 0, 256).start(tag)
+}
+
+// start is apart from New so that New is inlined, and the frame stays on its caller's stack.
+//
+//go:noinline
+func (f Frame) start(tag string) Frame {
+	f = binary.BigEndian.AppendUint32(f, uint32(len(prefix)+len(tag)))
+	return append(append(f, prefix...), tag...)
 }
 
 // Uint adds an integer as 8 big-endian bytes.
@@ -39,6 +47,15 @@ func (f Frame) Text(s string) Frame {
 func (f Frame) Sum() []byte {
 	sum := sha256.Sum256(f)
 	return sum[:]
+}
+
+// SumAfter returns what Bytes(last).Sum() does, without copying last.
+func (f Frame) SumAfter(last []byte) (sum [sha256.Size]byte) {
+	h := sha256.New()
+	h.Write(binary.BigEndian.AppendUint32(f, uint32(len(last))))
+	h.Write(last)
+	h.Sum(sum[:0])
+	return sum
 }
 
 func field[T string | []byte](f Frame, v T) Frame {

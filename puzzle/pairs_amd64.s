@@ -1,0 +1,88 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "textflag.h"
+
+// SHA-256 on the processor's SHA extensions. One chain leaves them idle while
+// each round waits for the last, so two chains take turns. The first has its
+// state in X1-X2 and its message schedule in X3-X6, the second in X7-X12.
+
+// FOUR_ROUNDS uses the words in w and the constants in X13.
+#define FOUR_ROUNDS(abef, cdgh, w) \
+	MOVO X13, X0; \
+	PADDD w, X0; \
+	SHA256RNDS2 X0, abef, cdgh; \
+	PSHUFD $0x0e, X0, X0; \
+	SHA256RNDS2 X0, cdgh, abef
+
+// EXTEND turns words t to t+3 of the schedule into words t+16 to t+19.
+#define EXTEND(w, w4, w8, w12) \
+	SHA256MSG1 w4, w; \
+	MOVO w12, X14; \
+	PALIGNR $4, w8, X14; \
+	PADDD X14, w; \
+	SHA256MSG2 w12, w
+
+#define NOTHING(w, w4, w8, w12)
+
+#define BOTH(i, a, b) \
+	MOVOU (16*i)(DX), X13; \
+	FOUR_ROUNDS(X1, X2, a); \
+	FOUR_ROUNDS(X7, X8, b)
+
+// SIXTEEN_ROUNDS applies then to each four words once their rounds have used them.
+#define SIXTEEN_ROUNDS(then) \
+	BOTH(0, X3, X9); then(X3, X4, X5, X6); then(X9, X10, X11, X12); \
+	BOTH(1, X4, X10); then(X4, X5, X6, X3); then(X10, X11, X12, X9); \
+	BOTH(2, X5, X11); then(X5, X6, X3, X4); then(X11, X12, X9, X10); \
+	BOTH(3, X6, X12); then(X6, X3, X4, X5); then(X12, X9, X10, X11); \
+	ADDQ $64, DX
+
+// FINISH makes the next block: the hash, and the padding of 32 bytes. X13 and
+// X14 hold the initial state.
+#define FINISH(abef, cdgh, w, w4, w8, w12) \
+	PADDD X13, abef; \
+	PADDD X14, cdgh; \
+	MOVO abef, w; \
+	PUNPCKHQDQ cdgh, w; \
+	PUNPCKLQDQ cdgh, abef; \
+	PSHUFD $0xb1, w, w; \
+	PSHUFD $0xb1, abef, w4; \
+	MOVOU constants_padding(SI), w8; \
+	MOVOU (constants_padding+16)(SI), w12
+
+#define EACH_REGISTER(do) \
+	do(0, X3); do(1, X4); do(2, X5); do(3, X6); \
+	do(4, X9); do(5, X10); do(6, X11); do(7, X12)
+
+#define LOAD(i, w) MOVOU (16*i)(DI), w
+#define STORE(i, w) MOVOU w, (16*i)(DI)
+
+// func hashPair(p *pair, c *constants, steps uint32)
+TEXT ·hashPair(SB), NOSPLIT, $0-20
+	MOVQ  p+0(FP), DI
+	MOVQ  c+8(FP), SI
+	MOVL  steps+16(FP), CX
+	EACH_REGISTER(LOAD)
+	MOVOU constants_packed(SI), X13
+	MOVOU (constants_packed+16)(SI), X14
+
+step:
+	MOVO  X13, X1
+	MOVO  X14, X2
+	MOVO  X13, X7
+	MOVO  X14, X8
+	LEAQ  constants_rounds(SI), DX
+	SIXTEEN_ROUNDS(EXTEND)
+	SIXTEEN_ROUNDS(EXTEND)
+	SIXTEEN_ROUNDS(EXTEND)
+	SIXTEEN_ROUNDS(NOTHING)
+	MOVOU constants_packed(SI), X13
+	MOVOU (constants_packed+16)(SI), X14
+	FINISH(X1, X2, X3, X4, X5, X6)
+	FINISH(X7, X8, X9, X10, X11, X12)
+	DECL  CX
+	JNZ   step
+
+	EACH_REGISTER(STORE)
+	RET
