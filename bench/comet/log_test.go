@@ -1,0 +1,146 @@
+package comet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/mempool"
+
+	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/testnet/run"
+)
+
+// recorder is a machine that keeps its entries.
+type recorder struct {
+	replica.Machine
+	mu      sync.Mutex
+	entries []replica.Entry
+}
+
+func (r *recorder) Apply(e replica.Entry) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.entries = append(r.entries, e)
+	return nil
+}
+
+func (r *recorder) applied() []replica.Entry {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.entries)
+}
+
+// member is a running validator.
+type member struct {
+	*Log
+	*recorder
+	stop func()
+}
+
+func start(t *testing.T, config Config) member {
+	t.Helper()
+	machine := new(recorder)
+	settings, err := NewSettings([]string{"consensus.peer_gossip_sleep_duration=10ms"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Machine, config.Settings = machine, settings
+	log, done := New(config), make(chan error)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { done <- log.Run(ctx) }()
+	stop := sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(stop)
+	return member{log, machine, stop}
+}
+
+func startChain(t *testing.T) (chain []member) {
+	t.Helper()
+	addresses := map[uint64]string{}
+	for id := uint64(1); id <= validators; id++ {
+		address, reservation, err := run.ReservePort()
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { reservation.Close() })
+		addresses[id] = address
+	}
+	for id := range addresses {
+		chain = append(chain, start(t, Config{
+			Config:  replica.Config{ID: id, Logger: slog.New(slog.DiscardHandler)},
+			Network: testNetwork(), Signer: signerOf(id), Dir: t.TempDir(), Addresses: addresses,
+		}))
+	}
+	return chain
+}
+
+// read makes a quorum read as soon as the validator has a quorum.
+func (m member) read(t *testing.T) []replica.Entry {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for retry := time.Tick(10 * time.Millisecond); ctx.Err() == nil; <-retry {
+		if err := m.Barrier(ctx); err == nil {
+			return m.applied()
+		} else if !errors.Is(err, replica.ErrNoQuorum) {
+			t.Fatal(err)
+		}
+	}
+	t.Fatal("the chain has no quorum")
+	return nil
+}
+
+// post sends a batch as a lying keeper could: without having verified it.
+func (m member) post(t *testing.T, batch []byte) {
+	t.Helper()
+	m.read(t)
+	posted := newTx(m.config.Signer, formatBatch, m.config.ID, batch)
+	if err := m.node.Mempool().CheckTx([]byte(posted), nil, mempool.TxInfo{}); err != nil {
+		t.Fatal(err)
+	}
+	m.read(t)
+}
+
+func TestValidatorsApplyStoreAndReplayTheSameValidBatches(t *testing.T) {
+	chain := startChain(t)
+	var want [][]byte
+	for _, m := range chain {
+		want = append(want, batchOf(t, m.config.ID, 1, claim(0)))
+		m.post(t, want[len(want)-1])
+		m.post(t, batchOf(t, m.config.ID, 2, claim(1)))
+	}
+	first := chain[0].read(t)
+	if !slices.EqualFunc(first, want, func(e replica.Entry, data []byte) bool { return bytes.Equal(e.Data, data) }) {
+		t.Fatalf("applied %d entries, which are not the %d valid batches in order", len(first), len(want))
+	}
+	for _, m := range chain[1:] {
+		if got := m.read(t); !reflect.DeepEqual(got, first) {
+			t.Errorf("validator %d applied other entries than validator %d", m.config.ID, chain[0].config.ID)
+		}
+	}
+	var stored []replica.Entry
+	for entry, err := range chain[0].Entries(first[0].Index+1, first[len(first)-1].Index) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		stored = append(stored, entry)
+	}
+	if !reflect.DeepEqual(stored, first[1:]) {
+		t.Errorf("the block store gave %d entries, which are not the %d applied after the first", len(stored), len(first)-1)
+	}
+	chain[0].stop()
+	if replayed := start(t, chain[0].config).read(t); !reflect.DeepEqual(replayed, first) {
+		t.Errorf("a restart applied %d entries, which are not the %d from before", len(replayed), len(first))
+	}
+}
