@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +40,9 @@ scenario, so use this on test networks only.`,
 		// Thousands of hosts share the log, so it keeps to what goes wrong.
 		config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 		config.History, config.Ready = play.history, sayReady(cmd)
+		// Checks fill every core, and a ballot that waits for a thread behind them is late.
+		config.Cores = runtime.GOMAXPROCS(0)
+		runtime.GOMAXPROCS(config.Cores + 1)
 		return swarm.Run(cmd.Context(), config)
 	}
 	root.AddCommand(cmd)

@@ -21,8 +21,9 @@ import (
 type Spec struct {
 	Binary string
 	Args   []string
-	Log    string // the file that its standard error is appended to
-	Nice   int    // how far below its parent it is scheduled
+	Env    []string // what it gets on top of its parent's environment
+	Log    string   // the file that its standard error is appended to
+	Nice   int      // how far below its parent it is scheduled
 }
 
 // Usage is what a process consumed.
@@ -56,6 +57,7 @@ func Start(spec Spec) (*Process, error) {
 	}
 	defer log.Close()
 	p := &Process{cmd: exec.Command(spec.Binary, spec.Args...), log: spec.Log, done: make(chan struct{})}
+	p.cmd.Env = append(os.Environ(), spec.Env...)
 	p.ready.seen = make(chan struct{})
 	p.cmd.Stdout, p.cmd.Stderr = &p.ready, log
 	if p.stdin, err = p.cmd.StdinPipe(); err != nil {

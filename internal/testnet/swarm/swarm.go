@@ -18,6 +18,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/headroom"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/testnet/behaviour"
 	"kestrelgrid.example/assay/internal/testnet/history"
@@ -25,6 +26,9 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
+
+// How much more garbage may gather between two collections.
+const garbagePerHost, maxGarbage = 256 << 10, 128 << 20
 
 // Config describes a swarm.
 type Config struct {
@@ -40,6 +44,8 @@ type Config struct {
 	Data string
 	// OwnConnections gives each host with weight its own connections.
 	OwnConnections bool
+	// Cores is how many the hosts share for work and checks; all if 0.
+	Cores int
 	// Routes maps a keeper's address to the one to dial in its place.
 	Routes map[string]string
 	// Ready, if set, is called once every host has been set up.
@@ -68,11 +74,12 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	s := &swarm{
 		Config: c, record: &recorder{Writer: writer, network: protocol.NetworkID(c.Network)},
-		director: behaviour.NewDirector(population), pool: host.NewPool(0),
+		director: behaviour.NewDirector(population), pool: host.NewPool(c.Cores),
 	}
 	defer func() { err = errors.Join(err, s.record.close()) }()
 
 	members := population.HostsOf(c.Process)
+	headroom.Reserve(min(len(members)*garbagePerHost, maxGarbage))
 	weighted := len(members)
 	if i := slices.IndexFunc(members, func(h scenario.Host) bool { return h.Weight == 0 }); i >= 0 {
 		weighted = i
