@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/committee"
@@ -73,6 +75,8 @@ func (v *validator) startBallot(round uint32, idle bool) {
 
 // send posts a ballot and returns each vote's fate, or nil if it was refused.
 func (v *validator) send(round uint32, votes []vote) (fates []pb.Fate) {
+	// Keepers find votes fastest in order of claim.
+	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.duty.Claim, b.duty.Claim) })
 	ballot := &pb.Ballot{
 		Epoch: v.seal.GetEpoch(), Round: round, SealId: v.seal.GetId(), Seat: v.seat,
 		Claims: make([]uint64, len(votes)), Choices: make([]uint64, len(votes)), Checks: make([]uint32, len(votes)),

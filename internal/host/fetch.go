@@ -96,7 +96,7 @@ func (v *validator) fetch(l *lane, batch []committee.Duty, batches int) {
 // with the time since the seed, so stragglers cause few further requests.
 // A lane that needs several batches shares the time out between them.
 func (v *validator) patience(l *lane, batches int64) (lingerMs, waitMs int64) {
-	const baseMs, claimsPerMs, longestLingerMs = 100, 50, 10_000
+	const baseMs, claimsPerMs, longestLingerMs = 100, 5, 10_000
 	now, window := v.host.view.Load(), v.params().GetValidationMs()
 	elapsed := now.clock.now() - now.epoch.GetSeedAt()
 	claims := v.seal.GetKnownClaims()

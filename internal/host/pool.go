@@ -9,7 +9,7 @@ import (
 const (
 	// turn is how long a worker keeps a core while others wait. It lets most
 	// hosts of a swarm finish a batch of cheap checks, for one ballot, in one go.
-	turn = 50 * time.Millisecond
+	turn = 250 * time.Millisecond
 	// maxWrites bounds the threads that a swarm has blocked in fsync.
 	maxWrites = 8
 )

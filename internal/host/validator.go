@@ -151,7 +151,7 @@ func (v *validator) dispatch() {
 			l.pending = nil
 		}
 		// Briefs that could not be checked yet can wait, and then come in one answer.
-		if l.inHand == 0 {
+		if l.inHand == 0 && !v.yields(l) {
 			v.startFetch(l)
 		}
 		idle = idle && l.inHand == 0
@@ -166,6 +166,16 @@ func (v *validator) dispatch() {
 	for i := range v.boxes {
 		v.startBallot(uint32(i+1), idle)
 	}
+}
+
+// yields reports whether a lane waits for the known hosts' lane. In a flood
+// keepers hold newcomers back, so asking for their briefs early is of no use.
+func (v *validator) yields(l *lane) bool {
+	if l != &v.lanes[newcomerLane] || !protocol.Flooded(v.seal) || v.lanes[knownLane].left()+v.boxes[0].sending+len(v.boxes[0].votes) == 0 {
+		return false
+	}
+	now := v.host.view.Load()
+	return now.clock.now() < now.epoch.GetSeedAt()+protocol.HeadStartMs(v.params())
 }
 
 // checkAll checks claims until the queue is empty.

@@ -22,6 +22,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/archive"
 	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/headroom"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/prover"
 	"kestrelgrid.example/assay/internal/keys"
@@ -36,6 +37,9 @@ import (
 
 // DefaultKeepOpenings keeps a day of openings at the production timing.
 const DefaultKeepOpenings = 48
+
+// burstGarbage is how much more garbage may gather between two collections.
+const burstGarbage = 128 * mib
 
 // Config is what a keeper needs.
 type Config struct {
@@ -189,6 +193,7 @@ func (k *Keeper) Close() error {
 // closes them. It returns nil once ctx ends, or the reason why it had to halt.
 func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	k.log.Info("starting", "network", k.config.Network.GetName(), "api", api.Addr(), "peer", peers.Addr())
+	headroom.Reserve(burstGarbage)
 	book := newAddressBook(k)
 	book.update()
 	group, ctx := errgroup.WithContext(ctx)
@@ -233,6 +238,8 @@ type overview struct {
 	epoch  *pb.Epoch
 	roster *pb.Roster
 	facts  uint64
+	// knownOpened is set once every known host has opened its claim.
+	knownOpened bool
 	// stamp is that of the last entry, or 0 at a checkpoint.
 	stamp int64
 }
@@ -240,6 +247,8 @@ type overview struct {
 // refresh brings announced up to date, and returns it with the one before.
 func (k *Keeper) refresh(stamp int64) (was, now *overview) {
 	now = &overview{facts: k.core.Position().Facts, stamp: stamp}
-	k.core.Read(func(l *ledger.Ledger) { now.epoch, now.roster = l.Open().Summary(), l.Roster() })
+	k.core.Read(func(l *ledger.Ledger) {
+		now.epoch, now.roster, now.knownOpened = l.Open().Summary(), l.Roster(), l.Open().KnownOpened()
+	})
 	return k.announced.Swap(now), now
 }

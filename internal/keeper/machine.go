@@ -77,7 +77,13 @@ func (m machine) announce(stamp int64) {
 		events.briefed.fire()
 	}
 	if opened && counts.GetOpened() == counts.GetClaims() {
-		events.allOpened.fire()
+		events.allOpened.release()
+	}
+	if after.knownOpened && !before.knownOpened {
+		events.knownOpened.release()
+	}
+	if knownJudged(now) && !knownJudged(was) {
+		events.knownJudged.fire()
 	}
 	if after.facts != before.facts {
 		events.facts.fire()

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -72,7 +73,9 @@ func (s nodeService) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb
 		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "a call may ask for %d briefs, not %d; split it", protocol.MaxVotes, n)
 	}
 	wait := waitOf(r.GetWaitMs())
-	end, allOpened := time.Now().Add(wait), s.events.allOpened.wait()
+	end := time.Now().Add(wait)
+	allOpened, leave := s.lobbyFor(r).join(len(r.GetClaims()))
+	defer leave()
 	answer, complete, err := s.briefs(ctx, r)
 	if err != nil || complete || wait == 0 {
 		return answer, err
@@ -90,10 +93,19 @@ func (s nodeService) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb
 		if _, err := s.await(ctx, briefed, time.After(time.Until(end))); err != nil {
 			return nil, err
 		}
-		if _, err := s.await(ctx, s.events.allOpened.wait(), time.After(min(time.Until(lookedAt.Add(gap)), time.Until(end)))); err != nil {
+		if _, err := s.await(ctx, nil, time.After(min(time.Until(lookedAt.Add(gap)), time.Until(end)))); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// lobbyFor keeps a request for known hosts' briefs from waiting for newcomers.
+func (s nodeService) lobbyFor(r *pb.GetBriefsRequest) *lobby {
+	known := s.announced.Load().epoch.GetSeal().GetKnownClaims()
+	if slices.ContainsFunc(r.GetClaims(), func(claim uint32) bool { return claim >= known }) {
+		return &s.events.allOpened
+	}
+	return &s.events.knownOpened
 }
 
 // briefs answers what it can now, and reports whether that is every claim.

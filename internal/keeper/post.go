@@ -75,6 +75,9 @@ func (k *Keeper) attempt(ctx context.Context, p *post) (ledger.Result, error) {
 			return preview, newcomers.overloaded()
 		}
 		defer newcomers.leave(p.source, newcomers.cost(p.size))
+		if err := k.yield(ctx, p); err != nil {
+			return preview, err
+		}
 	}
 	verified, err := k.verify(ctx, p)
 	if err != nil || !preview.Changes {

@@ -144,6 +144,9 @@ func (l *Ledger) open(c *claim, outputs []byte) {
 	c.brief = protocol.NewBrief(c.index, c.host, c.score, outputs)
 	c.check = c.brief.Check()
 	e.counts().Opened++
+	if c.index < e.snapshot.GetKnownClaims() {
+		e.knownOpened++
+	}
 	if !e.clock.pastMidpoint {
 		c.panels[0].slots = committee.Slots
 		e.counts().Slots += committee.Slots

@@ -37,6 +37,7 @@ type Epoch struct {
 	facts   []*pb.Fact
 	// open counts claims with no final outcome; disputed, those that wait for a ruling on a sample.
 	open, disputed int
+	knownOpened    uint32
 	// skipSecond is set while too many duties are undone for a second committee to succeed.
 	skipSecond bool
 }

@@ -32,6 +32,11 @@ func (e *Epoch) After() *pb.Checkpoint { return e.after }
 // Facts returns the epoch's facts so far. Later calls return more, never others.
 func (e *Epoch) Facts() []*pb.Fact { return slices.Clip(e.facts) }
 
+// KnownOpened reports whether the epoch is sealed, and every known host has opened its claim.
+func (e *Epoch) KnownOpened() bool {
+	return e.snapshot != nil && e.knownOpened == e.snapshot.GetKnownClaims()
+}
+
 // Table returns the weights that the epoch's committees are drawn from.
 func (e *Epoch) Table() *committee.Table { return e.table }
 
