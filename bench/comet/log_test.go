@@ -31,7 +31,7 @@ func (r *recorder) Apply(e replica.Entry) error {
 	return nil
 }
 
-func (r *recorder) applied() []replica.Entry {
+func (r *recorder) recorded() []replica.Entry {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Clone(r.entries)
@@ -92,7 +92,7 @@ func (m member) read(t *testing.T) []replica.Entry {
 	defer cancel()
 	for retry := time.Tick(10 * time.Millisecond); ctx.Err() == nil; <-retry {
 		if err := m.Barrier(ctx); err == nil {
-			return m.applied()
+			return m.recorded()
 		} else if !errors.Is(err, replica.ErrNoQuorum) {
 			t.Fatal(err)
 		}
