@@ -26,7 +26,7 @@ func publicKey(k *pb.Keeper) ed25519.PubKey { return k.GetKey() }
 
 // openNode replays the stored blocks into app, and returns a node that is not started.
 func openNode(ctx context.Context, c Config, app *application) (*node.Node, error) {
-	config := c.Settings.Config.SetRoot(c.Dir)
+	config := c.Settings.SetRoot(c.Dir)
 	config.RPC.ListenAddress = "" // hosts use Assay's API
 	if err := connect(config.P2P, c); err != nil {
 		return nil, err
