@@ -34,6 +34,12 @@ func (x *Role) Works(epoch uint64) bool {
 	return b != scenario.Fake && b != scenario.Inflate
 }
 
+// Cheats reports whether the host does something in an epoch that may cost it a bond.
+func (x *Role) Cheats(epoch uint64) bool {
+	b := x.BehaviourIn(epoch)
+	return !x.Works(epoch) || b == scenario.Lazy || b == scenario.Collude
+}
+
 // ShouldClaim reports whether the host sets out to make an honest claim in an epoch.
 func (x *Role) ShouldClaim(epoch uint64) bool {
 	return x.Works(epoch) && x.BehaviourIn(epoch) != scenario.Offline

@@ -54,7 +54,8 @@ type Ballot struct {
 	// Receipt is nil if the ballot was refused or never answered.
 	Receipt *Answer
 	Refusal pb.Reason
-	TookUs  int64
+	// AtUs is when the call began, on its process's clock. It is 0 if the call never returned.
+	AtUs, TookUs int64
 }
 
 // Observed is what one observer saw of one epoch.
@@ -163,7 +164,7 @@ func (s sorter) answer(e *Event) error {
 		return fmt.Errorf("ballot %d is answered but was not sent", id)
 	}
 	delete(s.waiting, id)
-	b.Refusal, b.TookUs = e.GetRefusal(), e.GetTookUs()
+	b.Refusal, b.AtUs, b.TookUs = e.GetRefusal(), e.GetAtUs(), e.GetTookUs()
 	if e.OK() {
 		b.Receipt = e.GetAnswer()
 	}

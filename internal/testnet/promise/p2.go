@@ -10,8 +10,10 @@ import (
 // onlyProperVotesCount checks P2 from both ends. No receipt counts a vote that
 // is late, repeated, forged or from outside the committee, and every vote on
 // the record is one that the slot's holder sent and was not told had failed.
+// The deadlines that decide what is late never move once they are published.
 func onlyProperVotesCount(r *run, result *Result) {
 	for rec := range r.settled(result) {
+		checkDeadlinesStay(rec, result)
 		for _, v := range rec.astray {
 			if result.Checked++; v.counted() {
 				result.broken(rec.Number, "a vote on claim %d in round %d counted, and there is no such committee",
@@ -26,6 +28,22 @@ func onlyProperVotesCount(r *run, result *Result) {
 				result.Checked += len(m.votes)
 				if fault := improper(s, m); fault != "" {
 					result.broken(rec.Number, "%v, %s: %s", s, r.voter(rec, m), fault)
+				}
+			}
+		}
+	}
+}
+
+func checkDeadlinesStay(rec *record, result *Result) {
+	for _, o := range rec.Observers {
+		for _, e := range o.EpochReads {
+			seen := e.GetEpochRead().GetSummary()
+			for _, d := range []struct{ shown, final int64 }{
+				{seen.GetDeadline(), rec.summary.GetDeadline()},
+				{seen.GetSecondDeadline(), rec.summary.GetSecondDeadline()},
+			} {
+				if d.shown != 0 && d.shown != d.final {
+					result.broken(rec.Number, "keeper %d published the deadline %d, and it moved to %d", e.GetKeeper(), d.shown, d.final)
 				}
 			}
 		}

@@ -2,16 +2,18 @@ package promise
 
 import (
 	"bytes"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/testnet/history"
 )
 
 // acknowledgedMeansDurable checks P5: whatever failed afterwards, every vote
 // that a receipt counted is on the final record, and so is every claim and
-// opening that was acknowledged.
+// opening that was acknowledged. A ballot that is sent again gets the same receipt.
 func acknowledgedMeansDurable(r *run, result *Result) {
 	for rec := range r.settled(result) {
 		checkVotesKept(r, rec, result)
+		checkReceiptsStay(r, rec, result)
 		checkPostsKept(r, rec, result)
 	}
 	if missing := r.Hosts - len(r.Roles); missing > 0 {
@@ -44,6 +46,23 @@ func checkVotesKept(r *run, rec *record, result *Result) {
 						s, r.voter(rec, m), v.ballot.Receipt.GetIndex())
 				}
 			}
+		}
+	}
+}
+
+// checkReceiptsStay also catches a ballot that was lost and then counted anew,
+// which leaves the final record looking whole.
+func checkReceiptsStay(r *run, rec *record, result *Result) {
+	first := map[uint64]*history.Answer{}
+	for _, b := range rec.Ballots {
+		a, again := first[b.GetHash()], b.Receipt
+		switch {
+		case again.GetIndex() == 0: // it is not in the log
+		case a == nil:
+			first[b.GetHash()] = again
+		case a.GetIndex() != again.GetIndex() || !slices.Equal(a.GetFates(), again.GetFates()):
+			result.broken(rec.Number, "one ballot of %s got different receipts, at log index %d and %d",
+				r.Roles[b.Host].GetName(), a.GetIndex(), again.GetIndex())
 		}
 	}
 }

@@ -11,13 +11,17 @@ const fakeFactor = 1.1
 
 // rightOutcomes checks P8 against the work that each host really did: no claim
 // overstated by a tenth or more is accepted, and no claim that was worked for
-// is failed, rejected or ruled false.
+// is failed, rejected or ruled false. A host that cheats in nothing loses no bond
+// and no weight, unless it left its claim unopened.
 func rightOutcomes(r *run, result *Result) {
 	expected := false
 	for rec := range r.settled(result) {
 		for _, role := range r.Roles {
-			expected = expected || role.ShouldClaim(rec.Number)
+			// A fake may have no funds, and then no claim of its is sealed.
+			b := role.BehaviourIn(rec.Number)
+			expected = expected || b != scenario.Offline && b != scenario.Fake
 		}
+		checkHonestUnpunished(r, rec, result)
 		for _, h := range rec.claims {
 			role, c := r.roles[string(h.GetKey())], h.GetClaim()
 			if role == nil {
@@ -37,6 +41,19 @@ func rightOutcomes(r *run, result *Result) {
 	}
 	if expected && result.Checked == 0 {
 		result.unproven("hosts were to claim, and no claim was sealed")
+	}
+}
+
+func checkHonestUnpunished(r *run, rec *record, result *Result) {
+	for key, h := range rec.hosts {
+		role, c, payout := r.roles[key], h.GetClaim(), h.GetPayout()
+		if role == nil || role.Cheats(rec.Number) || history.Closing(c).GetOutcome() == pb.Outcome_OUTCOME_ABANDONED {
+			continue
+		}
+		if payout.GetBurnt() > 0 || history.Accepted(c) && payout.GetNextWeight() != c.GetScore() {
+			result.broken(rec.Number, "honest %s was punished: %d burnt, and weight %d for a score of %d",
+				role.GetName(), payout.GetBurnt(), payout.GetNextWeight(), c.GetScore())
+		}
 	}
 }
 

@@ -134,6 +134,9 @@ func TestP2CatchesVotesThatMustNotCount(t *testing.T) {
 		{"on no claim", "no such committee", func(p patient) { p.resend().Claims[0] = 1<<64 - 1 }},
 		{"refused but recorded", "turned down", func(p patient) { p.Ballots[0].Receipt.Fates[0] = pb.Fate_FATE_LATE }},
 		{"never sent", "never sent", func(p patient) { p.Ballots = p.Ballots[1:] }},
+		{"under a deadline that moved", "and it moved to", func(p patient) {
+			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{Deadline: p.summary.GetDeadline() - 1}
+		}},
 		{"in some slots only", "different votes", func(p patient) { clear(p.claim(2).GetFirstVotes()[:64]) }},
 	})
 }
@@ -177,6 +180,7 @@ func TestP5CatchesLostPosts(t *testing.T) {
 		{"a vote", "is not on the record", func(p patient) { clear(p.claim(2).GetFirstVotes()) }},
 		{"a second-round vote", "round 2", func(p patient) { p.claim(historytest.Upheld).SecondVotes = nil }},
 		{"a vote that turns", "is not on the record", func(p patient) { p.claim(2).FirstVotes = bytes.Repeat([]byte{1}, 128) }},
+		{"a ballot that is counted anew", "different receipts", func(p patient) { p.resend().Receipt.Index += 1000 }},
 		{"a claim", "and the record has 0", func(p patient) { p.Claims[0].Refusal = 0 }},
 		{"a raise", "and the record has 999", func(p patient) { p.claim(2).Score-- }},
 		{"an opening", "the opening of host-2", func(p patient) { p.claim(2).OpenedAt = 0 }},
@@ -211,7 +215,28 @@ func TestP8CatchesWrongOutcomes(t *testing.T) {
 		}},
 		{"an honest claim fails", "has OUTCOME_FAILED", func(p patient) { p.Roles[historytest.Fake].Behaviour = "" }},
 		{"an honest claim is forfeited", "ruled false: true", func(p patient) { p.claim(2).RuledFalse = true }},
+		{"an honest host's bond is burnt", "host-2 was punished", func(p patient) { p.hosts[2].Payout.Burnt = 1 }},
+		{"an honest host's weight is cut", "host-2 was punished", func(p patient) { p.hosts[2].Payout.NextWeight-- }},
 	})
+}
+
+func TestP8PassesWithNoClaimsOnlyIfNoneWasMeant(t *testing.T) {
+	for behaviour, unproven := range map[string]int{"offline": 0, "": 1, "inflate": 1} {
+		h := historytest.New(t)
+		for _, role := range h.Roles {
+			role.Behaviour = behaviour
+		}
+		for _, e := range h.Epochs {
+			summary, hosts := e.Settled()
+			summary.Seal.Claims = 0
+			for _, host := range hosts {
+				host.Claim, host.Payout = nil, nil
+			}
+		}
+		if result := promise.Check(h)[7]; result.Violations != unproven || result.Unproven != unproven {
+			t.Errorf("with %q hosts, %s found %q", behaviour, result.Promise, result.Details)
+		}
+	}
 }
 
 func TestP9CatchesOpenClaims(t *testing.T) {

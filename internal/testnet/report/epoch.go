@@ -28,6 +28,9 @@ type Epoch struct {
 	Fates map[string]int `json:"fates"`
 	Times
 	KeepersReadBack int `json:"keepers_read_back"`
+	// HonestHostsShortOfReward counts hosts that meant to do every duty, and were paid for fewer than they owed.
+	HonestHostsShortOfReward int  `json:"honest_hosts_short_of_reward"`
+	DutiesExcused            bool `json:"duties_excused"`
 }
 
 // Claims counts claims by outcome. Claims is Refused plus the three verdicts,
@@ -71,20 +74,26 @@ func (s settled) sumUp() Epoch {
 			After:  s.share(func(h *pb.HostRecord) uint64 { return h.GetPayout().GetNextWeight() }),
 		},
 		Ballots: len(s.events.Ballots), Fates: s.fates(), Times: s.times(), KeepersReadBack: s.events.KeepersReadBack(),
+		DutiesExcused: s.summary.GetDutiesExcused(),
 	}
 	s.countClaims(&e)
 	for _, h := range s.hosts {
-		if h.GetPayout().GetBurnt() == 0 {
-			continue
-		}
-		switch s.roles[string(h.GetKey())].BehaviourIn(e.Epoch) {
-		case scenario.Lazy, scenario.Collude, scenario.Inflate, scenario.Fake:
-			e.CheatsPunished++
-		default:
-			e.HonestHostsPunished++
-		}
+		e.countLosses(s.roles[string(h.GetKey())], h.GetPayout())
 	}
 	return e
+}
+
+func (e *Epoch) countLosses(role *history.Role, payout *pb.Payout) {
+	switch b := role.BehaviourIn(e.Epoch); {
+	case payout.GetBurnt() > 0 && role.Cheats(e.Epoch):
+		e.CheatsPunished++
+	case payout.GetBurnt() > 0:
+		e.HonestHostsPunished++
+	case role.Cheats(e.Epoch) || b == scenario.Silent || b == scenario.Offline || b == scenario.Rogue:
+		// These leave duties undone by choice.
+	case payout.GetSlotsDone() < payout.GetSlotsOwed():
+		e.HonestHostsShortOfReward++
+	}
 }
 
 func (s settled) countClaims(e *Epoch) {

@@ -45,6 +45,15 @@ func TestHarmToHonestHostsIsCounted(t *testing.T) {
 	same(t, "share after", e.AttackerWeightShare.After, 0)
 }
 
+func TestOnlyWillingVotersCountAsShortOfReward(t *testing.T) {
+	h := historytest.New(t)
+	_, hosts := h.Epochs[0].Settled()
+	for _, i := range []int{historytest.Silent, historytest.Colluder, 2} {
+		hosts[i].Payout.SlotsOwed = 1
+	}
+	same(t, "short of reward", New(h).Epochs[0].HonestHostsShortOfReward, 1)
+}
+
 func TestAWaitForAReceiptIncludesFailedTries(t *testing.T) {
 	h := historytest.New(t)
 	e := h.Epochs[0]
