@@ -112,6 +112,8 @@ func keeperState(s *pb.GetStatusResponse) string {
 	switch {
 	case s.GetRecovering():
 		return "recovering"
+	case !s.GetReady() && s.GetLeader() != 0 && s.GetApplied() < s.GetCommit():
+		return "catching up"
 	case !s.GetReady():
 		return "no quorum"
 	case s.GetLeader() == s.GetKeeper():

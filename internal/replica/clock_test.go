@@ -57,6 +57,25 @@ func TestStampsNeverGoBackAcrossLeadersAndRestarts(t *testing.T) {
 	}
 }
 
+func TestStatusSaysThatTimeStandsStillAfterClocksAreSetBack(t *testing.T) {
+	c := running(t, 3)
+	c.commit(1)
+	setClocks := func(skewMs int64) string {
+		for _, k := range c.keepers {
+			k.skewMs = skewMs
+		}
+		c.run(5 * time.Second)
+		c.commit(1)
+		return c.keepers[2].Status().Waiting
+	}
+	if waiting := setClocks(-60_000); !strings.Contains(waiting, "time stands still") {
+		t.Errorf("the status says %q", waiting)
+	}
+	if waiting := setClocks(0); waiting != "" {
+		t.Errorf("with right clocks, the status says %q", waiting)
+	}
+}
+
 func TestBeatsThatWaitedOutAPauseDoNotTurnTimeBack(t *testing.T) {
 	c := running(t, 5)
 	c.run(time.Second)

@@ -37,7 +37,7 @@ func (n *Node) waiting(s Status) string {
 	case n.lagMs() > stalledMs:
 		return "the leader's entries are not reaching a majority of disks"
 	case n.leader != raft.None && !s.Recovering:
-		return ""
+		return n.waitingForClocks()
 	case n.leader != raft.None && n.snapshots.failure != nil:
 		return fmt.Sprintf("this keeper cannot copy the history that it lacks: %v", n.snapshots.failure)
 	case n.leader != raft.None:
@@ -52,6 +52,15 @@ func (n *Node) waiting(s Status) string {
 		return "this keeper has just started, and is looking for the others"
 	}
 	return n.missingQuorum(s)
+}
+
+// waitingForClocks explains a record whose phases do not end. Stamps never go
+// back, so time stands still after a majority of clocks has been set back.
+func (n *Node) waitingForClocks() string {
+	if now, agreed := n.readClocks(); agreed && n.stamp-now > stalledMs {
+		return fmt.Sprintf("record time stands still until the keepers' clocks reach its last stamp, which is %d s ahead of them", (n.stamp-now)/1000)
+	}
+	return ""
 }
 
 func (n *Node) missingQuorum(s Status) string {
