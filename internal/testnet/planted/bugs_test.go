@@ -57,7 +57,7 @@ var bugs = []struct {
 		{"internal/ledger/ballot.go", "case e.votingClosed(b.GetRound()):", "case false:"},
 	}},
 	{"a second vote counts", rogues, "P2", "two of its votes", []patch{
-		{"internal/ledger/duty.go", "case d.vote != protocol.SlotSilent:", "case false:"},
+		{"internal/ledger/duty.go", "case d.vote != protocol.SlotSilent:", "case false && d.vote != protocol.SlotSilent:"},
 	}},
 	{"an outsider's vote counts", rogues, "P2", "it has no slot", []patch{
 		{"internal/ledger/duty.go", "return nil, pb.Fate_FATE_NOT_IN_COMMITTEE", "return &duty{claim: uint32(claim), slots: 1}, pb.Fate_FATE_COUNTED"},
