@@ -8,3 +8,6 @@ plugins:
     opt:
       - paths=source_relative
       - simple
+  - local: [go, run, ./openapi]
+    out: .
+    strategy: all

@@ -123,7 +123,7 @@ func keeperState(s *pb.GetStatusResponse) string {
 }
 
 func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
-	fmt.Fprintf(w, "Epoch %d: %s", e.GetNumber(), strings.ToLower(strings.TrimPrefix(e.GetPhase().String(), "PHASE_")))
+	fmt.Fprintf(w, "Epoch %d: %s", e.GetNumber(), pb.Word(e.GetPhase()))
 	left := func(until int64) time.Duration {
 		return (time.Duration(max(until-now, 0)) * time.Millisecond).Round(time.Second)
 	}

@@ -67,7 +67,7 @@ func (d duty) sequel() string {
 	c := d.claimant.GetClaim()
 	ending := "The claim is still open"
 	if outcome := finalOutcome(c); outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
-		ending = "Outcome: " + outcomeName(outcome)
+		ending = "Outcome: " + pb.Word(outcome)
 	}
 	switch {
 	case d.vote == protocol.SlotValid && c.GetRuledFalse():

@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"iter"
-	"strings"
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -92,8 +91,4 @@ func roundName(round uint32) string {
 		return "first"
 	}
 	return "second"
-}
-
-func outcomeName(o pb.Outcome) string {
-	return strings.ToLower(strings.TrimPrefix(o.String(), "OUTCOME_"))
 }

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"runtime"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/admit"
@@ -132,6 +133,9 @@ func (l *limits) add(name string, capacity, maxBytes int64, retry time.Duration,
 func (l *limits) laneOf(path string) *lane {
 	if own := l.byPath[path]; own != nil {
 		return own
+	}
+	if strings.HasPrefix(path, downloadsPath) {
+		return l.byPath[api.RecordServiceExportProcedure]
 	}
 	return l.lookups
 }

@@ -2,13 +2,13 @@ package keeper
 
 import (
 	"context"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/internal/archive"
 	"kestrelgrid.example/assay/internal/peer"
 	"kestrelgrid.example/assay/internal/replica"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 const (
@@ -92,7 +92,7 @@ func (m machine) announce(stamp int64) {
 		events.toArchive.send()
 	}
 	if now.GetNumber() != was.GetNumber() || now.GetPhase() != was.GetPhase() {
-		phase := strings.ToLower(strings.TrimPrefix(now.GetPhase().String(), "PHASE_"))
+		phase := pb.Word(now.GetPhase())
 		m.log.Info("entered a phase", "epoch", now.GetNumber(), "phase", phase, "claims", counts.GetClaims())
 	}
 	events.toPropose.send()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -91,7 +90,7 @@ func one(is bool) float64 {
 func (m *metrics) observe(procedure string, err error, took time.Duration) {
 	result := "ok"
 	if reason := pb.ReasonOf(err); reason != pb.Reason_REASON_UNSPECIFIED {
-		result = strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_"))
+		result = pb.Word(reason)
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		result = "left"
 	} else if err != nil {

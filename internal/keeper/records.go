@@ -120,12 +120,16 @@ func (s recordService) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) 
 	}
 	if r.GetEpoch() != 0 {
 		answer, err := peek(ctx, s.Keeper, r.GetEpoch(), read)
-		outcome := cmp.Or(answer.GetResolution().GetOutcome(), answer.GetVerdict().GetOutcome())
-		if err == nil && outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_UNDECIDED {
+		if err == nil && isFinal(answer) {
 			return answer, nil
 		}
 	}
 	return Lookup(ctx, s.Keeper, r.GetEpoch(), read)
+}
+
+func isFinal(answer *pb.GetVerdictResponse) bool {
+	outcome := cmp.Or(answer.GetResolution().GetOutcome(), answer.GetVerdict().GetOutcome())
+	return outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_UNDECIDED
 }
 
 func (s recordService) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostResponse, error) {

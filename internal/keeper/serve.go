@@ -43,10 +43,11 @@ func (k *Keeper) routes() *http.ServeMux {
 	mux.Handle(api.NewNodeServiceHandler(nodeService{k}, options))
 	mux.Handle(api.NewAdminServiceHandler(adminService{k}, options))
 	mux.Handle(api.NewProofServiceHandler(k.prover, options))
-	path, records := api.NewRecordServiceHandler(k.Records(), options)
+	path, records := api.NewRecordServiceHandler(k.Records(), connect.WithInterceptors(connect.UnaryInterceptorFunc(k.markCacheable)), options)
 	mux.Handle(path, records)
 	mux.Handle(api.RecordServiceStreamFactsProcedure, withTimeout(records, 0))
 	mux.Handle(api.RecordServiceExportProcedure, withTimeout(records, exportTimeout))
+	k.routeDownloads(mux)
 
 	reflector := grpcreflect.NewStaticReflector(api.NodeServiceName, api.RecordServiceName, api.ProofServiceName, api.AdminServiceName)
 	small := connect.WithReadMaxBytes(int(k.limits.lookups.maxBytes))

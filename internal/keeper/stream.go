@@ -52,13 +52,20 @@ func (s recordService) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest
 	}
 }
 
-func (s recordService) Export(ctx context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
-	number, err := confirmed(ctx, s.Keeper, func() (uint64, error) {
-		if open := s.core.Position().Open; r.GetEpoch() == 0 || r.GetEpoch() >= open {
-			return 0, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "only a settled epoch can be exported, and the open one is %d", open)
+// needSettled refuses an epoch that is not settled.
+func (k *Keeper) needSettled(ctx context.Context, number uint64) error {
+	_, err := confirmed(ctx, k, func() (uint64, error) {
+		if open := k.core.Position().Open; number == 0 || number >= open {
+			return 0, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "only a settled epoch can be downloaded or exported, and the open one is %d", open)
 		}
-		return r.GetEpoch(), nil
+		return number, nil
 	})
+	return err
+}
+
+func (s recordService) Export(ctx context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
+	number := r.GetEpoch()
+	err := s.needSettled(ctx, number)
 	for err == nil {
 		archived := s.events.archived.wait()
 		if number <= s.core.Position().Archived {

@@ -142,7 +142,7 @@ func (c *Claims) add(claim *pb.ClaimRecord) {
 		}
 	}
 	if resolution := claim.GetResolution(); resolution != nil {
-		c.ResolvedBy[word(resolution.GetBasis())]++
+		c.ResolvedBy[pb.Word(resolution.GetBasis())]++
 	}
 }
 
@@ -169,11 +169,11 @@ func (s settled) fates() map[string]int {
 		case b.Refusal == pb.Reason_REASON_UNSPECIFIED:
 			fates["unanswered"] += len(b.GetClaims())
 		default:
-			fates[word(b.Refusal)] += len(b.GetClaims())
+			fates[pb.Word(b.Refusal)] += len(b.GetClaims())
 		}
 	}
 	for fate, n := range counted {
-		fates[word(fate)] += n
+		fates[pb.Word(fate)] += n
 	}
 	return fates
 }

@@ -67,9 +67,3 @@ func listCounts(counts map[string]int) string {
 	}
 	return strings.Join(parts, ", ")
 }
-
-// word turns an enum value such as BASIS_SECOND_COMMITTEE into second_committee.
-func word(value fmt.Stringer) string {
-	_, name, _ := strings.Cut(value.String(), "_")
-	return strings.ToLower(name)
-}

@@ -93,6 +93,6 @@ func describe(e *pb.Epoch) string {
 			parts = append(parts, fmt.Sprintf("%d %s", outcome.count, outcome.name))
 		}
 	}
-	phase := strings.ToLower(strings.TrimPrefix(e.GetPhase().String(), "PHASE_"))
+	phase := pb.Word(e.GetPhase())
 	return fmt.Sprintf("epoch %d %s: %s", e.GetNumber(), phase, strings.Join(parts, ", "))
 }

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/results"
+)
+
+func init() { root.AddCommand(resultsCommand()) }
+
+func resultsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "results (--epoch N | --host NAME)",
+		Short: "List outcomes, weights and payouts: an epoch's, or one host's from the newest back",
+		Args:  cobra.NoArgs,
+	}
+	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
+	epoch := cmd.Flags().Uint64("epoch", 0, "the epoch's `number`")
+	host := cmd.Flags().String("host", "", "the host's `name`, or its key in hex")
+	asCSV := cmd.Flags().Bool("csv", false, "print the result as CSV")
+	cmd.MarkFlagsOneRequired("epoch", "host")
+	cmd.MarkFlagsMutuallyExclusive("epoch", "host")
+	cmd.MarkFlagsMutuallyExclusive("json", "csv")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := network.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		hosts, write := c.Hosts(cmd.Context(), *epoch), printResults
+		if cmd.Flags().Changed("host") {
+			hosts = c.History(cmd.Context(), *host)
+		}
+		if *asJSON {
+			write = results.WriteLines
+		} else if *asCSV {
+			write = results.WriteCSV
+		}
+		out := bufio.NewWriter(cmd.OutOrStdout())
+		return errors.Join(write(out, hosts), out.Flush())
+	}
+	return cmd
+}
+
+func printResults(w io.Writer, hosts results.Hosts) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "EPOCH\tHOST\tSCORE\tVERDICT\tRESOLUTION\tREWARD\tBURNT\tNEXT WEIGHT\tOFFENCE")
+	rows := 0
+	err := results.Each(hosts, func(r results.Row) error {
+		rows++
+		if r.Name == "" {
+			r.Name = r.Host
+		}
+		payout := "\t\t\t(not settled)"
+		if r.Settled {
+			payout = fmt.Sprintf("%d\t%d\t%d\t%s", r.Reward, r.Burnt, r.NextWeight, r.Offence)
+		}
+		_, err := fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\t%s\n", r.Epoch, r.Name, r.Score, r.Verdict, r.Resolution, payout)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if rows == 0 {
+		return errors.New("that host has no part in any sealed epoch")
+	}
+	return table.Flush()
+}

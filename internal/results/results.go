@@ -1,0 +1,109 @@
+// Package results writes hosts' results as flat rows, in JSON Lines or CSV.
+package results
+
+import (
+	"encoding/csv"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"reflect"
+	"strings"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Row is one host's result in one epoch. The columns of a CSV file are its JSON names, in order.
+type Row struct {
+	Epoch   uint64 `json:"epoch"`
+	Host    string `json:"host"`
+	Name    string `json:"name"`
+	Settled bool   `json:"settled"`
+	Weight  uint64 `json:"weight"`
+	Score   uint64 `json:"score"`
+
+	Verdict      string `json:"verdict"`
+	ValidSlots   uint32 `json:"valid_slots"`
+	InvalidSlots uint32 `json:"invalid_slots"`
+	Resolution   string `json:"resolution"`
+
+	Offence    string `json:"offence"`
+	SlotsOwed  uint64 `json:"slots_owed"`
+	SlotsDone  uint64 `json:"slots_done"`
+	Fee        uint64 `json:"fee"`
+	Reward     uint64 `json:"reward"`
+	Burnt      uint64 `json:"burnt"`
+	NextWeight uint64 `json:"next_weight"`
+	Balance    uint64 `json:"balance"`
+	Bond       uint64 `json:"bond"`
+}
+
+// NewRow flattens a host's record.
+func NewRow(h *pb.HostRecord) Row {
+	verdict, p := h.GetClaim().GetVerdict(), h.GetPayout()
+	return Row{
+		Epoch: h.GetEpoch(), Host: hex.EncodeToString(h.GetKey()), Name: h.GetName(), Settled: p != nil,
+		Weight: h.GetSeat().GetWeight(), Score: h.GetClaim().GetScore(),
+		Verdict: pb.Word(verdict.GetOutcome()), ValidSlots: verdict.GetValidSlots(), InvalidSlots: verdict.GetInvalidSlots(),
+		Resolution: pb.Word(h.GetClaim().GetResolution().GetOutcome()), Offence: pb.Word(p.GetOffence()),
+		SlotsOwed: p.GetSlotsOwed(), SlotsDone: p.GetSlotsDone(), Fee: p.GetFee(), Reward: p.GetReward(), Burnt: p.GetBurnt(),
+		NextWeight: p.GetNextWeight(), Balance: p.GetBalance(), Bond: p.GetBond(),
+	}
+}
+
+// Hosts is a sequence of records that may break off with an error.
+type Hosts = iter.Seq2[*pb.HostRecord, error]
+
+// Each calls write with each host's row, until the first error.
+func Each(hosts Hosts, write func(Row) error) error {
+	for host, err := range hosts {
+		if err == nil {
+			err = write(NewRow(host))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteLines writes one JSON object a line.
+func WriteLines(w io.Writer, hosts Hosts) error {
+	encoder := json.NewEncoder(w)
+	return Each(hosts, func(row Row) error { return encoder.Encode(row) })
+}
+
+// WriteCSV writes a header and one line a host.
+func WriteCSV(w io.Writer, hosts Hosts) error {
+	var cells []string
+	for column := range reflect.TypeFor[Row]().Fields() {
+		cells = append(cells, column.Tag.Get("json"))
+	}
+	out := csv.NewWriter(w)
+	if err := out.Write(cells); err != nil {
+		return err
+	}
+	err := Each(hosts, func(row Row) error {
+		row.Name = asText(row.Name)
+		values := reflect.ValueOf(row)
+		for i := range cells {
+			cells[i] = fmt.Sprint(values.Field(i).Interface())
+		}
+		return out.Write(cells)
+	})
+	if err != nil {
+		return err
+	}
+	out.Flush()
+	return out.Error()
+}
+
+// asText keeps a spreadsheet from running a name as a formula. A name that
+// starts with the marker gets one too, so that the change can be undone.
+func asText(name string) string {
+	if strings.IndexAny(strings.TrimSpace(name), "=+-@'") == 0 {
+		return "'" + name
+	}
+	return name
+}

@@ -1,0 +1,55 @@
+package results
+
+import (
+	"encoding/csv"
+	"errors"
+	"strings"
+	"testing"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func only(host *pb.HostRecord, err error) Hosts {
+	return func(yield func(*pb.HostRecord, error) bool) { yield(host, err) }
+}
+
+func TestANameStaysTextInCSV(t *testing.T) {
+	for name, want := range map[string]string{
+		"=1+1": "'=1+1", " @SUM(A1)": "' @SUM(A1)", "-2": "'-2", "'x": "''x", `a,"b"`: `a,"b"`, "rack-7": "rack-7", "": "",
+	} {
+		var out strings.Builder
+		if err := WriteCSV(&out, only(&pb.HostRecord{Name: name}, nil)); err != nil {
+			t.Fatal(err)
+		}
+		rows, err := csv.NewReader(strings.NewReader(out.String())).ReadAll()
+		if err != nil || rows[0][2] != "name" || rows[1][2] != want {
+			t.Errorf("%q became %q: %v", name, rows, err)
+		}
+	}
+}
+
+func TestARowHasTheOutcomesInWordsAndAmountsInFull(t *testing.T) {
+	var out strings.Builder
+	err := WriteLines(&out, only(&pb.HostRecord{
+		Epoch: 3, Key: []byte{0xab}, Name: "=a", Seat: &pb.Seat{Weight: 5},
+		Claim: &pb.ClaimRecord{
+			Score: 6, Verdict: &pb.Fact{Outcome: pb.Outcome_OUTCOME_UNDECIDED, ValidSlots: 80, InvalidSlots: 1},
+			Resolution: &pb.Fact{Outcome: pb.Outcome_OUTCOME_UPHELD},
+		},
+		Payout: &pb.Payout{Offence: pb.Offence_OFFENCE_FALSE_ACCUSATION, SlotsOwed: 9, SlotsDone: 8, Fee: 2, Burnt: 7, Balance: 1<<63 - 1},
+	}, nil))
+	want := `{"epoch":3,"host":"ab","name":"=a","settled":true,"weight":5,"score":6,"verdict":"undecided","valid_slots":80,"invalid_slots":1,` +
+		`"resolution":"upheld","offence":"false_accusation","slots_owed":9,"slots_done":8,"fee":2,"reward":0,"burnt":7,"next_weight":0,` +
+		`"balance":9223372036854775807,"bond":0}` + "\n"
+	if err != nil || out.String() != want {
+		t.Errorf("got %s%v", &out, err)
+	}
+}
+
+func TestAFailedReadIsNotPassedOffAsAnEmptyTable(t *testing.T) {
+	var out strings.Builder
+	broken := errors.New("no quorum")
+	if err := WriteCSV(&out, only(nil, broken)); !errors.Is(err, broken) || out.Len() > 0 {
+		t.Errorf("wrote %q, with error %v", out.String(), err)
+	}
+}
