@@ -14,9 +14,10 @@ func only(host *pb.HostRecord, err error) Hosts {
 }
 
 func TestANameStaysTextInCSV(t *testing.T) {
-	for name, want := range map[string]string{
-		"=1+1": "'=1+1", " @SUM(A1)": "' @SUM(A1)", "-2": "'-2", "'x": "''x", `a,"b"`: `a,"b"`, "rack-7": "rack-7", "": "",
+	for _, c := range [][2]string{
+		{"=1+1", "'=1+1"}, {" @SUM(A1)", "' @SUM(A1)"}, {"-2", "'-2"}, {"'x", "''x"}, {`a,"b"`, `a,"b"`}, {"rack-7", "rack-7"}, {"", ""},
 	} {
+		name, want := c[0], c[1]
 		var out strings.Builder
 		if err := WriteCSV(&out, only(&pb.HostRecord{Name: name}, nil)); err != nil {
 			t.Fatal(err)
