@@ -92,3 +92,9 @@ func (s Setting) check() error {
 
 // isShare is false for NaN too.
 func isShare(x float64) bool { return x >= 0 && x <= 1 }
+
+// DefaultSetting is the protocol's committees against the strongest attacker
+// and the most silence that the design plans for.
+func DefaultSetting() Setting {
+	return Setting{Attacker: 0.49, Silent: 0.3, WorkDone: 0.9, Claims: 10000, Slots: committee.Slots, SecondSlots: committee.SecondSlots}
+}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/odds"
 )
 
@@ -22,13 +21,13 @@ undecided claim gets. Shares are of the whole weight, from 0 to 1.`,
 		Example: "  assay odds --attacker 0.49 --silent 0.3 --claims 10000\n  assay odds --attacker 0.33 --slots 64",
 		Args:    cobra.NoArgs,
 	}
-	var setting odds.Setting
-	cmd.Flags().Float64Var(&setting.Attacker, "attacker", 0.49, "the attacker's `share` of the weight")
-	cmd.Flags().Float64Var(&setting.Silent, "silent", 0.3, "the `share` of the weight that does not vote")
-	cmd.Flags().Float64Var(&setting.WorkDone, "work-done", 0.9, "the `share` of a padded claim's work that is real")
-	cmd.Flags().IntVar(&setting.Claims, "claims", 10000, "claims that the attacker tries")
-	cmd.Flags().IntVar(&setting.Slots, "slots", committee.Slots, "size of the first committee")
-	cmd.Flags().IntVar(&setting.SecondSlots, "second-slots", committee.SecondSlots, "size of the second committee")
+	setting := odds.DefaultSetting()
+	cmd.Flags().Float64Var(&setting.Attacker, "attacker", setting.Attacker, "the attacker's `share` of the weight")
+	cmd.Flags().Float64Var(&setting.Silent, "silent", setting.Silent, "the `share` of the weight that does not vote")
+	cmd.Flags().Float64Var(&setting.WorkDone, "work-done", setting.WorkDone, "the `share` of a padded claim's work that is real")
+	cmd.Flags().IntVar(&setting.Claims, "claims", setting.Claims, "claims that the attacker tries")
+	cmd.Flags().IntVar(&setting.Slots, "slots", setting.Slots, "size of the first committee")
+	cmd.Flags().IntVar(&setting.SecondSlots, "second-slots", setting.SecondSlots, "size of the second committee")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		report, err := odds.Compute(setting)
@@ -46,7 +45,7 @@ undecided claim gets. Shares are of the whole weight, from 0 to 1.`,
 func printOdds(out io.Writer, r odds.Report) error {
 	w := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
 	line := func(event string, first, second float64) {
-		fmt.Fprintf(w, "%s\t%s\t%s\n", event, formatChance(first), formatChance(second))
+		fmt.Fprintf(w, "%s\t%s\t%s\n", event, odds.Format(first), odds.Format(second))
 	}
 	fmt.Fprintf(w, "The attacker holds %.6g%% of the weight, and %.6g%% is silent.\n\n", 100*r.Attacker, 100*r.Silent)
 	fmt.Fprintln(w, "\tFIRST COMMITTEE\tSECOND COMMITTEE")
@@ -57,14 +56,6 @@ func printOdds(out io.Writer, r odds.Report) error {
 	line("undecided if the attacker abstains too", r.Blocked, r.Second.Blocked)
 	line("backed fake undecided when all vote", r.FakeUndecided, r.Second.FakeUndecided)
 	fmt.Fprintf(w, "\nA captured committee still faces the keepers' spot check. A claim with %.6g%% of its\n", 100*r.WorkDone)
-	fmt.Fprintf(w, "work done is accepted with a chance of at most %s.\n", formatChance(r.PaddedAccepted))
+	fmt.Fprintf(w, "work done is accepted with a chance of at most %s.\n", odds.Format(r.PaddedAccepted))
 	return w.Flush()
-}
-
-// formatChance prints a percentage, or a power of ten where that would be mostly zeros.
-func formatChance(chance float64) string {
-	if chance > 0 && chance < 1e-3 {
-		return fmt.Sprintf("%.1e", chance)
-	}
-	return fmt.Sprintf("%.4g%%", 100*chance)
 }

@@ -1,13 +1,10 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
-	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -35,7 +32,7 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		status := askKeepers(cmd.Context(), c)
+		status := c.Survey(cmd.Context(), statusTimeout)
 		if *asJSON {
 			err = printJSON(cmd, status)
 		} else {
@@ -47,40 +44,6 @@ func statusCommand() *cobra.Command {
 		return err
 	}
 	return cmd
-}
-
-// askKeepers asks every keeper at once, and again if one of them knows a newer roster.
-func askKeepers(ctx context.Context, c *client.Client) *pb.NetworkStatus {
-	keepers := c.Keepers()
-	status := &pb.NetworkStatus{Name: c.Network().GetName()}
-	limited, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	var asking sync.WaitGroup
-	for _, k := range keepers {
-		report := &pb.NetworkStatus_Report{Keeper: k.GetId(), Address: k.GetAddress()}
-		status.Keepers = append(status.Keepers, report)
-		asking.Go(func() {
-			var err error
-			if report.Status, err = c.At(k.GetId()).GetStatus(limited, new(pb.GetStatusRequest)); errors.Is(err, context.DeadlineExceeded) {
-				report.Error = fmt.Sprintf("keeper %d at %s gave no answer in %v", k.GetId(), k.GetAddress(), statusTimeout)
-			} else if err != nil {
-				report.Error = err.Error()
-			}
-		})
-	}
-	asking.Wait()
-	if !slices.EqualFunc(keepers, c.Keepers(), func(a, b *pb.Keeper) bool { return a.GetId() == b.GetId() && a.GetAddress() == b.GetAddress() }) {
-		return askKeepers(ctx, c)
-	}
-	var furthest *pb.GetStatusResponse
-	for _, report := range status.GetKeepers() {
-		status.Ready = status.GetReady() || report.GetStatus().GetReady()
-		if furthest == nil || report.GetStatus().GetApplied() > furthest.GetApplied() {
-			furthest = report.GetStatus()
-		}
-	}
-	status.Epoch, status.Now = furthest.GetEpoch(), furthest.GetNow()
-	return status
 }
 
 func printStatus(w io.Writer, status *pb.NetworkStatus) error {
@@ -96,7 +59,7 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 			fmt.Fprintf(table, "%d\t%s\tunreachable\t-\t-\t-\n", report.GetKeeper(), report.GetAddress())
 			notes = append(notes, report.GetError())
 		} else {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\n", report.GetKeeper(), report.GetAddress(), keeperState(s), s.GetTerm(), s.GetApplied(), s.GetLive())
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\n", report.GetKeeper(), report.GetAddress(), client.KeeperState(s), s.GetTerm(), s.GetApplied(), s.GetLive())
 			if s.GetWaiting() != "" {
 				notes = append(notes, fmt.Sprintf("keeper %d: %s", report.GetKeeper(), s.GetWaiting()))
 			}
@@ -106,20 +69,6 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(notes, "\n"))
 	}
 	return table.Flush()
-}
-
-func keeperState(s *pb.GetStatusResponse) string {
-	switch {
-	case s.GetRecovering():
-		return "recovering"
-	case !s.GetReady() && s.GetLeader() != 0 && s.GetApplied() < s.GetCommit():
-		return "catching up"
-	case !s.GetReady():
-		return "no quorum"
-	case s.GetLeader() == s.GetKeeper():
-		return "leader"
-	}
-	return "follower"
 }
 
 func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Survey asks every keeper for its status at once, giving each the timeout to
+// answer, and asks again if one of them knows a newer roster.
+func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkStatus {
+	keepers := c.Keepers()
+	status := &pb.NetworkStatus{Name: c.Network().GetName()}
+	limited, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, k := range keepers {
+		report := &pb.NetworkStatus_Report{Keeper: k.GetId(), Address: k.GetAddress()}
+		status.Keepers = append(status.Keepers, report)
+		asking.Go(func() {
+			var err error
+			if report.Status, err = c.At(k.GetId()).GetStatus(limited, new(pb.GetStatusRequest)); errors.Is(err, context.DeadlineExceeded) {
+				report.Error = fmt.Sprintf("keeper %d at %s gave no answer in %v", k.GetId(), k.GetAddress(), timeout)
+			} else if err != nil {
+				report.Error = err.Error()
+			}
+		})
+	}
+	asking.Wait()
+	if !slices.EqualFunc(keepers, c.Keepers(), func(a, b *pb.Keeper) bool { return a.GetId() == b.GetId() && a.GetAddress() == b.GetAddress() }) {
+		return c.Survey(ctx, timeout)
+	}
+	var furthest *pb.GetStatusResponse
+	for _, report := range status.GetKeepers() {
+		status.Ready = status.GetReady() || report.GetStatus().GetReady()
+		if furthest == nil || report.GetStatus().GetApplied() > furthest.GetApplied() {
+			furthest = report.GetStatus()
+		}
+	}
+	status.Epoch, status.Now = furthest.GetEpoch(), furthest.GetNow()
+	return status
+}
+
+// KeeperState names the part that a keeper plays, by its own status.
+func KeeperState(s *pb.GetStatusResponse) string {
+	switch {
+	case s.GetRecovering():
+		return "recovering"
+	case !s.GetReady() && s.GetLeader() != 0 && s.GetApplied() < s.GetCommit():
+		return "catching up"
+	case !s.GetReady():
+		return "no quorum"
+	case s.GetLeader() == s.GetKeeper():
+		return "leader"
+	}
+	return "follower"
+}
