@@ -13,20 +13,22 @@ func (c chain) inPairs(job Job, units []uint64, outputs *[lanes]Output) {
 	for w := range len(job) / 4 {
 		first[w] = binary.BigEndian.Uint32(job[4*w:])
 	}
-	for from := 0; from < len(units); from += len(pair{}) {
-		p := pair{first, first}
-		some := units[from:min(from+len(p), len(units))]
-		for i, unit := range some {
-			p[i][8], p[i][9] = uint32(unit>>32), uint32(unit)
-		}
+	// Every pair is filled before any is hashed, so that no load waits for a store.
+	var pairs [lanes / 2]pair
+	for i, unit := range units {
+		b := &pairs[i/2][i%2]
+		*b = first
+		b[8], b[9] = uint32(unit>>32), uint32(unit)
+	}
+	for i := range (len(units) + 1) / 2 {
 		for left := c.steps; left > 0; left -= min(left, stepsPerCall) {
-			p.advance(min(left, stepsPerCall))
+			pairs[i].advance(min(left, stepsPerCall))
 		}
-		for i := range some {
-			for w := range OutputSize / 4 {
-				binary.BigEndian.PutUint32(outputs[from+i][4*w:], p[i][w])
-			}
-		}
+	}
+	for i := range units {
+		b, output := &pairs[i/2][i%2], &outputs[i]
+		binary.BigEndian.PutUint64(output[:], uint64(b[0])<<32|uint64(b[1]))
+		binary.BigEndian.PutUint64(output[8:], uint64(b[2])<<32|uint64(b[3]))
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 )
 
 // keptUnits sets how much of the tree is kept: only nodes over more units
-// than this. They add 9.4% to the outputs, and Open rehashes the rest.
-const keptUnits = 16
+// than this. They add 19% to the outputs, and Open rehashes the rest.
+const keptUnits = 8
 
 // Tree is a Merkle tree over the outputs of a claim. It is immutable.
 type Tree struct {
