@@ -96,18 +96,20 @@ func (c *cluster) start(ctx context.Context, m *fault.Member, name string, args 
 	if !isHost && len(c.keeperCommand) > 0 {
 		spec.Binary, spec.Args = c.keeperCommand[0], slices.Concat(c.keeperCommand[1:], args)
 	}
-	if isHost && c.Scenario.Swarms > 1 {
-		spec.Env = []string{fmt.Sprint("GOMAXPROCS=", swarmCores(c.Scenario.Swarms))}
+	if !isHost {
+		spec.Env = shareOfCores(c.Scenario.Keepers)
+	} else if c.Scenario.Swarms > 0 {
+		spec.Env = shareOfCores(c.Scenario.Swarms)
 	}
 	m.Node, err = process.StartNode(name, spec, c.fail)
 	return err
 }
 
-// swarmCores returns twice a swarm's share of the machine. If each took the
-// whole machine for its own, their idle threads would spin against each other.
-func swarmCores(swarms int) int {
+// shareOfCores gives one of several like processes twice its share of the machine.
+// If each took it all for its own, their idle threads would spin against each other.
+func shareOfCores(processes int) (env []string) {
 	cores := runtime.GOMAXPROCS(0)
-	return min(max(2*cores/swarms, 2), cores)
+	return []string{fmt.Sprint("GOMAXPROCS=", min(max(2*cores/processes, 2), cores))}
 }
 
 // route gives a member a proxied link to each other keeper, and returns the arguments that make it dial them.
