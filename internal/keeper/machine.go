@@ -80,9 +80,10 @@ func (m machine) announce(stamp int64) {
 		events.allOpened.release()
 	}
 	if after.knownOpened && !before.knownOpened {
-		events.knownOpened.release()
+		events.knownOpened.releaseQuorum()
 	}
 	if knownJudged(now) && !knownJudged(was) {
+		events.knownOpened.release()
 		events.knownJudged.fire()
 	}
 	if after.facts != before.facts {

@@ -80,6 +80,9 @@ func (e *Epoch) Name(key []byte) string {
 	return ""
 }
 
+// Key returns the key of the host at a position.
+func (e *Epoch) Key(position int) []byte { return e.members[position].key[:] }
+
 // Host returns the record of the host at a position.
 func (e *Epoch) Host(position int) *pb.HostRecord {
 	m := e.members[position]

@@ -97,7 +97,7 @@ func (w *writer) index(epoch *ledger.Epoch) {
 	summary := epoch.Summary()
 	for claim := range summary.GetSeal().GetClaims() {
 		position, _ := epoch.Claimant(claim)
-		w.put(numberKey(sectionClaims, uint64(claim)), &pb.HostRecord{Key: epoch.Host(position).GetKey()})
+		w.put(numberKey(sectionClaims, uint64(claim)), &pb.HostRecord{Key: epoch.Key(position)})
 	}
 	w.put(numberKey(sectionSummary, layoutVersion), summary)
 	for _, fact := range epoch.Facts() {

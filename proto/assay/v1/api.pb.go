@@ -596,7 +596,8 @@ type GetBriefsRequest struct {
 	Validator []byte                 `protobuf:"bytes,3,opt,name=validator,proto3" json:"validator,omitempty"`
 	Claims    []uint32               `protobuf:"varint,4,rep,packed,name=claims,proto3" json:"claims,omitempty"`
 	// If some claims cannot be answered yet, wait linger_ms for more openings, and then
-	// up to wait_ms in all for one answer. The wait ends once the whole epoch is opened.
+	// up to wait_ms in all for one answer. The lingering ends once the whole epoch is opened or, if only
+	// known hosts' claims are asked for, those are; the smallest requests then wait on for their verdicts.
 	LingerMs      int64 `protobuf:"varint,5,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
 	WaitMs        int64 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
