@@ -69,7 +69,7 @@ One trap: picks repeat (at score 256, about 27 of 128 do), and the tree proves o
 | 64 | 2.4% | 490 µs | 1,386 µs | 2,267 µs |
 | 256 | 0.6% | 402 µs | 1,739 µs | 6,825 µs |
 
-One real host notices none of this. We began at 32. For 100,000 hosts, 16 saves 10 core-seconds for 0.3 GB, and 8 would save 8 more for 0.6 GB. The constant is not part of the protocol. Building a tree takes about 115 ns a unit at any setting.
+One real host notices none of this. We began at 32. For 100,000 hosts, 16 saves 10 core-seconds for 0.3 GB, and 8 would save 8 more for 0.6 GB. We later took that, for the time from seal to final ([speed.md](speed.md)). The constant is not part of the protocol. Building a tree takes about 115 ns a unit at any setting.
 
 ## Briefs: hints instead of outputs
 
