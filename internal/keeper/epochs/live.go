@@ -51,13 +51,22 @@ func (l live) Claimant(claim uint32) (*pb.HostRecord, error) {
 	})
 }
 
-func (l live) Hosts(from []byte, limit int) ([]*pb.HostRecord, error) {
-	return sealed(l, func(e *ledger.Epoch) (hosts []*pb.HostRecord, _ error) {
-		for position := e.Seek(from); position < e.Hosts() && len(hosts) < limit; position++ {
-			hosts = append(hosts, e.Host(position))
-		}
-		return hosts, nil
-	})
+// Hosts takes the lock for each host, so that a long page holds up no entry.
+// Positions do not change once the epoch is sealed.
+func (l live) Hosts(from []byte, limit int) (hosts []*pb.HostRecord, _ error) {
+	var first, end int
+	if _, err := sealed(l, func(e *ledger.Epoch) (any, error) {
+		first, end = e.Seek(from), e.Hosts()
+		return nil, nil
+	}); err != nil {
+		return nil, err
+	}
+	for position := first; position < end && len(hosts) < limit; position++ {
+		l.lock.Lock()
+		hosts = append(hosts, l.epoch.Host(position))
+		l.lock.Unlock()
+	}
+	return hosts, nil
 }
 
 func (l live) Facts(from uint64, limit int) ([]*pb.Fact, error) {
