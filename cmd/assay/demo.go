@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/explorer"
 	"kestrelgrid.example/assay/internal/testnet/report"
 	"kestrelgrid.example/assay/internal/testnet/run"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
@@ -29,7 +32,7 @@ func demoCommand() *cobra.Command {
 		Short: "Start a small real network, settle two epochs with a few cheats in it, and show the result",
 		Args:  cobra.NoArgs,
 	}
-	keep := cmd.Flags().Bool("keep", false, "print the network's addresses, and leave it running until Ctrl-C")
+	keep := cmd.Flags().Bool("keep", false, "leave the network running until Ctrl-C, and serve its explorer")
 	dir := cmd.Flags().String("dir", "", "keep the network's files in this new `folder`")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -42,8 +45,10 @@ func demoCommand() *cobra.Command {
 		if *keep {
 			config.Linger = func(result *report.Report, st *stage.Stage) error {
 				kept = len(result.Violations) == 0
-				defer printAddresses(cmd.OutOrStdout(), st)
-				return showReport(cmd, result, false)
+				if err := showReport(cmd, result, false); err != nil {
+					return err
+				}
+				return exploreDemo(cmd, st)
 			}
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), demoIntroduction)
@@ -60,8 +65,23 @@ func demoCommand() *cobra.Command {
 	return cmd
 }
 
-func printAddresses(w io.Writer, st *stage.Stage) {
-	fmt.Fprint(w, "\nThe network goes on settling epochs until Ctrl-C.\n\n")
+// exploreDemo prints the network's addresses, and serves its explorer until the command ends.
+func exploreDemo(cmd *cobra.Command, st *stage.Stage) error {
+	c, err := client.New(st.Network, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return fmt.Errorf("start the explorer: %w", err)
+	}
+	printAddresses(cmd.OutOrStdout(), st, listener.Addr())
+	return explorer.Serve(cmd.Context(), listener, c)
+}
+
+func printAddresses(w io.Writer, st *stage.Stage, explorer net.Addr) {
+	fmt.Fprintf(w, "\nThe network goes on settling epochs until Ctrl-C.\n\n  explorer      http://%s/\n", explorer)
 	for _, k := range st.Network.GetKeepers() {
 		fmt.Fprintf(w, "  keeper %d      https://%s\n", k.GetId(), k.GetAddress())
 	}

@@ -1,0 +1,112 @@
+package explorer
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/explain"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+var (
+	markValid   = mark{"passed", "✓", "valid"}
+	markInvalid = mark{"failed", "✕", "invalid"}
+	markSilent  = mark{"waiting", "", "not voted"}
+)
+
+// claimView is one host's part in one epoch.
+type claimView struct {
+	Epoch             *pb.Epoch
+	Host              *pb.HostRecord
+	Panels            []panel
+	Story, Settlement []string
+}
+
+// panel is one committee of a claim.
+type panel struct {
+	Name  string
+	Seats []seat
+	// Validators has each host once, those with the most slots first.
+	Validators []seat
+	// Parts counts the slots by vote, and Tally draws that with a mark at QuorumPercent from each end.
+	Parts                        []part
+	Tally                        []bar
+	Quorum                       int
+	ValidPercent, InvalidPercent float64
+}
+
+// seat is one or more slots of one validator.
+type seat struct {
+	mark
+	Host  *pb.Slot
+	Vote  string
+	Slots int
+}
+
+func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
+	e, err := x.askedSealedEpoch(ctx, r)
+	if err != nil {
+		return page{}, err
+	}
+	found, err := call(ctx, x.record, x.record.client.GetHost, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: r.PathValue("host")})
+	if err != nil {
+		return page{}, err
+	}
+	host := found.GetHost()
+	view := claimView{Epoch: e, Host: host, Story: explain.Claim(e, host, nil, nil), Settlement: explain.Settlement(e, host)}
+	for i, votes := range [][]byte{host.GetClaim().GetFirstVotes(), host.GetClaim().GetSecondVotes()} {
+		if len(votes) == 0 {
+			continue
+		}
+		ask := &pb.GetCommitteeRequest{Epoch: e.GetNumber(), Host: hex.EncodeToString(host.GetKey()), Round: protocol.FirstRound + uint32(i)}
+		sitting, err := call(ctx, x.record, x.record.client.GetCommittee, ask)
+		if err != nil {
+			return page{}, err
+		}
+		if len(sitting.GetSlots()) != len(votes) {
+			return page{}, fmt.Errorf("a committee of %d slots has %d votes", len(sitting.GetSlots()), len(votes))
+		}
+		view.Panels = append(view.Panels, newPanel([]string{"First", "Second"}[i], sitting.GetSlots(), votes))
+	}
+	title := fmt.Sprintf("%s in epoch %d", label(host.GetName(), host.GetKey()), e.GetNumber())
+	return page{template: "claim", Title: title, Section: "Hosts", Data: view, Live: !isSettled(e)}, nil
+}
+
+// newPanel takes the votes from the host's record and not from the slots, which
+// were read later, so that the picture agrees with the sentences.
+func newPanel(name string, slots []*pb.Slot, votes []byte) panel {
+	p := panel{Name: name, Quorum: committee.Quorum(len(slots))}
+	counts, place := map[mark]int{}, map[string]int{}
+	for i, slot := range slots {
+		s := newSeat(slot, votes[i])
+		p.Seats = append(p.Seats, s)
+		counts[s.mark]++
+		if at, seen := place[string(slot.GetKey())]; seen {
+			p.Validators[at].Slots++
+		} else {
+			place[string(slot.GetKey())] = len(p.Validators)
+			p.Validators = append(p.Validators, s)
+		}
+	}
+	slices.SortStableFunc(p.Validators, func(a, b seat) int { return cmp.Compare(b.Slots, a.Slots) })
+	p.Parts = occurring([]part{{markValid, counts[markValid]}, {markSilent, counts[markSilent]}, {markInvalid, counts[markInvalid]}})
+	p.Tally, p.ValidPercent = strip(p.Parts, len(slots)), hundredths(share(p.Quorum, len(slots)))
+	p.InvalidPercent = hundredths(100 - p.ValidPercent)
+	return p
+}
+
+func newSeat(slot *pb.Slot, vote byte) seat {
+	switch vote {
+	case protocol.SlotSilent:
+		return seat{markSilent, slot, markSilent.Name, 1}
+	case protocol.SlotValid:
+		return seat{markValid, slot, markValid.Name, 1}
+	}
+	return seat{markInvalid, slot, fmt.Sprintf("invalid, naming sample %d", vote-1), 1}
+}

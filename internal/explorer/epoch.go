@@ -1,0 +1,220 @@
+package explorer
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// maxSquares is the most claims that are drawn as a square each.
+	maxSquares       = 600
+	shownEscalations = 5
+	epochsAPage      = 25
+)
+
+// epochView is the page of one epoch.
+type epochView struct {
+	Epoch *pb.Epoch
+	// Status is a keeper's view, for the open epoch only.
+	Status *pb.GetStatusResponse
+	Steps  []step
+	// Awaits is what comes next, in LeftMs if that is above 0.
+	Awaits string
+	LeftMs int64
+	// Results are nil before the seal, except that the live page then has the epoch before.
+	Results *results
+}
+
+// step is one phase on an epoch's track.
+type step struct {
+	Name    string
+	Current bool
+	// Percent is how much of it has passed.
+	Percent float64
+}
+
+// results is what has come of a sealed epoch's claims.
+type results struct {
+	Epoch *pb.Epoch
+	// Squares has one item a claim; with too many claims, Columns stands in.
+	Squares []row
+	Columns *chart
+	Parts   []part
+	Timing  *timing
+	// Turnout is nil until there is a census. TurnoutAgeMs is 0 if that is final or recent.
+	Turnout      *chart
+	TurnoutAgeMs int64
+	Escalations  table
+	final        bool
+}
+
+func (x *Explorer) live(ctx context.Context, _ *http.Request) (page, error) {
+	h := x.record.head()
+	shown, err := x.record.lastSealed(ctx, h)
+	if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_SEALED {
+		return page{}, err
+	}
+	p, err := x.epochPage(ctx, h.open, h, shown)
+	p.Section = "Live"
+	return p, err
+}
+
+func (x *Explorer) epoch(ctx context.Context, r *http.Request) (page, error) {
+	e, h, err := x.askedEpoch(ctx, r)
+	if err != nil {
+		return page{}, err
+	}
+	return x.epochPage(ctx, e, h, e)
+}
+
+func (x *Explorer) askedEpoch(ctx context.Context, r *http.Request) (*pb.Epoch, head, error) {
+	number, err := positive(r.PathValue("epoch"), "an epoch")
+	if err != nil {
+		return nil, head{}, err
+	}
+	return x.record.epoch(ctx, number)
+}
+
+func positive(text, what string) (uint64, error) {
+	n, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || n == 0 {
+		return 0, pb.Refuse(pb.Reason_REASON_MALFORMED, "%s is a number from 1, and %.40q is not", what, text)
+	}
+	return n, nil
+}
+
+// epochPage shows where one epoch stands, and the results of the same or another.
+func (x *Explorer) epochPage(ctx context.Context, e *pb.Epoch, h head, shown *pb.Epoch) (p page, err error) {
+	view := epochView{Epoch: e, Status: h.status, Steps: track(e, h.status.GetNow())}
+	view.Awaits, view.LeftMs = awaited(e, h.status.GetNow())
+	if shown.GetSeal() != nil {
+		if view.Results, err = x.results(ctx, shown); err != nil {
+			return page{}, err
+		}
+	}
+	live := !isSettled(e) || !view.Results.final
+	return page{template: "epoch", Title: fmt.Sprint("Epoch ", e.GetNumber()), Section: "Epochs", Data: view, Live: live}, nil
+}
+
+func track(e *pb.Epoch, now int64) []step {
+	phase := func(name string, first, last pb.Phase, from, to int64) step {
+		s := step{Name: name, Current: first <= e.GetPhase() && e.GetPhase() <= last}
+		if e.GetPhase() > last {
+			s.Percent = 100
+		} else if s.Current && to > from {
+			s.Percent = hundredths(min(max(share(now-from, to-from), 0), 100))
+		}
+		return s
+	}
+	return []step{
+		phase("Work", pb.Phase_PHASE_WORK, pb.Phase_PHASE_SEALED, e.GetWorkAt(), e.GetSealAt()),
+		phase("Validation", pb.Phase_PHASE_VALIDATION, pb.Phase_PHASE_VALIDATION, e.GetSeedAt(), e.GetDeadline()),
+		phase("Escalation", pb.Phase_PHASE_ESCALATION, pb.Phase_PHASE_ESCALATION, e.GetDeadline(), e.GetSecondDeadline()),
+	}
+}
+
+// awaited says what an open epoch waits for, and how long if that is known.
+func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
+	until := func(stamp int64, before, after string) (string, int64) {
+		if stamp > now {
+			return before, stamp - now
+		}
+		return after, 0
+	}
+	switch e.GetPhase() {
+	case pb.Phase_PHASE_WAITING:
+		if hold := e.GetHoldEpoch(); hold != 0 && hold <= e.GetNumber() {
+			return "Held by the operator", 0
+		}
+		return "About to begin", 0
+	case pb.Phase_PHASE_CHALLENGE:
+		return "Keepers are signing the challenge", 0
+	case pb.Phase_PHASE_WORK:
+		return until(e.GetSealAt(), "to the seal", "About to be sealed")
+	case pb.Phase_PHASE_SEALED:
+		return "Keepers are signing the seed", 0
+	case pb.Phase_PHASE_VALIDATION:
+		return until(e.GetDeadline(), "to the deadline", "Voting is closed")
+	case pb.Phase_PHASE_ESCALATION:
+		return until(e.GetSecondDeadline(), "at most for second committees", "Keepers are re-running what is left")
+	}
+	return "", 0
+}
+
+func (x *Explorer) results(ctx context.Context, e *pb.Epoch) (*results, error) {
+	hosts, err := x.record.census(e)
+	if err != nil {
+		return nil, err
+	}
+	facts, err := x.record.facts(ctx, e)
+	if err != nil {
+		return nil, err
+	}
+	claims := standings(e, facts)
+	r := &results{Epoch: e, Parts: tallyOf(claims).parts(), Timing: timingOf(facts), Escalations: table{Epoch: e}}
+	if len(claims) > maxSquares {
+		r.Columns = new(claimChart(claims))
+	}
+	for i := range claims {
+		item := row{Standing: &claims[i]}
+		if hosts != nil {
+			item.Host = hosts.claimants[i]
+		}
+		if r.Columns == nil {
+			r.Squares = append(r.Squares, item)
+		}
+		if hosts != nil && item.escalated() && len(r.Escalations.Rows) < shownEscalations {
+			r.Escalations.Rows = append(r.Escalations.Rows, item)
+		}
+	}
+	if hosts != nil {
+		r.Turnout, r.final, r.TurnoutAgeMs = new(turnoutChart(e, hosts.members)), hosts.final, hosts.ageMs()
+	}
+	return r, nil
+}
+
+// ageMs is how far behind a census may be, or 0 if that is not worth telling.
+func (c *census) ageMs() int64 {
+	if age := time.Since(c.takenAt); !c.final && age > 3*censusRest {
+		return age.Round(time.Second).Milliseconds()
+	}
+	return 0
+}
+
+// epochs lists epochs, newest first. Without a quorum it lists the settled ones.
+func (x *Explorer) epochs(ctx context.Context, r *http.Request) (page, error) {
+	var view struct {
+		Epochs []*pb.Epoch
+		// Older is the first epoch of the next page, or 0.
+		Older    uint64
+		NoQuorum bool
+	}
+	h := x.record.head()
+	if h.status == nil {
+		return page{}, h.err
+	}
+	view.Older, view.NoQuorum = x.record.settled.Load(), h.err != nil
+	from := r.URL.Query().Get("from")
+	if from != "" {
+		first, err := positive(from, "an epoch")
+		if err != nil {
+			return page{}, err
+		}
+		view.Older = min(view.Older, first)
+	} else if h.err == nil {
+		view.Epochs, view.Older = append(view.Epochs, h.open), h.open.GetNumber()-1
+	}
+	for ; view.Older > 0 && len(view.Epochs) < epochsAPage; view.Older-- {
+		e, err := x.record.settledEpoch(ctx, view.Older)
+		if err != nil {
+			return page{}, err
+		}
+		view.Epochs = append(view.Epochs, e)
+	}
+	return page{template: "epochs", Title: "Epochs", Section: "Epochs", Data: view, Live: from == ""}, nil
+}

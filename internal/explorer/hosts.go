@@ -1,0 +1,179 @@
+package explorer
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const hostsAPage = 50
+
+// row is a host with its claim's standing, which is nil if it has no claim.
+type row struct {
+	Host     *member
+	Standing *standing
+}
+
+// table is some hosts of an epoch.
+type table struct {
+	Epoch *pb.Epoch
+	Rows  []row
+}
+
+func (r row) is(outcomes ...pb.Outcome) bool {
+	return r.Standing != nil && slices.Contains(outcomes, r.Standing.Outcome())
+}
+
+func (r row) escalated() bool {
+	return r.Standing != nil && r.Standing.Verdict.Outcome == pb.Outcome_OUTCOME_UNDECIDED
+}
+
+// filter picks hosts from a list.
+type filter struct {
+	Key, Name string
+	Count     int
+	keeps     func(row) bool
+}
+
+var filters = []filter{
+	{Key: "all", Name: "All", keeps: func(row) bool { return true }},
+	{Key: "accepted", Name: "Accepted", keeps: func(r row) bool { return r.Standing != nil && protocol.Accepted(r.Standing.Outcome()) }},
+	{Key: "refused", Name: "Not accepted", keeps: func(r row) bool {
+		return r.is(pb.Outcome_OUTCOME_FAILED, pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_ABANDONED)
+	}},
+	{Key: "escalated", Name: "Escalated", keeps: row.escalated},
+	{Key: "open", Name: "Still open", keeps: func(r row) bool { return r.is(pb.Outcome_OUTCOME_UNSPECIFIED, pb.Outcome_OUTCOME_UNDECIDED) }},
+	{Key: "silent", Name: "Slots not voted", keeps: func(r row) bool { return r.Host.Voted < r.Host.Slots }},
+	{Key: "punished", Name: "Bond burnt", keeps: func(r row) bool { return r.Host.Offence != pb.Offence_OFFENCE_UNSPECIFIED }},
+}
+
+// hostsView is one page of an epoch's hosts.
+type hostsView struct {
+	table
+	// Counting is set while there is no census.
+	Counting    bool
+	AgeMs       int64
+	Filters     []filter
+	Show, Query string
+	// First and Last number the rows among all that match. Previous and Next are pages, or 0.
+	First, Last, Matches int
+	Previous, Next       uint64
+}
+
+// latestHosts leads to a list of the newest epoch that has one.
+func (x *Explorer) latestHosts(show string) pageReader {
+	return func(ctx context.Context, _ *http.Request) (page, error) {
+		e, err := x.record.lastSealed(ctx, x.record.head())
+		return page{redirect: fmt.Sprintf("/epochs/%d/hosts?show=%s", e.GetNumber(), show)}, err
+	}
+}
+
+func (x *Explorer) hosts(ctx context.Context, r *http.Request) (page, error) {
+	query := r.URL.Query()
+	view := hostsView{Filters: slices.Clone(filters), Show: cmp.Or(query.Get("show"), "all"), Query: query.Get("q")}
+	if !slices.ContainsFunc(filters, func(f filter) bool { return f.Key == view.Show }) {
+		return page{}, pb.Refuse(pb.Reason_REASON_MALFORMED, "there is no list called %.40q", view.Show)
+	}
+	number, err := positive(cmp.Or(query.Get("page"), "1"), "a page")
+	if err != nil {
+		return page{}, err
+	}
+	if view.Epoch, err = x.askedSealedEpoch(ctx, r); err != nil {
+		return page{}, err
+	}
+	hosts, err := x.record.census(view.Epoch)
+	if err != nil {
+		return page{}, err
+	}
+	facts, err := x.record.facts(ctx, view.Epoch)
+	if err != nil {
+		return page{}, err
+	}
+	if view.Counting = hosts == nil; !view.Counting {
+		view.AgeMs = hosts.ageMs()
+		view.turnTo(number, view.pick(hosts.members, standings(view.Epoch, facts)))
+	}
+	p := page{template: "hosts", Section: "Hosts", Data: view, Live: hosts == nil || !hosts.final}
+	if view.Show == "escalated" {
+		p.Section = "Escalations"
+	}
+	p.Title = fmt.Sprintf("%s of epoch %d", p.Section, view.Epoch.GetNumber())
+	return p, nil
+}
+
+func (x *Explorer) askedSealedEpoch(ctx context.Context, r *http.Request) (*pb.Epoch, error) {
+	e, _, err := x.askedEpoch(ctx, r)
+	if err == nil && e.GetSeal() == nil {
+		err = pb.Refuse(pb.Reason_REASON_NOT_SEALED, "epoch %d is not sealed", e.GetNumber())
+	}
+	return e, err
+}
+
+// pick counts, for every filter, the hosts that match the query, and returns those of the filter shown.
+func (v *hostsView) pick(members []*member, claims []standing) (picked []row) {
+	query := strings.ToLower(v.Query)
+	for _, m := range members {
+		if query != "" && !m.matches(query) {
+			continue
+		}
+		item := row{Host: m}
+		if m.Score > 0 {
+			item.Standing = &claims[m.claim]
+		}
+		for i := range v.Filters {
+			if f := &v.Filters[i]; f.keeps(item) {
+				f.Count++
+				if f.Key == v.Show {
+					picked = append(picked, item)
+				}
+			}
+		}
+	}
+	return picked
+}
+
+// matches reports whether lower-case text is part of a host's name or, if it is long enough to mean that, the start of its key.
+func (m *member) matches(text string) bool {
+	const shortestKey = 6
+	return strings.Contains(strings.ToLower(m.Name), text) || len(text) >= shortestKey && strings.HasPrefix(hex.EncodeToString(m.Key), text)
+}
+
+// turnTo shows a page of the rows, or the last if there are fewer: a live list can shrink.
+func (v *hostsView) turnTo(number uint64, rows []row) {
+	number = min(number, uint64(max(len(rows)-1, 0)/hostsAPage+1))
+	from := int(number-1) * hostsAPage
+	v.Rows = rows[from:min(from+hostsAPage, len(rows))]
+	v.First, v.Last, v.Matches, v.Previous = from+1, from+len(v.Rows), len(rows), number-1
+	if v.Last < len(rows) {
+		v.Next = number + 1
+	}
+}
+
+// search leads to the host or the epoch that the text names, or else to the hosts that it is part of.
+func (x *Explorer) search(ctx context.Context, r *http.Request) (page, error) {
+	text := strings.TrimSpace(r.URL.Query().Get("q"))
+	if key, isKey := protocol.ParseKey(text); isKey {
+		return page{redirect: fmt.Sprintf("/hosts/%x", key)}, nil
+	}
+	if number, err := positive(strings.TrimPrefix(strings.ToLower(text), "epoch "), ""); err == nil {
+		if _, _, err := x.record.epoch(ctx, number); err == nil {
+			return page{redirect: fmt.Sprint("/epochs/", number)}, nil
+		}
+	}
+	if protocol.CheckName(text) == nil {
+		found, err := call(ctx, x.record, x.record.client.GetAccount, &pb.GetAccountRequest{Host: text})
+		if pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+			return page{redirect: fmt.Sprintf("/hosts/%x", found.GetAccount().GetKey())}, err
+		}
+	}
+	e, err := x.record.lastSealed(ctx, x.record.head())
+	return page{redirect: fmt.Sprintf("/epochs/%d/hosts?q=%s", e.GetNumber(), url.QueryEscape(text))}, err
+}

@@ -1,0 +1,165 @@
+package explorer
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"kestrelgrid.example/assay/client"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// docs/explorer.md states these limits.
+const (
+	callsASecond = 200
+	callsAtOnce  = 2
+	// patience outlasts most elections.
+	patience      = 1500 * time.Millisecond
+	headTimeout   = 5 * time.Second
+	surveyTimeout = time.Second
+
+	keptSummaries = 4096
+	// keptEpochs bounds the epochs whose facts and census are in memory.
+	keptEpochs = 6
+)
+
+var errBusy = pb.Refuse(pb.Reason_REASON_OVERLOADED, "more pages are being asked for than this explorer may read from the keepers")
+
+// record is all that the explorer asks of the keepers.
+type record struct {
+	ctx    context.Context
+	client *client.Client
+
+	// rate and calls are the budget. Heads and surveys are outside it, as rounds bound them.
+	rate  *rate.Limiter
+	calls *semaphore.Weighted
+	// scanning lets one census be taken at a time.
+	scanning *semaphore.Weighted
+
+	heads   rounds[head]
+	surveys rounds[*pb.NetworkStatus]
+	// settled is the last epoch that any keeper has shown to be settled.
+	settled   atomic.Uint64
+	summaries *lru.Cache[uint64, *pb.Epoch]
+	details   *lru.Cache[uint64, *detail]
+}
+
+// detail is what has been read of one sealed epoch.
+type detail struct {
+	facts  factLog
+	census censusTaker
+}
+
+func newRecord(ctx context.Context, c *client.Client) *record {
+	r := &record{
+		ctx: ctx, client: c.Share(client.Options{Patience: patience}),
+		rate: rate.NewLimiter(callsASecond, callsASecond), calls: semaphore.NewWeighted(callsAtOnce), scanning: semaphore.NewWeighted(1),
+	}
+	// These fail only for a size below 1.
+	r.summaries, _ = lru.New[uint64, *pb.Epoch](keptSummaries)
+	r.details, _ = lru.New[uint64, *detail](keptEpochs)
+	return r
+}
+
+// spend runs one call within the budget. It refuses at once if its turn would come too late.
+func (r *record) spend(ctx context.Context, do func() error) error {
+	if r.rate.Wait(ctx) != nil || r.calls.Acquire(ctx, 1) != nil {
+		return errBusy
+	}
+	defer r.calls.Release(1)
+	return do()
+}
+
+// call is spend for a method of the client.
+func call[Q, A any](ctx context.Context, r *record, method func(context.Context, Q) (A, error), request Q) (answer A, err error) {
+	err = r.spend(ctx, func() (err error) {
+		answer, err = method(ctx, request)
+		return err
+	})
+	return answer, err
+}
+
+// head is the newest state of the record.
+type head struct {
+	// open is the open epoch as a quorum has it, unless err says why not.
+	open *pb.Epoch
+	err  error
+	// status is one keeper's own view, which needs no quorum. It is nil if none answered.
+	status *pb.GetStatusResponse
+}
+
+// head returns a head that shows all that was committed before the call.
+func (r *record) head() head {
+	return r.heads.join("", func() (h head) {
+		ctx, cancel := context.WithTimeout(r.ctx, headTimeout)
+		defer cancel()
+		if h.status, h.err = r.client.GetStatus(ctx, new(pb.GetStatusRequest)); h.err != nil {
+			return h
+		}
+		answer, err := r.client.GetEpoch(ctx, new(pb.GetEpochRequest))
+		h.open, h.err = answer.GetEpoch(), err
+		r.settled.Store(max(r.settled.Load()+1, h.status.GetEpoch().GetNumber(), h.open.GetNumber()) - 1)
+		return h
+	})
+}
+
+// epoch returns an epoch's summary, with the head that it is from if it is the
+// open one. A settled epoch needs no quorum.
+func (r *record) epoch(ctx context.Context, number uint64) (*pb.Epoch, head, error) {
+	if number > r.settled.Load() {
+		switch h := r.head(); {
+		case number == h.open.GetNumber():
+			return h.open, h, nil
+		case number <= r.settled.Load():
+		case h.err != nil:
+			return nil, h, h.err
+		default:
+			return nil, h, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has not begun; the open epoch is %d", number, h.open.GetNumber())
+		}
+	}
+	e, err := r.settledEpoch(ctx, number)
+	return e, head{}, err
+}
+
+func (r *record) settledEpoch(ctx context.Context, number uint64) (*pb.Epoch, error) {
+	if e, kept := r.summaries.Get(number); kept {
+		return e, nil
+	}
+	answer, err := call(ctx, r, r.client.GetEpoch, &pb.GetEpochRequest{Epoch: number})
+	if isSettled(answer.GetEpoch()) {
+		r.summaries.Add(number, answer.GetEpoch())
+	}
+	return answer.GetEpoch(), err
+}
+
+// lastSealed returns the newest epoch that has a seal, as of a head.
+func (r *record) lastSealed(ctx context.Context, h head) (*pb.Epoch, error) {
+	switch {
+	case h.err != nil || h.open.GetSeal() != nil:
+		return h.open, h.err
+	case h.open.GetNumber() == 1:
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_SEALED, "the first epoch is not sealed yet")
+	}
+	return r.settledEpoch(ctx, h.open.GetNumber()-1)
+}
+
+func (r *record) detail(e *pb.Epoch) *detail {
+	fresh := new(detail)
+	if kept, ok := r.details.Get(e.GetNumber()); ok {
+		return kept
+	}
+	if kept, ok, _ := r.details.PeekOrAdd(e.GetNumber(), fresh); ok {
+		return kept
+	}
+	return fresh
+}
+
+func (r *record) survey() *pb.NetworkStatus {
+	return r.surveys.join("", func() *pb.NetworkStatus { return r.client.Survey(r.ctx, surveyTimeout) })
+}
+
+func isSettled(e *pb.Epoch) bool { return e.GetPhase() == pb.Phase_PHASE_SETTLED }

@@ -1,0 +1,60 @@
+package explorer
+
+import (
+	"sync"
+	"time"
+)
+
+// rounds lets many callers share one read, and yet gives none of them an answer
+// older than its call. A cache or a single flight would: this only lets a caller
+// join a read that has not begun. Reads of a key begin at least roundGap apart.
+type rounds[V any] struct {
+	mu sync.Mutex
+	// next has each key that is being read, with nil if nobody waits for another round.
+	next map[string]*round[V]
+}
+
+type round[V any] struct {
+	done  chan struct{}
+	value V
+}
+
+// join returns the value of the key's next round. Every read of a key must do the same.
+func (r *rounds[V]) join(key string, read func() V) V {
+	r.mu.Lock()
+	joined, running := r.next[key]
+	if joined == nil {
+		if r.next == nil {
+			r.next = map[string]*round[V]{}
+		}
+		joined = &round[V]{done: make(chan struct{})}
+		r.next[key] = joined
+	}
+	r.mu.Unlock()
+	if !running {
+		go r.run(key, read)
+	}
+	<-joined.done
+	return joined.value
+}
+
+func (r *rounds[V]) run(key string, read func() V) {
+	for due := r.take(key); due != nil; due = r.take(key) {
+		gap := time.After(roundGap)
+		due.value = read()
+		close(due.done)
+		<-gap
+	}
+}
+
+// take closes the next round to newcomers, or forgets the key if there is none.
+func (r *rounds[V]) take(key string) *round[V] {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	due := r.next[key]
+	r.next[key] = nil
+	if due == nil {
+		delete(r.next, key)
+	}
+	return due
+}
