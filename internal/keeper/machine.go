@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,12 +58,30 @@ func (m machine) Prepare(ctx context.Context, from uint64, snapshot []byte) erro
 	m.archiving.Lock()
 	defer m.archiving.Unlock()
 	m.log.Info("copying settled epochs", "from", from, "through", last)
-	source := archive.HTTPSource(m.peers.Client(), peer.URL(from, ""))
 	group, ctx := errgroup.WithContext(ctx)
 	for first, span := uint64(1), last/fillStreams+1; first <= last; first += span {
-		group.Go(func() error { return m.archive.Fill(ctx, source, first, min(first+span-1, last), firstOpenings) })
+		group.Go(func() error { return m.fill(ctx, from, first, min(first+span-1, last), firstOpenings) })
 	}
 	return group.Wait()
+}
+
+// fill turns to the other keepers if the sender's files are damaged. The
+// sender may never read them itself, and so stay the leader.
+func (m machine) fill(ctx context.Context, from, first, last, firstOpenings uint64) error {
+	fillFrom := func(id uint64) error {
+		return m.archive.Fill(ctx, archive.HTTPSource(m.peers.Client(), peer.URL(id, "")), first, last, firstOpenings)
+	}
+	err := fillFrom(from)
+	if !errors.Is(err, archive.ErrBadCopy) {
+		return err
+	}
+	m.log.Warn("another keeper has a damaged file", "peer", from, "reason", err)
+	for _, id := range m.replica.Status().Live {
+		if id != from && id != m.ID() && fillFrom(id) == nil {
+			return nil
+		}
+	}
+	return err
 }
 
 func (m machine) announce(stamp int64) {
