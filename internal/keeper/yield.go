@@ -13,16 +13,17 @@ import (
 // this keeper's queues is not enough. Hosts cannot prolong the wait: it ends at
 // a fixed time after the seed.
 func (k *Keeper) yield(ctx context.Context, p *post) error {
-	judged, epoch := k.events.knownJudged.wait(), k.announced.Load().epoch
-	if p.command.GetOpening() == nil || !protocol.Flooded(epoch.GetSeal()) || knownJudged(epoch) {
-		return nil
+	for p.command.GetOpening() != nil {
+		judged, epoch := k.events.knownJudged.wait(), k.announced.Load().epoch
+		leftMs := epoch.GetSeedAt() + protocol.HeadStartMs(epoch.GetParams()) - k.replica.Now()
+		if !protocol.Flooded(epoch.GetSeal()) || knownJudged(epoch) || leftMs <= 0 {
+			break
+		}
+		if _, err := k.await(ctx, judged, time.After(waitOf(leftMs))); err != nil {
+			return err
+		}
 	}
-	leftMs := epoch.GetSeedAt() + protocol.HeadStartMs(epoch.GetParams()) - k.replica.Now()
-	if leftMs <= 0 {
-		return nil
-	}
-	_, err := k.await(ctx, judged, time.After(waitOf(leftMs)))
-	return err
+	return nil
 }
 
 // knownJudged reports whether all but the stragglers among known hosts have a verdict.
