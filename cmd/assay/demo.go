@@ -81,7 +81,7 @@ func exploreDemo(cmd *cobra.Command, st *stage.Stage) error {
 }
 
 func printAddresses(w io.Writer, st *stage.Stage, explorer net.Addr) {
-	fmt.Fprintf(w, "\nThe network goes on settling epochs until Ctrl-C.\n\n  explorer      http://%s/\n", explorer)
+	fmt.Fprintf(w, "\nThe network goes on settling epochs until Ctrl-C.\n\n  explorer      http://%s/   (the cheats are in /epochs/1)\n", explorer)
 	for _, k := range st.Network.GetKeepers() {
 		fmt.Fprintf(w, "  keeper %d      https://%s\n", k.GetId(), k.GetAddress())
 	}

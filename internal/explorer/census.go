@@ -16,13 +16,14 @@ import (
 
 // docs/explorer.md states these limits.
 const (
-	// censusPage is small because a keeper holds the ledger's lock while it reads one.
+	// censusPage is small so that other calls get their turns in the budget.
 	censusPage    = 250
 	censusTimeout = 5 * time.Minute
-	// After a census of the open epoch, the next waits for censusRest and restAHost for each host.
+	// After a census of the open epoch, the next waits for censusRest and
+	// restFactor times as long as that one took. So a busy keeper is asked less.
 	censusRest = time.Second
-	restAHost  = 300 * time.Microsecond
-	// censusWait is how long a page waits for a census before it does without.
+	restFactor = 9
+	// A page waits up to censusWait for the census of an epoch that has a square for each claim.
 	censusWait = 250 * time.Millisecond
 )
 
@@ -42,8 +43,9 @@ type member struct {
 // census is one pass over all of an epoch's hosts.
 type census struct {
 	// members has the heaviest first, and claimants the same by claim index.
-	members, claimants []*member
-	takenAt            time.Time
+	members   []member
+	claimants []*member
+	takenAt   time.Time
 	// final is set if the epoch was settled.
 	final bool
 }
@@ -64,14 +66,13 @@ func (r *record) census(e *pb.Epoch) (*census, error) {
 	t := &r.detail(e).census
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	due := t.last == nil || !t.last.final
-	// The final census is taken only once, so it need not wait its turn.
-	due = due && (time.Now().After(t.due) || isSettled(e) && t.err == nil)
-	if due && t.taking == nil && r.scanning.TryAcquire(1) {
+	// The final census is taken only once, so it need not wait for the rest to end.
+	due := time.Now().After(t.due) || isSettled(e) && t.err == nil
+	if due && (t.last == nil || !t.last.final) && t.taking == nil && r.scanning.TryAcquire(1) {
 		t.taking = make(chan struct{})
 		go r.retake(t, e)
 	}
-	if taking := t.taking; taking != nil && (t.last == nil || len(t.last.members) <= censusPage) {
+	if taking := t.taking; taking != nil && e.GetSeal().GetClaims() <= maxSquares {
 		t.mu.Unlock()
 		select {
 		case <-taking:
@@ -94,7 +95,7 @@ func (r *record) retake(t *censusTaker, e *pb.Epoch) {
 	defer t.mu.Unlock()
 	t.err, t.due = err, time.Now().Add(censusRest)
 	if err == nil {
-		t.last, t.due = taken, t.due.Add(time.Duration(len(taken.members))*restAHost)
+		t.last, t.due = taken, t.due.Add(restFactor*time.Since(taken.takenAt))
 	}
 	close(t.taking)
 	t.taking = nil
@@ -110,41 +111,57 @@ func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 		}
 		for _, h := range page.GetHosts() {
 			claim := h.GetClaim()
-			m := &member{
+			m := member{
 				Key: h.GetKey(), Name: h.GetName(), Weight: h.GetSeat().GetWeight(),
 				Score: claim.GetScore(), claim: claim.GetIndex(), Offence: h.GetPayout().GetOffence(),
 			}
 			c.members = append(c.members, m)
-			if claim != nil && int(m.claim) < len(votes) {
-				c.claimants[m.claim], votes[m.claim] = m, claim.GetFirstVotes()
+			if claim == nil {
+				continue
 			}
+			if int(m.claim) >= len(votes) {
+				return nil, notAsSealed(e)
+			}
+			votes[m.claim] = claim.GetFirstVotes()
 		}
 		token = page.GetNextPageToken()
 	}
 	if err := c.countSlots(e, votes); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(c.members, func(a, b *member) int {
+	slices.SortFunc(c.members, func(a, b member) int {
 		if a.Weight != b.Weight {
 			return cmp.Compare(b.Weight, a.Weight)
 		}
 		return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.Key, b.Key))
 	})
+	for i := range c.members {
+		if m := &c.members[i]; m.Score > 0 {
+			c.claimants[m.claim] = m
+		}
+	}
+	if slices.Contains(c.claimants, nil) {
+		return nil, notAsSealed(e)
+	}
 	return c, nil
+}
+
+func notAsSealed(e *pb.Epoch) error {
+	return fmt.Errorf("the hosts that keepers list for epoch %d are not those of its seal", e.GetNumber())
 }
 
 // countSlots repeats the draw to learn whose each vote is. Members must be in order of key.
 func (c *census) countSlots(e *pb.Epoch, votes [][]byte) error {
 	var rows []committee.Row
 	var validators []*member
-	for _, m := range c.members {
-		if m.Weight > 0 {
+	for i := range c.members {
+		if m := &c.members[i]; m.Weight > 0 {
 			rows, validators = append(rows, committee.Row{ID: m.Key, Weight: m.Weight}), append(validators, m)
 		}
 	}
 	table, err := committee.NewTable(rows)
-	if err != nil || !bytes.Equal(table.Hash(), e.GetSeal().GetTableHash()) || slices.Contains(c.claimants, nil) {
-		return fmt.Errorf("the hosts that keepers list for epoch %d are not those of its seal", e.GetNumber())
+	if err != nil || !bytes.Equal(table.Hash(), e.GetSeal().GetTableHash()) {
+		return notAsSealed(e)
 	}
 	draw := protocol.NewDraw(e.GetSeal(), e.GetParams(), protocol.FirstRound)
 	for claim, cast := range votes {

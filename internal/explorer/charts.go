@@ -152,7 +152,7 @@ func timeStep(lastMs int64) int64 {
 
 // turnoutChart lays validators along the weight line, heaviest first, and
 // shows for each equal part of it the share of its slots that have voted.
-func turnoutChart(e *pb.Epoch, members []*member) chart {
+func turnoutChart(e *pb.Epoch, members []member) chart {
 	var voted, seated [turnoutColumns]float64
 	from := 0.0
 	for _, m := range members {

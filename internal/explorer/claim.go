@@ -34,7 +34,8 @@ type panel struct {
 	Seats []seat
 	// Validators has each host once, those with the most slots first.
 	Validators []seat
-	// Parts counts the slots by vote, and Tally draws that with a mark at QuorumPercent from each end.
+	// Parts counts the slots by vote, and Tally draws that. Valid slots grow from the left
+	// to a quorum at ValidPercent, and invalid ones, if any, from the right to InvalidPercent.
 	Parts                        []part
 	Tally                        []bar
 	Quorum                       int
@@ -97,7 +98,9 @@ func newPanel(name string, slots []*pb.Slot, votes []byte) panel {
 	slices.SortStableFunc(p.Validators, func(a, b seat) int { return cmp.Compare(b.Slots, a.Slots) })
 	p.Parts = occurring([]part{{markValid, counts[markValid]}, {markSilent, counts[markSilent]}, {markInvalid, counts[markInvalid]}})
 	p.Tally, p.ValidPercent = strip(p.Parts, len(slots)), hundredths(share(p.Quorum, len(slots)))
-	p.InvalidPercent = hundredths(100 - p.ValidPercent)
+	if counts[markInvalid] > 0 {
+		p.InvalidPercent = hundredths(100 - p.ValidPercent)
+	}
 	return p
 }
 

@@ -89,11 +89,11 @@ func positive(text, what string) (uint64, error) {
 }
 
 // epochPage shows where one epoch stands, and the results of the same or another.
-func (x *Explorer) epochPage(ctx context.Context, e *pb.Epoch, h head, shown *pb.Epoch) (p page, err error) {
+func (x *Explorer) epochPage(ctx context.Context, e *pb.Epoch, h head, shown *pb.Epoch) (page, error) {
 	view := epochView{Epoch: e, Status: h.status, Steps: track(e, h.status.GetNow())}
 	view.Awaits, view.LeftMs = awaited(e, h.status.GetNow())
 	if shown.GetSeal() != nil {
-		if view.Results, err = x.results(ctx, shown); err != nil {
+		if err := x.record.study(ctx, shown, func(s sealed) { view.Results = resultsOf(shown, s) }); err != nil {
 			return page{}, err
 		}
 	}
@@ -146,17 +146,9 @@ func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
 	return "", 0
 }
 
-func (x *Explorer) results(ctx context.Context, e *pb.Epoch) (*results, error) {
-	hosts, err := x.record.census(e)
-	if err != nil {
-		return nil, err
-	}
-	facts, err := x.record.facts(ctx, e)
-	if err != nil {
-		return nil, err
-	}
-	claims := standings(e, facts)
-	r := &results{Epoch: e, Parts: tallyOf(claims).parts(), Timing: timingOf(facts), Escalations: table{Epoch: e}}
+func resultsOf(e *pb.Epoch, s sealed) *results {
+	claims, hosts := s.claims, s.census
+	r := &results{Epoch: e, Parts: tallyOf(claims).parts(), Timing: timingOf(s.facts), Escalations: table{Epoch: e}}
 	if len(claims) > maxSquares {
 		r.Columns = new(claimChart(claims))
 	}
@@ -175,7 +167,7 @@ func (x *Explorer) results(ctx context.Context, e *pb.Epoch) (*results, error) {
 	if hosts != nil {
 		r.Turnout, r.final, r.TurnoutAgeMs = new(turnoutChart(e, hosts.members)), hosts.final, hosts.ageMs()
 	}
-	return r, nil
+	return r
 }
 
 // ageMs is how far behind a census may be, or 0 if that is not worth telling.

@@ -61,9 +61,6 @@ func (r *record) fetchFacts(ctx context.Context, e *pb.Epoch, log *factLog, upTo
 }
 
 func newFact(e *pb.Epoch, f *pb.Fact) fact {
-	if f == nil {
-		return fact{}
-	}
 	return fact{
 		Outcome: f.GetOutcome(), Basis: f.GetBasis(), AfterMs: max(f.GetStamp()-e.GetSealedAt(), 0),
 		claim: f.GetClaim(), Valid: f.GetValidSlots(), Invalid: f.GetInvalidSlots(),
@@ -76,8 +73,31 @@ type standing struct{ Verdict, Resolution fact }
 // Outcome returns the claim's latest outcome, which is unspecified until it has a verdict.
 func (s standing) Outcome() pb.Outcome { return cmp.Or(s.Resolution.Outcome, s.Verdict.Outcome) }
 
-func standingOf(e *pb.Epoch, c *pb.ClaimRecord) standing {
-	return standing{newFact(e, c.GetVerdict()), newFact(e, c.GetResolution())}
+// sealed is all that is known of an epoch's claims and hosts.
+type sealed struct {
+	facts  []fact
+	claims []standing
+	// census is nil while the first is being taken.
+	census *census
+}
+
+// study calls use with an epoch. That takes time and memory in proportion to
+// its hosts, so only a few pages do it at once.
+func (r *record) study(ctx context.Context, e *pb.Epoch, use func(sealed)) error {
+	hosts, err := r.census(e)
+	if err != nil {
+		return err
+	}
+	facts, err := r.facts(ctx, e)
+	if err != nil {
+		return err
+	}
+	if r.studying.Acquire(ctx, 1) != nil {
+		return errBusy
+	}
+	defer r.studying.Release(1)
+	use(sealed{facts, standings(e, facts), hosts})
+	return nil
 }
 
 // standings returns each sealed claim's standing, by index.

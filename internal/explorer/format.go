@@ -20,7 +20,7 @@ import (
 var functions = template.FuncMap{
 	"number": number, "count": count, "percent": percent, "span": span, "date": date, "clock": clock,
 	"word": word, "mark": markOf, "label": label, "hex": hex.EncodeToString, "chance": odds.Format, "keeperState": client.KeeperState,
-	"settled": isSettled, "accepted": accepted, "refused": refused, "standing": standingOf,
+	"settled": isSettled, "accepted": accepted, "refused": refused,
 	"list": func(items ...any) []any { return items },
 }
 

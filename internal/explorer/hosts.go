@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -89,24 +88,18 @@ func (x *Explorer) hosts(ctx context.Context, r *http.Request) (page, error) {
 	if view.Epoch, err = x.askedSealedEpoch(ctx, r); err != nil {
 		return page{}, err
 	}
-	hosts, err := x.record.census(view.Epoch)
-	if err != nil {
-		return page{}, err
-	}
-	facts, err := x.record.facts(ctx, view.Epoch)
-	if err != nil {
-		return page{}, err
-	}
-	if view.Counting = hosts == nil; !view.Counting {
-		view.AgeMs = hosts.ageMs()
-		view.turnTo(number, view.pick(hosts.members, standings(view.Epoch, facts)))
-	}
-	p := page{template: "hosts", Section: "Hosts", Data: view, Live: hosts == nil || !hosts.final}
+	p := page{template: "hosts", Section: "Hosts", Data: &view, Live: true}
+	err = x.record.study(ctx, view.Epoch, func(s sealed) {
+		if view.Counting = s.census == nil; !view.Counting {
+			view.AgeMs, p.Live = s.census.ageMs(), !s.census.final
+			view.turnTo(number, view.pick(s.census.members, s.claims))
+		}
+	})
 	if view.Show == "escalated" {
 		p.Section = "Escalations"
 	}
 	p.Title = fmt.Sprintf("%s of epoch %d", p.Section, view.Epoch.GetNumber())
-	return p, nil
+	return p, err
 }
 
 func (x *Explorer) askedSealedEpoch(ctx context.Context, r *http.Request) (*pb.Epoch, error) {
@@ -118,10 +111,11 @@ func (x *Explorer) askedSealedEpoch(ctx context.Context, r *http.Request) (*pb.E
 }
 
 // pick counts, for every filter, the hosts that match the query, and returns those of the filter shown.
-func (v *hostsView) pick(members []*member, claims []standing) (picked []row) {
-	query := strings.ToLower(v.Query)
-	for _, m := range members {
-		if query != "" && !m.matches(query) {
+func (v *hostsView) pick(members []member, claims []standing) (picked []row) {
+	matches := matcher(v.Query)
+	for i := range members {
+		m := &members[i]
+		if !matches(m) {
 			continue
 		}
 		item := row{Host: m}
@@ -140,10 +134,15 @@ func (v *hostsView) pick(members []*member, claims []standing) (picked []row) {
 	return picked
 }
 
-// matches reports whether lower-case text is part of a host's name or, if it is long enough to mean that, the start of its key.
-func (m *member) matches(text string) bool {
+// matcher finds the hosts whose names hold the text, in any case, or whose keys start with it.
+func matcher(text string) func(*member) bool {
+	// A shorter start of a key would match many hosts by chance.
 	const shortestKey = 6
-	return strings.Contains(strings.ToLower(m.Name), text) || len(text) >= shortestKey && strings.HasPrefix(hex.EncodeToString(m.Key), text)
+	text = strings.ToLower(text)
+	mayBeKey := len(text) >= shortestKey && strings.Trim(text, "0123456789abcdef") == ""
+	return func(m *member) bool {
+		return text == "" || strings.Contains(strings.ToLower(m.Name), text) || mayBeKey && strings.HasPrefix(hex.EncodeToString(m.Key), text)
+	}
 }
 
 // turnTo shows a page of the rows, or the last if there are fewer: a live list can shrink.
@@ -155,25 +154,4 @@ func (v *hostsView) turnTo(number uint64, rows []row) {
 	if v.Last < len(rows) {
 		v.Next = number + 1
 	}
-}
-
-// search leads to the host or the epoch that the text names, or else to the hosts that it is part of.
-func (x *Explorer) search(ctx context.Context, r *http.Request) (page, error) {
-	text := strings.TrimSpace(r.URL.Query().Get("q"))
-	if key, isKey := protocol.ParseKey(text); isKey {
-		return page{redirect: fmt.Sprintf("/hosts/%x", key)}, nil
-	}
-	if number, err := positive(strings.TrimPrefix(strings.ToLower(text), "epoch "), ""); err == nil {
-		if _, _, err := x.record.epoch(ctx, number); err == nil {
-			return page{redirect: fmt.Sprint("/epochs/", number)}, nil
-		}
-	}
-	if protocol.CheckName(text) == nil {
-		found, err := call(ctx, x.record, x.record.client.GetAccount, &pb.GetAccountRequest{Host: text})
-		if pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
-			return page{redirect: fmt.Sprintf("/hosts/%x", found.GetAccount().GetKey())}, err
-		}
-	}
-	e, err := x.record.lastSealed(ctx, x.record.head())
-	return page{redirect: fmt.Sprintf("/epochs/%d/hosts?q=%s", e.GetNumber(), url.QueryEscape(text))}, err
 }

@@ -7,7 +7,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -15,30 +14,26 @@ import (
 
 // docs/explorer.md states these limits.
 const (
-	callsASecond = 200
-	callsAtOnce  = 2
 	// patience outlasts most elections.
 	patience      = 1500 * time.Millisecond
 	headTimeout   = 5 * time.Second
 	surveyTimeout = time.Second
 
+	studiesAtOnce = 4
 	keptSummaries = 4096
 	// keptEpochs bounds the epochs whose facts and census are in memory.
 	keptEpochs = 6
 )
-
-var errBusy = pb.Refuse(pb.Reason_REASON_OVERLOADED, "more pages are being asked for than this explorer may read from the keepers")
 
 // record is all that the explorer asks of the keepers.
 type record struct {
 	ctx    context.Context
 	client *client.Client
 
-	// rate and calls are the budget. Heads and surveys are outside it, as rounds bound them.
-	rate  *rate.Limiter
-	calls *semaphore.Weighted
-	// scanning lets one census be taken at a time.
-	scanning *semaphore.Weighted
+	// Heads and surveys are outside the budget, as rounds bound them.
+	budget
+	// scanning lets one census be taken at a time, and studying a few pages go through a whole epoch.
+	scanning, studying *semaphore.Weighted
 
 	heads   rounds[head]
 	surveys rounds[*pb.NetworkStatus]
@@ -57,21 +52,12 @@ type detail struct {
 func newRecord(ctx context.Context, c *client.Client) *record {
 	r := &record{
 		ctx: ctx, client: c.Share(client.Options{Patience: patience}),
-		rate: rate.NewLimiter(callsASecond, callsASecond), calls: semaphore.NewWeighted(callsAtOnce), scanning: semaphore.NewWeighted(1),
+		budget: newBudget(), scanning: semaphore.NewWeighted(1), studying: semaphore.NewWeighted(studiesAtOnce),
 	}
 	// These fail only for a size below 1.
 	r.summaries, _ = lru.New[uint64, *pb.Epoch](keptSummaries)
 	r.details, _ = lru.New[uint64, *detail](keptEpochs)
 	return r
-}
-
-// spend runs one call within the budget. It refuses at once if its turn would come too late.
-func (r *record) spend(ctx context.Context, do func() error) error {
-	if r.rate.Wait(ctx) != nil || r.calls.Acquire(ctx, 1) != nil {
-		return errBusy
-	}
-	defer r.calls.Release(1)
-	return do()
 }
 
 // call is spend for a method of the client.

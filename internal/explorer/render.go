@@ -76,7 +76,7 @@ func problem(err error) page {
 	switch reason := pb.ReasonOf(err); {
 	case reason == pb.Reason_REASON_NOT_FOUND:
 		p.status, p.Live, view.Title = http.StatusNotFound, false, "Not found"
-		view.Advice = "Search by a host's name or key, or by an epoch's number."
+		view.Advice = "The record has nothing like that. Search by a host's name or key, or by an epoch's number."
 	case reason == pb.Reason_REASON_MALFORMED:
 		p.status, p.Live, view.Title = http.StatusBadRequest, false, "That address cannot be read"
 	case reason == pb.Reason_REASON_NOT_SEALED:
