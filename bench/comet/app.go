@@ -86,13 +86,23 @@ func (l *Log) applyBlocks(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case b := <-l.decided:
-			for position, c := range b.checks {
-				if err := l.apply(indexOf(b.height, position), b.stamp, c); err != nil {
-					return err
-				}
+			if err := l.applyBlock(b); err != nil {
+				return err
 			}
 		}
 	}
+}
+
+func (l *Log) applyBlock(b block) error {
+	if err := l.deliver(tickOf(b.height, b.stamp)); err != nil {
+		return err
+	}
+	for position, c := range b.checks {
+		if err := l.apply(indexOf(b.height, position), b.stamp, c); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *Log) apply(index uint64, stamp int64, c *check) error {
@@ -109,9 +119,13 @@ func (l *Log) apply(index uint64, stamp int64, c *check) error {
 		l.barriers.land(c.tx)
 		return nil
 	}
-	if err := l.config.Machine.Apply(replica.Entry{Index: index, Stamp: stamp, Data: c.tx.payload()}); err != nil {
+	return l.deliver(replica.Entry{Index: index, Stamp: stamp, Data: c.tx.payload()})
+}
+
+func (l *Log) deliver(entry replica.Entry) error {
+	if err := l.config.Machine.Apply(entry); err != nil {
 		return err
 	}
-	l.applied.Store(index)
+	l.applied.Store(entry.Index)
 	return nil
 }

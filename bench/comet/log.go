@@ -15,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/replica"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -87,7 +88,9 @@ func (l *Log) Run(ctx context.Context) error {
 func (l *Log) runNode(ctx context.Context) (err error) {
 	l.node, err = openNode(ctx, l.config, &application{log: l})
 	close(l.opened)
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if err := l.node.Start(); err != nil {
@@ -130,7 +133,30 @@ func (l *Log) submit(t tx) error {
 }
 
 func indexOf(height int64, position int) uint64 {
-	return uint64(height)<<positionBits + uint64(position)
+	return uint64(height)<<positionBits + 1 + uint64(position)
+}
+
+// emptyBatch is a pb.Batch with only its version, whose encoding cannot fail.
+var emptyBatch, _ = proto.Marshal(&pb.Batch{Version: protocol.Version})
+
+// tickOf returns the entry that comes before a block's transactions. A tick
+// sent as a transaction waits for its keeper's turn to propose, and with one
+// validator down the ledger takes that wait for an outage.
+func tickOf(height, stamp int64) replica.Entry {
+	return replica.Entry{Index: uint64(height) << positionBits, Stamp: stamp, Data: emptyBatch}
+}
+
+// entriesOf returns the entries of a block that has been applied.
+func (l *Log) entriesOf(b *types.Block) []replica.Entry {
+	entries := []replica.Entry{tickOf(b.Height, b.Time.UnixMilli())}
+	for position, data := range b.Txs {
+		index := indexOf(b.Height, position)
+		t, err := parseTx(data)
+		if _, skipped := l.skipped.Load(index); !skipped && err == nil && t.format() == formatBatch {
+			entries = append(entries, replica.Entry{Index: index, Stamp: b.Time.UnixMilli(), Data: t.payload()})
+		}
+	}
+	return entries
 }
 
 // Entries yields applied entries from the block store, from one index to another, inclusive.
@@ -146,13 +172,8 @@ func (l *Log) Entries(from, to uint64) iter.Seq2[replica.Entry, error] {
 				yield(replica.Entry{}, fmt.Errorf("the store has no block %d", height))
 				return
 			}
-			for position, data := range b.Txs {
-				index := indexOf(height, position)
-				t, err := parseTx(data)
-				if _, skipped := l.skipped.Load(index); skipped || err != nil || t.format() != formatBatch || index < from || index > to {
-					continue
-				}
-				if !yield(replica.Entry{Index: index, Stamp: b.Time.UnixMilli(), Data: t.payload()}, nil) {
+			for _, entry := range l.entriesOf(b) {
+				if from <= entry.Index && entry.Index <= to && !yield(entry, nil) {
 					return
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"reflect"
 	"slices"
 	"sync"
@@ -17,7 +18,12 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/run"
 )
 
-// recorder is a machine that keeps its entries.
+// patience is how long a test waits before it fails.
+const patience = 2 * time.Minute
+
+func isTick(e replica.Entry) bool { return bytes.Equal(e.Data, emptyBatch) }
+
+// recorder is a machine that keeps its entries, apart from ticks.
 type recorder struct {
 	replica.Machine
 	mu      sync.Mutex
@@ -27,7 +33,9 @@ type recorder struct {
 func (r *recorder) Apply(e replica.Entry) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.entries = append(r.entries, e)
+	if !isTick(e) {
+		r.entries = append(r.entries, e)
+	}
 	return nil
 }
 
@@ -88,7 +96,7 @@ func startChain(t *testing.T) (chain []member) {
 // read makes a quorum read as soon as the validator has a quorum.
 func (m member) read(t *testing.T) []replica.Entry {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for retry := time.Tick(10 * time.Millisecond); ctx.Err() == nil; <-retry {
 		if err := m.Barrier(ctx); err == nil {
@@ -136,11 +144,24 @@ func TestValidatorsApplyStoreAndReplayTheSameValidBatches(t *testing.T) {
 		}
 		stored = append(stored, entry)
 	}
-	if !reflect.DeepEqual(stored, first[1:]) {
+	if !reflect.DeepEqual(slices.DeleteFunc(stored, isTick), first[1:]) {
 		t.Errorf("the block store gave %d entries, which are not the %d applied after the first", len(stored), len(first)-1)
 	}
-	chain[0].stop()
-	if replayed := start(t, chain[0].config).read(t); !reflect.DeepEqual(replayed, first) {
+	// A stopped node can leave connections open, which its peers take for the
+	// restarted one. So rejoining is left to cmd/bench's test, with real processes.
+	for _, m := range chain {
+		m.stop()
+	}
+	config := chain[0].config
+	config.Dir = t.TempDir() // the first folder's databases stay locked
+	if err := os.CopyFS(config.Dir, os.DirFS(chain[0].config.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	again := start(t, config)
+	for poll, end := time.Tick(10*time.Millisecond), time.Now().Add(patience); len(again.recorded()) < len(first) && time.Now().Before(end); {
+		<-poll
+	}
+	if replayed := again.recorded(); !reflect.DeepEqual(replayed, first) {
 		t.Errorf("a restart applied %d entries, which are not the %d from before", len(replayed), len(first))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
@@ -38,8 +39,19 @@ func openNode(ctx context.Context, c Config, app *application) (*node.Node, erro
 	}
 	return node.NewNodeWithContext(ctx, config, validator, &p2p.NodeKey{PrivKey: key},
 		proxy.NewConnSyncLocalClientCreator(app), func() (*types.GenesisDoc, error) { return genesis(c) },
-		cmtconfig.DefaultDBProvider, node.DefaultMetricsProvider(config.Instrumentation),
+		openDB, node.DefaultMetricsProvider(config.Instrumentation),
 		cmtlog.NewFilter(cmtlog.NewTMLogger(cmtlog.NewSyncWriter(os.Stderr)), cmtlog.AllowError()))
+}
+
+// lastingDB stays open until the process ends. A stopped node's gossip
+// routines go on reading for a while, and panic on a closed database.
+type lastingDB struct{ dbm.DB }
+
+func (lastingDB) Close() error { return nil }
+
+func openDB(c *cmtconfig.DBContext) (dbm.DB, error) {
+	db, err := cmtconfig.DefaultDBProvider(c)
+	return lastingDB{db}, err
 }
 
 // connect joins each validator to every other, all on one machine.

@@ -52,7 +52,7 @@ func (p *presence) note(block *abci.RequestFinalizeBlock) {
 }
 
 // Status describes the chain. It has no standing leader, so the live validator
-// with the lowest ID gets the title, and with it the job of proposing ticks.
+// with the lowest ID gets the title, which keepers and faults need.
 func (l *Log) Status() replica.Status {
 	p, applied := l.presence, l.applied.Load()
 	s := replica.Status{ID: l.config.ID, Term: 1, Commit: applied, Applied: applied, Members: l.config.Members}
