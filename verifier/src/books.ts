@@ -1,0 +1,122 @@
+// The state that outlives an epoch: accounts, totals, settings and the chain of facts.
+import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import { demand } from "./errors.js";
+import { hex, same } from "./frame.js";
+import { chainFact, checkpointHash, networkId } from "./hashes.js";
+import { isPuzzle } from "./puzzle.js";
+import { isBlsKey, threshold } from "./signatures.js";
+
+const KNOWN_EPOCHS = 4n;
+const MAX_KEEPERS = 64;
+const MAX_ESCALATION_SLOTS = 65_536;
+
+/** For how many epochs an order may be carried out after it is signed, and its ID is then kept. */
+export const ORDER_EPOCHS = 1440n;
+
+/** Whether a host recently held weight. */
+export function isKnown(account: pb.Account, epoch: bigint): boolean {
+  return account.weightedEpoch !== 0n && account.weightedEpoch + KNOWN_EPOCHS > epoch;
+}
+
+/** Whether a roster is a group that holds the network's key with a majority threshold. */
+export function isRoster({ keepers, commits }: pb.Roster, groupKey: Uint8Array): boolean {
+  const rising = keepers.every((keeper, i) => keeper.id > (keepers[i - 1]?.id ?? 0n));
+  const sized = keepers.length >= 1 && keepers.length <= MAX_KEEPERS && commits.length === threshold(keepers.length);
+  return rising && sized && commits.every((commit, i) => isBlsKey(commit) && (i > 0 || same(commit, groupKey)));
+}
+
+/** Starts from one checkpoint and ends in the next. */
+export class Books {
+  readonly networkId: Uint8Array;
+  readonly startHash: Uint8Array;
+  readonly epoch: bigint;
+  readonly params: pb.Params;
+  readonly totals: pb.Totals;
+  /** By key in hex. */
+  readonly accounts: Map<string, pb.Account>;
+  readonly orders: Map<string, pb.PastOrder>;
+  /** This epoch's facts so far. */
+  readonly facts: pb.Fact[] = [];
+  nextParams: pb.Params;
+  roster: pb.Roster;
+  holdEpoch: bigint;
+  /** The index and stamp of the entry being applied. */
+  index: bigint;
+  now: bigint;
+
+  constructor(
+    readonly network: pb.Network,
+    readonly start: pb.Checkpoint,
+  ) {
+    const { params, roster, totals, accounts, orders } = clone(pb.CheckpointSchema, start);
+    demand(params && isPuzzle(params), "it has no valid puzzle");
+    demand(params.escalationSlots <= MAX_ESCALATION_SLOTS, `its second committee has ${params.escalationSlots} slots`);
+    demand(roster && isRoster(roster, network.groupKey), "its roster is no group with the network's key");
+    demand(
+      accounts.every(
+        (a, i) => a.staked === 0n && (i === 0 || Buffer.compare(accounts[i - 1]?.key ?? a.key, a.key) < 0),
+      ),
+      "its accounts are out of order, or have a stake",
+    );
+    this.networkId = networkId(network);
+    this.startHash = checkpointHash(start);
+    this.epoch = start.epoch;
+    this.params = this.nextParams = params;
+    this.totals = totals ?? create(pb.TotalsSchema);
+    this.accounts = new Map(accounts.map((account) => [hex(account.key), account]));
+    this.orders = new Map(orders.map((order) => [order.id, order]));
+    this.roster = roster;
+    this.holdEpoch = start.holdEpoch;
+    this.index = start.index;
+    this.now = start.stamp;
+  }
+
+  /** The account of a validator or a claimant, which always has one. */
+  account(key: Uint8Array): pb.Account {
+    const account = this.accounts.get(hex(key));
+    if (!account) throw new Error(`host ${hex(key)} has no account`);
+    return account;
+  }
+
+  isKeeper(id: bigint): boolean {
+    return this.roster.keepers.some((keeper) => keeper.id === id);
+  }
+
+  /** Makes the next fact, at the present stamp. */
+  record(content: MessageInitShape<typeof pb.FactSchema>): pb.Fact {
+    const fact = create(pb.FactSchema, content);
+    fact.seq = this.start.factCount + BigInt(this.facts.length);
+    fact.epoch = this.epoch;
+    fact.stamp = this.now;
+    this.facts.push(fact);
+    return fact;
+  }
+
+  /** The checkpoint that a settled epoch ends in. */
+  close(): pb.Checkpoint {
+    const epoch = this.epoch + 1n;
+    const accounts = [...this.accounts.values()]
+      .map((a) => ({ ...a, weightedEpoch: a.weight > 0n ? epoch : a.weightedEpoch }))
+      .filter((a) => a.balance > 0n || a.bond > 0n || isKnown(a, epoch))
+      .sort((a, b) => Buffer.compare(a.key, b.key));
+    const orders = [...this.orders.values()]
+      .filter((order) => order.epoch + ORDER_EPOCHS >= epoch)
+      .sort((a, b) => Buffer.compare(Buffer.from(a.id), Buffer.from(b.id)));
+    return create(pb.CheckpointSchema, {
+      version: 1,
+      epoch,
+      index: this.index,
+      stamp: this.now,
+      params: this.nextParams,
+      roster: this.roster,
+      holdEpoch: this.holdEpoch,
+      accounts,
+      totals: this.totals,
+      factCount: this.start.factCount + BigInt(this.facts.length),
+      factsHash: this.facts.reduce((chain, fact) => chainFact(this.networkId, chain, fact), this.start.factsHash),
+      orders,
+      previousHash: this.startHash,
+    });
+  }
+}

@@ -1,0 +1,72 @@
+// Claims in the work phase, and the choice of those that are sealed.
+import type * as pb from "../gen/assay/v1/record_pb.js";
+import { isKnown, type Books } from "./books.js";
+import { H, hex } from "./frame.js";
+import { MAX_SCORE } from "./puzzle.js";
+
+const MAX_POSTS = 8;
+
+export function bondOf(params: pb.Params, score: bigint): bigint {
+  return params.bondFixed + params.bondPerUnit * score;
+}
+
+/** The sealed list, and how it came about. */
+export interface Selection {
+  claims: pb.Claim[];
+  known: number;
+  displaced: number;
+}
+
+/** The claims of one attempt, with their stakes locked. */
+export class Pool {
+  private readonly posted = new Map<string, { claim: pb.Claim; posts: number }>();
+
+  constructor(private readonly books: Books) {}
+
+  /** Takes a claim for the current challenge, unless the rules refuse it. */
+  post(claim: pb.Claim): void {
+    const { params, accounts } = this.books;
+    const key = hex(claim.host);
+    const [account, last] = [accounts.get(key), this.posted.get(key)];
+    if (!account || claim.score < params.minScore || claim.score < 1n || claim.score > MAX_SCORE) return;
+    if (last && (last.posts >= MAX_POSTS || claim.score <= last.claim.score)) return;
+    const stake = params.fee + bondOf(params, claim.score);
+    if (account.balance + account.staked < stake) return;
+    account.balance += account.staked - stake;
+    account.staked = stake;
+    this.posted.set(key, { claim, posts: (last?.posts ?? 0) + 1 });
+  }
+
+  refundAll(): void {
+    for (const { claim } of this.posted.values()) this.refund(claim);
+    this.posted.clear();
+  }
+
+  /** Chooses and orders the sealed claims, and refunds the rest. */
+  select(): Selection {
+    const { maxClaims } = this.books.params;
+    const all = [...this.posted.values()].map(({ claim }) => {
+      const account = this.books.account(claim.host);
+      const lot = H("lot", claim.challenge, claim.host);
+      return { claim, lot, weight: account.weight, known: isKnown(account, this.books.epoch) };
+    });
+    all.sort((a, b) => Number(b.claim.score - a.claim.score) || Buffer.compare(a.lot, b.lot));
+    // The sort is stable, so equal weights stay in order of score and lot.
+    const byWeight = all.filter((c) => c.known).sort((a, b) => Number(b.weight - a.weight));
+    const ranked = [...new Set([...byWeight.slice(0, maxClaims - Math.floor(maxClaims / 16)), ...all])];
+    const displaced = ranked.splice(maxClaims);
+    for (const { claim } of displaced) this.refund(claim);
+    ranked.sort((a, b) => Number(b.known) - Number(a.known) || Buffer.compare(a.claim.host, b.claim.host));
+    return {
+      claims: ranked.map((c) => c.claim),
+      known: ranked.filter((c) => c.known).length,
+      displaced: displaced.length,
+    };
+  }
+
+  private refund(claim: pb.Claim): void {
+    const account = this.books.account(claim.host);
+    account.balance += account.staked;
+    account.staked = 0n;
+  }
+}

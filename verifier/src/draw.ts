@@ -1,0 +1,98 @@
+// The weight table, and the draw of committees from it.
+import { createCipheriv, type Cipher } from "node:crypto";
+import { demand } from "./errors.js";
+import { H, MAX_INT64, at, below, list, same } from "./frame.js";
+
+export const FIRST_SLOTS = 128;
+
+export interface Row {
+  key: Uint8Array;
+  offset: bigint;
+  weight: bigint;
+}
+
+export function quorum(slots: number): number {
+  return Math.floor((2 * slots) / 3) + 1;
+}
+
+/** Rows of key and weight, laid end to end in order of key. */
+export class Table {
+  readonly rows: Row[] = [];
+  readonly total: bigint = 0n;
+  readonly hash: Uint8Array;
+
+  constructor(weights: readonly Omit<Row, "offset">[]) {
+    for (const { key, weight } of weights.toSorted((a, b) => Buffer.compare(a.key, b.key))) {
+      const last = this.rows.at(-1);
+      demand(weight >= 1n && !(last && same(last.key, key)), "the weight table has a weight of 0 or a repeated key");
+      this.rows.push({ key, offset: this.total, weight });
+      this.total += weight;
+    }
+    demand(this.total >= 1n && this.total <= MAX_INT64, `the weight table's total is ${this.total}`);
+    const fields = list(this.rows, (row) => [row.key, row.weight]);
+    this.hash = H("table", fields);
+  }
+
+  /** The row whose seat holds a point of the weight line. */
+  rowAt(point: bigint): number {
+    let [lo, hi] = [0, this.rows.length];
+    while (hi - lo > 1) {
+      const mid = (lo + hi) >>> 1;
+      if (at(this.rows, mid).offset <= point) lo = mid;
+      else hi = mid;
+    }
+    return lo;
+  }
+}
+
+/** One round's committees. It walks from slot to row only, never by the hosts' shortcut from seat to duties. */
+export class Draw {
+  private readonly cipher: Cipher;
+  private readonly shifts: number[];
+  private readonly turns: number[];
+
+  constructor(
+    private readonly table: Table,
+    sealId: Uint8Array,
+    round: number,
+    private readonly claims: number,
+    private readonly slots: number,
+  ) {
+    this.cipher = createCipheriv("aes-256-ecb", H("draw", sealId, round, claims, slots, table.total), null);
+    const stream = this.encrypt(0, [...Array(slots + 1).keys()]);
+    const word = (i: number) => stream.readBigUInt64BE(8 * i);
+    this.shifts = Array.from({ length: 2 * slots }, (_, i) => Number(below(word(i), BigInt(claims))));
+    this.turns = Array.from({ length: claims }, (_, column) => {
+      const x = BigInt.asUintN(64, (word(2 * slots) + BigInt(column)) * 0xbf58476d1ce4e5b9n);
+      return Number(below(BigInt.asUintN(64, (x ^ (x >> 27n)) * 0x94d049bb133111ebn), BigInt(slots)));
+    });
+  }
+
+  /** The row that holds each slot of a claim's committee. */
+  committee(claim: number): Int32Array {
+    const { total } = this.table;
+    const strata = BigInt(this.claims) * BigInt(this.slots);
+    const positions = Array.from({ length: this.slots }, (_, slot) => this.position(claim, slot));
+    const blocks = this.encrypt(1, positions);
+    return Int32Array.from(positions, (k, slot) => {
+      const jitter = below(blocks.readBigUInt64BE(16 * slot), total);
+      return this.table.rowAt((BigInt(k) * total + jitter) / strata);
+    });
+  }
+
+  private position(claim: number, slot: number): number {
+    const column = (claim + at(this.shifts, slot)) % this.claims;
+    const line = (slot + at(this.turns, column)) % this.slots;
+    return line * this.claims + ((column + at(this.shifts, this.slots + line)) % this.claims);
+  }
+
+  /** `E(a, b)` for each `b`, joined. */
+  private encrypt(a: number, bs: readonly number[]): Buffer {
+    const blocks = Buffer.alloc(16 * bs.length);
+    bs.forEach((b, i) => {
+      blocks.writeUInt8(a, 16 * i + 7);
+      blocks.writeBigUInt64BE(BigInt(b), 16 * i + 8);
+    });
+    return this.cipher.update(blocks);
+  }
+}

@@ -1,0 +1,70 @@
+// The framed hash, and the byte and integer helpers that every other part needs.
+import { hash } from "node:crypto";
+
+/** A byte, text or integer field of a framed hash. */
+export type Field = Uint8Array | string | bigint | number;
+
+export const EMPTY: Uint8Array = new Uint8Array();
+export const MAX_INT64 = 2n ** 63n - 1n;
+
+export function sha256(...parts: Uint8Array[]): Buffer {
+  return hash("sha256", Buffer.concat(parts), "buffer");
+}
+
+/** 8 big-endian bytes, in two's complement. */
+export function u64(n: bigint | number): Buffer {
+  const bytes = Buffer.allocUnsafe(8);
+  bytes.writeBigUInt64BE(BigInt.asUintN(64, BigInt(n)));
+  return bytes;
+}
+
+export function u32(n: number): Buffer {
+  const bytes = Buffer.allocUnsafe(4);
+  bytes.writeUInt32BE(n);
+  return bytes;
+}
+
+function encode(field: Field): Uint8Array[] {
+  if (typeof field === "bigint" || typeof field === "number") return [u64(field)];
+  const bytes = typeof field === "string" ? Buffer.from(field) : field;
+  return [u32(bytes.length), bytes];
+}
+
+/** The protocol's `H`. An array stands for its fields in a row, so that long lists need no spread. */
+export function H(tag: string, ...fields: (Field | Field[])[]): Buffer {
+  return sha256(Buffer.concat([`assay/1/${tag}`, ...fields.flat()].flatMap(encode)));
+}
+
+/** The protocol's `[list]`: the count, then each item's fields. */
+export function list<T>(items: readonly T[], fields: (item: T) => Field | Field[]): Field[] {
+  return [items.length, ...items.flatMap(fields)];
+}
+
+/** Lower-case hex, which sorts as the bytes do and so serves as a map key. */
+export function hex(bytes: Uint8Array): string {
+  return Buffer.from(bytes).toString("hex");
+}
+
+export function same(a: Uint8Array, b: Uint8Array): boolean {
+  return Buffer.compare(a, b) === 0;
+}
+
+/** Scales a 64-bit word to the range from 0 to n-1. */
+export function below(word: bigint, n: bigint): bigint {
+  return (word * n) >> 64n;
+}
+
+export function least(a: bigint, b: bigint): bigint {
+  return a < b ? a : b;
+}
+
+export function greatest(a: bigint, b: bigint): bigint {
+  return a > b ? a : b;
+}
+
+/** Reads an index that the caller knows to be in range. */
+export function at<T>(items: ArrayLike<T>, index: number): T {
+  const item = items[index];
+  if (item === undefined) throw new RangeError(`no item ${index} among ${items.length}`);
+  return item;
+}

@@ -1,0 +1,96 @@
+// The hash of each signed message and each piece of state.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import { EMPTY, H, list } from "./frame.js";
+
+type Bytes = Uint8Array;
+
+export function networkId(n: pb.Network): Bytes {
+  return H("network", n.name, n.groupKey, n.operatorKey, n.genesisHash);
+}
+
+export function claimHash(network: Bytes, c: pb.Claim): Bytes {
+  return H("claim", network, c.epoch, c.challenge, c.host, c.score, c.root);
+}
+
+export function openingHash(network: Bytes, o: pb.Opening): Bytes {
+  return H("opening", network, o.epoch, o.sealId, o.host, o.score, o.root);
+}
+
+export function ballotHash(network: Bytes, b: pb.Ballot): Bytes {
+  const seat = [b.seat?.offset ?? 0, b.seat?.weight ?? 0];
+  const votes = [b.claims, b.choices, b.checks].map((items) => [items.length, ...items]);
+  return H("ballot", network, b.epoch, b.round, b.sealId, b.validator, seat, ...votes);
+}
+
+export function receiptHash(network: Bytes, r: pb.Receipt): Bytes {
+  return H("receipt", network, r.epoch, r.ballotHash, r.index, r.stamp, r.fates.length, r.fates);
+}
+
+export function orderContent(o: pb.Order): Bytes {
+  const transfers = list(o.transfers, (t) => [t.host, t.name, t.credit, t.debit]);
+  const params = o.params ? paramsHash(o.params) : EMPTY;
+  const roster = o.roster ? rosterHash(o.roster) : EMPTY;
+  return H("order-content", transfers, params, roster, o.holdEpoch === undefined ? 0 : [1, o.holdEpoch]);
+}
+
+export function orderHash(network: Bytes, o: pb.Order): Bytes {
+  return H("order", network, o.id, o.epoch, orderContent(o));
+}
+
+/** What the keepers' group signs to make a challenge or a seed. */
+export function shareMessage(network: Bytes, s: pb.Share): Bytes {
+  return H(s.purpose === pb.Purpose.CHALLENGE ? "challenge" : "seed", network, s.epoch, s.attempt, s.stateHash);
+}
+
+export function paramsHash(p: pb.Params): Bytes {
+  const times = [p.workMs, p.validationMs, p.escalationMs];
+  const prices = [p.fee, p.bondFixed, p.bondPerUnit, p.rewardPerUnit];
+  return H("params", p.puzzle, p.cost, p.minScore, p.maxClaims, times, prices, p.escalationSlots);
+}
+
+export function rosterHash(r: pb.Roster): Bytes {
+  const keepers = list(r.keepers, (k) => [k.id, k.address, k.peerAddress, k.key]);
+  return H("roster", r.generation, keepers, r.commits.length, r.commits);
+}
+
+export function checkpointHash(c: pb.Checkpoint): Bytes {
+  const totals = c.totals ?? create(pb.TotalsSchema);
+  return H(
+    "checkpoint",
+    [c.previousHash, c.epoch, c.index, c.stamp],
+    [paramsHash(c.params ?? create(pb.ParamsSchema)), rosterHash(c.roster ?? create(pb.RosterSchema)), c.holdEpoch],
+    [totals.credited, totals.debited, totals.rewarded, totals.fees, totals.burnt],
+    [c.factCount, c.factsHash],
+    list(c.accounts, (a) => [a.key, a.name, a.balance, a.bond, a.weight, a.weightedEpoch]),
+    list(c.orders, (o) => [o.id, o.contentHash, o.epoch]),
+  );
+}
+
+export function claimsHash(claims: readonly pb.Claim[]): Bytes {
+  const fields = list(claims, (c) => [c.host, c.score, c.root]);
+  return H("claims", fields);
+}
+
+export function snapshotHash(network: Bytes, s: pb.Seal): Bytes {
+  const start = [s.epoch, s.attempt, s.checkpointHash, s.challenge, s.paramsHash];
+  return H("snapshot", network, start, s.tableHash, s.totalWeight, s.claimsHash, s.claims, s.knownClaims);
+}
+
+export function sealId(network: Bytes, s: pb.Seal): Bytes {
+  return H("seal", snapshotHash(network, s), s.seed);
+}
+
+export function factHash(network: Bytes, f: pb.Fact): Bytes {
+  const claim = [f.host, f.claim, f.score, f.validSlots, f.invalidSlots];
+  return H("fact", network, f.seq, f.epoch, f.outcome, f.basis, f.stamp, claim, f.digest);
+}
+
+export function chainFact(network: Bytes, chain: Bytes, f: pb.Fact): Bytes {
+  return H("fact-chain", chain, factHash(network, f));
+}
+
+export function chainPayout(chain: Bytes, key: Bytes, p: pb.Payout): Bytes {
+  const duty = [p.slotsOwed, p.slotsDone, p.offence, p.offenceClaim];
+  return H("payout", chain, key, p.fee, p.reward, p.burnt, p.nextWeight, duty, p.balance, p.bond);
+}

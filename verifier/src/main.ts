@@ -1,0 +1,93 @@
+#!/usr/bin/env node
+// The command: flags, printing and exit codes.
+import { parseArgs } from "node:util";
+import { BadInput, Discrepancy, reason } from "./errors.js";
+import { readNetwork } from "./export.js";
+import { hex } from "./frame.js";
+import { checkpointHash } from "./hashes.js";
+import { verifyPath, type Verified } from "./verify.js";
+
+const USAGE = `Usage: assay-verifier PATH [--network FILE] [--json]
+
+Recounts an export, or each epoch-N in a folder, from its log entries.
+The exit code is 0 if all agrees, 1 at the first discrepancy, and 2 for bad input.`;
+
+const OPTIONS = {
+  network: { type: "string", default: process.env.ASSAY_NETWORK ?? "" },
+  json: { type: "boolean" },
+  help: { type: "boolean", short: "h" },
+} as const;
+
+const OUTCOMES = ["passed", "failed", "undecided", "upheld", "rejected", "abandoned"] as const;
+
+interface Report {
+  ok: boolean;
+  epochs: ReturnType<typeof describe>[];
+  /** What a clean recount could not establish. */
+  unchecked: string[];
+  discrepancy?: string;
+}
+
+function describe({ epoch, hosts, after }: Verified) {
+  return {
+    epoch: Number(epoch.number),
+    claims: epoch.counts?.claims ?? 0,
+    outcomes: Object.fromEntries(OUTCOMES.map((outcome) => [outcome, epoch.counts?.[outcome] ?? 0])),
+    payouts: hosts.length,
+    checkpoint: hex(checkpointHash(after)),
+  };
+}
+
+async function recount(path: string, networkFile: string): Promise<Report> {
+  const network = networkFile ? await readNetwork(networkFile) : undefined;
+  const report: Report = { ok: true, epochs: [], unchecked: [] };
+  if (!network) report.unchecked.push("that the keys are your network's: give --network");
+  try {
+    for await (const verified of verifyPath(path, network)) {
+      report.epochs.push(describe(verified));
+      if (!verified.linked) report.unchecked.push(`that epoch ${verified.epoch.number} follows from the one before`);
+    }
+  } catch (error) {
+    if (!(error instanceof Discrepancy)) throw error;
+    return { ...report, ok: false, discrepancy: error.message };
+  }
+  report.unchecked.push("that nothing was left out of the log");
+  return report;
+}
+
+function print(report: Report): void {
+  for (const { epoch, claims, outcomes, payouts } of report.epochs) {
+    const counts = OUTCOMES.map((outcome) => `${outcomes[outcome]} ${outcome}`).join(", ");
+    console.log(`Epoch ${epoch} agrees with the recount: ${claims} claims (${counts}) and ${payouts} payouts.`);
+  }
+  if (!report.ok) console.log(`Discrepancy: ${report.discrepancy}`);
+  else for (const what of report.unchecked) console.log(`Not checked: ${what}.`);
+}
+
+function parse(args: string[]) {
+  try {
+    return parseArgs({ args, options: OPTIONS, allowPositionals: true });
+  } catch (error) {
+    throw new BadInput(`${reason(error)}\n\n${USAGE}`);
+  }
+}
+
+async function main(args: string[]): Promise<number> {
+  const { values, positionals } = parse(args);
+  if (values.help) {
+    console.log(USAGE);
+    return 0;
+  }
+  const [path, ...extra] = positionals;
+  if (path === undefined || extra.length > 0) throw new BadInput(`give one path\n\n${USAGE}`);
+  const report = await recount(path, values.network);
+  if (values.json) console.log(JSON.stringify(report, null, 2));
+  else print(report);
+  return report.ok ? 0 : 1;
+}
+
+// Node exits with 1 on an uncaught error, which would read as a discrepancy.
+process.exitCode = await main(process.argv.slice(2)).catch((error: unknown) => {
+  console.error("assay-verifier:", error instanceof BadInput ? error.message : error);
+  return 2;
+});

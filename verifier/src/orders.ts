@@ -1,0 +1,54 @@
+// The operator's orders.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import { ORDER_EPOCHS, isRoster, type Books } from "./books.js";
+import { MAX_INT64, hex } from "./frame.js";
+import { orderContent } from "./hashes.js";
+
+const MAX_NAME_BYTES = 128;
+
+/** Carries out a signed order whole, or changes nothing. Returns whether it was carried out. */
+export function carryOut(books: Books, order: pb.Order): boolean {
+  const timely = order.epoch <= books.epoch && order.epoch + ORDER_EPOCHS >= books.epoch;
+  if (!timely || books.orders.has(order.id) || (order.roster && !isNextRoster(books, order.roster))) return false;
+  const credited = order.transfers.reduce((sum, t) => sum + t.credit, books.totals.credited);
+  const changed = tryTransfers(books, order.transfers);
+  if (!changed || credited + books.totals.rewarded > MAX_INT64) return false;
+
+  for (const [key, account] of changed) books.accounts.set(key, account);
+  books.totals.credited = credited;
+  books.totals.debited = order.transfers.reduce((sum, t) => sum + t.debit, books.totals.debited);
+  books.nextParams = order.params ?? books.nextParams;
+  books.roster = order.roster ?? books.roster;
+  books.holdEpoch = order.holdEpoch ?? books.holdEpoch;
+  const past = { id: order.id, contentHash: orderContent(order), epoch: books.epoch };
+  books.orders.set(order.id, create(pb.PastOrderSchema, past));
+  return true;
+}
+
+function isNextRoster(books: Books, roster: pb.Roster): boolean {
+  return roster.generation === books.roster.generation + 1n && isRoster(roster, books.network.groupKey);
+}
+
+/** Copies of the accounts as the transfers would leave them, unless one is refused. */
+function tryTransfers(books: Books, transfers: readonly pb.Transfer[]): Map<string, pb.Account> | undefined {
+  const changed = new Map<string, pb.Account>();
+  const names = new Set([...books.accounts.values()].map((account) => account.name));
+  for (const { host, name, credit, debit } of transfers) {
+    const key = hex(host);
+    const account = { ...(changed.get(key) ?? books.accounts.get(key) ?? create(pb.AccountSchema, { key: host })) };
+    account.balance += credit - debit;
+    if (account.balance < 0n) return undefined;
+    if (name !== "" && name !== account.name) {
+      if (account.name !== "" || names.has(name) || !isName(name)) return undefined;
+      account.name = name;
+      names.add(name);
+    }
+    changed.set(key, account);
+  }
+  return changed;
+}
+
+function isName(name: string): boolean {
+  return Buffer.byteLength(name) <= MAX_NAME_BYTES && !/\p{Cc}|^[0-9a-fA-F]{64}$/u.test(name);
+}

@@ -1,0 +1,71 @@
+// Keepers' rulings: each is re-run, and then counted.
+import { Scope, type Ruling } from "../gen/assay/v1/record_pb.js";
+import type { Court } from "./court.js";
+import { demand } from "./errors.js";
+import { hex, same } from "./frame.js";
+import { SAMPLES, SPOT_SAMPLES, firstWrong, jobOf, openedOutput } from "./puzzle.js";
+import type { Dispute, Trial } from "./trial.js";
+
+/** The samples that a ruling covers, from the first up to the last's successor. */
+export function samplesOf({ scope, sample }: Ruling): [number, number] {
+  if (scope === Scope.SPOT) return [0, SPOT_SAMPLES];
+  if (scope === Scope.ALL) return [0, SAMPLES];
+  demand(scope === Scope.SAMPLE && sample < SAMPLES, `it has scope ${scope} and sample ${sample}`);
+  return [sample, sample + 1];
+}
+
+/** Takes a ruling of this epoch. A false one is a discrepancy, whether or not it would count. */
+export function applyRuling(court: Court, ruling: Ruling): void {
+  const trial = court.trials[ruling.claim];
+  demand(trial, "there is no such claim");
+  rerun(court, trial, ruling);
+  if (!court.books.isKeeper(ruling.keeper) || !counts(court, trial, ruling)) return;
+  trial.rulings.push(ruling);
+  if (ruling.wrong || ruling.scope === Scope.SAMPLE) hear(court, trial, trial.dispute(ruling.sample), ruling);
+  else if (ruling.scope === Scope.SPOT) trial.cleanSpot = true;
+  else trial.cleanAll = true;
+  court.review(trial);
+}
+
+/** Forgets the old keepers' words on disputes that have not ended. */
+export function changeKeepers(court: Court): void {
+  for (const trial of court.trials) trial.disputes.forEach((dispute) => dispute.words.clear());
+  court.reviewAll();
+}
+
+function rerun({ books, seal }: Court, { opened }: Trial, ruling: Ruling): void {
+  demand(opened, "the claim is not opened");
+  const job = jobOf(books.networkId, books.epoch, seal.challenge, opened.host);
+  const wrong = firstWrong(books.params, job, opened, ...samplesOf(ruling));
+  if (!wrong) return demand(!ruling.wrong, `it calls sample ${ruling.sample} wrong, but the re-run is clean`);
+  demand(ruling.wrong, `it is clean, but sample ${wrong.sample} is wrong`);
+  demand(ruling.sample === wrong.sample, `it names sample ${ruling.sample}, but the first wrong is ${wrong.sample}`);
+  const shown = openedOutput(opened.outputs, wrong.sample);
+  demand(
+    same(ruling.rightOutput, wrong.right) && same(ruling.openedOutput, shown),
+    `it misquotes sample ${wrong.sample}, which was opened as ${hex(shown)} and should be ${hex(wrong.right)}`,
+  );
+}
+
+function counts(court: Court, trial: Trial, { wrong, scope, sample, keeper }: Ruling): boolean {
+  if (trial.isFalse) return false;
+  if (wrong || scope === Scope.SAMPLE) {
+    const dispute = trial.dispute(sample);
+    return !dispute.words.has(keeper) && (wrong || trial.waits(dispute));
+  }
+  if (trial.waiting.some((dispute) => dispute.everWrong)) return false;
+  return scope === Scope.SPOT ? !trial.cleanSpot : !trial.cleanAll && court.rerunDue(trial);
+}
+
+// Every ruling that gets here survived its re-run, so keepers never disagree on a sample.
+function hear(court: Court, trial: Trial, dispute: Dispute, { keeper, wrong }: Ruling): void {
+  dispute.words.add(keeper);
+  dispute.everWrong ||= wrong;
+  if (dispute.words.size < Math.min(2, court.books.roster.keepers.length)) return;
+  if (wrong) {
+    trial.isFalse = true;
+    return;
+  }
+  dispute.ruledRight = true;
+  for (const accuser of dispute.accusers) court.convict(accuser, trial);
+}

@@ -1,0 +1,111 @@
+// What is known of one sealed claim, and of one validator.
+import { Outcome, type Claim, type Fact, type RefusedVote, type Ruling } from "../gen/assay/v1/record_pb.js";
+import { quorum } from "./draw.js";
+import type { Opened } from "./puzzle.js";
+
+/** The byte of a valid vote in a claim's record. */
+export const VALID = 255;
+
+/** A row of the weight table, and what it did in the epoch. */
+export class Validator {
+  /** The claims that it accused, in order. */
+  readonly accused: Trial[] = [];
+  /** Its first refused votes. */
+  readonly noted: RefusedVote[] = [];
+  refusedLessCounted = 0;
+  /** The claim on which it first became a false accuser. */
+  falseOn?: number;
+
+  constructor(readonly row: number) {}
+}
+
+/** The slots of one round, and their votes. */
+export class Committee {
+  readonly votes: Uint8Array;
+  readonly quorum: number;
+  valid = 0;
+  invalid = 0;
+
+  constructor(readonly rows: Int32Array) {
+    this.votes = new Uint8Array(rows.length);
+    this.quorum = quorum(rows.length);
+  }
+
+  get silent(): number {
+    return this.rows.length - this.valid - this.invalid;
+  }
+
+  /** Fills all of a row's slots with its choice. */
+  fill(row: number, choice: number): void {
+    for (let slot = this.rows.indexOf(row); slot >= 0; slot = this.rows.indexOf(row, slot + 1)) {
+      this.votes[slot] = choice === 0 ? VALID : choice;
+      if (choice === 0) this.valid++;
+      else this.invalid++;
+    }
+  }
+}
+
+/** A disagreement over one sample. */
+export class Dispute {
+  readonly accusers: Validator[] = [];
+  /** The keepers that have ruled. */
+  readonly words = new Set<bigint>();
+  everWrong = false;
+  ruledRight = false;
+}
+
+/** A sealed claim on its way to an outcome. */
+export class Trial {
+  readonly disputes = new Map<number, Dispute>();
+  /** The rulings that counted. */
+  readonly rulings: Ruling[] = [];
+  opened?: Opened & { at: bigint; check: number };
+  first?: Committee;
+  second?: Committee;
+  escalatedAt?: bigint;
+  cleanSpot = false;
+  cleanAll = false;
+  isFalse = false;
+  verdict?: Fact;
+  resolution?: Fact;
+
+  constructor(
+    readonly index: number,
+    readonly claim: Claim,
+  ) {}
+
+  committee(round: number): Committee | undefined {
+    return round === 1 ? this.first : this.second;
+  }
+
+  dispute(sample: number): Dispute {
+    const dispute = this.disputes.get(sample) ?? new Dispute();
+    this.disputes.set(sample, dispute);
+    return dispute;
+  }
+
+  waits(dispute: Dispute): boolean {
+    if (this.isFalse || dispute.ruledRight) return false;
+    return dispute.everWrong || dispute.accusers.some((accuser) => accuser.falseOn === undefined);
+  }
+
+  get waiting(): Dispute[] {
+    return [...this.disputes.values()].filter((dispute) => this.waits(dispute));
+  }
+
+  get cleared(): boolean {
+    return this.cleanSpot && !this.isFalse && this.waiting.length === 0;
+  }
+
+  get undecided(): boolean {
+    return this.verdict?.outcome === Outcome.UNDECIDED;
+  }
+
+  get closed(): boolean {
+    return this.verdict !== undefined && (!this.undecided || this.resolution !== undefined);
+  }
+
+  get accepted(): boolean {
+    return this.verdict?.outcome === Outcome.PASSED || this.resolution?.outcome === Outcome.UPHELD;
+  }
+}

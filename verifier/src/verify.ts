@@ -1,0 +1,84 @@
+// Recounts exports, and compares all that they state with the recount.
+import type { DescMessage, MessageShape } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import { Books } from "./books.js";
+import { demandEqual } from "./compare.js";
+import { BadInput, Discrepancy, demand, within } from "./errors.js";
+import { Reader, exportsAt, readItems } from "./export.js";
+import { hex, same } from "./frame.js";
+import { checkpointHash, networkId } from "./hashes.js";
+import { Replay, type Recount } from "./replay.js";
+
+/** What the caller already knows, and an export must agree with. */
+export interface Known {
+  network?: pb.Network;
+  /** The checkpoint that an earlier export ended in. */
+  checkpoint?: pb.Checkpoint;
+}
+
+/** An epoch whose export agrees with the recount. */
+export interface Verified extends Recount {
+  network: pb.Network;
+  /** Whether its first checkpoint was tied to the genesis or to the epoch before. */
+  linked: boolean;
+}
+
+/** Verifies an export, or each in a folder, as epochs of one network. */
+export async function* verifyPath(path: string, network?: pb.Network): AsyncGenerator<Verified> {
+  let known: Known = { network };
+  for (const file of await exportsAt(path)) {
+    const verified = await verifyExport(new Reader(readItems(file)), known).catch((error: unknown) => {
+      if (error instanceof Discrepancy || error instanceof BadInput) error.message = `${file}: ${error.message}`;
+      throw error;
+    });
+    known = { network: verified.network, checkpoint: verified.after };
+    yield verified;
+  }
+}
+
+/** Verifies one export. It throws a Discrepancy at the first thing that does not follow. */
+export async function verifyExport(reader: Reader, known: Known): Promise<Verified> {
+  const network = await reader.one("network");
+  if (network.version !== 1) throw new BadInput(`it has format version ${network.version}, not 1`);
+  demand(!known.network || same(networkId(known.network), networkId(network)), "it is of another network");
+  const before = await reader.one("before");
+  if (before.version !== 1) throw new BadInput(`its checkpoint has format version ${before.version}, not 1`);
+  const linked = checkLink(network, before, known.checkpoint);
+
+  const books = within("the first checkpoint", () => new Books(network, before));
+  const replay = within("the first checkpoint", () => new Replay(books));
+  for await (const entry of reader.all("entry")) within(`entry ${entry.index}`, () => replay.apply(entry));
+  const summary = await reader.one("epoch");
+
+  await compareAll(pb.FactSchema, reader.all("fact"), books.facts, (fact) => `fact ${fact.seq}`);
+  const { result } = replay;
+  demand(result, "its entries do not settle the epoch");
+  await compareAll(pb.HostRecordSchema, reader.all("host"), result.hosts, (host) => `host ${hex(host.key)}`);
+  demandEqual(pb.CheckpointSchema, "the last checkpoint", await reader.one("after"), result.after);
+  demandEqual(pb.EpochSchema, "the summary", summary, result.epoch);
+  await reader.end();
+  return { ...result, network, linked };
+}
+
+function checkLink(network: pb.Network, before: pb.Checkpoint, earlier?: pb.Checkpoint): boolean {
+  demand(before.epoch >= (earlier?.epoch ?? 1n), `epoch ${before.epoch} is out of order`);
+  if (before.epoch === 1n) {
+    demand(same(checkpointHash(before), network.genesisHash), "it does not start from the network's genesis");
+    return true;
+  }
+  if (earlier?.epoch !== before.epoch) return false;
+  demandEqual(pb.CheckpointSchema, "the link to the epoch before", before, earlier);
+  return true;
+}
+
+async function compareAll<Desc extends DescMessage>(
+  schema: Desc,
+  exported: AsyncIterable<MessageShape<Desc>>,
+  recounted: readonly MessageShape<Desc>[],
+  name: (message: MessageShape<Desc>) => string,
+): Promise<void> {
+  let count = 0;
+  for await (const message of exported) demandEqual(schema, name(message), message, recounted[count++]);
+  const missing = recounted[count];
+  if (missing) demandEqual(schema, name(missing), undefined, missing);
+}

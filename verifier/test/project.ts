@@ -1,0 +1,41 @@
+// The rest of the project, as the tests see it: its vectors and its commands.
+import { spawnSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { sizeDelimitedEncode } from "@bufbuild/protobuf/wire";
+import { ExportResponseSchema } from "../gen/assay/v1/api_pb.js";
+import type { Item } from "../src/export.js";
+
+const ROOT = join(import.meta.dirname, "../../..");
+
+export function vectors<T>(name: string): T {
+  return JSON.parse(readFileSync(join(ROOT, "vectors", `${name}.json`), "utf8")) as T;
+}
+
+export function unhex(text: string): Buffer {
+  return Buffer.from(text, "hex");
+}
+
+function run(program: string, args: string[]): { status: number | null; stdout: string; stderr: string } {
+  const result = spawnSync(program, args, { cwd: ROOT, encoding: "utf8", env: { ...process.env, ASSAY_NETWORK: "" } });
+  if (result.error) throw result.error;
+  return result;
+}
+
+export const assay = (...args: string[]) => run("go", ["run", "./cmd/assay", ...args]);
+export const verifier = (...args: string[]) => run(process.execPath, ["verifier/dist/src/main.js", ...args]);
+
+/** A folder that is removed after the tests of the calling file. */
+export function scratch(): string {
+  const folder = mkdtempSync(join(tmpdir(), "assay-verifier-"));
+  after(() => rmSync(folder, { recursive: true }));
+  return folder;
+}
+
+export function writeExport(path: string, items: readonly Item[]): void {
+  const encode = (item: Item) => sizeDelimitedEncode(ExportResponseSchema, create(ExportResponseSchema, { item }));
+  writeFileSync(path, Buffer.concat(items.map(encode)));
+}

@@ -1,0 +1,130 @@
+// The vectors of the hashes, the puzzle, the draw and the group's signature.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fromJson, type DescMessage, type JsonValue, type MessageShape } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import { Draw, Table } from "../src/draw.js";
+import { Discrepancy } from "../src/errors.js";
+import { EMPTY, H, at, hex } from "../src/frame.js";
+import * as hashes from "../src/hashes.js";
+import { SAMPLES, briefOf, checkOf, firstWrong, jobOf, picksOf, provesRoot, unitOutput } from "../src/puzzle.js";
+import { blsSignedBy } from "../src/signatures.js";
+import { unhex, vectors } from "./project.js";
+
+test("every hash and the brief match their vectors", () => {
+  const file = vectors<{
+    network: string;
+    hashes: { kind: string; message: JsonValue; hash: string }[];
+    brief: { claim: number; host: string; score: number; outputs: string; brief: string; check: number };
+  }>("protocol");
+  const network = unhex(file.network);
+  const of =
+    <Desc extends DescMessage>(schema: Desc, hash: (network: Uint8Array, m: MessageShape<Desc>) => Uint8Array) =>
+    (json: JsonValue) =>
+      hash(network, fromJson(schema, json));
+  const kinds: Record<string, (json: JsonValue) => Uint8Array> = {
+    network: of(pb.NetworkSchema, (_, m) => hashes.networkId(m)),
+    claim: of(pb.ClaimSchema, hashes.claimHash),
+    opening: of(pb.OpeningSchema, hashes.openingHash),
+    ballot: of(pb.BallotSchema, hashes.ballotHash),
+    receipt: of(pb.ReceiptSchema, hashes.receiptHash),
+    params: of(pb.ParamsSchema, (_, m) => hashes.paramsHash(m)),
+    roster: of(pb.RosterSchema, (_, m) => hashes.rosterHash(m)),
+    order: of(pb.OrderSchema, hashes.orderHash),
+    checkpoint: of(pb.CheckpointSchema, (_, m) => hashes.checkpointHash(m)),
+    claims: of(pb.ClaimSchema, (_, m) => hashes.claimsHash([m])),
+    snapshot: of(pb.SealSchema, hashes.snapshotHash),
+    seal: of(pb.SealSchema, hashes.sealId),
+    beacon: of(pb.ShareSchema, hashes.shareMessage),
+    fact: of(pb.FactSchema, hashes.factHash),
+    "fact-chain": of(pb.FactSchema, (n, m) => hashes.chainFact(n, n, m)),
+    payout: of(pb.PayoutSchema, (n, m) => hashes.chainPayout(EMPTY, n, m)),
+  };
+  assert.deepEqual(new Set(file.hashes.map(({ kind }) => kind)), new Set(Object.keys(kinds)));
+  for (const { kind, message, hash } of file.hashes) assert.equal(hex(kinds[kind]?.(message) ?? EMPTY), hash, kind);
+
+  const { claim, host, score, outputs, brief, check } = file.brief;
+  assert.equal(hex(briefOf(claim, unhex(host), BigInt(score), unhex(outputs))), brief);
+  assert.equal(checkOf(unhex(brief)), check);
+});
+
+test("units, picks and openings match their vectors", () => {
+  const file = vectors<
+    Record<"network" | "challenge" | "host" | "seal_id" | "job", string> & {
+      epoch: number;
+      units: { kind: string; cost: number; unit: number; output: string }[];
+      picks: { score: number; picks: number[] }[];
+      openings: (Record<"name" | "root" | "outputs" | "proof", string> & {
+        score: number;
+        valid: boolean;
+        first_wrong?: number;
+      })[];
+    }
+  >("puzzle");
+  const [sealId, host] = [unhex(file.seal_id), unhex(file.host)];
+  const job = jobOf(unhex(file.network), BigInt(file.epoch), unhex(file.challenge), host);
+  assert.equal(hex(job), file.job);
+  for (const { kind, cost, unit, output } of file.units) {
+    assert.equal(hex(unitOutput({ puzzle: kind, cost }, job, unit)), output);
+  }
+  for (const { score, picks } of file.picks) assert.deepEqual(picksOf(sealId, host, BigInt(score)), picks);
+  for (const o of file.openings) {
+    const [root, outputs, proof] = [unhex(o.root), unhex(o.outputs), unhex(o.proof)];
+    const opened = { sealId, host, score: BigInt(o.score), root, outputs, proof };
+    assert.equal(provesRoot(opened), o.valid, o.name);
+    if (!o.valid) continue;
+    const wrong = firstWrong({ puzzle: "sha256-chain", cost: 1 }, job, opened, 0, SAMPLES);
+    assert.equal(wrong?.sample ?? -1, o.first_wrong, o.name);
+  }
+});
+
+type Rows = { id: string; weight: string }[];
+
+const committee = vectors<{
+  draws: (Record<"name" | "table_hash" | "seal_id", string> &
+    Record<"round" | "claims" | "slots", number> & {
+      rows: Rows;
+      offline_seed?: string;
+      committees: { claim: number; rows: number[] }[];
+      seats: { id: string; offset: string; weight: string; duties: { claim: number; slots: number }[] }[];
+    })[];
+  invalid_tables: { name: string; rows: Rows }[];
+}>("committee");
+
+const tableOf = (rows: Rows) => new Table(rows.map(({ id, weight }) => ({ key: unhex(id), weight: BigInt(weight) })));
+
+// Drawing all of a larger case's committees takes too long, so only its listed duties are looked up.
+const MAX_CLAIMS_DRAWN = 5000;
+
+for (const vector of committee.draws) {
+  test(`the draw matches its vector: ${vector.name}`, () => {
+    const table = tableOf(vector.rows);
+    assert.equal(hex(table.hash), vector.table_hash);
+    if (vector.offline_seed)
+      assert.equal(hex(H("offline-seal", table.hash, unhex(vector.offline_seed))), vector.seal_id);
+    const draw = new Draw(table, unhex(vector.seal_id), vector.round, vector.claims, vector.slots);
+    for (const { claim, rows } of vector.committees) assert.deepEqual([...draw.committee(claim)], rows);
+    for (const { id, offset, weight, duties } of vector.seats) {
+      const row = table.rows.findIndex(({ key }) => hex(key) === id);
+      assert.deepEqual(at(table.rows, row), { key: unhex(id), offset: BigInt(offset), weight: BigInt(weight) });
+      const claims = vector.claims > MAX_CLAIMS_DRAWN ? duties.map((d) => d.claim) : [...Array(vector.claims).keys()];
+      const held = claims.map((claim) => ({ claim, slots: draw.committee(claim).filter((r) => r === row).length }));
+      assert.deepEqual(
+        held.filter(({ slots }) => slots > 0),
+        duties,
+      );
+    }
+  });
+}
+
+test("invalid tables are refused", () => {
+  for (const { name, rows } of committee.invalid_tables) assert.throws(() => tableOf(rows), Discrepancy, name);
+});
+
+test("the group's signature verifies, and no invalid one does", () => {
+  type Signed = Record<"key" | "message" | "signature", string>;
+  const file = vectors<Signed & { invalid_signatures: (Signed & { name: string })[] }>("beacon");
+  const valid = ({ key, message, signature }: Signed) => blsSignedBy(unhex(key), unhex(message), unhex(signature));
+  assert.ok(valid(file));
+  for (const signed of file.invalid_signatures) assert.ok(!valid(signed), signed.name);
+});
