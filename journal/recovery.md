@@ -108,7 +108,8 @@ transfers, 29,545 changes of keepers, 13.6 million quorum reads and 157,728 sett
 
     go test ./internal/sim -run Schedules -v -timeout 0 -schedules 100000
 
-`-replay SEED` traces one schedule. A seed names the same schedule only at the same commit.
+At 6c7836b, after changes to the ledger, 20,000 more seeds passed. `-replay SEED` traces one schedule.
+A seed names the same schedule only at the same commit.
 
 On the way there it found, in order:
 
@@ -120,6 +121,6 @@ On the way there it found, in order:
 5. An outage that left no gap in the stamps, and so cost a host its reward ([time](time.md)). This took 41,820 schedules.
 
 `go test ./internal/sim -tags mutants -run Planted` plants 22 bugs in the real source, one at a time. All are caught
-within 500 schedules. Two were missed until a fault was added for them. One rule is still covered by a scripted
+within 750 schedules. Two were missed until a fault was added for them. One rule is still covered by a scripted
 test only: without "were running when the leader campaigned", 3,000 schedules passed. Breaking it takes two
 rollbacks in turn under a leader that notices neither.
