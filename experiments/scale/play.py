@@ -23,6 +23,7 @@ os.chdir(args.dir)
 keepers = [k["address"] for k in json.load(open("network.json"))["keepers"]]
 machines = args.machines.split(",")
 port = int(keepers[0].split(":")[1])
+profiler = f"127.0.0.1:{port + 4 + args.index}"
 tls = ssl.create_default_context(cafile="ca.pem")
 client = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
 log = open(f"{args.out}/log", "ab")
@@ -70,12 +71,12 @@ def traffic():
 
 
 def save_profile(path, name):
-    open(f"{args.out}/{name}", "wb").write(get(f"http://127.0.0.1:{port + 2}/debug/pprof/{path}", 60))
+    open(f"{args.out}/{name}", "wb").write(get(f"http://{profiler}/debug/pprof/{path}", 60))
 
 
 def keeper():
     n, address, before = args.index + 1, keepers[args.index], traffic()
-    process = start("keeper", "--keys", f"keeper-{n}/keys", "--data", f"keeper-{n}/data", "--pprof", f"127.0.0.1:{port + 2}")
+    process = start("keeper", "--keys", f"keeper-{n}/keys", "--data", f"keeper-{n}/data", "--pprof", profiler)
     samples, sealed, largest, settled, judged = open(f"{args.out}/samples", "w", 1), None, 0, None, False
     while process.poll() is None:
         time.sleep(1)
@@ -92,7 +93,7 @@ def keeper():
             save_profile("heap", "heap.prof")
         net = {name: [round(now - was) for now, was in zip(pair, before[name])] for name, pair in traffic().items() if pair[0]}
         refused = sum(v for k, v in m.items() if k.startswith("turned_away"))
-        line = (f"t={time.time() - (sealed or time.time()):.0f} phase={m.get('phase', 0):.0f} leader={m.get('leader', 0):.0f} term={m.get('term', 0):.0f} "
+        line = (f"t={time.time() - sealed if sealed else -1:.0f} phase={m.get('phase', 0):.0f} leader={m.get('leader', 0):.0f} term={m.get('term', 0):.0f} "
                 f"lag={m.get('commit_index', 0) - m.get('applied_index', 0):.0f} claims={count('claims')} opened={count('opened')} passed={count('passed')} "
                 f"cpu={cpu:.0f} rss={rss:.0f} peak={peak:.0f} heap={heap:.0f} stacks={m.get('go_memstats_stack_sys_bytes', 0) / 1e6:.0f} "
                 f"goroutines={m.get('go_goroutines', 0):.0f} refused={refused:.0f} net={net}")
@@ -106,7 +107,7 @@ def keeper():
             settled = line
             json.dump(m, open(f"{args.out}/metrics.json", "w"))
             print("settled:", line, flush=True)
-        if settled and m.get("process_open_fds", 1e9) < 1000 and not connected():
+        if settled and not connected():
             print(f"peak after the read-back: {peak:.0f} MB")
             break
     process.kill()
@@ -115,7 +116,7 @@ def keeper():
 def connected():
     """Report whether any client is connected to this machine's keeper."""
     rows = (line.split() for name in ("tcp", "tcp6") if os.path.exists(f"/proc/net/{name}") for line in open(f"/proc/net/{name}"))
-    return any(row[1].endswith(f":{port:04X}") and row[3] == "01" and row[1].split(":")[0] != row[2].split(":")[0] for row in rows)
+    return any(row[1].endswith(f":{port:04X}") and row[3] == "01" for row in rows)
 
 
 def hosts():
@@ -130,7 +131,7 @@ def hosts():
         p.wait()
     os.mkdir("public")
     shutil.make_archive("public/history", "tar", "history")
-    server = http.server.HTTPServer(("", port + 3), functools.partial(http.server.SimpleHTTPRequestHandler, directory="public"))
+    server = http.server.HTTPServer(("", port + 2), functools.partial(http.server.SimpleHTTPRequestHandler, directory="public"))
     server.timeout = 300
     server.handle_request()
 
@@ -142,7 +143,7 @@ def observer():
     start("stage", "release", ".").wait()
     process.wait()
     for machine in machines:
-        open("history.tar", "wb").write(wait_for(lambda: get(f"http://{machine}:{port + 3}/history.tar", 120), 120))
+        open("history.tar", "wb").write(wait_for(lambda: get(f"http://{machine}:{port + 2}/history.tar", 120), 120))
         tarfile.open("history.tar").extractall("history")
     code = subprocess.run([args.assay, "check", "history", "--json"], stdout=open(f"{args.out}/report.json", "w"), stderr=log).returncode
     report = json.load(open(f"{args.out}/report.json"))
