@@ -1,20 +1,49 @@
-// Package headroom spaces out garbage collections while the heap is small.
+// Package headroom sets how much garbage may gather between two collections.
 //
-// Go collects each time the heap has doubled. A process that idles on a few
-// megabytes, and then takes the burst at a seal, would collect dozens of times
-// within a second. Go has no setting for a least heap, so a block that is never
-// touched stands in for one: the collector counts it, and it takes no memory.
+// Go collects each time the heap has doubled, which is wrong at both ends. A
+// process that idles on a few megabytes, and then takes the burst at a seal,
+// collects dozens of times within a second. One that holds a large epoch takes
+// twice the memory that it needs. Go has no setting for either, so the
+// percentage is set afresh after each collection.
 package headroom
 
-import "sync"
-
-var (
-	once  sync.Once
-	block []byte //nolint:unused // It only has to stay reachable.
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
 )
 
+const (
+	// smallestHeap is Go's own least heap, which it also scales by the percentage.
+	smallestHeap = 4 << 20
+	// Garbage may match what is live up to doubledHeap, and be leastPercent of it beyond.
+	doubledHeap  = 128 << 20
+	leastPercent = 30
+)
+
+var once sync.Once
+
 // Reserve lets the process make about this many more bytes of garbage between
-// collections. Only the first call has any effect.
+// collections. Only the first call has any effect, and none if GOGC is set.
 func Reserve(bytes int) {
-	once.Do(func() { block = make([]byte, bytes) })
+	if os.Getenv("GOGC") == "" {
+		once.Do(func() { adjust(uint64(bytes)) })
+	}
+}
+
+// adjust sets the percentage now, and again after the next collection.
+func adjust(reserve uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(samples)
+	debug.SetGCPercent(percent(samples[0].Value.Uint64()+samples[1].Value.Uint64(), reserve))
+	// An object with a pointer is never packed together with others that live on.
+	runtime.AddCleanup(new(*byte), adjust, reserve)
+}
+
+// percent returns the garbage allowed, as a percentage of what is live.
+func percent(live, reserve uint64) int {
+	live = max(live, smallestHeap)
+	return int(max(100*(reserve+min(live, doubledHeap))/live, leastPercent))
 }
