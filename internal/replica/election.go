@@ -16,6 +16,12 @@ const (
 	leaseTicks = electionTicks - hurryTicks
 	// maxBackoff caps the factor by which failed elections stretch the wait.
 	maxBackoff = 4
+	// A keeper that has seen a long silence end waits up to maxSlackTicks
+	// longer, and one tick less again every fadeTicks. A silence of more than
+	// outageTicks was a fault and not load, and teaches nothing.
+	maxSlackTicks = 40
+	fadeTicks     = 20
+	outageTicks   = 80
 
 	// A leader resigns after quorumTicks without a quorum, or diskTicks
 	// without a write finishing.
@@ -28,16 +34,38 @@ type election struct {
 	jitter   int64  // a random addition to the wait
 	ledTerm  uint64 // the last term known to have had a leader
 	ledSince int64  // the tick at which this node became leader
+	slack    int64  // ticks added to the wait for a leader, or a leader's for its quorum
+	suspect  uint64 // the leader last given up on, until it is heard from
 }
 
 func (e *election) hearLeader(term uint64) {
-	e.idle, e.ledTerm = 0, term
+	e.idle, e.ledTerm = -e.slack, term
+}
+
+// noteSilence learns from a keeper that was slow and not dead. An election
+// makes every keeper propose its posts again, so under overload a fixed
+// timeout would feed the load that trips it.
+func (n *Node) noteSilence(from *link) {
+	e, silence := &n.election, n.ticks-from.heardTick
+	if awaited := from.id == n.leader || from.id == e.suspect || n.role == raft.StateLeader; awaited && silence <= outageTicks {
+		e.slack = max(e.slack, min(2*silence-electionTicks, maxSlackTicks))
+	}
+	if from.id == e.suspect {
+		e.suspect = raft.None
+	}
+}
+
+func (n *Node) fadeSlack() {
+	if n.ticks%fadeTicks == 0 {
+		n.election.slack = max(n.election.slack-1, 0)
+	}
 }
 
 func (n *Node) tickElection() {
 	e := &n.election
 	e.idle++
 	if e.idle >= electionTicks && n.leader != raft.None {
+		e.suspect = n.leader
 		n.forgetLeader()
 	}
 	if !n.mayCampaign() {
@@ -180,7 +208,7 @@ func (l *link) vote() standing {
 // keepers and so keep a leader that can commit nothing.
 func (n *Node) checkLeadership() {
 	followed := n.ticks-n.election.ledSince <= quorumTicks || n.quorate(func(l *link) standing {
-		if l != n.self && n.ticks-l.answerTick > quorumTicks {
+		if l != n.self && n.ticks-l.answerTick > quorumTicks+n.election.slack {
 			return wiped
 		}
 		return l.countsAs(l.standing)

@@ -97,3 +97,28 @@ func BenchmarkOutage(b *testing.B) {
 		}
 	}
 }
+
+func TestKeepersLearnToWaitForASlowLeaderAndThenForget(t *testing.T) {
+	c := newCluster(t, 5, 1)
+	c.delayMs = 75
+	c.settle()
+	term := c.keepers[1].Status().Term
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range 100 {
+		k := c.keepers[c.keepers[1].Leader()]
+		k.paused = true
+		c.run(time.Duration(100+rng.IntN(1100)) * time.Millisecond)
+		k.paused = false
+		c.run(time.Second)
+		c.settle()
+	}
+	if elections := c.keepers[1].Status().Term - term; elections > 5 {
+		t.Errorf("100 stalls of up to 1.2 s led to %d elections", elections)
+	}
+	c.run(time.Minute)
+	leader, start := c.keepers[1].Leader(), c.nowMs
+	c.stop(leader)
+	if c.commit(leader%5 + 1); c.nowMs-start > 1500 {
+		t.Errorf("after a quiet minute, replacing a dead leader took %d ms of virtual time", c.nowMs-start)
+	}
+}

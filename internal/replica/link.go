@@ -54,6 +54,8 @@ func (n *Node) hear(from *link, m Message) {
 			n.loseLeader()
 		}
 		n.sendBeat(from)
+	} else {
+		n.noteSilence(from)
 	}
 	from.standing = max(from.standing, m.standing)
 	from.heardTick = n.ticks

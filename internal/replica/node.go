@@ -185,6 +185,7 @@ func (n *Node) Tick() {
 		} else {
 			n.tickElection()
 		}
+		n.fadeSlack()
 		n.tickReads()
 	})
 }
