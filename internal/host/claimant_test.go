@@ -241,3 +241,23 @@ func TestOpeningsTakeTurnsOnlyInALargeEpochAndEndBeforeTheMidpoint(t *testing.T)
 		}
 	}
 }
+
+func TestValidatorsAskForBriefsAfterTheLastTurnAndTheLightestLast(t *testing.T) {
+	e := &pb.Epoch{Seal: &pb.Seal{Claims: 100_000, TotalWeight: 1000}, Params: &pb.Params{ValidationMs: 60_000}}
+	for _, c := range []struct {
+		claims uint32
+		offset uint64
+		duties int
+		wantMs int64
+	}{
+		{4_000, 999, 1, 0}, // few known hosts in a flood
+		{100_000, 0, 1, 10_000},
+		{100_000, 500, 128, 11_250},
+		{100_000, 1000, 3968, 10_156},
+		{100_000, 1000, 0, 15_000},
+	} {
+		if got := briefingDelayMs(e, c.claims, &pb.Seat{Offset: c.offset}, c.duties); got != c.wantMs {
+			t.Errorf("%+v: waits %d ms", c, got)
+		}
+	}
+}

@@ -63,6 +63,10 @@ func (v *validator) fetch(l *lane, batch []committee.Duty, batches int) {
 	for i, duty := range batch {
 		request.Claims[i] = duty.Claim
 	}
+	// A validator with several batches has work enough in the first openings.
+	if now := v.host.view.Load(); batches == 1 && l.round == protocol.FirstRound {
+		now.awaitTurn(v.ctx, briefingDelayMs(now.epoch, v.claimsIn(l), v.seat, len(batch)))
+	}
 	var got delivery
 	err := v.persist(v.ctx, "fetch briefs", func() error {
 		request.LingerMs, request.WaitMs = v.patience(l, int64(batches))
@@ -99,17 +103,21 @@ func (v *validator) patience(l *lane, batches int64) (lingerMs, waitMs int64) {
 	const baseMs, claimsPerMs, longestLingerMs = 100, 5, 10_000
 	now, window := v.host.view.Load(), v.params().GetValidationMs()
 	elapsed := now.clock.now() - now.epoch.GetSeedAt()
-	claims := v.seal.GetKnownClaims()
-	if l == &v.lanes[newcomerLane] {
-		claims = v.seal.GetClaims()
-	}
-	lingerMs = max(baseMs+int64(claims)/claimsPerMs, openingDelayMs(now.epoch, claims)/2, elapsed/2)
+	lingerMs = max(baseMs+int64(v.claimsIn(l))/claimsPerMs, elapsed/2)
 	lingerMs = min(lingerMs, window/16, longestLingerMs)
 	if batches > 1 {
 		share := max(lingerMs/batches, baseMs)
 		return share, share
 	}
 	return lingerMs, min(max(elapsed, 2*lingerMs, shortestPollMs/2), max(window/8, shortestPollMs/2), longestPollMs)
+}
+
+// claimsIn returns how many claims are opened by the time that a lane's all are.
+func (v *validator) claimsIn(l *lane) uint32 {
+	if l == &v.lanes[newcomerLane] {
+		return v.seal.GetClaims()
+	}
+	return v.seal.GetKnownClaims()
 }
 
 // delivery is what an answer says of the duties that were asked for.

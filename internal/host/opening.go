@@ -3,7 +3,6 @@ package host
 import (
 	"bytes"
 	"context"
-	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -28,12 +27,8 @@ func (c *claimant) open() {
 	if tree == nil {
 		return
 	}
-	if delay := openingDelayMs(v.epoch, v.standing.GetClaimIndex()); delay > 0 {
-		select {
-		case <-time.After(millis(min(v.epoch.GetSeedAt()+delay-v.clock.now(), delay))):
-		case <-c.ctx.Done():
-			return
-		}
+	if !v.awaitTurn(c.ctx, openingDelayMs(v.epoch, v.standing.GetClaimIndex())) {
+		return
 	}
 	var request *pb.PostOpeningRequest
 	err := c.persist(c.ctx, "open the claim", func() error {

@@ -1,9 +1,11 @@
 package host
 
 import (
+	"context"
 	"math"
 	"time"
 
+	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 )
@@ -47,6 +49,28 @@ func openingDelayMs(e *pb.Epoch, index uint32) int64 {
 	}
 	spread := min(late/openingsPerMs, e.GetParams().GetValidationMs()/6)
 	return spread * min(int64(index)-burst, late) / late
+}
+
+// briefingDelayMs returns how long after the seed a validator first asks for
+// briefs on claims below an index. Before the last of them has had its turn,
+// asking would hold a keeper's memory and lead to ballots that slow the
+// openings down. Validators then spread out, and those with few duties most,
+// since they are many and count for little in a quorum.
+func briefingDelayMs(e *pb.Epoch, claims uint32, seat *pb.Seat, duties int) int64 {
+	lastTurn := openingDelayMs(e, claims)
+	place := float64(seat.GetOffset()) / float64(max(e.GetSeal().GetTotalWeight(), 1))
+	return lastTurn + int64(float64(lastTurn/2)*place*committee.Slots/float64(committee.Slots+duties))
+}
+
+// awaitTurn sleeps until a delay after the seed, and reports whether ctx is still live.
+func (v *view) awaitTurn(ctx context.Context, delayMs int64) bool {
+	if left := min(v.epoch.GetSeedAt()+delayMs-v.clock.now(), delayMs); left > 0 {
+		select {
+		case <-time.After(millis(left)):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // funds returns what a host can stake on a claim in the open epoch.
