@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -67,12 +66,20 @@ func (c *dutyCursor) find(claim uint64) (*duty, pb.Fate) {
 	return d, pb.Fate_FATE_COUNTED
 }
 
+// seek returns the duty on a claim, or nil. The draw spreads duties evenly over
+// the claims, so a guess in proportion lands within a cache line or two of it.
 func (c *dutyCursor) seek(claim uint32) *duty {
 	duties := c.epoch.duties(c.voter, c.round)
 	at := c.at + 1
 	if at >= len(duties) || duties[at].claim != claim {
-		var found bool
-		if at, found = slices.BinarySearchFunc(duties, claim, func(d duty, claim uint32) int { return cmp.Compare(d.claim, claim) }); !found {
+		at = int(uint64(claim) * uint64(len(duties)) / uint64(len(c.epoch.sealed)))
+		for at > 0 && duties[at].claim > claim {
+			at--
+		}
+		for at < len(duties) && duties[at].claim < claim {
+			at++
+		}
+		if at == len(duties) || duties[at].claim != claim {
 			return nil
 		}
 	}
