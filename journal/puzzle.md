@@ -24,7 +24,7 @@ A chain is serial, but the 128 samples are 128 separate chains. `puzzle/lanes_am
 - **Why our own assembly.** `crypto/sha256` has no call for several messages at once. A general multi-buffer library would move each digest out and back in at every step; we did not measure one. Property tests compare the lanes with `crypto/sha256`, and the vectors with Node's.
 - **It also bears on fairness.** Score is weight. Had the host shipped with the plain loop, anyone who wrote this file would have earned 6.6 times as much on the same machine. That gap now lies between processors with and without AVX-512, and GPUs will widen it. The chain measures SHA-256 throughput and nothing else.
 
-Not built: lanes for AVX2, interleaved SHA-NI or arm64, and lanes for Merkle hashing.
+Two chains interleaved on SHA-NI came later, at about 28 ns a step, which cut that gap to about 2 ([speed.md](speed.md)). Not built: lanes for AVX2 or arm64, and lanes for Merkle hashing.
 
 ## Proofs: 24-byte nodes, two units a leaf
 

@@ -34,7 +34,8 @@ one. The hold is kept for production, where the eager rule makes a log entry of 
 vote by at most a tenth of the time already spent.
 
 A host keeps a core for 50 ms at a time. In a swarm, most hosts then finish a batch in one turn and
-send one ballot. Taking turns by the check was not built.
+send one ballot. Taking turns by the check was not built. The turn and the lingering both grew later
+([speed.md](speed.md)).
 
 ## The hot validator
 

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// turn is how long a worker keeps a core while others wait. It lets most
+	// turn is how long a worker keeps a core while others wait. It lets nearly all
 	// hosts of a swarm finish a batch of cheap checks, for one ballot, in one go.
-	turn = 250 * time.Millisecond
+	turn = time.Second
 	// maxWrites bounds the threads that a swarm has blocked in fsync.
 	maxWrites = 8
 )
