@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Play one machine's part in a one-epoch run from `assay stage prepare`, and measure it.
 
-Start one part on each machine, in any order. Each ends by itself and prints its figures.
+Start one part on each machine, in any order. Each ends by itself.
 The observer fetches the hosts' history files over HTTP and runs `assay check`.
 """
 import argparse, functools, http.server, json, os, re, shutil, ssl, subprocess, sys, tarfile, threading, time, urllib.request
@@ -16,7 +16,6 @@ parser.add_argument("--machines", default="", help="the host machines, separated
 parser.add_argument("--processes", type=int, default=1, help="the scenario's host processes")
 parser.add_argument("--lead-in", type=float, default=10, help="seconds for the hosts to start")
 parser.add_argument("--profile", action="store_true", help="take a keeper's CPU and heap profiles")
-parser.add_argument("--kill-leader", type=float, default=0, help="kill the leader once this share of claims is opened")
 args = parser.parse_args()
 os.makedirs(args.out, exist_ok=True)
 os.chdir(args.dir)
@@ -28,6 +27,7 @@ tls = ssl.create_default_context(cafile="ca.pem")
 client = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
 log = open(f"{args.out}/log", "ab")
 SEALED = 4  # PHASE_SEALED in the schema
+SLOTS = 128
 
 
 def get(url, timeout=5):
@@ -64,10 +64,10 @@ def usage(process):
     return (int(stat[13]) + int(stat[14])) / os.sysconf("SC_CLK_TCK"), rss, peak
 
 
-def traffic():
-    """Return the IP megabytes that each interface but loopback has received and sent."""
-    rows = (line.replace(":", " ").split() for line in open("/proc/net/dev").readlines()[2:])
-    return {row[0]: (int(row[1]) / 1e6, int(row[9]) / 1e6) for row in rows if row[0] != "lo"}
+def traffic(process):
+    """Return the megabytes that a process has read and written, sockets and files together."""
+    counts = dict(line.split(": ") for line in open(f"/proc/{process.pid}/io"))
+    return int(counts["rchar"]) / 1e6, int(counts["wchar"]) / 1e6
 
 
 def save_profile(path, name):
@@ -75,42 +75,36 @@ def save_profile(path, name):
 
 
 def keeper():
-    n, address, before = args.index + 1, keepers[args.index], traffic()
+    """Sample a keeper each second. Keep the samples before the seal, at the last vote and after archiving."""
+    n, address = args.index + 1, keepers[args.index]
     process = start("keeper", "--keys", f"keeper-{n}/keys", "--data", f"keeper-{n}/data", "--pprof", profiler)
-    samples, sealed, largest, settled, judged = open(f"{args.out}/samples", "w", 1), None, 0, None, False
-    while process.poll() is None:
+    samples, marks, sealed, largest = open(f"{args.out}/samples", "w", 1), {}, None, 0
+    while "archived" not in marks or connected():
         time.sleep(1)
         m = metrics(address)
-        cpu, rss, peak = usage(process)
         count = lambda of: int(m.get('epoch_counts{of="%s"}' % of, 0))
         if not sealed and m.get("phase", 0) >= SEALED:
             sealed = time.time()
             if args.profile:
-                threading.Thread(target=save_profile, args=("profile?seconds=20", "cpu.prof")).start()
+                threading.Thread(target=save_profile, args=("profile?seconds=30", "cpu.prof")).start()
         heap = m.get("go_memstats_heap_alloc_bytes", 0) / 1e6
-        if args.profile and heap > 1.15 * largest:
+        if args.profile and heap > 1.1 * largest:
             largest = heap
             save_profile("heap", "heap.prof")
-        net = {name: [round(now - was) for now, was in zip(pair, before[name])] for name, pair in traffic().items() if pair[0]}
-        refused = sum(v for k, v in m.items() if k.startswith("turned_away"))
-        line = (f"t={time.time() - sealed if sealed else -1:.0f} phase={m.get('phase', 0):.0f} leader={m.get('leader', 0):.0f} term={m.get('term', 0):.0f} "
-                f"lag={m.get('commit_index', 0) - m.get('applied_index', 0):.0f} claims={count('claims')} opened={count('opened')} passed={count('passed')} "
-                f"cpu={cpu:.0f} rss={rss:.0f} peak={peak:.0f} heap={heap:.0f} stacks={m.get('go_memstats_stack_sys_bytes', 0) / 1e6:.0f} "
-                f"goroutines={m.get('go_goroutines', 0):.0f} refused={refused:.0f} net={net}")
-        print(line, file=samples)
-        if args.kill_leader and not judged and sealed and count("opened") >= args.kill_leader * count("claims") > 0:
-            judged = True
-            if m["leader"] == n:
-                print("killed:", line)
-                break
-        if not settled and m.get("archived_epoch"):
-            settled = line
-            json.dump(m, open(f"{args.out}/metrics.json", "w"))
-            print("settled:", line, flush=True)
-        if settled and not connected():
-            print(f"peak after the read-back: {peak:.0f} MB")
-            break
+        sample = dict(zip(("cpu", "rss", "peak", "read", "written"), usage(process) + traffic(process)))
+        sample.update(
+            t=time.time() - sealed if sealed else -1, heap=heap, goroutines=m.get("go_goroutines", 0),
+            refused=sum(v for k, v in m.items() if 'result="overloaded"' in k or k.startswith("turned_away")),
+            **{name: m.get(name, 0) for name in ("leader", "term")}, **{name: count(name) for name in ("claims", "opened", "passed")})
+        print(*(f"{k}={v:.0f}" for k, v in sample.items()), file=samples)
+        if not sealed:
+            marks["before"] = sample
+        if count("slots_voted") == count("claims") * SLOTS > 0:
+            marks.setdefault("voted", sample)
+        if m.get("archived_epoch"):
+            marks.setdefault("archived", sample)
     process.kill()
+    json.dump({**marks, "last": sample, "metrics": m}, open(f"{args.out}/marks.json", "w"))
 
 
 def connected():
@@ -147,8 +141,9 @@ def observer():
         tarfile.open("history.tar").extractall("history")
     code = subprocess.run([args.assay, "check", "history", "--json"], stdout=open(f"{args.out}/report.json", "w"), stderr=log).returncode
     report = json.load(open(f"{args.out}/report.json"))
-    shown = "honest fake honest_final_s ack_ms ballots seed_s honest_opened_s settled_s honest_hosts_without_claim honest_hosts_punished"
-    print("check exited with", code, report["violations"], {key: report["epochs"][0].get(key) for key in shown.split()})
+    epoch = report["epochs"][0]
+    print(f"check={code} violations={len(report['violations'] or [])} claims={epoch['honest']['claims']} passed={epoch['honest']['passed']}",
+          *(f"{key}={epoch[key]}" for key in ("ballots", "honest_final_s", "ack_ms")))
 
 
 {"keeper": keeper, "hosts": hosts, "observer": observer}[args.part]()
