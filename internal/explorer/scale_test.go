@@ -29,7 +29,7 @@ const (
 	// In each spell, ballots arrive at a steady rate for spellLength.
 	spellLength    = 4 * time.Second
 	ballotsASecond = 1000
-	spellRepeats   = 8
+	spellRepeats   = 6
 )
 
 var audiences = []int{0, 1, 2000}

@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"iter"
-	"slices"
 	"sync"
 
+	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -87,26 +87,54 @@ func (c *dutyCursor) seek(claim uint32) *duty {
 	return &duties[at]
 }
 
-// slotVotes yields the validator and the vote of each slot of a committee, in slot order.
-func (e *Epoch) slotVotes(c *claim, round uint32) iter.Seq2[*member, byte] {
-	return func(yield func(*member, byte) bool) {
-		if !c.panels[round-1].sits() {
-			return
-		}
+// slotDuties yields the validator and the duty of each slot of a committee, in
+// slot order. It reads only what the seal has fixed.
+func (e *Epoch) slotDuties(c *claim, round uint32) iter.Seq2[*member, *duty] {
+	return func(yield func(*member, *duty) bool) {
 		for _, row := range e.draws[round-1].Committee(e.table, int(c.index)) {
 			cursor := dutyCursor{epoch: e, voter: e.seats[row], round: round}
-			if !yield(cursor.voter, cursor.seek(c.index).vote) {
+			if !yield(cursor.voter, cursor.seek(c.index)) {
 				return
 			}
 		}
 	}
 }
 
-// votesOn returns a committee's votes as the record keeps them, or nil if it does not sit.
-func (e *Epoch) votesOn(c *claim, round uint32) []byte {
-	votes := slices.Grow([]byte(nil), int(c.panels[round-1].slots))
-	for _, vote := range e.slotVotes(c, round) {
-		votes = append(votes, vote)
+// slotVotes yields the validator and the vote of each slot of a committee that sits.
+func (e *Epoch) slotVotes(c *claim, round uint32) iter.Seq2[*member, byte] {
+	return func(yield func(*member, byte) bool) {
+		if !c.panels[round-1].sits() {
+			return
+		}
+		for voter, d := range e.slotDuties(c, round) {
+			if !yield(voter, d.vote) {
+				return
+			}
+		}
+	}
+}
+
+// locate returns where the votes of a committee are kept, in slot order.
+func (e *Epoch) locate(c *claim, round uint32) (slots []*duty) {
+	slots = make([]*duty, 0, committee.Slots)
+	for _, d := range e.slotDuties(c, round) {
+		slots = append(slots, d)
+	}
+	return slots
+}
+
+// votesOn returns a committee's votes as the record keeps them, or nil if it
+// does not sit. It locates the slots itself if they are nil.
+func (e *Epoch) votesOn(c *claim, round uint32, slots []*duty) []byte {
+	if !c.panels[round-1].sits() {
+		return nil
+	}
+	if slots == nil {
+		slots = e.locate(c, round)
+	}
+	votes := make([]byte, len(slots))
+	for i, d := range slots {
+		votes[i] = d.vote
 	}
 	return votes
 }

@@ -84,13 +84,37 @@ func (e *Epoch) Name(key []byte) string {
 func (e *Epoch) Key(position int) []byte { return e.members[position].key[:] }
 
 // Host returns the record of the host at a position.
-func (e *Epoch) Host(position int) *pb.HostRecord {
+func (e *Epoch) Host(position int) *pb.HostRecord { return e.host(e.members[position], [2][]*duty{}) }
+
+// Sitting reports which committees sit on the claim of the host at a position.
+func (e *Epoch) Sitting(position int) (sitting [2]bool) {
+	if c := e.members[position].claim; c != nil {
+		sitting = [2]bool{c.panels[0].sits(), c.panels[1].sits()}
+	}
+	return sitting
+}
+
+// Locate is Host in two steps, given an earlier answer of Sitting. The first
+// finds the committees' slots, which is nearly all the work, and unlike every
+// other read it may run beside Apply. The function that it returns does the rest.
+func (e *Epoch) Locate(position int, sitting [2]bool) func() *pb.HostRecord {
 	m := e.members[position]
+	var slots [2][]*duty
+	for i := range slots {
+		if sitting[i] {
+			slots[i] = e.locate(m.claim, protocol.FirstRound+uint32(i))
+		}
+	}
+	return func() *pb.HostRecord { return e.host(m, slots) }
+}
+
+func (e *Epoch) host(m *member, slots [2][]*duty) *pb.HostRecord {
 	record := &pb.HostRecord{Epoch: e.Number(), Key: m.key[:], Name: m.name, Seat: e.seatOf(m), Payout: m.payout, RefusedVotes: slices.Clip(m.refused)}
 	if c := m.claim; c != nil {
 		record.Claim = &pb.ClaimRecord{
 			Index: c.index, Score: c.score, Root: c.root[:], Bond: protocol.Bond(e.params(), c.score),
-			OpenedAt: c.openedAt, CalledAt: c.calledAt, FirstVotes: e.votesOn(c, protocol.FirstRound), SecondVotes: e.votesOn(c, protocol.SecondRound),
+			OpenedAt: c.openedAt, CalledAt: c.calledAt,
+			FirstVotes: e.votesOn(c, protocol.FirstRound, slots[0]), SecondVotes: e.votesOn(c, protocol.SecondRound, slots[1]),
 			Rulings: slices.Clip(c.rulings), RuledFalse: c.ruledFalse, Verdict: c.verdict, Resolution: c.resolution, Check: c.check,
 		}
 	}

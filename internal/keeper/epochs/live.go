@@ -31,24 +31,39 @@ func sealed[T any](l live, read func(*ledger.Epoch) (T, error)) (none T, err err
 	return read(l.epoch)
 }
 
-func (l live) Host(host string) (*pb.HostRecord, error) {
-	return sealed(l, func(e *ledger.Epoch) (*pb.HostRecord, error) {
-		position, ok := e.Find(host)
+// hostAt holds the lock only to copy a host's record. A reader that held it
+// while it searched would hold up every entry whenever it lost its core.
+func (l live) hostAt(position int) *pb.HostRecord {
+	l.lock.Lock()
+	sitting := l.epoch.Sitting(position)
+	l.lock.Unlock()
+	read := l.epoch.Locate(position, sitting)
+	l.lock.Lock()
+	defer l.lock.Unlock()
+	return read()
+}
+
+// found returns the host at the position that find gives, or else the error.
+func (l live) found(find func(*ledger.Epoch) (int, bool), missing func(epoch uint64) error) (*pb.HostRecord, error) {
+	position, err := sealed(l, func(e *ledger.Epoch) (int, error) {
+		position, ok := find(e)
 		if !ok {
-			return nil, NoHost(e.Number(), host)
+			return 0, missing(e.Number())
 		}
-		return e.Host(position), nil
+		return position, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return l.hostAt(position), nil
+}
+
+func (l live) Host(host string) (*pb.HostRecord, error) {
+	return l.found(func(e *ledger.Epoch) (int, bool) { return e.Find(host) }, func(epoch uint64) error { return NoHost(epoch, host) })
 }
 
 func (l live) Claimant(claim uint32) (*pb.HostRecord, error) {
-	return sealed(l, func(e *ledger.Epoch) (*pb.HostRecord, error) {
-		position, ok := e.Claimant(claim)
-		if !ok {
-			return nil, NoClaim(e.Number(), claim)
-		}
-		return e.Host(position), nil
-	})
+	return l.found(func(e *ledger.Epoch) (int, bool) { return e.Claimant(claim) }, func(epoch uint64) error { return NoClaim(epoch, claim) })
 }
 
 // Hosts takes the lock for each host, so that a long page holds up no entry.
@@ -62,9 +77,7 @@ func (l live) Hosts(from []byte, limit int) (hosts []*pb.HostRecord, _ error) {
 		return nil, err
 	}
 	for position := first; position < end && len(hosts) < limit; position++ {
-		l.lock.Lock()
-		hosts = append(hosts, l.epoch.Host(position))
-		l.lock.Unlock()
+		hosts = append(hosts, l.hostAt(position))
 	}
 	return hosts, nil
 }
