@@ -53,4 +53,4 @@ For five keepers a deal is 841 bytes for a new key and 777 in a resharing. Finis
 
 ## Vectors
 
-`experiments/vectors` writes both vector files in JavaScript, on `@noble/curves`, `@noble/hashes`, `@hpke/core` and Node's own hashes. The Go tests decrypt its deals and reproduce its shares, signatures, roots and proofs byte for byte. Both sides were written together, so this catches slips in encoding and library use, not a flaw in the design. The ceremony has had no outside review.
+`experiments/vectors` (in commit 780a703; `verifier/` now checks the same files) wrote both vector files in JavaScript, on `@noble/curves`, `@noble/hashes`, `@hpke/core` and Node's own hashes. The Go tests decrypt its deals and reproduce its shares, signatures, roots and proofs byte for byte. Both sides were written together, so this catches slips in encoding and library use, not a flaw in the design. The ceremony has had no outside review.

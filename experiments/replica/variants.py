@@ -10,6 +10,9 @@ import subprocess
 import sys
 import tempfile
 
+# A file under internal/, a text in it, and what replaces that text.
+Edit = tuple[str, str, str]
+
 TRUST = ("replica/node.go", "n.self.standing = restarted", "n.self.standing = vouched")
 NO_STAGGER = ("replica/election.go", "ticks += staggerTicks", "ticks += 0")
 RANDOM = ("replica/election.go", "n.election.jitter = 0", "n.election.jitter = n.rand.Int64N(electionTicks)")
@@ -26,7 +29,7 @@ DOWNTIME = [
         }"""),
 ]
 
-GROUPS = {
+GROUPS: dict[str, tuple[str, dict[str, list[Edit]]]] = {
     "burst": ("./internal/replica -run NONE -bench Burst -benchtime 2x -count 5", {
         "kept": [],
         "an fsync a write": [("replica/storage.go", "err := w.store(log);", "err := errors.Join(w.store(log), log.Sync());")],
@@ -47,9 +50,9 @@ GROUPS = {
 }
 
 
-def measure(arguments, edits):
+def measure(arguments: str, edits: list[Edit]) -> None:
     with tempfile.TemporaryDirectory() as folder:
-        replace = {}
+        replace: dict[str, str] = {}
         for name, old, new in edits:
             path = os.path.abspath(os.path.join("internal", name))
             with open(replace.get(path, path)) as file:
