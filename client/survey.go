@@ -55,6 +55,8 @@ func KeeperState(s *pb.GetStatusResponse) string {
 		return "catching up"
 	case !s.GetReady():
 		return "no quorum"
+	case !s.GetHoldsShare():
+		return "no seed share"
 	case s.GetLeader() == s.GetKeeper():
 		return "leader"
 	}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"kestrelgrid.example/assay/internal/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -17,7 +19,7 @@ func ParamsHash(p *pb.Params) []byte {
 func RosterHash(r *pb.Roster) []byte {
 	f := canon.New("roster").Uint(r.GetGeneration()).Uint(uint64(len(r.GetKeepers())))
 	for _, k := range r.GetKeepers() {
-		f = f.Uint(k.GetId()).Text(k.GetAddress()).Text(k.GetPeerAddress()).Bytes(k.GetKey())
+		f = f.Uint(k.GetId()).Text(k.GetAddress()).Text(k.GetPeerAddress()).Bytes(slices.Concat(k.GetKey(), k.GetIdentity()))
 	}
 	f = f.Uint(uint64(len(r.GetCommits())))
 	for _, commit := range r.GetCommits() {

@@ -3,10 +3,13 @@ package main
 import (
 	"cmp"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/config"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -16,13 +19,31 @@ type networkFile struct{ path string }
 // networkFlag gives a command and its subcommands the --network flag.
 func networkFlag(cmd *cobra.Command) *networkFile {
 	n := new(networkFile)
-	cmd.PersistentFlags().StringVar(&n.path, "network", cmp.Or(os.Getenv("ASSAY_NETWORK"), "network.json"),
+	cmd.PersistentFlags().StringVar(&n.path, "network", cmp.Or(os.Getenv(config.Variable("network")), "network.json"),
 		"the network `file` (environment: ASSAY_NETWORK)")
 	return n
 }
 
 // read returns the network that the file describes.
 func (n *networkFile) read() (*pb.Network, error) { return client.ReadNetwork(n.path) }
+
+// beside returns the folder of the network file, where set-up puts the other files.
+func (n *networkFile) beside() setup.Layout { return setup.Layout(filepath.Dir(n.path)) }
+
+// readWithGenesis also reads the genesis file, by default from beside the network file.
+func (n *networkFile) readWithGenesis(path string) (*pb.Network, *pb.Checkpoint, error) {
+	network, err := n.read()
+	if err != nil {
+		return nil, nil, err
+	}
+	genesis, err := setup.LoadGenesis(cmp.Or(path, n.beside().Genesis()), network)
+	return network, genesis, err
+}
+
+// update makes the file list a roster's keepers.
+func (n *networkFile) update(network *pb.Network, roster *pb.Roster) error {
+	return setup.WriteNetwork(n.path, network, roster.GetKeepers())
+}
 
 // connect returns a client of the network. Its errors may be returned as they
 // are: main gives those of an unavailable network their exit code.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"kestrelgrid.example/assay/internal/backup"
 	"kestrelgrid.example/assay/internal/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -38,17 +40,14 @@ func exportCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&result.Epoch, "epoch", 0, "the epoch's `number`")
 	cmd.Flags().StringVar(&result.File, "out", "", "the `file` to write, or - for standard output (default: epoch-N)")
 	cmd.Flags().BoolVar(&withoutOpenings, "without-openings", false, "leave out openings' outputs and proofs, which keepers hold only for recent epochs")
+	from := cmd.Flags().String("from-backup", "", "read a backup `folder`, and ask no keeper")
 	cobra.CheckErr(cmd.MarkFlagRequired("epoch"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := network.connect()
+		items, done, err := exportItems(cmd.Context(), network, *from, result.Epoch, withoutOpenings)
 		if err != nil {
 			return err
 		}
-		defer c.Close()
-		items := c.Export(cmd.Context(), result.Epoch)
-		if withoutOpenings {
-			items = c.ExportWithoutOpenings(cmd.Context(), result.Epoch)
-		}
+		defer done()
 		switch result.File {
 		case "-":
 			out := bufio.NewWriter(cmd.OutOrStdout())
@@ -66,6 +65,27 @@ func exportCommand() *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// exportItems reads an epoch from a backup, if one is given, or else from the keepers.
+func exportItems(ctx context.Context, network *networkFile, from string, epoch uint64, withoutOpenings bool) (
+	items iter.Seq2[*pb.ExportResponse, error], done func(), err error,
+) {
+	if from != "" {
+		b, err := backup.Open(from)
+		if err != nil {
+			return nil, nil, err
+		}
+		return b.Export(epoch, !withoutOpenings), func() { _ = b.Close() }, nil
+	}
+	c, err := network.connect()
+	if err != nil {
+		return nil, nil, err
+	}
+	if withoutOpenings {
+		return c.ExportWithoutOpenings(ctx, epoch), c.Close, nil
+	}
+	return c.Export(ctx, epoch), c.Close, nil
 }
 
 // save gives the file its name only once it is whole.

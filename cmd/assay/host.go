@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
@@ -51,8 +50,8 @@ func hostCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	f := &hostFlags{network: networkFlag(cmd)}
-	cmd.PersistentFlags().StringVar(&f.dir, "dir", cmp.Or(os.Getenv("ASSAY_DIR"), "assay-host"),
-		"the `folder` for the host's key and outputs (environment: ASSAY_DIR)")
+	cmd.PersistentFlags().StringVar(&f.dir, "dir", "assay-host", "the `folder` for the host's key and outputs")
+	configFlag(cmd)
 	cmd.PersistentFlags().IntVar(&f.cores, "cores", 0, "use at most this many cores (default all)")
 	cmd.PersistentFlags().Uint64Var(&f.maxScore, "max-score", defaultMaxScore, "stop working at this score; each unit takes 16 bytes of memory")
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics at this `address`, such as 127.0.0.1:9464")
@@ -68,7 +67,7 @@ func hostCommand() *cobra.Command {
 	return cmd
 }
 
-func (f *hostFlags) keyPath() string { return filepath.Join(f.dir, "host.key") }
+func (f *hostFlags) keyPath() string { return filepath.Join(f.dir, keys.HostFile) }
 
 // key reads the host's key, unless other users can.
 func (f *hostFlags) key() (ed25519.PrivateKey, error) {

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"path/filepath"
 	"strconv"
 	"time"
 
@@ -17,8 +16,8 @@ import (
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keys"
-	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/testnet/skew"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -37,7 +36,7 @@ func init() { root.AddCommand(keeperCommand()) }
 func keeperCommand() *cobra.Command {
 	var f keeperFlags
 	cmd := &cobra.Command{
-		Use:   "keeper --keys DIR --data DIR",
+		Use:   "keeper --config FILE",
 		Short: "Run a record keeper",
 		Long: `Run a record keeper until it is stopped.
 
@@ -57,6 +56,8 @@ state or its disk at fault says why and exits with code 1.`,
 	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep the openings that an audit needs")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
 	flags.StringVar(&f.clockOffsetFile, "clock-offset-file", "", "move the wall clock by the duration in a `file`, for tests")
+	configFlag(cmd)
+	cmd.AddCommand(keeperInitCommand(), keeperBackupCommand(f.network), keeperRestoreCommand(f.network))
 	cobra.CheckErr(errors.Join(flags.MarkHidden("clock-offset-file"), cmd.MarkFlagRequired("keys"), cmd.MarkFlagRequired("data")))
 	return cmd
 }
@@ -78,10 +79,8 @@ func (f *keeperFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	k, err := keeper.Open(config)
-	if _, damaged := errors.AsType[*disk.CorruptError](err); damaged {
-		return exitError{exitBadAnswer, err}
-	} else if err != nil {
-		return err
+	if err != nil {
+		return badIfDamaged(err)
 	}
 	listed := protocol.FindKeeper(config.Network.GetKeepers(), k.ID())
 	api, err := net.Listen("tcp", cmp.Or(f.listen, listed.GetAddress()))
@@ -113,10 +112,8 @@ func (f *keeperFlags) config(cmd *cobra.Command) (config keeper.Config, err erro
 	if config.Logger, err = f.logs.logger(cmd); err != nil {
 		return config, err
 	}
-	if config.Network, err = f.network.read(); err != nil {
-		return config, err
-	}
-	config.Genesis, err = setup.LoadGenesis(cmp.Or(f.genesis, setup.Layout(filepath.Dir(f.network.path)).Genesis()), config.Network)
+	config.Network, config.Genesis, err = f.network.readWithGenesis(f.genesis)
+	config.OnRoster = func(roster *pb.Roster) error { return f.network.update(config.Network, roster) }
 	return config, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -11,10 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-const statusTimeout = 3 * time.Second
+const (
+	statusTimeout  = 3 * time.Second
+	statusInterval = 200 * time.Millisecond
+)
 
 func init() { root.AddCommand(statusCommand()) }
 
@@ -22,10 +27,14 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show each keeper, the open epoch, and what the record waits for",
-		Long:  "Show each keeper, the open epoch, and what the record waits for.\n\nThe exit code is 3 if no keeper is ready.",
-		Args:  cobra.NoArgs,
+		Long: `Show each keeper, the open epoch, and what the record waits for.
+
+The exit code is 3 if no keeper is ready. With --wait, it is 3 unless every keeper
+is ready, votes and holds its seed share in time. Only then is it safe to stop one.`,
+		Args: cobra.NoArgs,
 	}
 	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
+	wait := cmd.Flags().Duration("wait", 0, "wait up to this `long` for every keeper to be well")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := network.connect()
 		if err != nil {
@@ -33,6 +42,11 @@ func statusCommand() *cobra.Command {
 		}
 		defer c.Close()
 		status := c.Survey(cmd.Context(), statusTimeout)
+		for start := time.Now(); !allWell(status) && time.Since(start) < *wait; status = c.Survey(cmd.Context(), statusTimeout) {
+			if err := client.Pause(cmd.Context(), statusInterval, nil); err != nil {
+				return err
+			}
+		}
 		if *asJSON {
 			err = printJSON(cmd, status)
 		} else {
@@ -41,9 +55,24 @@ func statusCommand() *cobra.Command {
 		if err == nil && !status.GetReady() {
 			return exitError{exitUnavailable, errors.New("no keeper is ready")}
 		}
+		if err == nil && *wait > 0 && !allWell(status) {
+			return exitError{exitUnavailable, fmt.Errorf("not every keeper is well after %v", *wait)}
+		}
 		return err
 	}
 	return cmd
+}
+
+// allWell reports whether the keepers are all there, and no change among them is under way.
+func allWell(status *pb.NetworkStatus) bool {
+	var ids []uint64
+	for _, report := range status.GetKeepers() {
+		ids = append(ids, report.GetKeeper())
+	}
+	return !slices.ContainsFunc(status.GetKeepers(), func(report *pb.NetworkStatus_Report) bool {
+		s := report.GetStatus()
+		return !s.GetReady() || !s.GetHoldsShare() || !slices.Equal(s.GetMembers(), ids)
+	})
 }
 
 func printStatus(w io.Writer, status *pb.NetworkStatus) error {
@@ -60,6 +89,9 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 			notes = append(notes, report.GetError())
 		} else {
 			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\n", report.GetKeeper(), report.GetAddress(), client.KeeperState(s), s.GetTerm(), s.GetApplied(), s.GetLive())
+			if roster := setup.IDs(s.GetRoster().GetKeepers()); s.GetLeader() == s.GetKeeper() && !slices.Equal(roster, s.GetMembers()) {
+				notes = append(notes, fmt.Sprintf("The keepers are changing: %v vote until all of %v have caught up.", s.GetMembers(), roster))
+			}
 			if s.GetWaiting() != "" {
 				notes = append(notes, fmt.Sprintf("keeper %d: %s", report.GetKeeper(), s.GetWaiting()))
 			}
@@ -85,12 +117,15 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 		fmt.Fprintf(w, ", %v to the seal", left(e.GetSealAt()))
 	case pb.Phase_PHASE_VALIDATION:
 		fmt.Fprintf(w, ", %v to the deadline", left(e.GetDeadline()))
+	case pb.Phase_PHASE_ESCALATION:
+		fmt.Fprintf(w, ", %v to the second deadline", left(e.GetSecondDeadline()))
 	}
 	n := e.GetCounts()
 	fmt.Fprintf(w, "\n%d claims", n.GetClaims())
 	if e.GetSeal() != nil {
-		fmt.Fprintf(w, ", %d opened, %d of %d slots voted\n%d passed, %d failed, %d undecided (%d upheld, %d rejected, %d abandoned)",
-			n.GetOpened(), n.GetSlotsVoted(), n.GetSlots(), n.GetPassed(), n.GetFailed(), n.GetUndecided(), n.GetUpheld(), n.GetRejected(), n.GetAbandoned())
+		fmt.Fprintf(w, ", %d opened, turnout %.1f%% (%d of %d slots voted)\n%d passed, %d failed, %d undecided (%d upheld, %d rejected, %d abandoned)",
+			n.GetOpened(), 100*float64(n.GetSlotsVoted())/float64(max(n.GetSlots(), 1)), n.GetSlotsVoted(), n.GetSlots(),
+			n.GetPassed(), n.GetFailed(), n.GetUndecided(), n.GetUpheld(), n.GetRejected(), n.GetAbandoned())
 	}
 	fmt.Fprintln(w)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/keeper"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -16,35 +16,25 @@ func init() { root.AddCommand(vouchCommand()) }
 
 func vouchCommand() *cobra.Command {
 	var id uint64
-	var keyFile string
 	cmd := &cobra.Command{
-		Use:   "vouch --keeper ID --operator-key FILE",
+		Use:   "vouch --keeper ID",
 		Short: "Let a recovering keeper count in quorums, on the operator's word",
 		Long: `Tell a recovering keeper that its data folder is the one it last wrote to.
 
 Use it only when "assay status" says that the record waits for it and the missing
-keepers cannot be brought back. If the folder is an older copy, such as a restored
-backup, acknowledged votes and verdicts can be lost. The word holds until that
+keepers cannot be brought back. If the folder is an older copy, such as a disk
+snapshot, acknowledged votes and verdicts can be lost. The word holds until that
 keeper restarts.`,
 		Args: cobra.NoArgs,
 	}
-	network := networkFlag(cmd)
+	f := operatorFlags(cmd)
 	cmd.Flags().Uint64Var(&id, "keeper", 0, "the keeper's `ID`")
-	cmd.Flags().StringVar(&keyFile, "operator-key", "", "the operator's key `file`")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("keeper"), cmd.MarkFlagRequired("operator-key")))
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cobra.CheckErr(cmd.MarkFlagRequired("keeper"))
+	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, _ []string) error {
 		if id == 0 {
 			return errors.New("keeper IDs start at 1")
 		}
-		c, err := network.connect()
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		operator, err := setup.LoadOperator(keyFile, c.Network())
-		if err != nil {
-			return err
-		}
+		c := o.Client
 		status, err := c.At(id).GetStatus(cmd.Context(), new(pb.GetStatusRequest))
 		if err != nil {
 			return err
@@ -53,12 +43,12 @@ keeper restarts.`,
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Keeper %d has caught up, and needs no vouching.\n", id)
 			return err
 		}
-		signature := ed25519.Sign(operator.Key, keeper.VouchHash(operator.Network, id, status.GetStartId()))
+		signature := ed25519.Sign(o.Signer.Key, keeper.VouchHash(o.Signer.Network, id, status.GetStartId()))
 		if _, err := c.At(id).Vouch(cmd.Context(), &pb.VouchRequest{Signature: signature}); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Keeper %d now counts in quorums.\n", id)
 		return err
-	}
+	})
 	return cmd
 }

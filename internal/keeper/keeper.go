@@ -55,6 +55,8 @@ type Config struct {
 	// Clock is the wall clock; time.Now if nil.
 	Clock  func() time.Time
 	Logger *slog.Logger
+	// OnRoster, if set, is told of each later roster that this keeper is in, again until it returns nil.
+	OnRoster func(*pb.Roster) error
 	// NewReplica makes the replicated log; replica.NewRunner if nil.
 	NewReplica func(replica.Config) (Replica, error)
 }
@@ -76,6 +78,11 @@ type Keeper struct {
 	replica   Replica
 	peers     *peer.Transport
 	prover    *prover.Prover
+
+	book *addressBook
+	// sharing guards the key folder, and adopted is the generation that it is in step with.
+	sharing sync.Mutex
+	adopted atomic.Uint64
 
 	// announced is the state after the last entry, for readers that must never wait.
 	announced atomic.Pointer[overview]
@@ -158,7 +165,10 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 		return err
 	}
 	peerMux := http.NewServeMux()
+	k.book = newAddressBook(k)
 	peerMux.Handle("/", k.archive.Handler())
+	peerMux.HandleFunc("GET "+handoverPath, k.serveHandover)
+	peerMux.HandleFunc("GET "+contactsPath, k.book.serveContacts)
 	k.peers = peer.New(peer.Config{Identity: k.identity.Identity, Deliver: k.replica.Deliver, Handler: peerMux, Logger: k.log})
 	if err := k.openProver(peerMux); err != nil {
 		return err
@@ -166,15 +176,6 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	k.metrics = newMetrics(k)
 	k.mux = k.routes()
 	return nil
-}
-
-// signShare reads the share each time, so one that is added for a new roster needs no restart.
-func (k *Keeper) signShare(roster *pb.Roster, message []byte) ([]byte, error) {
-	share, err := k.config.Keys.Share(roster)
-	if err != nil {
-		return nil, err
-	}
-	return share.Sign(message), nil
 }
 
 // ID returns the keeper's ID.
@@ -194,12 +195,12 @@ func (k *Keeper) Close() error {
 func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	k.log.Info("starting", "network", k.config.Network.GetName(), "api", api.Addr(), "peer", peers.Addr())
 	headroom.Reserve(burstGarbage)
-	book := newAddressBook(k)
-	book.update()
+	k.book.update()
 	group, ctx := errgroup.WithContext(ctx)
 	k.events.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
-		k.replica.Run, k.propose, k.rule, k.archiveSettled, k.watchLeader, book.follow, k.followRoster, k.prover.Run, k.awaitHalt,
+		k.replica.Run, k.propose, k.rule, k.archiveSettled, k.watchLeader, k.prover.Run, k.awaitHalt,
+		k.book.follow, k.book.askAround, k.followRoster, k.tendShares,
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.serve(ctx, api) },
 	} {

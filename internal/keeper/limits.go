@@ -115,6 +115,7 @@ func newLimits() *limits {
 	l.add("probes", 128*mib, 2*kib, soon, api.RecordServiceGetStatusProcedure, api.AdminServiceVouchProcedure, livePath, readyPath, metricsPath)
 	l.add("subscriptions", 256*mib, 2*kib, later, api.RecordServiceStreamFactsProcedure).overhead = 128 * kib
 	l.add("exports", 256*mib, 2*kib, 5*later, api.RecordServiceExportProcedure).overhead = 16 * mib
+	l.add("operator's calls", 16*mib, 64*kib, later, api.OperatorServiceReshareProcedure, api.OperatorServicePrepareProcedure)
 	l.lookups = l.add("look-ups", 64*mib, 4*kib, soon)
 	l.newcomers = l.add("newcomers' posts", 96*mib, 0, later)
 	l.answers = l.add("unread answers", 256*mib, 0, later)

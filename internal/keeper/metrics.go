@@ -52,7 +52,7 @@ type addGauge func(name, help string, labels prometheus.Labels, value func() flo
 
 func replicaGauges(k *Keeper, gauge addGauge) {
 	status := k.replica.Status
-	gauge("ready", "1 if it is caught up and has a leader.", nil, func() float64 { return one(k.ready()) })
+	gauge("ready", "1 while /readyz succeeds.", nil, func() float64 { return one(k.health() == nil) })
 	gauge("recovering", "1 from a start until it has caught up.", nil, func() float64 { return one(status().Recovering) })
 	gauge("leader", "The leader's ID, or 0.", nil, func() float64 { return float64(status().Leader) })
 	gauge("term", "The Raft term.", nil, func() float64 { return float64(status().Term) })
@@ -60,6 +60,10 @@ func replicaGauges(k *Keeper, gauge addGauge) {
 	gauge("applied_index", "The last entry applied.", nil, func() float64 { return float64(status().Applied) })
 	gauge("live_keepers", "Keepers heard from lately, this one included.", nil, func() float64 { return float64(len(status().Live)) })
 	gauge("voting_keepers", "Keepers that vote.", nil, func() float64 { return float64(len(status().Members)) })
+	roster := func() *pb.Roster { return k.announced.Load().roster }
+	gauge("roster_generation", "Rises with each change of keepers.", nil, func() float64 { return float64(roster().GetGeneration()) })
+	gauge("roster_keepers", "Keepers in the roster.", nil, func() float64 { return float64(len(roster().GetKeepers())) })
+	gauge("holds_share", "1 if it has its seed share of the roster.", nil, func() float64 { return one(k.holdsShare(roster())) })
 	gauge("record_time_seconds", "Record time.", nil, func() float64 { return float64(k.replica.Now()) / 1000 })
 	gauge("certificate_expiry_seconds", "When its TLS certificate expires.", nil, func() float64 { return float64(k.identity.Expires().Unix()) })
 }
@@ -69,6 +73,10 @@ func epochGauges(k *Keeper, gauge addGauge) {
 	gauge("epoch", "The open epoch.", nil, func() float64 { return float64(open().GetNumber()) })
 	gauge("phase", "The open epoch's phase, numbered as in the schema.", nil, func() float64 { return float64(open().GetPhase()) })
 	gauge("deadline_seconds", "The open epoch's deadline, or 0.", nil, func() float64 { return float64(open().GetDeadline()) / 1000 })
+	gauge("epoch_length_seconds", "The open epoch's three windows together.", nil, func() float64 {
+		p := open().GetParams()
+		return float64(p.GetWorkMs()+p.GetValidationMs()+p.GetEscalationMs()) / 1000
+	})
 	gauge("archived_epoch", "The last epoch in the archive.", nil, func() float64 { return float64(k.core.Position().Archived) })
 	fields := new(pb.Counts).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
@@ -78,6 +86,17 @@ func epochGauges(k *Keeper, gauge addGauge) {
 			})
 		}
 	}
+}
+
+// health says why the keeper is not ready, or why the record makes no progress although it has a leader.
+func (k *Keeper) health() error {
+	if !k.ready() {
+		return k.unavailable()
+	}
+	if waiting := k.replica.Status().Waiting; waiting != "" {
+		return errors.New(waiting)
+	}
+	return nil
 }
 
 func one(is bool) float64 {

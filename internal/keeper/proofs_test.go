@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/proof"
@@ -59,11 +57,8 @@ func TestProofsVerifyAcrossAChangeOfKeepers(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Play()
 	first, early := c.Network, provenBy(t, c, 1, 1)
-	roster := reshare(c, append(slices.Clone(first.GetKeepers()[1:]), newKeeper(c, 4)))
-	c.Network = proto.CloneOf(first)
-	c.Network.Keepers = roster.GetKeepers()
+	c.Change(1, 4)
 	c.Start(4)
-	get(c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(&pb.Order{Id: "replace", Epoch: 2, Roster: roster})}))
 	c.Until("keeper 4 has replaced keeper 1", func() bool { return slices.Equal(c.Status(3).GetMembers(), []uint64{2, 3, 4}) })
 	c.Stop(1)
 	c.Leader()
@@ -71,8 +66,8 @@ func TestProofsVerifyAcrossAChangeOfKeepers(t *testing.T) {
 	c.Leader()
 	late := provenBy(t, c, 4, 1)
 	get(proof.Verify(first, late))
-	get(proof.Verify(c.Network, early))
-	if head := get(proof.Verify(c.Network, late)); !slices.Equal(head.Keepers, []uint64{3, 4}) {
+	get(proof.Verify(c.Config(4).Network, early))
+	if head := get(proof.Verify(c.Config(4).Network, late)); !slices.Equal(head.Keepers, []uint64{3, 4}) {
 		t.Errorf("the new head is signed by %v", head.Keepers)
 	}
 }

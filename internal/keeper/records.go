@@ -74,7 +74,7 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 	return &pb.GetStatusResponse{
 		Keeper: s.ID(), Leader: view.Leader, Term: view.Term, Applied: view.Applied, Commit: view.Commit,
 		Live: view.Live, Members: view.Members, Recovering: view.Recovering, Waiting: view.Waiting, Ready: s.ready(),
-		Epoch: last.epoch, Roster: last.roster, AppliedAt: last.stamp, Now: view.Record, StartId: s.startID,
+		Epoch: last.epoch, Roster: last.roster, AppliedAt: last.stamp, Now: view.Record, StartId: s.startID, HoldsShare: s.holdsShare(last.roster),
 	}, nil
 }
 

@@ -1,68 +1,147 @@
 package keeper_test
 
 import (
-	"crypto/rand"
-	"errors"
+	"crypto/ed25519"
+	"crypto/tls"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
-	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
-// newKeeper gives a keeper that is not in the roster its keys and ports.
-func newKeeper(c *keepertest.Cluster, id uint64) *pb.Keeper {
-	at, folder := c.Reserve(id), c.Layout.Keys(id)
-	signing, tlsKey, err := folder.Generate()
-	authority := get(pki.LoadAuthority([]byte(c.Network.GetCaPem()), get(os.ReadFile(c.Layout.AuthorityKey()))))
-	get(0, errors.Join(err, keys.WriteNew(folder.Path(keys.CertificateFile), get(authority.Sign(tlsKey, id, get(at.Hosts()))))))
-	return &pb.Keeper{Id: id, Address: at.API, PeerAddress: at.Peer, Key: signing}
+// awaitMembers waits until each of the running keepers has its share, and counts the given voters.
+func awaitMembers(c *keepertest.Cluster, members []uint64, running ...uint64) {
+	c.Until("the change is complete", func() bool {
+		return !slices.ContainsFunc(running, func(id uint64) bool {
+			s := c.Status(id)
+			return !s.GetReady() || !s.GetHoldsShare() || !slices.Equal(s.GetMembers(), members)
+		})
+	})
 }
 
-// reshare gives the keepers of the second roster their seed shares.
-func reshare(c *keepertest.Cluster, keepers []*pb.Keeper) *pb.Roster {
-	first := c.Genesis.GetRoster()
-	ceremony := beacon.Ceremony{Context: []byte("test"), Keepers: map[uint64][]byte{}, Old: beacon.Group{Commits: first.GetCommits()}}
-	for _, k := range keepers {
-		ceremony.Keepers[k.GetId()] = beacon.Identity{byte(k.GetId())}.Public()
+// secretsOf lists a keeper's shares and handovers by kind and generation.
+func secretsOf(c *keepertest.Cluster, id uint64) (names []string) {
+	for _, path := range get(filepath.Glob(c.Layout.Keys(id).Path("*-*"))) {
+		kind, rest, _ := strings.Cut(filepath.Base(path), "-")
+		names = append(names, kind+" "+rest[:1])
 	}
-	var deals [][]byte
-	for _, k := range first.GetKeepers() {
-		deals = append(deals, get(ceremony.Reshare(get(c.Layout.Keys(k.GetId()).Share(first)), rand.Reader)))
-	}
-	for _, k := range keepers {
-		_, share, err := ceremony.Finish(k.GetId(), beacon.Identity{byte(k.GetId())}, deals)
-		get(0, errors.Join(err, c.Layout.Keys(k.GetId()).SaveShare(2, share)))
-	}
-	return &pb.Roster{Generation: 2, Keepers: keepers, Commits: get(ceremony.Group(deals)).Commits}
+	return names
 }
 
-func TestLogFollowsTheRosterToANewKeeper(t *testing.T) {
+func TestKeeperIsReplacedMidEpochAndOldSharesAreDestroyed(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Play()
-	roster := reshare(c, append(slices.Clone(c.Network.GetKeepers()[1:]), newKeeper(c, 4)))
-	c.Network = proto.CloneOf(c.Network)
-	c.Network.Keepers = roster.GetKeepers()
+	e := c.Seal(c.Hosts...)
+	c.Change(1, 4)
+	// The new keeper has not started, and the epoch does not wait for it.
+	c.Open(e, c.Hosts...)
+	c.Vote(e, c.Hosts...)
+	c.RunTo(3, pb.Phase_PHASE_WORK)
 	c.Start(4)
-	get(c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(&pb.Order{Id: "replace", Epoch: 2, Roster: roster})}))
-	c.Until("keeper 4 has replaced keeper 1", func() bool {
-		return slices.Equal(c.Status(2).GetMembers(), []uint64{2, 3, 4}) && slices.Equal(c.Status(3).GetMembers(), []uint64{2, 3, 4})
-	})
-	c.Stop(1)
-	c.Leader()
-	// The seed and every commit now need the new keeper.
-	c.Stop(2)
-	c.Play()
-	for epoch := uint64(1); epoch <= 2; epoch++ {
-		if verdict := awaitVerdict(t, c, 4, epoch); verdict.GetOutcome() != pb.Outcome_OUTCOME_PASSED {
-			t.Errorf("the new keeper gives %v", verdict)
+	awaitMembers(c, []uint64{2, 3, 4}, 2, 3, 4)
+	c.Until("the keeper that left has no share", func() bool { return secretsOf(c, 1) == nil })
+	for id := uint64(2); id <= 4; id++ {
+		if got := secretsOf(c, id); !slices.Equal(got, []string{"handover 2", "share 2"}) {
+			t.Errorf("keeper %d holds %v", id, got)
 		}
 	}
+	// The seed and every commit now need the new keeper.
+	c.Stop(1)
+	c.Leader()
+	c.Stop(2)
+	c.Play()
+	for epoch := uint64(1); epoch <= 3; epoch++ {
+		get(proof.Verify(c.Network, provenBy(t, c, 4, epoch)))
+	}
+}
+
+func TestKeeperThatWasDownFindsALeaderItNeverKnewAndGetsItsShare(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Change(0, 4)
+	c.Start(4)
+	awaitMembers(c, []uint64{1, 2, 3, 4}, 1, 2, 3, 4)
+	c.Stop(1)
+	c.Leader()
+	c.Change(0, 5)
+	c.Start(5)
+	awaitMembers(c, []uint64{1, 2, 3, 4, 5}, 2, 3, 4, 5)
+	for leader := c.Leader().GetKeeper(); leader != 5; leader = c.Leader().GetKeeper() {
+		c.Stop(leader)
+		c.Leader()
+		c.Start(leader)
+	}
+	c.Start(1)
+	awaitMembers(c, []uint64{1, 2, 3, 4, 5}, 1)
+	if got := secretsOf(c, 1); !slices.Equal(got, []string{"handover 3", "share 3"}) {
+		t.Errorf("keeper 1 holds %v", got)
+	}
+	c.Stop(2)
+	c.Stop(3)
+	c.Play()
+}
+
+func TestKeeperThatIsGoneIsReplacedAndItsIDIsNeverReused(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Stop(3)
+	c.Leader()
+	// Keeper 2 alone could not sign for keepers 2 and 3.
+	_, _, err := c.AsOperator().ChangeKeepers(t.Context(), operator.Change{Leave: 1, Genesis: c.Genesis})
+	wantReason(t, pb.Reason_REASON_UNAVAILABLE, err)
+	c.Change(3, 0)
+	c.Change(3, 0)
+	awaitMembers(c, []uint64{1, 2}, 1, 2)
+	if got := secretsOf(c, 2); !slices.Equal(got, []string{"handover 2", "share 2"}) {
+		t.Errorf("after a failed change and a good one, keeper 2 holds %v", got)
+	}
+	c.Change(0, 5)
+	c.Start(5)
+	awaitMembers(c, []uint64{1, 2, 5}, 1, 2, 5)
+	c.Stop(1)
+	c.Play()
+}
+
+func TestLoneKeeperGetsCompanyAndThenLeaves(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Change(0, 2)
+	c.Start(2)
+	awaitMembers(c, []uint64{1, 2}, 1, 2)
+	c.Change(1, 0)
+	awaitMembers(c, []uint64{2}, 2)
+	c.Stop(1)
+	c.Play()
+}
+
+func TestCertificateIsRenewedWithoutARestart(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 2})
+	file := c.Layout.Keys(1).Path(keys.CertificateFile)
+	old := get(os.ReadFile(file))
+	if renewed := get(c.AsOperator().Renew(t.Context(), c.Authority)); !slices.Equal(renewed, []uint64{1, 2}) {
+		t.Errorf("renewed %v", renewed)
+	}
+	conn := get(tls.Dial("tcp", c.Network.GetKeepers()[0].GetAddress(), get(pki.ClientConfig(c.Authority.CertPEM))))
+	defer conn.Close()
+	stored := get(tls.LoadX509KeyPair(file, c.Layout.Keys(1).Path(keys.TLSKeyFile)))
+	if slices.Equal(get(os.ReadFile(file)), old) || !conn.ConnectionState().PeerCertificates[0].Equal(stored.Leaf) {
+		t.Error("the keeper has not stored a new certificate, or does not serve it")
+	}
+	others := string(get(os.ReadFile(c.Layout.Keys(2).Path(keys.CertificateFile))))
+	signature := ed25519.Sign(c.Operator.Key, protocol.RenewalHash(c.Operator.Network, others))
+	wantReason(t, pb.Reason_REASON_MALFORMED, failure(c.Client.At(1).Renew(t.Context(), &pb.RenewRequest{CertificatePem: others, Signature: signature})))
+	c.Stop(1)
+	c.Start(1)
+	c.Leader()
 }

@@ -42,6 +42,7 @@ func (k *Keeper) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewNodeServiceHandler(nodeService{k}, options))
 	mux.Handle(api.NewAdminServiceHandler(adminService{k}, options))
+	mux.Handle(api.NewOperatorServiceHandler(operatorService{k}, options))
 	mux.Handle(api.NewProofServiceHandler(k.prover, options))
 	path, records := api.NewRecordServiceHandler(k.Records(), connect.WithInterceptors(connect.UnaryInterceptorFunc(k.markCacheable)), options)
 	mux.Handle(path, records)
@@ -49,7 +50,7 @@ func (k *Keeper) routes() *http.ServeMux {
 	mux.Handle(api.RecordServiceExportProcedure, withTimeout(records, exportTimeout))
 	k.routeDownloads(mux)
 
-	reflector := grpcreflect.NewStaticReflector(api.NodeServiceName, api.RecordServiceName, api.ProofServiceName, api.AdminServiceName)
+	reflector := grpcreflect.NewStaticReflector(api.NodeServiceName, api.RecordServiceName, api.ProofServiceName, api.AdminServiceName, api.OperatorServiceName)
 	small := connect.WithReadMaxBytes(int(k.limits.lookups.maxBytes))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, small))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, small))
@@ -57,8 +58,8 @@ func (k *Keeper) routes() *http.ServeMux {
 	mux.Handle("GET "+metricsPath, promhttp.HandlerFor(k.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET "+livePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET "+readyPath, func(w http.ResponseWriter, _ *http.Request) {
-		if !k.ready() {
-			http.Error(w, k.unavailable().Error(), http.StatusServiceUnavailable)
+		if err := k.health(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ok")

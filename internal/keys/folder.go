@@ -2,7 +2,9 @@ package keys
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -15,7 +17,7 @@ import (
 // folder, so that wiping or rolling back the data loses no secret.
 type Folder string
 
-// The files of a key folder, besides one seed share for each roster generation.
+// The files of a key folder, besides the seed share and the handover of the roster.
 const (
 	SigningFile     = "signing.key"
 	TLSKeyFile      = "tls.key"
@@ -32,18 +34,31 @@ type Identity struct {
 // Path returns the path of a file in the folder.
 func (f Folder) Path(name string) string { return filepath.Join(string(f), name) }
 
-// Generate makes the folder's signing key and TLS key, and returns their
-// public halves: one for the roster, and one for pki.Authority.Sign.
-func (f Folder) Generate() (signing, tlsPEM []byte, err error) {
-	signingSecret, err := Generate(f.Path(SigningFile))
+// Generate makes the folder's signing key and TLS key, unless it has them. It
+// returns their public halves: the keeper's entry in a roster, without ID or
+// addresses, and the key for pki.Authority.Sign.
+func (f Folder) Generate() (entry *pb.Keeper, tlsPEM []byte, err error) {
+	tlsSecret, _, err := pki.NewKey()
 	if err != nil {
 		return nil, nil, err
 	}
-	tlsSecret, tlsPEM, err := pki.NewKey()
+	_, signingErr := Generate(f.Path(SigningFile))
+	for _, err := range []error{signingErr, WriteNew(f.Path(TLSKeyFile), tlsSecret)} {
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, nil, err
+		}
+	}
+	signing, err := Load(f.Path(SigningFile))
 	if err != nil {
 		return nil, nil, err
 	}
-	return Public(signingSecret), tlsPEM, WriteNew(f.Path(TLSKeyFile), tlsSecret)
+	tlsPEM, err = load(f.Path(TLSKeyFile), pki.PublicKey)
+	return &pb.Keeper{Key: Public(signing), Identity: CeremonyIdentity(signing).Public()}, tlsPEM, err
+}
+
+// SaveCertificate stores the keeper's TLS certificate, in place of any other.
+func (f Folder) SaveCertificate(certificate []byte) error {
+	return Replace(f.Path(CertificateFile), certificate)
 }
 
 // Identity reads the keeper's keys, and checks its certificate against the

@@ -17,9 +17,13 @@ import (
 	"kestrelgrid.example/assay/internal/disk"
 )
 
+// HostFile is the name of the key in a host's folder.
+const HostFile = "host.key"
+
 const (
-	blockKey   = "PRIVATE KEY"
-	blockShare = "ASSAY SEED SHARE"
+	blockKey      = "PRIVATE KEY"
+	blockShare    = "ASSAY SEED SHARE"
+	blockHandover = "ASSAY HANDOVER"
 )
 
 // Generate makes an Ed25519 key and saves it to a new file.
@@ -94,6 +98,11 @@ func WriteNew(path string, data []byte) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w, and a key is never replaced", path, fs.ErrExist)
 	}
+	return Replace(path, data)
+}
+
+// Replace is WriteNew for a file that holds no secret, and may exist.
+func Replace(path string, data []byte) error {
 	folder, err := disk.OS(filepath.Dir(path))
 	if err != nil {
 		return err

@@ -31,6 +31,9 @@ func checkOrderShape(o *pb.Order) error {
 	return nil
 }
 
+// NextParams returns the settings of the epoch after the open one.
+func (l *Ledger) NextParams() *pb.Params { return l.nextParams }
+
 // orderExpired reports whether an order signed or carried out in one epoch is too old in another.
 func orderExpired(then, now uint64) bool { return now-then > protocol.OrderEpochs }
 

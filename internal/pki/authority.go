@@ -27,6 +27,9 @@ const (
 
 var hostName = regexp.MustCompile(`^[A-Za-z0-9_-]{1,63}(\.[A-Za-z0-9_-]{1,63})*$`)
 
+// IsHost reports whether a certificate can name a host.
+func IsHost(host string) bool { return net.ParseIP(host) != nil || hostName.MatchString(host) }
+
 // Authority signs keepers' certificates. Only set-up needs it: no running
 // keeper holds its key.
 type Authority struct {

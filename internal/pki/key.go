@@ -23,11 +23,26 @@ func NewKey() (keyPEM, publicPEM []byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	der, err := x509.MarshalPKIXPublicKey(key.Public())
-	if err != nil {
-		return nil, nil, err
+	publicPEM, err = encodePublicKey(key)
+	return keyPEM, publicPEM, err
+}
+
+// PublicKey returns the public half of a key that NewKey made.
+func PublicKey(keyPEM []byte) (publicPEM []byte, err error) {
+	block, _ := pem.Decode(keyPEM)
+	if block == nil {
+		return nil, errors.New("the TLS key is not PEM")
 	}
-	return keyPEM, encodePEM(publicBlock, der), nil
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if key, ok := parsed.(*ecdsa.PrivateKey); err == nil && ok {
+		return encodePublicKey(key)
+	}
+	return nil, errors.New("the TLS key is not an ECDSA key")
+}
+
+func encodePublicKey(key *ecdsa.PrivateKey) ([]byte, error) {
+	der, err := x509.MarshalPKIXPublicKey(key.Public())
+	return encodePEM(publicBlock, der), err
 }
 
 func newKey() (*ecdsa.PrivateKey, []byte, error) {

@@ -64,7 +64,7 @@ func TestAHostNameDoesNotMakeOneKeeperAnother(t *testing.T) {
 
 func TestCertificatesMeetBrowsersRulesAndTolerateSlowClocks(t *testing.T) {
 	identity := enrol(must(NewAuthority("test")), 12)
-	leaf := identity.pair.Leaf
+	leaf := identity.pair.Load().Leaf
 	if identity.ID() != 12 || leaf.IsCA || leaf.SignatureAlgorithm != x509.ECDSAWithSHA256 || len(leaf.AuthorityKeyId) == 0 {
 		t.Errorf("unexpected certificate for keeper %d: %+v", identity.ID(), leaf)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,7 +45,7 @@ func ClientConfig(caPEM []byte) (*tls.Config, error) {
 
 // Identity is a keeper's certificate and key, checked against the authority.
 type Identity struct {
-	pair  tls.Certificate
+	pair  atomic.Pointer[tls.Certificate]
 	roots *x509.CertPool
 	id    uint64
 }
@@ -67,14 +68,16 @@ func LoadIdentity(caPEM, certPEM, keyPEM []byte) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Identity{pair: pair, roots: trust.RootCAs, id: id}, nil
+	identity := &Identity{roots: trust.RootCAs, id: id}
+	identity.pair.Store(&pair)
+	return identity, nil
 }
 
 // ID returns the keeper that the certificate names.
 func (i *Identity) ID() uint64 { return i.id }
 
 // Expires returns when peers and clients start to refuse the certificate.
-func (i *Identity) Expires() time.Time { return i.pair.Leaf.NotAfter }
+func (i *Identity) Expires() time.Time { return i.pair.Load().Leaf.NotAfter }
 
 // APIConfig is for the server of the public API, which asks for no certificate.
 func (i *Identity) APIConfig() *tls.Config {
@@ -98,7 +101,11 @@ func (i *Identity) PeerClientConfig(to uint64) *tls.Config {
 }
 
 func (i *Identity) config() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{i.pair}}
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.pair.Load(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.pair.Load(), nil },
+	}
 }
 
 func (i *Identity) peerConfig(accept func(id uint64) bool) *tls.Config {

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/replica"
@@ -12,8 +15,13 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// ownerFile says whose a data folder is, and in which format.
-const ownerFile = "owner"
+// What a data folder holds.
+const (
+	// ownerFile says whose the folder is, and in which format.
+	ownerFile     = "owner"
+	ArchiveFolder = "archive"
+	LogFolder     = "log"
+)
 
 // Data is an open data folder.
 type Data struct {
@@ -36,11 +44,11 @@ func OpenData(dir disk.FS, network *pb.Network, id uint64) (*Data, error) {
 	if err != nil {
 		return nil, err
 	}
-	archive, err := dir.Sub("archive")
+	archive, err := dir.Sub(ArchiveFolder)
 	if err != nil {
 		return nil, err
 	}
-	logFolder, err := dir.Sub("log")
+	logFolder, err := dir.Sub(LogFolder)
 	if err != nil {
 		return nil, err
 	}
@@ -49,6 +57,18 @@ func OpenData(dir disk.FS, network *pb.Network, id uint64) (*Data, error) {
 		return nil, err
 	}
 	return &Data{Log: log, Archive: archive}, nil
+}
+
+// ReadArchive returns the archive's folder in a data folder of the network, which a keeper may be using.
+func ReadArchive(data string, network *pb.Network) (disk.FS, error) {
+	owner, err := os.ReadFile(filepath.Join(data, ownerFile))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a keeper's data folder: %w", data, err)
+	}
+	if !strings.HasSuffix(string(owner), fmt.Sprintf("%x", protocol.NetworkID(network))) {
+		return nil, fmt.Errorf("%s is a data folder of another network", data)
+	}
+	return disk.OS(filepath.Join(data, ArchiveFolder))
 }
 
 // Found makes the data folder of one of a new network's first keepers. It is

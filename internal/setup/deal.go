@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 
 	"kestrelgrid.example/assay/beacon"
@@ -14,20 +13,8 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// firstGeneration is the generation of the roster in genesis.
-const firstGeneration = 1
-
-// Addresses are one keeper's two ports, each as HOST:PORT.
-type Addresses struct{ API, Peer string }
-
-// Hosts returns the names by which clients may know the keeper, for its certificate.
-func (a Addresses) Hosts() ([]string, error) {
-	host, _, err := net.SplitHostPort(a.API)
-	if net.ParseIP(host).IsLoopback() {
-		return []string{host, "localhost"}, nil
-	}
-	return []string{host}, err
-}
+// FirstGeneration is the generation of the roster in genesis.
+const FirstGeneration = 1
 
 // Plan describes a new network.
 type Plan struct {
@@ -38,12 +25,13 @@ type Plan struct {
 	Genesis func(*pb.Roster) (*pb.Checkpoint, error)
 }
 
-// Dealt is what Deal wrote.
+// Dealt is a new network, as its operator holds it.
 type Dealt struct {
-	Layout   Layout
-	Network  *pb.Network
-	Genesis  *pb.Checkpoint
-	Operator protocol.Signer
+	Layout    Layout
+	Network   *pb.Network
+	Genesis   *pb.Checkpoint
+	Operator  protocol.Signer
+	Authority *pki.Authority
 }
 
 // Deal writes every file of a new network into dir, and founds each
@@ -51,29 +39,73 @@ type Dealt struct {
 // for a network whose keepers share one machine.
 func Deal(dir string, plan Plan) (*Dealt, error) {
 	layout := Layout(dir)
-	if _, err := os.Lstat(layout.Network()); err == nil {
-		return nil, fmt.Errorf("%s already holds a network", dir)
+	if err := layout.CheckNew(len(plan.Keepers)); err != nil {
+		return nil, err
 	}
-	if n := len(plan.Keepers); n == 0 || n > protocol.MaxKeepers {
-		return nil, fmt.Errorf("a network has 1 to %d keepers, not %d", protocol.MaxKeepers, n)
+	roster, tlsKeys := &pb.Roster{Generation: FirstGeneration}, make([][]byte, len(plan.Keepers))
+	for i, at := range plan.Keepers {
+		entry, tlsKey, err := layout.Keys(uint64(i + 1)).Generate()
+		if err != nil {
+			return nil, err
+		}
+		entry.Id, entry.Address, entry.PeerAddress = uint64(i+1), at.API, at.Peer
+		roster.Keepers, tlsKeys[i] = append(roster.Keepers, entry), tlsKey
+	}
+	if err := CheckAddresses(roster.GetKeepers()); err != nil {
+		return nil, err
+	}
+	group, shares, err := beacon.Deal(IDs(roster.GetKeepers()), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	roster.Commits = group.Commits
+	dealt, err := layout.Charter(plan, roster)
+	if err != nil {
+		return nil, err
+	}
+	for i, k := range roster.GetKeepers() {
+		certificate, err := Certify(dealt.Authority, k, tlsKeys[i])
+		if err != nil {
+			return nil, err
+		}
+		folder := layout.Keys(k.GetId())
+		err = errors.Join(folder.SaveCertificate(certificate), folder.SaveShare(FirstGeneration, shares[i]), Found(layout.Data(k.GetId()), dealt.Network, k.GetId()))
+		if err != nil {
+			return nil, err
+		}
+	}
+	return dealt, layout.Publish(dealt.Network, dealt.Genesis)
+}
+
+// CheckNew reports why the folder cannot take a new network of so many keepers.
+func (l Layout) CheckNew(keepers int) error {
+	for _, path := range []string{l.Network(), l.OperatorKey()} {
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s already holds a network, or part of one: %s exists", l, path)
+		}
+	}
+	if keepers == 0 || keepers > protocol.MaxKeepers {
+		return fmt.Errorf("a network has 1 to %d keepers, not %d", protocol.MaxKeepers, keepers)
+	}
+	return nil
+}
+
+// Charter defines a new network with the given first roster. It writes the
+// operator's key and the certificate authority, and leaves the rest to Publish.
+func (l Layout) Charter(plan Plan, roster *pb.Roster) (*Dealt, error) {
+	genesis, err := plan.Genesis(roster)
+	if err != nil {
+		return nil, err
 	}
 	authority, err := pki.NewAuthority(plan.Name)
 	if err != nil {
 		return nil, err
 	}
-	roster, err := dealKeepers(layout, authority, plan.Keepers)
+	operator, err := keys.Generate(l.OperatorKey())
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := plan.Genesis(roster)
-	if err != nil {
-		return nil, err
-	}
-	operator, err := keys.Generate(layout.OperatorKey())
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(keys.WriteNew(layout.Authority(), authority.CertPEM), keys.WriteNew(layout.AuthorityKey(), authority.KeyPEM)); err != nil {
+	if err := errors.Join(keys.WriteNew(l.Authority(), authority.CertPEM), keys.WriteNew(l.AuthorityKey(), authority.KeyPEM)); err != nil {
 		return nil, err
 	}
 	network := &pb.Network{
@@ -82,44 +114,15 @@ func Deal(dir string, plan Plan) (*Dealt, error) {
 		OperatorKey: keys.Public(operator),
 		GenesisHash: protocol.CheckpointHash(genesis),
 	}
-	for _, k := range network.GetKeepers() {
-		if err := Found(layout.Data(k.GetId()), network, k.GetId()); err != nil {
-			return nil, err
-		}
-	}
 	signer := protocol.Signer{Network: protocol.NetworkID(network), Key: operator}
-	return &Dealt{Layout: layout, Network: network, Genesis: genesis, Operator: signer}, layout.Publish(network, genesis)
+	return &Dealt{Layout: l, Network: network, Genesis: genesis, Operator: signer, Authority: authority}, nil
 }
 
-// dealKeepers fills every keeper's key folder and returns their roster.
-func dealKeepers(layout Layout, authority *pki.Authority, addresses []Addresses) (*pb.Roster, error) {
-	ids := make([]uint64, len(addresses))
-	for i := range ids {
-		ids[i] = uint64(i + 1)
-	}
-	group, shares, err := beacon.Deal(ids, rand.Reader)
+// Certify returns the TLS certificate for a keeper's entry in a roster.
+func Certify(authority *pki.Authority, k *pb.Keeper, tlsKey []byte) ([]byte, error) {
+	hosts, err := Addresses{API: k.GetAddress()}.Hosts()
 	if err != nil {
 		return nil, err
 	}
-	roster := &pb.Roster{Generation: firstGeneration, Commits: group.Commits}
-	for i, at := range addresses {
-		folder := layout.Keys(ids[i])
-		signing, tlsKey, err := folder.Generate()
-		if err != nil {
-			return nil, err
-		}
-		hosts, err := at.Hosts()
-		if err != nil {
-			return nil, err
-		}
-		certificate, err := authority.Sign(tlsKey, ids[i], hosts)
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(keys.WriteNew(folder.Path(keys.CertificateFile), certificate), folder.SaveShare(firstGeneration, shares[i])); err != nil {
-			return nil, err
-		}
-		roster.Keepers = append(roster.Keepers, &pb.Keeper{Id: ids[i], Address: at.API, PeerAddress: at.Peer, Key: signing})
-	}
-	return roster, nil
+	return authority.Sign(tlsKey, k.GetId(), hosts)
 }

@@ -11,8 +11,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -35,11 +35,17 @@ func (l Layout) AuthorityKey() string { return l.path("ca.key") }
 // OperatorKey returns the path of the key that signs orders.
 func (l Layout) OperatorKey() string { return l.path("operator.key") }
 
+// Hosts returns the folder of the hosts whose keys were made at set-up.
+func (l Layout) Hosts() string { return l.path("hosts") }
+
 // Keys returns a keeper's key folder.
 func (l Layout) Keys(id uint64) keys.Folder { return keys.Folder(l.keeperPath(id, "keys")) }
 
 // Data returns the path of a keeper's data folder.
 func (l Layout) Data(id uint64) string { return l.keeperPath(id, "data") }
+
+// Keeper returns the folder of a keeper that was dealt on this machine.
+func (l Layout) Keeper(id uint64) string { return l.keeperPath(id, "") }
 
 func (l Layout) path(name string) string { return filepath.Join(string(l), name) }
 
@@ -50,22 +56,37 @@ func (l Layout) keeperPath(id uint64, name string) string {
 // Publish writes the network file and the genesis file. The network file
 // comes last, so a folder that has one is complete.
 func (l Layout) Publish(network *pb.Network, genesis *pb.Checkpoint) error {
-	folder, err := disk.OS(string(l))
-	if err != nil {
-		return err
-	}
 	first, err := proto.Marshal(genesis)
 	if err != nil {
 		return err
 	}
+	if err := keys.Replace(l.Genesis(), first); err != nil {
+		return err
+	}
+	return WriteNetwork(l.Network(), network, network.GetKeepers())
+}
+
+// WriteNetwork writes a network file that lists the given keepers. Anyone may read it.
+func WriteNetwork(path string, network *pb.Network, keepers []*pb.Keeper) error {
+	network = proto.CloneOf(network)
+	network.Keepers = keepers
 	text, err := protocol.FormatNetwork(network)
 	if err != nil {
 		return err
 	}
-	if err := disk.WriteFile(folder, filepath.Base(l.Genesis()), first); err != nil {
+	if err := keys.Replace(path, append(text, '\n')); err != nil {
 		return err
 	}
-	return disk.WriteFile(folder, filepath.Base(l.Network()), append(text, '\n'))
+	return os.Chmod(path, 0o644)
+}
+
+// LoadAuthority reads the key that signs a network's certificates.
+func LoadAuthority(keyPath string, network *pb.Network) (*pki.Authority, error) {
+	key, err := os.ReadFile(keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("read the certificate authority's key: %w", err)
+	}
+	return pki.LoadAuthority([]byte(network.GetCaPem()), key)
 }
 
 // LoadGenesis reads a genesis file and checks it against the network file's hash.

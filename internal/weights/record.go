@@ -16,7 +16,7 @@ import (
 
 // A record is the text of one row's cells. A missing cell is empty.
 type record struct {
-	name, weight, key, balance string
+	name, weight, key, balance, amount string
 }
 
 func (r record) parse() (row Row, err error) {
@@ -30,11 +30,8 @@ func (r record) parse() (row Row, err error) {
 	if row.Weight == 0 {
 		return Row{}, fmt.Errorf("weight %.40q of %.80q is zero: leave out hosts that have no weight", r.weight, r.name)
 	}
-	if r.key != "" {
-		row.Key, err = hex.DecodeString(strings.TrimPrefix(r.key, "0x"))
-		if err != nil || len(row.Key) != ed25519.PublicKeySize {
-			return Row{}, fmt.Errorf("key %.80q of %.80q is not an Ed25519 public key of 64 hex digits", r.key, r.name)
-		}
+	if row.Key, err = parseKey(r.key); err != nil {
+		return Row{}, fmt.Errorf("key %.80q of %.80q %w", r.key, r.name, err)
 	}
 	if row.HasBalance = r.balance != ""; row.HasBalance {
 		if row.Balance, err = parseWhole(r.balance); err != nil {
@@ -42,6 +39,18 @@ func (r record) parse() (row Row, err error) {
 		}
 	}
 	return row, nil
+}
+
+// parseKey returns nil for an empty cell.
+func parseKey(text string) ([]byte, error) {
+	if text == "" {
+		return nil, nil
+	}
+	key, err := hex.DecodeString(strings.TrimPrefix(text, "0x"))
+	if err != nil || len(key) != ed25519.PublicKeySize {
+		return nil, errors.New("is not an Ed25519 public key of 64 hex digits")
+	}
+	return key, nil
 }
 
 // Name returns a name as Read spells it. Systems store accents in different

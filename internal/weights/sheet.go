@@ -18,10 +18,36 @@ const MaxSize = 64 << 20
 // headerLines is how far down the file the header may be.
 const headerLines = 50
 
-var (
-	columnNames = []string{"name", "weight", "key", "balance"}
-	lineEnds    = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
-)
+var lineEnds = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
+
+// A layout describes the header of one kind of file.
+type layout struct {
+	example  string
+	columns  []string
+	isHeader func(cells []string) bool
+}
+
+// scan passes each record and its line to add. There must be at least one.
+func scan(r io.Reader, l layout, add func(record, int) error) error {
+	sheet, err := openSheet(r, l)
+	if err != nil {
+		return err
+	}
+	for rows := 0; ; rows++ {
+		record, line, err := sheet.next()
+		switch {
+		case errors.Is(err, io.EOF) && rows == 0:
+			return errors.New("there are no hosts below the header")
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		}
+		if err := add(record, line); err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+}
 
 // A sheet yields the records below a header.
 type sheet struct {
@@ -30,7 +56,7 @@ type sheet struct {
 	above  int      // lines that the reader did not see
 }
 
-func openSheet(r io.Reader) (*sheet, error) {
+func openSheet(r io.Reader, l layout) (*sheet, error) {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), MaxSize+1))
 	if err != nil {
 		return nil, err
@@ -43,13 +69,13 @@ func openSheet(r io.Reader) (*sheet, error) {
 	for above := 0; above < headerLines && rest != ""; above++ {
 		var line string
 		line, rest, _ = strings.Cut(rest, "\n")
-		if header, separator, ok := parseHeader(line); ok {
+		if header, separator, ok := l.parseHeader(line); ok {
 			s := &sheet{reader: newReader(rest, separator), header: header, above: above + 1}
-			return s, s.checkHeader()
+			return s, s.checkHeader(l.columns)
 		}
 	}
 	first, _, _ := strings.Cut(text, "\n")
-	return nil, fmt.Errorf("line 1 is %.60q: a weights file is UTF-8 CSV that starts with the header name,weight", first)
+	return nil, fmt.Errorf("line 1 is %.60q: the file must be UTF-8 CSV that starts with the header %s", first, l.example)
 }
 
 func newReader(text string, separator rune) *csv.Reader {
@@ -61,18 +87,18 @@ func newReader(text string, separator rune) *csv.Reader {
 }
 
 // parseHeader finds the separator that splits line into a header, if one does.
-func parseHeader(line string) (header []string, separator rune, ok bool) {
+func (l layout) parseHeader(line string) (header []string, separator rune, ok bool) {
 	for _, separator := range ",;\t|" {
 		cells, err := newReader(strings.ToLower(line), separator).Read()
-		if header := trim(cells); err == nil && slices.Contains(header, "name") && slices.Contains(header, "weight") {
+		if header := trim(cells); err == nil && l.isHeader(header) {
 			return header, separator, true
 		}
 	}
 	return nil, 0, false
 }
 
-func (s *sheet) checkHeader() error {
-	for _, name := range columnNames {
+func (s *sheet) checkHeader(columns []string) error {
+	for _, name := range columns {
 		if i := slices.Index(s.header, name); slices.Contains(s.header[i+1:], name) {
 			return fmt.Errorf("line %d: the header has two %q columns", s.above, name)
 		}
@@ -105,7 +131,7 @@ func (s *sheet) next() (record, int, error) {
 			}
 			return ""
 		}
-		return record{name: cell("name"), weight: cell("weight"), key: cell("key"), balance: cell("balance")}, line, nil
+		return record{name: cell("name"), weight: cell("weight"), key: cell("key"), balance: cell("balance"), amount: cell("amount")}, line, nil
 	}
 }
 

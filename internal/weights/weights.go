@@ -1,12 +1,12 @@
-// Package weights reads weight tables from CSV files as spreadsheets save them.
+// Package weights reads weight tables, and lists of credits or debits, from CSV files as spreadsheets save them.
 package weights
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"regexp"
+	"slices"
 
 	"kestrelgrid.example/assay/committee"
 )
@@ -21,13 +21,15 @@ type Row struct {
 }
 
 // ReadFile is Read on a named file. Its errors name the file.
-func ReadFile(path string) ([]Row, error) {
+func ReadFile(path string) ([]Row, error) { return readFile(path, Read) }
+
+func readFile[T any](path string, read func(io.Reader) ([]T, error)) ([]T, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	rows, err := Read(file)
+	rows, err := read(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -45,27 +47,16 @@ func ReadFile(path string) ([]Row, error) {
 // and their total is at most committee.MaxTotal. Otherwise the error gives the
 // line, the value and the cause.
 func Read(r io.Reader) ([]Row, error) {
-	sheet, err := openSheet(r)
-	if err != nil {
+	table := builder{nameLines: map[string]int{}, keyLines: map[string]int{}}
+	if err := scan(r, weightsLayout, table.add); err != nil {
 		return nil, err
 	}
-	table := builder{nameLines: map[string]int{}, keyLines: map[string]int{}}
-	for {
-		record, line, err := sheet.next()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return nil, err
-		}
-		if err := table.add(record, line); err != nil {
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
-	}
-	if len(table.rows) == 0 {
-		return nil, errors.New("there are no hosts below the header")
-	}
 	return table.rows, nil
+}
+
+var weightsLayout = layout{
+	example: "name,weight", columns: []string{"name", "weight", "key", "balance"},
+	isHeader: func(cells []string) bool { return slices.Contains(cells, "name") && slices.Contains(cells, "weight") },
 }
 
 // A builder collects rows and checks each against those before it.

@@ -63,6 +63,8 @@ type Cluster struct {
 type member struct {
 	disk      *memdisk.Disk
 	api, peer *os.File
+	// network is the file that it was given, if it joined later.
+	network *pb.Network
 	// stop ends the keeper or, while that is down, what turns callers away in its place.
 	stop func()
 	// ended is nil while the keeper is down.
@@ -151,7 +153,7 @@ func (c *Cluster) Disk(id uint64) *memdisk.Disk { return c.members[id].disk }
 // Config returns the settings that a keeper starts with.
 func (c *Cluster) Config(id uint64) keeper.Config {
 	config := keeper.Config{
-		Network: c.Network, Genesis: c.Genesis, Keys: c.Layout.Keys(id), Data: c.Disk(id), KeepOpenings: keeper.DefaultKeepOpenings,
+		Network: cmp.Or(c.members[id].network, c.Network), Genesis: c.Genesis, Keys: c.Layout.Keys(id), Data: c.Disk(id), KeepOpenings: keeper.DefaultKeepOpenings,
 		Clock:  func() time.Time { return time.UnixMilli(c.wallMs.Load()) },
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
 	}
@@ -197,11 +199,16 @@ func (c *Cluster) Halt(id uint64) (reason error) {
 		c.t.Fatalf("keeper %d did not end", id)
 	}
 	m.stop()
+	c.turnAway(m)
+	return reason
+}
+
+// turnAway marks a keeper as down, and answers its ports in its place.
+func (c *Cluster) turnAway(m *member) {
 	api, peers := c.listen(m.api), c.listen(m.peer)
 	go hangUp(api)
 	go hangUp(peers)
 	m.ended, m.stop = nil, func() { _, _ = api.Close(), peers.Close() }
-	return reason
 }
 
 func (c *Cluster) listen(port *os.File) net.Listener {

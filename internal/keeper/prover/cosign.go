@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
-	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/peer"
@@ -27,7 +25,6 @@ const (
 	// majority sign, however many clients ask.
 	gatherGap     = 500 * time.Millisecond
 	gatherTimeout = 5 * time.Second
-	maxCosigBytes = 4 << 10
 )
 
 // agreedHead returns a head of at least size facts that a majority has signed.
@@ -120,8 +117,8 @@ func (p *Prover) ask(ctx context.Context, keeper *pb.Keeper, tree tlog.Tree) (*p
 	if keeper.GetId() == p.ID {
 		return p.cosign(ctx, tree.N)
 	}
-	cosignature, err := p.fetch(ctx, keeper.GetId(), tree.N)
-	if err != nil {
+	cosignature := new(pb.Cosignature)
+	if err := peer.Get(ctx, p.Peers, keeper.GetId(), fmt.Sprint(PeerPath, "?size=", tree.N), cosignature); err != nil {
 		return nil, err
 	}
 	head, err := proof.OpenHead(p.Network, []*pb.Keeper{keeper}, cosignature.GetHead())
@@ -130,27 +127,6 @@ func (p *Prover) ask(ctx context.Context, keeper *pb.Keeper, tree tlog.Tree) (*p
 		err = fmt.Errorf("its first %d facts differ from this keeper's", tree.N)
 	}
 	return cosignature, err
-}
-
-func (p *Prover) fetch(ctx context.Context, keeper uint64, size int64) (*pb.Cosignature, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peer.URL(keeper, fmt.Sprint(PeerPath, "?size=", size)), nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := p.Peers.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxCosigBytes))
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %.200q", response.Status, body)
-	}
-	cosignature := new(pb.Cosignature)
-	return cosignature, proto.Unmarshal(body, cosignature)
 }
 
 // cosign signs this keeper's own tree of a size. It is never told a hash, so
@@ -174,14 +150,6 @@ func (p *Prover) PeerHandler(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "size must be a number from 1", http.StatusBadRequest)
 		return
 	}
-	var body []byte
 	cosignature, err := p.cosign(r.Context(), size)
-	if err == nil {
-		body, err = proto.Marshal(cosignature)
-	}
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	_, _ = w.Write(body) // the asker notices a short answer by itself
+	peer.Answer(w, cosignature, err)
 }

@@ -984,7 +984,9 @@ type GetStatusResponse struct {
 	// The keepers that vote. They differ from the roster while it changes.
 	Members []uint64 `protobuf:"varint,14,rep,packed,name=members,proto3" json:"members,omitempty"`
 	// The stamp of the last entry applied since the last checkpoint, or 0.
-	AppliedAt     int64 `protobuf:"varint,15,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
+	AppliedAt int64 `protobuf:"varint,15,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
+	// It has its seed share of the roster, and has destroyed older ones.
+	HoldsShare    bool `protobuf:"varint,20,opt,name=holds_share,json=holdsShare,proto3" json:"holds_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1124,13 @@ func (x *GetStatusResponse) GetAppliedAt() int64 {
 		return x.AppliedAt
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetHoldsShare() bool {
+	if x != nil {
+		return x.HoldsShare
+	}
+	return false
 }
 
 // What `assay status --json` prints.
@@ -2492,7 +2501,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x13GetProgressResponse\x12\x18\n" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\"\x12\n" +
-	"\x10GetStatusRequest\"\xa4\x03\n" +
+	"\x10GetStatusRequest\"\xc5\x03\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -2512,7 +2521,9 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x06commit\x18\r \x01(\x04R\x06commit\x12\x18\n" +
 	"\amembers\x18\x0e \x03(\x04R\amembers\x12\x1d\n" +
 	"\n" +
-	"applied_at\x18\x0f \x01(\x03R\tappliedAt\"\xb4\x02\n" +
+	"applied_at\x18\x0f \x01(\x03R\tappliedAt\x12\x1f\n" +
+	"\vholds_share\x18\x14 \x01(\bR\n" +
+	"holdsShare\"\xb4\x02\n" +
 	"\rNetworkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12%\n" +

@@ -656,7 +656,9 @@ type Keeper struct {
 	// HOST:PORT on which other keepers reach it.
 	PeerAddress string `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// Signs receipts.
-	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// The public keys to which seed shares are dealt.
+	Identity      []byte `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +717,13 @@ func (x *Keeper) GetPeerAddress() string {
 func (x *Keeper) GetKey() []byte {
 	if x != nil {
 		return x.Key
+	}
+	return nil
+}
+
+func (x *Keeper) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
 	}
 	return nil
 }
@@ -3505,12 +3514,13 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\foperator_key\x18\x04 \x01(\fR\voperatorKey\x12!\n" +
 	"\fgenesis_hash\x18\x05 \x01(\fR\vgenesisHash\x12\x15\n" +
 	"\x06ca_pem\x18\x06 \x01(\tR\x05caPem\x12*\n" +
-	"\akeepers\x18\a \x03(\v2\x10.assay.v1.KeeperR\akeepers\"g\n" +
+	"\akeepers\x18\a \x03(\v2\x10.assay.v1.KeeperR\akeepers\"\x83\x01\n" +
 	"\x06Keeper\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\"n\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\x12\x1a\n" +
+	"\bidentity\x18\x05 \x01(\fR\bidentity\"n\n" +
 	"\x06Roster\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

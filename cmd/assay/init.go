@@ -1,0 +1,167 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/backup"
+	"kestrelgrid.example/assay/internal/enrol"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/weights"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+type initFlags struct {
+	dir, name, hosts, backup string
+	deal                     bool
+	params                   *paramChanges
+}
+
+func init() { root.AddCommand(initCommand()) }
+
+func initCommand() *cobra.Command {
+	var f initFlags
+	cmd := &cobra.Command{
+		Use:   "init --hosts FILE.csv INVITATION...",
+		Short: "Found a network",
+		Long: `Found a network of the keepers that wait in "assay keeper init". They generate the
+group key among themselves. Epoch 1 is held until "assay release".
+
+The hosts file has the columns name and weight, and may have key and balance. A host
+with no key gets one in DIR/hosts. One with no balance gets two bonds and a fee.
+
+With --deal, give each keeper's HOST:PORT, or HOST:PORT,PEERHOST:PORT, in place of an
+invitation. All secrets are then made here, which suits a network on one machine.
+
+With --from-backup, the new network takes over the accounts, weights and settings of
+one whose keepers are lost. What happened after the backup's last epoch is lost too.`,
+		Example: `  assay init --dir market --hosts hosts.csv CODE@k1.example:7400 CODE@k2.example:7400 CODE@k3.example:7400
+  assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:7410 127.0.0.1:7420 127.0.0.1:7430`,
+		Args: cobra.RangeArgs(1, protocol.MaxKeepers),
+		RunE: f.run,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", ".", "the `folder` for the network file and the operator's keys")
+	flags.StringVar(&f.name, "name", "assay", "the network's name")
+	flags.StringVar(&f.hosts, "hosts", "", "today's hosts and weights, as a CSV `file`")
+	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from a backup `folder`")
+	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
+	f.params = paramFlags(cmd, protocol.DefaultParams())
+	cmd.MarkFlagsOneRequired("hosts", "from-backup")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "from-backup")
+	return cmd
+}
+
+func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
+	if err := protocol.CheckName(f.name); err != nil {
+		return fmt.Errorf("--name: %w", err)
+	}
+	start, lost, err := f.start()
+	if err != nil {
+		return err
+	}
+	layout := setup.Layout(f.dir)
+	plan := setup.Plan{Name: f.name, Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) { return start.Genesis(roster, layout.Hosts()) }}
+	found := foundInvited
+	if f.deal {
+		found = foundHere
+	}
+	founded, err := found(cmd.Context(), layout, plan, keepers)
+	if err != nil {
+		return err
+	}
+	f.print(cmd.OutOrStdout(), founded, start, lost)
+	return nil
+}
+
+// start returns the first state, and a sentence on what it lacks if it comes from a backup.
+func (f *initFlags) start() (start *operator.Start, lost string, err error) {
+	if f.backup == "" {
+		params := protocol.DefaultParams()
+		rows, err := weights.ReadFile(f.hosts)
+		if err := errors.Join(err, f.params.apply(params)); err != nil {
+			return nil, "", err
+		}
+		start, err = operator.FromTable(rows, params)
+		return start, "", err
+	}
+	b, err := backup.Open(f.backup)
+	if err != nil {
+		return nil, "", err
+	}
+	defer b.Close()
+	last, err := b.Checkpoint()
+	if err != nil {
+		return nil, "", badIfDamaged(err)
+	}
+	lost = fmt.Sprintf("This is a new network. It starts from the end of epoch %d of %q, without any later verdict, payout or order.\n", b.Epoch, b.Network.GetName())
+	start = operator.Succeeding(last)
+	return start, lost, f.params.apply(start.Params)
+}
+
+func foundInvited(ctx context.Context, layout setup.Layout, plan setup.Plan, keepers []string) (*setup.Dealt, error) {
+	invitations := make([]enrol.Invitation, len(keepers))
+	for i, text := range keepers {
+		var err error
+		if invitations[i], err = enrol.ParseInvitation(text); err != nil {
+			return nil, fmt.Errorf("%w; for keepers that share this machine, add --deal", err)
+		}
+	}
+	return operator.Found(ctx, layout, plan, invitations)
+}
+
+func foundHere(_ context.Context, layout setup.Layout, plan setup.Plan, keepers []string) (*setup.Dealt, error) {
+	for _, text := range keepers {
+		api, peer, _ := strings.Cut(text, ",")
+		at, err := setup.ParseAddresses(api, peer)
+		if err != nil {
+			return nil, err
+		}
+		plan.Keepers = append(plan.Keepers, at)
+	}
+	dealt, err := setup.Deal(string(layout), plan)
+	if err != nil {
+		return nil, err
+	}
+	for _, k := range dealt.Network.GetKeepers() {
+		err = errors.Join(err, dealtHome(layout, k.GetId()).WriteConfig())
+	}
+	return dealt, err
+}
+
+func dealtHome(layout setup.Layout, id uint64) enrol.Home {
+	return enrol.Home{Dir: layout.Keeper(id), Public: layout, Data: layout.Data(id)}
+}
+
+func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Start, lost string) {
+	layout := founded.Layout
+	fmt.Fprintf(w, "Founded %q with %d hosts, who hold %d in all.\n%s", f.name, len(start.Accounts), founded.Genesis.GetTotals().GetCredited(), lost)
+	for _, k := range founded.Network.GetKeepers() {
+		fmt.Fprintf(w, "  keeper %d at %s", k.GetId(), k.GetAddress())
+		if f.deal {
+			fmt.Fprint(w, ": assay keeper --config ", dealtHome(layout, k.GetId()).ConfigFile())
+		}
+		fmt.Fprintln(w)
+	}
+	for _, note := range []struct {
+		hosts int
+		text  string
+	}{
+		{start.MadeKeys, "had no key: give each its folder from " + layout.Hosts() + ", then delete your copy"},
+		{start.Funded, "had no balance, and got two bonds and a fee each"},
+		{start.Short, "have less than two bonds and a fee: credit them, or they cannot claim their present weight"},
+	} {
+		if note.hosts > 0 {
+			fmt.Fprintf(w, "%d of the hosts %s.\n", note.hosts, note.text)
+		}
+	}
+	fmt.Fprintf(w, "Publish %s. Keep %s and %s secret, and back them up.\nOnce keepers and hosts run, begin epoch 1 with: assay release --network %[1]s\n",
+		layout.Network(), layout.OperatorKey(), layout.AuthorityKey())
+}

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/enrol"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/setup"
+)
+
+type keepersFlags struct {
+	*operating
+	caKey, genesis string
+}
+
+func init() { root.AddCommand(keepersCommand()) }
+
+func keepersCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "keepers",
+		Short: "Add, remove or replace a keeper while epochs run, or renew certificates",
+		Long: `Add, remove or replace a keeper while epochs run, or renew certificates.
+
+An INVITATION is what "assay keeper init" prints on the new machine. Each change shares
+the same group key anew and updates the network file. It is safe to repeat.`,
+	}
+	f := &keepersFlags{operating: operatorFlags(cmd)}
+	cmd.PersistentFlags().StringVar(&f.caKey, "ca-key", "", "the certificate authority's key `file` (default: ca.key beside the network file)")
+	cmd.PersistentFlags().StringVar(&f.genesis, "genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
+	sub := func(use, short string, arguments int, act func(*cobra.Command, operator.Operator, []string) error) {
+		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(arguments), RunE: f.run(act)})
+	}
+	sub("add INVITATION", "Add a keeper, or give a present one its files again", 1, func(cmd *cobra.Command, o operator.Operator, args []string) error {
+		return f.change(cmd, o, nil, &args[0])
+	})
+	sub("remove ID", "Remove a keeper, which need not be running", 1, func(cmd *cobra.Command, o operator.Operator, args []string) error {
+		return f.change(cmd, o, &args[0], nil)
+	})
+	sub("replace ID INVITATION", "Put a new keeper in the place of one, which need not be running", 2, func(cmd *cobra.Command, o operator.Operator, args []string) error {
+		return f.change(cmd, o, &args[0], &args[1])
+	})
+	sub("renew", "Give every keeper a fresh TLS certificate, with no restart", 0, f.renew)
+	return cmd
+}
+
+func (f *keepersFlags) authority(o operator.Operator) (*pki.Authority, error) {
+	return setup.LoadAuthority(cmp.Or(f.caKey, f.network.beside().AuthorityKey()), o.Client.Network())
+}
+
+func (f *keepersFlags) parse(o operator.Operator, leave, join *string) (change operator.Change, err error) {
+	if leave != nil {
+		if change.Leave, err = strconv.ParseUint(*leave, 10, 64); err != nil || change.Leave == 0 {
+			return change, fmt.Errorf("%q is not a keeper's ID, as `assay status` shows them", *leave)
+		}
+	}
+	if join != nil {
+		change.Join = new(enrol.Invitation)
+		if *change.Join, err = enrol.ParseInvitation(*join); err != nil {
+			return change, err
+		}
+		if change.Authority, err = f.authority(o); err != nil {
+			return change, err
+		}
+	}
+	_, change.Genesis, err = f.network.readWithGenesis(f.genesis)
+	return change, err
+}
+
+func (f *keepersFlags) change(cmd *cobra.Command, o operator.Operator, leave, join *string) error {
+	change, err := f.parse(o, leave, join)
+	if err != nil {
+		return err
+	}
+	roster, joined, err := o.ChangeKeepers(cmd.Context(), change)
+	if err != nil {
+		return err
+	}
+	out := cmd.OutOrStdout()
+	fmt.Fprintf(out, "The keepers are now %v.\n", setup.IDs(roster.GetKeepers()))
+	if joined != 0 {
+		fmt.Fprintf(out, "Start keeper %d on its machine.\n", joined)
+	}
+	if change.Leave != 0 {
+		fmt.Fprintf(out, "If keeper %d still runs, stop it once `assay status --wait 10m` succeeds.\n", change.Leave)
+	}
+	return f.network.update(o.Client.Network(), roster)
+}
+
+func (f *keepersFlags) renew(cmd *cobra.Command, o operator.Operator, _ []string) error {
+	authority, err := f.authority(o)
+	if err != nil {
+		return err
+	}
+	renewed, err := o.Renew(cmd.Context(), authority)
+	fmt.Fprintf(cmd.OutOrStdout(), "Renewed the certificates of keepers %v.\n", renewed)
+	return err
+}

@@ -1,0 +1,90 @@
+package keeper_test
+
+import (
+	"crypto/ed25519"
+	"net/http"
+	"os"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/weights"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestNoOtherKeyRunsAnOperatorsCommand(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 2}), t.Context()
+	before := get(c.Client.GetSettings(ctx, new(pb.GetSettingsRequest)))
+	next := &pb.Roster{Generation: 2, Keepers: c.Network.GetKeepers()[:1], Commits: c.Genesis.GetRoster().GetCommits()[:1]}
+	for _, key := range []ed25519.PrivateKey{c.Hosts[0].Key, get(keys.Load(c.Layout.Keys(1).Path(keys.SigningFile)))} {
+		o := operator.Operator{Client: c.Client, Signer: protocol.Signer{Network: c.Operator.Network, Key: key}}
+		rows, proposal := []weights.Amount{{Name: "host-0", Amount: 1}}, ed25519.Sign(key, protocol.ProposalHash(c.Operator.Network, next))
+		for _, err := range []error{
+			failure(o.Transfer(ctx, "credit", rows, false)),
+			failure(o.Transfer(ctx, "debit", rows, true)),
+			failure(o.ChangeParams(ctx, func(p *pb.Params) error { p.Fee++; return nil })),
+			failure(o.Hold(ctx, 0)),
+			o.Release(ctx),
+			failure(o.Renew(ctx, c.Authority)),
+			failure(c.Client.Reshare(ctx, &pb.ReshareRequest{Roster: next, Signature: proposal})),
+			failure(c.Client.Prepare(ctx, &pb.PrepareRequest{Handover: &pb.Handover{Roster: next}, Signature: proposal})),
+			failure(c.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: o.Signer.Order(&pb.Order{Id: "roster", Epoch: 1, Roster: next})})),
+		} {
+			wantReason(t, pb.Reason_REASON_BAD_SIGNATURE, err)
+		}
+	}
+	wantEqual(t, get(c.Client.GetSettings(ctx, new(pb.GetSettingsRequest))), before)
+}
+
+func TestNoHostClaimsOpensOrVotesForAnother(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
+	owner, other := c.Hosts[0], c.Hosts[1]
+	claim := owner.Claim(c.Epoch())
+	other.Signer.Claim(claim.GetClaim()).Host = owner.Public()
+	wantReason(t, pb.Reason_REASON_BAD_SIGNATURE, failure(c.Client.PostClaim(ctx, claim)))
+
+	e := c.Seal(c.Hosts...)
+	opening := owner.Opening(e)
+	other.Signer.Opening(opening.GetOpening()).Host = owner.Public()
+	wantReason(t, pb.Reason_REASON_BAD_SIGNATURE, failure(c.Client.PostOpening(ctx, opening)))
+
+	c.Open(e, c.Hosts...)
+	ballot := owner.Ballot(e)
+	other.Signer.Ballot(ballot.GetBallot()).Validator = owner.Public()
+	wantReason(t, pb.Reason_REASON_BAD_SIGNATURE, failure(c.Client.PostBallot(ctx, ballot)))
+	if voted := c.Epoch().GetCounts().GetSlotsVoted(); voted != 0 {
+		t.Errorf("%d slots have voted", voted)
+	}
+}
+
+func TestOnlyAKeeperOfTheRosterIsHeardOnThePeerPort(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	heard := func(certificate, key []byte, authority *pki.Authority) bool {
+		secure := get(pki.LoadIdentity(authority.CertPEM, certificate, key)).PeerClientConfig(1)
+		secure.RootCAs = get(pki.ClientConfig(c.Authority.CertPEM)).RootCAs
+		web := &http.Client{Transport: &http.Transport{TLSClientConfig: secure, DisableKeepAlives: true}}
+		response, err := web.Get("https://" + c.Network.GetKeepers()[0].GetPeerAddress() + "/contacts/1")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+	issued := func(authority *pki.Authority, id uint64) bool {
+		certificate, key, err := authority.Issue(id, nil)
+		return heard(get(certificate, err), key, authority)
+	}
+	third := func() bool {
+		return heard(get(os.ReadFile(c.Layout.Keys(3).Path(keys.CertificateFile))), get(os.ReadFile(c.Layout.Keys(3).Path(keys.TLSKeyFile))), c.Authority)
+	}
+	if !third() {
+		t.Fatal("a member is not heard")
+	}
+	if issued(get(pki.NewAuthority("test")), 3) || issued(c.Authority, 4) {
+		t.Error("a certificate of another authority, or for an ID outside the roster, is heard")
+	}
+	c.Change(3, 0)
+	c.Until("the keeper that was removed is no longer heard", func() bool { return !third() })
+}

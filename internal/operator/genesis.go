@@ -1,0 +1,114 @@
+package operator
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/weights"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// keyWriters is how many host keys are written at once, to share the waits for the disk.
+const keyWriters = 64
+
+// Start is the state that a new network starts from.
+type Start struct {
+	Params   *pb.Params
+	Accounts []*pb.Account
+	orders   []*pb.PastOrder
+	// MadeKeys counts the hosts that had no key, Funded those that had no
+	// balance, and Short those whose balance does not cover a claim.
+	MadeKeys, Funded, Short int
+}
+
+// FromTable starts from today's hosts. One with no balance is given what it
+// needs to keep its weight: that weight's bond, and the stake for an equal claim.
+func FromTable(rows []weights.Row, params *pb.Params) (*Start, error) {
+	s := &Start{Params: params}
+	for _, row := range rows {
+		if err := protocol.CheckName(row.Name); err != nil {
+			return nil, fmt.Errorf("a host's name: %w", err)
+		}
+		enough := protocol.Bond(params, row.Weight) + protocol.Stake(params, max(row.Weight, params.GetMinScore()))
+		if !row.HasBalance {
+			row.Balance = enough
+			s.Funded++
+		} else if row.Balance < enough {
+			s.Short++
+		}
+		s.Accounts = append(s.Accounts, &pb.Account{Key: row.Key, Name: row.Name, Weight: row.Weight, Balance: row.Balance})
+	}
+	return s, nil
+}
+
+// Succeeding starts from another network's checkpoint: its funds, weights and
+// settings, and the IDs of its orders, so that none is carried out twice.
+func Succeeding(last *pb.Checkpoint) *Start {
+	s := &Start{Params: last.GetParams()}
+	for _, a := range last.GetAccounts() {
+		s.Accounts = append(s.Accounts, &pb.Account{Key: a.GetKey(), Name: a.GetName(), Weight: a.GetWeight(), Balance: a.GetBalance() + a.GetBond()})
+	}
+	for _, o := range last.GetOrders() {
+		s.orders = append(s.orders, &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Epoch: 1})
+	}
+	return s
+}
+
+// Genesis returns the first checkpoint, and makes a host's folder under dir
+// for each account with no key. Epoch 1 is held, since a host that misses it
+// loses its weight.
+func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
+	var writers errgroup.Group
+	writers.SetLimit(keyWriters)
+	for _, a := range s.Accounts {
+		if a.GetKey() == nil {
+			s.MadeKeys++
+			writers.Go(func() (err error) {
+				a.Key, err = hostKey(filepath.Join(dir, folderName(a.GetName()), keys.HostFile))
+				return err
+			})
+		}
+	}
+	if err := writers.Wait(); err != nil {
+		return nil, err
+	}
+	genesis, err := ledger.Genesis(s.Params, roster, s.Accounts, 1)
+	if err != nil {
+		return nil, err
+	}
+	genesis.Orders = s.orders
+	return genesis, nil
+}
+
+// hostKey returns the public half of the key at path, which it makes if need be.
+func hostKey(path string) ([]byte, error) {
+	key, err := keys.Generate(path)
+	if errors.Is(err, fs.ErrExist) {
+		key, err = keys.Load(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return keys.Public(key), nil
+}
+
+var unsafeInName = regexp.MustCompile(`[^a-z0-9_-]+`)
+
+// folderName returns a name that is safe in a path, and unique even where case is ignored.
+func folderName(host string) string {
+	safe := unsafeInName.ReplaceAllString(strings.ToLower(host), "_")
+	if safe == host {
+		return host
+	}
+	return fmt.Sprintf("%s.%.8x", safe, sha256.Sum256([]byte(host)))
+}

@@ -1,0 +1,47 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// maxAnswerBytes bounds what Get reads.
+const maxAnswerBytes = 64 << 10
+
+// Get reads one small message from a keeper's Handler, through a Transport's Client.
+func Get(ctx context.Context, client *http.Client, id uint64, path string, into proto.Message) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, URL(id, path), nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %.200q", response.Status, body)
+	}
+	return proto.Unmarshal(body, into)
+}
+
+// Answer writes a message for Get, or err if that is not nil.
+func Answer(w http.ResponseWriter, message proto.Message, err error) {
+	var body []byte
+	if err == nil {
+		body, err = proto.Marshal(message)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = w.Write(body) // the asker notices a short answer by itself
+}

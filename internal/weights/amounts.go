@@ -1,0 +1,57 @@
+package weights
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// Amount is one row of a file of credits or debits. It has a name, a key or both.
+type Amount struct {
+	Name   string
+	Key    []byte
+	Amount uint64
+}
+
+var amountsLayout = layout{
+	example: "name,amount", columns: []string{"name", "key", "amount"},
+	isHeader: func(cells []string) bool {
+		return slices.Contains(cells, "amount") && (slices.Contains(cells, "name") || slices.Contains(cells, "key"))
+	},
+}
+
+// ReadAmounts returns the rows of a file with the columns amount, and name or
+// key or both. It takes all the spellings that Read does. A host may have several rows.
+func ReadAmounts(r io.Reader) (rows []Amount, err error) {
+	err = scan(r, amountsLayout, func(record record, _ int) error {
+		row, err := ParseAmount(record.name, record.key, record.amount)
+		rows = append(rows, row)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return rows, nil
+}
+
+// ReadAmountsFile is ReadAmounts on a named file. Its errors name the file.
+func ReadAmountsFile(path string) ([]Amount, error) { return readFile(path, ReadAmounts) }
+
+// ParseAmount reads the cells of one row.
+func ParseAmount(name, key, amount string) (row Amount, err error) {
+	row.Name = Name(name)
+	if name == "" && key == "" {
+		return Amount{}, errors.New("the row has no name and no key: delete it if it is a totals row")
+	}
+	if err := checkName(name); err != nil && name != "" {
+		return Amount{}, fmt.Errorf("name %.80q %w", name, err)
+	}
+	if row.Key, err = parseKey(key); err != nil {
+		return Amount{}, fmt.Errorf("key %.80q %w", key, err)
+	}
+	if row.Amount, err = parseWhole(amount); err != nil {
+		return Amount{}, fmt.Errorf("amount %.40q %w", amount, err)
+	}
+	return row, nil
+}
