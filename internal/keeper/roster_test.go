@@ -67,27 +67,25 @@ func TestKeeperIsReplacedMidEpochAndOldSharesAreDestroyed(t *testing.T) {
 
 func TestKeeperThatWasDownFindsALeaderItNeverKnewAndGetsItsShare(t *testing.T) {
 	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{Keepers: 3})
-	c.Change(0, 4)
-	c.Start(4)
-	awaitMembers(c, []uint64{1, 2, 3, 4}, 1, 2, 3, 4)
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
 	c.Stop(1)
-	c.Leader()
-	c.Change(0, 5)
-	c.Start(5)
-	awaitMembers(c, []uint64{1, 2, 3, 4, 5}, 2, 3, 4, 5)
-	for leader := c.Leader().GetKeeper(); leader != 5; leader = c.Leader().GetKeeper() {
-		c.Stop(leader)
-		c.Leader()
-		c.Start(leader)
+	// A leader that leaves hands over to the keeper with the highest ID.
+	leader := c.Leader().GetKeeper()
+	c.Change(leader, 6)
+	c.Start(6)
+	members := slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6}, func(id uint64) bool { return id == leader })
+	awaitMembers(c, members, members[1:]...)
+	c.Stop(leader)
+	if now := c.Leader().GetKeeper(); now != 6 {
+		t.Fatalf("keeper %d leads, so keeper 1 would know the leader", now)
 	}
 	c.Start(1)
-	awaitMembers(c, []uint64{1, 2, 3, 4, 5}, 1)
-	if got := secretsOf(c, 1); !slices.Equal(got, []string{"handover 3", "share 3"}) {
+	awaitMembers(c, members, 1)
+	if got := secretsOf(c, 1); !slices.Equal(got, []string{"handover 2", "share 2"}) {
 		t.Errorf("keeper 1 holds %v", got)
 	}
-	c.Stop(2)
-	c.Stop(3)
+	c.Stop(members[1])
+	c.Stop(members[2])
 	c.Play()
 }
 

@@ -101,11 +101,14 @@ func (i *Identity) PeerClientConfig(to uint64) *tls.Config {
 }
 
 func (i *Identity) config() *tls.Config {
-	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.pair.Load(), nil },
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.pair.Load(), nil },
+	config := &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*i.pair.Load()}}
+	// A server's settings outlive a renewal. A client's are made for each connection.
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		current := config.Clone()
+		current.Certificates = []tls.Certificate{*i.pair.Load()}
+		return current, nil
 	}
+	return config
 }
 
 func (i *Identity) peerConfig(accept func(id uint64) bool) *tls.Config {

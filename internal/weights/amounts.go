@@ -15,7 +15,7 @@ type Amount struct {
 }
 
 var amountsLayout = layout{
-	example: "name,amount", columns: []string{"name", "key", "amount"},
+	kind: "a file of amounts", example: "name,amount", columns: []string{"name", "key", "amount"},
 	isHeader: func(cells []string) bool {
 		return slices.Contains(cells, "amount") && (slices.Contains(cells, "name") || slices.Contains(cells, "key"))
 	},

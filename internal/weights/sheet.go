@@ -22,9 +22,9 @@ var lineEnds = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
 
 // A layout describes the header of one kind of file.
 type layout struct {
-	example  string
-	columns  []string
-	isHeader func(cells []string) bool
+	kind, example string
+	columns       []string
+	isHeader      func(cells []string) bool
 }
 
 // scan passes each record and its line to add. There must be at least one.
@@ -75,7 +75,7 @@ func openSheet(r io.Reader, l layout) (*sheet, error) {
 		}
 	}
 	first, _, _ := strings.Cut(text, "\n")
-	return nil, fmt.Errorf("line 1 is %.60q: the file must be UTF-8 CSV that starts with the header %s", first, l.example)
+	return nil, fmt.Errorf("line 1 is %.60q: %s is UTF-8 CSV that starts with the header %s", first, l.kind, l.example)
 }
 
 func newReader(text string, separator rune) *csv.Reader {

@@ -55,7 +55,7 @@ func Read(r io.Reader) ([]Row, error) {
 }
 
 var weightsLayout = layout{
-	example: "name,weight", columns: []string{"name", "weight", "key", "balance"},
+	kind: "a weights file", example: "name,weight", columns: []string{"name", "weight", "key", "balance"},
 	isHeader: func(cells []string) bool { return slices.Contains(cells, "name") && slices.Contains(cells, "weight") },
 }
 
