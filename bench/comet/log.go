@@ -88,8 +88,8 @@ func (l *Log) Run(ctx context.Context) error {
 func (l *Log) runNode(ctx context.Context) (err error) {
 	l.node, err = openNode(ctx, l.config, &application{log: l})
 	close(l.opened)
-	if errors.Is(err, context.Canceled) {
-		return nil
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // CometBFT reports a stop during its replay as an error, and does not wrap it
 	} else if err != nil {
 		return err
 	}
