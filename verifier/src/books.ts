@@ -1,7 +1,7 @@
 // The state that outlives an epoch: accounts, totals, settings and the chain of facts.
 import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
-import { demand } from "./errors.js";
+import { BadInput, demand } from "./errors.js";
 import { hex, same } from "./frame.js";
 import { chainFact, checkpointHash, networkId } from "./hashes.js";
 import { isPuzzle } from "./puzzle.js";
@@ -51,7 +51,8 @@ export class Books {
   ) {
     const { params, roster, totals, accounts, orders } = clone(pb.CheckpointSchema, start);
     demand(params && isPuzzle(params), "it has no valid puzzle");
-    demand(params.escalationSlots <= MAX_ESCALATION_SLOTS, `its second committee has ${params.escalationSlots} slots`);
+    if (params.escalationSlots > MAX_ESCALATION_SLOTS)
+      throw new BadInput(`a second committee of over ${MAX_ESCALATION_SLOTS} slots is too large to draw`);
     demand(roster && isRoster(roster, network.groupKey), "its roster is no group with the network's key");
     demand(
       accounts.every(
@@ -100,9 +101,7 @@ export class Books {
       .map((a) => ({ ...a, weightedEpoch: a.weight > 0n ? epoch : a.weightedEpoch }))
       .filter((a) => a.balance > 0n || a.bond > 0n || isKnown(a, epoch))
       .sort((a, b) => Buffer.compare(a.key, b.key));
-    const orders = [...this.orders.values()]
-      .filter((order) => order.epoch + ORDER_EPOCHS >= epoch)
-      .sort((a, b) => Buffer.compare(Buffer.from(a.id), Buffer.from(b.id)));
+    const orders = [...this.orders.values()].filter((order) => order.epoch + ORDER_EPOCHS >= epoch);
     return create(pb.CheckpointSchema, {
       version: 1,
       epoch,

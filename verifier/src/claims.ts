@@ -15,6 +15,8 @@ export interface Selection {
   claims: pb.Claim[];
   known: number;
   displaced: number;
+  /** The name of each account at that moment, by key in hex. */
+  names: Map<string, string>;
 }
 
 /** The claims of one attempt, with their stakes locked. */
@@ -61,6 +63,7 @@ export class Pool {
       claims: ranked.map((c) => c.claim),
       known: ranked.filter((c) => c.known).length,
       displaced: displaced.length,
+      names: new Map([...this.books.accounts].map(([key, account]) => [key, account.name])),
     };
   }
 

@@ -1,6 +1,8 @@
 // A sealed epoch: its deadlines, and the review that turns votes and rulings into facts.
-import { Basis, Outcome, type Claim, type Fact, type Opening, type Seal } from "../gen/assay/v1/record_pb.js";
+import { isDeepStrictEqual } from "node:util";
+import { Basis, Outcome, type Fact, type Opening, type Seal } from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
+import type { Selection } from "./claims.js";
 import { Draw, FIRST_SLOTS, type Table } from "./draw.js";
 import { demand } from "./errors.js";
 import { hex, least, same } from "./frame.js";
@@ -25,7 +27,7 @@ export class Court {
   private abandonAt = 0n;
   private lost = 0n;
   private skipping = false;
-  private readonly passed = { midpoint: false, deadline: false, secondDeadline: false, abandonment: false };
+  private passed = { midpoint: false, deadline: false, secondDeadline: false, abandonment: false };
   private readonly firstDraw: Draw;
   private readonly secondDraw: Draw;
 
@@ -33,8 +35,9 @@ export class Court {
     readonly books: Books,
     readonly table: Table,
     readonly seal: Seal,
-    claims: readonly Claim[],
+    readonly selection: Selection,
   ) {
+    const { claims } = selection;
     this.trials = claims.map((claim, index) => new Trial(index, claim));
     this.claimants = new Map(this.trials.map((trial) => [hex(trial.claim.host), trial]));
     this.validators = new Map(table.rows.map(({ key }, row) => [hex(key), new Validator(row)]));
@@ -67,18 +70,17 @@ export class Court {
   /** Does all that has come due. */
   advance(): void {
     const { now, params } = this.books;
-    if (!this.passed.midpoint && now > this.midpoint) {
-      this.decideSkipping();
-      this.pass("midpoint");
-    }
-    if (!this.passed.deadline && now > this.deadline) {
-      this.secondDeadline = this.abandonAt = now + params.escalationMs / 2n;
-      this.decideSkipping();
-      this.pass("deadline");
-    }
-    if (!this.passed.deadline) return;
-    if (!this.passed.secondDeadline && now > this.secondDeadline) this.pass("secondDeadline");
-    if (!this.passed.abandonment && now >= this.abandonAt) this.pass("abandonment");
+    const was = this.passed;
+    const deadline = now > this.deadline;
+    if (deadline && !was.deadline) this.secondDeadline = this.abandonAt = now + params.escalationMs / 2n;
+    this.passed = {
+      midpoint: now > this.midpoint,
+      deadline,
+      secondDeadline: deadline && now > this.secondDeadline,
+      abandonment: was.abandonment || (deadline && now >= this.abandonAt),
+    };
+    if (this.passed.midpoint !== was.midpoint || deadline !== was.deadline) this.decideSkipping();
+    if (!isDeepStrictEqual(this.passed, was)) this.reviewAll();
   }
 
   /** Takes an opening of this epoch whose signature and proof are valid. */
@@ -117,11 +119,6 @@ export class Court {
     if (trial.undecided) trial.resolution ??= this.record(trial, this.resolutionOf(trial), trial.second);
     if (trial.closed || trial.escalatedAt !== undefined) return;
     if ((trial.undecided || this.passed.midpoint) && trial.cleared) this.escalate(trial);
-  }
-
-  private pass(moment: keyof Court["passed"]): void {
-    this.passed[moment] = true;
-    this.reviewAll();
   }
 
   private decideSkipping(): void {

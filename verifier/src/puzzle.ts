@@ -57,6 +57,13 @@ export function openedOutput(outputs: Uint8Array, sample: number): Uint8Array {
   return outputs.subarray(sample * OUTPUT_BYTES, (sample + 1) * OUTPUT_BYTES);
 }
 
+/** Where the tree splits a range of over two units. */
+export function middle(lo: number, hi: number): number {
+  let half = 2;
+  while (2 * half < hi - lo) half *= 2;
+  return lo + half;
+}
+
 /** Whether the outputs and the proof lead to the root. It does not re-run any work. */
 export function provesRoot({ sealId, host, score, root, outputs, proof }: Opened): boolean {
   if (score < 1n || score > MAX_SCORE || outputs.length !== SAMPLES * OUTPUT_BYTES) return false;
@@ -75,9 +82,7 @@ export function provesRoot({ sealId, host, score, root, outputs, proof }: Opened
     if (picked.length === 0) return take(NODE_BYTES);
     if (hi - lo === 1) return sha256(LEAF, output(lo)).subarray(0, NODE_BYTES);
     if (hi - lo === 2) return sha256(LEAF, output(lo), output(lo + 1)).subarray(0, NODE_BYTES);
-    let half = 2;
-    while (2 * half < hi - lo) half *= 2;
-    const mid = lo + half;
+    const mid = middle(lo, hi);
     const [left, right] = [picked.filter((unit) => unit < mid), picked.filter((unit) => unit >= mid)];
     return sha256(BRANCH, node(lo, mid, left), node(mid, hi, right)).subarray(0, NODE_BYTES);
   };

@@ -28,7 +28,7 @@ type Stage =
   | { phase: "waiting" | "challenge" }
   | { phase: "work"; lost: bigint; notBefore: bigint }
   | { phase: "sealed"; seal: pb.Seal; selection: Selection }
-  | { phase: "court"; court: Court; displaced: number };
+  | { phase: "court"; court: Court };
 
 export class Replay {
   /** Set by the entry that settles the epoch. */
@@ -63,7 +63,7 @@ export class Replay {
     if (stamp - since > this.outageMs) this.chargeOutage(since);
     this.advance();
     batch?.commands.forEach(({ kind }, i) => within(`command ${i} (${kind.case})`, () => this.run(kind)));
-    if (this.stage.phase === "court" && this.stage.court.canSettle) this.finish(this.stage.court, this.stage.displaced);
+    if (this.stage.phase === "court" && this.stage.court.canSettle) this.finish(this.stage.court);
   }
 
   private chargeOutage(since: bigint): void {
@@ -182,8 +182,8 @@ export class Replay {
       if (!seed) return;
       seal.seed = seed;
       seal.id = hashes.sealId(books.networkId, seal);
-      const court = new Court(books, this.table, seal, selection.claims);
-      this.stage = { phase: "court", court, displaced: selection.displaced };
+      const court = new Court(books, this.table, seal, selection);
+      this.stage = { phase: "court", court };
     }
   }
 
@@ -204,7 +204,7 @@ export class Replay {
     return signature;
   }
 
-  private finish(court: Court, displaced: number): void {
+  private finish(court: Court): void {
     const { books } = this;
     const hosts = settle(court);
     const epoch: pb.Epoch = {
@@ -217,7 +217,7 @@ export class Replay {
       deadline: court.deadline,
       secondDeadline: court.secondDeadline,
       settledAt: books.now,
-      counts: countsOf(court, displaced),
+      counts: countsOf(court),
       dutiesExcused: court.dutiesExcused,
       holdEpoch: books.holdEpoch,
     };

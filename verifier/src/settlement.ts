@@ -4,7 +4,7 @@ import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
 import { bondOf } from "./claims.js";
 import type { Court } from "./court.js";
-import { EMPTY, MAX_INT64, at, greatest, least } from "./frame.js";
+import { EMPTY, MAX_INT64, at, greatest, hex, least } from "./frame.js";
 import { chainPayout } from "./hashes.js";
 import { VALID, type Trial, type Validator } from "./trial.js";
 
@@ -110,12 +110,12 @@ function rewardOf({ params, totals }: Books, score: bigint, { slotsOwed, slotsDo
   return least(earned, greatest(0n, MAX_INT64 - totals.credited - totals.rewarded));
 }
 
-function hostRecord({ books, table }: Court, { account, trial, validator, payout }: Party): pb.HostRecord {
+function hostRecord({ books, table, selection }: Court, { account, trial, validator, payout }: Party): pb.HostRecord {
   const row = validator && at(table.rows, validator.row);
   return create(pb.HostRecordSchema, {
     epoch: books.epoch,
     key: account.key,
-    name: account.name,
+    name: selection.names.get(hex(account.key)),
     seat: row && { offset: row.offset, weight: row.weight },
     claim: trial && claimRecord(books.params, trial),
     payout,

@@ -5,7 +5,7 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 const bls = bls12_381.shortSignatures;
 const { G1, G2 } = bls12_381;
 const { Fr } = bls12_381.fields;
-const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+export const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 
 /** Whether an Ed25519 signature is valid. */
 export function signedBy(key: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {

@@ -5,7 +5,7 @@ import type { Court } from "./court.js";
 import { samplesOf } from "./rulings.js";
 import type { Trial } from "./trial.js";
 
-export function countsOf({ books, trials, table, seal }: Court, displaced: number): Counts {
+export function countsOf({ books, trials, table, selection }: Court): Counts {
   const sum = (value: (trial: Trial) => number | boolean) => trials.reduce((n, trial) => n + Number(value(trial)), 0);
   const facts = (outcome: Outcome) => books.facts.filter((fact) => fact.outcome === outcome).length;
   return create(CountsSchema, {
@@ -22,8 +22,8 @@ export function countsOf({ books, trials, table, seal }: Court, displaced: numbe
     slotsVoted: BigInt(sum(({ first }) => (first ? first.valid + first.invalid : 0))),
     validators: table.rows.length,
     keeperSamples: BigInt(sum(({ rulings }) => rulings.reduce((n, ruling) => n + samplesRun(ruling), 0))),
-    displaced,
-    knownVerdicts: seal.knownClaims,
+    displaced: selection.displaced,
+    knownVerdicts: selection.known,
   });
 }
 

@@ -1,0 +1,90 @@
+// Made-up keepers and hosts, whose secret keys the tests hold.
+import { createPrivateKey, sign } from "node:crypto";
+import { create } from "@bufbuild/protobuf";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { RosterSchema, type Roster } from "../gen/assay/v1/record_pb.js";
+import { EMPTY, H, at, hex, sha256 } from "../src/frame.js";
+import { middle } from "../src/puzzle.js";
+import { SUITE, threshold } from "../src/signatures.js";
+
+const bls = bls12_381.shortSignatures;
+const { Fr } = bls12_381.fields;
+
+/** Seeded random choices. */
+export class Dice {
+  private throws = 0;
+
+  constructor(private readonly seed: number) {}
+
+  bytes(): Buffer {
+    return H("dice", this.seed, this.throws++);
+  }
+
+  below(n: number): number {
+    return this.bytes().readUInt32BE() % n;
+  }
+
+  oneIn(n: number): boolean {
+    return this.below(n) === 0;
+  }
+
+  pick<T>(items: readonly T[]): T {
+    return at(items, this.below(items.length));
+  }
+}
+
+export interface Signer {
+  key: Uint8Array;
+  sign(hash: Uint8Array): Uint8Array;
+}
+
+export function newSigner(dice: Dice): Signer {
+  const secret = dice.bytes();
+  const key = Buffer.from(ed25519.getPublicKey(secret));
+  const jwk = { kty: "OKP", crv: "Ed25519", d: secret.toString("base64url"), x: key.toString("base64url") };
+  const privateKey = createPrivateKey({ key: jwk, format: "jwk" });
+  return { key, sign: (hash) => sign(null, hash, privateKey) };
+}
+
+/** Keepers with shares of one secret. */
+export class Group {
+  readonly roster: Roster;
+  private readonly coefficients: bigint[];
+
+  constructor(dice: Dice, secret: bigint, generation: bigint, size: number) {
+    const rest = Array.from({ length: threshold(size) - 1 }, () => Fr.create(BigInt(`0x${hex(dice.bytes())}`)));
+    this.coefficients = [secret, ...rest];
+    const keepers = Array.from({ length: size }, (_, i) => {
+      const id = generation + BigInt(i);
+      return { id, address: `k${id}.example:1`, peerAddress: `k${id}.example:2`, key: newSigner(dice).key };
+    });
+    const commits = this.coefficients.map((c) => bls.getPublicKey(Fr.toBytes(c)).toBytes());
+    this.roster = create(RosterSchema, { generation, keepers, commits });
+  }
+
+  partial(keeper: bigint, message: Uint8Array): Uint8Array {
+    const share = this.coefficients.reduceRight((sum, c) => Fr.add(Fr.mul(sum, keeper), c));
+    return bls.sign(bls.hash(message, SUITE), Fr.toBytes(share)).toBytes();
+  }
+}
+
+/** The outputs of a claim, right or wrong, with their tree. */
+export class Work {
+  constructor(readonly outputs: Uint8Array[]) {}
+
+  get root(): Uint8Array {
+    return H("root", this.outputs.length, this.node(0, this.outputs.length));
+  }
+
+  prove(picks: number[], lo = 0, hi = this.outputs.length): Uint8Array {
+    if (!picks.some((unit) => lo <= unit && unit < hi)) return this.node(lo, hi);
+    if (hi - lo <= 2) return this.outputs.slice(lo, hi).find((_, i) => !picks.includes(lo + i)) ?? EMPTY;
+    return Buffer.concat([this.prove(picks, lo, middle(lo, hi)), this.prove(picks, middle(lo, hi), hi)]);
+  }
+
+  private node(lo: number, hi: number): Uint8Array {
+    if (hi - lo <= 2) return sha256(Uint8Array.of(0), ...this.outputs.slice(lo, hi)).subarray(0, 24);
+    return sha256(Uint8Array.of(1), this.node(lo, middle(lo, hi)), this.node(middle(lo, hi), hi)).subarray(0, 24);
+  }
+}
