@@ -1,15 +1,14 @@
 // The state that outlives an epoch: accounts, totals, settings and the chain of facts.
 import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
-import { BadInput, demand } from "./errors.js";
+import { demand } from "./errors.js";
 import { hex, same } from "./frame.js";
 import { chainFact, checkpointHash, networkId } from "./hashes.js";
-import { isPuzzle } from "./puzzle.js";
+import { checkParams } from "./limits.js";
 import { isBlsKey, threshold } from "./signatures.js";
 
 const KNOWN_EPOCHS = 4n;
 const MAX_KEEPERS = 64;
-const MAX_ESCALATION_SLOTS = 65_536;
 
 /** For how many epochs an order may be carried out after it is signed, and its ID is then kept. */
 export const ORDER_EPOCHS = 1440n;
@@ -50,9 +49,8 @@ export class Books {
     readonly start: pb.Checkpoint,
   ) {
     const { params, roster, totals, accounts, orders } = clone(pb.CheckpointSchema, start);
-    demand(params && isPuzzle(params), "it has no valid puzzle");
-    if (params.escalationSlots > MAX_ESCALATION_SLOTS)
-      throw new BadInput(`a second committee of over ${MAX_ESCALATION_SLOTS} slots is too large to draw`);
+    demand(params, "it has no params");
+    checkParams(params);
     demand(roster && isRoster(roster, network.groupKey), "its roster is no group with the network's key");
     demand(
       accounts.every(

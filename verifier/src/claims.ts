@@ -30,7 +30,7 @@ export class Pool {
     const { params, accounts } = this.books;
     const key = hex(claim.host);
     const [account, last] = [accounts.get(key), this.posted.get(key)];
-    if (!account || claim.score < params.minScore || claim.score < 1n || claim.score > MAX_SCORE) return;
+    if (!account || claim.score < params.minScore || claim.score > MAX_SCORE) return;
     if (last && (last.posts >= MAX_POSTS || claim.score <= last.claim.score)) return;
     const stake = params.fee + bondOf(params, claim.score);
     if (account.balance + account.staked < stake) return;

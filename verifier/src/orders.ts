@@ -5,8 +5,6 @@ import { ORDER_EPOCHS, isRoster, type Books } from "./books.js";
 import { MAX_INT64, hex } from "./frame.js";
 import { orderContent } from "./hashes.js";
 
-const MAX_NAME_BYTES = 128;
-
 /** Carries out a signed order whole, or changes nothing. Returns whether it was carried out. */
 export function carryOut(books: Books, order: pb.Order): boolean {
   const timely = order.epoch <= books.epoch && order.epoch + ORDER_EPOCHS >= books.epoch;
@@ -40,15 +38,11 @@ function tryTransfers(books: Books, transfers: readonly pb.Transfer[]): Map<stri
     account.balance += credit - debit;
     if (account.balance < 0n) return undefined;
     if (name !== "" && name !== account.name) {
-      if (account.name !== "" || names.has(name) || !isName(name)) return undefined;
+      if (account.name !== "" || names.has(name)) return undefined;
       account.name = name;
       names.add(name);
     }
     changed.set(key, account);
   }
   return changed;
-}
-
-function isName(name: string): boolean {
-  return Buffer.byteLength(name) <= MAX_NAME_BYTES && !/\p{Cc}|^[0-9a-fA-F]{64}$/u.test(name);
 }

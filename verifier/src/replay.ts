@@ -9,6 +9,7 @@ import { Table } from "./draw.js";
 import { BadInput, Discrepancy, demand, within } from "./errors.js";
 import { greatest, hex, least, same } from "./frame.js";
 import * as hashes from "./hashes.js";
+import { checkOrder } from "./limits.js";
 import { carryOut } from "./orders.js";
 import { provesRoot } from "./puzzle.js";
 import { applyRuling, changeKeepers } from "./rulings.js";
@@ -161,6 +162,7 @@ export class Replay {
   private order(order: pb.Order): void {
     const { books, stage } = this;
     demandSignature(books.network.operatorKey, hashes.orderHash(books.networkId, order), order.signature);
+    checkOrder(order);
     if (!carryOut(books, order) || !order.roster) return;
     this.partials.clear();
     if (stage.phase === "court") changeKeepers(stage.court);

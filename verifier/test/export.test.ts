@@ -83,6 +83,15 @@ const planted: [string, RegExp, (items: Item[]) => unknown][] = [
     (x) => first(first(only(x, "after")).accounts).weight++,
   ],
   ["an altered first weight", /genesis/, (x) => first(first(only(x, "before")).accounts).weight++],
+  [
+    "params out of range",
+    /first checkpoint: its max_claims/,
+    (x) => {
+      const start = first(only(x, "before"));
+      start.epoch = 5n;
+      (start.params ?? assert.fail()).maxClaims = 0;
+    },
+  ],
   ["a wrong seed", /^the summary: in seal.seed/, (x) => flip(first(only(x, "epoch")).seal?.seed ?? assert.fail())],
   ["a forged vote", /\(ballot\): it is not signed/, (x) => (first(logged(x, "ballot")).choices[0] = 129n)],
   ["a forged claim", /\(claim\): it is not signed/, (x) => first(logged(x, "claim")).score++],
