@@ -50,7 +50,7 @@ export function paramsHash(p: pb.Params): Bytes {
 }
 
 export function rosterHash(r: pb.Roster): Bytes {
-  const keepers = list(r.keepers, (k) => [k.id, k.address, k.peerAddress, k.key]);
+  const keepers = list(r.keepers, (k) => [k.id, k.address, k.peerAddress, Buffer.concat([k.key, k.identity])]);
   return H("roster", r.generation, keepers, r.commits.length, r.commits);
 }
 

@@ -57,7 +57,13 @@ export class Group {
     this.coefficients = [secret, ...rest];
     const keepers = Array.from({ length: size }, (_, i) => {
       const id = generation + BigInt(i);
-      return { id, address: `k${id}.example:1`, peerAddress: `k${id}.example:2`, key: newSigner(dice).key };
+      return {
+        id,
+        address: `k${id}.example:1`,
+        peerAddress: `k${id}.example:2`,
+        key: newSigner(dice).key,
+        identity: Buffer.concat([dice.bytes(), dice.bytes()]),
+      };
     });
     const commits = this.coefficients.map((c) => bls.getPublicKey(Fr.toBytes(c)).toBytes());
     this.roster = create(RosterSchema, { generation, keepers, commits });
