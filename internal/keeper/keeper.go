@@ -106,7 +106,7 @@ func Open(config Config) (*Keeper, error) {
 		config: config, identity: identity, log: cmp.Or(config.Logger, slog.Default()).With("keeper", identity.ID()),
 		signer:  protocol.Signer{Network: protocol.NetworkID(config.Network), Key: identity.Signing},
 		started: time.Now(), startID: []byte(rand.Text()),
-		events: newEvents(), limits: newLimits(), halts: make(chan error, 1),
+		events: newEvents(), halts: make(chan error, 1),
 	}
 	k.presence.start()
 	data, err := setup.OpenData(config.Data, config.Network, k.ID())
@@ -155,6 +155,7 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	if err != nil {
 		return err
 	}
+	k.limits = newLimits(k.core.Read)
 	k.refresh(0)
 	k.replica, err = k.config.newReplica(replica.Config{
 		ID: k.ID(), Members: setup.IDs(k.config.Network.GetKeepers()), Log: data.Log, Machine: machine{k},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/admit"
+	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -88,8 +89,8 @@ type limits struct {
 	verifiers, readers *admit.Gate
 	bulk, ballots      *admit.Gate
 	underWay           admit.Quota[poster]
-	// ledgerReaders has a place for each client that holds or awaits the ledger's lock.
-	ledgerReaders chan struct{}
+	// ledger carries clients' reads to the ledger's lock.
+	ledger *admit.Relay[*ledger.Ledger]
 }
 
 // poster is a key, with its ballots counted apart from its other posts.
@@ -98,11 +99,11 @@ type poster struct {
 	ballot bool
 }
 
-func newLimits() *limits {
+func newLimits(readLedger func(func(*ledger.Ledger))) *limits {
 	cores := int64(runtime.GOMAXPROCS(0))
 	l := &limits{
 		byPath: map[string]*lane{}, connections: admit.NewBudget(min(maxConnections, max(openFileLimit()-spareFiles, spareFiles))),
-		verifiers: admit.NewGate(cores), readers: admit.NewGate(cores), ledgerReaders: make(chan struct{}, min(cores, maxLedgerReaders)),
+		verifiers: admit.NewGate(cores), readers: admit.NewGate(cores), ledger: admit.NewRelay(int(min(cores, maxLedgerReaders)), readLedger),
 		bulk: admit.NewGate(bulkWindow), ballots: admit.NewGate(ballotWindow),
 	}
 	const soon, later = 250 * time.Millisecond, time.Second

@@ -30,25 +30,24 @@ func (s nodeService) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 		return nil, s.unavailable()
 	}
 	timeout := time.After(waitOf(r.GetWaitMs()))
-	for waiting := r.GetAfterRevision() > 0; ; {
+	for waiting := r.GetAfterRevision() > 0; waiting; {
 		revised := s.events.revised.wait()
-		var answer *pb.WatchResponse
-		s.readLedger(func(l *ledger.Ledger) {
-			if !waiting || l.Open().Revision() > r.GetAfterRevision() {
-				answer = &pb.WatchResponse{Epoch: l.Open().Summary(), Now: s.replica.Now(), Standing: l.Standing(r.GetHost())}
-				if l.Roster().GetGeneration() != r.GetKnownGeneration() {
-					answer.Roster = l.Roster()
-				}
-			}
-		})
-		if answer != nil {
-			return answer, nil
+		if s.announced.Load().epoch.GetRevision() > r.GetAfterRevision() {
+			break
 		}
 		var err error
 		if waiting, err = s.await(ctx, revised, timeout); err != nil {
 			return nil, err
 		}
 	}
+	var answer *pb.WatchResponse
+	s.readLedger(func(l *ledger.Ledger) {
+		answer = &pb.WatchResponse{Epoch: l.Open().Summary(), Now: s.replica.Now(), Standing: l.Standing(r.GetHost())}
+		if l.Roster().GetGeneration() != r.GetKnownGeneration() {
+			answer.Roster = l.Roster()
+		}
+	})
+	return answer, nil
 }
 
 // inOpenEpoch reads the epoch that a host names, which must be the open one.

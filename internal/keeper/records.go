@@ -51,13 +51,8 @@ func (k *Keeper) reading(ctx context.Context, read func() error) error {
 	return k.vet(read())
 }
 
-// readLedger reads the ledger for a client. Each entry waits until all who
-// queued on the lock during the last one have had a core, so few may queue there.
-func (k *Keeper) readLedger(read func(*ledger.Ledger)) {
-	k.limits.ledgerReaders <- struct{}{}
-	defer func() { <-k.limits.ledgerReaders }()
-	k.core.Read(read)
-}
+// readLedger reads the ledger for a client.
+func (k *Keeper) readLedger(read func(*ledger.Ledger)) { k.limits.ledger.Read(read) }
 
 func checkHost(host string) error {
 	if _, isKey := protocol.ParseKey(host); isKey {
