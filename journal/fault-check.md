@@ -12,7 +12,7 @@ other end: list what the design and the docs promise, ask what would fail if eac
 | A published deadline never moves | no: lateness was judged by the final deadline, so one that moved would have passed | in P2 |
 | P4 | yes, for the stream and for sampled reads of every keeper | unchanged |
 | P5: acknowledged votes stay | yes, but SIGKILL keeps the page cache, so no run tests fsync | see the runs |
-| P5: on a *majority* of disks | no: one surviving copy passes | the run in which two disks, the leader's among them, never return |
+| P5: on a *majority* of disks | no: one surviving copy passes | the run in which two disks, the leader's among them, are lost |
 | A retry gets the same receipt | no: a ballot that was lost and counted anew left a whole record | in P5 |
 | P7 | yes | unchanged |
 | P8: outcomes | yes | unchanged |
@@ -56,7 +56,7 @@ One host in ten printed its signed receipts for the audit.
 
 ### On separate machines
 
-Not run: no machines could be had. Real power loss, one-way partitions between real processes and a replaced machine are not shown.
+Not run: no machines could be had. So these are not shown with real processes: real power loss, a capped disk, one-way partitions, a split with no majority, and a replaced machine.
 
 ### On one machine
 
@@ -70,7 +70,7 @@ A *cut* is SIGKILL of a build that drops the log's unsynced tail at start. It mo
 | all five are cut for 2 s, twice | 8,103 and 6,163 | 7.3 and 7.0 s |
 | the leader's disk fills (a real, small file system); it exits 1, again when started on the full disk, and rejoins once there is room | 0: it came just ahead of the votes | not measured |
 | a follower returns empty | 0: the same | not measured |
-| all five are cut, the leader returns empty and another not at all | 10,056 | 16.9 s, until the third vouch |
+| all five are cut, the leader returns empty, and another only after the vouching, empty too | 10,056 | 16.9 s, until the third vouch |
 
 In the last, `assay status` exited 3 and named keepers 3, 4 and 5, and a vouch for the empty disk was refused.
 The cuts dropped up to 615,728 unsynced bytes. Over four epochs P1 to P9 held, all 2.1 million acknowledged votes were on
@@ -79,6 +79,12 @@ the record, all 16,000 honest claims passed, and no honest host lost bond, weigh
 A second run of three epochs, under `assay run`, cut off the leader, split three keepers from two, paused the leader and then a majority, rolled the leader back, and
 killed all five while the leader's clock was an hour fast and a follower's an hour slow. The result was the same, with an audit that had no receipts.
 None of 266,938 stamps lay over 7 ms outside the time for which its host waited.
+
+The two faults that had missed the votes were played again at commit 21c8acd, one in each of two epochs. The full disk met 8,900 votes a second and
+paused receipts for 0.49 s; the empty follower met 24,756 and paused them for 0.13 s. P1 to P9 held, and the audit bore out 17,512 receipts.
+But in the full disk's epoch **998 honest hosts were short of reward**, with about 1% of all votes missing. The record never stopped for long enough to excuse duties.
+The scenario's slow hosts need 31 s of a 40 s window. The machine was starved, openings took 4.8 s instead of 0.9, and hosts had warned that
+they could not finish before the disk was filled. So load is the likely cause, but this run cannot say how much the fault added.
 
 **Control.** With the log's fsync skipped for the 2 s before all five were cut, `assay check` exited 1 with 42,310 violations of P5,
 and broke P3 and P7 too. The audit named a signed receipt whose ballot the log does not hold. Every honest claim still passed,
