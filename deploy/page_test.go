@@ -21,13 +21,6 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-func get[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // freePair returns a free address whose next port is free too.
 func freePair(t *testing.T) string {
 	for {

@@ -37,7 +37,7 @@ func newMetrics(k *Keeper) *metrics {
 	for _, lane := range k.limits.lanes {
 		gauge("budget_used_ratio", fullness, prometheus.Labels{"lane": lane.name}, lane.Used)
 	}
-	return &metrics{
+	m := &metrics{
 		registry: registry,
 		requests: with.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Calls by method and result."}, []string{"method", "result"}),
 		durations: with.NewHistogramVec(prometheus.HistogramOpts{
@@ -46,6 +46,11 @@ func newMetrics(k *Keeper) *metrics {
 		turnedAway: with.NewCounterVec(prometheus.CounterOpts{Name: "turned_away_total", Help: "Requests refused unread, as too large or too many."}, []string{"lane"}),
 		reruns:     with.NewCounter(prometheus.CounterOpts{Name: "reruns_total", Help: "Rulings that this keeper worked out."}),
 	}
+	// A counter that first appears above zero has no rate.
+	for _, lane := range k.limits.lanes {
+		m.turnedAway.WithLabelValues(lane.name)
+	}
+	return m
 }
 
 type addGauge func(name, help string, labels prometheus.Labels, value func() float64)

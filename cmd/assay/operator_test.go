@@ -1,0 +1,95 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func balanceOf(t *testing.T, c *keepertest.Cluster, host string) uint64 {
+	t.Helper()
+	answer, err := c.Client.GetAccount(t.Context(), &pb.GetAccountRequest{Host: host})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return answer.GetAccount().GetBalance()
+}
+
+func TestCreditsAndDebitsAreWholeAndSafeToRepeat(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	before := balanceOf(t, c, "host-0")
+	file := fileHolding(t, fmt.Sprintf("\ufeffName;Key;Amount\r\nhost-0;;1 000\r\nnew;%x;50\r\n;;\r\n", c.NewHost("new").Public()))
+	expectOn(t, c, creditCommand(), 0, "2 credited now", "--id", "a", "--csv", file)
+	expectOn(t, c, creditCommand(), 0, "0 credited now, 2 already", "--id", "a", "--csv", file)
+	expectOn(t, c, creditCommand(), exitBadInput, "a different order", "--id", "a", "host-0", "5")
+	expectOn(t, c, creditCommand(), exitBadInput, "no account", "--id", "b", "nobody", "5")
+	expectOn(t, c, creditCommand(), exitBadInput, "line 3", "--id", "b", "--csv", fileHolding(t, "name,amount\nhost-0,1\nnew,-1"))
+	expectOn(t, c, debitCommand(), exitBadInput, "cannot be debited", "--id", "b", "--csv", fileHolding(t, "name,amount\nhost-0,1\nnew,51"))
+	expectOn(t, c, debitCommand(), exitBadInput, "not the operator key", "--id", "b", "new", "1", "--operator-key", c.Layout.Keys(1).Path(keys.SigningFile))
+	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "b", "new", "20")
+	expectOn(t, c, accountCommand(), 0, "balance  30 free", "new")
+
+	long := fileHolding(t, "key,amount\n"+strings.Repeat(fmt.Sprintf("%x,1\n", c.Hosts[0].Public()), protocol.MaxTransfers+1))
+	expectOn(t, c, creditCommand(), 0, "10001 credited now", "--id", "c", "--csv", long)
+	expectOn(t, c, creditCommand(), 0, "10001 already", "--id", "c", "--csv", long)
+	if got := balanceOf(t, c, "host-0") - before; got != 11_001 {
+		t.Errorf("host-0 gained %d", got)
+	}
+}
+
+func TestChangesOfParamsAddUpAndWaitForTheNextEpoch(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	expectOn(t, c, paramsCommand(), 0, "FROM EPOCH 2", "--fee", "7")
+	expectOn(t, c, paramsCommand(), 0, "45s", "--validation", "45s")
+	expectOn(t, c, paramsCommand(), exitBadInput, "work_ms", "--work", "0s")
+	expectOn(t, c, paramsCommand(), exitBadInput, "--cost", "--puzzle", "argon2id")
+	expectOn(t, c, paramsCommand(), 0, "45s", "--operator-key", "none is needed")
+	expectOn(t, c, holdCommand(), exitBadInput, "has begun", "--epoch", "1")
+	expectOn(t, c, holdCommand(), 0, "Epoch 2 will not begin")
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts...)
+	expectOn(t, c, statusCommand(), 0, "to the deadline\n4 claims, 4 opened, turnout 0.0% (0 of 512", "--wait", "1m")
+	c.Vote(e, c.Hosts...)
+	next := c.RunTo(2, pb.Phase_PHASE_WAITING).GetParams()
+	if e.GetParams().GetFee() == 7 || next.GetFee() != 7 || next.GetValidationMs() != 45_000 {
+		t.Errorf("epoch 1 has %v, and epoch 2 %v", e.GetParams(), next)
+	}
+	expectOn(t, c, statusCommand(), 0, "held by the operator")
+	expectOn(t, c, releaseCommand(), 0, "No epoch is held")
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+}
+
+func TestInitImportsHostsAndRefusesBadInputBeforeItFoundsAnything(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	hosts := fileHolding(t, fmt.Sprintf("name,weight,key,balance\nown,10,%064x,5\nRack/../1,20,,\nrack_1,30,,\n", 1))
+	expect := func(want string, args ...string) {
+		t.Helper()
+		out, err := outputOf(initCommand(), append([]string{"--dir", dir, "--hosts", hosts}, args...)...)
+		if all := fmt.Sprint(out, err); !strings.Contains(all, want) {
+			t.Errorf("init %v gives %q, want %q", args, all, want)
+		}
+	}
+	expect("add --deal", "127.0.0.1:7400")
+	expect("others can reach", "--deal", "0.0.0.0:7400")
+	expect("would both use", "--deal", "127.0.0.1:7400", "127.0.0.1:7401")
+	expect("bond_fixed", "--deal", "127.0.0.1:7400", "--bond-fixed", "0")
+	expect("2 of the hosts had no balance, and got two bonds and a fee each.\n1 of the hosts have less", "--deal", "127.0.0.1:7400")
+	expect("already holds a network", "--deal", "127.0.0.1:7400")
+	if made, _ := filepath.Glob(filepath.Join(dir, "hosts", "*", keys.HostFile)); len(made) != 2 {
+		t.Errorf("init made the keys %v", made)
+	}
+	config, err := os.ReadFile(filepath.Join(dir, "keeper-1", "keeper.toml"))
+	if err != nil || string(config) != "data = 'data'\nkeys = 'keys'\nnetwork = '../network.json'\n" {
+		t.Errorf("the keeper's config is %q (%v)", config, err)
+	}
+}
