@@ -134,6 +134,9 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 	if !strings.Contains(read("curl.txt"), want) || read("curl.txt") != read("grpcurl.txt") {
 		t.Errorf("curl read %s and grpcurl %s, want %s among them", read("curl.txt"), read("grpcurl.txt"), want)
 	}
+	if !strings.Contains(read("again.txt"), "0 credited now") {
+		t.Errorf("the new network has forgotten an order: %s", read("again.txt"))
+	}
 	funds := regexp.MustCompile(`"(key|balance|bond|weight)": .*`)
 	before, after := funds.FindAllString(read("alpha-before.json"), -1), funds.FindAllString(read("alpha-after.json"), -1)
 	if len(before) != 4 || fmt.Sprint(before) != fmt.Sprint(after) || !strings.Contains(strings.ToLower(read("verdict.json")), "passed") {

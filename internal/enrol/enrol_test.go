@@ -2,13 +2,18 @@ package enrol_test
 
 import (
 	"crypto/rand"
+	"errors"
+	"net"
 	"net/http"
+	"os"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/enrol"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -38,6 +43,26 @@ func TestOnlyTheHolderOfTheInvitationSetsUpAKeeper(t *testing.T) {
 		t.Fatal(err)
 	}
 	await()
+}
+
+func TestKeeperWithNoValidCertificateGetsOneAndKeepsItsSeat(t *testing.T) {
+	c := keepertest.New(t, keepertest.Options{Keepers: 2})
+	c.Change(0, 3)
+	home := enrol.Home{Dir: c.Layout.Keeper(3), Public: setup.Layout(c.Layout.Keeper(3)), Data: c.Layout.Data(3)}
+	listed := c.Config(3).Network.GetKeepers()[2]
+	candidate, err := enrol.NewCandidate(home, setup.Addresses{API: listed.GetAddress(), Peer: listed.GetPeerAddress()})
+	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
+	if err := errors.Join(err, listenErr, os.Remove(home.Keys().Path(keys.CertificateFile))); err != nil {
+		t.Fatal(err)
+	}
+	go func() { _, _ = candidate.Wait(t.Context(), listener) }()
+	again := &enrol.Invitation{Code: candidate.Invitation.Code, Address: listener.Addr().String()}
+	roster, id, err := c.AsOperator().ChangeKeepers(t.Context(), operator.Change{Join: again, Authority: c.Authority, Genesis: c.Genesis})
+	if err != nil || id != 3 || roster.GetGeneration() != 2 {
+		t.Fatalf("it is keeper %d of %v (%v)", id, roster, err)
+	}
+	c.Start(3)
+	c.Until("it has its share", func() bool { return c.Status(3).GetHoldsShare() })
 }
 
 func FuzzInvitation(f *testing.F) {

@@ -19,7 +19,7 @@ import (
 )
 
 // lookups is how many names are looked up at once.
-const lookups = 64
+const lookups = 256
 
 // Operator acts on a running network with the operator's key.
 type Operator struct {
