@@ -45,12 +45,13 @@ export class Invention {
       contentHash: dice.bytes(),
       epoch: epoch - ORDER_EPOCHS + n,
     }));
-    const debited = epoch > 1n ? MAX_INT64 - 5000n * BigInt(this.hosts.length) : 0n;
     const accounts = this.hosts.slice(1).map(({ key }, i) => {
       const weight = i > 0 && dice.oneIn(4) ? 0n : BigInt(1 + dice.below(30));
       return { key, balance: dice.pick([60n, 150n, 5000n, 5000n]), weight, weightedEpoch: weight > 0n ? epoch : 0n };
     });
-    const totals = { credited: accounts.reduce((sum, a) => sum + a.balance, debited), debited };
+    const held = accounts.reduce((sum, a) => sum + a.balance, 0n);
+    const credited = epoch > 1n ? MAX_INT64 - 3000n : held;
+    const totals = { credited, debited: credited - held };
     const genesis = create(pb.CheckpointSchema, {
       version: 1,
       epoch,
@@ -83,7 +84,7 @@ export class Invention {
       opening: odds(1, 1, 2, 8),
       ballot: odds(1, 1, 2, 6),
       ruling: odds(1, 2, 8),
-      lie: odds(8, 40, 999),
+      lie: odds(2, 8, 40, 999),
       outage: odds(30, 999),
       flood: odds(10, 999, 999, 999),
     };
@@ -256,7 +257,7 @@ export class Invention {
     for (let votes = 1 + dice.below(2 * court.trials.length); votes > 0; votes--) {
       const trial = dice.pick(court.trials);
       const honest = (this.rerun(court, trial, 0, SAMPLES)?.sample ?? -1) + 1;
-      const choice = dice.oneIn(this.odds.lie) ? dice.pick([0, 1, 2, 20, 128, 129]) : honest;
+      const choice = dice.oneIn(this.odds.lie) ? dice.pick([0, 1, 1, 1, 2, 20, 128, 129]) : honest;
       vote(trial.index, choice, dice.oneIn(30) ? 7 : (trial.opened?.check ?? 0));
     }
     if (dice.oneIn(this.odds.flood)) while (ballot.claims.length < 2100) vote(court.trials.length, 0, 0);
