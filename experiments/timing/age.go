@@ -1,0 +1,118 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/binary"
+	"math"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/archive"
+	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/setup"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// A year of whole indexes would take 48 GB. Every epoch gets its summary and
+// all its verdicts, and these get their hosts, names and seats as well.
+const (
+	wholeNewest = 1000
+	wholeEvery  = 8
+)
+
+const factsAnEpoch = yearHosts + 1
+
+// age gives the stopped keeper epochs up to last, as renumbered copies of the
+// index of epoch 1 with empty logs. It returns those that are whole.
+func (m *market) age(last uint64) (whole []uint64) {
+	data := must(setup.OpenData(must(disk.OS(m.layout.Data(1))), m.client.Network(), 1))
+	store := must(archive.Open(data.Archive))
+	var rows []archive.Row
+	for row, err := range store.Scan(1, nil) {
+		rows = append(rows, must(row, err))
+	}
+	isWhole := func(epoch uint64) bool { return epoch%wholeEvery == 1 || epoch+wholeNewest > last }
+	const writers = 8
+	each(writers, func(writer int) {
+		copier := newCopier(rows)
+		for epoch := uint64(writer) + 2; epoch <= last; epoch += writers {
+			copier.write(store, epoch, isWhole(epoch))
+		}
+	})
+	check(store.Prune(math.MaxUint64))
+	for epoch := uint64(1); epoch <= last; epoch++ {
+		if isWhole(epoch) {
+			whole = append(whole, epoch)
+		}
+	}
+	advanceCheckpoint(data, last)
+	check(data.Log.Close())
+
+	var size int64
+	for _, path := range must(filepath.Glob(data.Archive.Path("*"))) {
+		size += must(os.Stat(path)).Size()
+	}
+	m.note("stored", "%d verdicts, %.1f GB; %d whole epochs", last*yearHosts, float64(size)/1e9, len(whole))
+	return whole
+}
+
+// copier holds the rows of epoch 1, with those that name their epoch decoded.
+type copier struct {
+	rows    []archive.Row
+	decoded []proto.Message
+}
+
+func newCopier(rows []archive.Row) copier {
+	c := copier{rows, make([]proto.Message, len(rows))}
+	for i, row := range rows {
+		// Package epochs names these sections.
+		kind := map[byte]proto.Message{'e': new(pb.Epoch), 'f': new(pb.Fact), 'h': new(pb.HostRecord)}[row.Key[0]]
+		if c.decoded[i] = kind; kind != nil {
+			check(proto.Unmarshal(row.Value, kind))
+		}
+	}
+	return c
+}
+
+func (c copier) write(store *archive.Archive, epoch uint64, whole bool) {
+	w, first := must(store.Begin(epoch)), (epoch-1)*factsAnEpoch
+	defer w.Discard()
+	renumber := func(f *pb.Fact) { f.Epoch, f.Seq = epoch, first+f.GetSeq()%factsAnEpoch }
+	for i, row := range c.rows {
+		if section := row.Key[0]; !whole && section != 'e' && section != 'f' {
+			continue
+		}
+		switch value := c.decoded[i].(type) {
+		case *pb.Epoch:
+			value.Number, value.FirstFact = epoch, first
+		case *pb.Fact:
+			renumber(value)
+			row.Key = binary.BigEndian.AppendUint64([]byte{'f'}, value.GetSeq())
+		case *pb.HostRecord:
+			value.Epoch = epoch
+			renumber(value.GetClaim().GetVerdict())
+		}
+		if c.decoded[i] != nil {
+			row.Value = must(proto.Marshal(c.decoded[i]))
+		}
+		check(w.Put(row.Key, row.Value))
+	}
+	check(w.Commit())
+}
+
+// advanceCheckpoint replaces the log with the checkpoint that follows epoch last.
+func advanceCheckpoint(data *setup.Data, last uint64) {
+	// The replica puts a format byte and a stamp before the state.
+	const prefix = 9
+	snapshot, checkpoint := proto.CloneOf(must(data.Log.Snapshot())), new(pb.Checkpoint)
+	check(proto.Unmarshal(snapshot.GetData()[prefix:], checkpoint))
+	expect(checkpoint.GetFactCount() == factsAnEpoch, checkpoint.GetFactCount())
+	index := must(data.Log.LastIndex()) + 1
+	checkpoint.Epoch, checkpoint.Index, checkpoint.FactCount = last+1, index, last*factsAnEpoch
+	snapshot.Data, snapshot.Metadata.Index = append(snapshot.GetData()[:prefix], must(proto.Marshal(checkpoint))...), &index
+	check(data.Log.Install(snapshot, new(raftpb.HardState)))
+}

@@ -1,0 +1,83 @@
+//go:build linux
+
+// Timing times every command and endpoint against a real keeper process, and
+// checks each answer. A wrong one ends it with a panic.
+//
+//	go build -o B/ ./cmd/assay ./experiments/timing
+//	B/timing --assay B/assay           # 100 and 100,000 hosts; needs 4 GB of disk
+//	B/timing --assay B/assay --year    # 70 million stored verdicts; needs 16 GB
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/pflag"
+)
+
+var (
+	assay  = pflag.String("assay", "assay", "the program to time")
+	sizes  = pflag.IntSlice("hosts", []int{100, 100_000}, "the sizes of market")
+	year   = pflag.Bool("year", false, "time a keeper with a year of history")
+	stored = pflag.Uint64("epochs", 17_500, "the epochs in that year")
+	keep   = pflag.Bool("keep", false, "keep the files")
+
+	ctx = context.Background()
+)
+
+func main() {
+	pflag.Parse()
+	dir := must(os.MkdirTemp("", "assay-timing-"))
+	if *keep {
+		fmt.Fprintln(os.Stderr, "The files are in", dir)
+	} else {
+		defer os.RemoveAll(dir)
+	}
+	results := new(table)
+	defer results.print()
+	if *year {
+		timeYear(dir, results)
+		return
+	}
+	for _, hosts := range *sizes {
+		results.column(fmt.Sprint(hosts, " hosts"))
+		timeMarket(filepath.Join(dir, fmt.Sprint(hosts)), hosts, results)
+	}
+}
+
+func timeMarket(dir string, hosts int, results *table) {
+	m := found(dir, hosts, results)
+	defer m.stop()
+	m.offlineCommands()
+	m.play(func() {
+		m.nodeCalls()
+		m.lookups("open")
+		m.lookupCommands("open")
+		m.restart("restart in a full open epoch")
+	})
+	m.restart("restart after it")
+	m.lookups("settled")
+	m.lookupCommands("settled")
+	m.downloads()
+	m.fileCommands()
+	m.operatorCommands()
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func expect(right bool, answer any) {
+	if !right {
+		panic(fmt.Sprintf("wrong answer: %.600s", fmt.Sprint(answer)))
+	}
+}

@@ -1,0 +1,198 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/testnet/process"
+	"kestrelgrid.example/assay/internal/testnet/run"
+	"kestrelgrid.example/assay/internal/testnet/skew"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+const (
+	// score is that of every claim. No command's cost depends on it.
+	score = 256
+	funds = 1_000_000_000_000
+	// inFlight is how many hosts post at once.
+	inFlight = 64
+)
+
+// market is a network of one keeper process, with its hosts played from here.
+type market struct {
+	*table
+	dir    string
+	layout setup.Layout
+	keeper *process.Process
+	clock  skew.File
+	client *client.Client
+	// hosts are in order of key, as are the rows of seats.
+	hosts    []*host
+	heaviest *host
+	seats    *committee.Table
+	// sealed is epoch 1 as of its seal.
+	sealed *pb.Epoch
+}
+
+type host struct {
+	protocol.Signer
+	name   string
+	weight uint64
+	row    int
+	tree   *puzzle.Tree
+}
+
+// found makes a market with lognormal weights, and starts its keeper.
+func found(dir string, hosts int, results *table) *market {
+	m := &market{table: results, dir: dir, layout: setup.Layout(filepath.Join(dir, "network")), hosts: make([]*host, hosts)}
+	m.clock.Path = m.path("clock")
+	check(os.MkdirAll(dir, 0o700))
+	each(hosts, func(i int) {
+		name, spread := fmt.Sprint("host-", i), rand.New(rand.NewPCG(1, uint64(i))).NormFloat64()
+		key := ed25519.NewKeyFromSeed(canon.New("timing").Text(name).Sum())
+		m.hosts[i] = &host{Signer: protocol.Signer{Key: key}, name: name, weight: max(score, uint64(1330*math.Exp(1.5*spread)))}
+	})
+	slices.SortFunc(m.hosts, func(a, b *host) int { return bytes.Compare(a.Key[ed25519.SeedSize:], b.Key[ed25519.SeedSize:]) })
+	m.writeCSV("hosts.csv", "name,weight,key,balance", func(h *host) string { return fmt.Sprintf("%s,%d,%x,%d", h.name, h.weight, h.Public(), funds) })
+	m.once("`init`, hosts with keys", func() { m.init(string(m.layout), "hosts.csv") })
+
+	m.client = must(client.Open(m.layout.Network(), client.Options{Patience: 5 * time.Minute}))
+	rows := make([]committee.Row, hosts)
+	m.heaviest = m.hosts[0]
+	for i, h := range m.hosts {
+		h.Network, h.row, rows[i] = protocol.NetworkID(m.client.Network()), i, committee.Row{ID: h.Public(), Weight: h.weight}
+		if h.weight > m.heaviest.weight {
+			m.heaviest = h
+		}
+	}
+	m.seats = must(committee.NewTable(rows))
+	m.once("`keeper`, first start", m.start)
+	return m
+}
+
+func (m *market) init(dir, hosts string) {
+	address := func() string {
+		// The reservation lasts as long as this program.
+		address, reservation, err := run.ReservePort()
+		reserved = append(reserved, reservation)
+		return must(address, err)
+	}
+	m.says(fmt.Sprintf("with %d hosts", len(m.hosts)), "init", "--dir", dir, "--hosts", m.path(hosts), "--cost", "1", "--min-score", fmt.Sprint(score),
+		"--work", "5m", "--validation", "15m", "--deal", address()+","+address())
+}
+
+var reserved []any
+
+func (m *market) path(name string) string { return filepath.Join(m.dir, name) }
+
+func (m *market) writeCSV(name, header string, row func(*host) string) {
+	text := []byte(header + "\n")
+	for _, h := range m.hosts {
+		text = append(text, row(h)+"\n"...)
+	}
+	check(os.WriteFile(m.path(name), text, 0o600))
+}
+
+// pick returns hosts that lie far apart.
+func (m *market) pick(i int) *host { return m.hosts[i*7919%len(m.hosts)] }
+
+func each(n int, do func(i int)) {
+	var group errgroup.Group
+	group.SetLimit(inFlight)
+	for i := range n {
+		group.Go(func() error { do(i); return nil })
+	}
+	check(group.Wait())
+}
+
+// command runs assay, which must succeed, and returns its output.
+func (m *market) command(args ...string) []byte {
+	cmd := exec.Command(*assay, args...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), "ASSAY_NETWORK="+m.layout.Network()), os.Stderr
+	return must(cmd.Output())
+}
+
+func (m *market) says(want string, args ...string) {
+	out := m.command(args...)
+	expect(bytes.Contains(out, []byte(want)), fmt.Sprintf("no %q in %s", want, out))
+}
+
+// start returns once the keeper answers a quorum read.
+func (m *market) start() {
+	m.keeper = must(process.Start(process.Spec{Binary: *assay, Log: m.path("keeper.log"), Env: []string{"GOMAXPROCS=8"}, Args: []string{
+		"keeper", "--network", m.layout.Network(), "--keys", string(m.layout.Keys(1)), "--data", m.layout.Data(1), "--clock-offset-file", m.clock.Path,
+	}}))
+	until(func() bool {
+		// A new client has no memory of failures to wait out.
+		c := must(client.New(m.client.Network(), client.Options{}))
+		defer c.Close()
+		_, err := c.At(1).GetEpoch(ctx, new(pb.GetEpochRequest))
+		return err == nil
+	})
+}
+
+// stop ends the keeper, and returns the peak of its resident memory in MB.
+func (m *market) stop() uint64 {
+	limited, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	m.keeper.Stop(limited)
+	return m.keeper.Usage().PeakRSSBytes / 1e6
+}
+
+func (m *market) restart(row string) {
+	m.keeper.Kill()
+	m.once("`keeper`, "+row, m.start)
+	m.status()
+}
+
+func (m *market) status() *pb.GetStatusResponse {
+	return must(m.client.GetStatus(ctx, new(pb.GetStatusRequest)))
+}
+
+func until(holds func() bool) {
+	for giveUp := time.Now().Add(10 * time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		expect(time.Now().Before(giveUp), "none in 10 minutes")
+	}
+}
+
+// hurry moves the keeper's clock until the record has reached a time or left a
+// phase. Each step is short of the gap that counts as an outage.
+func (m *market) hurry(phase pb.Phase, stamp int64) {
+	const step = 3500 * time.Millisecond
+	var last int64
+	until(func() bool {
+		s := m.status()
+		if s.GetEpoch().GetPhase() != phase || s.GetAppliedAt() >= stamp {
+			return true
+		}
+		if s.GetAppliedAt() >= last+step.Milliseconds() {
+			last = s.GetAppliedAt()
+			check(m.clock.Move(step))
+		}
+		return false
+	})
+}
+
+func (m *market) await(phase pb.Phase) (e *pb.Epoch) {
+	until(func() bool { e = m.status().GetEpoch(); return e.GetPhase() == phase })
+	return e
+}
