@@ -72,13 +72,7 @@ func (c *dutyCursor) seek(claim uint32) *duty {
 	duties := c.epoch.duties(c.voter, c.round)
 	at := c.at + 1
 	if at >= len(duties) || duties[at].claim != claim {
-		at = int(uint64(claim) * uint64(len(duties)) / uint64(len(c.epoch.sealed)))
-		for at > 0 && duties[at].claim > claim {
-			at--
-		}
-		for at < len(duties) && duties[at].claim < claim {
-			at++
-		}
+		at = walk(duties, int(uint64(claim)*uint64(len(duties))/uint64(len(c.epoch.sealed))), claim)
 		if at == len(duties) || duties[at].claim != claim {
 			return nil
 		}
@@ -87,17 +81,15 @@ func (c *dutyCursor) seek(claim uint32) *duty {
 	return &duties[at]
 }
 
-// slotDuties yields the validator and the duty of each slot of a committee, in
-// slot order. It reads only what the seal has fixed.
-func (e *Epoch) slotDuties(c *claim, round uint32) iter.Seq2[*member, *duty] {
-	return func(yield func(*member, *duty) bool) {
-		for _, row := range e.draws[round-1].Committee(e.table, int(c.index)) {
-			cursor := dutyCursor{epoch: e, voter: e.seats[row], round: round}
-			if !yield(cursor.voter, cursor.seek(c.index)) {
-				return
-			}
-		}
+// walk goes from a guess to the place of the first duty that is not before a claim.
+func walk(duties []duty, at int, claim uint32) int {
+	for at > 0 && duties[at].claim > claim {
+		at--
 	}
+	for at < len(duties) && duties[at].claim < claim {
+		at++
+	}
+	return at
 }
 
 // slotVotes yields the validator and the vote of each slot of a committee that sits.
@@ -106,19 +98,38 @@ func (e *Epoch) slotVotes(c *claim, round uint32) iter.Seq2[*member, byte] {
 		if !c.panels[round-1].sits() {
 			return
 		}
-		for voter, d := range e.slotDuties(c, round) {
-			if !yield(voter, d.vote) {
+		for _, row := range e.draws[round-1].Committee(e.table, int(c.index)) {
+			cursor := dutyCursor{epoch: e, voter: e.seats[row], round: round}
+			if !yield(cursor.voter, cursor.seek(c.index).vote) {
 				return
 			}
 		}
 	}
 }
 
-// locate returns where the votes of a committee are kept, in slot order.
-func (e *Epoch) locate(c *claim, round uint32) (slots []*duty) {
-	slots = make([]*duty, 0, committee.Slots)
-	for _, d := range e.slotDuties(c, round) {
-		slots = append(slots, d)
+// locate returns where the votes of a committee are kept, in slot order. It
+// reads only what the seal has fixed. In a large epoch each step misses the
+// caches, so all slots take one step before the next, and the misses overlap.
+func (e *Epoch) locate(c *claim, round uint32) []*duty {
+	type search struct {
+		duties []duty
+		at     int
+	}
+	rows, claims := e.draws[round-1].Committee(e.table, int(c.index)), len(e.sealed)
+	searches := make([]search, 0, committee.Slots)
+	for _, row := range rows {
+		duties := e.duties(e.seats[row], round)
+		searches = append(searches, search{duties, int(c.index) * len(duties) / claims})
+	}
+	for range 2 {
+		for i, s := range searches {
+			short := int(c.index) - int(s.duties[s.at].claim)
+			searches[i].at = min(max(s.at+short*len(s.duties)/claims, 0), len(s.duties)-1)
+		}
+	}
+	slots := make([]*duty, len(rows))
+	for i, s := range searches {
+		slots[i] = &s.duties[walk(s.duties, s.at, c.index)]
 	}
 	return slots
 }
