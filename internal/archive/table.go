@@ -59,6 +59,8 @@ func (t *Table) readDirectory(directory extent, offset uint64) error {
 	if err != nil {
 		return err
 	}
+	// Blocks are mostly near full, and each has a row here.
+	t.blocks = make([]block, 0, min(directory.offset/blockBytes*9/8+1, uint64(len(rest)/extentSize)))
 	for len(rest) > 0 {
 		var row Row
 		var ok bool

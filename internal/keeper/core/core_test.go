@@ -119,10 +119,10 @@ func TestExportHoldsTheWholeEpochInOrder(t *testing.T) {
 		t.Error("the export is not the epoch")
 	}
 	epoch := get(c.Epoch(r.settled.Number()))
-	if host := get(epoch.Claimant(2)); host.GetClaim().GetIndex() != 2 {
+	if host := get(epoch.Claimants([]uint32{0, 2}))[1]; host.GetClaim().GetIndex() != 2 {
 		t.Errorf("claim 2 leads to %v", host)
 	}
-	if _, err := epoch.Claimant(3); pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+	if _, err := epoch.Claimants([]uint32{3, 0}); pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
 		t.Errorf("claim 3 of 3 gives %v", err)
 	}
 }
@@ -240,7 +240,7 @@ func FuzzStoredEpoch(f *testing.F) {
 		failures := []error{c.Restore(r.settled.After().GetIndex(), r.snapshot)}
 		if failures[0] == nil {
 			epoch := get(c.Epoch(number))
-			failures = append(failures, failure(r.export(c)), failure(epoch.Host("host-1")), failure(epoch.Claimant(0)),
+			failures = append(failures, failure(r.export(c)), failure(epoch.Host("host-1")), failure(epoch.Claimants([]uint32{0})),
 				failure(epoch.Hosts(nil, 9)), failure(epoch.Facts(0, 9)), failure(epoch.Seats()))
 		}
 		for _, err := range failures {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"sort"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
@@ -76,14 +77,21 @@ func (c *Core) epochOfFact(seq uint64) (number uint64, failure error) {
 	}
 	// Index i stands for epoch i + 1, so the first that starts later is also the answer's number.
 	later := sort.Search(int(at.Open), func(i int) bool {
-		epoch, err := c.Epoch(uint64(i + 1))
-		if err != nil {
-			failure = err
-			return true
-		}
-		return epoch.Summary().GetFirstFact() > seq
+		first, err := c.firstFact(uint64(i + 1))
+		failure = cmp.Or(failure, err)
+		return err != nil || first > seq
 	})
 	return uint64(later), failure
+}
+
+func (c *Core) firstFact(number uint64) (uint64, error) {
+	epoch, err := c.inMemory(number)
+	if err != nil {
+		return 0, err
+	} else if epoch == nil {
+		return c.store.FirstFact(number)
+	}
+	return epoch.Summary().GetFirstFact(), nil
 }
 
 // Export sends all that is needed to recompute an epoch up to Position.Archived.

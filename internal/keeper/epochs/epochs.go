@@ -17,8 +17,8 @@ type Epoch interface {
 	Summary() *pb.Epoch
 	// Host returns the part of a host, given its name or its key in hex.
 	Host(host string) (*pb.HostRecord, error)
-	// Claimant returns the host that made a claim of the sealed list.
-	Claimant(claim uint32) (*pb.HostRecord, error)
+	// Claimants returns the host that made each of some claims of the sealed list.
+	Claimants(claims []uint32) ([]*pb.HostRecord, error)
 	// Hosts returns up to limit hosts in order of key, from the first at or after from.
 	Hosts(from []byte, limit int) ([]*pb.HostRecord, error)
 	// Facts returns up to limit of the epoch's facts, from the given seq on.

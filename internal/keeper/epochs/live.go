@@ -62,8 +62,15 @@ func (l live) Host(host string) (*pb.HostRecord, error) {
 	return l.found(func(e *ledger.Epoch) (int, bool) { return e.Find(host) }, func(epoch uint64) error { return NoHost(epoch, host) })
 }
 
-func (l live) Claimant(claim uint32) (*pb.HostRecord, error) {
-	return l.found(func(e *ledger.Epoch) (int, bool) { return e.Claimant(claim) }, func(epoch uint64) error { return NoClaim(epoch, claim) })
+func (l live) Claimants(claims []uint32) (hosts []*pb.HostRecord, err error) {
+	hosts = make([]*pb.HostRecord, len(claims))
+	for i, claim := range claims {
+		hosts[i], err = l.found(func(e *ledger.Epoch) (int, bool) { return e.Claimant(claim) }, func(epoch uint64) error { return NoClaim(epoch, claim) })
+		if err != nil {
+			return nil, err
+		}
+	}
+	return hosts, nil
 }
 
 // Hosts takes the lock for each host, so that a long page holds up no entry.

@@ -27,6 +27,11 @@ type Store struct {
 	seatsLock  sync.Mutex
 	seatsEpoch uint64
 	seats      *Seats
+
+	// firstFacts keeps 8 bytes for each epoch, so that the search for a fact's
+	// epoch opens no file twice. It holds each seq plus 1, or 0 until it is read.
+	firstFactsLock sync.Mutex
+	firstFacts     []uint64
 }
 
 // NewStore returns a store that reads and writes a.
@@ -35,8 +40,25 @@ func NewStore(a *archive.Archive) *Store { return &Store{archive: a} }
 // Epoch reads an epoch that has been stored.
 func (s *Store) Epoch(number uint64) (Epoch, error) {
 	e := stored{store: s, number: number, summary: new(pb.Epoch)}
-	missing := e.damaged(archive.Index, fmt.Errorf("it has no summary in layout version %d", layoutVersion))
-	return e, e.get(numberKey(sectionSummary, layoutVersion), e.summary, missing)
+	return e, e.read(func(i index) error {
+		missing := e.damaged(archive.Index, fmt.Errorf("it has no summary in layout version %d", layoutVersion))
+		return i.get(numberKey(sectionSummary, layoutVersion), e.summary, missing)
+	})
+}
+
+// FirstFact returns the seq of the first fact of an epoch that has been stored.
+func (s *Store) FirstFact(number uint64) (uint64, error) {
+	s.firstFactsLock.Lock()
+	defer s.firstFactsLock.Unlock()
+	if number >= uint64(len(s.firstFacts)) || s.firstFacts[number] == 0 {
+		epoch, err := s.Epoch(number)
+		if err != nil {
+			return 0, err
+		}
+		s.firstFacts = append(s.firstFacts, make([]uint64, max(int(number)+1-len(s.firstFacts), 0))...)
+		s.firstFacts[number] = epoch.Summary().GetFirstFact() + 1
+	}
+	return s.firstFacts[number] - 1, nil
 }
 
 type stored struct {
@@ -63,13 +85,38 @@ func (e stored) decode(part archive.Part, value []byte, err error, into proto.Me
 	return nil
 }
 
-// get reads one row of the index, or returns missing.
-func (e stored) get(key []byte, into proto.Message, missing error) error {
-	value, found, err := e.store.archive.Get(e.number, key)
+// index is an epoch's open index.
+type index struct {
+	stored
+	table *archive.Table
+}
+
+// read opens the index once for a run of look-ups.
+func (e stored) read(use func(index) error) error {
+	table, err := e.store.archive.Table(archive.File{Epoch: e.number, Part: archive.Index})
+	if err != nil {
+		return e.decode(archive.Index, nil, err, nil)
+	}
+	defer table.Close()
+	return use(index{e, table})
+}
+
+// get reads one row, or returns missing.
+func (i index) get(key []byte, into proto.Message, missing error) error {
+	value, found, err := i.table.Get(key)
 	if err == nil && !found {
 		return missing
 	}
-	return e.decode(archive.Index, value, err, into)
+	return i.decode(archive.Index, value, err, into)
+}
+
+// follow reads the host that a row of the claims or names points to.
+func (i index) follow(key []byte, record *pb.HostRecord, missing error) error {
+	if err := i.get(key, record, missing); err != nil {
+		return err
+	}
+	dangling := i.damaged(archive.Index, errors.New("it points to a host that it does not hold"))
+	return i.get(textKey(sectionHosts, record.GetKey()), record, dangling)
 }
 
 // message is a pointer to a generated message type.
@@ -116,27 +163,24 @@ func page[T any, M message[T]](e stored, from []byte, limit int) (values []M, _ 
 func (e stored) Summary() *pb.Epoch { return e.summary }
 
 func (e stored) Host(host string) (*pb.HostRecord, error) {
-	missing := NoHost(e.number, host)
-	key, isKey := protocol.ParseKey(host)
-	if !isKey {
-		return e.follow(textKey(sectionNames, host), missing)
-	}
-	record := new(pb.HostRecord)
-	return record, e.get(textKey(sectionHosts, key[:]), record, missing)
+	record, missing := new(pb.HostRecord), NoHost(e.number, host)
+	return record, e.read(func(i index) error {
+		if key, isKey := protocol.ParseKey(host); isKey {
+			return i.get(textKey(sectionHosts, key[:]), record, missing)
+		}
+		return i.follow(textKey(sectionNames, host), record, missing)
+	})
 }
 
-func (e stored) Claimant(claim uint32) (*pb.HostRecord, error) {
-	return e.follow(numberKey(sectionClaims, uint64(claim)), NoClaim(e.number, claim))
-}
-
-// follow reads the host that a row of the claims or names points to.
-func (e stored) follow(key []byte, missing error) (*pb.HostRecord, error) {
-	record := new(pb.HostRecord)
-	if err := e.get(key, record, missing); err != nil {
-		return nil, err
-	}
-	dangling := e.damaged(archive.Index, errors.New("it points to a host that it does not hold"))
-	return record, e.get(textKey(sectionHosts, record.GetKey()), record, dangling)
+func (e stored) Claimants(claims []uint32) ([]*pb.HostRecord, error) {
+	hosts := make([]*pb.HostRecord, len(claims))
+	return hosts, e.read(func(i index) (err error) {
+		for n := 0; n < len(claims) && err == nil; n++ {
+			hosts[n] = new(pb.HostRecord)
+			err = i.follow(numberKey(sectionClaims, uint64(claims[n])), hosts[n], NoClaim(e.number, claims[n]))
+		}
+		return err
+	})
 }
 
 func (e stored) Hosts(from []byte, limit int) ([]*pb.HostRecord, error) {
