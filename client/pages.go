@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // pageSize is large enough that round trips do not set the pace.
@@ -15,6 +17,20 @@ func (c *Client) Hosts(ctx context.Context, epoch uint64) iter.Seq2[*pb.HostReco
 	return pages(func(token string) (page, error) {
 		return c.ListHosts(ctx, &pb.ListHostsRequest{Epoch: epoch, PageSize: pageSize, PageToken: token})
 	})
+}
+
+// Claimants yields the host that made each of some claims of a sealed epoch. An error ends it.
+func (c *Client) Claimants(ctx context.Context, epoch uint64, claims []uint32) iter.Seq2[*pb.HostRecord, error] {
+	return func(yield func(*pb.HostRecord, error) bool) {
+		for some := range slices.Chunk(claims, protocol.MaxClaimants) {
+			get := func(string) (page, error) { return c.ListHosts(ctx, &pb.ListHostsRequest{Epoch: epoch, Claims: some}) }
+			for record, err := range pages(get) {
+				if !yield(record, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
 }
 
 // History yields a host's part in each epoch, newest first. An error ends it.

@@ -23,6 +23,8 @@ const (
 	MaxRaises = 8
 	// MaxVotes is the most votes in one ballot.
 	MaxVotes = 4096
+	// MaxClaimants bounds the claims that one ListHosts call names.
+	MaxClaimants = 500
 	// MaxTransfers is the most transfers in one order.
 	MaxTransfers = 10_000
 	// MaxNameSize bounds host names and order IDs, in bytes.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -113,6 +114,6 @@ func advanceCheckpoint(data *setup.Data, last uint64) {
 	expect(checkpoint.GetFactCount() == factsAnEpoch, checkpoint.GetFactCount())
 	index := must(data.Log.LastIndex()) + 1
 	checkpoint.Epoch, checkpoint.Index, checkpoint.FactCount = last+1, index, last*factsAnEpoch
-	snapshot.Data, snapshot.Metadata.Index = append(snapshot.GetData()[:prefix], must(proto.Marshal(checkpoint))...), &index
+	snapshot.Data, snapshot.Metadata.Index = slices.Concat(snapshot.GetData()[:prefix], must(proto.Marshal(checkpoint))), &index
 	check(data.Log.Install(snapshot, new(raftpb.HardState)))
 }

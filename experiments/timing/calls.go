@@ -73,10 +73,8 @@ func (h *host) passedIn(epoch uint64, verdict *pb.Fact) {
 	expect(verdict.GetEpoch() == epoch && verdict.GetOutcome() == pb.Outcome_OUTCOME_PASSED && bytes.Equal(verdict.GetHost(), h.Public()), verdict)
 }
 
-func (m *market) verdict(epoch uint64, h *host) *pb.Fact {
-	verdict := must(m.client.GetVerdict(ctx, &pb.GetVerdictRequest{Epoch: epoch, Host: h.name})).GetVerdict()
-	h.passedIn(epoch, verdict)
-	return verdict
+func (m *market) verdict(epoch uint64, h *host) {
+	h.passedIn(epoch, must(m.client.GetVerdict(ctx, &pb.GetVerdictRequest{Epoch: epoch, Host: h.name})).GetVerdict())
 }
 
 // prove gets a proof, which the client verifies.

@@ -20,7 +20,6 @@ func (m *market) offlineCommands() {
 	m.once("`init`, making hosts' keys", func() { m.init(m.path("keyless"), "weights.csv") })
 	made := must(os.ReadDir(m.path("keyless/hosts")))
 	expect(len(made) == len(m.hosts), len(made))
-	check(os.RemoveAll(m.path("keyless")))
 	m.timeCommand("`committee`", fmt.Sprintf("of %d hosts hold the %d slots", len(m.hosts), committee.Slots),
 		"committee", "--weights", m.path("weights.csv"), "--seed", "5eed", "--participant", m.heaviest.name)
 	m.timeCommand("`odds`", "128", "odds", "--claims", fmt.Sprint(len(m.hosts)))

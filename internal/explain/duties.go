@@ -20,17 +20,19 @@ type duty struct {
 	vote     byte
 }
 
+// Claimants yields the hosts that made some claims of an epoch.
+type Claimants func(claims []uint32) iter.Seq2[*pb.HostRecord, error]
+
 // Duties tells how a validator voted on each committee that it sat on, and why
-// any vote did not count. It reads all the epoch's hosts, and keeps only the
-// claimants that it needs.
-func Duties(epoch *pb.Epoch, validator *pb.HostRecord, hosts iter.Seq2[*pb.HostRecord, error]) ([]string, error) {
+// any vote did not count.
+func Duties(epoch *pb.Epoch, validator *pb.HostRecord, claimants Claimants) ([]string, error) {
 	var t text
 	seat := validator.GetSeat()
 	if seat == nil {
 		t.say("It has no weight in epoch %d, so it sits on no committee.", epoch.GetNumber())
 		return t, nil
 	}
-	duties, err := findDuties(epoch, seat, hosts)
+	duties, err := findDuties(epoch, seat, claimants)
 	if err != nil {
 		return nil, err
 	}
@@ -79,20 +81,27 @@ func (d duty) sequel() string {
 }
 
 // findDuties returns a seat's duties in order of round and claim.
-func findDuties(epoch *pb.Epoch, seat *pb.Seat, hosts iter.Seq2[*pb.HostRecord, error]) ([]duty, error) {
+func findDuties(epoch *pb.Epoch, seat *pb.Seat, claimants Claimants) ([]duty, error) {
 	table, row, err := tableAround(epoch, seat)
 	if err != nil {
 		return nil, err
 	}
 	var draws [2]*committee.Draw
 	var drawn [2][]committee.Duty
+	var claims []uint32
 	for i := range draws {
-		if draws[i] = protocol.NewDraw(epoch.GetSeal(), epoch.GetParams(), protocol.FirstRound+uint32(i)); draws[i] != nil {
-			drawn[i] = draws[i].Duties(table.Seat(row))
+		draws[i] = protocol.NewDraw(epoch.GetSeal(), epoch.GetParams(), protocol.FirstRound+uint32(i))
+		if draws[i] == nil || i > 0 && epoch.GetCounts().GetCalled() == 0 {
+			continue
+		}
+		drawn[i] = draws[i].Duties(table.Seat(row))
+		for _, d := range drawn[i] {
+			claims = append(claims, d.Claim)
 		}
 	}
+	slices.Sort(claims)
 	var duties []duty
-	for host, err := range hosts {
+	for host, err := range claimants(slices.Compact(claims)) {
 		if err != nil {
 			return nil, err
 		}

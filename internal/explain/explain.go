@@ -18,7 +18,7 @@ type API interface {
 	GetEpoch(context.Context, *pb.GetEpochRequest) (*pb.GetEpochResponse, error)
 	GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResponse, error)
 	GetCommittee(context.Context, *pb.GetCommitteeRequest) (*pb.GetCommitteeResponse, error)
-	Hosts(ctx context.Context, epoch uint64) iter.Seq2[*pb.HostRecord, error]
+	Claimants(ctx context.Context, epoch uint64, claims []uint32) iter.Seq2[*pb.HostRecord, error]
 }
 
 // Explanation is one host's part in one epoch.
@@ -56,7 +56,7 @@ func Host(ctx context.Context, api API, number uint64, name string) (*Explanatio
 		}
 	}
 	x.Claim = Claim(epoch, host, slots[0], slots[1])
-	x.Duties, err = Duties(epoch, host, api.Hosts(ctx, x.Epoch))
+	x.Duties, err = Duties(epoch, host, func(claims []uint32) iter.Seq2[*pb.HostRecord, error] { return api.Claimants(ctx, x.Epoch, claims) })
 	return x, err
 }
 

@@ -16,11 +16,13 @@ import (
 
 const score = 256
 
-func hostsOf(e *ledger.Epoch) iter.Seq2[*pb.HostRecord, error] {
-	return func(yield func(*pb.HostRecord, error) bool) {
-		for position := range e.Hosts() {
-			if !yield(e.Host(position), nil) {
-				return
+func hostsOf(e *ledger.Epoch) explain.Claimants {
+	return func(claims []uint32) iter.Seq2[*pb.HostRecord, error] {
+		return func(yield func(*pb.HostRecord, error) bool) {
+			for _, claim := range claims {
+				if position, _ := e.Claimant(claim); !yield(e.Host(position), nil) {
+					return
+				}
 			}
 		}
 	}

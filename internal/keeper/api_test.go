@@ -143,6 +143,31 @@ func TestArchivedEpochAnswersAsTheOpenOneDid(t *testing.T) {
 	}
 }
 
+func TestClaimantsAreListedAsAskedWhileOpenAndOnceArchived(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
+	c.Seal(c.Hosts...)
+	claims := slices.Repeat([]uint32{3, 0, 2}, protocol.MaxClaimants/2)
+	check := func() {
+		var got []uint32
+		for host, err := range c.Client.Claimants(ctx, 1, claims) {
+			got = append(got, get(host, err).GetClaim().GetIndex())
+		}
+		if !slices.Equal(got, claims) {
+			t.Errorf("the claims are %v", got)
+		}
+		wantReason(t, pb.Reason_REASON_NOT_FOUND, failure(c.Client.ListHosts(ctx, &pb.ListHostsRequest{Epoch: 1, Claims: []uint32{0, 4}})))
+		wantReason(t, pb.Reason_REASON_MALFORMED, failure(c.Client.ListHosts(ctx, &pb.ListHostsRequest{Epoch: 1, Claims: claims})))
+	}
+	check()
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+	// An export begins once its epoch is in the archive.
+	for item, err := range c.Client.Export(ctx, 1) {
+		get(item, err)
+	}
+	check()
+}
+
 func TestHistoryPagesNewestFirstOverEpochsWithAPart(t *testing.T) {
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Newcomers: 1}), t.Context()

@@ -17,6 +17,9 @@ func pageSize(asked uint32) int { return int(min(cmp.Or(asked, defaultPageSize),
 
 // ListHosts uses the next host's key as the page token.
 func (s recordService) ListHosts(ctx context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
+	if len(r.GetClaims()) > 0 {
+		return s.listClaimants(ctx, r)
+	}
 	from, ok := protocol.ParseKey(r.GetPageToken())
 	if !ok && r.GetPageToken() != "" {
 		return nil, errPageToken
@@ -28,6 +31,16 @@ func (s recordService) ListHosts(ctx context.Context, r *pb.ListHostsRequest) (*
 			return &pb.ListHostsResponse{Hosts: hosts}, err
 		}
 		return &pb.ListHostsResponse{Hosts: hosts[:size], NextPageToken: hex.EncodeToString(hosts[size].GetKey())}, err
+	})
+}
+
+func (s recordService) listClaimants(ctx context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
+	if len(r.GetClaims()) > protocol.MaxClaimants || r.GetPageToken() != "" || r.GetPageSize() != 0 {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "give at most %d claims, and neither page_size nor page_token with them", protocol.MaxClaimants)
+	}
+	return Lookup(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
+		hosts, err := e.Claimants(r.GetClaims())
+		return &pb.ListHostsResponse{Hosts: hosts}, err
 	})
 }
 
