@@ -86,6 +86,10 @@ But in the full disk's epoch **998 honest hosts were short of reward**, with abo
 The scenario's slow hosts need 31 s of a 40 s window. The machine was starved, openings took 4.8 s instead of 0.9, and hosts had warned that
 they could not finish before the disk was filled. So load is the likely cause, but this run cannot say how much the fault added.
 
+Two more runs of two epochs, at 7ebe8fb and 875337f and with plain SIGKILL, killed the leader, then all five, and then lost two disks. Both kept every promise and
+passed the audit. In the first, the killed leader did not come back until it was started a second time. Its log was not kept, so the cause is unknown.
+Its ports lay in the range that the system gives to outgoing connections, so one may have been taken. The second run did not repeat it.
+
 **Control.** With the log's fsync skipped for the 2 s before all five were cut, `assay check` exited 1 with 42,310 violations of P5,
 and broke P3 and P7 too. The audit named a signed receipt whose ballot the log does not hold. Every honest claim still passed,
 so a check of outcomes alone would have seen nothing.
