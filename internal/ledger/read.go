@@ -17,6 +17,9 @@ func (e *Epoch) Number() uint64 { return e.summary.GetNumber() }
 // Revision returns the log index of the last change that a host must act on.
 func (e *Epoch) Revision() uint64 { return e.summary.GetRevision() }
 
+// Called returns how many claims have been called to their second committee.
+func (e *Epoch) Called() uint32 { return e.counts().GetCalled() }
+
 // Phase returns where the epoch stands.
 func (e *Epoch) Phase() pb.Phase { return e.summary.GetPhase() }
 
