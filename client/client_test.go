@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +26,10 @@ func TestCallLeavesAKeeperThatIsLostAndStaysAway(t *testing.T) {
 		"dead":    func(m *mock) { m.server.CloseClientConnections(); m.server.Close() },
 		"paused":  func(m *mock) { m.paused.Store(true) },
 		"cut off": func(m *mock) { m.cutOff.Store(true) },
+		"behind and holding the call": func(m *mock) {
+			m.behind.Store(true)
+			m.onClaim = func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+		},
 		"cut off and holding the call": func(m *mock) {
 			m.cutOff.Store(true)
 			m.onClaim = func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
@@ -271,21 +276,46 @@ func (b blackHole) Write(p []byte) (int, error) {
 	return b.Conn.Write(p)
 }
 
-func TestConnectionThatLosesEverythingIsReplaced(t *testing.T) {
+// cuttableClient returns a client of one keeper. Its first connection is a blackHole.
+func cuttableClient(t *testing.T) (c *Client, cut *atomic.Bool, dials *atomic.Int32) {
 	network, mocks := startMocks(t, 1)
-	var dials atomic.Int32
-	cut := new(atomic.Bool)
-	c, _ := newClient(t, network, mocks, Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+	cut, dials = new(atomic.Bool), new(atomic.Int32)
+	c, _ = newClient(t, network, mocks, Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err == nil && dials.Add(1) == 1 {
 			conn = blackHole{conn, cut}
 		}
 		return conn, err
 	}})
+	return c, cut, dials
+}
+
+func TestConnectionThatLosesEverythingIsReplaced(t *testing.T) {
+	c, cut, dials := cuttableClient(t)
 	err := claim(t, c)
 	cut.Store(true)
 	if err = errors.Join(err, claim(t, c)); err != nil || dials.Load() < 2 {
 		t.Errorf("%d connections: %v", dials.Load(), err)
+	}
+}
+
+func TestLongPollLeavesAConnectionThatAnotherCallHasReplaced(t *testing.T) {
+	c, cut, _ := cuttableClient(t)
+	if err := claim(t, c); err != nil {
+		t.Fatal(err)
+	}
+	cut.Store(true)
+	polled := make(chan error, 1)
+	go func() {
+		_, err := c.At(1).Watch(t.Context(), &pb.WatchRequest{WaitMs: (overdue + probeLimit + overdue).Milliseconds()})
+		polled <- err
+	}()
+	if err := claim(t, c); err != nil {
+		t.Fatal(err)
+	}
+	// The keeper now answers on a new connection, which says nothing of the poll's.
+	if err := <-polled; !Retryable(err) || !strings.Contains(err.Error(), errUnresponsive.Error()) {
+		t.Errorf("the poll ended with: %v", err)
 	}
 }
 

@@ -33,7 +33,7 @@ type health int
 
 const (
 	well health = iota
-	// failing keepers refuse connections, or have no quorum.
+	// failing keepers refuse connections, have no quorum, or have fallen behind.
 	failing
 	// silent keepers do not answer at all.
 	silent
@@ -112,7 +112,7 @@ func (e *endpoint) probe() health {
 			// The fault may be in the connection, as when a router has forgotten it.
 			e.transport.Swap(e.transport.Load().Clone()).CloseIdleConnections()
 		case connect.CodeOf(err) == connect.CodeResourceExhausted:
-		case status.GetLeader() == 0 || status.GetRecovering():
+		case !status.GetReady():
 			h = failing
 		}
 		e.mark(h)
@@ -134,12 +134,14 @@ func (e *endpoint) alive() bool {
 // leave a paused keeper, or make the clients of a busy one send all again.
 func (e *endpoint) guard(ctx context.Context, wait time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
+	transport := e.transport.Load()
 	var timer atomic.Pointer[time.Timer]
 	var watch func()
 	watch = func() {
 		switch {
 		case ctx.Err() != nil:
-		case e.alive():
+		// An answer on a newer connection says nothing for the one that this call is on.
+		case e.alive() && e.transport.Load() == transport:
 			timer.Store(time.AfterFunc(overdue, watch))
 		default:
 			cancel(errUnresponsive)

@@ -24,7 +24,7 @@ type mock struct {
 	signer protocol.Signer
 	server *httptest.Server
 
-	paused, cutOff atomic.Bool
+	paused, cutOff, behind atomic.Bool
 	// onClaim, onReceipt and roster are set before the first call.
 	onClaim   func(context.Context) error
 	onReceipt func(*pb.Receipt)
@@ -96,7 +96,7 @@ func (m *mock) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusRe
 	if m.cutOff.Load() {
 		return &pb.GetStatusResponse{Keeper: m.id}, nil
 	}
-	return &pb.GetStatusResponse{Keeper: m.id, Leader: 1, Roster: m.roster}, nil
+	return &pb.GetStatusResponse{Keeper: m.id, Leader: 1, Ready: !m.behind.Load(), Roster: m.roster}, nil
 }
 
 func (m *mock) PostClaim(ctx context.Context, _ *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {

@@ -86,12 +86,14 @@ type Keeper struct {
 
 	// announced is the state after the last entry, for readers that must never wait.
 	announced atomic.Pointer[overview]
-	progress  progressCache
-	events    *events
-	presence  presence
-	limits    *limits
-	metrics   *metrics
-	mux       *http.ServeMux
+	// applying is set while the ledger works on an entry.
+	applying atomic.Bool
+	progress progressCache
+	events   *events
+	presence presence
+	limits   *limits
+	metrics  *metrics
+	mux      *http.ServeMux
 	// halts carries the first damage that a request came upon.
 	halts chan error
 }
@@ -200,7 +202,7 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	k.events.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
-		k.replica.Run, k.propose, k.rule, k.archiveSettled, k.watchLeader, k.prover.Run, k.awaitHalt,
+		k.replica.Run, k.propose, k.rule, k.archiveSettled, k.watchLeader, k.watchProgress, k.prover.Run, k.awaitHalt,
 		k.book.follow, k.book.askAround, k.followRoster, k.tendShares,
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.serve(ctx, api) },

@@ -23,10 +23,12 @@ const (
 type machine struct{ *Keeper }
 
 func (m machine) Apply(entry replica.Entry) error {
+	m.applying.Store(true)
 	if err := m.core.Apply(entry); err != nil {
 		return err
 	}
 	m.announce(entry.Stamp)
+	m.applying.Store(false)
 	for {
 		archived := m.events.archived.wait()
 		if m.core.Unarchived() <= maxUnarchived {
