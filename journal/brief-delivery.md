@@ -27,6 +27,7 @@ nginx's 8 workers shared. Every run kept all promises.
 | pulled, whole | 1.148 | 13.2 | 3,268 MB | 3,998, 2 |
 
 ```sh
+git checkout 6c7836b
 git apply experiments/speed/briefs-pulled.patch && go build -o pulled ./cmd/assay
 MAX_RANGES=1000 experiments/speed/cached ./pulled scenarios/kestrel.toml   # 0 for whole sheets
 ```

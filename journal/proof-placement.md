@@ -28,6 +28,7 @@ turns. Every run kept all promises.
 A third run of "inside" was the first on a fresh machine and took 2.0 s; speed.md says why it is left out.
 
 ```sh
+git checkout 6c7836b
 go build -o inside ./cmd/assay
 git apply experiments/speed/proofs-beside.patch && go build -o beside ./cmd/assay
 experiments/speed/play ./beside scenarios/kestrel.toml

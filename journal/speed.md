@@ -1,0 +1,85 @@
+# From seal to final on one machine
+
+The number is the p99 of seal-to-final time for honest claims. This page follows `kestrel.toml` from the
+`baseline` commit down, and says which targets were missed.
+
+**Method.** Times come from an otherwise idle virtual machine with 32 AMD EPYC threads (family 25: SHA-NI,
+no AVX-512) and Go 1.26.8. Its host has other tenants, which matters below. Every timed run passed all
+promise checkers. Each host has its own key, draw, checks and ballots; the 250 hosts of a swarm share one
+connection to each keeper. `experiments/speed/play` prints a run's times and how busy the cores were, and
+samples the whole machine with `perf` from the seal on. Trials used work 3 or 4 s and validation 10 s.
+
+## Where the time went
+
+The cores were busy from seal to final, so the number is CPU time over cores. Core-seconds in the
+2.5 s from the seal, one run each. Both include the observer's reads.
+
+| | baseline | after step 1 |
+| --- | --- | --- |
+| hosts: the puzzle | 24.8 | 7.8 |
+| hosts: picks, digests and the rest of a check | 4.4 | 2.6 |
+| garbage collection | 9.3 | 1.3 |
+| HTTP/2 and Connect | 8.2 | 4.2 |
+| sockets, scheduler and stack growth | 7.3 | 7.1 |
+| signatures | 3.4 | 1.8 |
+| page faults | 2.8 | 1.7 |
+| keepers: finding a vote's slot | 2.3 | 0.5 |
+| all, with what is not listed | 74.2 | 34.7 |
+
+## Step 1: avoid work (p99 1.01, 1.02, 0.95 s)
+
+These went in together, so only the profile tells them apart.
+
+- **One ballot a host: 4,000 in place of about 11,000.** Hosts lingered 180 ms for briefs, and openings
+  take longer, so most fetched and voted two or three times. A round costs two requests and two signatures
+  made and checked, as much as some dozens of cheap checks. Hosts now linger up to 900 ms at this size,
+  and the keeper answers the moment the last known host has opened.
+- **Votes are kept by validator.** Applying the log is serial, and each vote searched a 512-byte
+  committee. A ballot now walks its validator's own list of duties, which the invertible draw gives.
+  The price is paid by readers: a claim's votes in slot order take 128 look-ups.
+- **Two chains at a time on SHA-NI.** The fast path needed AVX-512, which this machine lacks. A sample at
+  cost 4 fell from 370 ns to about 95, and the limit fell with it.
+- **A floor under the heap** (`internal/headroom`). Heaps of a few MB were collected over and over during
+  the burst. It costs memory: a keeper peaks at 350 to 490 MB, against about 260.
+- **Each process gets twice its share of the cores,** not all 32. This is a change to the test network and not to
+  the product. The CometBFT peer gets it too.
+
+## Step 2: do the decisive work first (p99 0.87, 0.97 s)
+
+A verdict needs 86 slots of 128, and for 99% of claims that takes about 77% of all slots. With lognormal
+weights about a fifth of the hosts hold those. So a keeper first answers its largest requests, up to five
+sixths of the duties asked of it. The others get their briefs once 99.5% of known hosts have a verdict, or
+when their own lingering ends. Everyone still checks and votes. A client that sends huge requests to
+fill the five sixths delays others by no more than that lingering.
+
+We expected 0.2 s from this and got about 0.1, together with a tree that keeps one more level and a
+core share for keepers. Merely waking everyone in order of size, in step 1, had no effect that we could see.
+
+## Step 3: finish what is begun
+
+At cost 64, step 1 gave 4.66 s and step 2 gave 3.87 s, later than 77% of the work should take. We suspected
+that the heaviest hosts lost their core after 250 ms and queued again behind the lightest. A turn is now
+1 s. `experiments/speed/votes` then showed the ideal: 67% of votes sent by the median verdict, and 76 to 78%
+by the 99th percentile. We have no such count from before the change.
+
+## Floods
+
+Putting newcomers last in a keeper's queues is not enough, because each fake that is opened sets 128
+validators to work. In a flood, keepers now hold newcomers' openings until known hosts have their verdicts,
+for at most a twelfth of the window, and validators ask for those briefs last. A few honest newcomers
+are not held at all. Honest newcomers in a flood wait with the fakes.
+
+RESULTS
+
+## What failed, or was left
+
+- **`GOGC=400` on top of the floor was worse:** 1.35 s against 0.95. Fresh memory costs page faults.
+- **A fresh virtual machine is slow once.** The first run on one took 2.0 s, with page faults 32% of the
+  profile against about 8% later. The figures above follow a warm-up or a run of the baseline.
+- **Proofs beside the log** tied ([proof-placement.md](proof-placement.md)), and **briefs through nginx**
+  lost ([brief-delivery.md](brief-delivery.md)). We had expected bytes to be the bottleneck. Requests are.
+- **Not built: many hosts' calls in one stream.** HTTP/2, sockets and scheduling are about a third of what
+  is left, and batching a swarm's calls would remove much of it. But a real host makes four calls
+  in this span on a connection of its own, so the gain would belong to the test and not to the product.
+- **Not built: skipping decided claims within a batch.** It could bring the 77% towards 67%, at the price
+  of more requests.
