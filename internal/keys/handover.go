@@ -114,8 +114,14 @@ func (f Folder) Retire(roster *pb.Roster) error {
 	return dir.Sync()
 }
 
-// destroy overwrites a file before it removes it, since removal leaves the blocks readable.
-func destroy(dir disk.FS, name string) error {
+// destroy overwrites a file before it removes it, since removal leaves the
+// blocks readable. It renames it first, so a crash leaves nothing that looks
+// like a damaged share, and the next Retire finishes the job.
+func destroy(dir disk.FS, former string) error {
+	name := former + ".old"
+	if err := errors.Join(dir.Rename(former, name), dir.Sync()); err != nil {
+		return err
+	}
 	secret, err := disk.ReadFile(dir, name)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ package keys
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -107,5 +108,14 @@ func Replace(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(folder, filepath.Base(path), data)
+	// Keepers on one machine share a network file, so each writer needs a draft of its own.
+	draft, err := disk.NewDraft(folder, filepath.Base(path)+"."+rand.Text())
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if _, err := draft.Write(data); err != nil {
+		return err
+	}
+	return draft.Commit(filepath.Base(path))
 }
