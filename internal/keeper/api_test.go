@@ -168,6 +168,27 @@ func TestClaimantsAreListedAsAskedWhileOpenAndOnceArchived(t *testing.T) {
 	check()
 }
 
+func TestNoCachedTableServesAnotherEpochsCommittee(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	committee := func(epoch uint64) *pb.GetCommitteeResponse {
+		return get(c.Client.GetCommittee(t.Context(), &pb.GetCommitteeRequest{Epoch: epoch, Host: "host-0"}))
+	}
+	var whileOpen []*pb.GetCommitteeResponse
+	for range 2 {
+		// The last host makes no claim, so only the first epoch's table has it.
+		e := c.Seal(c.Hosts[:3]...)
+		c.Open(e, c.Hosts[:3]...)
+		c.Vote(e, c.Hosts...)
+		whileOpen = append(whileOpen, committee(e.GetNumber()))
+		c.RunTo(e.GetNumber()+1, pb.Phase_PHASE_WORK)
+	}
+	get(exportOf(t, c, 1, 2)) // which waits for the archive
+	for _, epoch := range []uint64{1, 2, 1} {
+		wantEqual(t, committee(epoch), whileOpen[epoch-1])
+	}
+}
+
 func TestHistoryPagesNewestFirstOverEpochsWithAPart(t *testing.T) {
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Newcomers: 1}), t.Context()

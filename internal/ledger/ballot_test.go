@@ -44,6 +44,24 @@ func TestABadVoteIsRefusedAndTheGoodOnesBesideItCount(t *testing.T) {
 	equal(t, "valid slots", verdict.GetValidSlots(), 86)
 }
 
+func TestAClaimIndexPastTheEndIsRefused(t *testing.T) {
+	tr := openTrial(t, score)
+	v, count := tr.validators[0], tr.epoch.Summary().GetSeal().GetClaims()
+	// Cut to 32 bits, 2^32 would be the one real claim.
+	for _, index := range []uint64{uint64(count), 1 << 32, math.MaxUint64} {
+		ballot := v.Draft(first, valid)
+		ballot.Claims[0] = index
+		wantFates(t, v.Cast(ballot), pb.Fate_FATE_NO_SUCH_CLAIM)
+	}
+	for _, index := range []uint32{count, math.MaxUint32} {
+		_, _, _, err := tr.epoch.Briefs(first, v.Public(), []uint32{index})
+		equal(t, "refusal of a brief", pb.ReasonOf(err), pb.Reason_REASON_MALFORMED)
+		_, err = tr.epoch.Outputs(index)
+		equal(t, "refusal of outputs", pb.ReasonOf(err), pb.Reason_REASON_NOT_FOUND)
+	}
+	wantFates(t, v.Cast(v.Draft(first, valid)), counted)
+}
+
 func TestASampleIndexPastTheEndIsRefused(t *testing.T) {
 	tr := openTrial(t, 0)
 	v := tr.validators[0]

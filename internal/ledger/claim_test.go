@@ -108,14 +108,21 @@ func TestOneWeightChangedByOneGivesAnotherSeal(t *testing.T) {
 	for _, weight := range []uint64{1 << 33, 1<<33 + 1} {
 		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{weight, 1 << 34}})
 		playHonestly(t, n, n.Hosts)
-		n.Vote(n.Hosts, first, valid)
 		seals = append(seals, n.Open().Summary().GetSeal())
-		equal(t, "passed with a total weight above 2^32", n.Settle().Summary().GetCounts().GetPassed(), 2)
 	}
 	same := protocol.SealID(nil, seals[0])
 	seals[0].TableHash = seals[1].GetTableHash()
 	if bytes.Equal(same, protocol.SealID(nil, seals[0])) {
 		t.Fatal("with the same seed, the seal's ID ignores the table")
+	}
+}
+
+func TestATotalWeightAbove32BitsWorksUpToTheLimit(t *testing.T) {
+	for _, weights := range [][]uint64{{1 << 33, 1 << 34}, {1<<33 + 1, 1 << 34}, {1 << 62, 1<<62 - 1}} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: weights, Tune: func(p *pb.Params) { p.BondPerUnit = 0 }})
+		playHonestly(t, n, n.Hosts)
+		n.Vote(n.Hosts, first, valid)
+		equal(t, "claims passed", n.Settle().Summary().GetCounts().GetPassed(), 2)
 	}
 }
 
