@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/assay/internal/buildtest"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -38,9 +38,9 @@ var audiences = []int{0, 1, 2000}
 // without viewers if there are hosts enough, and then every page, before and
 // after the settlement. Run it once: -benchtime 1x.
 func BenchmarkScale(b *testing.B) {
-	program := filepath.Join(b.TempDir(), "assay")
-	if out, err := exec.Command("go", "build", "-o", program, "kestrelgrid.example/assay/cmd/assay").CombinedOutput(); err != nil {
-		b.Fatalf("%v: %s", err, out)
+	program, err := buildtest.Program(b.TempDir())
+	if err != nil {
+		b.Fatal(err)
 	}
 	quiet := func(_ uint64, c *keeper.Config) { c.Logger = slog.New(slog.DiscardHandler) }
 	s := newSite(b, keepertest.Options{Hosts: *scaleHosts, Configure: quiet})

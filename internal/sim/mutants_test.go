@@ -3,13 +3,11 @@
 package sim
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"kestrelgrid.example/assay/internal/buildtest"
 )
 
 // mutants are bugs to plant in the real code, each by replacing one piece of
@@ -47,20 +45,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	violation := regexp.MustCompile(`-replay \d+: \w+ broken`)
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
-			path, err := filepath.Abs(filepath.Join("..", m.file))
+			overlay, err := buildtest.Overlay(t.TempDir(), buildtest.Patch{File: "internal/" + m.file, Old: m.right, New: m.wrong})
 			if err != nil {
 				t.Fatal(err)
 			}
-			source, err := os.ReadFile(path)
-			if err != nil || strings.Count(string(source), m.right) != 1 {
-				t.Fatalf("%s must hold %q once: %v", m.file, m.right, err)
-			}
-			mutated := write(t, []byte(strings.Replace(string(source), m.right, m.wrong, 1)))
-			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutated}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", write(t, overlay), "-vet", "off", "-timeout", "0",
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0",
 				"-run", "TestSchedules", "-schedules", "5000", "-violations", "1").CombinedOutput()
 			caught := violation.FindAll(out, -1)
 			if len(caught) == 0 {
@@ -69,12 +58,4 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Logf("%s", caught)
 		})
 	}
-}
-
-func write(t *testing.T, content []byte) string {
-	path := filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
 }

@@ -1,14 +1,13 @@
 package planted
 
 import (
-	"encoding/json"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/buildtest"
 	"kestrelgrid.example/assay/internal/testnet/report"
 	"kestrelgrid.example/assay/internal/testnet/run"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
@@ -24,43 +23,13 @@ puzzle = { cost = 1 }
 hosts = { count = 80, weights = "equal", mean_score = 512 }
 `
 
-// patch replaces the one place where old stands in a file of the module.
-type patch struct{ file, old, new string }
+type patch buildtest.Patch
 
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
-}
-
-// build returns the path of the program with patches applied.
-func build(t *testing.T, patches []patch) string {
-	root, err := filepath.Abs("../../..")
-	check(t, err)
-	dir, replace := t.TempDir(), map[string]string{}
-	for _, p := range patches {
-		original, patched := filepath.Join(root, p.file), filepath.Join(dir, strings.ReplaceAll(p.file, "/", "-"))
-		source := original
-		if replace[original] != "" {
-			source = patched
-		}
-		text, err := os.ReadFile(source)
-		check(t, err)
-		if n := strings.Count(string(text), p.old); n != 1 {
-			t.Fatalf("%s has %q in %d places; fit the patch to the new code", p.file, p.old, n)
-		}
-		check(t, os.WriteFile(patched, []byte(strings.Replace(string(text), p.old, p.new, 1)), 0o600))
-		replace[original] = patched
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	check(t, err)
-	overlayPath, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "assay")
-	check(t, os.WriteFile(overlayPath, overlay, 0o600))
-	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlayPath, "-o", binary, filepath.Join(root, "cmd/assay")).CombinedOutput(); err != nil {
-		t.Fatalf("build: %v\n%s", err, out)
-	}
-	return binary
 }
 
 // play runs the network with more groups and faults, on a patched program.
@@ -70,7 +39,13 @@ func play(t *testing.T, more string, patches ...patch) *report.Report {
 	check(t, os.WriteFile(path, []byte(network+more), 0o600))
 	s, err := scenario.Load(path)
 	check(t, err)
-	r, err := run.Play(t.Context(), run.Config{Scenario: s, Binary: build(t, patches), Dir: filepath.Join(dir, "run"), Progress: io.Discard})
+	var changes []buildtest.Patch
+	for _, p := range patches {
+		changes = append(changes, buildtest.Patch(p))
+	}
+	binary, err := buildtest.Program(t.TempDir(), changes...)
+	check(t, err)
+	r, err := run.Play(t.Context(), run.Config{Scenario: s, Binary: binary, Dir: filepath.Join(dir, "run"), Progress: io.Discard})
 	check(t, err)
 	var text strings.Builder
 	report.Print(&text, r)

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"kestrelgrid.example/assay/internal/buildtest"
 	"kestrelgrid.example/assay/internal/testnet/report"
 )
 
@@ -28,9 +28,8 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
-	binary = filepath.Join(dir, "assay")
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "kestrelgrid.example/assay/cmd/assay").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, out))
+	if binary, err = buildtest.Program(dir); err != nil {
+		panic(err)
 	}
 	m.Run()
 }

@@ -22,9 +22,6 @@ func (f Folder) Join(names ...string) string {
 // Scenario returns the path of the scenario that the run plays.
 func (f Folder) Scenario() string { return f.Join("scenario.toml") }
 
-// Network returns the path of the network file.
-func (f Folder) Network() string { return f.Join("network.json") }
-
 // History returns the folder in which clients record what they sent and got.
 func (f Folder) History() string { return f.Join("history") }
 
