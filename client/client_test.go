@@ -213,6 +213,18 @@ func TestHostsYieldsEveryPage(t *testing.T) {
 	}
 }
 
+func TestHostsOfTheOpenEpochAreAllOfOneEpoch(t *testing.T) {
+	network, mocks := startMocks(t, 1)
+	c, _ := newClient(t, network, mocks, Options{})
+	var epochs []uint64
+	for record, err := range c.Hosts(t.Context(), 0) {
+		epochs = append(epochs, must[*pb.HostRecord](t)(record, err).GetEpoch())
+	}
+	if !slices.Equal(epochs, []uint64{1, 1, 1}) {
+		t.Errorf("the pages are of epochs %v", epochs)
+	}
+}
+
 func TestCallThatWaitedOutAnElectionGoesToItsOwnKeeper(t *testing.T) {
 	network, mocks := startMocks(t, 2)
 	var c *Client

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"net/http"
@@ -30,6 +31,7 @@ type mock struct {
 	onReceipt func(*pb.Receipt)
 	roster    *pb.Roster
 	claims    atomic.Int32
+	open      atomic.Uint64
 }
 
 func must[T any](t *testing.T) func(T, error) T {
@@ -154,7 +156,8 @@ func (m *mock) Export(_ context.Context, _ *pb.ExportRequest, stream *connect.Se
 }
 
 // ListHosts has three pages of one host, named after the page's token.
+// Each call for the open epoch finds a later one.
 func (m *mock) ListHosts(_ context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
 	next := map[string]string{"": "b", "b": "c"}[r.GetPageToken()]
-	return &pb.ListHostsResponse{Hosts: []*pb.HostRecord{{Name: r.GetPageToken()}}, NextPageToken: next}, nil
+	return &pb.ListHostsResponse{Hosts: []*pb.HostRecord{{Name: r.GetPageToken(), Epoch: cmp.Or(r.GetEpoch(), m.open.Add(1))}}, NextPageToken: next}, nil
 }

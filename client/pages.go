@@ -12,10 +12,15 @@ import (
 // pageSize is large enough that round trips do not set the pace.
 const pageSize = 1000
 
-// Hosts yields every host of a sealed epoch in order of key. An error ends it.
+// Hosts yields every host of a sealed epoch in order of key. Epoch 0 is the one
+// that is open at the first page. An error ends it.
 func (c *Client) Hosts(ctx context.Context, epoch uint64) iter.Seq2[*pb.HostRecord, error] {
 	return pages(func(token string) (page, error) {
-		return c.ListHosts(ctx, &pb.ListHostsRequest{Epoch: epoch, PageSize: pageSize, PageToken: token})
+		answer, err := c.ListHosts(ctx, &pb.ListHostsRequest{Epoch: epoch, PageSize: pageSize, PageToken: token})
+		if hosts := answer.GetHosts(); epoch == 0 && len(hosts) > 0 {
+			epoch = hosts[0].GetEpoch()
+		}
+		return answer, err
 	})
 }
 
