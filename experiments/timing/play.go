@@ -4,6 +4,8 @@ package main
 
 import (
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
@@ -35,6 +37,9 @@ func (m *market) play(whileOpen func()) {
 			break
 		}
 	})
+	// Until the log is compacted, a restart would replay the epoch.
+	checkpoint := filepath.Join(m.layout.Data(1), "log", "checkpoint")
+	until(func() bool { return must(os.Stat(checkpoint)).Size() > int64(len(m.hosts)*len(protocol.Key{})) })
 }
 
 func (m *market) draw() *committee.Draw {

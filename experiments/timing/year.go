@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,8 +22,6 @@ func timeYear(dir string, results *table) {
 	m := found(dir, yearHosts, setUp)
 	defer m.stop()
 	m.play(func() {})
-	// A clean stop leaves the checkpoint that the year replaces.
-	time.Sleep(time.Second)
 	m.stop()
 	m.table = results
 	m.column("1 epoch")

@@ -47,7 +47,7 @@ func (k *Keeper) routes() *http.ServeMux {
 	path, records := api.NewRecordServiceHandler(k.Records(), connect.WithInterceptors(connect.UnaryInterceptorFunc(k.markCacheable)), options)
 	mux.Handle(path, records)
 	mux.Handle(api.RecordServiceStreamFactsProcedure, withTimeout(records, 0))
-	mux.Handle(api.RecordServiceExportProcedure, withTimeout(records, exportTimeout))
+	mux.Handle(api.RecordServiceExportProcedure, withTimeout(inBulk(records), exportTimeout))
 	k.routeDownloads(mux)
 
 	reflector := grpcreflect.NewStaticReflector(api.NodeServiceName, api.RecordServiceName, api.ProofServiceName, api.AdminServiceName, api.OperatorServiceName)
