@@ -29,6 +29,13 @@ func (c *Client) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.G
 	})
 }
 
+// GetAccounts is GetAccount for up to [protocol.MaxAccounts] hosts, which must all have an account.
+func (c *Client) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetAccountsResponse, error) {
+		return e.record().GetAccounts(ctx, r)
+	})
+}
+
 // GetVerdict returns a claim's verdict and resolution. An absent one is confirmed by a quorum.
 func (c *Client) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) (*pb.GetVerdictResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetVerdictResponse, error) {

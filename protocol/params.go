@@ -25,6 +25,8 @@ const (
 	MaxVotes = 4096
 	// MaxClaimants bounds the claims that one ListHosts call names.
 	MaxClaimants = 500
+	// MaxAccounts bounds the hosts of one GetAccounts call. That many of the longest names fit a look-up.
+	MaxAccounts = 25
 	// MaxTransfers is the most transfers in one order.
 	MaxTransfers = 10_000
 	// MaxNameSize bounds host names and order IDs, in bytes.

@@ -42,6 +42,16 @@ func (m *market) nodeCalls() {
 		a := must(m.client.GetAccount(ctx, &pb.GetAccountRequest{Host: m.pick(i).name})).GetAccount()
 		expect(a.GetWeight() == m.pick(i).weight && a.GetBalance()+a.GetBond()+a.GetStaked() == funds, a)
 	})
+	m.repeat("GetAccounts, 25 hosts", func(int) {
+		ask := new(pb.GetAccountsRequest)
+		for i := range protocol.MaxAccounts {
+			ask.Hosts = append(ask.Hosts, m.pick(i).name)
+		}
+		accounts := must(m.client.GetAccounts(ctx, ask)).GetAccounts()
+		for i := range protocol.MaxAccounts {
+			expect(accounts[i].GetWeight() == m.pick(i).weight, accounts[i])
+		}
+	})
 	web := m.web()
 	for _, page := range [][2]string{{"/livez", "ok"}, {"/readyz", "ok"}, {"/metrics", "assay_keeper_epoch 1\n"}, {"/openapi.json", "GetVerdict"}} {
 		m.repeat(page[0], func(int) { expect(bytes.Contains(web(page[0]), []byte(page[1])), page[0]) })

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -42,6 +43,14 @@ func (m *market) lookupCommands(state string) {
 	}
 	m.spaced("`verdict`, "+state, 5, func(int) { m.says("Verdict: passed", "verdict", "--epoch", "1", "--host", h.name) })
 	m.spaced("`watch --once`, "+state, 5, func(int) { m.says("One history of", "watch", "--once") })
+}
+
+func (m *market) hostCommands() {
+	var key []byte
+	m.once("`host init`", func() { key = bytes.TrimSpace(m.command("host", "init", "--dir", m.path("newcomer"))) })
+	m.once("`host test --for 1s`", func() {
+		m.says(string(key), "host", "test", "--dir", m.path("newcomer"), "--for", "1s", "--max-score", "4096")
+	})
 }
 
 func (m *market) fileCommands() {

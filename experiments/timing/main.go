@@ -62,6 +62,7 @@ func timeMarket(dir string, hosts int, results *table) {
 	m.lookupCommands("settled")
 	m.downloads()
 	m.fileCommands()
+	m.hostCommands()
 	m.operatorCommands()
 }
 

@@ -3,7 +3,9 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,8 +31,8 @@ func (r *replay) checkResults(item *pb.ExportResponse, in *reader) error {
 			return cmp.Or(readErr, err)
 		}
 	}
-	for position := range r.settled.Hosts() {
-		stated, host := next().GetHost(), r.settled.Host(position)
+	for _, host := range r.recomputedHosts() {
+		stated := next().GetHost()
 		if stated == nil && item.GetFact() != nil {
 			return discrepancy("the export has a fact after the settlement")
 		}
@@ -46,6 +48,21 @@ func (r *replay) checkResults(item *pb.ExportResponse, in *reader) error {
 		return discrepancy("the export goes on after its last checkpoint")
 	}
 	return readErr
+}
+
+// recomputedHosts makes every host's record on all cores.
+func (r *replay) recomputedHosts() []*pb.HostRecord {
+	hosts, cores := make([]*pb.HostRecord, r.settled.Hosts()), runtime.GOMAXPROCS(0)
+	var makers sync.WaitGroup
+	for first := range cores {
+		makers.Go(func() {
+			for position := first; position < len(hosts); position += cores {
+				hosts[position] = r.settled.Host(position)
+			}
+		})
+	}
+	makers.Wait()
+	return hosts
 }
 
 func compare(what string, stated, recomputed proto.Message) error {

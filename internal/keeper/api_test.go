@@ -189,6 +189,22 @@ func TestNoCachedTableServesAnotherEpochsCommittee(t *testing.T) {
 	}
 }
 
+func TestAccountsComeInTheOrderAskedForOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	ask := func(hosts ...string) (*pb.GetAccountsResponse, error) {
+		return c.Client.GetAccounts(t.Context(), &pb.GetAccountsRequest{Hosts: hosts})
+	}
+	if got := get(ask("host-2", "host-0")).GetAccounts(); len(got) != 2 || got[0].GetName() != "host-2" || got[1].GetName() != "host-0" {
+		t.Errorf("the accounts are %v", got)
+	}
+	longest := slices.Repeat([]string{strings.Repeat("x", protocol.MaxNameSize)}, protocol.MaxAccounts)
+	wantReason(t, pb.Reason_REASON_NOT_FOUND, failure(ask(longest...)))
+	wantReason(t, pb.Reason_REASON_NOT_FOUND, failure(ask("host-1", "nobody")))
+	wantReason(t, pb.Reason_REASON_MALFORMED, failure(ask(append(longest, "host-1")...)))
+	wantReason(t, pb.Reason_REASON_MALFORMED, failure(ask()))
+}
+
 func TestHistoryPagesNewestFirstOverEpochsWithAPart(t *testing.T) {
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Newcomers: 1}), t.Context()

@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/keeper/admit"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
@@ -80,18 +81,36 @@ func (s recordService) GetEpoch(ctx context.Context, r *pb.GetEpochRequest) (*pb
 }
 
 func (s recordService) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
-	if err := checkHost(r.GetHost()); err != nil {
+	answer, err := s.GetAccounts(ctx, &pb.GetAccountsRequest{Hosts: []string{r.GetHost()}})
+	if err != nil {
 		return nil, err
+	}
+	return &pb.GetAccountResponse{Account: answer.GetAccounts()[0]}, nil
+}
+
+func (s recordService) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
+	hosts := r.GetHosts()
+	if len(hosts) == 0 || len(hosts) > protocol.MaxAccounts {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for 1 to %d accounts, not %d", protocol.MaxAccounts, len(hosts))
+	}
+	for _, host := range hosts {
+		if err := checkHost(host); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
-	answer := new(pb.GetAccountResponse)
-	s.readLedger(func(l *ledger.Ledger) { answer.Account = l.Account(r.GetHost()) })
-	if answer.GetAccount() == nil {
-		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "host %q has no account", r.GetHost())
+	accounts := make([]*pb.Account, len(hosts))
+	s.readLedger(func(l *ledger.Ledger) {
+		for i, host := range hosts {
+			accounts[i] = l.Account(host)
+		}
+	})
+	if missing := slices.Index(accounts, nil); missing >= 0 {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "host %q has no account", hosts[missing])
 	}
-	return answer, nil
+	return &pb.GetAccountsResponse{Accounts: accounts}, nil
 }
 
 // claimOf returns the claim that a host made in an epoch.

@@ -141,20 +141,38 @@ func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount
 // resolve finds the key of each host that is given by name alone.
 func (o Operator) resolve(ctx context.Context, rows []weights.Amount, debit bool) ([]*pb.Transfer, error) {
 	transfers := make([]*pb.Transfer, len(rows))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lookups)
+	var keyless []*pb.Transfer
 	for i, row := range rows {
 		transfers[i] = &pb.Transfer{Host: row.Key, Name: row.Name, Credit: row.Amount}
 		if debit {
 			transfers[i].Credit, transfers[i].Debit = 0, row.Amount
 		}
 		if row.Key == nil {
-			group.Go(func() error {
-				answer, err := o.Client.GetAccount(ctx, &pb.GetAccountRequest{Host: row.Name})
-				transfers[i].Host = answer.GetAccount().GetKey()
-				return err
-			})
+			keyless = append(keyless, transfers[i])
 		}
 	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lookups)
+	for some := range slices.Chunk(keyless, protocol.MaxAccounts) {
+		group.Go(func() error { return o.findKeys(ctx, some) })
+	}
 	return transfers, group.Wait()
+}
+
+func (o Operator) findKeys(ctx context.Context, transfers []*pb.Transfer) error {
+	ask := new(pb.GetAccountsRequest)
+	for _, t := range transfers {
+		ask.Hosts = append(ask.Hosts, t.GetName())
+	}
+	answer, err := o.Client.GetAccounts(ctx, ask)
+	if err != nil {
+		return err
+	}
+	if len(answer.GetAccounts()) != len(transfers) {
+		return fmt.Errorf("a keeper gave %d accounts for %d names", len(answer.GetAccounts()), len(transfers))
+	}
+	for i, account := range answer.GetAccounts() {
+		transfers[i].Host = account.GetKey()
+	}
+	return nil
 }

@@ -1469,6 +1469,96 @@ func (x *GetAccountResponse) GetAccount() *Account {
 	return nil
 }
 
+type GetAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 25 of them.
+	Hosts         []string `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccountsRequest) Reset() {
+	*x = GetAccountsRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccountsRequest) ProtoMessage() {}
+
+func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
+func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *GetAccountsRequest) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+type GetAccountsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order asked for.
+	Accounts      []*Account `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccountsResponse) Reset() {
+	*x = GetAccountsResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccountsResponse) ProtoMessage() {}
+
+func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
+func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GetAccountsResponse) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
 type GetVerdictRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1479,7 +1569,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1581,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1594,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetVerdictRequest) GetEpoch() uint64 {
@@ -1531,7 +1621,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1633,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1646,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetVerdictResponse) GetVerdict() *Fact {
@@ -1585,7 +1675,7 @@ type GetCommitteeRequest struct {
 
 func (x *GetCommitteeRequest) Reset() {
 	*x = GetCommitteeRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1687,7 @@ func (x *GetCommitteeRequest) String() string {
 func (*GetCommitteeRequest) ProtoMessage() {}
 
 func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1700,7 @@ func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetCommitteeRequest) GetEpoch() uint64 {
@@ -1647,7 +1737,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1749,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1762,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Slot) GetKey() []byte {
@@ -1706,7 +1796,7 @@ type GetCommitteeResponse struct {
 
 func (x *GetCommitteeResponse) Reset() {
 	*x = GetCommitteeResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1808,7 @@ func (x *GetCommitteeResponse) String() string {
 func (*GetCommitteeResponse) ProtoMessage() {}
 
 func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1821,7 @@ func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetCommitteeResponse) GetSealId() []byte {
@@ -1758,7 +1848,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1860,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1873,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetHostRequest) GetEpoch() uint64 {
@@ -1809,7 +1899,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1911,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1924,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetHostResponse) GetHost() *HostRecord {
@@ -1857,7 +1947,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1959,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1972,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListHostsRequest) GetEpoch() uint64 {
@@ -1923,7 +2013,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2025,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2038,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostRecord {
@@ -1976,7 +2066,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2078,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2091,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListHistoryRequest) GetHost() string {
@@ -2035,7 +2125,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2137,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2150,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListHistoryResponse) GetHosts() []*HostRecord {
@@ -2087,7 +2177,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2189,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2202,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -2131,7 +2221,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2233,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2246,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -2177,7 +2267,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2279,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2292,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -2239,7 +2329,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2341,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2354,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -2397,7 +2487,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2499,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2644,11 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x11GetAccountRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"A\n" +
 	"\x12GetAccountResponse\x12+\n" +
-	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\"=\n" +
+	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\"*\n" +
+	"\x12GetAccountsRequest\x12\x14\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"D\n" +
+	"\x13GetAccountsResponse\x12-\n" +
+	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\"=\n" +
 	"\x11GetVerdictRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"n\n" +
@@ -2622,12 +2716,13 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\tGetBriefs\x12\x1a.assay.v1.GetBriefsRequest\x1a\x1b.assay.v1.GetBriefsResponse\x12G\n" +
 	"\n" +
 	"GetOutputs\x12\x1b.assay.v1.GetOutputsRequest\x1a\x1c.assay.v1.GetOutputsResponse\x12J\n" +
-	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\x80\x06\n" +
+	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\xd1\x06\n" +
 	"\rRecordService\x12I\n" +
 	"\tGetStatus\x12\x1a.assay.v1.GetStatusRequest\x1a\x1b.assay.v1.GetStatusResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bGetEpoch\x12\x19.assay.v1.GetEpochRequest\x1a\x1a.assay.v1.GetEpochResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
-	"GetAccount\x12\x1b.assay.v1.GetAccountRequest\x1a\x1c.assay.v1.GetAccountResponse\"\x03\x90\x02\x01\x12L\n" +
+	"GetAccount\x12\x1b.assay.v1.GetAccountRequest\x1a\x1c.assay.v1.GetAccountResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\vGetAccounts\x12\x1c.assay.v1.GetAccountsRequest\x1a\x1d.assay.v1.GetAccountsResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
 	"GetVerdict\x12\x1b.assay.v1.GetVerdictRequest\x1a\x1c.assay.v1.GetVerdictResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\fGetCommittee\x12\x1d.assay.v1.GetCommitteeRequest\x1a\x1e.assay.v1.GetCommitteeResponse\"\x03\x90\x02\x01\x12C\n" +
@@ -2651,7 +2746,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),         // 0: assay.v1.WatchRequest
 	(*Standing)(nil),             // 1: assay.v1.Standing
@@ -2679,112 +2774,117 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*GetEpochResponse)(nil),     // 23: assay.v1.GetEpochResponse
 	(*GetAccountRequest)(nil),    // 24: assay.v1.GetAccountRequest
 	(*GetAccountResponse)(nil),   // 25: assay.v1.GetAccountResponse
-	(*GetVerdictRequest)(nil),    // 26: assay.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),   // 27: assay.v1.GetVerdictResponse
-	(*GetCommitteeRequest)(nil),  // 28: assay.v1.GetCommitteeRequest
-	(*Slot)(nil),                 // 29: assay.v1.Slot
-	(*GetCommitteeResponse)(nil), // 30: assay.v1.GetCommitteeResponse
-	(*GetHostRequest)(nil),       // 31: assay.v1.GetHostRequest
-	(*GetHostResponse)(nil),      // 32: assay.v1.GetHostResponse
-	(*ListHostsRequest)(nil),     // 33: assay.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),    // 34: assay.v1.ListHostsResponse
-	(*ListHistoryRequest)(nil),   // 35: assay.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),  // 36: assay.v1.ListHistoryResponse
-	(*StreamFactsRequest)(nil),   // 37: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),  // 38: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),        // 39: assay.v1.ExportRequest
-	(*ExportResponse)(nil),       // 40: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil), // 41: assay.v1.NetworkStatus.Report
-	(*Account)(nil),              // 42: assay.v1.Account
-	(*Seat)(nil),                 // 43: assay.v1.Seat
-	(*Epoch)(nil),                // 44: assay.v1.Epoch
-	(*Roster)(nil),               // 45: assay.v1.Roster
-	(*Claim)(nil),                // 46: assay.v1.Claim
-	(*Opening)(nil),              // 47: assay.v1.Opening
-	(*Ballot)(nil),               // 48: assay.v1.Ballot
-	(*Receipt)(nil),              // 49: assay.v1.Receipt
-	(*Order)(nil),                // 50: assay.v1.Order
-	(*Fact)(nil),                 // 51: assay.v1.Fact
-	(*HostRecord)(nil),           // 52: assay.v1.HostRecord
-	(*Network)(nil),              // 53: assay.v1.Network
-	(*Checkpoint)(nil),           // 54: assay.v1.Checkpoint
-	(*Entry)(nil),                // 55: assay.v1.Entry
+	(*GetAccountsRequest)(nil),   // 26: assay.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),  // 27: assay.v1.GetAccountsResponse
+	(*GetVerdictRequest)(nil),    // 28: assay.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),   // 29: assay.v1.GetVerdictResponse
+	(*GetCommitteeRequest)(nil),  // 30: assay.v1.GetCommitteeRequest
+	(*Slot)(nil),                 // 31: assay.v1.Slot
+	(*GetCommitteeResponse)(nil), // 32: assay.v1.GetCommitteeResponse
+	(*GetHostRequest)(nil),       // 33: assay.v1.GetHostRequest
+	(*GetHostResponse)(nil),      // 34: assay.v1.GetHostResponse
+	(*ListHostsRequest)(nil),     // 35: assay.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),    // 36: assay.v1.ListHostsResponse
+	(*ListHistoryRequest)(nil),   // 37: assay.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),  // 38: assay.v1.ListHistoryResponse
+	(*StreamFactsRequest)(nil),   // 39: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),  // 40: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),        // 41: assay.v1.ExportRequest
+	(*ExportResponse)(nil),       // 42: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil), // 43: assay.v1.NetworkStatus.Report
+	(*Account)(nil),              // 44: assay.v1.Account
+	(*Seat)(nil),                 // 45: assay.v1.Seat
+	(*Epoch)(nil),                // 46: assay.v1.Epoch
+	(*Roster)(nil),               // 47: assay.v1.Roster
+	(*Claim)(nil),                // 48: assay.v1.Claim
+	(*Opening)(nil),              // 49: assay.v1.Opening
+	(*Ballot)(nil),               // 50: assay.v1.Ballot
+	(*Receipt)(nil),              // 51: assay.v1.Receipt
+	(*Order)(nil),                // 52: assay.v1.Order
+	(*Fact)(nil),                 // 53: assay.v1.Fact
+	(*HostRecord)(nil),           // 54: assay.v1.HostRecord
+	(*Network)(nil),              // 55: assay.v1.Network
+	(*Checkpoint)(nil),           // 56: assay.v1.Checkpoint
+	(*Entry)(nil),                // 57: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	42, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	43, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	44, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	44, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	45, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	46, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	45, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	46, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	47, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	48, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	49, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	50, // 9: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	44, // 10: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	45, // 11: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	44, // 12: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	41, // 13: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	44, // 14: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	42, // 15: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	51, // 16: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	51, // 17: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	29, // 18: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	52, // 19: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	52, // 20: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	52, // 21: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	51, // 22: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	53, // 23: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	54, // 24: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	55, // 25: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	44, // 26: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	51, // 27: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	52, // 28: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	54, // 29: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	18, // 30: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 31: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 32: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 33: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 34: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 35: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	11, // 36: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	13, // 37: assay.v1.NodeService.GetOutputs:input_type -> assay.v1.GetOutputsRequest
-	15, // 38: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	17, // 39: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	22, // 40: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	24, // 41: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	26, // 42: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	28, // 43: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	31, // 44: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	33, // 45: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	35, // 46: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	37, // 47: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	39, // 48: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 49: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 50: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 51: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 52: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 53: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 54: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	12, // 55: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	14, // 56: assay.v1.NodeService.GetOutputs:output_type -> assay.v1.GetOutputsResponse
-	16, // 57: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 58: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 59: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 60: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 61: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	30, // 62: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	32, // 63: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	34, // 64: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	36, // 65: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	38, // 66: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	40, // 67: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 68: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	50, // [50:69] is the sub-list for method output_type
-	31, // [31:50] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	47, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	48, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	49, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	50, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	51, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	52, // 9: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	46, // 10: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	47, // 11: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	46, // 12: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	43, // 13: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	46, // 14: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	44, // 15: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	44, // 16: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	53, // 17: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	53, // 18: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	31, // 19: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	54, // 20: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	54, // 21: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	54, // 22: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	53, // 23: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	55, // 24: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	56, // 25: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	57, // 26: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	46, // 27: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	53, // 28: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	54, // 29: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	56, // 30: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	18, // 31: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 32: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 33: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 34: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 35: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 36: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	11, // 37: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	13, // 38: assay.v1.NodeService.GetOutputs:input_type -> assay.v1.GetOutputsRequest
+	15, // 39: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	17, // 40: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	22, // 41: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	24, // 42: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	26, // 43: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	28, // 44: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	30, // 45: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	33, // 46: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	35, // 47: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	37, // 48: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	39, // 49: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	41, // 50: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 51: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 52: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 53: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 54: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 55: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 56: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	12, // 57: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	14, // 58: assay.v1.NodeService.GetOutputs:output_type -> assay.v1.GetOutputsResponse
+	16, // 59: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 60: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 61: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 62: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 63: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	29, // 64: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	32, // 65: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	34, // 66: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	36, // 67: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	38, // 68: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	40, // 69: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	42, // 70: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 71: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	52, // [52:72] is the sub-list for method output_type
+	32, // [32:52] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -2793,7 +2893,7 @@ func file_assay_v1_api_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_init()
-	file_assay_v1_api_proto_msgTypes[40].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[42].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -2808,7 +2908,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -63,6 +63,9 @@ const (
 	// RecordServiceGetAccountProcedure is the fully-qualified name of the RecordService's GetAccount
 	// RPC.
 	RecordServiceGetAccountProcedure = "/assay.v1.RecordService/GetAccount"
+	// RecordServiceGetAccountsProcedure is the fully-qualified name of the RecordService's GetAccounts
+	// RPC.
+	RecordServiceGetAccountsProcedure = "/assay.v1.RecordService/GetAccounts"
 	// RecordServiceGetVerdictProcedure is the fully-qualified name of the RecordService's GetVerdict
 	// RPC.
 	RecordServiceGetVerdictProcedure = "/assay.v1.RecordService/GetVerdict"
@@ -383,6 +386,8 @@ type RecordServiceClient interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	GetEpoch(context.Context, *v1.GetEpochRequest) (*v1.GetEpochResponse, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.GetAccountResponse, error)
+	// Returns several accounts at once. It fails if one of the hosts has none.
+	GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error)
 	// Returns a claim's verdict and resolution. An absent one is confirmed by a quorum.
 	GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error)
 	// Returns who sits on a claim's committee, and how each slot voted.
@@ -428,6 +433,13 @@ func NewRecordServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+RecordServiceGetAccountProcedure,
 			connect.WithSchema(recordServiceMethods.ByName("GetAccount")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getAccounts: connect.NewClient[v1.GetAccountsRequest, v1.GetAccountsResponse](
+			httpClient,
+			baseURL+RecordServiceGetAccountsProcedure,
+			connect.WithSchema(recordServiceMethods.ByName("GetAccounts")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -486,6 +498,7 @@ type recordServiceClient struct {
 	getStatus    *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	getEpoch     *connect.Client[v1.GetEpochRequest, v1.GetEpochResponse]
 	getAccount   *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
+	getAccounts  *connect.Client[v1.GetAccountsRequest, v1.GetAccountsResponse]
 	getVerdict   *connect.Client[v1.GetVerdictRequest, v1.GetVerdictResponse]
 	getCommittee *connect.Client[v1.GetCommitteeRequest, v1.GetCommitteeResponse]
 	getHost      *connect.Client[v1.GetHostRequest, v1.GetHostResponse]
@@ -516,6 +529,15 @@ func (c *recordServiceClient) GetEpoch(ctx context.Context, req *v1.GetEpochRequ
 // GetAccount calls assay.v1.RecordService.GetAccount.
 func (c *recordServiceClient) GetAccount(ctx context.Context, req *v1.GetAccountRequest) (*v1.GetAccountResponse, error) {
 	response, err := c.getAccount.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAccounts calls assay.v1.RecordService.GetAccounts.
+func (c *recordServiceClient) GetAccounts(ctx context.Context, req *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error) {
+	response, err := c.getAccounts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -583,6 +605,8 @@ type RecordServiceHandler interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	GetEpoch(context.Context, *v1.GetEpochRequest) (*v1.GetEpochResponse, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.GetAccountResponse, error)
+	// Returns several accounts at once. It fails if one of the hosts has none.
+	GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error)
 	// Returns a claim's verdict and resolution. An absent one is confirmed by a quorum.
 	GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error)
 	// Returns who sits on a claim's committee, and how each slot voted.
@@ -624,6 +648,13 @@ func NewRecordServiceHandler(svc RecordServiceHandler, opts ...connect.HandlerOp
 		RecordServiceGetAccountProcedure,
 		svc.GetAccount,
 		connect.WithSchema(recordServiceMethods.ByName("GetAccount")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	recordServiceGetAccountsHandler := connect.NewUnaryHandlerSimple(
+		RecordServiceGetAccountsProcedure,
+		svc.GetAccounts,
+		connect.WithSchema(recordServiceMethods.ByName("GetAccounts")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -682,6 +713,8 @@ func NewRecordServiceHandler(svc RecordServiceHandler, opts ...connect.HandlerOp
 			recordServiceGetEpochHandler.ServeHTTP(w, r)
 		case RecordServiceGetAccountProcedure:
 			recordServiceGetAccountHandler.ServeHTTP(w, r)
+		case RecordServiceGetAccountsProcedure:
+			recordServiceGetAccountsHandler.ServeHTTP(w, r)
 		case RecordServiceGetVerdictProcedure:
 			recordServiceGetVerdictHandler.ServeHTTP(w, r)
 		case RecordServiceGetCommitteeProcedure:
@@ -715,6 +748,10 @@ func (UnimplementedRecordServiceHandler) GetEpoch(context.Context, *v1.GetEpochR
 
 func (UnimplementedRecordServiceHandler) GetAccount(context.Context, *v1.GetAccountRequest) (*v1.GetAccountResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.GetAccount is not implemented"))
+}
+
+func (UnimplementedRecordServiceHandler) GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.GetAccounts is not implemented"))
 }
 
 func (UnimplementedRecordServiceHandler) GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error) {
