@@ -345,6 +345,27 @@ func TestPlainHTTPClientsWork(t *testing.T) {
 	}
 }
 
+func TestAnExportEndsWithItsStatusOverGRPC(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Play()
+	client, url := web(t, c, true)
+	export := func(epoch uint64) (last *pb.ExportResponse, _ error) {
+		stream := get(api.NewRecordServiceClient(client, url, connect.WithGRPC()).Export(t.Context(), &pb.ExportRequest{Epoch: epoch}))
+		defer stream.Close()
+		for stream.Receive() {
+			last = stream.Msg()
+		}
+		return last, stream.Err()
+	}
+	if last, err := export(1); err != nil || last.GetAfter().GetEpoch() != 2 {
+		t.Errorf("the export ends with %v, %v", last, err)
+	}
+	if last, err := export(2); last != nil || err == nil || !strings.Contains(err.Error(), "only a settled epoch") {
+		t.Errorf("the open epoch's export ends with %v, %v", last, err)
+	}
+}
+
 func TestGRPCClientsAndReflectionWork(t *testing.T) {
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
