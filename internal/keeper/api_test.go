@@ -334,6 +334,8 @@ func TestPlainHTTPClientsWork(t *testing.T) {
 		{api.RecordServiceGetAccountProcedure, `{}`, http.StatusBadRequest, "name or its key"},
 		{api.RecordServiceListHostsProcedure, `{"page_token": "x"}`, http.StatusBadRequest, "page_token"},
 		{api.NodeServicePostClaimProcedure, "{" + strings.Repeat(" ", 4096) + "}", http.StatusBadRequest, "claims may have 2048"},
+		{api.RecordServiceGetEpochProcedure, `{"epoc": 7}`, http.StatusBadRequest, "epoc"},
+		{api.RecordServiceGetEpochProcedure + "?encoding=json&message=%7B%22epoc%22:7%7D", "", http.StatusBadRequest, "epoc"},
 		{"/livez", "", http.StatusOK, "ok"},
 		{"/readyz", "", http.StatusOK, "ok"},
 		{"/metrics", "", http.StatusOK, `assay_keeper_requests_total{method="GetAccount",result="not_found"} 1`},
@@ -341,6 +343,25 @@ func TestPlainHTTPClientsWork(t *testing.T) {
 	} {
 		if code, text := fetch(client, url+test.path, test.body); code != test.code || !strings.Contains(text, test.contains) {
 			t.Errorf("%s gives %d %.300s, want %d with %s", test.path, code, text, test.code, test.contains)
+		}
+	}
+}
+
+func TestContentTypesThatPeopleSend(t *testing.T) {
+	t.Parallel()
+	client, url := web(t, keepertest.New(t, keepertest.Options{}), true)
+	for contentType, want := range map[string]string{
+		"application/x-www-form-urlencoded": "curl --json",
+		"application/json; charset=utf-8":   "unknown field",
+	} {
+		response, err := client.Post(url+api.RecordServiceGetEpochProcedure, contentType, strings.NewReader(`{"epoc": 7}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		text := string(get(io.ReadAll(response.Body)))
+		response.Body.Close()
+		if response.StatusCode == http.StatusOK || !strings.Contains(text, want) {
+			t.Errorf("%s gives %d %s, want %s", contentType, response.StatusCode, text, want)
 		}
 	}
 }

@@ -32,7 +32,7 @@ const (
 func (k *Keeper) routes() *http.ServeMux {
 	options := connect.WithHandlerOptions(
 		connect.WithInterceptors(interceptor{k}),
-		connect.WithCodec(binaryCodec{}),
+		connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		// Hashes and signatures do not compress, and clients ask for gzip by default.
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
@@ -84,7 +84,7 @@ func withTimeout(next http.Handler, timeout time.Duration) http.Handler {
 // all posts are safe to repeat, and clients move to another keeper.
 func (k *Keeper) serve(ctx context.Context, plain net.Listener) error {
 	server := &http.Server{
-		Handler: k.door(k.mux), TLSConfig: k.identity.APIConfig(), ConnContext: withSource,
+		Handler: k.door(refuseForms(k.mux)), TLSConfig: k.identity.APIConfig(), ConnContext: withSource,
 		ReadTimeout: readTimeout, WriteTimeout: answerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 8 * kib,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 * kib, MaxReceiveBufferPerConnection: 2 * mib,
