@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -175,5 +176,5 @@ func refusalOf(err error) *pb.Refusal {
 	case connect.CodeResourceExhausted:
 		reason = pb.Reason_REASON_LIMIT
 	}
-	return &pb.Refusal{Reason: reason, Message: err.Error()}
+	return &pb.Refusal{Reason: reason, Message: strings.TrimPrefix(err.Error(), "unavailable: ")}
 }

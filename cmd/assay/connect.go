@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -25,7 +27,13 @@ func networkFlag(cmd *cobra.Command) *networkFile {
 }
 
 // read returns the network that the file describes.
-func (n *networkFile) read() (*pb.Network, error) { return client.ReadNetwork(n.path) }
+func (n *networkFile) read() (*pb.Network, error) {
+	network, err := client.ReadNetwork(n.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w; the market's operator publishes it, and --network or ASSAY_NETWORK says where it is", err)
+	}
+	return network, err
+}
 
 // beside returns the folder of the network file, where set-up puts the other files.
 func (n *networkFile) beside() setup.Layout { return setup.Layout(filepath.Dir(n.path)) }
@@ -47,4 +55,10 @@ func (n *networkFile) update(network *pb.Network, roster *pb.Roster) error {
 
 // connect returns a client of the network. Its errors may be returned as they
 // are: main gives those of an unavailable network their exit code.
-func (n *networkFile) connect() (*client.Client, error) { return client.Open(n.path, client.Options{}) }
+func (n *networkFile) connect() (*client.Client, error) {
+	network, err := n.read()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(network, client.Options{})
+}

@@ -25,6 +25,9 @@ func hostTestCommand(f *hostFlags) *cobra.Command {
 	asJSON := jsonFlag(cmd)
 	length := cmd.Flags().Duration("for", 4*time.Second, "how long to time the puzzle")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *length <= 0 {
+			return fmt.Errorf("--for cannot be %v", *length)
+		}
 		forecast, key, err := f.forecast(cmd.Context(), *length)
 		switch {
 		case err != nil:

@@ -97,6 +97,8 @@ func (f *keepersFlags) renew(cmd *cobra.Command, o operator.Operator, _ []string
 		return err
 	}
 	renewed, err := o.Renew(cmd.Context(), authority)
-	fmt.Fprintf(cmd.OutOrStdout(), "Renewed the certificates of keepers %v.\n", renewed)
+	if len(renewed) > 0 {
+		fmt.Fprintf(cmd.OutOrStdout(), "Renewed the certificates of keepers %v.\n", renewed)
+	}
 	return err
 }

@@ -19,7 +19,11 @@ const (
 	exitBadAnswer   = 1
 	exitBadInput    = 2
 	exitUnavailable = 3
+	// exitInterrupted is what shells report for a program that Ctrl-C ended.
+	exitInterrupted = 130
 )
+
+var errInterrupted = exitError{exitInterrupted, errors.New("interrupted")}
 
 // exitError gives an error an exit code other than exitBadInput.
 type exitError struct {
@@ -33,13 +37,15 @@ func (e exitError) Unwrap() error { return e.error }
 var root = &cobra.Command{
 	Use:           "assay",
 	Short:         "Check claimed compute work by small, weighted, randomly drawn committees",
+	Version:       version(),
 	SilenceUsage:  true,
 	SilenceErrors: true,
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
+	groupCommands(root)
+	err := execute(ctx, root)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "assay:", err)

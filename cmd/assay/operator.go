@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
 )
@@ -34,6 +35,10 @@ func (f *operating) run(act func(*cobra.Command, operator.Operator, []string) er
 		if err != nil {
 			return fmt.Errorf("only the operator's key can do this: %w", err)
 		}
-		return act(cmd, operator.Operator{Client: c, Signer: signer}, args)
+		err = act(cmd, operator.Operator{Client: c, Signer: signer}, args)
+		if client.Retryable(err) {
+			return fmt.Errorf("%w\nIt may have been carried out all the same. Repeating the very same command is safe", err)
+		}
+		return err
 	}
 }

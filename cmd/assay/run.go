@@ -2,11 +2,15 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -15,9 +19,6 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/run"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 )
-
-// errInterrupted has the code that shells report for a program that Ctrl-C ended.
-var errInterrupted = exitError{130, errors.New("interrupted")}
 
 func init() { root.AddCommand(runCommand()) }
 
@@ -58,10 +59,16 @@ func play(cmd *cobra.Command, config run.Config) (result *report.Report, err err
 	if config.Binary, err = os.Executable(); err != nil {
 		return nil, err
 	}
-	config.Progress = cmd.ErrOrStderr()
-	result, err = run.Play(cmd.Context(), config)
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	// Caught, a closed pipe is a failed write, and the run ends in time to remove its folder.
+	pipes := make(chan os.Signal, 1)
+	signal.Notify(pipes, syscall.SIGPIPE)
+	defer signal.Stop(pipes)
+	config.Progress = watchedWriter{cmd.ErrOrStderr(), stop}
+	result, err = run.Play(ctx, config)
 	switch {
-	case cmd.Context().Err() != nil:
+	case ctx.Err() != nil:
 		return nil, errInterrupted
 	case err == nil && len(result.Violations) > 0:
 		return result, exitError{exitBadAnswer, errors.New("the history does not show that every promise was kept")}
@@ -69,6 +76,20 @@ func play(cmd *cobra.Command, config run.Config) (result *report.Report, err err
 		return result, err
 	}
 	return result, exitError{exitBadAnswer, err}
+}
+
+// watchedWriter calls closed once nobody reads what it writes.
+type watchedWriter struct {
+	to     io.Writer
+	closed func()
+}
+
+func (w watchedWriter) Write(p []byte) (int, error) {
+	n, err := w.to.Write(p)
+	if errors.Is(err, syscall.EPIPE) {
+		w.closed()
+	}
+	return n, err
 }
 
 // checkReportPath finds a mistyped path before the run instead of after it.

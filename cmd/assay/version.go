@@ -16,20 +16,24 @@ var release string
 
 func init() { root.AddCommand(versionCommand()) }
 
+func version() string {
+	var module string
+	if build, ok := debug.ReadBuildInfo(); ok {
+		module = build.Main.Version
+	}
+	return cmp.Or(release, module)
+}
+
 func versionCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "version", Short: "Print this program's version, and that of the formats it reads", Args: cobra.NoArgs}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		var module string
-		if build, ok := debug.ReadBuildInfo(); ok {
-			module = build.Main.Version
-		}
 		v := struct {
 			Version  string `json:"version"`
 			Format   int    `json:"format"`
 			Go       string `json:"go"`
 			Platform string `json:"platform"`
-		}{cmp.Or(release, module), protocol.Version, runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
+		}{version(), protocol.Version, runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
 		if *asJSON {
 			return printJSON(cmd, v)
 		}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+)
+
+// audiences sort the commands in the help. One that is not listed comes last.
+var audiences = []struct {
+	title    string
+	commands []string
+}{
+	{"Try it out:", []string{"demo", "odds", "committee"}},
+	{"Run a node:", []string{"host", "keeper"}},
+	{"Operate a market:", []string{"init", "credit", "debit", "params", "hold", "release", "keepers", "vouch"}},
+	{"Read the record:", []string{"status", "account", "results", "explain", "explore"}},
+	{"Verify the record:", []string{"verdict", "watch", "export", "audit"}},
+	{"Test with cheats and faults:", []string{"run", "soak", "stage", "swarm", "observe", "check"}},
+}
+
+func groupCommands(top *cobra.Command) {
+	for _, a := range audiences {
+		top.AddGroup(&cobra.Group{ID: a.title, Title: a.title})
+		for _, cmd := range top.Commands() {
+			if slices.Contains(a.commands, cmd.Name()) {
+				cmd.GroupID = a.title
+			}
+		}
+	}
+}
+
+// execute runs the command that top's arguments name. An error in the command
+// line itself comes back with that command's usage.
+func execute(ctx context.Context, top *cobra.Command) error {
+	began := false
+	noteStart(top, &began)
+	cmd, err := top.ExecuteContextC(ctx)
+	switch {
+	case ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))):
+		return errInterrupted
+	case err == nil || began:
+		return err
+	case cmd == top:
+		return fmt.Errorf("%w\nRun `%s --help` for the commands", err, top.Name())
+	}
+	return fmt.Errorf("%w\nUsage: %s\nRun `%s --help` for more", err, cmd.UseLine(), cmd.CommandPath())
+}
+
+// noteStart makes each command below parent set began once its command line is accepted.
+func noteStart(parent *cobra.Command, began *bool) {
+	for _, cmd := range parent.Commands() {
+		run := cmd.RunE
+		if run == nil {
+			// Left without one, cobra would take an unknown subcommand for a success.
+			cmd.Args, run = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+		}
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*began = true
+			return run(cmd, args)
+		}
+		noteStart(cmd, began)
+	}
+}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+func TestOnlyMistakesInTheCommandLineGetItsUsage(t *testing.T) {
+	missing := filepath.Join(t.TempDir(), "network.json")
+	for _, c := range []struct {
+		args  []string
+		text  string
+		usage bool
+	}{
+		{[]string{"keepers", "delete", "2"}, `unknown command "delete"`, true},
+		{[]string{"keepers", "remove"}, "Usage: assay keepers remove ID", true},
+		{[]string{"explain"}, "Usage: assay explain --epoch N --host NAME", true},
+		{[]string{"explain", "--hots", "a"}, "unknown flag: --hots", true},
+		{[]string{"frobnicate"}, "Run `assay --help`", false},
+		{[]string{"explain", "--host", "a", "--network", missing}, "--network or ASSAY_NETWORK", false},
+	} {
+		top := &cobra.Command{Use: "assay"}
+		top.AddCommand(keepersCommand(), explainCommand())
+		top.SetOut(io.Discard)
+		top.SetErr(io.Discard)
+		top.SetArgs(c.args)
+		err := execute(t.Context(), top)
+		if err == nil || exitCode(err) != exitBadInput || !strings.Contains(err.Error(), c.text) || strings.Contains(err.Error(), "Usage:") != c.usage {
+			t.Errorf("%v gives %v, want %q", c.args, err, c.text)
+		}
+	}
+}
+
+func TestEveryListedCommandExists(t *testing.T) {
+	for _, a := range audiences {
+		for _, name := range a.commands {
+			if _, _, err := root.Find([]string{name}); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+func TestAnInterruptionIsNotBadInput(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	top := &cobra.Command{Use: "assay", SilenceErrors: true, SilenceUsage: true}
+	top.AddCommand(&cobra.Command{Use: "wait", RunE: func(cmd *cobra.Command, _ []string) error {
+		interrupt()
+		return fmt.Errorf("ask a keeper: %w", cmd.Context().Err())
+	}})
+	top.SetArgs([]string{"wait"})
+	if err := execute(ctx, top); exitCode(err) != exitInterrupted {
+		t.Errorf("an interrupted command exits with %d: %v", exitCode(err), err)
+	}
+}
