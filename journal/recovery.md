@@ -53,7 +53,7 @@ and an empty folder always means "wait to be filled".
   (`TestAForgottenVoteCannotFinishAnElection`). Hence the entry.
 - **Demote a restarted keeper to learner.** Two restarts among five leave three voters and a quorum of two, which
   breaks P5.
-- **Majority plus one for votes only**, as in the starting design. The cold leader's first commits have the same
+- **Majority plus one for votes only**, as first planned. The cold leader's first commits have the same
   hole as the quorum read, so they need the larger quorum too.
 - **A plain majority for a cold start of four**, since any two majorities of four share two keepers. They share
   one with a majority of the five that the four may be turning into.
