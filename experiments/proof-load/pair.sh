@@ -19,5 +19,5 @@ for mode in ${2:-without with}; do
 		kill "$load"
 		wait "$load"
 	fi
-	jq -r --arg mode $mode '[$mode, "p99_s", .epochs[].honest_final_s.p99, "keeper_cpu_s", .keeper_cpu_s] | join(" ")' "$work/report.json"
+	jq -r --arg mode "$mode" '[$mode, "p99_s", .epochs[].honest_final_s.p99, "keeper_cpu_s", .keeper_cpu_s] | join(" ")' "$work/report.json"
 done
