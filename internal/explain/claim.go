@@ -144,7 +144,7 @@ func (t *text) escalation(epoch *pb.Epoch, c *pb.ClaimRecord, second []*pb.Slot)
 // Fact gives a fact's outcome and the reason for it.
 func Fact(f *pb.Fact) string {
 	outcome := pb.Word(f.GetOutcome())
-	tally := fmt.Sprintf("%d slots had voted valid and %d invalid", f.GetValidSlots(), f.GetInvalidSlots())
+	tally := fmt.Sprintf("%s had voted valid and %d invalid", count(f.GetValidSlots(), "slot"), f.GetInvalidSlots())
 	quorum := committee.Quorum(committee.Slots)
 	switch basis := f.GetBasis(); {
 	case f.GetOutcome() == pb.Outcome_OUTCOME_PASSED:
