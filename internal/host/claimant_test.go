@@ -251,13 +251,33 @@ func TestValidatorsAskForBriefsAfterTheLastTurnAndTheLightestLast(t *testing.T) 
 		wantMs int64
 	}{
 		{4_000, 999, 1, 0}, // few known hosts in a flood
-		{100_000, 0, 1, 10_000},
-		{100_000, 500, 128, 11_250},
-		{100_000, 1000, 3968, 10_156},
-		{100_000, 1000, 0, 15_000},
+		{100_000, 0, 3968, 11_254},
+		{100_000, 500, 128, 13_750},
+		{100_000, 0, 0, 16_250},
+		{100_000, 1000, 0, 26_250},
 	} {
 		if got := briefingDelayMs(e, c.claims, &pb.Seat{Offset: c.offset}, c.duties); got != c.wantMs {
 			t.Errorf("%+v: waits %d ms", c, got)
 		}
+	}
+}
+
+func TestHostsRestLongerInALargeEpochButNeverPastTheMidpoint(t *testing.T) {
+	for _, c := range []struct {
+		claims   uint32
+		windowMs int64
+		want     time.Duration
+	}{
+		{4_000, 20_000, 5 * time.Second},
+		{4_000, 600_000, 25 * time.Second},
+		{100_000, 600_000, 66_892 * time.Millisecond},
+		{100_000, 60_000, 30 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			e := &pb.Epoch{Phase: pb.Phase_PHASE_VALIDATION, Seal: &pb.Seal{Claims: c.claims}, Params: &pb.Params{ValidationMs: c.windowMs}}
+			if got := (&view{epoch: e, clock: clock{readAt: time.Now()}}).rest(); got != c.want {
+				t.Errorf("%+v: rests %v", c, got)
+			}
+		})
 	}
 }

@@ -57,9 +57,10 @@ func openingDelayMs(e *pb.Epoch, index uint32) int64 {
 // openings down. Validators then spread out, and those with few duties most,
 // since they are many and count for little in a quorum.
 func briefingDelayMs(e *pb.Epoch, claims uint32, seat *pb.Seat, duties int) int64 {
-	lastTurn := openingDelayMs(e, claims)
+	const margin = 1.125
+	lightness := committee.Slots / float64(committee.Slots+duties)
 	place := float64(seat.GetOffset()) / float64(max(e.GetSeal().GetTotalWeight(), 1))
-	return lastTurn + int64(float64(lastTurn/2)*place*committee.Slots/float64(committee.Slots+duties))
+	return int64(float64(openingDelayMs(e, claims)) * (margin + lightness*lightness*(0.5+place)))
 }
 
 // awaitTurn sleeps until a delay after the seed, and reports whether ctx is still live.

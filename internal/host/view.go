@@ -63,7 +63,10 @@ func (v *view) rest() time.Duration {
 	if e.GetPhase() != pb.Phase_PHASE_VALIDATION {
 		return 0
 	}
-	return millis(min(e.GetSeedAt()+e.GetParams().GetValidationMs()/4-v.clock.now(), longestPollMs))
+	// In a large epoch, waiting polls would be half of a keeper's memory just when the ballots come.
+	window, elapsed := e.GetParams().GetValidationMs(), v.clock.now()-e.GetSeedAt()
+	busyMs := min(4*openingDelayMs(e, e.GetSeal().GetClaims()), window/2)
+	return millis(max(min(window/4-elapsed, longestPollMs), min(busyMs-elapsed, busyMs)))
 }
 
 // checkEpoch refuses an epoch that does not hash to its seal. Checking claims
