@@ -5,6 +5,10 @@ Start one part on each machine, in any order. Each ends by itself.
 The observer fetches the hosts' history files over HTTP and runs `assay check`.
 """
 import argparse, functools, http.server, json, os, re, shutil, ssl, subprocess, sys, tarfile, threading, time, urllib.request
+from typing import Callable, TypeVar
+
+T = TypeVar("T")
+Process = subprocess.Popen[bytes]
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("part", choices=["keeper", "hosts", "observer"])
@@ -15,6 +19,7 @@ parser.add_argument("--index", type=int, default=0, help="which keeper or host m
 parser.add_argument("--machines", default="", help="the host machines, separated by commas")
 parser.add_argument("--processes", type=int, default=1, help="the scenario's host processes")
 parser.add_argument("--lead-in", type=float, default=10, help="seconds for the hosts to start")
+parser.add_argument("--own-connections", action="store_true", help="pass this flag to the swarms")
 parser.add_argument("--profile", action="store_true", help="take a keeper's CPU and heap profiles")
 args = parser.parse_args()
 os.makedirs(args.out, exist_ok=True)
@@ -30,20 +35,24 @@ SEALED = 4  # PHASE_SEALED in the schema
 SLOTS = 128
 
 
-def get(url, timeout=5):
+def get(url: str, timeout: float = 5) -> bytes:
     try:
-        return client.open(url, timeout=timeout).read()
+        return bytes(client.open(url, timeout=timeout).read())
     except OSError:
         return b""
 
 
-def metrics(address):
+def metrics(address: str) -> dict[str, float]:
     lines = get(f"https://{address}/metrics").decode().splitlines()
     pairs = (line.removeprefix("assay_keeper_").rsplit(" ", 1) for line in lines if line[0] != "#" and "_bucket" not in line)
     return {name: float(value) for name, value in pairs}
 
 
-def wait_for(condition, seconds):
+def count(m: dict[str, float], of: str) -> float:
+    return m.get('epoch_counts{of="%s"}' % of, 0)
+
+
+def wait_for(condition: Callable[[], T], seconds: float) -> T:
     end = time.time() + seconds
     while not (result := condition()):
         if time.time() > end:
@@ -52,37 +61,37 @@ def wait_for(condition, seconds):
     return result
 
 
-def start(*words):
+def start(*words: object) -> Process:
     return subprocess.Popen([args.assay, *map(str, words)], stdout=log, stderr=log)
 
 
-def usage(process):
+def usage(process: Process) -> tuple[float, float, float]:
     """Return a process's CPU seconds, and its resident and peak megabytes."""
     stat = open(f"/proc/{process.pid}/stat").read().split()
     status = open(f"/proc/{process.pid}/status").read()
-    rss, peak = (int(re.search(name + r":\s+(\d+)", status)[1]) * 1024 / 1e6 for name in ("VmRSS", "VmHWM"))
+    rss, peak = (int(re.findall(name + r":\s+(\d+)", status)[0]) * 1024 / 1e6 for name in ("VmRSS", "VmHWM"))
     return (int(stat[13]) + int(stat[14])) / os.sysconf("SC_CLK_TCK"), rss, peak
 
 
-def traffic(process):
+def traffic(process: Process) -> tuple[float, float]:
     """Return the megabytes that a process has read and written, sockets and files together."""
     counts = dict(line.split(": ") for line in open(f"/proc/{process.pid}/io"))
     return int(counts["rchar"]) / 1e6, int(counts["wchar"]) / 1e6
 
 
-def save_profile(path, name):
+def save_profile(path: str, name: str) -> None:
     open(f"{args.out}/{name}", "wb").write(get(f"http://{profiler}/debug/pprof/{path}", 60))
 
 
-def keeper():
+def keeper() -> None:
     """Sample a keeper each second. Keep the samples before the seal, at the last vote and after archiving."""
     n, address = args.index + 1, keepers[args.index]
     process = start("keeper", "--keys", f"keeper-{n}/keys", "--data", f"keeper-{n}/data", "--pprof", profiler)
-    samples, marks, sealed, largest = open(f"{args.out}/samples", "w", 1), {}, None, 0
+    samples, sealed, largest = open(f"{args.out}/samples", "w", 1), 0.0, 0.0
+    marks: dict[str, dict[str, float]] = {}
     while "archived" not in marks or connected():
         time.sleep(1)
         m = metrics(address)
-        count = lambda of: int(m.get('epoch_counts{of="%s"}' % of, 0))
         if not sealed and m.get("phase", 0) >= SEALED:
             sealed = time.time()
             if args.profile:
@@ -95,11 +104,11 @@ def keeper():
         sample.update(
             t=time.time() - sealed if sealed else -1, heap=heap, goroutines=m.get("go_goroutines", 0),
             refused=sum(v for k, v in m.items() if 'result="overloaded"' in k or k.startswith("turned_away")),
-            **{name: m.get(name, 0) for name in ("leader", "term")}, **{name: count(name) for name in ("claims", "opened", "passed")})
+            **{name: m.get(name, 0) for name in ("leader", "term")}, **{name: count(m, name) for name in ("claims", "opened", "passed")})
         print(*(f"{k}={v:.0f}" for k, v in sample.items()), file=samples)
         if not sealed:
             marks["before"] = sample
-        if count("slots_voted") == count("claims") * SLOTS > 0:
+        if count(m, "slots_voted") == count(m, "claims") * SLOTS > 0:
             marks.setdefault("voted", sample)
         if m.get("archived_epoch"):
             marks.setdefault("archived", sample)
@@ -107,15 +116,15 @@ def keeper():
     json.dump({**marks, "last": sample, "metrics": m}, open(f"{args.out}/marks.json", "w"))
 
 
-def connected():
+def connected() -> bool:
     """Report whether any client is connected to this machine's keeper."""
     rows = (line.split() for name in ("tcp", "tcp6") if os.path.exists(f"/proc/net/{name}") for line in open(f"/proc/net/{name}"))
     return any(row[1].endswith(f":{port:04X}") and row[3] == "01" for row in rows)
 
 
-def hosts():
+def hosts() -> None:
     wait_for(lambda: get(f"https://{keepers[0]}/readyz"), 300)
-    swarms = [start("swarm", "--data", "hosts", "--process", i) for i in range(args.index, args.processes, len(machines))]
+    swarms = [start("swarm", "--data", "hosts", "--process", i, f"--own-connections={args.own_connections}") for i in range(args.index, args.processes, len(machines))]
     wait_for(lambda: any(metrics(address).get("epoch", 0) > 1 for address in keepers[:2]), 3600)
     cpu, _, peak = zip(*(usage(p) for p in swarms if p.poll() is None))
     print(f"{len(cpu)} of {len(swarms)} processes: cpu={sum(cpu):.0f} peak={max(peak):.1f} median peak={sorted(peak)[len(peak) // 2]:.1f}", flush=True)
@@ -130,7 +139,7 @@ def hosts():
     server.handle_request()
 
 
-def observer():
+def observer() -> None:
     wait_for(lambda: all(get(f"https://{address}/readyz") for address in keepers), 300)
     process = start("observe")
     time.sleep(args.lead_in)
