@@ -1,7 +1,7 @@
 # shellcheck shell=bash disable=SC2154,SC2034 # Variables are shared with play and machines.sh.
 # The faults. "strike NAME" waits until all five keepers are ready and votes flow, and sets leader and followers.
 
-declare -A epochs=([calm]=2 [control]=1 [power]=6 [network]=4 [disks]=5)
+declare -A epochs=([calm]=2 [control]=1 [power]=4 [edges]=5 [network]=4 [disks]=3)
 
 outage() {
 	cut_power "$@"
@@ -42,6 +42,18 @@ plan_power() {
 	sleep 3
 	strike power-all-with-wrong-clocks
 	outage "${all[@]}"
+}
+
+# Each cut comes as the first keeper logs a step that the others may not have written yet.
+plan_edges() {
+	local step
+	for step in "epoch=1 phase=sealed" "epoch=2 phase=challenge" "epoch=2 phase=escalation" \
+		"epoch=3 phase=validation" "epoch=4 phase=challenge" "epoch=5 phase=work"; do
+		pause=0.02 await "$step" grep -q "$step" logs/keeper-*.log
+		mark "power-all at $step"
+		iops=100 outage "${all[@]}"
+		await "every keeper to be ready again" holds "$ready"
+	done
 }
 
 plan_network() {
@@ -88,7 +100,7 @@ plan_disks() {
 	assemble "$leader"
 	assemble "${followers[0]}"
 	boot "${all[@]}"
-	await "the keepers to ask for a vouch" holds '[.keepers[] | tostring | select(test("vouch"))] | length == 5'
+	await "the keepers to ask for a vouch" holds '[.keepers[] | tostring | select(test("vouch"))] | length == 3'
 	note "too few disks"
 	if vouch "$leader"; then fail "a vouch for an empty disk was accepted"; fi
 	for k in "${followers[@]:1}"; do vouch "$k"; done
