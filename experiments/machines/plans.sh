@@ -1,11 +1,12 @@
 # shellcheck shell=bash disable=SC2154,SC2034 # Variables are shared with play and machines.sh.
 # The faults. "strike NAME" waits until all five keepers are ready and votes flow, and sets leader and followers.
 
-declare -A epochs=([calm]=2 [control]=1 [power]=4 [edges]=5 [network]=4 [disks]=3)
+declare -A epochs=([calm]=2 [control]=1 [power]=5 [edges]=5 [network]=4 [disks]=3)
 
+# outage K... leaves machines without power for 2 seconds, or for as many as dark says.
 outage() {
 	cut_power "$@"
-	sleep 2
+	sleep "${dark:-2}"
 	boot "$@"
 }
 
@@ -29,9 +30,9 @@ plan_control() {
 
 plan_power() {
 	strike power-follower
-	outage "${followers[0]}"
+	dark=10 outage "${followers[0]}"
 	strike power-leader
-	outage "$leader"
+	dark=10 outage "$leader"
 	strike power-all
 	iops=100 outage "${all[@]}"
 	strike power-all-on-slow-disks
