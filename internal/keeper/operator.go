@@ -21,10 +21,10 @@ func (s operatorService) GetSettings(ctx context.Context, _ *pb.GetSettingsReque
 		return nil, err
 	}
 	answer := new(pb.GetSettingsResponse)
-	s.readLedger(func(l *ledger.Ledger) {
+	err := s.readLedger(ctx, func(l *ledger.Ledger) {
 		answer.Roster, answer.Epoch, answer.NextParams = l.Roster(), l.Open().Summary(), l.NextParams()
 	})
-	return answer, nil
+	return answer, err
 }
 
 // checkProposal returns the roster in force, if the operator has proposed next to follow it.

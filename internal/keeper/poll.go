@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -41,19 +42,19 @@ func (s nodeService) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 		}
 	}
 	var answer *pb.WatchResponse
-	s.readLedger(func(l *ledger.Ledger) {
+	err := s.readLedger(ctx, func(l *ledger.Ledger) {
 		answer = &pb.WatchResponse{Epoch: l.Open().Summary(), Now: s.replica.Now(), Standing: l.Standing(r.GetHost())}
 		if l.Roster().GetGeneration() != r.GetKnownGeneration() {
 			answer.Roster = l.Roster()
 		}
 	})
-	return answer, nil
+	return answer, err
 }
 
 // inOpenEpoch reads the epoch that a host names, which must be the open one.
 func inOpenEpoch[T any](ctx context.Context, k *Keeper, number uint64, read func(*ledger.Epoch) (T, error)) (T, error) {
 	return confirmed(ctx, k, func() (answer T, err error) {
-		k.readLedger(func(l *ledger.Ledger) {
+		left := k.readLedger(ctx, func(l *ledger.Ledger) {
 			switch open := l.Open().Number(); {
 			case number == 0 || number == open:
 				answer, err = read(l.Open())
@@ -63,7 +64,7 @@ func inOpenEpoch[T any](ctx context.Context, k *Keeper, number uint64, read func
 				err = pb.Refuse(pb.Reason_REASON_TOO_EARLY, "epoch %d is after the open one, which is %d", number, open)
 			}
 		})
-		return answer, err
+		return answer, cmp.Or(left, err)
 	})
 }
 

@@ -95,15 +95,17 @@ func (k *Keeper) preview(ctx context.Context, p *post) (result ledger.Result, er
 			p.class = classOf(l, p)
 		}
 	}
-	k.readLedger(look)
+	if err := k.readLedger(ctx, look); err != nil {
+		return result, err
+	}
 	if result.Changes || pb.ReasonOf(result.Err) == pb.Reason_REASON_MALFORMED {
 		return result, nil
 	}
 	if err := k.barrier(ctx); err != nil {
 		return result, err
 	}
-	k.readLedger(look)
-	return result, nil
+	err = k.readLedger(ctx, look)
+	return result, err
 }
 
 func classOf(l *ledger.Ledger, p *post) admit.Class {
@@ -149,10 +151,9 @@ func (k *Keeper) commit(ctx context.Context, p *post, verified ledger.Verified) 
 		k.limits.underWay.Return(who)
 	}
 	var changes bool
-	k.readLedger(func(l *ledger.Ledger) { changes = l.Preview(p.command).Changes })
-	if !changes {
+	if err := k.readLedger(ctx, func(l *ledger.Ledger) { changes = l.Preview(p.command).Changes }); !changes {
 		release()
-		return ledger.Result{}, errOvertaken
+		return ledger.Result{}, cmp.Or(err, errOvertaken)
 	}
 	var result ledger.Result
 	applied := make(chan struct{})

@@ -53,7 +53,9 @@ func (k *Keeper) reading(ctx context.Context, read func() error) error {
 }
 
 // readLedger reads the ledger for a client.
-func (k *Keeper) readLedger(read func(*ledger.Ledger)) { k.limits.ledger.Read(read) }
+func (k *Keeper) readLedger(ctx context.Context, read func(*ledger.Ledger)) error {
+	return k.limits.ledger.Read(ctx, read)
+}
 
 func checkHost(host string) error {
 	if _, isKey := protocol.ParseKey(host); isKey {
@@ -102,11 +104,14 @@ func (s recordService) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest
 		return nil, err
 	}
 	accounts := make([]*pb.Account, len(hosts))
-	s.readLedger(func(l *ledger.Ledger) {
+	err := s.readLedger(ctx, func(l *ledger.Ledger) {
 		for i, host := range hosts {
 			accounts[i] = l.Account(host)
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
 	if missing := slices.Index(accounts, nil); missing >= 0 {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "host %q has no account", hosts[missing])
 	}

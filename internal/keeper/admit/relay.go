@@ -1,6 +1,9 @@
 package admit
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // relayTurn is how long one caller goes on running the reads of others.
 const relayTurn = 2 * time.Millisecond
@@ -29,9 +32,12 @@ func NewRelay[T any](runners int, locked func(func(T))) *Relay[T] {
 }
 
 // Read returns once read has run under the lock, perhaps on another goroutine.
-func (r *Relay[T]) Read(read func(T)) {
+// If ctx ends first, read never runs: a client that gives up sends its call again.
+func (r *Relay[T]) Read(ctx context.Context, read func(T)) error {
 	own := &relayed[T]{read: read, done: make(chan any, 1)}
 	select {
+	case <-ctx.Done():
+		return ctx.Err()
 	case r.reads <- own:
 	case r.runners <- struct{}{}:
 		r.locked(func(state T) { r.runFrom(own, state) })
@@ -40,6 +46,7 @@ func (r *Relay[T]) Read(read func(T)) {
 	if cause := <-own.done; cause != nil {
 		panic(cause)
 	}
+	return nil
 }
 
 func (r *Relay[T]) runFrom(next *relayed[T], state T) {

@@ -1,6 +1,8 @@
 package admit
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -24,7 +26,7 @@ func TestOneHoldOfTheLockServesAllWhoWaitAndAPanicGoesToItsOwner(t *testing.T) {
 						got[i] = cause
 					}
 				}()
-				relay.Read(func(state int) {
+				_ = relay.Read(t.Context(), func(state int) {
 					if i == unlucky {
 						panic("unlucky")
 					}
@@ -32,6 +34,11 @@ func TestOneHoldOfTheLockServesAllWhoWaitAndAPanicGoesToItsOwner(t *testing.T) {
 				})
 			})
 			synctest.Wait()
+		}
+		gone, leave := context.WithCancel(t.Context())
+		leave()
+		if err := relay.Read(gone, func(int) { t.Error("a read ran for a caller that had left") }); !errors.Is(err, context.Canceled) {
+			t.Errorf("a caller that left got %v", err)
 		}
 		close(unlocked)
 		all.Wait()
