@@ -1,7 +1,7 @@
 # shellcheck shell=bash disable=SC2154,SC2034 # Variables are shared with play and machines.sh.
 # The faults. "strike NAME" waits until all five keepers are ready and votes flow, and sets leader and followers.
 
-declare -A epochs=([calm]=2 [control]=1 [power]=5 [edges]=5 [network]=4 [disks]=3)
+declare -A epochs=([calm]=2 [control]=1 [power]=5 [edges]=4 [network]=4 [disks]=3)
 
 # outage K... leaves machines without power for 2 seconds, or for as many as dark says.
 outage() {
@@ -48,8 +48,7 @@ plan_power() {
 # Each cut comes as the first keeper logs a step that the others may not have written yet.
 plan_edges() {
 	local step
-	for step in "epoch=1 phase=sealed" "epoch=2 phase=challenge" "epoch=2 phase=escalation" \
-		"epoch=3 phase=validation" "epoch=4 phase=challenge" "epoch=5 phase=work"; do
+	for step in "epoch=1 phase=sealed" "epoch=2 phase=challenge" "epoch=3 phase=work" "epoch=4 phase=validation"; do
 		pause=0.02 await "$step" grep -q "$step" logs/keeper-*.log
 		mark "power-all at $step"
 		iops=100 outage "${all[@]}"
