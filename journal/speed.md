@@ -41,7 +41,7 @@ These went in together, so only the profile tells them apart.
   cost 4 fell from 370 ns to about 95, and the limit fell with it.
 - **A floor under the heap** (`internal/headroom`). Heaps of a few MB were collected over and over during
   the burst. It costs memory: a keeper peaks at 350 to 490 MB, against about 260.
-- **Each process gets twice its share of the cores,** not all 32. This is a change to the test network and not to
+- **Each swarm gets twice its share of the cores,** not all 32. This is a change to the test network and not to
   the product. The CometBFT peer gets it too.
 
 ## Step 2: do the decisive work first (p99 0.87, 0.97 s)
@@ -69,13 +69,41 @@ validators to work. In a flood, keepers now hold newcomers' openings until known
 for at most a twelfth of the window, and validators ask for those briefs last. A few honest newcomers
 are not held at all. Honest newcomers in a flood wait with the fakes.
 
-RESULTS
+## Results
+
+The scenarios as shipped, by `assay run scenarios/NAME.toml --report r.json`; the baseline by
+`bench/baseline scenarios/kestrel.toml`. Each value is one run.
+
+| workload | commit | final p99, s | ack p99, ms | target | result |
+| --- | --- | --- | --- | --- | --- |
+| `kestrel.toml` | `baseline` | 2.61, 2.66, 2.36 | 1,382, 1,520, 1,347 | | |
+| `kestrel.toml` | `5ba3cfd` | 1.04, 0.88, 0.84 | 125, 106, 93 | ack in 250 ms | met; p99 is 3.0 times lower than the baseline's |
+| against CometBFT ([peers.md](peers.md)) | `aa767d0` | 0.83, 0.80, 0.90 against 2.75, 2.59, 2.44 | | 5 times lower | **missed**: 2.7 to 3.3 |
+| with `own_connections = true` | `7f994a8` | 0.84, 0.87 | 148, 159 | | keepers used 57 core-s in the whole run, against 49 to 53 |
+| with cost 64 | `7f994a8` | 3.43, 4.24, 3.70 | 30, 75, 28 | 1.25 times the limit of 2.58 s | **missed**: 1.33, 1.64, 1.43 |
+| `leader-dies.toml` | `5ba3cfd` | 1.45, 1.44, 1.46 | 103, 92, 129 | at most 1.5 s added | met: 0.56 s between medians |
+| `silent.toml`, six epochs | `7f994a8` | 12.055 to 12.074 | 116 to 301 | close to the deadline | 43 to 62 ms after it |
+| `flood.toml` | `5c1db63` | 0.97, 1.00, 0.88 | 769, 551, 621 | 1.5 times `kestrel.toml` | met: 1.10 between medians, on separate machines of one kind |
+
+A fake cost a validator 1.003 to 1.004 samples (`go run ./experiments/speed/votes DIR/history`, after
+`assay run --dir DIR`). Only `kestrel.toml` was timed on the baseline on a quiet machine.
+
+**Why not five times.** That needs about 0.5 s, or some 15 core-seconds, where we use about 23. Checking
+the 77% of slots that verdicts need takes about 8 of those. The peer runs the same hosts and API, so
+each saving there helps it too.
+
+**Why not 1.25 times the limit.** The limit comes from `bench/compare` on a copy of the scenario with
+`cost = 64`, at `5c1db63`: 2.55 to 2.58 s. It takes the best speed of one thread on an idle machine, 22 ns
+a hash, and with all 32 threads busy we see about 27. The openings' 0.3 s come before any check. The rest
+follows the other tenants: the three runs above waited 3, 32 and 8 core-seconds for the host's
+processors. Three runs of `bench/compare` that waited 100 to 200 gave 6.04, 4.23 and 4.91 s, and 6.63, 7.27
+and 6.01 s on CometBFT.
 
 ## What failed, or was left
 
 - **`GOGC=400` on top of the floor was worse:** 1.35 s against 0.95. Fresh memory costs page faults.
 - **A fresh virtual machine is slow once.** The first run on one took 2.0 s, with page faults 32% of the
-  profile against about 8% later. The figures above follow a warm-up or a run of the baseline.
+  profile against 5% in the table above. The figures above follow a warm-up or a run of the baseline.
 - **Proofs beside the log** tied ([proof-placement.md](proof-placement.md)), and **briefs through nginx**
   lost ([brief-delivery.md](brief-delivery.md)). We had expected bytes to be the bottleneck. Requests are.
 - **Not built: many hosts' calls in one stream.** HTTP/2, sockets and scheduling are about a third of what
