@@ -29,7 +29,7 @@ Pebble's open time and memory after the restart include replaying its unflushed 
 
 **Chosen: files**, though Pebble looks up two to ten times faster. Both are more than ten times inside the look-up target, so that lead buys nothing, and the rest favours files:
 
-- Memory is flat because the archive keeps nothing between calls. A look-up opens the file, reads its header, footer, directory and one 16 KB block, and closes it. There is no cache to size or invalidate.
+- Memory is flat because the archive keeps nothing between calls. A look-up opens the file, reads its header, footer, directory and one 16 KB block, and closes it. It has no cache to size or invalidate.
 - Refilling a keeper, repairing damage and taking a backup are all one operation: copy a file and check it. Damage costs one named file of one epoch.
 - Pruning openings is the removal of a file, with no compaction.
 - The same code runs on the simulated disk, through crashes at every step.
@@ -38,7 +38,34 @@ The price is a table format of our own, with its fuzz target, and three files an
 
 **The same rows as 700 epochs of 100,000 hosts** (`-epochs 700 -hosts 100000`): open 2 ms, cold look-up p50 0.20 ms and p99 3.8 ms, 38 MB resident. That run met a load average of up to 78 on the 32 cores. Each look-up reads the whole directory, here about 41 KB, so a table of many millions of rows would need a second level. `Archive.Table` keeps it for a run of reads.
 
-**What is measured** is the archive alone, with an index and empty streams. A keeper's look-up adds decoding and the API, and its rows may be larger.
+Those figures are of the archive alone, with an index and empty streams.
+
+## The same year through a keeper
+
+    go build -o B/ ./cmd/assay ./experiments/timing && B/timing --assay B/assay --year    # 6 minutes, 16 GB
+
+This times one `assay keeper` process through TLS and the Go client, by host name, and checks each answer. Epoch 1 is real, with 4,000 hosts. **The other 17,499 are synthetic:** renumbered copies of its index, with empty logs and no openings, under a checkpoint moved to the end of the year.
+
+A host takes about 670 bytes of a real index, not the 132 assumed above, so a year's indexes are about 47 GB. To fit the disk, every epoch holds its 4,000 verdicts as facts, but only 3,063 (the newest 1,000 and every eighth) hold their hosts' records too. Look-ups go to those. One reads no file but its own epoch's, so the others' size does not enter into it.
+
+Two runs, at load averages of about 100 and 150. Times are p50, with the p99 of 3,000 look-ups or the slowest of 10 pages or 20 proofs.
+
+| | 1 epoch, second run | 17,500 epochs, first run | second run |
+| --- | --- | --- | --- |
+| restart to the first quorum read, cold | 198 ms | 184 ms | 230 ms |
+| peak resident after it | 39 MB | 39 MB | 38 MB |
+| peak resident after all look-ups | 181 MB | 184 MB | 182 MB |
+| `GetVerdict`, warm | 0.6 (8.8) ms | 0.7 (4.6) ms | 0.5 (2.7) ms |
+| `GetVerdict`, cold, each in an epoch not yet read | | 2.5 (**11**) ms | 2.2 (8.3) ms |
+| 100 epochs of a host's history, warm | | 16 (27) ms | 9.4 (15) ms |
+| the same, cold | | 100 (120) ms | 53 (65) ms |
+| a verdict with its verified proof, warm | 15 (92) ms | 9.7 (16) ms | 9.5 (13) ms |
+| the same, cold | 19 (309) ms | 19 (107) ms | 11 (40) ms |
+| building the tree of facts from nothing | | 132 s | 133 s |
+
+Restart, memory and warm look-ups meet their targets. **The cold p99 missed 10 ms in one run of two.** A cold look-up by name is six reads in a row: header, footer, directory, summary, name and host. Reading the footer and directory as one was not tried.
+
+The run showed one cost that grew with age. Finding a fact's epoch was a binary search that opened a file at each step, for each block of 256 facts. A keeper now remembers each epoch's first fact, 8 bytes an epoch. Building the tree took 4.9 µs a fact before (over 2,000 epochs), and 1.9 µs after. A keeper that was refilled from nothing must build it once, and gives no proofs for those two minutes.
 
 ## Archiving must not hold up the log
 

@@ -53,6 +53,6 @@ Three keepers and the operator on one 32-core machine at a load of 90 to 150, on
 | `keepers renew` | 0.06 s | 0.08 s |
 | `credit --csv`, by key | 0.05 s | 1.4 s |
 | `credit --csv`, by name, 64 look-ups at once | 0.12 s | 17.9 s |
-| the same, 256 at once (kept) | not run | 9.3 s |
+| the same, 256 at once ([later](interfaces.md) 25 names a call) | not run | 9.3 s |
 
 The last run had a lower load, under which the other commands were about a quarter faster. Making host keys writes a folder and a file for each host with syncs, and happens once in a network's life.

@@ -18,7 +18,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// A year of whole indexes would take 48 GB. Every epoch gets its summary and
+// A year of whole indexes would take about 47 GB. Every epoch gets its summary and
 // all its verdicts, and these get their hosts, names and seats as well.
 const (
 	wholeNewest = 1000
