@@ -99,6 +99,6 @@ refused openings. The machine was far too small for it, but two things in the ke
   every reader that queued during one entry before the next, and each needs a core first. Now at most four
   clients queue there, and batches are sent less often as more are in flight, so there are fewer entries.
 
-Whether this is enough is not known: `growth.toml` has not been run since. At 1,000 hosts, in three
+It was not enough, and the cap of four became the next bottleneck: see [scale.md](scale.md). At 1,000 hosts, in three
 alternating pairs at load averages of 120 to 160, honest p99 was 1.88, 0.95 and 1.34 s before and 1.12,
 1.45 and 0.76 s after, which is within the noise.

@@ -58,7 +58,8 @@ Raft's own timers are unused, except to pace a leader's heartbeats. They draw fr
 quorum check would count keepers that must not count. Ours count ticks of 50 ms, not elapsed time, so a keeper
 that was starved of CPU does not wake up and blame the leader.
 
-A follower campaigns after 500 ms of silence, plus 100 ms for each live keeper with a lower ID. `BenchmarkOutage`
+A follower campaigns after 500 ms of silence, plus 100 ms for each live keeper with a lower ID, and more
+if the leader has lately been slow ([scale.md](scale.md)). `BenchmarkOutage`
 kills the leader of five in virtual time and measures until a follower has applied a new proposal of its own.
 With no fault that takes 5 ms at a 2 ms round trip and 301 ms at 150 ms. Median and worst of 200 seeds, in ms
 (`variants.py outage`):

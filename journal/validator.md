@@ -69,8 +69,8 @@ The first run of `growth.toml`, with all processes on one machine at a load over
 of 100,000 claims opened by the midpoint. Every host opened at the seed, keepers refused what they
 could not hold, and each refused opening was uploaded again about a second later. Now claims past the
 first 16,384 are opened in index order at 5,000 a second, and the pause under overload grows to five
-times what the keeper asks. The rate is an estimate from `kestrel.toml`, and the change has not been
-measured at that size.
+times what the keeper asks. The rate is an estimate from `kestrel.toml`; [scale.md](scale.md) has the
+runs at that size.
 
 ## Where a swarm's time and memory go
 
