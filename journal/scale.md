@@ -96,7 +96,9 @@ the hosts. The second row is the fairer one, and it misses the target of 1.5. Pr
 and to HTTP/2 with hundreds of streams on a connection. At 10,000 hosts p99 was 1.96, 1.68 and 2.37 s.
 
 **Without shared connections** we have no checked run. Two tries with 30,000 hosts on the busy machine ran out of time. In the first,
-at a load of 350, starved swarms kept dialling and only 1,960 claims were sealed. A keeper with roughly 11,000
+at a load of 350, only 1,960 claims were sealed, and in the second, at 50 to 220, only 103. Keepers had far more
+goroutines than 6,000 hosts need. We suspect a storm of handshakes, since a client whose probe takes 2 s
+drops its transport and dials again. That may be a fault in the client and not only a want of cores. A keeper with roughly 11,000
 connections then held 800 MB, which suggests about 50 KB a connection. At 100,000 hosts that would add
 1 GB to each keeper, and miss the target of 2 GB.
 
