@@ -71,6 +71,9 @@ func checkShape(cmd *pb.Command) error {
 		}
 		return nil
 	case *pb.Command_Share:
+		if p := kind.Share.GetPurpose(); p != pb.Purpose_PURPOSE_CHALLENGE && p != pb.Purpose_PURPOSE_SEED {
+			return malformed("a share is of the challenge or the seed, not of purpose %d", p)
+		}
 		return nil
 	case *pb.Command_Order:
 		return checkOrderShape(kind.Order)
