@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -280,4 +281,26 @@ func TestHostsRestLongerInALargeEpochButNeverPastTheMidpoint(t *testing.T) {
 			}
 		})
 	}
+}
+
+// lateNews holds each waiting Watch's answer about a seal for over half the window.
+type lateNews struct{ API }
+
+func (l lateNews) Watch(ctx context.Context, q *pb.WatchRequest) (*pb.WatchResponse, error) {
+	response, err := l.API.Watch(ctx, q)
+	if q.GetWaitMs() > 0 && response.GetEpoch().GetPhase() == pb.Phase_PHASE_VALIDATION {
+		time.Sleep(millis(response.GetEpoch().GetParams().GetValidationMs() * 3 / 5))
+	}
+	return response, err
+}
+
+func TestAHostThatHearsOfTheSealLateSeesNoTwin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		h := r.start(0, honest, func(c *Config) { c.API = lateNews{c.API} })
+		r.wantPaid(r.settle(), 0, testScore)
+		if strings.Contains(h.log.String(), "running elsewhere") {
+			t.Errorf("a false alarm:\n%s", &h.log)
+		}
+	})
 }

@@ -77,7 +77,7 @@ func (v *validator) fetch(l *lane, batch []committee.Duty, batches int) {
 		return err
 	})
 	// Until the midpoint, only a vote makes a first-round duty done.
-	if now := v.host.view.Load(); got.done > 0 && v.first && l.round == protocol.FirstRound && now.clock.now() < now.epoch.GetMidpoint()-shortestPollMs && v.view() != nil {
+	if got.done > 0 && v.first && l.round == protocol.FirstRound && v.surelyBeforeMidpoint() {
 		v.host.noticeTwin(v.seal.GetEpoch(), "the record holds votes that this process has not sent")
 	}
 	v.change(func() {
@@ -185,4 +185,14 @@ func (v *validator) checkFailed(t task, err error) {
 	v.counters.CheckErrors.Add(1)
 	v.log.Warn("a check gave no vote", "claim", t.duty.Claim, "why", err, "advice", adviceRefetch)
 	v.refetch(t.lane, t.duty)
+}
+
+// surelyBeforeMidpoint reads record time afresh before it says yes, since the
+// host's clock runs behind by as long as its last reading was delayed.
+func (v *validator) surelyBeforeMidpoint() bool {
+	before := func() bool {
+		now := v.view()
+		return now != nil && now.clock.now() < now.epoch.GetMidpoint()-shortestPollMs
+	}
+	return before() && v.host.watch(v.ctx, 0, 0) == nil && before()
 }
