@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
 // Check ends the experiment on an error.
@@ -52,11 +51,6 @@ func Stored(dir string) string {
 	var files, size int64
 	eachFile(dir, func(file *os.File) { files, size = files+1, size+Must(file.Stat()).Size() })
 	return fmt.Sprintf("%d MB in %d files", size/1e6, files)
-}
-
-// Evict drops the content of a folder's files from the page cache.
-func Evict(dir string) {
-	eachFile(dir, func(file *os.File) { Check(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)) })
 }
 
 func eachFile(dir string, visit func(*os.File)) {

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command raftlog takes a log through one large epoch in a temporary folder:
 // synced appends, a restart, a read of every entry and a compaction.
 package main

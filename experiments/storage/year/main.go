@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command year stores a year of verdicts in a temporary folder, restarts, and
 // reports the time to open, the time of a look-up and the memory used.
 package main
