@@ -18,14 +18,17 @@ const (
 	// Slow hosts keep ballots and verdicts coming for about two seconds.
 	steadyVotes = `group = [{ behaviour = "slow", count = 80, check_delay = "30ms" }]
 `
-	cutOff = `fault = [{ epoch = 1, at = "seal+300ms", action = "partition", target = "follower", for = "4s" }]`
+	// The cut outlasts the deadline, by which every claim has a verdict however slowly votes come.
+	cutOff = `fault = [{ epoch = 1, at = "seal+300ms", action = "partition", target = "follower", for = "8s" }]`
 	// A keeper that has taken ballots alone then dies.
 	cutOffAndKilled = `fault = [
 		{ epoch = 1, at = "seal+500ms", action = "partition", target = "keeper:1", for = "2s" },
 		{ epoch = 1, at = "seal+1500ms", action = "kill", target = "keeper:1", for = "1500ms" },
 	]`
 	allKilled = `fault = [{ epoch = 1, at = "seal+1s", action = "kill", target = "all", for = "200ms" }]`
-	captured  = `group = [{ behaviour = "lazy", count = 72 }, { behaviour = "fake", count = 5 }]`
+	// On a busy machine the first ballots can take over a second.
+	allKilledLate = `fault = [{ epoch = 1, at = "seal+2500ms", action = "kill", target = "all", for = "200ms" }]`
+	captured      = `group = [{ behaviour = "lazy", count = 72 }, { behaviour = "fake", count = 5 }]`
 )
 
 // powerCut is no bug. It makes each restart lose what was not synced, which SIGKILL alone would keep.
@@ -36,6 +39,33 @@ var powerCut = patch{"internal/wal/segment.go", "\tif s.size < s.synced {", `	if
 		s.size = s.synced
 	}
 	if s.size < s.synced {`}
+
+// lostProposal is no bug either. Each keeper gives up on its first ballot, as a
+// cut-off keeper does, so no ballot has to arrive during the cut.
+var lostProposal = []patch{
+	{"internal/keeper/core/outbox.go", "func (o *outbox) add(command *pb.Command, done func(ledger.Result)) {", `var lostOne atomic.Bool
+
+func (o *outbox) add(command *pb.Command, done func(ledger.Result)) {
+	if command.GetBallot() != nil && !lostOne.Swap(true) {
+		done(ledger.Result{Err: errGivenUp})
+		return
+	}`},
+	imports("internal/keeper/core/outbox.go", "sync/atomic"),
+}
+
+// fewBallots is no bug. Until its first restart a keeper takes five ballots and holds
+// the rest, so a power cut finds a few votes and no verdict on a machine of any speed.
+var fewBallots = []patch{
+	{"internal/keeper/post.go", "// nodeService serves", "var tookClaims atomic.Bool\nvar tookBallots atomic.Int32\n\n// nodeService serves"},
+	{"internal/keeper/post.go", postClaim, "tookClaims.Store(true)\n" + postClaim},
+	{"internal/keeper/post.go", postBallot, "if tookClaims.Load() && tookBallots.Add(1) > 5 {\n<-ctx.Done()\nreturn nil, ctx.Err()\n}\n" + postBallot},
+	imports("internal/keeper/post.go", "sync/atomic"),
+}
+
+const (
+	postClaim  = "_, err := s.post(ctx, r.GetClaim()"
+	postBallot = "result, err := s.post(ctx, r.GetBallot()"
+)
 
 func imports(file, path string) patch {
 	return patch{file, "import (", "import (\n\t\"" + path + "\""}
@@ -71,7 +101,7 @@ var bugs = []struct {
 	{"no verdict is said without a quorum", steadyVotes + cutOff, "P4", "gave none", []patch{
 		{"internal/keeper/records.go", "return Lookup(ctx, s.Keeper, r.GetEpoch(), read)", "return peek(ctx, s.Keeper, r.GetEpoch(), read)"},
 	}},
-	{"a ballot is acknowledged before it is committed", steadyVotes + cutOffAndKilled, "P5", "is not on the record", []patch{
+	{"a ballot is acknowledged before it is committed", steadyVotes + cutOffAndKilled, "P5", "is not on the record", append([]patch{
 		{"internal/keeper/post.go", "\tif _, err := k.await(ctx, applied, nil); err != nil {", `	if b := p.command.GetBallot(); b != nil {
 		early := &pb.Receipt{Epoch: b.GetEpoch(), BallotHash: protocol.BallotHash(k.signer.Network, b)}
 		for range b.GetClaims() {
@@ -80,18 +110,19 @@ var bugs = []struct {
 		return ledger.Result{Receipt: early}, nil
 	}
 	if _, err := k.await(ctx, applied, nil); err != nil {`},
-	}},
-	{"a ballot is acknowledged before fsync", steadyVotes + allKilled, "P5", "is not on the record", []patch{
+	}, lostProposal...)},
+	{"a ballot is acknowledged before fsync", steadyVotes + allKilledLate, "P5", "is not on the record", append([]patch{
 		powerCut,
-		// The log is synced once a second, or when much is waiting, as after the openings.
-		{"internal/wal/write.go", "return l.attempt(l.sync)", `if l.tail().size-l.tail().synced < 64<<10 && time.Since(lastSync) < time.Second {
+		// From a keeper's first ballot on, its log is not synced.
+		{"internal/wal/write.go", "return l.attempt(l.sync)", `if SkipSync.Load() {
 		return nil
 	}
-	lastSync = time.Now()
 	return l.attempt(l.sync)`},
-		{"internal/wal/write.go", "// maxBuffer bounds", "var lastSync time.Time\n\n// maxBuffer bounds"},
-		imports("internal/wal/write.go", "time"),
-	}},
+		{"internal/wal/write.go", "// maxBuffer bounds", "var SkipSync atomic.Bool\n\n// maxBuffer bounds"},
+		imports("internal/wal/write.go", "sync/atomic"),
+		{"internal/keeper/post.go", postBallot, "wal.SkipSync.Store(true)\n" + postBallot},
+		imports("internal/keeper/post.go", "kestrelgrid.example/assay/internal/wal"),
+	}, fewBallots...)},
 	{"a committee is served before the seal", "", "P6", "does not come from the seal", []patch{
 		{"internal/keeper/records.go", "(*pb.GetCommitteeResponse, error) {\n\t\tclaim, err := claimOf(e, r.GetHost())", `(*pb.GetCommitteeResponse, error) {
 		if e.Summary().GetPhase() == pb.Phase_PHASE_WORK {
@@ -127,13 +158,19 @@ func TestEachCheckerCatchesItsPlantedBugs(t *testing.T) {
 
 // The faults and attacks that expose the bugs must not be what the checkers object to.
 func TestTheSameRunsPassWithoutTheBugs(t *testing.T) {
-	for name, scenario := range map[string]string{
-		"cut off": steadyVotes + cutOff, "cut off and killed": steadyVotes + cutOffAndKilled,
-		"power cut": steadyVotes + allKilled, "captured": captured,
+	for name, same := range map[string]struct {
+		scenario string
+		patches  []patch
+	}{
+		"cut off":            {steadyVotes + cutOff, nil},
+		"cut off and killed": {steadyVotes + cutOffAndKilled, lostProposal},
+		"power cut":          {steadyVotes + allKilled, nil},
+		"late power cut":     {steadyVotes + allKilledLate, fewBallots},
+		"captured":           {captured, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if r := play(t, scenario, powerCut); len(r.Violations) > 0 {
+			if r := play(t, same.scenario, append([]patch{powerCut}, same.patches...)...); len(r.Violations) > 0 {
 				t.Errorf("violations: %v", r.Violations)
 			}
 		})
