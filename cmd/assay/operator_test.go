@@ -57,6 +57,8 @@ func TestChangesOfParamsAddUpAndWaitForTheNextEpoch(t *testing.T) {
 	expectOn(t, c, holdCommand(), 0, "Epoch 2 will not begin")
 	e := c.Seal(c.Hosts...)
 	c.Open(e, c.Hosts...)
+	// A keeper answers a post just before it brings its status up to date.
+	c.Until("the status shows the openings", func() bool { return c.Leader().GetEpoch().GetCounts().GetOpened() == 4 })
 	expectOn(t, c, statusCommand(), 0, "to the deadline\n4 claims, 4 opened, turnout 0.0% (0 of 512", "--wait", "1m")
 	c.Vote(e, c.Hosts...)
 	next := c.RunTo(2, pb.Phase_PHASE_WAITING).GetParams()
