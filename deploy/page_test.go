@@ -100,21 +100,6 @@ func readBackup(dir string) (epochs []settled) {
 	return epochs
 }
 
-// disturbed reports whether a keeper started, or the leader or the keepers changed, between one
-// epoch's seal and another's settlement. If not, an outage then is the machine's doing and not the
-// page's: with phases this short, a stall of a quarter of a second counts as one.
-func disturbed(dir string, from, to *pb.Epoch) bool {
-	event := regexp.MustCompile(`time=(\S+) level=INFO msg=(starting|"the leader changed"|"the keepers changed") `)
-	for _, log := range get(filepath.Glob(filepath.Join(dir, "k?.log"))) {
-		for _, line := range event.FindAllStringSubmatch(string(get(os.ReadFile(log))), -1) {
-			if at := get(time.Parse(time.RFC3339, line[1])).UnixMilli(); from.GetSealAt() <= at && at <= to.GetSettledAt() {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func TestDeploymentPageWorksAsWritten(t *testing.T) {
 	dir := followPage(t)
 	read := func(name string) string { return string(get(os.ReadFile(filepath.Join(dir, name)))) }
@@ -122,12 +107,8 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 	if len(epochs) < 4 {
 		t.Fatalf("only %d epochs settled", len(epochs))
 	}
-	if !disturbed(dir, epochs[0].summary, epochs[len(epochs)-1].summary) {
-		t.Error("the keepers' logs show none of the page's restarts")
-	}
 	for _, e := range epochs {
-		outage := e.summary.GetDutiesExcused() && disturbed(dir, e.summary, e.summary)
-		if e.summary.GetAttempt() != epochs[0].summary.GetAttempt() || outage || e.summary.GetParams().GetPuzzle() != "argon2id" {
+		if e.summary.GetAttempt() != epochs[0].summary.GetAttempt() || e.summary.GetDutiesExcused() || e.summary.GetParams().GetPuzzle() != "argon2id" {
 			t.Errorf("an epoch had an outage, or another puzzle: %v", e.summary)
 		}
 		for _, name := range []string{"alpha", "bravo", "charlie", "delta"} {
