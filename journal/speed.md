@@ -111,3 +111,25 @@ and 6.01 s on CometBFT.
   in this span on a connection of its own, so the gain would belong to the test and not to the product.
 - **Not built: skipping decided claims within a batch.** It could bring the 77% towards 67%, at the price
   of more requests.
+
+## Final figures
+
+The `baseline` tag is commit `428c9cca6883c4bdc879e48f1abf73f303244c98`. It and `c1288be` played `kestrel.toml` in turns
+on one quiet machine, after a warm-up, and kept all promises.
+
+| | final p99, s | ack p99, ms | keepers' core-s | largest keeper, MB |
+| --- | --- | --- | --- | --- |
+| `baseline` | 2.409, 2.382, 2.389 | 1,371, 1,321, 1,427 | 64, 63, 62 | 255, 287, 245 |
+| `c1288be` | 0.771, 0.770, 0.755 | 62, 93, 75 | 44, 46, 46 | 373, 371, 384 |
+| CometBFT, at `c1288be` | 2.205, 2.142, 2.154 | 912, 869, 885 | 175, 175, 176 | 450, 461, 457 |
+
+That is 3.1 times faster than the baseline, and 2.8 to 2.9 times faster than CometBFT.
+[docs/performance.md](../docs/performance.md) has the other workloads. Four results corrected what busier machines had shown:
+
+- **Requests for proofs do slow voting,** by 6% in the first epoch and 11% in the second, between medians of three pairs.
+  The target is 5%. In [proofs.md](proofs.md) noise hid it. The 40 clients share the cores, and we did not separate their cost.
+- **The draw misses 10 ns a slot on this processor:** medians of 9.3 and 10.1 ns at 4,000 hosts, and 12.6 and 12.2 at
+  100,000. The better figures of [draw.md](draw.md) are from the other machine.
+- **One viewer of the explorer triples ballots' p99,** from 3 to 9 ms, while its census runs.
+- **`bench/everyone` hardly gained from the faster puzzle:** 22.9 s against 25.0 s, though a sample fell from 370 to 91 ns.
+  We did not find why. At 91 ns its samples would take 5.8 s, so 22.9 s overstates what that design must cost.
