@@ -20,6 +20,7 @@ parser.add_argument("--machines", default="", help="the host machines, separated
 parser.add_argument("--processes", type=int, default=1, help="the scenario's host processes")
 parser.add_argument("--lead-in", type=float, default=10, help="seconds for the hosts to start")
 parser.add_argument("--own-connections", action="store_true", help="pass this flag to the swarms")
+parser.add_argument("--kill-leader", action="store_true", help="kill the keeper that led before the seal, about a second after it")
 parser.add_argument("--profile", action="store_true", help="take a keeper's CPU and heap profiles")
 args = parser.parse_args()
 os.makedirs(args.out, exist_ok=True)
@@ -94,6 +95,10 @@ def keeper() -> None:
         m = metrics(address)
         if not sealed and m.get("phase", 0) >= SEALED:
             sealed = time.time()
+            if args.kill_leader and marks["before"]["leader"] == n:
+                time.sleep(0.5)
+                print(f"killed the leader with {count(metrics(address), 'opened'):.0f} claims opened")
+                break
             if args.profile:
                 threading.Thread(target=save_profile, args=("profile?seconds=30", "cpu.prof")).start()
         heap = m.get("go_memstats_heap_alloc_bytes", 0) / 1e6
@@ -124,9 +129,12 @@ def connected() -> bool:
 
 def hosts() -> None:
     wait_for(lambda: get(f"https://{keepers[0]}/readyz"), 300)
-    swarms = [start("swarm", "--data", "hosts", "--process", i, f"--own-connections={args.own_connections}") for i in range(args.index, args.processes, len(machines))]
+    numbers = range(args.index, args.processes, len(machines))
+    swarms = [start("swarm", "--data", "hosts", "--process", i, f"--own-connections={args.own_connections}") for i in numbers]
     wait_for(lambda: any(metrics(address).get("epoch", 0) > 1 for address in keepers[:2]), 3600)
-    cpu, _, peak = zip(*(usage(p) for p in swarms if p.poll() is None))
+    used = {i: usage(p) for i, p in zip(numbers, swarms) if p.poll() is None}
+    json.dump(used, open(f"{args.out}/usage.json", "w"))
+    cpu, _, peak = zip(*used.values())
     print(f"{len(cpu)} of {len(swarms)} processes: cpu={sum(cpu):.0f} peak={max(peak):.1f} median peak={sorted(peak)[len(peak) // 2]:.1f}", flush=True)
     for p in swarms:
         p.terminate()
