@@ -80,6 +80,12 @@ def traffic(process: Process) -> tuple[float, float]:
     return int(counts["rchar"]) / 1e6, int(counts["wchar"]) / 1e6
 
 
+def accepted() -> int:
+    """Return how many TCP connections this machine has accepted, which shows clients dialling again."""
+    names, values = (line.split() for line in open("/proc/net/snmp") if line.startswith("Tcp:"))
+    return int(values[names.index("PassiveOpens")])
+
+
 def save_profile(path: str, name: str) -> None:
     open(f"{args.out}/{name}", "wb").write(get(f"http://{profiler}/debug/pprof/{path}", 60))
 
@@ -107,7 +113,7 @@ def keeper() -> None:
             save_profile("heap", "heap.prof")
         sample = dict(zip(("cpu", "rss", "peak", "read", "written"), usage(process) + traffic(process)))
         sample.update(
-            t=time.time() - sealed if sealed else -1, heap=heap, goroutines=m.get("go_goroutines", 0),
+            t=time.time() - sealed if sealed else -1, heap=heap, goroutines=m.get("go_goroutines", 0), accepted=accepted(),
             refused=sum(v for k, v in m.items() if 'result="overloaded"' in k or k.startswith("turned_away")),
             **{name: m.get(name, 0) for name in ("leader", "term")}, **{name: count(m, name) for name in ("claims", "opened", "passed")})
         print(*(f"{k}={v:.0f}" for k, v in sample.items()), file=samples)
