@@ -130,6 +130,6 @@ That is 3.1 times faster than the baseline, and 2.8 to 2.9 times faster than Com
   The target is 5%. In [proofs.md](proofs.md) noise hid it. The 40 clients share the cores, and we did not separate their cost.
 - **The draw misses 10 ns a slot on this processor:** medians of 9.3 and 10.1 ns at 4,000 hosts, and 12.6 and 12.2 at
   100,000. The better figures of [draw.md](draw.md) are from the other machine.
-- **One viewer of the explorer triples ballots' p99,** from 3 to 9 ms, while its census runs.
+- **One viewer of the explorer nearly triples ballots' p99,** from 3 to 9 ms, while its census runs.
 - **`bench/everyone` hardly gained from the faster puzzle:** 22.9 s against 25.0 s, though a sample fell from 370 to 91 ns.
   We did not find why. At 91 ns its samples would take 5.8 s, so 22.9 s overstates what that design must cost.
