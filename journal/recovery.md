@@ -108,7 +108,7 @@ transfers, 29,545 changes of keepers, 13.6 million quorum reads and 157,728 sett
 
     go test ./internal/sim -run Schedules -v -timeout 0 -schedules 100000
 
-At 6c7836b, after changes to the ledger, 20,000 more seeds passed. `-replay SEED` traces one schedule.
+At 6c7836b, after changes to the ledger, 20,000 more seeds passed, and at 85662a5 all 100,000 again. `-replay SEED` traces one schedule.
 A seed names the same schedule only at the same commit.
 
 On the way there it found, in order:

@@ -82,5 +82,34 @@ not cover: faults that never end, wrong clocks on a majority, and a wipe among t
 
 `assay soak --runs 100 --parallel 4` passed 100 of 100 schedules, with 555 faults, at nice 19 on the busy
 machine. Its judge then had a gap: a host that never got a claim in leaves no trace in the outcome counts.
-With that closed, seeds 101 to 150 passed too, with 266 faults. The soak has found no bug, which also
-means that it has not yet shown that it can find one.
+With that closed, seeds 101 to 150 passed too, with 266 faults.
+
+### Three schedules that failed
+
+At 85662a5, seeds 1 to 100 ran beside a cold build, the simulation and large scenarios, at a load average
+that passed 200 on 32 cores. 97 passed. The other three kept P1 to P9, but not the soak's own bar:
+
+| seed | what honest hosts lost | what the record and logs show |
+| --- | --- | --- |
+| 21 | 25 missed the seal | Claims fell from over 100 a second to under 30, seconds before that epoch's first fault. |
+| 28 | 120 missed the seal | The same, with no fault before the seal. Nearly all refusals were in two of the four swarms. |
+| 26 | 61 claims abandoned, and 43 blameless hosts' bonds burnt | The record was back 7 s before the time of abandonment. 716 openings came in 3 s, and then a trickle. The refused ones were in one swarm. |
+
+All three fell within 70 s of each other. We put them down to swarms at nice 10 getting no CPU, with phases of 5 s.
+That is inferred: no scheduler trace was kept. Seed 26 does show a limit of the rules. Abandonment is judged in the
+record's uptime, so a host that is too slow to open loses its bond, and nothing puts an opening ahead of
+second-committee ballots. At production timing a host has 15 minutes.
+
+Seed 28's logs held a real bug. 45 hosts said that their key was running elsewhere. Their clock ran behind by as long
+as the news of the seal had been delayed, so they took claims opened too late for votes sent by a twin. A host now reads
+the time again first (`TestAHostThatHearsOfTheSealLateSeesNoTwin`).
+
+After that fix, which cannot explain the three failures, the same 100 seeds ran once more, at 867c29b and a load average
+of 23 to 80. All passed, with 555 faults.
+
+## Fuzzing
+
+`.ci/fuzz 10m` ran 35 targets for ten minutes each at 81daffb. Three minutes each had found nothing. This time two
+crashed, after 336 and 401 s, on one bug: a share whose purpose was neither challenge nor seed was signed as the one and
+applied as the other. No keeper makes such a share, but a doctored export crashed the audit. The ledger now refuses it,
+both inputs are kept as tests, and both targets then passed their ten minutes.
