@@ -4,10 +4,9 @@
 refusals and a change of leader. Hosts then took turns to open, at a guessed 5,000 a second. Nobody knew
 whether that was enough.
 
-**No run here used separate machines.** None could be had in time. Five keepers of 8 threads each, 24 swarms and
+**Only the runs under [Separate machines](#separate-machines) had a real network.** In the others, five keepers of 8 threads each, 24 swarms and
 the observer shared one 32-core AMD EPYC over loopback: either the *quiet* machine of [speed.md](speed.md),
-or a *busy* one with other work on it, at the load average given. So nothing here shows what a real link
-to the leader does. Each host has its own key, draw, checks and ballots. The hosts of a swarm share one
+or a *busy* one with other work on it, at the load average given. Each host has its own key, draw, checks and ballots. The hosts of a swarm share one
 connection to each keeper, unless a run says otherwise.
 
 ```sh
@@ -16,7 +15,7 @@ sed 's/^work = .*/work = "20s"/; s/^validation = .*/validation = "80s"/' scenari
 experiments/scale/one-machine.sh assay g.toml out    # add --profile, or --own-connections
 ```
 
-The script ends with `assay check`. Its parts, in `play.py`, are meant to run on separate machines too.
+The script ends with `assay check`. Its parts, in `play.py`, run on separate machines too.
 The shorter window also squeezes the openings into 13.3 s, in place of 16.7 s.
 
 ## Following the bottleneck
@@ -95,12 +94,12 @@ The whole-epoch CPU flatters the result, because the fixed cost of being observe
 the hosts. The second row is the fairer one, and it misses the target of 1.5. Profiles at steps 2 to 4 point to the collector
 and to HTTP/2 with hundreds of streams on a connection. At 10,000 hosts p99 was 1.96, 1.68 and 2.37 s.
 
-**Without shared connections** we have no checked run. Two tries with 30,000 hosts on the busy machine ran out of time. In the first,
+**Without shared connections** we got no checked run on one machine. Two tries with 30,000 hosts on the busy machine ran out of time. In the first,
 at a load of 350, only 1,960 claims were sealed, and in the second, at 50 to 220, only 103. Keepers had far more
 goroutines than 6,000 hosts need. We suspect a storm of handshakes, since a client whose probe takes 2 s
 drops its transport and dials again. That may be a fault in the client and not only a want of cores. A keeper with roughly 11,000
 connections then held 800 MB, which suggests about 50 KB a connection. At 100,000 hosts that would add
-1 GB to each keeper, and miss the target of 2 GB.
+1 GB to each keeper, and miss the target of 2 GB. [Later runs](#a-connection-for-each-host) found the storm, and showed that guess of memory to be too low.
 
 ## Distant keepers, a flood and a lost leader
 
@@ -126,16 +125,101 @@ bear on so few hosts. All 200 claims passed and all promises were kept. Seal to 
 and 213.7 s at p99. The 5,073 ballots were acknowledged in 21 ms at p99. Hosts used 5,129 core-seconds,
 and keepers 441, nearly all for being watched. The largest keeper held 195 MB.
 
+## Separate machines
+
+All at commit `85662a5`, on virtual machines with 8 AMD EPYC cores (AVX-512) and 32 GB: one for each keeper, 12 or 16 for
+the hosts, and one of 4 cores for the observer. Traffic went through software tunnels, which use the machines' cores, with packets
+of up to 60,000 bytes. The machines were not equally fast: one follower used half as much CPU again as another.
+A process could open 20,000 files. Every run passed `assay check`, and every honest claim passed. No finished run is left out.
+
+```sh
+assay stage prepare FILE --dir net --keeper K1:8000,K2:8000,K3:8000,K4:8000,K5:8000    # copy net to each machine
+play() { experiments/scale/play.py "$@" --assay "$PWD/assay" --dir net --out "$PWD/out" --machines H1,H2,... --processes N; }
+play keeper --index 0      # on each keeper's machine, 0 to 4; add --kill-leader for sites.toml
+play hosts --index 0       # on each host machine; add --own-connections
+play observer --lead-in 20
+```
+
+`N` is the number of `assay swarm` lines that the first command prints.
+
+### 4,000 processes in three sites
+
+`sites.toml` as it stands: 250 host processes on each of 16 machines, and two more processes for the 10,000 fakes.
+Keepers stood two, two and one in three sites 80 ms apart, and hosts were spread over the same sites.
+The leader was killed about a second after the seal, with 1,595 to 2,151 claims opened. The three runs shared the machines, started
+over two minutes apart, so each had its peak while the earlier ones waited for their deadlines.
+
+| | run 1 | run 2 | run 3 | target |
+| --- | --- | --- | --- | --- |
+| p99, s | 30.1 | 29.0 | 30.7 | |
+| slowest honest claim, s | 31.3 | 30.2 | 32.0 | 300: met |
+| ballots acknowledged at p99, s | 3.2 | 2.9 | 2.2 | |
+| largest keeper, MB | 663 | 648 | 653 | |
+| a host's peak, median, MB | 27.9 | 27.8 | 27.8 | |
+| a host's peak, largest, MB | 66.0 | 53.8 | 57.1 | 30: **missed** |
+| hosts that peaked over 30 MB | 335 | 335 | 339 | |
+| largest host at the epoch's end, MB | 29.5 | 29.98 | 29.7 | |
+
+All fakes failed, no honest host was punished or short of its reward, and the only election was the one forced.
+The large processes are the heavy hosts: peak memory and CPU time correlate at 0.92, and the largest used about 60 core-seconds
+against a median of 0.7. We took no heap profile. These are `assay swarm` processes of one host, which also hold the scenario and write a history.
+
+### 100,000 hosts in swarms
+
+`growth.toml` with the work phase cut from 90 s to 20 s, and nothing else changed. The 24 swarms ran on 12 machines, with shared connections and no added delay.
+
+| | 10,000 hosts, one run | 100,000 hosts, three runs | target |
+| --- | --- | --- | --- |
+| p99, s | 2.4 | 29.7, 30.2, 28.2 | 60: met |
+| largest keeper, MB | 608 | 1,552, 1,569, 1,575 | 2 GB: met |
+| ballots acknowledged at p99, s | 0.39 | 10.0, 11.3, 9.7 | |
+| refusals | 0 | 25,506, 41,510, 38,334 | |
+| keepers' CPU a host, whole epoch | 18.4 ms | 12.0 ms | 0.65 times, flattered by fixed costs |
+| the same, from the seal to the last vote | 2.7 ms | 5.5 ms | 2.0 times: **missed** |
+| read a host, whole epoch | 97 KB | 126 KB | 1.31 times: met |
+| written a host, whole epoch | 222 KB | 213 KB | 0.96 times: met |
+
+There was no election. In the first run the leader wrote about 300 MB a second, and the openings kept to their schedule, which takes 20 of the 30 s.
+
+### A connection for each host
+
+`growth.toml` with `--own-connections`, fewer hosts and a work phase of 20 or 30 s. One run each. We could not try 100,000,
+which needs more than 20,000 connections a keeper.
+
+| hosts | conditions | p99, s | acknowledged at p99, s | largest keeper, MB | ballots |
+| --- | --- | --- | --- | --- | --- |
+| 30,000 | 60 s window | 9.4 | 2.0 | 1,266 | 30,934 |
+| 30,000 | three sites 80 ms apart, leader killed; beside the waiting runs of `sites.toml` | 22.4 | 6.2 | 2,060 | 87,698 |
+| 50,000 | on the machines of `sites.toml`, without delays | 12.8 | 2.8 | 1,771 | 50,082 |
+| 75,000 | | 54.9 | 39.2 | **3,609** | 262,077 |
+| 75,000 | a trial build that never redials after a probe | 39.2 | 13.0 | 2,779 | 109,662 |
+
+**The storm of redials is real, and is not fixed.** When a probe takes 2 s, the client drops its transport and dials again
+(`probe` in `client/endpoint.go`). The handshakes load the keeper, so more probes run late. At 75,000 hosts the keepers'
+machines accepted about 5.1 million connections. That comes from the kernel's counter, read before and after a span that also held two
+runs on shared connections, so we do not know when the storm began. Keepers used 2,593 core-seconds, the leader lost its place at
+settlement, and about 2% of the slots had no vote counted. Duties were excused, so nobody was punished or short of a reward.
+
+With the line that swaps the transport deleted, the same machines accepted 88,000 connections and used about 1,400 core-seconds,
+and there was no election. That is one run against one. The limit on open files may have fed the storm, since a keeper closes connections past it
+and the hosts dial again. Deleting the line is no fix, because it is what frees a host from a connection that a router has forgotten.
+The thing to try is to swap only after a second silent probe, never during a handshake, and after a random wait.
+At 50,000 hosts, and at 30,000 with the leader killed, the counters showed no storm.
+
+**A wrong guess:** 50 KB a connection. Without the storm, a keeper with 15,000 connections held 2,779 MB, which is 1,200 MB more than with
+100,000 hosts on shared ones. So a connection costs 80 KB at least, and 100,000 real hosts would miss the target of 2 GB by far.
+
 ## Where one cluster breaks
 
-Measured: at 100,000 hosts the ballots are the limit. On the quiet machine keepers took roughly 5,000
+Measured: at 100,000 hosts on shared connections the ballots are the limit. On the quiet machine keepers took roughly 5,000
 a second, while they shared its cores with the hosts. A cluster that is too slow degrades in this order: refusals, partial ballots,
 claims that miss the midpoint and go to escalation. No checked run had a wrong verdict. We did not run more
 than 100,000 hosts. The rest is arithmetic on these runs and on the limits.
 
 | hosts | what gives way |
 | --- | --- |
-| about 75,000 | the target of 2 GB a keeper, if each host has its own connection; about 135,000 if they share |
+| about 55,000 | the target of 2 GB a keeper, if each host has its own connection (30,000 with distant keepers and a lost leader); about 135,000 if they share |
+| 50,000 to 75,000 | hosts with their own connections start a storm of redials (measured, with 20,000 open files a keeper) |
 | 200,000 | `max_claims`, by default; it may be raised to 2^20 |
 | about 450,000 | five keepers' lanes for polls (98,000 each) and their 100,000 connections each; 360,000 with a keeper down |
 | about 500,000 | the leader's link, at 1 Gbit/s: it sends each 20 KB production opening four times, and 500,000 take longer than the 300 s to the midpoint |
