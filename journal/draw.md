@@ -74,7 +74,7 @@ The target is 10 ns a slot. `go test -cpu 1 -bench Committee ./committee` runs e
 | three rounds, with `min(x, x-n)` for the modulus | 12.8 to 13.1 | 15.3 to 16.2 |
 | **three rounds, masked modulus, fixed-point guide** | 8.0 to 11.2 | 8.5 to 9.4 |
 
-Those are single or double runs. In three later sets of 9 to 15 runs of the last version, the best runs took 6.7 to 8.1 ns at 4,000 hosts and 9.0 to 13.6 ns at 100,000. The medians were 7.8 to 11.6 ns and 10.0 to 21 ns, the worst at a load average of 11. **So the target is met on a quiet core, narrowly at 100,000 hosts, and missed on a busy machine.**
+Those are single or double runs. In three later sets of 9 to 15 runs of the last version, the best runs took 6.7 to 8.1 ns at 4,000 hosts and 9.0 to 13.6 ns at 100,000. The medians were 7.8 to 11.6 ns and 10.0 to 21 ns, the worst at a load average of 11. **So the target is met on a quiet core, narrowly at 100,000 hosts, and missed on a busy machine.** On another processor, idle, it was later missed in three cases of four ([speed.md](speed.md)).
 
 - Dropping a round seemed to gain nothing at first. The disassembly showed why: Go compiles `min` to a branch when the result is used as an index, and that branch is a coin toss.
 - The AES block for the jitter is computed only where a stratum crosses the end of a seat, about one slot in 128.
