@@ -48,7 +48,7 @@ func (l *Ledger) reviewDisputes(c *claim) {
 func (l *Ledger) judge(c *claim) {
 	e := l.epoch
 	t := e.tally(c, protocol.FirstRound)
-	mayBeFalse := c.ruledFalse || t.toCome > 0 || !c.cleared()
+	mayBeFalse := t.toCome > 0 || !c.cleared()
 	switch {
 	case !c.panels[0].sits():
 		if e.clock.pastMidpoint {
