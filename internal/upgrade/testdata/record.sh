@@ -1,0 +1,165 @@
+#!/bin/bash
+# Records what a build stores, and what it answers, as the zip files beside this script.
+# It needs jq, zip and the loopback ports from PORT to PORT+7. README.md describes the files.
+#
+#     record.sh ASSAY-BINARY [PORT]
+set -euo pipefail
+
+assay=$(realpath "$1")
+port=${2:-7410}
+out=$(dirname "$(realpath "$0")")
+work=$(mktemp -d)
+declare -A pids
+declare -A scores=([alice]=1600 [bob]=1200 [carol]=800 [dave]=600 [erin]=300)
+export ASSAY_NETWORK=net/network.json
+
+# stop ends the named processes, or all.
+stop() {
+	local names=("$@")
+	((${#names[@]})) || names=("${!pids[@]}")
+	for name in "${names[@]}"; do kill "${pids[$name]}"; done
+	for name in "${names[@]}"; do
+		wait "${pids[$name]}" || true
+		unset "pids[$name]"
+	done
+}
+trap 'stop; rm -rf "$work"' EXIT
+
+start() {
+	local name=$1
+	shift
+	"$assay" "$@" 2>>"$work/$name.log" &
+	pids[$name]=$!
+}
+
+start_keepers() {
+	for id in "$@"; do start "keeper-$id" keeper --config "net/keeper-$id/keeper.toml"; done
+	"$assay" status --wait 60s >/dev/null
+}
+
+start_hosts() {
+	for name in "${!scores[@]}"; do
+		start "$name" host --dir "net/hosts/$name" --cores 1 --max-score "${scores[$name]}"
+	done
+}
+
+# await waits until the open epoch meets a jq condition.
+await() {
+	for _ in $(seq 1200); do
+		"$assay" status --json | jq -e ".epoch | $1" >/dev/null && return
+		sleep 0.05
+	done
+	echo "gave up waiting for $1" >&2
+	exit 1
+}
+
+# A keeper reads its seed share each time it signs. Without it, the epoch stays in its brief phases.
+hide_shares() {
+	for file in net/keeper-*/keys/{share,handover}*; do mv "$file" "${file%/*}/hidden-${file##*/}"; done
+}
+
+return_shares() {
+	for file in net/keeper-*/keys/hidden-*; do mv "$file" "${file/hidden-/}"; done
+}
+
+pack() {
+	local name=$1
+	shift
+	rm -f "$out/$name.zip"
+	zip -q -r -9 -X "$out/$name.zip" "$@"
+}
+
+# begin starts a copy of the held network.
+begin() {
+	cp -a "$work/held" "$work/$1"
+	cd "$work/$1"
+	start_keepers 1 2 3
+	start_hosts
+}
+
+# freeze notes what clients have seen of the open epoch, stops everything, and packs the folders.
+freeze() {
+	mkdir -p seen
+	"$assay" status --json >seen/status.json
+	if jq -e '.epoch.seal' seen/status.json >/dev/null; then
+		for name in alice bob carol dave; do "$assay" verdict --epoch 3 --host "$name" --json >"seen/$name.json"; done
+	fi
+	stop
+	if compgen -G 'net/keeper-1/keys/hidden-*' >/dev/null; then return_shares; fi
+	jq -e ".epoch.phase == \"PHASE_${1^^}\"" seen/status.json >/dev/null
+	pack "$1" net seen
+}
+
+# Two epochs settle. Keeper 4 is removed during the first, and a credit and a debit fall in the second.
+mkdir "$work/held"
+cd "$work/held"
+echo name,weight,balance >hosts.csv
+for name in "${!scores[@]}"; do echo "$name,${scores[$name]},1000000" >>hosts.csv; done
+echo absent,200,1000000 >>hosts.csv
+"$assay" init --dir net --name fixture --deal --hosts hosts.csv --cost 16 --min-score 200 \
+	--work 6s --validation 8s --escalation 8s 127.0.0.1:{$port,$((port + 2)),$((port + 4)),$((port + 6))} >/dev/null
+start_keepers 1 2 3 4
+start_hosts
+"$assay" hold --epoch 3 >/dev/null
+await '.phase == "PHASE_WORK"'
+"$assay" keepers remove 4 >/dev/null
+stop keeper-4
+rm -r net/keeper-4
+await '.number == "2"'
+"$assay" credit --id invoice-1 alice 5000 >/dev/null
+"$assay" debit --id payout-1 bob 700 >/dev/null
+await '.number == "3" and .phase == "PHASE_WAITING"'
+
+mkdir -p answers/{exports,pruned,proofs,results,accounts}
+for epoch in 1 2; do
+	"$assay" export --epoch $epoch --out answers/exports/epoch-$epoch >/dev/null
+	"$assay" export --epoch $epoch --out answers/pruned/epoch-$epoch --without-openings >/dev/null
+	"$assay" results --epoch $epoch --json >answers/results/epoch-$epoch.jsonl
+	"$assay" verdict --epoch $epoch --host alice --json >answers/proofs/epoch-$epoch.json
+done
+for name in "${!scores[@]}" absent; do "$assay" account "$name" --json >"answers/accounts/$name.json"; done
+"$assay" watch --state answers/watch.head --once >/dev/null
+"$assay" audit answers/exports --json >answers/audit.json
+"$assay" audit answers/pruned --without-openings --json >answers/audit-pruned.json
+"$assay" keeper backup backup --config net/keeper-1/keeper.toml --keep-openings 1 >/dev/null
+freeze waiting
+pack answers answers
+pack backup backup
+rm -r answers backup seen
+
+begin challenge
+hide_shares
+"$assay" release >/dev/null
+await '.phase == "PHASE_CHALLENGE"'
+freeze challenge
+
+# In the rest, erin stops once it has claimed, so its claim is unopened.
+claim() {
+	begin "$1"
+	"$assay" release >/dev/null
+	await '.phase == "PHASE_WORK" and .counts.claims == 5'
+	stop erin
+}
+
+claim work
+freeze work
+
+claim sealed
+hide_shares
+await '.phase == "PHASE_SEALED"'
+freeze sealed
+
+claim validation
+await '.counts.passed == 4'
+freeze validation
+
+claim escalation
+await '.phase == "PHASE_ESCALATION"'
+freeze escalation
+
+cd "$work"
+"$assay" run "$out/cheats.toml" --dir run >/dev/null 2>&1
+mkdir cheats
+cp -r run/exports run/network.json cheats
+"$assay" audit cheats/exports --network cheats/network.json --json >cheats/audit.json
+pack cheats cheats
