@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func init() { root.AddCommand(accountCommand()) }
@@ -20,7 +20,7 @@ func accountCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		answer, err := c.GetAccount(cmd.Context(), &pb.GetAccountRequest{Host: weights.Name(args[0])})
+		answer, err := c.GetAccount(cmd.Context(), &pb.GetAccountRequest{Host: protocol.CanonicalHost(args[0])})
 		if err != nil {
 			return err
 		}

@@ -41,9 +41,3 @@ func explainCommand() *cobra.Command {
 	}
 	return cmd
 }
-
-// lookupFlags gives a look-up its --epoch and --host flags.
-func lookupFlags(cmd *cobra.Command) (epoch *uint64, host *string) {
-	return cmd.Flags().Uint64("epoch", 0, "the epoch's `number` (default: the open one)"),
-		cmd.Flags().String("host", "", "the host's `name`, or its key in hex")
-}

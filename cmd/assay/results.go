@@ -22,7 +22,7 @@ func resultsCommand() *cobra.Command {
 	}
 	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
 	epoch := cmd.Flags().Uint64("epoch", 0, "the epoch's `number`")
-	host := cmd.Flags().String("host", "", "the host's `name`, or its key in hex")
+	host := hostFlag(cmd)
 	asCSV := cmd.Flags().Bool("csv", false, "print the result as CSV")
 	cmd.MarkFlagsOneRequired("epoch", "host")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "host")
