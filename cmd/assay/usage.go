@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/config"
 )
 
 // audiences sort the commands in the help. One that is not listed comes last.
@@ -36,6 +38,7 @@ func groupCommands(top *cobra.Command) {
 // execute runs the command that top's arguments name. An error in the command
 // line itself comes back with that command's usage.
 func execute(ctx context.Context, top *cobra.Command) error {
+	config.Decimal(top)
 	began := false
 	noteStart(top, &began)
 	cmd, err := top.ExecuteContextC(ctx)

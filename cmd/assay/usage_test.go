@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 func TestOnlyMistakesInTheCommandLineGetItsUsage(t *testing.T) {
@@ -57,5 +58,43 @@ func TestAnInterruptionIsNotBadInput(t *testing.T) {
 	top.SetArgs([]string{"wait"})
 	if err := execute(ctx, top); exitCode(err) != exitInterrupted {
 		t.Errorf("an interrupted command exits with %d: %v", exitCode(err), err)
+	}
+}
+
+func TestEveryNumericFlagIsDecimal(t *testing.T) {
+	commands := []*cobra.Command{
+		auditCommand(), exportCommand(), holdCommand(), hostCommand(), initCommand(), keeperCommand(), oddsCommand(),
+		paramsCommand(), resultsCommand(), soakCommand(), verdictCommand(), vouchCommand(),
+	}
+	top := &cobra.Command{Use: "assay"}
+	top.AddCommand(commands...)
+	top.SetOut(io.Discard)
+	top.SetArgs([]string{"--help"})
+	if err := execute(t.Context(), top); err != nil {
+		t.Fatal(err)
+	}
+	checked := 0
+	for len(commands) > 0 {
+		cmd := commands[0]
+		commands = append(commands[1:], cmd.Commands()...)
+		cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+			if !strings.Contains(f.Value.Type(), "int") && !strings.Contains(f.Value.Type(), "float") {
+				return
+			}
+			checked++
+			for text, want := range map[string]string{"010": "10", "089": "89", "000": "0", "1_000": "1000"} {
+				if err := f.Value.Set(text); err != nil || f.Value.String() != want {
+					t.Errorf("%s --%s %s sets %s (%v)", cmd.CommandPath(), f.Name, text, f.Value, err)
+				}
+			}
+			for _, text := range []string{"0x10", "0b1", "0o7", "0x1p4", "NaN", "1,500", ""} {
+				if f.Value.Set(text) == nil {
+					t.Errorf("%s --%s %s sets %s", cmd.CommandPath(), f.Name, text, f.Value)
+				}
+			}
+		})
+	}
+	if checked == 0 {
+		t.Error("no flag was checked")
 	}
 }

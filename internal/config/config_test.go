@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
 
@@ -61,4 +62,19 @@ func TestBadSettingsAreNamed(t *testing.T) {
 func FuzzFile(f *testing.F) {
 	f.Add([]byte("cores=1\npeer=['a']\ndata='x'"))
 	f.Fuzz(func(_ *testing.T, text []byte) { _ = applyFile(newFlags(), nil, text, ".") })
+}
+
+func TestNumbersAreDecimalInTheEnvironmentAndTheFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "c.toml")
+	if err := os.WriteFile(path, []byte("from-file = '010'"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("ASSAY_FROM_VARIABLE", "010")
+	cmd := new(cobra.Command)
+	cmd.Flags().String(Flag, path, "")
+	file, variable := cmd.Flags().Int("from-file", 0, ""), cmd.Flags().Uint64("from-variable", 0, "")
+	Decimal(cmd)
+	if err := Apply(cmd.Flags()); err != nil || *file != 10 || *variable != 10 {
+		t.Errorf("010 is %d in the file and %d in the environment (%v)", *file, *variable, err)
+	}
 }
