@@ -1,8 +1,8 @@
 package main
 
 import (
+	"errors"
 	"fmt"
-	"log/slog"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -24,8 +24,13 @@ scenario, so use this on test networks only.`,
 		Args:    cobra.NoArgs,
 	}
 	var config swarm.Config
-	network, play := networkFlag(cmd), playFlags(cmd)
+	network, play, logs := networkFlag(cmd), playFlags(cmd), logFlags(cmd)
 	flags := cmd.Flags()
+	// Thousands of hosts share the log, so it keeps to what goes wrong.
+	level := flags.Lookup("log-level")
+	level.DefValue = "warn"
+	flags.StringVar(&config.StallDir, "stall-dir", "", "stall the hosts as the files in a `folder` say, for tests")
+	cobra.CheckErr(errors.Join(level.Value.Set(level.DefValue), flags.MarkHidden("stall-dir")))
 	flags.IntVar(&config.Process, "process", 0, "which of the scenario's host processes this is, from 0")
 	flags.StringVar(&config.Data, "data", "", "the `folder` in which a host that has the process to itself keeps its work")
 	flags.BoolVar(&config.OwnConnections, "own-connections", false, "give each host its own connections, instead of one to each keeper for all")
@@ -37,8 +42,9 @@ scenario, so use this on test networks only.`,
 		if config.Network, err = network.read(); err != nil {
 			return err
 		}
-		// Thousands of hosts share the log, so it keeps to what goes wrong.
-		config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+		if config.Log, err = logs.logger(cmd); err != nil {
+			return err
+		}
 		config.History, config.Ready = play.history, sayReady(cmd)
 		// Checks fill every core, and a ballot that waits for a thread behind them is late.
 		config.Cores = runtime.GOMAXPROCS(0)

@@ -79,6 +79,8 @@ func TestFaultsReachOnlyTheirOwnLinks(t *testing.T) {
 	}{
 		{scenario.Fault{Action: scenario.Partition}, p.Keepers[:1], "12 13 21 31 "},
 		{scenario.Fault{Action: scenario.Partition}, p.Keepers[:2], "13 23 31 32 "},
+		{scenario.Fault{Action: scenario.Isolate}, p.Keepers[:2], "12 13 21 23 31 32 a1 a2 b1 b2 "},
+		{scenario.Fault{Action: scenario.Isolate, Target: hosts}, p.Hosts[:1], "a1 a2 a3 "},
 		{scenario.Fault{Action: scenario.Loss, Rate: 0.1}, p.Keepers, "12 13 21 23 31 32 "},
 		{scenario.Fault{Action: scenario.Partition, Target: hosts}, p.Hosts[1:], "b1 b2 b3 "},
 	} {

@@ -7,20 +7,16 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 )
 
-// impair puts a fault's condition on every link between its victims and the
-// keepers that are not among them. Victims stay connected to each other in a
-// partition, but delay and loss reach those links too.
+// impair puts a fault's condition on the links that it reaches.
 func (p *Player) impair(f scenario.Fault, victims []*Member) (undo func() error) {
-	condition := proxy.Condition{Cut: f.Action == scenario.Partition, Delay: f.By.Duration, Loss: f.Rate}
-	dialers := p.Keepers
-	if f.Target.Kind == scenario.HostShare {
-		dialers = victims
+	condition := proxy.Condition{
+		Cut: f.Action == scenario.Partition, Drop: f.Action == scenario.Isolate, Delay: f.By.Duration, Loss: f.Rate,
 	}
 	var lifts []func()
-	for _, from := range dialers {
+	for _, from := range slices.Concat(p.Keepers, p.Hosts, p.Crowds) {
+		fromVictim := slices.Contains(victims, from)
 		for _, to := range p.Keepers {
-			fromVictim, toVictim := slices.Contains(victims, from), slices.Contains(victims, to)
-			if from != to && (fromVictim != toVictim || fromVictim && !condition.Cut) {
+			if from != to && reaches(f.Action, from, fromVictim, slices.Contains(victims, to)) {
 				lifts = append(lifts, from.Links[to.Keeper].Impose(condition))
 			}
 		}
@@ -31,4 +27,18 @@ func (p *Player) impair(f scenario.Fault, victims []*Member) (undo func() error)
 		}
 		return nil
 	}
+}
+
+// reaches reports whether an action affects the link on which a member dials a keeper.
+// Only isolation parts keepers from hosts, and only a partition spares the links among its victims.
+func reaches(action scenario.Action, from *Member, fromVictim, toVictim bool) bool {
+	switch {
+	case action == scenario.Isolate:
+		return fromVictim || toVictim
+	case from.Keeper == 0:
+		return fromVictim
+	case action == scenario.Partition:
+		return fromVictim != toVictim
+	}
+	return fromVictim || toVictim
 }

@@ -18,6 +18,7 @@ type Node struct {
 	process *Process // nil while it is down
 	kills   int
 	pauses  int
+	rests   int // the pauses that Starve makes between two turns
 	usage   Usage
 }
 
@@ -93,27 +94,36 @@ func (n *Node) Restart() error {
 	if n.kills--; n.kills > 0 {
 		return nil
 	}
-	if err := n.start(); err != nil || n.pauses == 0 {
+	if err := n.start(); err != nil || !n.held() {
 		return err
 	}
 	return n.process.Pause()
 }
 
 // Pause freezes the node until a matching Resume.
-func (n *Node) Pause() error {
+func (n *Node) Pause() error { return n.hold(&n.pauses) }
+
+// Resume undoes one Pause.
+func (n *Node) Resume() error { return n.release(&n.pauses) }
+
+func (n *Node) held() bool { return n.pauses+n.rests > 0 }
+
+func (n *Node) hold(count *int) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.pauses++; n.pauses > 1 || n.process == nil {
+	wasHeld := n.held()
+	*count++
+	if wasHeld || n.process == nil {
 		return nil
 	}
 	return n.process.Pause()
 }
 
-// Resume undoes one Pause.
-func (n *Node) Resume() error {
+func (n *Node) release(count *int) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.pauses--; n.pauses > 0 || n.process == nil {
+	*count--
+	if n.held() || n.process == nil {
 		return nil
 	}
 	return n.process.Resume()
@@ -123,7 +133,7 @@ func (n *Node) Resume() error {
 func (n *Node) Frozen(do func() error) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.process == nil || n.pauses > 0 {
+	if n.process == nil || n.held() {
 		return do()
 	}
 	if err := n.process.Pause(); err != nil {

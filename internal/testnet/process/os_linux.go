@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -42,4 +43,14 @@ func peakRSS(pid int) uint64 {
 	}
 	status, _ := proc.NewStatus() // zero if it has just ended
 	return status.VmHWM
+}
+
+// cpuWait sums the time that a process's threads have spent in the kernel's run queues.
+func cpuWait(pid int) (sum time.Duration) {
+	threads, _ := procfs.AllThreads(pid) // none if it has just ended
+	for _, thread := range threads {
+		stat, _ := thread.Schedstat()
+		sum += time.Duration(stat.WaitingNanoseconds)
+	}
+	return sum
 }

@@ -23,6 +23,7 @@ type Spec struct {
 	Args   []string
 	Env    []string // what it gets on top of its parent's environment
 	Log    string   // the file that its standard error is appended to
+	Pipe   *LogPipe // if set, its standard error gets there through this
 	Nice   int      // how far below its parent it is scheduled
 }
 
@@ -30,11 +31,13 @@ type Spec struct {
 type Usage struct {
 	PeakRSSBytes uint64
 	CPU          time.Duration
+	// CPUWait is how long its threads were ready to run and had no core.
+	CPUWait time.Duration
 }
 
-// Plus returns the higher peak and the sum of the times.
+// Plus returns the higher peak and the sums of the times.
 func (u Usage) Plus(other Usage) Usage {
-	return Usage{max(u.PeakRSSBytes, other.PeakRSSBytes), u.CPU + other.CPU}
+	return Usage{max(u.PeakRSSBytes, other.PeakRSSBytes), u.CPU + other.CPU, u.CPUWait + other.CPUWait}
 }
 
 // Process is one start of a program.
@@ -46,12 +49,13 @@ type Process struct {
 	done    chan struct{}
 	err     error
 	peakRSS atomic.Uint64
+	cpuWait atomic.Int64
 }
 
 // Start starts a process in a group of its own, so that a terminal's Ctrl-C
 // reaches only the parent, which then ends it.
 func Start(spec Spec) (*Process, error) {
-	log, err := os.OpenFile(spec.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	log, err := openLog(spec.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -60,6 +64,9 @@ func Start(spec Spec) (*Process, error) {
 	p.cmd.Env = append(os.Environ(), spec.Env...)
 	p.ready.seen = make(chan struct{})
 	p.cmd.Stdout, p.cmd.Stderr = &p.ready, log
+	if spec.Pipe != nil {
+		p.cmd.Stderr = spec.Pipe.writer
+	}
 	if p.stdin, err = p.cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
@@ -79,6 +86,10 @@ func Start(spec Spec) (*Process, error) {
 		return nil, err
 	}
 	return p, nil
+}
+
+func openLog(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 }
 
 // firstWrite discards what is written to it, and notes that something was.
@@ -136,7 +147,7 @@ func (p *Process) CloseInput() { p.stdin.Close() }
 
 // Kill ends the process as a crash would, and waits until it is gone.
 func (p *Process) Kill() {
-	p.notePeak()
+	p.noteUsage()
 	// The only failure is that it has already ended.
 	_ = p.cmd.Process.Kill()
 	<-p.done
@@ -144,19 +155,20 @@ func (p *Process) Kill() {
 
 // Stop asks the process to end, and kills it if it has not when ctx ends.
 func (p *Process) Stop(ctx context.Context) {
-	p.notePeak()
+	p.noteUsage()
 	if p.cmd.Process.Signal(syscall.SIGTERM) == nil && p.Resume() == nil {
 		_ = p.Wait(ctx) // whatever the result, Kill makes sure
 	}
 	p.Kill()
 }
 
-// notePeak reads the peak of resident memory, which is gone once the process is.
-func (p *Process) notePeak() {
+// noteUsage reads the figures that are gone once the process is.
+func (p *Process) noteUsage() {
 	select {
 	case <-p.done:
 	default:
 		p.peakRSS.Store(max(p.peakRSS.Load(), peakRSS(p.cmd.Process.Pid)))
+		p.cpuWait.Store(max(p.cpuWait.Load(), int64(cpuWait(p.cmd.Process.Pid))))
 	}
 }
 
@@ -164,5 +176,9 @@ func (p *Process) notePeak() {
 func (p *Process) Usage() Usage {
 	<-p.done
 	state := p.cmd.ProcessState
-	return Usage{PeakRSSBytes: p.peakRSS.Load(), CPU: state.UserTime() + state.SystemTime()}
+	return Usage{
+		PeakRSSBytes: p.peakRSS.Load(),
+		CPU:          state.UserTime() + state.SystemTime(),
+		CPUWait:      time.Duration(p.cpuWait.Load()),
+	}
 }

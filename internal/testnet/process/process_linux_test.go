@@ -159,3 +159,29 @@ func TestNodeRunsOnlyWhileNoFaultLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestAStarvedNodeTakesTurnsAndCountsAsRunning(t *testing.T) {
+	n, err := StartNode("n", child(t, "idle"), func(err error) { t.Error(err) })
+	check(t, err)
+	defer n.Kill()
+	stopped := func() bool { return stat(n.process.cmd.Process.Pid).State == "T" }
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- n.Starve(ctx, 0.5) }()
+	for _, want := range []bool{true, false, true} {
+		eventually(t, "its turn changes", func() bool { return stopped() == want })
+		if !n.Running() {
+			t.Error("it does not count as running")
+		}
+	}
+	check(t, n.Pause())
+	cancel()
+	check(t, <-ended)
+	if !stopped() {
+		t.Error("the end of its starving also ended a pause")
+	}
+	check(t, n.Resume())
+	if stopped() {
+		t.Error("it is left stopped")
+	}
+}

@@ -16,6 +16,9 @@ const (
 	// TCP hides loss from a program, which sees only this stall.
 	Retransmission = 200 * time.Millisecond
 
+	// firstDialRetry and longestRetry are Linux's other bounds on the wait before a retransmission.
+	firstDialRetry, longestRetry = time.Second, 2 * time.Minute
+
 	chunkSize = 32 << 10
 	// inFlight bounds the chunks between the two ends, in each direction.
 	inFlight = 1024
@@ -24,7 +27,10 @@ const (
 // Condition is what is wrong with a link, in both directions.
 type Condition struct {
 	// Cut holds all data back, with no error at either end, as a dead switch does.
-	Cut   bool
+	Cut bool
+	// Drop loses every packet. It is as silent as Cut, but TCP tries again ever
+	// more seldom, so a connection may stay silent for as long again after it is lifted.
+	Drop  bool
 	Delay time.Duration
 	// Loss is the chance that a chunk of data has to be sent again. It is below 1.
 	Loss float64
@@ -64,7 +70,7 @@ func (l *Link) state() (sum Condition, lifted <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for c := range l.conditions {
-		sum = Condition{sum.Cut || c.Cut, sum.Delay + c.Delay, max(sum.Loss, c.Loss)}
+		sum = Condition{sum.Cut || c.Cut, sum.Drop || c.Drop, sum.Delay + c.Delay, max(sum.Loss, c.Loss)}
 	}
 	return sum, l.lifted
 }
@@ -78,13 +84,12 @@ func (l *Link) transit() time.Duration {
 	return c.Delay
 }
 
-// await waits until the given time has come and the link is not cut.
-func (l *Link) await(ctx context.Context, due time.Time) bool {
-	if wait := time.Until(due); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
+// await waits until the given time has come and the link carries a packet.
+// One that is dropped is sent again after retry, then after twice that, and so on.
+func (l *Link) await(ctx context.Context, due time.Time, retry time.Duration) bool {
+	sleep(ctx, time.Until(due))
+	for ; l.Condition().Drop && ctx.Err() == nil; retry = min(2*retry, longestRetry) {
+		sleep(ctx, retry)
 	}
 	for c, lifted := l.state(); c.Cut && ctx.Err() == nil; c, lifted = l.state() {
 		select {
@@ -93,6 +98,16 @@ func (l *Link) await(ctx context.Context, due time.Time) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	if d <= 0 {
+		return
+	}
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
 }
 
 // Serve carries the listener's connections over the link to the target address
@@ -116,8 +131,15 @@ func (l *Link) carry(ctx context.Context, near net.Conn, target string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { near.Close() })
-	// The handshake takes a round trip.
-	if !l.await(ctx, time.Now().Add(l.transit()+l.transit())) {
+	// The handshake takes a round trip. A dial that is given up before then never reaches the target.
+	dialing, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	sent := make(chan chunk, inFlight)
+	go func() {
+		defer giveUp()
+		l.read(ctx, near, sent)
+	}()
+	if !l.await(dialing, time.Now().Add(l.transit()+l.transit()), firstDialRetry) {
 		return
 	}
 	far, err := new(net.Dialer).DialContext(ctx, "tcp", target)
@@ -127,9 +149,11 @@ func (l *Link) carry(ctx context.Context, near net.Conn, target string) {
 	context.AfterFunc(ctx, func() { far.Close() })
 	go func() {
 		defer cancel()
-		l.pump(ctx, near, far)
+		l.deliver(ctx, sent, far)
 	}()
-	l.pump(ctx, far, near)
+	answered := make(chan chunk, inFlight)
+	go l.read(ctx, far, answered)
+	l.deliver(ctx, answered, near)
 }
 
 // chunk is data on its way. An empty one is the end of the stream.
@@ -138,11 +162,9 @@ type chunk struct {
 	due  time.Time
 }
 
-func (l *Link) pump(ctx context.Context, from, to net.Conn) {
-	chunks := make(chan chunk, inFlight)
-	go l.read(ctx, from, chunks)
+func (l *Link) deliver(ctx context.Context, chunks <-chan chunk, to net.Conn) {
 	for c := range chunks {
-		if !l.await(ctx, c.due) || len(c.data) == 0 {
+		if !l.await(ctx, c.due, Retransmission) || len(c.data) == 0 {
 			return
 		}
 		if _, err := to.Write(c.data); err != nil {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -96,4 +97,16 @@ func TestCutHoldsDataAndCloseUntilEveryCutIsLifted(t *testing.T) {
 	if got, err := io.ReadAll(far); err != nil || string(got) != "held" {
 		t.Errorf("got %q, %v", got, err)
 	}
+}
+
+func TestDroppedDataArrivesWithTheFirstRetransmissionAfterTheDrop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var link Link
+		sent := time.Now()
+		time.AfterFunc(30*time.Second, link.Impose(Condition{Drop: true}))
+		link.await(t.Context(), sent, Retransmission)
+		if took, want := time.Since(sent), 255*Retransmission; took != want {
+			t.Errorf("it took %s, want %s", took, want)
+		}
+	})
 }

@@ -13,7 +13,10 @@ import (
 type Report struct {
 	Violations    []Violation `json:"violations"`
 	HostProcesses int         `json:"host_processes"`
-	// Clients cannot see what keepers use, so these two are for whoever ran them to fill in.
+	// Clients cannot see these four, so they are for whoever ran the processes to fill in.
+	// A wait is the time that threads were ready to run and had no core.
+	KeeperCPUWaitS  float64 `json:"keeper_cpu_wait_s"`
+	HostCPUWaitS    float64 `json:"host_cpu_wait_s"`
 	KeeperPeakRSSMB float64 `json:"keeper_peak_rss_mb"`
 	KeeperCPUS      float64 `json:"keeper_cpu_s"`
 	// These two leave out processes that were killed or are still running.

@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 	"kestrelgrid.example/assay/internal/testnet/skew"
 	"kestrelgrid.example/assay/internal/testnet/stage"
+	"kestrelgrid.example/assay/internal/testnet/stall"
 )
 
 const (
@@ -37,17 +38,11 @@ type cluster struct {
 	fail          func(error) // ends the run
 
 	keepers, hosts []*fault.Member
+	pipes          closers
 }
 
 func (c *cluster) spec(name string, args []string, nice int) process.Spec {
 	return process.Spec{Binary: c.binary, Args: args, Log: filepath.Join(c.Folder.Logs(), name+".log"), Nice: nice}
-}
-
-// has reports whether a fault of some kind is aimed at hosts, or else at keepers.
-func (c *cluster) has(hosts bool, kind func(scenario.Action) bool) bool {
-	return slices.ContainsFunc(c.Scenario.Faults, func(f scenario.Fault) bool {
-		return kind(f.Action) && hosts == (f.Target.Kind == scenario.HostShare)
-	})
 }
 
 func (c *cluster) startKeeper(ctx context.Context, id uint64, args []string) error {
@@ -74,32 +69,38 @@ func (c *cluster) startHosts(ctx context.Context, n int) error {
 	return group.Wait()
 }
 
-// start starts a member, with a movable clock and proxies only if the scenario needs them.
+// start starts a member, with only those handles for faults that the scenario needs.
 func (c *cluster) start(ctx context.Context, m *fault.Member, name string, args []string, nice int) (err error) {
-	isHost := m.Keeper == 0
-	if !isHost && c.has(false, func(a scenario.Action) bool { return a == scenario.Skew }) {
+	s, isHost := c.Scenario, m.Keeper == 0
+	spec := c.spec(name, args, nice)
+	if !isHost && s.Strikes(isHost, scenario.Skew.Is) {
 		m.Clock = &skew.File{Path: c.Folder.Join(name + ".clock")}
-		args = append(args, "--clock-offset-file", m.Clock.Path)
+		spec.Args = append(spec.Args, "--clock-offset-file", m.Clock.Path)
 	}
-	lasting := proxy.Condition{Delay: c.Scenario.Network.KeeperDelay.Duration, Loss: c.Scenario.Network.Loss}
-	if isHost {
-		lasting.Delay = c.Scenario.Network.HostDelay.Duration
+	if s.Strikes(isHost, scenario.Action.Hangs) {
+		m.Parts = &stall.Switch{Dir: c.Folder.Join("stalls", name)}
+		spec.Args = append(spec.Args, "--stall-dir", m.Parts.Dir)
 	}
-	if lasting != (proxy.Condition{}) || c.has(isHost, scenario.Action.OnLinks) {
-		routes, err := c.route(ctx, m, lasting)
-		if err != nil {
+	routes, err := c.route(ctx, m)
+	if err != nil {
+		return err
+	}
+	spec.Args = append(spec.Args, routes...)
+	if s.Strikes(isHost, scenario.Action.OnLog) {
+		if m.Log, err = process.NewLogPipe(spec.Log); err != nil {
 			return err
 		}
-		args = append(args, routes...)
+		c.pipes = append(c.pipes, m.Log)
+		// At a swarm's usual level, hosts that are well would never write to the pipe.
+		spec.Pipe, spec.Args = m.Log, append(spec.Args, "--log-level", "info")
 	}
-	spec := c.spec(name, args, nice)
 	if !isHost && len(c.keeperCommand) > 0 {
-		spec.Binary, spec.Args = c.keeperCommand[0], slices.Concat(c.keeperCommand[1:], args)
+		spec.Binary, spec.Args = c.keeperCommand[0], slices.Concat(c.keeperCommand[1:], spec.Args)
 	}
 	if !isHost {
-		spec.Env = shareOfCores(c.Scenario.Keepers)
-	} else if c.Scenario.Swarms > 0 {
-		spec.Env = shareOfCores(c.Scenario.Swarms)
+		spec.Env = shareOfCores(s.Keepers)
+	} else if s.Swarms > 0 {
+		spec.Env = shareOfCores(s.Swarms)
 	}
 	m.Node, err = process.StartNode(name, spec, c.fail)
 	return err
@@ -112,8 +113,18 @@ func shareOfCores(processes int) (env []string) {
 	return []string{fmt.Sprint("GOMAXPROCS=", min(max(2*cores/processes, 2), cores))}
 }
 
-// route gives a member a proxied link to each other keeper, and returns the arguments that make it dial them.
-func (c *cluster) route(ctx context.Context, m *fault.Member, lasting proxy.Condition) (args []string, err error) {
+// route gives a member a proxied link to each other keeper, if a fault or a
+// lasting condition needs one, and returns the arguments that make it dial them.
+func (c *cluster) route(ctx context.Context, m *fault.Member) (args []string, err error) {
+	s, isHost := c.Scenario, m.Keeper == 0
+	lasting := proxy.Condition{Delay: s.Network.KeeperDelay.Duration, Loss: s.Network.Loss}
+	if isHost {
+		lasting.Delay = s.Network.HostDelay.Duration
+	}
+	struck := s.Strikes(isHost, scenario.Action.OnLinks) || s.Strikes(false, scenario.Isolate.Is)
+	if lasting == (proxy.Condition{}) && !struck {
+		return nil, nil
+	}
 	m.Links = map[uint64]*proxy.Link{}
 	for _, k := range c.Network.GetKeepers() {
 		if k.GetId() == m.Keeper {
@@ -124,7 +135,7 @@ func (c *cluster) route(ctx context.Context, m *fault.Member, lasting proxy.Cond
 			return nil, err
 		}
 		target, arg := k.GetPeerAddress(), fmt.Sprintf("--peer=%d=%s", k.GetId(), listener.Addr())
-		if m.Keeper == 0 {
+		if isHost {
 			target, arg = k.GetAddress(), fmt.Sprintf("--route=%s=%s", k.GetAddress(), listener.Addr())
 		}
 		link := new(proxy.Link)

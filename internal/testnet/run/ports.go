@@ -12,8 +12,17 @@ import (
 // one of which could otherwise take the port of a keeper that is down.
 const lowestPort, highestPort = 10_000, 32_767
 
+// closers holds what a run lets go of at its end.
+type closers []io.Closer
+
+func (c *closers) release() {
+	for _, closer := range *c {
+		closer.Close()
+	}
+}
+
 // ports holds a run's reservations.
-type ports []io.Closer
+type ports struct{ closers }
 
 // reserve sets each address to a free one.
 func (p *ports) reserve(addresses ...*string) (err error) {
@@ -22,15 +31,9 @@ func (p *ports) reserve(addresses ...*string) (err error) {
 		if *address, reservation, err = ReservePort(); err != nil {
 			return err
 		}
-		*p = append(*p, reservation)
+		p.closers = append(p.closers, reservation)
 	}
 	return nil
-}
-
-func (p *ports) release() {
-	for _, reservation := range *p {
-		reservation.Close()
-	}
 }
 
 // ReservePort returns a free loopback address. It holds the UDP port of the

@@ -72,6 +72,7 @@ func Play(ctx context.Context, config Config) (result *report.Report, err error)
 	}
 	r := &runner{Config: config, progress: newProgress(config.Progress)}
 	defer r.ports.release()
+	defer r.pipes.release()
 	if err := r.prepare(dir); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotStarted, err)
 	}
@@ -126,6 +127,8 @@ func (r *runner) playAndStop(parent context.Context) (*report.Report, error) {
 	result.HostPeakRSSMB = float64(hosts.PeakRSSBytes / megabyte)
 	result.KeeperPeakRSSMB = float64(keepers.PeakRSSBytes / megabyte)
 	result.KeeperCPUS = keepers.CPU.Round(10 * time.Millisecond).Seconds()
+	result.KeeperCPUWaitS = keepers.CPUWait.Round(10 * time.Millisecond).Seconds()
+	result.HostCPUWaitS = hosts.CPUWait.Round(10 * time.Millisecond).Seconds()
 	return result, err
 }
 
@@ -146,7 +149,7 @@ func (r *runner) play(ctx context.Context) error {
 	go func() {
 		player := fault.Player{
 			Scenario: r.Scenario, Keepers: r.keepers, Hosts: r.hosts[:population.Targets()],
-			Monitor: r.monitor, Say: r.say,
+			Crowds: r.hosts[population.Targets():], Monitor: r.monitor, Say: r.say,
 		}
 		if err := cmp.Or(player.Play(ctx), r.checkMajority()); err != nil {
 			r.fail(err)

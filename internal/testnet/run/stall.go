@@ -17,14 +17,15 @@ import (
 const slack = 2 * time.Minute
 
 // patience returns how long one epoch may stay open: its phases twice over,
-// since an outage can restart them, and every fault's length on top.
+// since an outage can restart them, and on top twice every fault's length,
+// since the record waits as long again after an outage.
 func (r *runner) patience() time.Duration {
 	s := r.Scenario
 	seconds := slack.Seconds() + 2*s.Timing.SinceWork(scenario.Moment{Anchor: scenario.Settle}).Seconds()
 	for _, f := range s.Faults {
 		seconds += max(f.At.Offset, 0).Seconds()
 		if f.For != nil {
-			seconds += f.For.Seconds()
+			seconds += 2 * f.For.Seconds()
 		}
 	}
 	const year = 365 * 24 * 3600

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,6 +26,20 @@ const (
 	Loss      Action = "loss"
 )
 
+// The gray failures, in which a process neither ends nor reports an error.
+const (
+	BlockLog Action = "block_log"
+	CloseLog Action = "close_log"
+	HangLoop Action = "hang_loop"
+	HangDisk Action = "hang_disk"
+	Starve   Action = "starve"
+	Isolate  Action = "isolate"
+)
+
+var actions = []Action{
+	Kill, Pause, Partition, Wipe, Rollback, Skew, Delay, Loss, BlockLog, CloseLog, HangLoop, HangDisk, Starve, Isolate,
+}
+
 // SpoilsDisk reports whether the target comes back without data that it had.
 func (a Action) SpoilsDisk() bool { return a == Wipe || a == Rollback }
 
@@ -32,9 +47,19 @@ func (a Action) SpoilsDisk() bool { return a == Wipe || a == Rollback }
 func (a Action) Restarts() bool { return a == Kill || a.SpoilsDisk() }
 
 // OnLinks reports whether the action works on the target's connections.
-func (a Action) OnLinks() bool { return a == Partition || a == Delay || a == Loss }
+func (a Action) OnLinks() bool { return a == Partition || a == Isolate || a == Delay || a == Loss }
 
-const maxDelay = 10 * time.Second
+// OnLog reports whether the action works on the target's standard error.
+func (a Action) OnLog() bool { return a == BlockLog || a == CloseLog }
+
+// Hangs reports whether the action stops one part of the target.
+func (a Action) Hangs() bool { return a == HangLoop || a == HangDisk }
+
+const (
+	maxDelay = 10 * time.Second
+	// A starved process runs for this share of the time at least, and at most.
+	minStarvedRate, maxStarvedRate = 0.001, 0.9
+)
 
 // Fault is one thing that goes wrong.
 type Fault struct {
@@ -44,16 +69,27 @@ type Fault struct {
 	Target Target    `toml:"target"`
 	For    *Duration `toml:"for,omitempty"`  // nil: never undone
 	By     Duration  `toml:"by,omitempty"`   // Skew and Delay
-	Rate   float64   `toml:"rate,omitempty"` // Loss
+	Rate   float64   `toml:"rate,omitempty"` // Loss and Starve
 }
+
+// OnHosts reports whether the fault's victims are host processes, and not keepers.
+func (f Fault) OnHosts() bool { return f.Target.Kind == HostShare }
+
+// Strikes reports whether some fault of a kind has hosts as its victims, or else keepers.
+func (s *Scenario) Strikes(hosts bool, kind func(Action) bool) bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return kind(f.Action) && hosts == f.OnHosts() })
+}
+
+// Is reports whether other is the same action. It makes one action a kind for Strikes.
+func (a Action) Is(other Action) bool { return a == other }
 
 func (f Fault) check(s *Scenario) error {
 	a := f.Action
 	err := cmp.Or(
 		within("epoch", f.Epoch, 1, s.Epochs),
-		oneOf("action", a, Kill, Pause, Partition, Wipe, Rollback, Skew, Delay, Loss),
+		oneOf("action", a, actions...),
 		onlyIf(a == Skew || a == Delay, "by", f.By.Duration != 0, a),
-		onlyIf(a == Loss, "rate", f.Rate != 0, a),
+		onlyIf(a == Loss || a == Starve, "rate", f.Rate != 0, a),
 	)
 	switch {
 	case err != nil:
@@ -74,6 +110,8 @@ func (f Fault) check(s *Scenario) error {
 		return within("by", f.By.Duration, time.Microsecond, maxDelay)
 	case a == Loss:
 		return within("rate", f.Rate, 1e-6, maxLoss)
+	case a == Starve:
+		return within("rate", f.Rate, minStarvedRate, maxStarvedRate)
 	}
 	return nil
 }

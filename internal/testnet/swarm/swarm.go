@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/behaviour"
 	"kestrelgrid.example/assay/internal/testnet/history"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
+	"kestrelgrid.example/assay/internal/testnet/stall"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -48,6 +49,8 @@ type Config struct {
 	Cores int
 	// Routes maps a keeper's address to the one to dial in its place.
 	Routes map[string]string
+	// StallDir, if set, is the folder whose files stall the hosts' disks and their following of the record.
+	StallDir string
 	// Ready, if set, is called once every host has been set up.
 	Ready func()
 	Log   *slog.Logger
@@ -120,6 +123,7 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 				return err
 			}
 		}
+		config = stall.Host(ctx, s.StallDir, config)
 		group.Go(func() error { return host.New(config).Run(ctx) })
 		if script.Beside != nil {
 			group.Go(func() error { script.Beside(ctx); return nil })
