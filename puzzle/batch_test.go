@@ -1,8 +1,12 @@
 package puzzle
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"math"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -17,7 +21,7 @@ func TestRecomputeEqualsOneUnitAtATime(t *testing.T) {
 	t.Logf("chains run side by side: %v", haveLanes)
 	rapid.Check(t, func(t *rapid.T) {
 		p, job := drawChain(t)
-		n := rapid.IntRange(0, 3*lanes+2).Draw(t, "n")
+		n := rapid.IntRange(0, 3*Lanes+2).Draw(t, "n")
 		units, next := rapid.SliceOfN(rapid.Uint64(), n, n).Draw(t, "units"), 0
 		for i, output := range Recompute(p, job, units) {
 			if i != next || output != p.Unit(job, units[i]) {
@@ -34,8 +38,8 @@ func TestRecomputeEqualsOneUnitAtATime(t *testing.T) {
 func TestWorkEqualsOneUnitAtATime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p, job := drawChain(t)
-		first := rapid.OneOf(rapid.Uint64Max(MaxScore), rapid.Uint64Range(1<<32-lanes, 1<<32)).Draw(t, "first")
-		n := rapid.Uint64Max(3*lanes+2).Draw(t, "n")
+		first := rapid.OneOf(rapid.Uint64Max(MaxScore), rapid.Uint64Range(1<<32-Lanes, 1<<32)).Draw(t, "first")
+		n := rapid.Uint64Max(3*Lanes+2).Draw(t, "n")
 		outputs := make([]byte, n*OutputSize)
 		Work(p, job, first, outputs)
 		for i := range n {
@@ -59,6 +63,30 @@ func TestClaimWithNoWorkCostsOneSample(t *testing.T) {
 	FirstWrong(&p, job, Picks{}, make([]byte, Samples*OutputSize), 0, Samples)
 	if p.units != 1 {
 		t.Fatalf("computed %d units", p.units)
+	}
+}
+
+// One unit of this chain takes minutes, on every path.
+func TestWorkAtTheHighestCostCanBeCancelled(t *testing.T) {
+	p := newPuzzle(t, KindChain, math.MaxUint32)
+	for _, units := range []int{1, 2, Lanes} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		outputs := make([]byte, units*OutputSize)
+		err := WorkContext(ctx, p, job, 0, outputs)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || outputAt(outputs, 0) != (Output{}) {
+			t.Errorf("%d units gave %x, %v", units, outputs, err)
+		}
+	}
+}
+
+func TestCancelledCheckFindsNeitherRightNorWrong(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	p := newPuzzle(t, KindChain, math.MaxUint32)
+	_, _, found, err := FirstWrongContext(ctx, p, job, Picks{}, make([]byte, Samples*OutputSize), 0, Samples)
+	if found || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("found: %t, error: %v", found, err)
 	}
 }
 

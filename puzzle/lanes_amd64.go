@@ -3,6 +3,7 @@
 package puzzle
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
 	"math/big"
@@ -17,24 +18,20 @@ var (
 	haveLanes = haveWide || havePairs
 )
 
-// stepsPerCall keeps each call to about 40 µs. Go cannot preempt assembly, so
-// a whole chain in one call would hold up garbage collection for the process.
-const stepsPerCall = 256
-
 // block is one padded SHA-256 block for each lane, indexed by word, then lane.
-type block [16][lanes]uint32
+type block [16][Lanes]uint32
 
-// sideBySide computes up to lanes units at once. The steps of one chain are
+// sideBySide computes up to Lanes units at once. The steps of one chain are
 // serial, but different units share nothing.
-func (c chain) sideBySide(job Job, units []uint64, outputs *[lanes]Output) {
+func (c chain) sideBySide(ctx context.Context, job Job, units []uint64, outputs *[Lanes]Output) {
 	if !haveWide || havePairs && len(units) <= len(pair{}) {
-		c.inPairs(job, units, outputs)
+		c.inPairs(ctx, job, units, outputs)
 		return
 	}
 	var b block
 	for w := range len(job) / 4 {
 		word := binary.BigEndian.Uint32(job[4*w:])
-		for lane := range lanes {
+		for lane := range Lanes {
 			b[w][lane] = word
 		}
 	}
@@ -42,7 +39,7 @@ func (c chain) sideBySide(job Job, units []uint64, outputs *[lanes]Output) {
 		b[8][lane], b[9][lane] = uint32(unit>>32), uint32(unit)
 		b[10][lane], b[15][lane] = 1<<31, 40*8 // SHA-256's padding of 40 bytes
 	}
-	for left := c.steps; left > 0; left -= min(left, stepsPerCall) {
+	for left := c.steps; left > 0; left = stepsAfterCall(ctx, left) {
 		b.advance(min(left, stepsPerCall))
 	}
 	for lane := range units {

@@ -2,8 +2,10 @@
 
 package puzzle
 
+import "context"
+
 const haveLanes = false
 
-func (chain) sideBySide(Job, []uint64, *[lanes]Output) {
+func (chain) sideBySide(context.Context, Job, []uint64, *[Lanes]Output) {
 	panic("puzzle: this processor cannot run chains side by side")
 }

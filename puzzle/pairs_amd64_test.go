@@ -15,9 +15,9 @@ func TestPairsEqualOneUnitAtATime(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		p, job := drawChain(t)
-		units := rapid.SliceOfN(rapid.Uint64(), 1, lanes).Draw(t, "units")
-		var outputs [lanes]Output
-		p.(chain).inPairs(job, units, &outputs)
+		units := rapid.SliceOfN(rapid.Uint64(), 1, Lanes).Draw(t, "units")
+		var outputs [Lanes]Output
+		p.(chain).inPairs(t.Context(), job, units, &outputs)
 		for i, unit := range units {
 			if outputs[i] != p.Unit(job, unit) {
 				t.Fatalf("output %d is wrong", i)

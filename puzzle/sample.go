@@ -1,6 +1,7 @@
 package puzzle
 
 import (
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
@@ -37,18 +38,28 @@ func Pick(sealID, host []byte, score uint64) Picks {
 	return picks
 }
 
-// FirstWrong recomputes samples from to to-1 in order and stops at the first
-// whose opened output is wrong. It returns that sample and its right output.
+// FirstWrong is [FirstWrongContext] for a caller that never cancels.
+func FirstWrong(p Puzzle, job Job, picks Picks, outputs []byte, from, to int) (sample int, right Output, found bool) {
+	sample, right, found, _ = FirstWrongContext(context.Background(), p, job, picks, outputs, from, to)
+	return sample, right, found
+}
+
+// FirstWrongContext recomputes samples from to to-1 in order and stops at the
+// first whose opened output is wrong. It returns that sample and its right
+// output. If ctx ends first it returns ctx's error, which says nothing of the claim.
 //
 // It panics if outputs ends before sample to-1: a caller's mistake must never
 // pass for a wrong sample.
-func FirstWrong(p Puzzle, job Job, picks Picks, outputs []byte, from, to int) (sample int, right Output, found bool) {
-	for i, computed := range Recompute(p, job, picks[from:to]) {
+func FirstWrongContext(
+	ctx context.Context, p Puzzle, job Job, picks Picks, outputs []byte, from, to int,
+) (sample int, right Output, found bool, err error) {
+	err = RecomputeContext(ctx, p, job, picks[from:to], func(i int, computed Output) bool {
 		if computed != outputAt(outputs, uint64(from+i)) {
-			return from + i, computed, true
+			sample, right, found = from+i, computed, true
 		}
-	}
-	return 0, Output{}, false
+		return !found
+	})
+	return sample, right, found, err
 }
 
 // outputAt returns the i-th of a run of outputs.

@@ -45,7 +45,7 @@ func TestUnitsAndPicksMatchVectors(t *testing.T) {
 		t.Fatalf("job is %x", job)
 	}
 	for _, u := range v.Units {
-		p, batch := newPuzzle(t, u.Kind, u.Cost), make([]byte, lanes*OutputSize)
+		p, batch := newPuzzle(t, u.Kind, u.Cost), make([]byte, Lanes*OutputSize)
 		Work(p, job, u.Unit, batch)
 		if got := p.Unit(job, u.Unit); got != Output(u.Output) || got != Output(batch) {
 			t.Errorf("%s at cost %d: unit %d is %x alone and %x in a batch", u.Kind, u.Cost, u.Unit, got, Output(batch))
