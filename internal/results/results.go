@@ -9,7 +9,7 @@ import (
 	"io"
 	"iter"
 	"reflect"
-	"strings"
+	"regexp"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -99,11 +99,11 @@ func WriteCSV(w io.Writer, hosts Hosts) error {
 	return out.Error()
 }
 
-// asText keeps a spreadsheet from running a name as a formula. A name that
-// starts with the marker gets one too, so that the change can be undone.
-func asText(name string) string {
-	if strings.IndexAny(strings.TrimSpace(name), "=+-@'") == 0 {
-		return "'" + name
-	}
-	return name
-}
+// formulaStart matches where a spreadsheet could see a formula begin: at the
+// start of a name, or after a sign that it may take for the separator. A quote
+// is no help there, since the cell that it would see does not start with one.
+var formulaStart = regexp.MustCompile(`(^|[,;|\t])([\s\pZ"]*[=+\-@'＝＋－＠])`)
+
+// asText puts an apostrophe before each possible formula in a name. One that is
+// there already gets another, so that the change can be undone.
+func asText(name string) string { return formulaStart.ReplaceAllString(name, "$1'$2") }

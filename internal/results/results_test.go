@@ -29,6 +29,20 @@ func TestANameStaysTextInCSV(t *testing.T) {
 	}
 }
 
+func TestNoSeparatorMakesAFormulaOfAName(t *testing.T) {
+	for _, name := range []string{"a;=1+1", "=1;=2", `a;"=1+1"`, "a; +1", "a|@SUM(A1)", "a,-1", "a;;=1", "\u00a0=1"} {
+		var out strings.Builder
+		if err := WriteCSV(&out, only(&pb.HostRecord{Name: name}, nil)); err != nil {
+			t.Fatal(err)
+		}
+		for _, cell := range strings.FieldsFunc(out.String(), func(r rune) bool { return strings.ContainsRune(",;|", r) }) {
+			if strings.IndexAny(strings.TrimLeft(cell, "\" \u00a0"), "=+-@") == 0 {
+				t.Errorf("%q gives the cell %q", name, cell)
+			}
+		}
+	}
+}
+
 func TestARowHasTheOutcomesInWordsAndAmountsInFull(t *testing.T) {
 	var out strings.Builder
 	err := WriteLines(&out, only(&pb.HostRecord{
