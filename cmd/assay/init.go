@@ -63,7 +63,7 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if err := protocol.CheckName(f.name); err != nil {
 		return fmt.Errorf("--name: %w", err)
 	}
-	start, lost, err := f.start()
+	start, lost, err := f.start(cmd)
 	if err != nil {
 		return err
 	}
@@ -82,15 +82,15 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 }
 
 // start returns the first state, and a sentence on what it lacks if it comes from a backup.
-func (f *initFlags) start() (start *operator.Start, lost string, err error) {
+func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost string, err error) {
 	if f.backup == "" {
 		params := protocol.DefaultParams()
-		rows, err := weights.ReadFile(f.hosts)
+		rows, ignored, err := weights.ReadHostsFile(f.hosts)
 		if err := errors.Join(err, f.params.apply(params)); err != nil {
 			return nil, "", err
 		}
-		start, err = operator.FromTable(rows, params)
-		return start, "", err
+		printIgnored(cmd, f.hosts, ignored)
+		return operator.FromTable(rows, params), "", nil
 	}
 	b, err := backup.Open(f.backup)
 	if err != nil {

@@ -1,14 +1,20 @@
 package main
 
 import (
+	"encoding/hex"
+	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -45,6 +51,84 @@ func TestCreditsAndDebitsAreWholeAndSafeToRepeat(t *testing.T) {
 	}
 }
 
+// manyRows returns one more row than fits an order, each of which credits a host with 1.
+func manyRows(key []byte) []weights.Amount {
+	return slices.Repeat([]weights.Amount{{Key: key, Amount: 1}}, protocol.MaxTransfers+1)
+}
+
+func TestAnyLegalIDCarriesOutEveryRowOnce(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	rows, longest := manyRows(c.Hosts[0].Public()), strings.Repeat("x", protocol.MaxNameSize-1)
+	for _, id := range []string{longest + "a", longest + "b"} {
+		for _, want := range []operator.Transferred{{Done: len(rows)}, {Repeated: len(rows)}} {
+			if got, err := c.AsOperator().Transfer(t.Context(), id, rows, false); err != nil || got != want {
+				t.Errorf("got %+v (%v), want %+v", got, err, want)
+			}
+		}
+	}
+}
+
+func TestAFileThatTheFirstReleasePaidIsNotPaidTwice(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	key := c.Hosts[0].Public()
+	paid := func(id string, rows int) {
+		transfers := slices.Repeat([]*pb.Transfer{{Host: key, Credit: 1}}, rows)
+		order := c.Operator.Order(&pb.Order{Id: id, Epoch: 1, Transfers: transfers})
+		if _, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: order}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// That release paid all under an ID of up to 113 bytes, and only the first part under a longer one.
+	whole, part := strings.Repeat("x", 113), strings.Repeat("x", 114)
+	paid(whole, protocol.MaxTransfers)
+	paid(whole+" from row 10001", 1)
+	paid(part, protocol.MaxTransfers)
+	for id, left := range map[string]int{whole: 0, part: 1} {
+		if got, err := c.AsOperator().Transfer(t.Context(), id, manyRows(key), false); err != nil || got.Done != left {
+			t.Errorf("an ID of %d bytes gives %+v (%v), want %d done", len(id), got, err, left)
+		}
+	}
+}
+
+func TestANameOrKeyThatOneCommandTakesOrPrintsWorksInAll(t *testing.T) {
+	t.Parallel()
+	const typed = "cafe\u0301"
+	c := keepertest.New(t, keepertest.Options{})
+	h := c.NewHost(typed)
+	c.Hosts = append(c.Hosts, h)
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "--name", typed, hex.EncodeToString(h.Public()), "1000000")
+	c.Play()
+	var account struct{ Key, Name string }
+	if err := json.Unmarshal([]byte(expectOn(t, c, accountCommand(), 0, "", typed, "--json")), &account); err != nil {
+		t.Fatal(err)
+	}
+	for _, host := range []string{typed, account.Name, account.Key, fmt.Sprintf("%X", h.Public())} {
+		expectOn(t, c, accountCommand(), 0, account.Name, host)
+		expectOn(t, c, explainCommand(), 0, "claimant", "--epoch", "1", "--host", host)
+		expectOn(t, c, verdictCommand(), 0, "Verdict", "--epoch", "1", "--host", host)
+		expectOn(t, c, resultsCommand(), 0, account.Name, "--host", host)
+		expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "for "+host, host, "5")
+		expectOn(t, c, debitCommand(), 0, "1 debited", "--id", "from "+host, "--csv", fileHolding(t, "host,amount\n"+host+",5"))
+	}
+}
+
+func TestCreditNamesWhatItIgnoresInASheet(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	sheet := fileHolding(t, "May\nHost Name;Amount (credits);Paid by\nhost-0;5;Ann\n")
+	var notes strings.Builder
+	cmd := creditCommand()
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(&notes)
+	cmd.SetArgs([]string{"--id", "a", "--csv", sheet, "--network", c.Layout.Network()})
+	want := fmt.Sprintf("%s: ignored all above the header, which is line 2\n%[1]s: ignored the column \"Paid by\"\n", sheet)
+	if err := cmd.Execute(); err != nil || notes.String() != want {
+		t.Errorf("it says %q (%v)", &notes, err)
+	}
+}
+
 func TestChangesOfParamsAddUpAndWaitForTheNextEpoch(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
@@ -73,7 +157,7 @@ func TestChangesOfParamsAddUpAndWaitForTheNextEpoch(t *testing.T) {
 func TestInitImportsHostsAndRefusesBadInputBeforeItFoundsAnything(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	hosts := fileHolding(t, fmt.Sprintf("name,weight,key,balance\nown,10,%064x,5\nRack/../1,20,,\nrack_1,30,,\n", 1))
+	hosts := fileHolding(t, fmt.Sprintf("name,weight,key,balance\nown,10,%064x,5\nRack/../1,20,,\nrack_1,40,,\n", 1))
 	expect := func(want string, args ...string) {
 		t.Helper()
 		out, err := outputOf(initCommand(), append([]string{"--dir", dir, "--hosts", hosts}, args...)...)

@@ -7,6 +7,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/weights"
 )
 
 // jsonFlag gives a reading command its --json flag.
@@ -26,4 +28,14 @@ func printJSON(cmd *cobra.Command, v any) error {
 	encoder := json.NewEncoder(cmd.OutOrStdout())
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(v)
+}
+
+// printIgnored says on standard error what a CSV file holds that was not read.
+func printIgnored(cmd *cobra.Command, path string, ignored weights.Ignored) {
+	if ignored.Lines > 0 {
+		cmd.PrintErrf("%s: ignored all above the header, which is line %d\n", path, ignored.Lines+1)
+	}
+	for _, title := range ignored.Columns {
+		cmd.PrintErrf("%s: ignored the column %q\n", path, title)
+	}
 }

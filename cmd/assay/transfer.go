@@ -25,7 +25,7 @@ func transferCommand(verb, short string, debit bool) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   verb + " --id ID (HOST AMOUNT | --csv FILE)",
 		Short: short,
-		Long: short + `. HOST is a name, or a key in hex.
+		Long: short + `. HOST is a name, or a key in hex or base64.
 
 The ID is yours to choose, such as an invoice's number. The same command again changes
 nothing, so repeat it whenever you are unsure. Other rows under that ID are refused.`,
@@ -37,7 +37,7 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	cobra.CheckErr(cmd.MarkFlagRequired("id"))
 	cmd.MarkFlagsMutuallyExclusive("csv", "name")
 	cmd.RunE = operatorFlags(cmd).run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
-		rows, err := readAmounts(*file, *name, args)
+		rows, err := readAmounts(cmd, *file, *name, args)
 		if err != nil {
 			return err
 		}
@@ -54,18 +54,18 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	return cmd
 }
 
-func readAmounts(file, name string, args []string) ([]weights.Amount, error) {
+func readAmounts(cmd *cobra.Command, file, name string, args []string) ([]weights.Amount, error) {
 	if file != "" && len(args) == 0 {
-		return weights.ReadAmountsFile(file)
+		rows, ignored, err := weights.ReadAmountsFile(file)
+		printIgnored(cmd, file, ignored)
+		return rows, err
 	}
 	if file != "" || len(args) != 2 || args[0] == "" {
 		return nil, errors.New("give either a host and an amount, or --csv")
 	}
 	key := args[0]
-	if _, isKey := protocol.ParseKey(key); !isKey {
-		if name != "" {
-			return nil, errors.New("--name goes with a key of 64 hex digits")
-		}
+	// A text that only may be a key, in base64, opens no account unless --name says that it is one.
+	if _, isHex := protocol.ParseKey(key); !isHex && name == "" {
 		name, key = key, ""
 	}
 	row, err := weights.ParseAmount(name, key, args[1])

@@ -33,12 +33,9 @@ type Start struct {
 
 // FromTable starts from today's hosts. One with no balance is given what it
 // needs to keep its weight: that weight's bond, and the stake for an equal claim.
-func FromTable(rows []weights.Row, params *pb.Params) (*Start, error) {
+func FromTable(rows []weights.Row, params *pb.Params) *Start {
 	s := &Start{Params: params}
 	for _, row := range rows {
-		if err := protocol.CheckName(row.Name); err != nil {
-			return nil, fmt.Errorf("a host's name: %w", err)
-		}
 		enough := protocol.Bond(params, row.Weight) + protocol.Stake(params, max(row.Weight, params.GetMinScore()))
 		if !row.HasBalance {
 			row.Balance = enough
@@ -48,7 +45,7 @@ func FromTable(rows []weights.Row, params *pb.Params) (*Start, error) {
 		}
 		s.Accounts = append(s.Accounts, &pb.Account{Key: row.Key, Name: row.Name, Weight: row.Weight, Balance: row.Balance})
 	}
-	return s, nil
+	return s
 }
 
 // Succeeding starts from another network's checkpoint: its funds, weights and

@@ -1,10 +1,10 @@
 package weights
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 )
 
 // Amount is one row of a file of credits or debits. It has a name, a key or both.
@@ -15,28 +15,34 @@ type Amount struct {
 }
 
 var amountsLayout = layout{
-	kind: "a file of amounts", example: "name,amount", columns: []string{"name", "key", "amount"},
-	isHeader: func(cells []string) bool {
-		return slices.Contains(cells, "amount") && (slices.Contains(cells, "name") || slices.Contains(cells, "key"))
-	},
+	kind: "a file of amounts", example: "name,amount",
+	columns: []string{"name", "key", "amount"}, required: [][]string{{"name", "key"}, {"amount"}},
 }
 
 // ReadAmounts returns the rows of a file with the columns amount, and name or
 // key or both. It takes all the spellings that Read does. A host may have several rows.
-func ReadAmounts(r io.Reader) (rows []Amount, err error) {
-	err = scan(r, amountsLayout, func(record record, _ int) error {
+func ReadAmounts(r io.Reader) (rows []Amount, ignored Ignored, err error) {
+	tally := newTally()
+	ignored, err = scan(r, amountsLayout, func(record record, line int) error {
 		row, err := ParseAmount(record.name, record.key, record.amount)
 		rows = append(rows, row)
+		tally.add(line, row.Name, row.Key, row.Amount)
 		return err
 	})
-	if err != nil {
-		return nil, err
+	if err := cmp.Or(err, tally.checkAll()); err != nil {
+		return nil, Ignored{}, err
 	}
-	return rows, nil
+	return rows, ignored, nil
 }
 
 // ReadAmountsFile is ReadAmounts on a named file. Its errors name the file.
-func ReadAmountsFile(path string) ([]Amount, error) { return readFile(path, ReadAmounts) }
+func ReadAmountsFile(path string) (rows []Amount, ignored Ignored, err error) {
+	err = withFile(path, func(r io.Reader) error {
+		rows, ignored, err = ReadAmounts(r)
+		return err
+	})
+	return rows, ignored, err
+}
 
 // ParseAmount reads the cells of one row.
 func ParseAmount(name, key, amount string) (row Amount, err error) {

@@ -1,8 +1,6 @@
 package weights
 
 import (
-	"crypto/ed25519"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
@@ -12,6 +10,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
+
+	"kestrelgrid.example/assay/protocol"
 )
 
 // A record is the text of one row's cells. A missing cell is empty.
@@ -46,11 +46,11 @@ func parseKey(text string) ([]byte, error) {
 	if text == "" {
 		return nil, nil
 	}
-	key, err := hex.DecodeString(strings.TrimPrefix(text, "0x"))
-	if err != nil || len(key) != ed25519.PublicKeySize {
-		return nil, errors.New("is not an Ed25519 public key of 64 hex digits")
+	key, isKey := protocol.ParseKey(strings.TrimPrefix(protocol.CanonicalHost(text), "0x"))
+	if !isKey {
+		return nil, errors.New("is not an Ed25519 public key of 64 hex digits, or in base64")
 	}
-	return key, nil
+	return key[:], nil
 }
 
 // Name returns a name as Read spells it. Systems store accents in different

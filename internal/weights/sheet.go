@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -20,40 +19,43 @@ const headerLines = 50
 
 var lineEnds = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
 
-// A layout describes the header of one kind of file.
-type layout struct {
-	kind, example string
-	columns       []string
-	isHeader      func(cells []string) bool
+// Ignored is what a file holds besides its header and the cells that are read.
+type Ignored struct {
+	// Columns are the titles of the other columns.
+	Columns []string
+	// Lines counts those above the header.
+	Lines int
 }
 
 // scan passes each record and its line to add. There must be at least one.
-func scan(r io.Reader, l layout, add func(record, int) error) error {
+func scan(r io.Reader, l layout, add func(record, int) error) (Ignored, error) {
 	sheet, err := openSheet(r, l)
 	if err != nil {
-		return err
+		return Ignored{}, err
 	}
 	for rows := 0; ; rows++ {
 		record, line, err := sheet.next()
 		switch {
 		case errors.Is(err, io.EOF) && rows == 0:
-			return errors.New("there are no hosts below the header")
+			return Ignored{}, errors.New("there are no hosts below the header")
 		case errors.Is(err, io.EOF):
-			return nil
+			return Ignored{Columns: sheet.others, Lines: sheet.above - 1}, nil
 		case err != nil:
-			return err
+			return Ignored{}, err
 		}
 		if err := add(record, line); err != nil {
-			return fmt.Errorf("line %d: %w", line, err)
+			return Ignored{}, fmt.Errorf("line %d: %w", line, err)
 		}
 	}
 }
 
 // A sheet yields the records below a header.
 type sheet struct {
-	reader *csv.Reader
-	header []string // in lower case, without unnamed columns at the end
-	above  int      // lines that the reader did not see
+	reader    *csv.Reader
+	width     int            // of the header
+	positions map[string]int // of the columns that are read
+	others    []string       // the titles of the rest
+	above     int            // lines that the reader did not see
 }
 
 func openSheet(r io.Reader, l layout) (*sheet, error) {
@@ -70,8 +72,11 @@ func openSheet(r io.Reader, l layout) (*sheet, error) {
 		var line string
 		line, rest, _ = strings.Cut(rest, "\n")
 		if header, separator, ok := l.parseHeader(line); ok {
-			s := &sheet{reader: newReader(rest, separator), header: header, above: above + 1}
-			return s, s.checkHeader(l.columns)
+			s := &sheet{reader: newReader(rest, separator), width: len(header), above: above + 1}
+			if s.positions, s.others, err = l.locate(header); err != nil {
+				return nil, fmt.Errorf("line %d: %w", s.above, err)
+			}
+			return s, nil
 		}
 	}
 	first, _, _ := strings.Cut(text, "\n")
@@ -84,26 +89,6 @@ func newReader(text string, separator rune) *csv.Reader {
 	reader.FieldsPerRecord = -1
 	reader.TrimLeadingSpace = separator != '\t' // it would swallow empty cells between tabs
 	return reader
-}
-
-// parseHeader finds the separator that splits line into a header, if one does.
-func (l layout) parseHeader(line string) (header []string, separator rune, ok bool) {
-	for _, separator := range ",;\t|" {
-		cells, err := newReader(strings.ToLower(line), separator).Read()
-		if header := trim(cells); err == nil && l.isHeader(header) {
-			return header, separator, true
-		}
-	}
-	return nil, 0, false
-}
-
-func (s *sheet) checkHeader(columns []string) error {
-	for _, name := range columns {
-		if i := slices.Index(s.header, name); slices.Contains(s.header[i+1:], name) {
-			return fmt.Errorf("line %d: the header has two %q columns", s.above, name)
-		}
-	}
-	return nil
 }
 
 // next returns the next record that is not blank and its line, or io.EOF.
@@ -121,12 +106,12 @@ func (s *sheet) next() (record, int, error) {
 		}
 		line, _ := s.reader.FieldPos(0)
 		line += s.above
-		if len(cells) > len(s.header) {
+		if len(cells) > s.width {
 			return record{}, 0, fmt.Errorf("line %d: %.60q has no column: write numbers without separators, and quote a name that contains %q",
 				line, cells[len(cells)-1], s.reader.Comma)
 		}
 		cell := func(name string) string {
-			if i := slices.Index(s.header, name); i >= 0 && i < len(cells) {
+			if i, found := s.positions[name]; found && i < len(cells) {
 				return cells[i]
 			}
 			return ""

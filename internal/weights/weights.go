@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
-	"slices"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Row is one host in a weights file.
@@ -21,54 +20,94 @@ type Row struct {
 }
 
 // ReadFile is Read on a named file. Its errors name the file.
-func ReadFile(path string) ([]Row, error) { return readFile(path, Read) }
+func ReadFile(path string) ([]Row, error) {
+	var rows []Row
+	err := withFile(path, func(r io.Reader) (err error) {
+		rows, err = Read(r)
+		return err
+	})
+	return rows, err
+}
 
-func readFile[T any](path string, read func(io.Reader) ([]T, error)) ([]T, error) {
+func withFile(path string, read func(io.Reader) error) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	rows, err := read(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := read(file); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	return rows, nil
+	return nil
 }
 
 // Read returns the rows of a weights file, in file order.
 //
 // The header names the columns name and weight, and optionally key and balance,
-// in any order and case. Other columns, blank rows and lines above the header
-// are ignored. The text is UTF-8, or UTF-16 with a byte-order mark, separated
-// by commas, semicolons, tabs or bars, and at most MaxSize bytes.
+// in any order and any obvious spelling. Other columns, blank rows and lines above
+// the header are ignored. The text is UTF-8, or UTF-16 with a byte-order mark,
+// separated by commas, semicolons, tabs or bars, and at most MaxSize bytes.
 //
 // There is at least one row, names and keys are unique, weights are positive
 // and their total is at most committee.MaxTotal. Otherwise the error gives the
 // line, the value and the cause.
 func Read(r io.Reader) ([]Row, error) {
-	table := builder{nameLines: map[string]int{}, keyLines: map[string]int{}}
-	if err := scan(r, weightsLayout, table.add); err != nil {
+	table := newBuilder()
+	if _, err := scan(r, weightsLayout, table.add); err != nil {
+		return nil, err
+	}
+	if err := table.tally.checkLabelled(); err != nil {
 		return nil, err
 	}
 	return table.rows, nil
 }
 
+// ReadHostsFile is ReadFile for hosts that are to get accounts. It also refuses
+// a name or key that no account can have, and a last row that may be a total.
+func ReadHostsFile(path string) (rows []Row, ignored Ignored, err error) {
+	table := newBuilder()
+	add := func(record record, line int) error {
+		if err := table.add(record, line); err != nil {
+			return err
+		}
+		row := table.rows[len(table.rows)-1]
+		return checkAccount(row.Name, row.Key)
+	}
+	err = withFile(path, func(r io.Reader) error {
+		if ignored, err = scan(r, weightsLayout, add); err != nil {
+			return err
+		}
+		return table.tally.checkAll()
+	})
+	return table.rows, ignored, err
+}
+
+// checkAccount reports why no account can be opened under a name and a key, if any.
+func checkAccount(name string, _ []byte) error {
+	if protocol.CanonicalHost(name) != name {
+		return fmt.Errorf("name %q could be taken for a key", name)
+	}
+	if err := protocol.CheckName(name); err != nil {
+		return fmt.Errorf("name %w", err)
+	}
+	return nil
+}
+
 var weightsLayout = layout{
-	kind: "a weights file", example: "name,weight", columns: []string{"name", "weight", "key", "balance"},
-	isHeader: func(cells []string) bool { return slices.Contains(cells, "name") && slices.Contains(cells, "weight") },
+	kind: "a weights file", example: "name,weight",
+	columns: []string{"name", "weight", "key", "balance"}, required: [][]string{{"name"}, {"weight"}},
 }
 
 // A builder collects rows and checks each against those before it.
 type builder struct {
 	rows                []Row
-	total               uint64
+	tally               *tally
 	nameLines, keyLines map[string]int
 }
 
-// totalsLabel matches the name on a spreadsheet's totals row, which as a host
-// would hold half the weight.
-var totalsLabel = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum):?$`)
+func newBuilder() *builder {
+	return &builder{tally: newTally(), nameLines: map[string]int{}, keyLines: map[string]int{}}
+}
 
 func (b *builder) add(record record, line int) error {
 	row, err := record.parse()
@@ -81,14 +120,14 @@ func (b *builder) add(record record, line int) error {
 	if first, seen := b.keyLines[string(row.Key)]; seen && row.Key != nil {
 		return fmt.Errorf("key %x is already on line %d", row.Key, first)
 	}
-	if totalsLabel.MatchString(row.Name) {
+	if row.Key == nil && totalsLabel.MatchString(row.Name) {
 		return fmt.Errorf("%q looks like a totals row: delete it, or rename it if it is a host", row.Name)
 	}
-	if row.Weight > committee.MaxTotal-b.total {
+	if row.Weight > committee.MaxTotal-b.tally.sum {
 		return fmt.Errorf("weight %d takes the total above 2^63-1", row.Weight)
 	}
 	b.nameLines[row.Name], b.keyLines[string(row.Key)] = line, line
-	b.total += row.Weight
+	b.tally.add(line, row.Name, row.Key, row.Weight)
 	b.rows = append(b.rows, row)
 	return nil
 }

@@ -1,0 +1,79 @@
+package weights
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A layout describes the header of one kind of file.
+type layout struct {
+	kind, example string
+	columns       []string
+	// required lists sets of columns. A header has at least one column of each set.
+	required [][]string
+}
+
+// spellings gives each column's other titles, without case, spaces or punctuation.
+var spellings = map[string]*regexp.Regexp{
+	"name":    regexp.MustCompile(`^(host|(host|node|participant)?name)$`),
+	"weight":  regexp.MustCompile(`^(host|voting)?weight(units)?$`),
+	"key":     regexp.MustCompile(`^(host)?(ed25519)?(pub|public)?key(ed25519)?(hex|base64)?$`),
+	"balance": regexp.MustCompile(`^(opening|starting|initial)?balance((in)?credits)?$`),
+	"amount":  regexp.MustCompile(`^amount((in)?credits)?$`),
+}
+
+// punctuation leaves signs such as % and $ in a title, since they change what the column holds.
+var punctuation = regexp.MustCompile(`[\s\pZ_\-.:*()\[\]]`)
+
+// A header is the titles of a file's columns, without the empty ones at the end.
+type header []string
+
+// find returns the positions of the titles that may stand for a column. The
+// column's own name, in any case, outranks its other spellings.
+func (h header) find(column string) []int {
+	var exact, similar []int
+	for i, title := range h {
+		title = strings.ToLower(title)
+		if title == column {
+			exact = append(exact, i)
+		} else if spellings[column].MatchString(punctuation.ReplaceAllString(title, "")) {
+			similar = append(similar, i)
+		}
+	}
+	if exact != nil {
+		return exact
+	}
+	return similar
+}
+
+func (h header) has(column string) bool { return h.find(column) != nil }
+
+// parseHeader finds the separator that splits line into a header, if one does.
+func (l layout) parseHeader(line string) (h header, separator rune, ok bool) {
+	for _, separator := range ",;\t|" {
+		cells, err := newReader(line, separator).Read()
+		h = trim(cells)
+		lacks := func(set []string) bool { return !slices.ContainsFunc(set, h.has) }
+		if err == nil && !slices.ContainsFunc(l.required, lacks) {
+			return h, separator, true
+		}
+	}
+	return nil, 0, false
+}
+
+// locate returns the position of each of the layout's columns that the header
+// has, and the titles of its other columns.
+func (l layout) locate(h header) (positions map[string]int, others []string, err error) {
+	positions, others = map[string]int{}, slices.Clone(h)
+	for _, column := range l.columns {
+		switch found := h.find(column); {
+		case len(found) > 1:
+			return nil, nil, fmt.Errorf("the header has two %q columns, %.40q and %.40q", column, h[found[0]], h[found[1]])
+		case len(found) == 1:
+			positions[column], others[found[0]] = found[0], ""
+		}
+	}
+	return positions, slices.DeleteFunc(others, func(title string) bool { return title == "" }), nil
+}

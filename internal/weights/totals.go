@@ -1,0 +1,83 @@
+package weights
+
+import (
+	"fmt"
+	"regexp"
+)
+
+// totalWords are what spreadsheets and people call a total, in common languages.
+const totalWords = `(grand ?|sub-?)?total[se]?|sum|(gesamt|zwischen)?summe|(ins)?gesamt(ergebnis)?|totaal|somme|` +
+	`suma|razem|итого|всего|合計|合计|总计|総計|합계`
+
+var (
+	// totalsLabel matches a name that says nothing but "total", as in "Total (2 hosts):".
+	totalsLabel = regexp.MustCompile(`(?i)^(` + totalWords + `) ?(\(.*\))?:?$`)
+	// mentionsTotal matches a name such as "Rack 7 total".
+	mentionsTotal = regexp.MustCompile(`(?i)(^|\PL)(` + totalWords + `)($|\PL)`)
+)
+
+// A tally finds the rows that add up other rows. Taken for a host, such a row
+// would hold half the weight, or be paid everything a second time.
+type tally struct {
+	rows int
+	sum  uint64
+	// earlier holds the sum of the rows above each row.
+	earlier map[uint64]bool
+	// mentions are the keyless rows whose names mention a total.
+	mentions []figure
+	// last is the last row, if it has no key.
+	last *figure
+}
+
+// A figure is the weight or amount of a row that has no key.
+type figure struct {
+	line  int
+	name  string
+	value uint64
+	// endsRun says that the value is the sum of the rows just above it, from some row on.
+	endsRun bool
+}
+
+func newTally() *tally { return &tally{earlier: map[uint64]bool{}} }
+
+func (t *tally) add(line int, name string, key []byte, value uint64) {
+	t.last = nil
+	if key == nil && value > 0 {
+		t.last = &figure{line: line, name: name, value: value, endsRun: t.earlier[t.sum-value]}
+		if mentionsTotal.MatchString(name) {
+			t.mentions = append(t.mentions, *t.last)
+		}
+	}
+	t.earlier[t.sum] = true
+	t.sum += value
+	t.rows++
+}
+
+// sumsAllOthers reports whether a row's value is the sum of all other rows.
+func (t *tally) sumsAllOthers(f figure) bool { return f.value == t.sum-f.value }
+
+// checkLabelled refuses a total or subtotal that is named as one, wherever it stands.
+func (t *tally) checkLabelled() error {
+	for _, f := range t.mentions {
+		if f.endsRun || t.sumsAllOthers(f) {
+			return f.refuse()
+		}
+	}
+	return nil
+}
+
+// checkAll also refuses a last row of any name that is the sum of two or more above it.
+func (t *tally) checkAll() error {
+	if err := t.checkLabelled(); err != nil {
+		return err
+	}
+	if t.last != nil && t.rows > 2 && t.sumsAllOthers(*t.last) {
+		return t.last.refuse()
+	}
+	return nil
+}
+
+func (f figure) refuse() error {
+	return fmt.Errorf("line %d: %.80q looks like a totals row, since %d is the sum of other rows: "+
+		"delete it or, if it is a host, give its key or move it to another place", f.line, f.name, f.value)
+}
