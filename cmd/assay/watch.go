@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -146,11 +145,7 @@ func (w *watch) save(head proof.Head) error {
 	if w.state == "" || head.N == 0 {
 		return nil
 	}
-	folder, err := disk.OS(filepath.Dir(w.state))
-	if err != nil {
-		return err
-	}
-	return disk.WriteFile(folder, filepath.Base(w.state), []byte(head.Note))
+	return keys.Replace(w.state, []byte(head.Note))
 }
 
 func (w *watch) verify(network *networkFile, path string) error {

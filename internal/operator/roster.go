@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +18,9 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
+
+// surveyTimeout is how long a keeper has to say which roster it knows.
+const surveyTimeout = 3 * time.Second
 
 // Change is one keeper that leaves, one that joins, or both.
 type Change struct {
@@ -162,14 +166,12 @@ func askEach[T any](keepers []*pb.Keeper, ask func(*pb.Keeper) (T, error)) (good
 	return good, errors.Join(failures...)
 }
 
-// Renew gives every keeper a fresh certificate. It returns the IDs of those
-// that took one, even if others failed.
+// Renew gives every keeper a fresh certificate, with or without a quorum. It
+// returns the IDs of those that took one, even if others failed.
 func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64, error) {
-	now, err := o.settings(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return askEach(now.GetRoster().GetKeepers(), func(k *pb.Keeper) (uint64, error) {
+	// The survey brings the client's list of keepers up to the newest roster that any of them knows.
+	o.Client.Survey(ctx, surveyTimeout)
+	return askEach(o.Client.Keepers(), func(k *pb.Keeper) (uint64, error) {
 		keeper := o.Client.At(k.GetId())
 		old, err := keeper.GetCertificate(ctx, new(pb.GetCertificateRequest))
 		if err != nil {
