@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -17,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/testnet/skew"
+	"kestrelgrid.example/assay/internal/testnet/stall"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -27,7 +29,7 @@ type keeperFlags struct {
 	listen, peerListen, pprof string
 	dial                      map[string]string
 	keepOpenings              uint64
-	clockOffsetFile           string
+	clockOffsetFile, stallDir string
 	logs                      *logging
 }
 
@@ -56,9 +58,11 @@ state or its disk at fault says why and exits with code 1.`,
 	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep the openings that an audit needs")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
 	flags.StringVar(&f.clockOffsetFile, "clock-offset-file", "", "move the wall clock by the duration in a `file`, for tests")
+	flags.StringVar(&f.stallDir, "stall-dir", "", "stall the disk or the apply loop as the files in a `folder` say, for tests")
 	configFlag(cmd)
 	cmd.AddCommand(keeperInitCommand(), keeperBackupCommand(f.network), keeperRestoreCommand(f.network))
-	cobra.CheckErr(errors.Join(flags.MarkHidden("clock-offset-file"), cmd.MarkFlagRequired("keys"), cmd.MarkFlagRequired("data")))
+	cobra.CheckErr(errors.Join(flags.MarkHidden("clock-offset-file"), flags.MarkHidden("stall-dir")))
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("keys"), cmd.MarkFlagRequired("data")))
 	return cmd
 }
 
@@ -78,7 +82,7 @@ func (f *keeperFlags) run(cmd *cobra.Command) error {
 	if config.Data, err = disk.OS(f.data); err != nil {
 		return err
 	}
-	k, err := keeper.Open(config)
+	k, err := keeper.Open(stall.Keeper(cmd.Context(), f.stallDir, config))
 	if err != nil {
 		return badIfDamaged(err)
 	}
@@ -136,6 +140,10 @@ func serveProfiler(ctx context.Context, address string) error {
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	go func() { _ = server.Serve(listener) }()
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			slog.Error("the profiler stopped", "reason", err)
+		}
+	}()
 	return nil
 }

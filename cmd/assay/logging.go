@@ -18,17 +18,22 @@ func logFlags(cmd *cobra.Command) *logging {
 	return l
 }
 
-// logger returns a logger that writes to standard error.
+// logger returns a logger that writes to standard error. It also becomes the
+// process's default, so that every line of the log has one format.
 func (l *logging) logger(cmd *cobra.Command) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(l.level)); err != nil {
 		return nil, fmt.Errorf("--log-level is debug, info, warn or error, not %q", l.level)
 	}
+	var logger *slog.Logger
 	switch options := (&slog.HandlerOptions{Level: level}); l.format {
 	case "text":
-		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)), nil
+		logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
 	case "json":
-		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)), nil
+		logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+	default:
+		return nil, fmt.Errorf("--log-format is text or json, not %q", l.format)
 	}
-	return nil, fmt.Errorf("--log-format is text or json, not %q", l.format)
+	slog.SetDefault(logger)
+	return logger, nil
 }

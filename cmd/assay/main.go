@@ -45,10 +45,14 @@ var root = &cobra.Command{
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	groupCommands(root)
+	flush := spoolOutput(root, os.Args[1:])
 	err := execute(ctx, root)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "assay:", err)
+		fmt.Fprintln(root.ErrOrStderr(), "assay:", err)
+	}
+	flush()
+	if err != nil {
 		os.Exit(exitCode(err))
 	}
 }

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/spool"
+)
+
+// flushLimit is how long a service that has ended waits for the reader of each of its outputs.
+const flushLimit = time.Second
+
+// services are the commands that run until they are stopped, and whose output is only a log.
+// What any other command prints is its result, so it waits for its reader and ends with it.
+var services = []string{"assay keeper", "assay host", "assay swarm", "assay observe", "assay explore"}
+
+// spoolOutput keeps a service from waiting for the readers of its standard output
+// and error, and from dying when they go away. Call flush before the process exits.
+func spoolOutput(top *cobra.Command, args []string) (flush func()) {
+	cmd, _, err := top.Find(args)
+	if err != nil || !slices.Contains(services, cmd.CommandPath()) {
+		return func() {}
+	}
+	signal.Ignore(syscall.SIGPIPE)
+	report := func(lines uint64) { slog.Error("dropped output that was not read", "lines", lines) }
+	stdout, stderr := spool.New(os.Stdout, report), spool.New(os.Stderr, report)
+	top.SetOut(stdout)
+	top.SetErr(stderr)
+	// The standard library's own messages, such as an HTTP server's, go to the default logger.
+	slog.SetDefault(slog.New(slog.NewTextHandler(stderr, nil)))
+	return func() {
+		stdout.Flush(flushLimit)
+		stderr.Flush(flushLimit)
+	}
+}

@@ -1,0 +1,123 @@
+//go:build unix
+
+package main
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/buildtest"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/testnet/run"
+)
+
+// unreadPipe returns the writing end of a pipe that is full, or whose reader has gone.
+func unreadPipe(t *testing.T, gone bool) *os.File {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = reader.Close(), writer.Close() })
+	if gone {
+		_ = reader.Close()
+		return writer
+	}
+	fd := int(writer.Fd())
+	for err = syscall.SetNonblock(fd, true); err == nil; {
+		_, err = syscall.Write(fd, []byte("\n"))
+	}
+	if !errors.Is(err, syscall.EAGAIN) || syscall.SetNonblock(fd, false) != nil {
+		t.Fatalf("could not fill the pipe: %v", err)
+	}
+	return writer
+}
+
+func reservedAddress(t *testing.T) string {
+	address, reservation, err := run.ReservePort()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = reservation.Close() })
+	return address
+}
+
+// awaitMetric waits until a node's metrics have a line.
+func awaitMetric(t *testing.T, c *keepertest.Cluster, base, line string) {
+	trust, err := pki.ClientConfig(c.Authority.CertPEM)
+	if err != nil {
+		t.Fatal(err)
+	}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
+	c.Until("the node reports "+line, func() bool {
+		response, err := web.Get(base + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		return strings.Contains(string(text), "\n"+line+"\n")
+	})
+}
+
+func TestOnlyServicesOutliveTheReadersOfTheirOutput(t *testing.T) {
+	t.Parallel()
+	program, err := buildtest.Program(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, gone := range map[string]bool{"the reader stops": false, "the reader goes away": true} {
+		t.Run(name, func(t *testing.T) {
+			c := keepertest.New(t, keepertest.Options{})
+			start := func(args ...string) *exec.Cmd {
+				node := exec.CommandContext(t.Context(), program, append(args, "--network", c.Layout.Network())...)
+				pipe := unreadPipe(t, gone)
+				node.Stdout, node.Stderr = pipe, pipe
+				if err := node.Start(); err != nil {
+					t.Fatal(err)
+				}
+				return node
+			}
+			// This keeper runs on the data folder that founding made, which the cluster does not use.
+			api, metrics := reservedAddress(t), reservedAddress(t)
+			folders := []string{"keeper", "--keys", string(c.Layout.Keys(1)), "--data", c.Layout.Data(1)}
+			keeper := start(append(folders, "--listen", api, "--peer-listen", reservedAddress(t))...)
+			dir, _ := initHost(t)
+			host := start("host", "--dir", dir, "--metrics", metrics)
+			awaitMetric(t, c, "https://"+api, "assay_keeper_phase 3")
+			awaitMetric(t, c, "http://"+metrics, "assay_host_phase 3")
+
+			if err := start(append(folders, "--peer", "nonsense=1")...).Wait(); !hasExitCode(err, exitBadInput) {
+				t.Errorf("a keeper with a bad flag ended with %v", err)
+			}
+			for _, node := range []*exec.Cmd{keeper, host} {
+				if err := errors.Join(node.Process.Signal(syscall.SIGTERM), node.Wait()); err != nil {
+					t.Errorf("%s ended with %v", node.Args[1], err)
+				}
+			}
+		})
+	}
+	t.Run("a result ends quietly with its reader", func(t *testing.T) {
+		c := keepertest.New(t, keepertest.Options{})
+		c.Play()
+		results := exec.CommandContext(t.Context(), program, "results", "--epoch", "1", "--network", c.Layout.Network())
+		var complaints bytes.Buffer
+		results.Stdout, results.Stderr = unreadPipe(t, true), &complaints
+		err := results.Run()
+		if results.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGPIPE || complaints.Len() > 0 {
+			t.Errorf("it ended with %v, and said %q", err, &complaints)
+		}
+	})
+}
+
+func hasExitCode(err error, code int) bool {
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	return ok && exit.ExitCode() == code
+}
