@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/explain"
+	"kestrelgrid.example/assay/internal/textfile"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -62,7 +62,7 @@ file alone. Its exit code is 1 if the proof is not valid.`,
 
 // readMessage reads a file that holds one message as JSON.
 func readMessage(path string, into proto.Message) error {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}

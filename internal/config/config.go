@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/textfile"
 )
 
 // Flag is the name of the flag that gives the file.
@@ -43,7 +44,7 @@ func Apply(flags *pflag.FlagSet, related ...*pflag.FlagSet) (err error) {
 	if err != nil || path == "" {
 		return err
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return fmt.Errorf("read the config file: %w", err)
 	}

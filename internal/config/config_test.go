@@ -45,6 +45,14 @@ func TestFlagOutranksEnvironmentWhichOutranksFile(t *testing.T) {
 	}
 }
 
+func TestAFileSavedOnWindowsIsRead(t *testing.T) {
+	for _, text := range []string{"\ufeffcores=3\r\n", "\xff\xfec\x00o\x00r\x00e\x00s\x00=\x003\x00"} {
+		if flags, _, err := applied(t, text); err != nil || flags.Lookup("cores").Value.String() != "3" {
+			t.Errorf("%q gives %v cores (%v)", text, flags.Lookup("cores").Value, err)
+		}
+	}
+}
+
 func TestBadSettingsAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
 		"lissen='x'": `no setting "lissen"`, "cores='many'": "cores", "cores=1.5": "whole number", "\ncores=": "line 2", "config='x'": "no setting",

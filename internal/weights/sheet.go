@@ -7,8 +7,7 @@ import (
 	"io"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"kestrelgrid.example/assay/internal/textfile"
 )
 
 // MaxSize is the size in bytes of the largest file that Read accepts.
@@ -59,7 +58,7 @@ type sheet struct {
 }
 
 func openSheet(r io.Reader, l layout) (*sheet, error) {
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), MaxSize+1))
+	data, err := io.ReadAll(io.LimitReader(textfile.Decode(r), MaxSize+1))
 	if err != nil {
 		return nil, err
 	}
