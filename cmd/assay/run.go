@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -110,11 +109,7 @@ func saveReport(path string, result *report.Report) error {
 	if path == "" {
 		return nil
 	}
-	text, err := json.MarshalIndent(result, "", "  ")
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(text, '\n'), 0o644)
+	return result.Save(path)
 }
 
 func showReport(cmd *cobra.Command, result *report.Report, asJSON bool) error {

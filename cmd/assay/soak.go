@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -12,21 +13,25 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/soak"
 )
 
+// maxLoad bounds --load.
+const maxLoad = 32
+
 func init() { root.AddCommand(soakCommand()) }
 
 func soakCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "soak",
 		Short: "Play random fault schedules with real processes",
-		Long: `Play random fault schedules with real processes, each for about 40 seconds. One fails if
+		Long: `Play random fault schedules with real processes, each for about a minute. One fails if
 it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
-		Example: "  assay soak --runs 100\n  assay soak --seed 17 --print > 17.toml",
+		Example: "  assay soak --runs 100\n  assay soak --runs 100 --parallel 4 --load 7\n  assay soak --seed 17 --print > 17.toml",
 		Args:    cobra.NoArgs,
 	}
 	var config soak.Config
 	cmd.Flags().Int64Var(&config.FirstSeed, "seed", 1, "the seed of the first schedule; the others follow it")
 	cmd.Flags().IntVar(&config.Runs, "runs", 10, "how many schedules to play")
 	cmd.Flags().IntVar(&config.Parallel, "parallel", max(1, runtime.GOMAXPROCS(0)/2), "how many to play at a time")
+	cmd.Flags().IntVar(&config.Load, "load", 0, "overload the machine with this many busy `threads` for each core")
 	cmd.Flags().StringVar(&config.Dir, "dir", "soak", "the `folder` that keeps the files of those that fail")
 	printOnly := cmd.Flags().Bool("print", false, "print the first schedule as a scenario file, and play none")
 	asJSON := jsonFlag(cmd)
@@ -40,20 +45,43 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 		}
 		return err
 	}
+	cmd.AddCommand(spinCommand())
 	return cmd
+}
+
+// spinCommand is the process that --load starts.
+func spinCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "spin THREADS", Short: "Keep threads busy until interrupted", Args: cobra.ExactArgs(1), Hidden: true,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			threads, err := strconv.Atoi(args[0])
+			if err != nil || threads < 1 || threads > maxLoad*runtime.NumCPU() {
+				return fmt.Errorf("THREADS must be from 1 to %d for each core, not %q", maxLoad, args[0])
+			}
+			sayReady(cmd)()
+			soak.Spin(cmd.Context(), threads)
+			return nil
+		},
+	}
 }
 
 func playSoak(cmd *cobra.Command, config soak.Config, asJSON bool) (err error) {
 	if config.Runs < 1 || config.Parallel < 1 {
 		return errors.New("--runs and --parallel must be at least 1")
 	}
+	if config.Load < 0 || config.Load > maxLoad {
+		return fmt.Errorf("--load must be from 0 to %d", maxLoad)
+	}
 	if config.Binary, err = os.Executable(); err != nil {
 		return err
 	}
 	var results []soak.Result
-	var faults, failed int
+	var faults, failed, kept int
 	err = soak.Play(cmd.Context(), config, func(r soak.Result) {
 		results, faults = append(results, r), faults+r.Faults
+		if r.PromisesKept {
+			kept++
+		}
 		outcome := "ok"
 		if r.Failure != "" {
 			failed++
@@ -69,7 +97,8 @@ func playSoak(cmd *cobra.Command, config soak.Config, asJSON bool) (err error) {
 	case asJSON:
 		err = printJSON(cmd, results)
 	default:
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d of %d schedules passed, with %d faults in all\n", len(results)-failed, len(results), faults)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d of %d schedules passed, with %d faults in all; %d kept every promise\n",
+			len(results)-failed, len(results), faults, kept)
 	}
 	if failed > 0 {
 		return exitError{exitBadAnswer, fmt.Errorf("%d of the schedules failed", failed)}

@@ -25,7 +25,7 @@ func stagePrepareCommand() *cobra.Command {
 		Long: `Write a scenario's folder, and print the commands that play it. Copy the folder to the
 same path on every machine. It holds every key, so it is for tests only.
 
-The scenario's faults and network conditions are left for you to cause.`,
+The scenario's faults, changes and network conditions are left for you to cause.`,
 		Example: "  assay stage prepare scenarios/kestrel.toml --dir net --keeper k1,k2,k3,k4,k5",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -49,8 +49,8 @@ The scenario's faults and network conditions are left for you to cause.`,
 		if err != nil {
 			return err
 		}
-		if len(s.Faults) > 0 || s.Network != (scenario.Network{}) {
-			fmt.Fprintln(cmd.ErrOrStderr(), "These commands do not cause the scenario's faults or network conditions.")
+		if len(s.Faults)+len(s.Changes) > 0 || s.Network != (scenario.Network{}) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "These commands do not cause the scenario's faults, changes or network conditions.")
 		}
 		script := st.Script(os.Args[0])
 		if *asJSON {
@@ -77,7 +77,7 @@ func stageReleaseCommand() *cobra.Command {
 				return err
 			}
 			defer c.Close()
-			return st.Release(cmd.Context(), c, false)
+			return st.Release(cmd.Context(), c)
 		},
 	}
 }

@@ -89,17 +89,20 @@ func (d *Director) Script(p Player) Script {
 		script.API, script.Beside, vote = r, r.run, r.withholding
 	case scenario.Drift:
 		script.API = &drifter{Line: p.Line, group: p.Group}
+	case scenario.CannotClaim, scenario.CannotOpen:
+		script.API = shutOut{p.Line, p.Group}
 	}
 	script.Plan = func(epoch uint64) host.Plan {
-		plan := host.Plan{Target: p.Score}
+		h := p.In(epoch)
+		plan := host.Plan{Target: h.Score}
 		switch p.Behaviour(epoch) {
 		case scenario.Offline:
 			plan = host.Plan{SkipDuties: true}
 		case scenario.Silent:
 			plan.SkipDuties = true
 		case scenario.Inflate:
-			plan.Target = p.InflatedScore()
-			plan.Work = func(honest puzzle.Puzzle) puzzle.Puzzle { return padded{honest, p.Score, p.InflatedScore()} }
+			plan.Target = h.InflatedScore()
+			plan.Work = func(honest puzzle.Puzzle) puzzle.Puzzle { return padded{honest, h.Score, h.InflatedScore()} }
 		case scenario.Slow, scenario.Lazy, scenario.Collude, scenario.Rogue:
 			plan.Vote = vote(epoch)
 		}

@@ -40,9 +40,10 @@ func (x *Role) Cheats(epoch uint64) bool {
 	return !x.Works(epoch) || b == scenario.Lazy || b == scenario.Collude
 }
 
-// ShouldClaim reports whether the host sets out to make an honest claim in an epoch.
+// ShouldClaim reports whether the host sets out to make an honest claim in an epoch, and is let in.
 func (x *Role) ShouldClaim(epoch uint64) bool {
-	return x.Works(epoch) && x.BehaviourIn(epoch) != scenario.Offline
+	b := x.BehaviourIn(epoch)
+	return x.Works(epoch) && b != scenario.Offline && b != scenario.CannotClaim
 }
 
 // MembersHash returns the value of [CommitteeRead.Members] for a committee.

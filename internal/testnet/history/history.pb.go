@@ -114,6 +114,9 @@ type Event struct {
 	//	*Event_Readback
 	//	*Event_Start
 	//	*Event_End
+	//	*Event_Accounts
+	//	*Event_Connected
+	//	*Event_Goodbye
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -333,6 +336,33 @@ func (x *Event) GetEnd() *End {
 	return nil
 }
 
+func (x *Event) GetAccounts() *Accounts {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Accounts); ok {
+			return x.Accounts
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetConnected() *Connected {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Connected); ok {
+			return x.Connected
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetGoodbye() *Goodbye {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Goodbye); ok {
+			return x.Goodbye
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -397,6 +427,18 @@ type Event_End struct {
 	End *End `protobuf:"bytes,21,opt,name=end,proto3,oneof"`
 }
 
+type Event_Accounts struct {
+	Accounts *Accounts `protobuf:"bytes,22,opt,name=accounts,proto3,oneof"`
+}
+
+type Event_Connected struct {
+	Connected *Connected `protobuf:"bytes,23,opt,name=connected,proto3,oneof"`
+}
+
+type Event_Goodbye struct {
+	Goodbye *Goodbye `protobuf:"bytes,24,opt,name=goodbye,proto3,oneof"`
+}
+
 func (*Event_Sent) isEvent_Kind() {}
 
 func (*Event_Answer) isEvent_Kind() {}
@@ -426,6 +468,12 @@ func (*Event_Readback) isEvent_Kind() {}
 func (*Event_Start) isEvent_Kind() {}
 
 func (*Event_End) isEvent_Kind() {}
+
+func (*Event_Accounts) isEvent_Kind() {}
+
+func (*Event_Connected) isEvent_Kind() {}
+
+func (*Event_Goodbye) isEvent_Kind() {}
 
 // The first event of a file.
 type Start struct {
@@ -561,7 +609,9 @@ type Role struct {
 	// When it behaves so. Empty means always.
 	Epochs []uint64 `protobuf:"varint,4,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// How many times its work an inflating host claims.
-	Factor        float64 `protobuf:"fixed64,5,opt,name=factor,proto3" json:"factor,omitempty"`
+	Factor float64 `protobuf:"fixed64,5,opt,name=factor,proto3" json:"factor,omitempty"`
+	// Its first balance. Absent for a fake, whose account is not followed.
+	Funds         *uint64 `protobuf:"varint,6,opt,name=funds,proto3,oneof" json:"funds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +681,87 @@ func (x *Role) GetFactor() float64 {
 	return 0
 }
 
+func (x *Role) GetFunds() uint64 {
+	if x != nil && x.Funds != nil {
+		return *x.Funds
+	}
+	return 0
+}
+
+// A keeper's machine accepted a connection from hosts with weight.
+type Connected struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Connected) Reset() {
+	*x = Connected{}
+	mi := &file_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Connected) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Connected) ProtoMessage() {}
+
+func (x *Connected) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Connected.ProtoReflect.Descriptor instead.
+func (*Connected) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{4}
+}
+
+// A goodbye was posted.
+type Goodbye struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Goodbye) Reset() {
+	*x = Goodbye{}
+	mi := &file_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Goodbye) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Goodbye) ProtoMessage() {}
+
+func (x *Goodbye) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
+func (*Goodbye) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{5}
+}
+
 // A claim was posted.
 type Claimed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -643,7 +774,7 @@ type Claimed struct {
 
 func (x *Claimed) Reset() {
 	*x = Claimed{}
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +786,7 @@ func (x *Claimed) String() string {
 func (*Claimed) ProtoMessage() {}
 
 func (x *Claimed) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +799,7 @@ func (x *Claimed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claimed.ProtoReflect.Descriptor instead.
 func (*Claimed) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{4}
+	return file_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Claimed) GetScore() uint64 {
@@ -694,7 +825,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +837,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +850,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{5}
+	return file_history_proto_rawDescGZIP(), []int{7}
 }
 
 // A host learnt its place in a seal.
@@ -733,7 +864,7 @@ type Seated struct {
 
 func (x *Seated) Reset() {
 	*x = Seated{}
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +876,7 @@ func (x *Seated) String() string {
 func (*Seated) ProtoMessage() {}
 
 func (x *Seated) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +889,7 @@ func (x *Seated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seated.ProtoReflect.Descriptor instead.
 func (*Seated) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6}
+	return file_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seated) GetSealId() []byte {
@@ -786,7 +917,7 @@ type Effort struct {
 
 func (x *Effort) Reset() {
 	*x = Effort{}
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +929,7 @@ func (x *Effort) String() string {
 func (*Effort) ProtoMessage() {}
 
 func (x *Effort) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +942,7 @@ func (x *Effort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effort.ProtoReflect.Descriptor instead.
 func (*Effort) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{7}
+	return file_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Effort) GetChecks() uint64 {
@@ -845,7 +976,7 @@ type Sent struct {
 
 func (x *Sent) Reset() {
 	*x = Sent{}
-	mi := &file_history_proto_msgTypes[8]
+	mi := &file_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +988,7 @@ func (x *Sent) String() string {
 func (*Sent) ProtoMessage() {}
 
 func (x *Sent) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[8]
+	mi := &file_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +1001,7 @@ func (x *Sent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sent.ProtoReflect.Descriptor instead.
 func (*Sent) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{8}
+	return file_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sent) GetId() uint64 {
@@ -928,7 +1059,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_history_proto_msgTypes[9]
+	mi := &file_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1071,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[9]
+	mi := &file_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1084,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{9}
+	return file_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -994,7 +1125,7 @@ type Streamed struct {
 
 func (x *Streamed) Reset() {
 	*x = Streamed{}
-	mi := &file_history_proto_msgTypes[10]
+	mi := &file_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1137,7 @@ func (x *Streamed) String() string {
 func (*Streamed) ProtoMessage() {}
 
 func (x *Streamed) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[10]
+	mi := &file_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1150,7 @@ func (x *Streamed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Streamed.ProtoReflect.Descriptor instead.
 func (*Streamed) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{10}
+	return file_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Streamed) GetFacts() []*v1.Fact {
@@ -1041,7 +1172,7 @@ type VerdictRead struct {
 
 func (x *VerdictRead) Reset() {
 	*x = VerdictRead{}
-	mi := &file_history_proto_msgTypes[11]
+	mi := &file_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1184,7 @@ func (x *VerdictRead) String() string {
 func (*VerdictRead) ProtoMessage() {}
 
 func (x *VerdictRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[11]
+	mi := &file_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1197,7 @@ func (x *VerdictRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictRead.ProtoReflect.Descriptor instead.
 func (*VerdictRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{11}
+	return file_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VerdictRead) GetClaimant() []byte {
@@ -1104,7 +1235,7 @@ type CommitteeRead struct {
 
 func (x *CommitteeRead) Reset() {
 	*x = CommitteeRead{}
-	mi := &file_history_proto_msgTypes[12]
+	mi := &file_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1247,7 @@ func (x *CommitteeRead) String() string {
 func (*CommitteeRead) ProtoMessage() {}
 
 func (x *CommitteeRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[12]
+	mi := &file_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1260,7 @@ func (x *CommitteeRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeRead.ProtoReflect.Descriptor instead.
 func (*CommitteeRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{12}
+	return file_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitteeRead) GetClaimant() []byte {
@@ -1172,7 +1303,7 @@ type EpochRead struct {
 
 func (x *EpochRead) Reset() {
 	*x = EpochRead{}
-	mi := &file_history_proto_msgTypes[13]
+	mi := &file_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1315,7 @@ func (x *EpochRead) String() string {
 func (*EpochRead) ProtoMessage() {}
 
 func (x *EpochRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[13]
+	mi := &file_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1328,7 @@ func (x *EpochRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRead.ProtoReflect.Descriptor instead.
 func (*EpochRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{13}
+	return file_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EpochRead) GetSummary() *v1.Epoch {
@@ -1225,7 +1356,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_history_proto_msgTypes[14]
+	mi := &file_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1368,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[14]
+	mi := &file_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1381,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{14}
+	return file_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Results) GetDigest() []byte {
@@ -1279,7 +1410,7 @@ type Readback struct {
 
 func (x *Readback) Reset() {
 	*x = Readback{}
-	mi := &file_history_proto_msgTypes[15]
+	mi := &file_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1422,7 @@ func (x *Readback) String() string {
 func (*Readback) ProtoMessage() {}
 
 func (x *Readback) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[15]
+	mi := &file_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1435,7 @@ func (x *Readback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readback.ProtoReflect.Descriptor instead.
 func (*Readback) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{15}
+	return file_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Readback) GetSummary() *v1.Epoch {
@@ -1321,11 +1452,56 @@ func (x *Readback) GetDigest() []byte {
 	return nil
 }
 
+// Some accounts after the last epoch. A key with no account has an empty one.
+type Accounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      []*v1.Account          `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Accounts) Reset() {
+	*x = Accounts{}
+	mi := &file_history_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Accounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Accounts) ProtoMessage() {}
+
+func (x *Accounts) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
+func (*Accounts) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Accounts) GetAccounts() []*v1.Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\x10assay.history.v1\x1a\x15assay/v1/record.proto\"\xe1\a\n" +
+	"\rhistory.proto\x12\x10assay.history.v1\x1a\x15assay/v1/record.proto\"\x8f\t\n" +
 	"\x05Event\x12\x13\n" +
 	"\x05at_us\x18\x01 \x01(\x03R\x04atUs\x12\x17\n" +
 	"\atook_us\x18\x02 \x01(\x03R\x06tookUs\x12\x14\n" +
@@ -1349,7 +1525,10 @@ const file_history_proto_rawDesc = "" +
 	"\aresults\x18\x12 \x01(\v2\x19.assay.history.v1.ResultsH\x00R\aresults\x128\n" +
 	"\breadback\x18\x13 \x01(\v2\x1a.assay.history.v1.ReadbackH\x00R\breadback\x12/\n" +
 	"\x05start\x18\x14 \x01(\v2\x17.assay.history.v1.StartH\x00R\x05start\x12)\n" +
-	"\x03end\x18\x15 \x01(\v2\x15.assay.history.v1.EndH\x00R\x03endB\x06\n" +
+	"\x03end\x18\x15 \x01(\v2\x15.assay.history.v1.EndH\x00R\x03end\x128\n" +
+	"\baccounts\x18\x16 \x01(\v2\x1a.assay.history.v1.AccountsH\x00R\baccounts\x12;\n" +
+	"\tconnected\x18\x17 \x01(\v2\x1b.assay.history.v1.ConnectedH\x00R\tconnected\x125\n" +
+	"\agoodbye\x18\x18 \x01(\v2\x19.assay.history.v1.GoodbyeH\x00R\agoodbyeB\x06\n" +
 	"\x04kind\"|\n" +
 	"\x05Start\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\tR\aprocess\x12+\n" +
@@ -1358,13 +1537,17 @@ const file_history_proto_rawDesc = "" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\"B\n" +
 	"\x03End\x12$\n" +
 	"\x0epeak_rss_bytes\x18\x01 \x01(\x04R\fpeakRssBytes\x12\x15\n" +
-	"\x06cpu_us\x18\x02 \x01(\x03R\x05cpuUs\"z\n" +
+	"\x06cpu_us\x18\x02 \x01(\x03R\x05cpuUs\"\x9f\x01\n" +
 	"\x04Role\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
 	"\tbehaviour\x18\x03 \x01(\tR\tbehaviour\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x16\n" +
-	"\x06factor\x18\x05 \x01(\x01R\x06factor\"=\n" +
+	"\x06factor\x18\x05 \x01(\x01R\x06factor\x12\x19\n" +
+	"\x05funds\x18\x06 \x01(\x04H\x00R\x05funds\x88\x01\x01B\b\n" +
+	"\x06_funds\"\v\n" +
+	"\tConnected\"\t\n" +
+	"\aGoodbye\"=\n" +
 	"\aClaimed\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x04R\x05score\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\"\b\n" +
@@ -1408,7 +1591,9 @@ const file_history_proto_rawDesc = "" +
 	"\x05hosts\x18\x02 \x03(\v2\x14.assay.v1.HostRecordR\x05hosts\"M\n" +
 	"\bReadback\x12)\n" +
 	"\asummary\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\asummary\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest*^\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"9\n" +
+	"\bAccounts\x12-\n" +
+	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts*^\n" +
 	"\x04Flaw\x12\x14\n" +
 	"\x10FLAW_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1430,65 +1615,73 @@ func file_history_proto_rawDescGZIP() []byte {
 }
 
 var file_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_history_proto_goTypes = []any{
 	(Flaw)(0),             // 0: assay.history.v1.Flaw
 	(*Event)(nil),         // 1: assay.history.v1.Event
 	(*Start)(nil),         // 2: assay.history.v1.Start
 	(*End)(nil),           // 3: assay.history.v1.End
 	(*Role)(nil),          // 4: assay.history.v1.Role
-	(*Claimed)(nil),       // 5: assay.history.v1.Claimed
-	(*Opened)(nil),        // 6: assay.history.v1.Opened
-	(*Seated)(nil),        // 7: assay.history.v1.Seated
-	(*Effort)(nil),        // 8: assay.history.v1.Effort
-	(*Sent)(nil),          // 9: assay.history.v1.Sent
-	(*Answer)(nil),        // 10: assay.history.v1.Answer
-	(*Streamed)(nil),      // 11: assay.history.v1.Streamed
-	(*VerdictRead)(nil),   // 12: assay.history.v1.VerdictRead
-	(*CommitteeRead)(nil), // 13: assay.history.v1.CommitteeRead
-	(*EpochRead)(nil),     // 14: assay.history.v1.EpochRead
-	(*Results)(nil),       // 15: assay.history.v1.Results
-	(*Readback)(nil),      // 16: assay.history.v1.Readback
-	(v1.Reason)(0),        // 17: assay.v1.Reason
-	(*v1.Network)(nil),    // 18: assay.v1.Network
-	(*v1.Seat)(nil),       // 19: assay.v1.Seat
-	(v1.Fate)(0),          // 20: assay.v1.Fate
-	(*v1.Fact)(nil),       // 21: assay.v1.Fact
-	(*v1.Epoch)(nil),      // 22: assay.v1.Epoch
-	(*v1.HostRecord)(nil), // 23: assay.v1.HostRecord
+	(*Connected)(nil),     // 5: assay.history.v1.Connected
+	(*Goodbye)(nil),       // 6: assay.history.v1.Goodbye
+	(*Claimed)(nil),       // 7: assay.history.v1.Claimed
+	(*Opened)(nil),        // 8: assay.history.v1.Opened
+	(*Seated)(nil),        // 9: assay.history.v1.Seated
+	(*Effort)(nil),        // 10: assay.history.v1.Effort
+	(*Sent)(nil),          // 11: assay.history.v1.Sent
+	(*Answer)(nil),        // 12: assay.history.v1.Answer
+	(*Streamed)(nil),      // 13: assay.history.v1.Streamed
+	(*VerdictRead)(nil),   // 14: assay.history.v1.VerdictRead
+	(*CommitteeRead)(nil), // 15: assay.history.v1.CommitteeRead
+	(*EpochRead)(nil),     // 16: assay.history.v1.EpochRead
+	(*Results)(nil),       // 17: assay.history.v1.Results
+	(*Readback)(nil),      // 18: assay.history.v1.Readback
+	(*Accounts)(nil),      // 19: assay.history.v1.Accounts
+	(v1.Reason)(0),        // 20: assay.v1.Reason
+	(*v1.Network)(nil),    // 21: assay.v1.Network
+	(*v1.Seat)(nil),       // 22: assay.v1.Seat
+	(v1.Fate)(0),          // 23: assay.v1.Fate
+	(*v1.Fact)(nil),       // 24: assay.v1.Fact
+	(*v1.Epoch)(nil),      // 25: assay.v1.Epoch
+	(*v1.HostRecord)(nil), // 26: assay.v1.HostRecord
+	(*v1.Account)(nil),    // 27: assay.v1.Account
 }
 var file_history_proto_depIdxs = []int32{
-	17, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
-	9,  // 1: assay.history.v1.Event.sent:type_name -> assay.history.v1.Sent
-	10, // 2: assay.history.v1.Event.answer:type_name -> assay.history.v1.Answer
-	5,  // 3: assay.history.v1.Event.claimed:type_name -> assay.history.v1.Claimed
-	6,  // 4: assay.history.v1.Event.opened:type_name -> assay.history.v1.Opened
-	7,  // 5: assay.history.v1.Event.seated:type_name -> assay.history.v1.Seated
-	8,  // 6: assay.history.v1.Event.effort:type_name -> assay.history.v1.Effort
+	20, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
+	11, // 1: assay.history.v1.Event.sent:type_name -> assay.history.v1.Sent
+	12, // 2: assay.history.v1.Event.answer:type_name -> assay.history.v1.Answer
+	7,  // 3: assay.history.v1.Event.claimed:type_name -> assay.history.v1.Claimed
+	8,  // 4: assay.history.v1.Event.opened:type_name -> assay.history.v1.Opened
+	9,  // 5: assay.history.v1.Event.seated:type_name -> assay.history.v1.Seated
+	10, // 6: assay.history.v1.Event.effort:type_name -> assay.history.v1.Effort
 	4,  // 7: assay.history.v1.Event.role:type_name -> assay.history.v1.Role
-	11, // 8: assay.history.v1.Event.streamed:type_name -> assay.history.v1.Streamed
-	12, // 9: assay.history.v1.Event.verdict_read:type_name -> assay.history.v1.VerdictRead
-	13, // 10: assay.history.v1.Event.committee_read:type_name -> assay.history.v1.CommitteeRead
-	14, // 11: assay.history.v1.Event.epoch_read:type_name -> assay.history.v1.EpochRead
-	15, // 12: assay.history.v1.Event.results:type_name -> assay.history.v1.Results
-	16, // 13: assay.history.v1.Event.readback:type_name -> assay.history.v1.Readback
+	13, // 8: assay.history.v1.Event.streamed:type_name -> assay.history.v1.Streamed
+	14, // 9: assay.history.v1.Event.verdict_read:type_name -> assay.history.v1.VerdictRead
+	15, // 10: assay.history.v1.Event.committee_read:type_name -> assay.history.v1.CommitteeRead
+	16, // 11: assay.history.v1.Event.epoch_read:type_name -> assay.history.v1.EpochRead
+	17, // 12: assay.history.v1.Event.results:type_name -> assay.history.v1.Results
+	18, // 13: assay.history.v1.Event.readback:type_name -> assay.history.v1.Readback
 	2,  // 14: assay.history.v1.Event.start:type_name -> assay.history.v1.Start
 	3,  // 15: assay.history.v1.Event.end:type_name -> assay.history.v1.End
-	18, // 16: assay.history.v1.Start.network:type_name -> assay.v1.Network
-	19, // 17: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
-	0,  // 18: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
-	20, // 19: assay.history.v1.Answer.fates:type_name -> assay.v1.Fate
-	21, // 20: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
-	21, // 21: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
-	21, // 22: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
-	22, // 23: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
-	23, // 24: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
-	22, // 25: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 16: assay.history.v1.Event.accounts:type_name -> assay.history.v1.Accounts
+	5,  // 17: assay.history.v1.Event.connected:type_name -> assay.history.v1.Connected
+	6,  // 18: assay.history.v1.Event.goodbye:type_name -> assay.history.v1.Goodbye
+	21, // 19: assay.history.v1.Start.network:type_name -> assay.v1.Network
+	22, // 20: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
+	0,  // 21: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
+	23, // 22: assay.history.v1.Answer.fates:type_name -> assay.v1.Fate
+	24, // 23: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
+	24, // 24: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
+	24, // 25: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
+	25, // 26: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
+	26, // 27: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
+	25, // 28: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
+	27, // 29: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -1512,14 +1705,18 @@ func file_history_proto_init() {
 		(*Event_Readback)(nil),
 		(*Event_Start)(nil),
 		(*Event_End)(nil),
+		(*Event_Accounts)(nil),
+		(*Event_Connected)(nil),
+		(*Event_Goodbye)(nil),
 	}
+	file_history_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

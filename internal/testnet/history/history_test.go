@@ -145,7 +145,7 @@ func FuzzReport(f *testing.F) {
 		file := &files[i%uint(len(files))]
 		file.Events = slices.Clone(file.Events)
 		file.Events[j%uint(len(file.Events))] = e
-		if h, err := history.Merge(files); err == nil && len(report.New(h).Promises) != 9 {
+		if h, err := history.Merge(files); err == nil && len(report.New(h).Promises) != 10 {
 			t.Error("the report leaves out a promise")
 		}
 	})

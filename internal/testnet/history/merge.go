@@ -26,6 +26,8 @@ type History struct {
 	// Epochs holds each of the scenario's epochs, from 1. Events of later ones are dropped.
 	Epochs []*Epoch
 	Events int
+	// Connections counts those that hosts with weight made to keepers.
+	Connections int
 }
 
 // Process is one run of one process.
@@ -41,6 +43,7 @@ type Process struct {
 type Epoch struct {
 	Number                  uint64
 	Claims, Openings, Seats []*Event
+	Goodbyes                []*Event
 	Ballots                 []*Ballot
 	Checks, Samples         uint64
 	// Observers are kept apart because their clocks cannot be compared.
@@ -63,6 +66,8 @@ type Observed struct {
 	Streamed, VerdictReads, CommitteeReads, EpochReads, Readbacks []*Event
 	// Results holds host records by the digest in their readbacks.
 	Results map[string][]*pb.HostRecord
+	// Accounts were read after the epoch, if it is the last.
+	Accounts []*pb.Account
 }
 
 // Merge joins the files of one run. It refuses files of different runs.
@@ -112,6 +117,8 @@ func (h *History) add(events []*Event) error {
 			h.Roles[e.GetHost()], process.PlaysHosts = e.GetRole(), true
 		case e.GetEnd() != nil:
 			process.End = e.GetEnd()
+		case e.GetConnected() != nil:
+			h.Connections++
 		case e.GetEpoch()-1 < uint64(len(h.Epochs)):
 			if err := file.add(h.Epochs[e.GetEpoch()-1], e); err != nil {
 				return err
@@ -142,6 +149,8 @@ func (s sorter) add(epoch *Epoch, e *Event) error {
 		epoch.Claims = append(epoch.Claims, e)
 	case *Event_Opened:
 		epoch.Openings = append(epoch.Openings, e)
+	case *Event_Goodbye:
+		epoch.Goodbyes = append(epoch.Goodbyes, e)
 	case *Event_Seated:
 		epoch.Seats = append(epoch.Seats, e)
 	case *Event_Effort:
@@ -183,6 +192,8 @@ func (o *Observed) add(e *Event) {
 		o.EpochReads = append(o.EpochReads, e)
 	case *Event_Readback:
 		o.Readbacks = append(o.Readbacks, e)
+	case *Event_Accounts:
+		o.Accounts = append(o.Accounts, kind.Accounts.GetAccounts()...)
 	case *Event_Results:
 		digest := string(kind.Results.GetDigest())
 		o.Results[digest] = append(o.Results[digest], kind.Results.GetHosts()...)

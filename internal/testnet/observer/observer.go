@@ -40,8 +40,8 @@ type observer struct {
 	stored  map[string]bool
 }
 
-// Run observes until the scenario's last epoch is settled, and every epoch has
-// been read back from every keeper that is up.
+// Run observes until the scenario's last epoch is settled, every epoch has been
+// read back from every keeper that is up, and the hosts' accounts have been read.
 func Run(ctx context.Context, c Config) (err error) {
 	population := c.Scenario.Populate()
 	record, err := history.Create(c.History, &history.Start{
@@ -72,7 +72,10 @@ func Run(ctx context.Context, c Config) (err error) {
 		case <-ctx.Done():
 		}
 	}
-	return o.readBack(ctx, 1, c.Scenario.Epochs)
+	if err := o.readBack(ctx, 1, c.Scenario.Epochs); err != nil {
+		return err
+	}
+	return o.readAccounts(ctx, population.PublicKeys(population.Weighted()))
 }
 
 // followEpochs follows the stream, and reads back each epoch but the last as it settles.

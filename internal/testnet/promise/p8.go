@@ -19,7 +19,7 @@ func rightOutcomes(r *run, result *Result) {
 		for _, role := range r.Roles {
 			// A fake may have no funds, and then no claim of its is sealed.
 			b := role.BehaviourIn(rec.Number)
-			expected = expected || b != scenario.Offline && b != scenario.Fake
+			expected = expected || b != scenario.Offline && b != scenario.CannotClaim && b != scenario.Fake
 		}
 		checkHonestUnpunished(r, rec, result)
 		for _, h := range rec.claims {

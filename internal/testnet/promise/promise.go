@@ -1,4 +1,4 @@
-// Package promise checks a run's history against the promises P1 to P9.
+// Package promise checks a run's history against the promises P1 to P10.
 //
 // The checkers read nothing but the history, and share no code with the
 // ledger: they work out committees and tallies for themselves. A checker that
@@ -41,6 +41,7 @@ var checkers = []struct {
 	{"P7", "no divergence", noDivergence},
 	{"P8", "right outcomes", rightOutcomes},
 	{"P9", "nothing stays open", nothingStaysOpen},
+	{"P10", "honest bonds stay", honestBondsStay},
 }
 
 // Check runs every checker, and returns their results in order of promise.

@@ -74,6 +74,8 @@ func TestSoundHistoriesPass(t *testing.T) {
 		"a claim before a restart":  func(p patient) { p.Claims[0].Refusal, p.Claims[0].Kind = 0, &history.Event_Claimed{} },
 		"a keeper has no quorum":    func(p patient) { e := last(p.VerdictReads); e.Kind, e.Refusal = nil, pb.Reason_REASON_UNAVAILABLE },
 		"a slow read finds nothing": func(p patient) { p.VerdictReads[0].TookUs = 5e6 },
+		"a cheat loses its bond":    func(p patient) { p.hosts[historytest.Colluder].Payout.Burnt = 1 },
+		"a host is credited":        func(p patient) { p.account(2).Balance++ },
 		"slight padding passes":     func(p patient) { p.Roles[2].Behaviour, p.Roles[2].Factor = "inflate", 1.05 },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -248,6 +250,35 @@ func TestP9CatchesOpenClaims(t *testing.T) {
 	})
 }
 
+// account returns a host's account after the last epoch.
+func (p patient) account(i int) *pb.Account {
+	return p.Epochs[historytest.Epochs-1].Observers[0].Accounts[i]
+}
+
+func TestP10CatchesLostBonds(t *testing.T) {
+	ailments := []ailment{
+		{"an offence with nothing to burn", "OFFENCE_BAD_CLAIM", func(p patient) {
+			p.hosts[2].Payout.Offence = pb.Offence_OFFENCE_BAD_CLAIM
+		}},
+		{"gone from the payout", "host-2 held 100000", func(p patient) { p.hosts[2].Payout.Bond = 0 }},
+		{"taken as a fee", "host-2 held 100000", func(p patient) { p.hosts[2].Payout.Fee++; p.hosts[2].Payout.Bond-- }},
+		{"gone between two epochs", "epoch 2: honest host-2 held", func(p patient) { p.hosts[2].Payout.Bond++ }},
+		{"gone from the account", "account of honest host-2 holds", func(p patient) { p.account(2).Bond-- }},
+		{"left staked", "account of honest host-2 holds", func(p patient) { p.account(2).Bond--; p.account(2).Staked++ }},
+		{"locked by the payout", "is still locked", func(p patient) { p.hosts[2].Payout.NextWeight = 0 }},
+		{"locked in the account", "2000 still locked", func(p patient) { p.account(2).Weight = 0 }},
+		{"before its host turns cheat", "host-2 had 1 burnt", func(p patient) {
+			p.Roles[2].Behaviour, p.Roles[2].Epochs, p.hosts[2].Payout.Burnt = "lazy", []uint64{2}, 1
+		}},
+	}
+	for _, behaviour := range []string{"", "silent", "offline", "slow", "drift", "cannot_claim", "cannot_open", "leave"} {
+		ailments = append(ailments, ailment{"burnt while " + behaviour, "host-2 had 1 burnt", func(p patient) {
+			p.Roles[2].Behaviour, p.hosts[2].Payout.Burnt = behaviour, 1
+		}})
+	}
+	expect(t, "P10", ailments)
+}
+
 func TestTooLittleObservedDoesNotPass(t *testing.T) {
 	const want = "too little was observed"
 	everyEpoch := func(drop func(*history.Observed)) func(patient) {
@@ -268,6 +299,8 @@ func TestTooLittleObservedDoesNotPass(t *testing.T) {
 		{"no receipts", want, func(p patient) { p.Ballots = nil }},
 		{"a swarm's file is missing", want, func(p patient) { delete(p.Roles, historytest.Unfunded) }},
 	})
+	noAccounts := everyEpoch(func(o *history.Observed) { o.Accounts = nil })
+	expect(t, "P10", []ailment{{"no account is read", want, noAccounts}})
 	expect(t, "P7", []ailment{
 		{"one keeper is read back", want, func(p patient) { p.Readbacks = p.Readbacks[:protocol.Majority(historytest.Keepers)-1] }},
 		{"the stream stops short", want, func(p patient) { p.Streamed = p.Streamed[:5] }},

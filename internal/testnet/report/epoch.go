@@ -1,6 +1,8 @@
 package report
 
 import (
+	"slices"
+
 	"kestrelgrid.example/assay/internal/testnet/history"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -31,6 +33,10 @@ type Epoch struct {
 	// HonestHostsShortOfReward counts hosts that meant to do every duty, and were paid for fewer than they owed.
 	HonestHostsShortOfReward int  `json:"honest_hosts_short_of_reward"`
 	DutiesExcused            bool `json:"duties_excused"`
+	// HonestClaimsShutOut counts the sealed claims that the scenario kept from being opened.
+	HonestClaimsShutOut int `json:"honest_claims_shut_out"`
+	// AcceptedWeightShare is that of the hosts whose claims were accepted.
+	AcceptedWeightShare WeightShare `json:"accepted_weight_share"`
 }
 
 // Claims counts claims by outcome. Claims is Refused plus the three verdicts,
@@ -49,7 +55,7 @@ type Claims struct {
 	ResolvedBy map[string]int `json:"resolved_by"`
 }
 
-// WeightShare is the colluders' share of the epoch's table and of the next.
+// WeightShare is some hosts' share of the epoch's table and of the next.
 type WeightShare struct {
 	Before float64 `json:"before"`
 	After  float64 `json:"after"`
@@ -69,11 +75,9 @@ func (s settled) sumUp() Epoch {
 		Epoch: s.events.Number, Attempts: int(s.summary.GetAttempt()) + 1,
 		Honest: Claims{ResolvedBy: map[string]int{}}, Fake: Claims{ResolvedBy: map[string]int{}},
 		ValidatorChecks: s.events.Checks, ValidatorSamples: s.events.Samples, KeeperSamples: s.summary.GetCounts().GetKeeperSamples(),
-		AttackerWeightShare: WeightShare{
-			Before: s.share(func(h *pb.HostRecord) uint64 { return h.GetSeat().GetWeight() }),
-			After:  s.share(func(h *pb.HostRecord) uint64 { return h.GetPayout().GetNextWeight() }),
-		},
-		Ballots: len(s.events.Ballots), Fates: s.fates(), Times: s.times(), KeepersReadBack: s.events.KeepersReadBack(),
+		AttackerWeightShare: s.share(s.colludes),
+		AcceptedWeightShare: s.share(func(h *pb.HostRecord) bool { return history.Accepted(h.GetClaim()) }),
+		Ballots:             len(s.events.Ballots), Fates: s.fates(), Times: s.times(), KeepersReadBack: s.events.KeepersReadBack(),
 		DutiesExcused: s.summary.GetDutiesExcused(),
 	}
 	s.countClaims(&e)
@@ -83,14 +87,18 @@ func (s settled) sumUp() Epoch {
 	return e
 }
 
+// dutiesUndone are the honest behaviours with which the scenario itself leaves duties undone.
+var dutiesUndone = []scenario.Behaviour{
+	scenario.Silent, scenario.Offline, scenario.Rogue, scenario.CannotClaim, scenario.CannotOpen,
+}
+
 func (e *Epoch) countLosses(role *history.Role, payout *pb.Payout) {
 	switch b := role.BehaviourIn(e.Epoch); {
 	case payout.GetBurnt() > 0 && role.Cheats(e.Epoch):
 		e.CheatsPunished++
 	case payout.GetBurnt() > 0:
 		e.HonestHostsPunished++
-	case role.Cheats(e.Epoch) || b == scenario.Silent || b == scenario.Offline || b == scenario.Rogue:
-		// These leave duties undone by choice.
+	case role.Cheats(e.Epoch) || slices.Contains(dutiesUndone, b):
 	case payout.GetSlotsDone() < payout.GetSlotsOwed():
 		e.HonestHostsShortOfReward++
 	}
@@ -108,6 +116,9 @@ func (s settled) countClaims(e *Epoch) {
 		if c, role := h.GetClaim(), s.roles[string(h.GetKey())]; c != nil {
 			sealed[role] = true
 			kind(role).add(c)
+			if role.BehaviourIn(e.Epoch) == scenario.CannotOpen {
+				e.HonestClaimsShutOut++
+			}
 			if history.Closing(c) == nil {
 				e.OpenAfterSettlement++
 			}
@@ -146,16 +157,26 @@ func (c *Claims) add(claim *pb.ClaimRecord) {
 	}
 }
 
-// share returns the part of a weight that is held by members of collude groups.
-func (s settled) share(weight func(*pb.HostRecord) uint64) float64 {
-	var held, total float64
-	for _, h := range s.hosts {
-		total += float64(weight(h))
-		if s.roles[string(h.GetKey())].GetBehaviour() == string(scenario.Collude) {
-			held += float64(weight(h))
+func (s settled) colludes(h *pb.HostRecord) bool {
+	return s.roles[string(h.GetKey())].GetBehaviour() == string(scenario.Collude)
+}
+
+// share returns the share of the weight that is held by the chosen hosts.
+func (s settled) share(chosen func(*pb.HostRecord) bool) WeightShare {
+	of := func(weight func(*pb.HostRecord) uint64) float64 {
+		var held, total float64
+		for _, h := range s.hosts {
+			total += float64(weight(h))
+			if chosen(h) {
+				held += float64(weight(h))
+			}
 		}
+		return held / max(total, 1)
 	}
-	return held / max(total, 1)
+	return WeightShare{
+		Before: of(func(h *pb.HostRecord) uint64 { return h.GetSeat().GetWeight() }),
+		After:  of(func(h *pb.HostRecord) uint64 { return h.GetPayout().GetNextWeight() }),
+	}
 }
 
 func (s settled) fates() map[string]int {

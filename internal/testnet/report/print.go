@@ -25,6 +25,9 @@ func Print(w io.Writer, r *Report) {
 		fmt.Fprintf(w, "  ballots        %d, acknowledged in p50 %.0f ms, p99 %.0f ms\n", e.Ballots, e.AckMS.P50, e.AckMS.P99)
 		fmt.Fprintf(w, "  votes          %s\n", listCounts(e.Fates))
 	}
+	if r.ConnectionsPerHost >= 1 {
+		fmt.Fprintf(w, "Connections accepted: %d, or %.2f for each host\n", r.HostConnections, r.ConnectionsPerHost)
+	}
 	fmt.Fprintln(w, "Promises")
 	for _, p := range r.Promises {
 		state := "kept"
@@ -33,7 +36,7 @@ func Print(w io.Writer, r *Report) {
 		} else if p.Unproven > 0 {
 			state = "NOT SHOWN"
 		}
-		fmt.Fprintf(w, "  %s  %-29s %-9s %9d observations\n", p.Promise, p.Name, state, p.Checked)
+		fmt.Fprintf(w, "  %-3s %-29s %-9s %9d observations\n", p.Promise, p.Name, state, p.Checked)
 		for _, v := range r.Violations {
 			if v.Promise == p.Promise {
 				fmt.Fprintf(w, "      %s\n", v.Detail)

@@ -3,10 +3,14 @@
 package report
 
 import (
+	"encoding/json"
 	"fmt"
+	"math"
+	"os"
 
 	"kestrelgrid.example/assay/internal/testnet/history"
 	"kestrelgrid.example/assay/internal/testnet/promise"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
 )
 
 // Report is the result of a run.
@@ -20,10 +24,13 @@ type Report struct {
 	KeeperPeakRSSMB float64 `json:"keeper_peak_rss_mb"`
 	KeeperCPUS      float64 `json:"keeper_cpu_s"`
 	// These two leave out processes that were killed or are still running.
-	HostPeakRSSMB float64          `json:"host_peak_rss_mb"`
-	HostCPUS      float64          `json:"host_cpu_s"`
-	HistoryEvents int              `json:"history_events"`
-	Promises      []promise.Result `json:"promises"`
+	HostPeakRSSMB float64 `json:"host_peak_rss_mb"`
+	HostCPUS      float64 `json:"host_cpu_s"`
+	// ConnectionsPerHost is HostConnections over the number of hosts with weight.
+	HostConnections    int              `json:"host_connections"`
+	ConnectionsPerHost float64          `json:"connections_per_host"`
+	HistoryEvents      int              `json:"history_events"`
+	Promises           []promise.Result `json:"promises"`
 	// Epochs holds those that were seen to settle.
 	Epochs []Epoch `json:"epochs"`
 }
@@ -63,6 +70,7 @@ func New(h *history.History) *Report {
 		}
 	}
 	r.HostProcesses, r.HostCPUS = len(names), float64(cpuUs/usPerMs)/1000
+	r.HostConnections, r.ConnectionsPerHost = h.Connections, connectionsPerHost(h)
 	roles := h.RolesByKey()
 	for _, e := range h.Epochs {
 		if summary, hosts := e.Settled(); summary != nil {
@@ -70,4 +78,23 @@ func New(h *history.History) *Report {
 		}
 	}
 	return r
+}
+
+func connectionsPerHost(h *history.History) float64 {
+	hosts := 0
+	for _, role := range h.Roles {
+		if role.GetBehaviour() != string(scenario.Fake) {
+			hosts++
+		}
+	}
+	return math.Round(100*float64(h.Connections)/float64(max(hosts, 1))) / 100
+}
+
+// Save writes the report to a JSON file.
+func (r *Report) Save(path string) error {
+	text, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
 }

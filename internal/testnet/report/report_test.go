@@ -45,6 +45,23 @@ func TestHarmToHonestHostsIsCounted(t *testing.T) {
 	same(t, "share after", e.AttackerWeightShare.After, 0)
 }
 
+func TestHostsThatAreShutOutAreCountedApart(t *testing.T) {
+	h := historytest.New(t)
+	_, hosts := h.Epochs[0].Settled()
+	h.Roles[2].Behaviour, hosts[2].Claim = "cannot_claim", nil
+	h.Roles[3].Behaviour, hosts[3].Claim.Verdict = "cannot_open", nil
+	hosts[2].Payout.NextWeight, hosts[3].Payout.NextWeight = 0, 0
+	e := New(h).Epochs[0]
+	same(t, "without claim, shut out", [2]int{e.HonestHostsWithoutClaim, e.HonestClaimsShutOut}, [2]int{0, 1})
+	same(t, "accepted share", e.AcceptedWeightShare, WeightShare{Before: 0.95, After: 1})
+}
+
+func TestConnectionsAreSharedOutAmongHostsWithWeight(t *testing.T) {
+	h := historytest.New(t)
+	h.Connections = 50
+	same(t, "for each host", New(h).ConnectionsPerHost, 1.25)
+}
+
 func TestOnlyWillingVotersCountAsShortOfReward(t *testing.T) {
 	h := historytest.New(t)
 	_, hosts := h.Epochs[0].Settled()
@@ -105,5 +122,5 @@ func TestAPromiseThatWasNotObservedIsNotCalledBroken(t *testing.T) {
 	h.Epochs[1].Observers = nil
 	var text strings.Builder
 	Print(&text, New(h))
-	same(t, "not shown, broken", [2]int{strings.Count(text.String(), "NOT SHOWN"), strings.Count(text.String(), "BROKEN")}, [2]int{9, 0})
+	same(t, "not shown, broken", [2]int{strings.Count(text.String(), "NOT SHOWN"), strings.Count(text.String(), "BROKEN")}, [2]int{10, 0})
 }

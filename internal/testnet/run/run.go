@@ -156,13 +156,31 @@ func (r *runner) play(ctx context.Context) error {
 		}
 		observer.CloseInput()
 	}()
-	if err := r.Release(ctx, r.client, r.Linger != nil); err != nil {
+	if err := r.Release(ctx, r.client); err != nil {
+		return err
+	}
+	if err := r.orderChanges(ctx); err != nil {
 		return err
 	}
 	if err := observer.Wait(ctx); err != nil {
 		return fmt.Errorf("the observer: %w", err)
 	}
 	return r.export(ctx)
+}
+
+// orderChanges orders each change as soon as the epoch before it is open.
+func (r *runner) orderChanges(ctx context.Context) error {
+	for _, c := range r.Scenario.Changes {
+		due := func(view monitor.View) bool { return view.Open.GetNumber() >= c.Epoch-1 }
+		if err := r.monitor.Await(ctx, due); err != nil {
+			return err
+		}
+		if err := r.Change(ctx, r.client, c.Epoch); err != nil {
+			return err
+		}
+		r.say("ordered a cost of %d from epoch %d", c.Cost, c.Epoch)
+	}
+	return nil
 }
 
 func (r *runner) startNetwork(ctx context.Context, population *scenario.Population) error {
@@ -226,6 +244,9 @@ func (r *runner) export(ctx context.Context) error {
 func (r *runner) linger(ctx context.Context) error {
 	result, err := report.FromHistory(r.Folder.History())
 	if err != nil {
+		return err
+	}
+	if err := r.Prolong(ctx, r.client); err != nil {
 		return err
 	}
 	if err := r.Linger(result, r.Stage); err != nil {

@@ -21,6 +21,7 @@ func (s *Scenario) check(dir string) error {
 		within("keepers", s.Keepers, 1, protocol.MaxKeepers),
 		within("swarms", s.Swarms, 0, MaxProcesses),
 		within("the number of faults", len(s.Faults), 0, MaxFaults),
+		within("the number of changes", len(s.Changes), 0, MaxChanges),
 		within("network.keeper_delay", s.Network.KeeperDelay.Duration, 0, maxDelay),
 		within("network.host_delay", s.Network.HostDelay.Duration, 0, maxDelay),
 		within("network.loss", s.Network.Loss, 0, maxLoss),
@@ -29,7 +30,7 @@ func (s *Scenario) check(dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkHosts(dir); err != nil {
+	if err := cmp.Or(s.checkHosts(dir), s.checkChanges()); err != nil {
 		return err
 	}
 	for i := range s.Groups {

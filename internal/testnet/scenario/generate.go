@@ -6,13 +6,16 @@ import (
 )
 
 // Generate returns the random fault schedule that a seed stands for: a few
-// hundred hosts, some misbehaving, and two epochs in which faults overlap and
+// hundred hosts, some misbehaving or absent, and two epochs in which faults overlap and
 // crowd round the seal and the deadline. Every fault ends, and none needs an
 // operator, so every epoch must settle with no honest host punished.
 func Generate(seed int64) *Scenario {
-	rng := (&Scenario{Seed: seed}).Random("generate", 0)
+	seeded := &Scenario{Seed: seed}
+	rng, gray := seeded.Random("generate", 0), seeded.Random("gray", 0)
 	for {
-		if s := draft(seed, rng); s.check("") == nil {
+		s := draft(seed, rng)
+		addGrayFailures(s, gray)
+		if s.check("") == nil {
 			return s
 		}
 	}

@@ -25,6 +25,9 @@ const (
 	Fake    Behaviour = "fake"
 	Rogue   Behaviour = "rogue"
 	Drift   Behaviour = "drift"
+	// CannotClaim and CannotOpen are honest, but from that step of the epoch on none of their posts arrives.
+	CannotClaim Behaviour = "cannot_claim"
+	CannotOpen  Behaviour = "cannot_open"
 )
 
 // What colluders do on claims that they do not back.
@@ -65,7 +68,7 @@ func (g *Group) Active(epoch uint64) bool {
 func (g *Group) check(s *Scenario) error {
 	b := g.Behaviour
 	err := cmp.Or(
-		oneOf("behaviour", b, Silent, Offline, Slow, Lazy, Collude, Inflate, Fake, Rogue, Drift),
+		oneOf("behaviour", b, Silent, Offline, Slow, Lazy, Collude, Inflate, Fake, Rogue, Drift, CannotClaim, CannotOpen),
 		onlyIf(b == Slow, "check_delay", g.CheckDelay.Duration != 0, b),
 		onlyIf(b == Collude, "on_honest", g.OnHonest != "", b),
 		onlyIf(b == Inflate, "factor", g.Factor != 0, b),

@@ -27,20 +27,20 @@ const (
 
 // Host is one identity of a scenario.
 type Host struct {
-	Index   int // hosts with weight come first, then fakes
-	Name    string
-	Weight  uint64 // its first weight; 0 for a fake
-	Score   uint64 // the units that it works to in each epoch, or that a fake claims
-	Funded  bool
-	Process int    // the process that runs it, from 0
-	Group   *Group // nil if it is in none
-	seed    int64
+	Index    int // hosts with weight come first, then fakes
+	Name     string
+	Weight   uint64 // its first weight; 0 for a fake
+	Score    uint64 // the units that it works to at the first cost, or that a fake claims
+	Funded   bool
+	Process  int    // the process that runs it, from 0
+	Group    *Group // nil if it is in none
+	scenario *Scenario
 }
 
 // Key derives the host's key, in about 15 microseconds. Anyone who has the
 // scenario can derive it, so it must never hold real funds.
 func (h Host) Key() ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(canon.New("scenario-host").Uint(uint64(h.seed)).Uint(uint64(h.Index)).Sum())
+	return ed25519.NewKeyFromSeed(canon.New("scenario-host").Uint(uint64(h.scenario.Seed)).Uint(uint64(h.Index)).Sum())
 }
 
 // Behaviour returns what the host does in an epoch. A fake has no machine to
@@ -55,6 +55,27 @@ func (h Host) Behaviour(epoch uint64) Behaviour {
 		return Offline
 	}
 	return Honest
+}
+
+// In returns the host as it is in an epoch. Its machine stays the same, so its score falls as the cost rises.
+func (h Host) In(epoch uint64) Host {
+	if s := h.scenario; h.Weight > 0 && len(s.Changes) > 0 {
+		score := float64(h.Score) * float64(s.Puzzle.Cost) / float64(s.costIn(epoch))
+		h.Score = max(uint64(min(score, puzzle.MaxScore)), s.Rules.MinScore)
+	}
+	return h
+}
+
+// Funds returns the host's first balance. It can lose its highest stake in
+// every epoch and still claim in the next, with a bond to spare behind its weight.
+func (h Host) Funds() uint64 {
+	s, score := h.scenario, h.InflatedScore()
+	for _, c := range s.Changes {
+		score = max(score, h.In(c.Epoch).InflatedScore())
+	}
+	stake, stakes := protocol.Stake(s.Params(), score), s.Epochs+1
+	// Capped, so that absurd settings meet the ledger's limit on funds instead of wrapping round.
+	return min(stake, math.MaxUint64/stakes) * stakes
 }
 
 // InflatedScore returns what the host claims in an epoch in which it inflates.
@@ -162,6 +183,9 @@ func (p *Population) ungrouped(pick string, rng *rand.Rand) []int {
 // Len returns the number of identities, fakes included.
 func (p *Population) Len() int { return len(p.weights) + p.fakes }
 
+// Weighted returns the number of hosts with weight.
+func (p *Population) Weighted() int { return len(p.weights) }
+
 // Processes returns the number of host processes.
 func (p *Population) Processes() int {
 	if swarms := p.scenario.Swarms; swarms > 0 {
@@ -183,7 +207,7 @@ func (p *Population) processOf(i int) int {
 // Host returns identity i, for i from 0 to Len()-1.
 func (p *Population) Host(i int) Host {
 	s := p.scenario
-	h := Host{Index: i, Funded: true, Process: p.processOf(i), seed: s.Seed}
+	h := Host{Index: i, Funded: true, Process: p.processOf(i), scenario: s}
 	if i < len(p.weights) {
 		h.Name, h.Weight, h.Group = fmt.Sprintf("host-%d", i+1), p.weights[i], p.groups[i]
 		h.Score = max(h.Weight, s.Rules.MinScore)
@@ -221,9 +245,9 @@ func (p *Population) HostsOf(process int) []Host {
 	return hosts
 }
 
-// PublicKeys derives the key of every identity, by index, on all cores.
-func (p *Population) PublicKeys() []protocol.Key {
-	keys := make([]protocol.Key, p.Len())
+// PublicKeys derives the keys of the first n identities, on all cores.
+func (p *Population) PublicKeys(n int) []protocol.Key {
+	keys := make([]protocol.Key, n)
 	workers := runtime.GOMAXPROCS(0)
 	var wg sync.WaitGroup
 	for first := range workers {
@@ -237,17 +261,12 @@ func (p *Population) PublicKeys() []protocol.Key {
 	return keys
 }
 
-// Accounts returns the genesis accounts. Each can lose its stake in every
-// epoch and still claim in the next, with a bond to spare behind its weight.
+// Accounts returns the genesis accounts.
 func (p *Population) Accounts() []*pb.Account {
-	params := p.scenario.Params()
 	var accounts []*pb.Account
-	for i, key := range p.PublicKeys() {
+	for i, key := range p.PublicKeys(p.Len()) {
 		if h := p.Host(i); h.Funded {
-			stake, stakes := protocol.Stake(params, h.InflatedScore()), p.scenario.Epochs+1
-			// Capped, so that absurd settings meet the ledger's limit on funds instead of wrapping round.
-			balance := min(stake, math.MaxUint64/stakes) * stakes
-			accounts = append(accounts, &pb.Account{Key: key[:], Name: h.Name, Weight: h.Weight, Balance: balance})
+			accounts = append(accounts, &pb.Account{Key: key[:], Name: h.Name, Weight: h.Weight, Balance: h.Funds()})
 		}
 	}
 	return accounts

@@ -26,6 +26,7 @@ const (
 	MaxEpochs    = 1 << 20
 	MaxProcesses = 10_000
 	MaxFaults    = 1000
+	MaxChanges   = 100
 )
 
 const (
@@ -36,17 +37,18 @@ const (
 
 // Scenario describes a network, its hosts and what goes wrong.
 type Scenario struct {
-	Seed    int64   `toml:"seed"`
-	Epochs  uint64  `toml:"epochs"`
-	Keepers int     `toml:"keepers"`
-	Swarms  int     `toml:"swarms"`
-	Timing  Timing  `toml:"timing"`
-	Puzzle  Puzzle  `toml:"puzzle"`
-	Rules   Rules   `toml:"params"`
-	Network Network `toml:"network,omitempty"`
-	Hosts   Hosts   `toml:"hosts"`
-	Groups  []Group `toml:"group,omitempty"`
-	Faults  []Fault `toml:"fault,omitempty"`
+	Seed    int64    `toml:"seed"`
+	Epochs  uint64   `toml:"epochs"`
+	Keepers int      `toml:"keepers"`
+	Swarms  int      `toml:"swarms"`
+	Timing  Timing   `toml:"timing"`
+	Puzzle  Puzzle   `toml:"puzzle"`
+	Rules   Rules    `toml:"params"`
+	Network Network  `toml:"network,omitempty"`
+	Hosts   Hosts    `toml:"hosts"`
+	Groups  []Group  `toml:"group,omitempty"`
+	Faults  []Fault  `toml:"fault,omitempty"`
+	Changes []Change `toml:"change,omitempty"`
 	// OwnConnections stops the hosts of a swarm from sharing one connection to each keeper.
 	OwnConnections bool `toml:"own_connections,omitempty"`
 
@@ -180,7 +182,7 @@ func locate(err error) error {
 // Format returns the text of the scenario, with every default written out.
 func (s *Scenario) Format() ([]byte, error) { return toml.Marshal(s) }
 
-// Params returns the network's parameters.
+// Params returns the network's first parameters.
 func (s *Scenario) Params() *pb.Params {
 	r := s.Rules
 	return &pb.Params{

@@ -98,6 +98,10 @@ func TestMistakesAreNamed(t *testing.T) {
 		"wipe takes one keeper":             tenHosts + fault("seal", "wipe", "majority"),
 		"skew needs by":                     tenHosts + fault("seal", "skew", "leader"),
 		"rate must be":                      tenHosts + fault("seal", "loss", "leader"),
+		"rate must be from 0.001":           tenHosts + fault("seal", "starve", "leader"),
+		"change 1: epoch must be after 1":   tenHosts + "[[change]]\nepoch = 1\ncost = 2",
+		"change 1: epoch must be from":      tenHosts + "[[change]]\nepoch = 2\ncost = 2",
+		"change 1: ":                        "epochs = 2\n" + tenHosts + "[[change]]\nepoch = 2",
 		"a fault needs at and target":       tenHosts + "[[fault]]\nepoch = 1\naction = 'kill'",
 		"too many disks are bad at once (3": tenHosts + strings.Repeat(fault("seal", "wipe", "follower", "for = '1s'"), 3),
 		"too many disks are bad at once (2": tenHosts + strings.Repeat(fault("seal", "rollback", "follower"), 2) + fault("deadline", "kill", "all"),
@@ -159,7 +163,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestGeneratedSchedulesRepeatAndCoverEveryAction(t *testing.T) {
-	actions, targets := map[Action]bool{}, map[TargetKind]bool{}
+	onKeepers, onHosts, targets := map[Action]bool{}, map[Action]bool{}, map[TargetKind]bool{}
 	for seed := range int64(100) {
 		s := Generate(seed)
 		text, err := s.Format()
@@ -170,13 +174,19 @@ func TestGeneratedSchedulesRepeatAndCoverEveryAction(t *testing.T) {
 			t.Fatalf("seed %d does not give the schedule that it prints:\n%s", seed, text)
 		}
 		for _, f := range s.Faults {
-			actions[f.Action], targets[f.Target.Kind] = true, true
+			targets[f.Target.Kind] = true
+			if f.OnHosts() {
+				onHosts[f.Action] = true
+			} else {
+				onKeepers[f.Action] = true
+			}
 			if f.For == nil {
 				t.Errorf("seed %d has a fault that never ends", seed)
 			}
 		}
 	}
-	if len(actions) != 8 || len(targets) != 5 {
-		t.Errorf("covered only %v and %v", actions, targets)
+	const keepersOnly = 3 // wipe, rollback and skew
+	if len(onKeepers) != len(actions) || len(onHosts) != len(actions)-keepersOnly || len(targets) != 5 {
+		t.Errorf("covered only %v on keepers, %v on hosts and %v", onKeepers, onHosts, targets)
 	}
 }

@@ -23,7 +23,9 @@ type Config struct {
 	FirstSeed int64
 	Runs      int
 	Parallel  int
-	// Dir gets a folder and a progress log for each schedule that fails.
+	// Load is how many threads for each core are kept busy beside the runs.
+	Load int
+	// Dir gets a folder, with its progress log and report, for each schedule that fails.
 	Dir string
 }
 
@@ -33,6 +35,8 @@ type Result struct {
 	Faults  int    `json:"faults"`
 	Failure string `json:"failure,omitempty"`
 	Dir     string `json:"dir,omitempty"`
+	// PromisesKept is set if every epoch settled and every promise held, even if the schedule failed in another way.
+	PromisesKept bool `json:"promises_kept"`
 }
 
 // Play plays the schedules, and hands each result to done, one at a time.
@@ -40,6 +44,11 @@ func Play(ctx context.Context, config Config, done func(Result)) error {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return err
 	}
+	stopLoad, err := overload(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer stopLoad()
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(config.Parallel)
@@ -68,12 +77,17 @@ func playOne(ctx context.Context, config Config, seed int64) (Result, error) {
 	var progress strings.Builder
 	figures, err := run.Play(ctx, run.Config{Scenario: s, Binary: config.Binary, Dir: dir, Progress: &progress})
 	result.Failure = judge(s, figures, err)
+	result.PromisesKept = err == nil && len(figures.Violations) == 0
 	if result.Failure == "" || ctx.Err() != nil {
 		os.RemoveAll(dir)
 		return result, context.Cause(ctx)
 	}
 	result.Dir = dir
-	return result, os.WriteFile(filepath.Join(dir, "progress.log"), []byte(progress.String()), 0o600)
+	err = os.WriteFile(filepath.Join(dir, "progress.log"), []byte(progress.String()), 0o600)
+	if err == nil && figures != nil {
+		err = figures.Save(filepath.Join(dir, "report.json"))
+	}
+	return result, err
 }
 
 // judge returns the first thing that is wrong with a run, or nothing.
@@ -85,12 +99,12 @@ func judge(s *scenario.Scenario, r *report.Report, err error) string {
 		return fmt.Sprintf("%s: %s", r.Violations[0].Promise, r.Violations[0].Detail)
 	}
 	for _, e := range r.Epochs {
-		lost := e.Honest.Claims - e.Honest.Passed - e.Honest.Upheld
+		lost := e.Honest.Claims - e.Honest.Passed - e.Honest.Upheld - e.HonestClaimsShutOut
 		if lost > 0 || e.HonestHostsPunished > 0 {
 			return fmt.Sprintf("epoch %d: %d honest claims were not accepted, and %d honest hosts were punished", e.Epoch, lost, e.HonestHostsPunished)
 		}
-		// A host may miss a seal through its own outage, but never through the keepers'.
-		hitsHosts := func(f scenario.Fault) bool { return f.Epoch <= e.Epoch && f.Target.Kind == scenario.HostShare }
+		// A host may miss a seal through its own outage, but never through its log or the keepers.
+		hitsHosts := func(f scenario.Fault) bool { return f.Epoch <= e.Epoch && f.OnHosts() && !f.Action.OnLog() }
 		if e.HonestHostsWithoutClaim > 0 && !slices.ContainsFunc(s.Faults, hitsHosts) {
 			return fmt.Sprintf("epoch %d: %d honest hosts have no claim in the seal", e.Epoch, e.HonestHostsWithoutClaim)
 		}

@@ -17,11 +17,17 @@ func TestOnlyACleanRunPasses(t *testing.T) {
 	if got := judge(calm, epoch(report.Epoch{Honest: report.Claims{Claims: 3, Passed: 2, Upheld: 1}}), nil); got != "" {
 		t.Errorf("a clean run failed: %s", got)
 	}
+	shutOut := report.Epoch{Honest: report.Claims{Claims: 3, Abandoned: 3}, HonestClaimsShutOut: 1}
+	blockedLog := &scenario.Scenario{Faults: []scenario.Fault{
+		{Action: scenario.BlockLog, Target: scenario.Target{Kind: scenario.HostShare}},
+	}}
 	for want, got := range map[string]string{
 		"stalled":         judge(calm, nil, errors.New("stalled")),
 		"P4: it changed":  judge(calm, &report.Report{Violations: []report.Violation{{Promise: "P4", Detail: "it changed"}}}, nil),
 		"1 honest claims": judge(calm, epoch(report.Epoch{Honest: report.Claims{Claims: 3, Passed: 2, Abandoned: 1}}), nil),
 		"have no claim":   judge(calm, epoch(report.Epoch{HonestHostsWithoutClaim: 1}), nil),
+		"2 honest claims": judge(calm, epoch(shutOut), nil),
+		"3 honest hosts":  judge(blockedLog, epoch(report.Epoch{HonestHostsWithoutClaim: 3}), nil),
 		"2 honest hosts":  judge(calm, epoch(report.Epoch{HonestHostsPunished: 2}), nil),
 	} {
 		if !strings.Contains(got, want) {

@@ -84,20 +84,28 @@ func (st *Stage) clientArgs(command string) []string {
 	return []string{command, "--scenario", st.Folder.Scenario(), "--network", st.Layout.Network(), "--history", st.Folder.History()}
 }
 
-// Release lets epoch 1 begin, and holds the one after the scenario's last
-// unless endless is set. It is safe to repeat.
-func (st *Stage) Release(ctx context.Context, c *client.Client, endless bool) error {
+// Release lets epoch 1 begin, and holds the one after the scenario's last. It is safe to repeat.
+func (st *Stage) Release(ctx context.Context, c *client.Client) error {
+	return st.order(ctx, c, &pb.Order{Id: "release", Epoch: 1, HoldEpoch: new(st.Scenario.Epochs + 1)})
+}
+
+// Prolong lets epochs go on after the scenario's last.
+func (st *Stage) Prolong(ctx context.Context, c *client.Client) error {
+	return st.order(ctx, c, &pb.Order{Id: "prolong", Epoch: st.Scenario.Epochs, HoldEpoch: new(uint64(0))})
+}
+
+// Change orders the parameters that the scenario gives an epoch. The epoch before it must be open.
+func (st *Stage) Change(ctx context.Context, c *client.Client, epoch uint64) error {
+	return st.order(ctx, c, &pb.Order{Id: fmt.Sprint("change-", epoch), Epoch: epoch - 1, Params: st.Scenario.ParamsIn(epoch)})
+}
+
+func (st *Stage) order(ctx context.Context, c *client.Client, order *pb.Order) error {
 	operator, err := setup.LoadOperator(st.Layout.OperatorKey(), st.Network)
 	if err != nil {
 		return err
 	}
-	var hold uint64
-	if !endless {
-		hold = st.Scenario.Epochs + 1
-	}
-	order := operator.Order(&pb.Order{Id: "release", Epoch: 1, HoldEpoch: &hold})
-	if _, err := c.PostOrder(ctx, &pb.PostOrderRequest{Order: order}); err != nil {
-		return fmt.Errorf("release epoch 1: %w", err)
+	if _, err := c.PostOrder(ctx, &pb.PostOrderRequest{Order: operator.Order(order)}); err != nil {
+		return fmt.Errorf("post the order %q: %w", order.GetId(), err)
 	}
 	return nil
 }

@@ -39,6 +39,10 @@ func (r *recorder) effort(epoch uint64) *history.Event {
 	}}
 }
 
+func (r *recorder) connected() {
+	r.Write(&history.Event{AtUs: r.Now(), Kind: &history.Event_Connected{Connected: new(history.Connected)}})
+}
+
 func (r *recorder) close() error {
 	for epoch := range r.efforts.Range {
 		r.Write(r.effort(epoch.(uint64)))

@@ -6,6 +6,7 @@
 package swarm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,7 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 	var connections *client.Client
 	for _, member := range members {
 		if connections == nil || s.OwnConnections {
-			if connections, err = s.connect(); err != nil {
+			if connections, err = s.connect(s.record.connected); err != nil {
 				return err
 			}
 		}
@@ -137,7 +138,7 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 	if len(members) == 0 {
 		return nil
 	}
-	connections, err := s.connect()
+	connections, err := s.connect(func() {})
 	if err != nil {
 		return err
 	}
@@ -157,6 +158,9 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 func (s *swarm) cast(member scenario.Host, connections *client.Client) behaviour.Player {
 	signer := protocol.Signer{Network: s.record.network, Key: member.Key()}
 	role := &history.Role{Key: signer.Public(), Name: member.Name}
+	if member.Weight > 0 {
+		role.Funds = new(member.Funds())
+	}
 	if g := member.Group; g != nil {
 		role.Behaviour, role.Epochs, role.Factor = string(g.Behaviour), g.Epochs, g.Factor
 	}
@@ -165,14 +169,14 @@ func (s *swarm) cast(member scenario.Host, connections *client.Client) behaviour
 	return behaviour.Player{Host: member, Signer: signer, Line: &line{API: api, record: s.record, host: uint32(member.Index)}}
 }
 
-func (s *swarm) connect() (*client.Client, error) {
-	if len(s.Routes) == 0 {
-		return client.New(s.Network, client.Options{})
-	}
-	return client.New(s.Network, client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if detour, ok := s.Routes[address]; ok {
-			address = detour
+// connect returns a client that follows the routes, and calls accepted for each connection that it makes.
+func (s *swarm) connect(accepted func()) (*client.Client, error) {
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, cmp.Or(s.Routes[address], address))
+		if err == nil {
+			accepted()
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}})
+		return conn, err
+	}
+	return client.New(s.Network, client.Options{Dial: dial})
 }

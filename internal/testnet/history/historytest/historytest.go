@@ -41,6 +41,9 @@ const (
 	DelayMs    = 5
 )
 
+// A validator starts with firstFunds, keeps bond of them locked, and is paid reward in each epoch.
+const firstFunds, bond, reward = 100_000, 2000, 1000
+
 // Key returns a host's key. Keys rise with the index, so a validator's index is its table row.
 func Key(host int) []byte { return bytes.Repeat([]byte{byte(host + 1)}, 32) }
 
@@ -72,6 +75,7 @@ func Files(tb testing.TB) []history.File {
 		role.Behaviour = map[int]string{Colluder: "collude", Silent: "silent", Fake: "fake", Unfunded: "fake"}[i]
 		w.swarm = append(w.swarm, &history.Event{Host: uint32(i), Kind: &history.Event_Role{Role: role}})
 		if i < Validators {
+			role.Funds = new(uint64(firstFunds))
 			rows = append(rows, committee.Row{ID: Key(i), Weight: 1000})
 		}
 	}
@@ -85,6 +89,7 @@ func Files(tb testing.TB) []history.File {
 		w.conclude()
 		w.readBack()
 	}
+	w.readAccounts()
 	return []history.File{{Name: "swarm", Events: w.swarm}, {Name: "observer", Events: w.observer}}
 }
 
@@ -145,6 +150,8 @@ func (w *writer) seal(epoch uint64) {
 			h.Claim.RuledFalse, h.Payout = true, &pb.Payout{Burnt: 1}
 		} else {
 			h.Seat = &pb.Seat{Offset: w.table.Seat(i).Offset, Weight: 1000}
+			h.Payout.Fee, h.Payout.Reward, h.Payout.Bond = w.summary.GetParams().GetFee(), reward, bond
+			h.Payout.Balance = firstFunds + epoch*reward - epoch*h.GetPayout().GetFee() - bond
 		}
 		w.hosts, claims = append(w.hosts, h), append(claims, &pb.Claim{Host: Key(i), Score: 1000})
 	}
@@ -271,4 +278,14 @@ func (w *writer) readBack() {
 		read(3000, &history.Event{Kind: &history.Event_EpochRead{EpochRead: &history.EpochRead{Summary: w.summary}}})
 		read(3000, &history.Event{Kind: &history.Event_Readback{Readback: &history.Readback{Summary: w.summary, Digest: digest}}})
 	}
+}
+
+func (w *writer) readAccounts() {
+	read := new(history.Accounts)
+	for _, h := range w.hosts[:Validators] {
+		p := h.GetPayout()
+		account := &pb.Account{Key: h.GetKey(), Balance: p.GetBalance(), Bond: p.GetBond(), Weight: p.GetNextWeight()}
+		read.Accounts = append(read.Accounts, account)
+	}
+	w.add(&w.observer, 4000, &history.Event{Kind: &history.Event_Accounts{Accounts: read}})
 }
