@@ -40,6 +40,11 @@ type member struct {
 	paused  bool
 	stalled bool   // its writes never finish
 	out     Output // the latest
+
+	// applyMs, if set, says how long an entry takes to apply. The first of unapplied has taken busyMs so far.
+	applyMs   func(Entry) int64
+	unapplied []Batch
+	busyMs    int64
 }
 
 type flight struct {
@@ -84,6 +89,7 @@ func (c *cluster) start(ids ...uint64) {
 	for _, id := range ids {
 		k := c.keepers[id]
 		k.disk.Crash(nil)
+		k.unapplied = nil
 		k.journal, k.phaseMs = &journal{}, c.rand.Int64N(TickInterval.Milliseconds())
 		cfg := NodeConfig{ID: id, Members: c.ids, Log: must(wal.Open(k.disk, wal.Options{}))}
 		cfg.Clock = func() (int64, int64) { return epochMs + c.nowMs + k.skewMs, c.nowMs }
@@ -164,7 +170,24 @@ func (c *cluster) run(d time.Duration) {
 	}
 }
 
+// apply runs the batches whose time has come, and reports whether there were any.
+func (k *member) apply() (applied bool) {
+	for ; len(k.unapplied) > 0; k.unapplied = k.unapplied[1:] {
+		b := k.unapplied[0]
+		if entry, ok := proposalOf(b.entry); ok && k.applyMs != nil && k.busyMs < k.applyMs(entry) {
+			break
+		}
+		must(0, b.Run(k.journal))
+		k.Applied(b)
+		k.busyMs, applied = 0, true
+	}
+	return applied
+}
+
 func (c *cluster) work(id uint64, k *member) {
+	if len(k.unapplied) > 0 {
+		k.busyMs++
+	}
 	for busy := true; busy; {
 		k.out = must(k.Output())
 		for _, m := range k.out.Messages {
@@ -176,14 +199,12 @@ func (c *cluster) work(id uint64, k *member) {
 			must(0, Persist(k.cfg.Log, k.out.Writes))
 			k.Written(k.out.Writes)
 		}
-		for _, b := range k.out.Batches {
-			must(0, b.Run(k.journal))
-			k.Applied(b)
-		}
+		k.unapplied = append(k.unapplied, k.out.Batches...)
+		applied := k.apply()
 		if t := k.out.Transfer; t != nil {
 			k.Transferred(t, t.Run(c.Context(), k.journal))
 		}
-		busy = len(k.out.Writes)+len(k.out.Batches) > 0 || k.out.Transfer != nil
+		busy = len(k.out.Writes) > 0 || applied || k.out.Transfer != nil
 	}
 	if term := k.hard.GetTerm(); c.leads(id) {
 		if other := c.leaders[term]; other != 0 && other != k.self.incarnation {

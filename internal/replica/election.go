@@ -102,6 +102,9 @@ func (n *Node) quorumLive() bool {
 func (n *Node) patience() int64 {
 	failed := int64(min(n.hard.GetTerm()-n.election.ledTerm, maxBackoff-1))
 	ticks := electionTicks*(1+failed) + n.election.jitter
+	if n.progress.lag != "" {
+		ticks += laggingPatienceTicks
+	}
 	for _, id := range n.voters() {
 		if l := n.link(id); id < n.cfg.ID && l.standing > wiped && n.ticks-l.heardTick < leaseTicks {
 			ticks += staggerTicks

@@ -16,8 +16,9 @@ type link struct {
 	standing    standing
 	heardTick   int64
 	// witness is true if this run was known when the node last campaigned.
-	witness bool
-	clock   peerClock
+	witness  bool
+	clock    peerClock
+	progress peerProgress
 
 	// On a candidate.
 	granted  bool
@@ -96,6 +97,7 @@ func (n *Node) sendBeat(to *link) {
 	wall, mono := n.cfg.Clock()
 	n.send(to.id, Message{kind: kindBeat, beat: beat{
 		wallMs: wall, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
+		pace: n.pace(),
 	}})
 }
 
@@ -103,6 +105,7 @@ func (n *Node) takeBeat(from *link, b beat) {
 	_, mono := n.cfg.Clock()
 	first := !from.clock.heard
 	from.clock.take(b, mono)
+	from.progress.pace, from.progress.toldMs = b.pace, b.echoMs
 	if first {
 		n.sendBeat(from) // so that clocks can be read before the first election ends
 	}

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const messageVersion = 1
+const messageVersion = 2
 
 type messageKind byte
 
@@ -19,8 +19,11 @@ const (
 	kindMembers
 )
 
-// headerSize covers the version, kind, standing and both incarnations.
-const headerSize = 3 + 8 + 8
+const (
+	// headerSize covers the version, kind, standing and both incarnations.
+	headerSize = 3 + 8 + 8
+	beatSize   = 7 * 8
+)
 
 // Message passes between keepers. It may be lost, delayed, repeated or
 // overtaken.
@@ -46,6 +49,27 @@ type beat struct {
 	// which the sender has held it, or negative if there was none.
 	echoMs     int64
 	installing bool // the sender is busy with a snapshot
+	pace       pace
+}
+
+func (b beat) appendTo(data []byte) []byte {
+	data = appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bit(b.installing))
+	return appendWords(data, b.pace.applied, uint64(b.pace.lostMs), bit(b.pace.lagging))
+}
+
+func decodeBeat(body []byte) beat {
+	return beat{
+		wallMs: int64(word(body, 0)), sentMs: int64(word(body, 1)), echoMs: int64(word(body, 2)),
+		installing: word(body, 3) != 0,
+		pace:       pace{applied: word(body, 4), lostMs: int64(word(body, 5)), lagging: word(body, 6) != 0},
+	}
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 // Urgent reports whether the message must not wait behind bulk data. Appends
@@ -57,7 +81,7 @@ func (m Message) Urgent() bool {
 
 // Encode returns the bytes to send.
 func (m Message) Encode() ([]byte, error) {
-	size := 32
+	size := beatSize
 	if m.kind == kindRaft {
 		size = proto.Size(m.raft)
 	}
@@ -69,11 +93,7 @@ func (m Message) Encode() ([]byte, error) {
 	case kindMembers:
 		return appendWords(data, m.members...), nil
 	default:
-		var installing uint64
-		if m.beat.installing {
-			installing = 1
-		}
-		return appendWords(data, uint64(m.beat.wallMs), uint64(m.beat.sentMs), uint64(m.beat.echoMs), installing), nil
+		return m.beat.appendTo(data), nil
 	}
 }
 
@@ -101,8 +121,8 @@ func DecodeMessage(from, to uint64, data []byte) (Message, error) {
 
 func (m *Message) decodeBody(body []byte) error {
 	switch {
-	case m.kind == kindBeat && len(body) == 32:
-		m.beat = beat{int64(word(body, 0)), int64(word(body, 1)), int64(word(body, 2)), word(body, 3) != 0}
+	case m.kind == kindBeat && len(body) == beatSize:
+		m.beat = decodeBeat(body)
 		return nil
 	case m.kind == kindMembers && len(body)%8 == 0:
 		for i := range len(body) / 8 {

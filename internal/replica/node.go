@@ -85,10 +85,12 @@ type Node struct {
 	applied uint64
 	stamp   int64 // no earlier than any stamp in the log
 
+	disk        DiskEnd
 	writing     int   // writes handed out and not yet durable
 	writtenTick int64 // when the disk last made progress or was idle
 
 	election  election
+	progress  progress
 	intake    intake
 	reads     reads
 	snapshots snapshots
@@ -150,7 +152,8 @@ func (n *Node) load() error {
 	}
 	n.resetMembers(snapshot)
 	n.out.Batches = append(n.out.Batches, Batch{snapshot: snapshot})
-	n.stamp, err = latestStamp(log, snapshot)
+	n.disk, err = readDiskEnd(log, snapshot)
+	n.stamp = n.disk.Stamp
 	return err
 }
 
@@ -174,6 +177,7 @@ func (n *Node) Tick() {
 			n.err = fmt.Errorf("the disk has finished no write for %v", deadDiskTicks*TickInterval)
 		}
 		_, n.time.agreed = n.readClocks()
+		n.tickProgress()
 		if n.ticks%beatTicks == 1 {
 			n.sendBeats()
 		}
@@ -231,7 +235,7 @@ func (n *Node) propose(proposals []*pb.Entry) {
 		switch n.leader {
 		case raft.None:
 		case n.cfg.ID:
-			n.intake.hold(proposals)
+			n.hold(proposals)
 		default:
 			n.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(n.cfg.ID), Entries: proposals})
 		}
@@ -244,6 +248,7 @@ func (n *Node) Written(writes []Write) {
 		n.input(func() {
 			n.writing--
 			n.writtenTick = n.ticks
+			n.disk.extend(w)
 			if w.install != nil {
 				n.snapshots.installing--
 				n.out.Batches = append(n.out.Batches, Batch{snapshot: w.install})
@@ -268,7 +273,7 @@ func (n *Node) Written(writes []Write) {
 // Applied reports that the Machine has taken a batch.
 func (n *Node) Applied(b Batch) {
 	n.input(func() {
-		n.applied = b.lastIndex()
+		n.applied, n.progress.appliedTick = b.lastIndex(), n.ticks
 		for _, m := range b.local {
 			n.step(m)
 		}
@@ -376,7 +381,11 @@ func (n *Node) queueApply(m *pb.Message) {
 			n.rejoin()
 		}
 	}
-	n.out.Batches = append(n.out.Batches, Batch{entries: m.GetEntries(), local: m.GetResponses()})
+	// One entry a batch, so that keepers which are busy with the same entry report the same progress.
+	for _, e := range m.GetEntries() {
+		n.out.Batches = append(n.out.Batches, Batch{entry: e})
+	}
+	n.out.Batches[len(n.out.Batches)-1].local = m.GetResponses()
 }
 
 // raftLogger is silent, as the node logs what matters itself. Its fatal

@@ -96,7 +96,7 @@ func (n *Node) route(from *link, as standing, m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgProp:
 		if leading {
-			n.intake.hold(m.GetEntries())
+			n.hold(m.GetEntries())
 		}
 	case pb.MsgReadIndex:
 		if leading && n.self.standing == current {

@@ -2,7 +2,8 @@
 //
 // It wraps etcd/raft and adds what Raft assumes away: a keeper may return
 // with an old or empty disk (recovery.go), and its clock may be wrong
-// (clock.go).
+// (clock.go). It also tells when a keeper that still answers gets nothing done
+// (progress.go).
 //
 // A [Node] holds all the logic and has no goroutine, clock or socket, so it
 // runs unchanged in a simulation. A [Runner] drives one in a real process.
@@ -71,6 +72,10 @@ type Status struct {
 	Live []uint64
 	// Recovering is true from a start until the keeper has caught up.
 	Recovering bool
+	// Lagging is true while the keeper does not keep up with the others, or applies
+	// nothing at all. Its clients are then better off elsewhere.
+	Lagging bool
+	Disk    DiskEnd
 	// Waiting says what the record waits for, and is empty when all is well.
 	Waiting string
 }

@@ -16,8 +16,12 @@ import (
 	"kestrelgrid.example/assay/internal/wal"
 )
 
-// maxQueuedBytes bounds the proposals that wait to enter the node.
-const maxQueuedBytes = 128 << 20
+const (
+	// maxQueuedBytes bounds the proposals that wait to enter the node.
+	maxQueuedBytes = 128 << 20
+	// frozenMs without a tick mean that the node itself hangs, as it does on a read of a hung disk.
+	frozenMs = 3000
+)
 
 // Config is what a Runner needs.
 type Config struct {
@@ -68,6 +72,7 @@ type Runner struct {
 // view is the node's slowly changing state, published for any goroutine.
 type view struct {
 	status        Status
+	madeMs        int64 // by the monotonic clock
 	offsetMs      int64 // record time less the monotonic clock
 	leaderChanged chan struct{}
 }
@@ -201,7 +206,8 @@ func (r *Runner) flush() error {
 
 func (r *Runner) publish() {
 	old := r.view.Load()
-	next := &view{status: r.node.Status(), offsetMs: r.node.Now() - r.monoMs(), leaderChanged: old.leaderChanged}
+	mono := r.monoMs()
+	next := &view{status: r.node.Status(), madeMs: mono, offsetMs: r.node.Now() - mono, leaderChanged: old.leaderChanged}
 	if next.status.Leader != old.status.Leader || next.status.Leader != 0 && next.status.Term != old.status.Term {
 		next.leaderChanged = make(chan struct{})
 		defer close(old.leaderChanged)
@@ -286,7 +292,11 @@ func (r *Runner) Now() int64 {
 
 // Status is cheap. Its lists may be a tick old, and must not be modified.
 func (r *Runner) Status() Status {
-	s := r.view.Load().status
+	last := r.view.Load()
+	s := last.status
+	if r.monoMs()-last.madeMs > frozenMs {
+		s.Lagging, s.Waiting = true, "this keeper's replicated log has stopped running; its disk may hang"
+	}
 	s.Applied = r.applied.Load()
 	s.Commit = r.commit.Load()
 	return s

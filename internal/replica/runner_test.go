@@ -389,3 +389,19 @@ func BenchmarkBurst(b *testing.B) {
 		}
 	}
 }
+
+func TestRunnerWhoseNodeHangsSaysThatItLags(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := memdisk.New()
+		bootstrap(t, dir, idsUpTo(1))
+		r := must(NewRunner(Config{ID: 1, Members: idsUpTo(1), Log: must(wal.Open(dir, wal.Options{}))}))
+		if r.Status().Lagging {
+			t.Error("it lags from the start")
+		}
+		// It is never run, so like a node that hangs it never ticks.
+		time.Sleep((frozenMs + 1) * time.Millisecond)
+		if s := r.Status(); !s.Lagging || s.Waiting == "" {
+			t.Errorf("it has %+v", s)
+		}
+	})
+}

@@ -74,9 +74,11 @@ func (n *Node) takeSnapshot(m *pb.Message) {
 func (n *Node) acceptSnapshot(s *pb.Snapshot) {
 	n.snapshots.installing++
 	n.resetMembers(s)
-	stamp, _, _ := decodeSnapshot(s.GetData()) // checked when it arrived
-	n.stamp = max(n.stamp, stamp)
+	n.stamp = max(n.stamp, stampOf(s))
 }
+
+// stampOf returns the stamp of another keeper's snapshot, whose format DecodeMessage has checked.
+func stampOf(s *pb.Snapshot) int64 { return int64(word(s.GetData()[1:], 0)) }
 
 // retrySnapshots gives up on snapshots of which there is no news, so that
 // Raft sends them again.

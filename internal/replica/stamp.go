@@ -32,8 +32,12 @@ func sizeOf(entries []*pb.Entry) (size int) {
 	return size
 }
 
-func (in *intake) hold(proposals []*pb.Entry) {
-	if size := sizeOf(proposals); size > 0 && in.heldBytes+size <= maxHeldBytes {
+// hold keeps proposals until they can be stamped. Those who made the ones that it drops propose them again.
+func (n *Node) hold(proposals []*pb.Entry) {
+	in, size := &n.intake, sizeOf(proposals)
+	if in.heldBytes+size > maxHeldBytes {
+		n.cfg.Logger.Warn("dropped proposals", "count", len(proposals), "reason", ErrOverloaded)
+	} else if size > 0 {
 		in.held, in.heldBytes = append(in.held, proposals), in.heldBytes+size
 	}
 }

@@ -24,6 +24,8 @@ func (n *Node) Status() Status {
 		Members:    slices.Sorted(slices.Values(members)),
 		Joining:    slices.Sorted(slices.Values(n.learners())),
 		Recovering: n.self.standing < current,
+		Lagging:    n.progress.lag != "",
+		Disk:       n.disk,
 	}
 	s.Live = slices.DeleteFunc(slices.Clone(s.Members), func(id uint64) bool { return !n.live(n.link(id)) })
 	s.Waiting = n.waiting(s)
@@ -32,6 +34,8 @@ func (n *Node) Status() Status {
 
 func (n *Node) waiting(s Status) string {
 	switch {
+	case s.Lagging:
+		return n.progress.lag
 	case n.leader == n.cfg.ID && !n.time.agreed:
 		return "the leader lacks a majority of fresh clock readings that agree"
 	case n.lagMs() > stalledMs:
@@ -83,7 +87,7 @@ func (n *Node) missingQuorum(s Status) string {
 		text += fmt.Sprintf(", and keepers %v are not heard from", absent)
 	}
 	if disks >= n.majority() {
-		text += fmt.Sprintf("; if no more can return, vouch for the disks of keepers %v", doubted)
+		text += fmt.Sprintf("; if no more can return, vouch for the disks of keepers %v, but never for an old copy", doubted)
 	}
 	return text
 }

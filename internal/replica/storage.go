@@ -44,12 +44,41 @@ func newSnapshot(index, term uint64, members *pb.ConfState, data []byte) *pb.Sna
 	return &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: members}}
 }
 
-// latestStamp returns a stamp no earlier than any in the log.
-func latestStamp(log *wal.Log, snapshot *pb.Snapshot) (int64, error) {
-	last, err := log.LastIndex()
-	if err != nil || last == 0 {
-		return 0, err
+// DiskEnd is how far a keeper's disk reaches. It is zero for an empty one.
+type DiskEnd struct {
+	// Index and Term are those of the last entry.
+	Index, Term uint64
+	// Stamp is no earlier than any on the disk.
+	Stamp int64
+}
+
+func readDiskEnd(log *wal.Log, snapshot *pb.Snapshot) (end DiskEnd, err error) {
+	if end.Index, err = log.LastIndex(); err != nil || end.Index == 0 {
+		return end, err
 	}
+	if end.Term, err = log.Term(end.Index); err != nil {
+		return end, err
+	}
+	end.Stamp, err = latestStamp(log, snapshot, end.Index)
+	return end, err
+}
+
+// extend takes in a write that is durable.
+func (end *DiskEnd) extend(w Write) {
+	if w.install != nil {
+		meta := w.install.GetMetadata()
+		*end = DiskEnd{Index: meta.GetIndex(), Term: meta.GetTerm(), Stamp: stampOf(w.install)}
+	}
+	for _, e := range w.entries {
+		end.Index, end.Term = e.GetIndex(), e.GetTerm()
+		if entry, ok := proposalOf(e); ok {
+			end.Stamp = entry.Stamp
+		}
+	}
+}
+
+// latestStamp returns a stamp no earlier than any in the log.
+func latestStamp(log *wal.Log, snapshot *pb.Snapshot, last uint64) (int64, error) {
 	for i := last; i > snapshot.GetMetadata().GetIndex(); i-- {
 		page, err := log.Entries(i, i+1, 0)
 		if err != nil {
@@ -114,10 +143,10 @@ func (w Write) store(log *wal.Log) error {
 	return nil
 }
 
-// Batch is work for the Machine: a snapshot or some committed entries.
+// Batch is work for the Machine: a snapshot or one committed entry.
 type Batch struct {
 	snapshot *pb.Snapshot
-	entries  []*pb.Entry
+	entry    *pb.Entry
 	local    []*pb.Message
 }
 
@@ -133,19 +162,14 @@ func (b Batch) Run(machine Machine) error {
 			return fmt.Errorf("restoring the snapshot at entry %d: %w", index, err)
 		}
 	}
-	for _, e := range b.entries {
-		if entry, ok := proposalOf(e); ok {
-			if err := machine.Apply(entry); err != nil {
-				return fmt.Errorf("applying entry %d: %w", entry.Index, err)
-			}
+	if entry, ok := proposalOf(b.entry); ok {
+		if err := machine.Apply(entry); err != nil {
+			return fmt.Errorf("applying entry %d: %w", entry.Index, err)
 		}
 	}
 	return nil
 }
 
 func (b Batch) lastIndex() uint64 {
-	if len(b.entries) == 0 {
-		return b.snapshot.GetMetadata().GetIndex()
-	}
-	return b.entries[len(b.entries)-1].GetIndex()
+	return max(b.entry.GetIndex(), b.snapshot.GetMetadata().GetIndex())
 }
