@@ -14,6 +14,15 @@ import (
 // ErrTooFewPartials means that [Group.Combine] needs more partial signatures.
 var ErrTooFewPartials = errors.New("too few valid partial signatures")
 
+// BadPartialsError lists the keepers whose partial signatures do not verify, where too few others do.
+type BadPartialsError []uint64
+
+func (e BadPartialsError) Error() string {
+	return fmt.Sprintf("%v: those of keepers %v are bad", ErrTooFewPartials, []uint64(e))
+}
+
+func (BadPartialsError) Unwrap() error { return ErrTooFewPartials }
+
 // Group is the public side of one set of shares.
 type Group struct {
 	// Commits is the public polynomial, lowest coefficient first. Resharing
@@ -74,8 +83,8 @@ func (g Group) CheckConfirmation(id uint64, confirmation []byte) error {
 }
 
 // Combine returns the group's signature, given partial signatures by keeper
-// ID. It passes over bad ones, and returns [ErrTooFewPartials] if fewer than
-// the threshold are left.
+// ID. It passes over bad ones. If fewer than the threshold are left, it
+// returns [ErrTooFewPartials], which is a [BadPartialsError] if some are bad.
 func (g Group) Combine(message []byte, partials map[uint64][]byte) ([]byte, error) {
 	if len(partials) < g.Threshold() {
 		return nil, g.tooFew(len(partials))
@@ -98,7 +107,11 @@ func (g Group) Combine(message []byte, partials map[uint64][]byte) ([]byte, erro
 	}
 	valid := g.choose(partials, func(id uint64, sig bls.G1Affine) bool { return signs(p.keyAt(id), hashed, sig) })
 	if len(valid) < g.Threshold() {
-		return nil, g.tooFew(len(valid))
+		bad := slices.DeleteFunc(slices.Sorted(maps.Keys(partials)), func(id uint64) bool {
+			_, ok := valid[id]
+			return ok
+		})
+		return nil, BadPartialsError(bad)
 	}
 	return encodeSignature(interpolate(valid)), nil
 }

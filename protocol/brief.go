@@ -54,11 +54,24 @@ func (b *Brief) Matches(outputs []byte) bool {
 	return [sha256.Size]byte(b[briefDigest:]) == outputsDigest(outputs)
 }
 
-// Check returns the value that a vote carries to show which brief it rests
-// on. It guards against damage, so 32 bits are enough.
-func (b *Brief) Check() uint32 {
-	sum := canon.New("brief").SumAfter(b[:])
-	return binary.BigEndian.Uint32(sum[:])
+// BriefHash ties a vote to the brief that it was worked out from.
+type BriefHash [sha256.Size]byte
+
+// Hash returns the brief's hash.
+func (b *Brief) Hash() BriefHash { return canon.New("brief").SumAfter(b[:]) }
+
+// Check returns the part of the hash that a vote carried under rules 1.
+func (h BriefHash) Check() uint32 { return binary.BigEndian.Uint32(h[:]) }
+
+// BriefsHash commits to the brief of each of a ballot's votes, in their order.
+func BriefsHash(votes int, briefOf func(vote int) BriefHash) []byte {
+	joined := make([]byte, 0, votes*sha256.Size)
+	for vote := range votes {
+		hash := briefOf(vote)
+		joined = append(joined, hash[:]...)
+	}
+	sum := canon.New("briefs").SumAfter(joined)
+	return sum[:]
 }
 
 func outputsDigest(outputs []byte) [sha256.Size]byte {

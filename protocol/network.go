@@ -15,9 +15,6 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// Version is the format version of network files, checkpoints and batches.
-const Version = 1
-
 // NetworkID names a network. It is part of everything signed, so nothing can
 // be replayed in another. Keepers and their certificates may change under it.
 func NetworkID(n *pb.Network) []byte {
@@ -31,10 +28,10 @@ func ParseNetwork(text []byte) (*pb.Network, error) {
 	if err := protojson.Unmarshal(text, n); err != nil {
 		return nil, fmt.Errorf("not a network file: %w", err)
 	}
-	switch {
-	case n.GetVersion() != Version:
-		return nil, fmt.Errorf("the network file has format version %d, and this program reads version %d", n.GetVersion(), Version)
-	case len(n.GetOperatorKey()) != ed25519.PublicKeySize || len(n.GetGenesisHash()) != sha256.Size || len(n.GetGroupKey()) == 0:
+	if err := CheckVersion("the network file", n.GetVersion()); err != nil {
+		return nil, err
+	}
+	if len(n.GetOperatorKey()) != ed25519.PublicKeySize || len(n.GetGenesisHash()) != sha256.Size || len(n.GetGroupKey()) == 0 {
 		return nil, errors.New("the network file needs operator_key, genesis_hash and group_key")
 	}
 	return n, CheckKeepers(n.GetKeepers())

@@ -11,6 +11,19 @@ func ProposalHash(network []byte, r *pb.Roster) []byte {
 	return canon.New("proposal").Bytes(network).Bytes(RosterHash(r)).Sum()
 }
 
+// OrderedRosterHash returns what the operator signs to put a roster in force.
+func OrderedRosterHash(network []byte, r *pb.Roster) []byte {
+	return canon.New("ordered-roster").Bytes(network).Bytes(RosterHash(r)).Sum()
+}
+
+// CheckRoster refuses a roster that the network's operator has not ordered.
+func CheckRoster(network *pb.Network, r *pb.Roster) error {
+	if err := CheckKeepers(r.GetKeepers()); err != nil {
+		return err
+	}
+	return CheckSignature(network.GetOperatorKey(), OrderedRosterHash(NetworkID(network), r), r.GetSignature())
+}
+
 // RenewalHash returns what the operator signs to replace a keeper's certificate.
 func RenewalHash(network []byte, certificatePEM string) []byte {
 	return canon.New("renewal").Bytes(network).Text(certificatePEM).Sum()

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/hex"
 	"strings"
 	"time"
@@ -19,7 +20,7 @@ const (
 	MaxRate            = 1 << 20
 	MaxFixedAmount     = 1 << 60
 	MaxEscalationSlots = 1024
-	// MaxRaises is how often a host may post its claim in one work phase.
+	// MaxRaises is how often a host may post its claim in each quarter of a work phase.
 	MaxRaises = 8
 	// MaxVotes is the most votes in one ballot.
 	MaxVotes = 4096
@@ -40,17 +41,31 @@ const (
 	maxPhase = 7 * 24 * time.Hour
 )
 
-// DefaultParams returns the production settings. At the reward's rate, the fee
-// covers the 136 samples that any claim can make keepers re-run. The bond is
-// two epochs' reward, so a false vote costs a key that has no claim at stake.
+// DefaultParams returns the production settings. The bond is two epochs'
+// reward, so a false vote costs a key that has no claim at stake.
 func DefaultParams() *pb.Params {
 	phase := (10 * time.Minute).Milliseconds()
-	return &pb.Params{
-		Puzzle: puzzle.KindChain, Cost: 65_536, MinScore: 16_384, MaxClaims: 200_000,
+	p := &pb.Params{
+		Puzzle: puzzle.KindChain, Cost: 65_536, MinScore: 65_536, MaxClaims: 200_000,
 		WorkMs: phase, ValidationMs: phase, EscalationMs: phase,
-		Fee: 1_500, BondFixed: 10_000, BondPerUnit: 20, RewardPerUnit: 10,
+		BondFixed: 10_000, BondPerUnit: 20, RewardPerUnit: 10,
 		EscalationSlots: committee.SecondSlots,
 	}
+	p.Fee = DefaultFee(p)
+	return p
+}
+
+// DefaultFee returns the fee that suits the other settings: the reward of the
+// 1,600 samples that a claim's checks stand for. Where the minimum score is
+// small it is less, so that it stays under a tenth of any claim's reward.
+func DefaultFee(p *pb.Params) uint64 {
+	const samples, leastScoreForAll = 1_600, 16_384
+	return p.GetRewardPerUnit() * samples * min(p.GetMinScore(), leastScoreForAll) / leastScoreForAll
+}
+
+// PeriodMs returns the time from one epoch's beginning to the next one's.
+func PeriodMs(p *pb.Params) int64 {
+	return cmp.Or(p.GetPeriodMs(), p.GetWorkMs()+p.GetValidationMs()+p.GetEscalationMs())
 }
 
 // CheckParams reports the first setting that is out of range.
@@ -76,6 +91,9 @@ func CheckParams(p *pb.Params) error {
 		if s.value < s.low || s.value > s.high {
 			return malformed("%s must be from %d to %d", s.name, s.low, s.high)
 		}
+	}
+	if period := uint64(p.GetPeriodMs()); period != 0 && (period < shortest || period > 3*longest) {
+		return malformed("period_ms must be 0, or from %d to %d", shortest, 3*longest)
 	}
 	if slots := p.GetEscalationSlots(); slots != 0 && (slots < committee.Slots || slots > MaxEscalationSlots) {
 		return malformed("escalation_slots must be 0, or from %d to %d", committee.Slots, MaxEscalationSlots)

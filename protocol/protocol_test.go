@@ -64,8 +64,8 @@ func TestHashesAndBriefsMatchVectors(t *testing.T) {
 		}
 	}
 	b := NewBrief(v.Brief.Claim, Key(v.Brief.Host), v.Brief.Score, v.Brief.Outputs)
-	if !bytes.Equal(b[:], v.Brief.Brief) || b.Check() != v.Brief.Check || b.Claim() != v.Brief.Claim || b.Score() != v.Brief.Score {
-		t.Errorf("brief %x with check %d", b[:], b.Check())
+	if !bytes.Equal(b[:], v.Brief.Brief) || b.Hash().Check() != v.Brief.Check || b.Claim() != v.Brief.Claim || b.Score() != v.Brief.Score {
+		t.Errorf("brief %x with check %d", b[:], b.Hash().Check())
 	}
 }
 

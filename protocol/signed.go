@@ -26,7 +26,16 @@ func BallotHash(network []byte, b *pb.Ballot) []byte {
 	f := canon.New("ballot").Bytes(network).Uint(b.GetEpoch()).Uint(uint64(b.GetRound())).Bytes(b.GetSealId()).
 		Bytes(b.GetValidator()).Uint(b.GetSeat().GetOffset()).Uint(b.GetSeat().GetWeight())
 	f = slices.Grow(f, 3*8*(1+len(b.GetClaims())))
-	return list(list(list(f, b.GetClaims()), b.GetChoices()), b.GetChecks()).Sum()
+	f = list(list(list(f, b.GetClaims()), b.GetChoices()), b.GetChecks())
+	if len(b.GetBriefsHash()) > 0 {
+		f = f.Bytes(b.GetBriefsHash())
+	}
+	return f.Sum()
+}
+
+// GoodbyeHash returns what a host signs to leave.
+func GoodbyeHash(network []byte, g *pb.Goodbye) []byte {
+	return canon.New("goodbye").Bytes(network).Uint(g.GetEpoch()).Bytes(g.GetHost()).Sum()
 }
 
 // ReceiptHash returns what a keeper signs to acknowledge a ballot. It is the
@@ -43,23 +52,29 @@ func OrderContentHash(o *pb.Order) []byte {
 	for _, t := range o.GetTransfers() {
 		f = f.Bytes(t.GetHost()).Text(t.GetName()).Uint(t.GetCredit()).Uint(t.GetDebit())
 	}
-	var params, roster []byte
-	if o.GetParams() != nil {
-		params = ParamsHash(o.GetParams())
-	}
+	var roster []byte
 	if o.GetRoster() != nil {
 		roster = RosterHash(o.GetRoster())
 	}
-	f = f.Bytes(params).Bytes(roster)
+	f = f.Bytes(optionalParamsHash(o.GetParams())).Bytes(roster)
 	if o.HoldEpoch == nil {
-		return f.Uint(0).Sum()
+		f = f.Uint(0)
+	} else {
+		f = f.Uint(1).Uint(o.GetHoldEpoch())
 	}
-	return f.Uint(1).Uint(o.GetHoldEpoch()).Sum()
+	if o.GetAtOnce() {
+		f = f.Uint(1)
+	}
+	return f.Sum()
 }
 
 // OrderHash returns what the operator signs.
 func OrderHash(network []byte, o *pb.Order) []byte {
-	return canon.New("order").Bytes(network).Text(o.GetId()).Uint(o.GetEpoch()).Bytes(OrderContentHash(o)).Sum()
+	f := canon.New("order").Bytes(network).Text(o.GetId()).Uint(o.GetEpoch()).Bytes(OrderContentHash(o))
+	if len(o.GetReplacesParams()) > 0 {
+		f = f.Bytes(o.GetReplacesParams())
+	}
+	return f.Sum()
 }
 
 // Signer signs one key's messages for one network. Each method fills in the
@@ -93,8 +108,18 @@ func (s Signer) Ballot(b *pb.Ballot) *pb.Ballot {
 	return b
 }
 
-// Order signs o as the operator.
+// Goodbye signs g.
+func (s Signer) Goodbye(g *pb.Goodbye) *pb.Goodbye {
+	g.Host = s.Public()
+	g.Signature = ed25519.Sign(s.Key, GoodbyeHash(s.Network, g))
+	return g
+}
+
+// Order signs o, and any roster in it, as the operator.
 func (s Signer) Order(o *pb.Order) *pb.Order {
+	if roster := o.GetRoster(); roster != nil {
+		roster.Signature = ed25519.Sign(s.Key, OrderedRosterHash(s.Network, roster))
+	}
 	o.Signature = ed25519.Sign(s.Key, OrderHash(s.Network, o))
 	return o
 }
@@ -104,14 +129,6 @@ func (s Signer) Receipt(keeper uint64, r *pb.Receipt) *pb.Receipt {
 	r.Keeper = keeper
 	r.Signature = ed25519.Sign(s.Key, ReceiptHash(s.Network, r))
 	return r
-}
-
-// CheckSignature refuses a signature that is not key's over hash.
-func CheckSignature(key, hash, signature []byte) error {
-	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, hash, signature) {
-		return pb.Refuse(pb.Reason_REASON_BAD_SIGNATURE, "the signature is not by key %.32x for this message and network", key)
-	}
-	return nil
 }
 
 // CheckReceipt refuses a receipt that none of the keepers signed.

@@ -1,18 +1,33 @@
 package protocol
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"slices"
 
+	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // ParamsHash commits to an epoch's settings.
 func ParamsHash(p *pb.Params) []byte {
-	return canon.New("params").Text(p.GetPuzzle()).Uint(uint64(p.GetCost())).Uint(p.GetMinScore()).Uint(uint64(p.GetMaxClaims())).
+	f := canon.New("params").Text(p.GetPuzzle()).Uint(uint64(p.GetCost())).Uint(p.GetMinScore()).Uint(uint64(p.GetMaxClaims())).
 		Uint(uint64(p.GetWorkMs())).Uint(uint64(p.GetValidationMs())).Uint(uint64(p.GetEscalationMs())).
 		Uint(p.GetFee()).Uint(p.GetBondFixed()).Uint(p.GetBondPerUnit()).Uint(p.GetRewardPerUnit()).
-		Uint(uint64(p.GetEscalationSlots())).Sum()
+		Uint(uint64(p.GetEscalationSlots()))
+	if p.GetPeriodMs() != 0 {
+		f = f.Uint(uint64(p.GetPeriodMs()))
+	}
+	return f.Sum()
+}
+
+func optionalParamsHash(p *pb.Params) []byte {
+	if p == nil {
+		return nil
+	}
+	return ParamsHash(p)
 }
 
 // RosterHash commits to the keepers and their seed shares.
@@ -42,6 +57,15 @@ func CheckpointHash(c *pb.Checkpoint) []byte {
 	f = f.Uint(uint64(len(c.GetOrders())))
 	for _, o := range c.GetOrders() {
 		f = f.Text(o.GetId()).Bytes(o.GetContentHash()).Uint(o.GetEpoch())
+	}
+	if c.GetVersion() < Version2 {
+		return f.Sum()
+	}
+	origin := c.GetTableOrigin()
+	f = f.Uint(uint64(c.GetVersion())).Uint(uint64(c.GetDueAt())).
+		Bytes(optionalParamsHash(origin.GetParams())).Uint(uint64(origin.GetOvertimeMs())).Uint(uint64(origin.GetCarriedEpochs()))
+	for _, a := range c.GetAccounts() {
+		f = f.Uint(a.GetUnpaid())
 	}
 	return f.Sum()
 }
@@ -77,6 +101,19 @@ func BeaconMessage(network []byte, s *pb.Share) []byte {
 	return canon.New(tag).Bytes(network).Uint(s.GetEpoch()).Uint(uint64(s.GetAttempt())).Bytes(s.GetStateHash()).Sum()
 }
 
+// CheckSeal refuses a seal whose seed is not the keepers' signature of its snapshot, or whose ID is not its own.
+func CheckSeal(network *pb.Network, s *pb.Seal) error {
+	id := NetworkID(network)
+	if !bytes.Equal(s.GetId(), SealID(id, s)) {
+		return errors.New("the seal does not match its ID")
+	}
+	signed := &pb.Share{Purpose: pb.Purpose_PURPOSE_SEED, Epoch: s.GetEpoch(), Attempt: s.GetAttempt(), StateHash: SnapshotHash(id, s)}
+	if err := beacon.Verify(network.GetGroupKey(), BeaconMessage(id, signed), s.GetSeed()); err != nil {
+		return fmt.Errorf("the seal's seed is not the keepers': %w", err)
+	}
+	return nil
+}
+
 // FactHash commits to one verdict, resolution or settlement.
 func FactHash(network []byte, f *pb.Fact) []byte {
 	return canon.New("fact").Bytes(network).Uint(f.GetSeq()).Uint(f.GetEpoch()).Uint(uint64(f.GetOutcome())).Uint(uint64(f.GetBasis())).
@@ -91,9 +128,16 @@ func ChainFact(network, chain []byte, f *pb.Fact) []byte {
 
 // ChainPayout extends the hash chain over a settlement's payouts by one host's.
 func ChainPayout(chain, host []byte, p *pb.Payout) []byte {
-	return canon.New("payout").Bytes(chain).Bytes(host).Uint(p.GetFee()).Uint(p.GetReward()).Uint(p.GetBurnt()).Uint(p.GetNextWeight()).
+	f := canon.New("payout").Bytes(chain).Bytes(host).Uint(p.GetFee()).Uint(p.GetReward()).Uint(p.GetBurnt()).Uint(p.GetNextWeight()).
 		Uint(p.GetSlotsOwed()).Uint(p.GetSlotsDone()).Uint(uint64(p.GetOffence())).Uint(uint64(p.GetOffenceClaim())).
-		Uint(p.GetBalance()).Uint(p.GetBond()).Sum()
+		Uint(p.GetBalance()).Uint(p.GetBond())
+	switch {
+	case p.GetLeft():
+		f = f.Uint(p.GetEarned()).Uint(p.GetUnpaid()).Uint(1)
+	case p.GetEarned() > 0 || p.GetUnpaid() > 0:
+		f = f.Uint(p.GetEarned()).Uint(p.GetUnpaid()).Uint(0)
+	}
+	return f.Sum()
 }
 
 // Accepted reports whether an outcome gives a claim its weight.

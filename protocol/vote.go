@@ -1,5 +1,28 @@
 package protocol
 
+import pb "kestrelgrid.example/assay/proto/assay/v1"
+
+// Vote is a choice on a claim, and the brief that it was worked out from.
+type Vote struct {
+	Claim, Choice uint64
+	Brief         BriefHash
+}
+
+// Vote returns a vote on the brief's claim.
+func (b *Brief) Vote(choice uint64) Vote {
+	return Vote{Claim: uint64(b.Claim()), Choice: choice, Brief: b.Hash()}
+}
+
+// SetVotes makes votes the content of an unsigned ballot, and returns it.
+func SetVotes(b *pb.Ballot, votes ...Vote) *pb.Ballot {
+	b.Claims, b.Choices = make([]uint64, len(votes)), make([]uint64, len(votes))
+	for i, vote := range votes {
+		b.Claims[i], b.Choices[i] = vote.Claim, vote.Choice
+	}
+	b.BriefsHash = BriefsHash(len(votes), func(i int) BriefHash { return votes[i].Brief })
+	return b
+}
+
 // ChoiceValid is a ballot's choice for a claim whose samples are all right.
 const ChoiceValid = 0
 

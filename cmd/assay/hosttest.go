@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func hostTestCommand(f *hostFlags) *cobra.Command {
@@ -57,7 +58,7 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 		return host.Forecast{}, "", err
 	}
 	defer c.Close()
-	now, err := c.Watch(ctx, &pb.WatchRequest{Host: keys.Public(key)})
+	now, err := c.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: keys.Public(key)})
 	if err != nil {
 		return host.Forecast{}, "", err
 	}

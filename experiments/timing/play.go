@@ -79,13 +79,13 @@ func (m *market) vote(draw *committee.Draw, h *host) {
 		expect(len(briefs) == len(duties)*protocol.BriefSize, len(briefs))
 		ballot := &pb.Ballot{
 			Epoch: 1, Round: protocol.FirstRound, SealId: m.sealed.GetSeal().GetId(),
-			Seat: &pb.Seat{Offset: seat.Offset, Weight: seat.Weight}, Choices: make([]uint64, len(duties)),
+			Seat: &pb.Seat{Offset: seat.Offset, Weight: seat.Weight},
 		}
+		var votes []protocol.Vote
 		for bytes := range slices.Chunk(briefs, protocol.BriefSize) {
-			brief := (*protocol.Brief)(bytes)
-			ballot.Claims, ballot.Checks = append(ballot.Claims, uint64(brief.Claim())), append(ballot.Checks, brief.Check())
+			votes = append(votes, (*protocol.Brief)(bytes).Vote(protocol.ChoiceValid))
 		}
-		request := &pb.PostBallotRequest{Ballot: h.Ballot(ballot)}
+		request := &pb.PostBallotRequest{Ballot: h.Ballot(protocol.SetVotes(ballot, votes...))}
 		m.add("PostBallot, 64 at once", func() {
 			fates := must(m.client.PostBallot(ctx, request)).GetReceipt().GetFates()
 			expect(len(fates) == len(duties) && slices.Max(fates) == pb.Fate_FATE_COUNTED, fates)

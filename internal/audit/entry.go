@@ -15,11 +15,11 @@ func (r *replay) verify(entry *pb.Entry) error {
 	for _, command := range entry.GetBatch().GetCommands() {
 		var err error
 		if o := command.GetOpening(); !pruned(o) {
-			_, err = ledger.Verify(r.Network, command)
+			err = ledger.VerifyStored(r.Network, entry.GetBatch().GetVersion(), command)
 		} else if r.standIns == nil {
 			return ErrPruned
 		} else {
-			err = protocol.CheckSignature(o.GetHost(), protocol.OpeningHash(r.id, o), o.GetSignature())
+			err = protocol.CheckStoredSignature(entry.GetBatch().GetVersion(), o.GetHost(), protocol.OpeningHash(r.id, o), o.GetSignature())
 		}
 		if err != nil {
 			return discrepancy("entry %d: %s: %v", entry.GetIndex(), describe(command), err)

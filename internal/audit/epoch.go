@@ -58,6 +58,7 @@ func auditEpoch(ctx context.Context, x export, options Options, previous *Epoch)
 		if r.standIns, err = findStandIns(x); err != nil {
 			return nil, err
 		}
+		r.ledger.AssumeBriefs(r.standIns)
 	}
 	next, err := r.runLog(ctx, in)
 	// A false ruling comes before whatever stopped the log, and may be its cause.

@@ -106,8 +106,8 @@ func (x export) start() (*reader, *pb.Checkpoint, error) {
 	switch r.network = first.GetNetwork(); {
 	case r.network == nil || second.GetBefore() == nil:
 		err = fmt.Errorf("%s is not an export: it does not start with a network and a checkpoint", x.name)
-	case r.network.GetVersion() != protocol.Version:
-		err = fmt.Errorf("%s has format version %d, and this program reads version %d", x.name, r.network.GetVersion(), protocol.Version)
+	case protocol.CheckVersion(x.name, r.network.GetVersion()) != nil:
+		err = protocol.CheckVersion(x.name, r.network.GetVersion())
 	default:
 		return r, second.GetBefore(), nil
 	}

@@ -93,9 +93,7 @@ func (w *world) play() *file {
 		}
 	}
 	damaged := w.Hosts[0].Draft(protocol.FirstRound, w.Honest)
-	for i := range damaged.GetChecks() {
-		damaged.Checks[i]++
-	}
+	damaged.BriefsHash[0]++
 	w.Hosts[0].Cast(damaged)
 	w.receipts = map[string]*pb.Receipt{}
 	for _, h := range w.Hosts {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/binary"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -12,14 +13,13 @@ import (
 var blank = make([]byte, puzzle.Samples*puzzle.OutputSize)
 
 // standIns lets the rules recount an epoch whose openings are pruned. They need
-// a claim's outputs only for the check value that votes must carry. So each
-// opening gets blank outputs, and each vote's check is shifted to match the
-// blank's exactly if it matched the real one. The map holds each claim's shift.
-type standIns map[uint64]uint32
+// a claim's outputs only for the hash of its brief, which the export states. So
+// each opening gets blank outputs, and the ledger gets those hashes, by claim.
+type standIns map[uint32]protocol.BriefHash
 
 func pruned(o *pb.Opening) bool { return o != nil && len(o.GetOutputs())+len(o.GetProof()) == 0 }
 
-// findStandIns takes the check values that an export states. It returns nil if the export has its openings.
+// findStandIns takes the briefs' hashes that an export states. It returns nil if the export has its openings.
 func findStandIns(x export) (standIns, error) {
 	in, _, err := x.start()
 	if err != nil {
@@ -35,28 +35,18 @@ func findStandIns(x export) (standIns, error) {
 		if found == nil && slices.ContainsFunc(item.GetEntry().GetBatch().GetCommands(), func(c *pb.Command) bool { return pruned(c.GetOpening()) }) {
 			found = standIns{}
 		}
-		if host, c := item.GetHost().GetKey(), item.GetHost().GetClaim(); found != nil && c.GetOpenedAt() != 0 && len(host) == len(protocol.Key{}) {
-			found[uint64(c.GetIndex())] = c.GetCheck() ^ protocol.NewBrief(c.GetIndex(), protocol.Key(host), c.GetScore(), blank).Check()
+		if c := item.GetHost().GetClaim(); found != nil && c.GetOpenedAt() != 0 {
+			var hash protocol.BriefHash
+			binary.BigEndian.PutUint32(hash[:], c.GetCheck()) // all that rules 1 kept of it
+			copy(hash[:], c.GetBriefHash())
+			found[c.GetIndex()] = hash
 		}
 	}
 }
 
 // rewrite changes a command whose signature has been checked.
 func (s standIns) rewrite(command *pb.Command) {
-	if s == nil {
-		return
-	}
-	if o := command.GetOpening(); o != nil {
+	if o := command.GetOpening(); o != nil && s != nil {
 		o.Outputs = blank
-	}
-	for i, claim := range command.GetBallot().GetClaims() {
-		command.GetBallot().Checks[i] ^= s[claim]
-	}
-}
-
-// restore takes the shift out of a recomputed record.
-func (s standIns) restore(host *pb.HostRecord) {
-	if c := host.GetClaim(); c.GetOpenedAt() != 0 {
-		c.Check ^= s[uint64(c.GetIndex())]
 	}
 }

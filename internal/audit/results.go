@@ -36,7 +36,6 @@ func (r *replay) checkResults(item *pb.ExportResponse, in *reader) error {
 		if stated == nil && item.GetFact() != nil {
 			return discrepancy("the export has a fact after the settlement")
 		}
-		r.standIns.restore(host)
 		if err := compare("the record of "+r.describeHost(host.GetKey()), stated, host); err != nil {
 			return cmp.Or(readErr, err)
 		}

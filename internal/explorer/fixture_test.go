@@ -14,7 +14,6 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // markup would run, or break out of an attribute, a title or a link, if it were not escaped.
@@ -65,17 +64,9 @@ func (s *site) record(epoch uint64, h *keepertest.Host) *pb.HostRecord {
 
 // voteAllBut has the hosts vote valid on every opened claim but one host's.
 func (s *site) voteAllBut(e *pb.Epoch, spared *keepertest.Host, hosts ...*keepertest.Host) {
-	claim := uint64(s.record(e.GetNumber(), spared).GetClaim().GetIndex())
+	claim := s.record(e.GetNumber(), spared).GetClaim().GetIndex()
 	for _, h := range hosts {
-		all := h.Ballot(e).GetBallot()
-		some := &pb.Ballot{Epoch: all.GetEpoch(), Round: all.GetRound(), SealId: all.GetSealId(), Seat: all.GetSeat()}
-		for i, c := range all.GetClaims() {
-			if c != claim {
-				some.Claims, some.Checks = append(some.Claims, c), append(some.Checks, all.GetChecks()[i])
-				some.Choices = append(some.Choices, protocol.ChoiceValid)
-			}
-		}
-		s.must(s.Client.PostBallot(s.t.Context(), &pb.PostBallotRequest{Ballot: h.Signer.Ballot(some)}))
+		s.must(s.Client.PostBallot(s.t.Context(), h.Ballot(e, claim)))
 	}
 }
 

@@ -77,13 +77,11 @@ func (v *validator) startBallot(round uint32, idle bool) {
 func (v *validator) send(round uint32, votes []vote) (fates []pb.Fate) {
 	// Keepers find votes fastest in order of claim.
 	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.duty.Claim, b.duty.Claim) })
-	ballot := &pb.Ballot{
-		Epoch: v.seal.GetEpoch(), Round: round, SealId: v.seal.GetId(), Seat: v.seat,
-		Claims: make([]uint64, len(votes)), Choices: make([]uint64, len(votes)), Checks: make([]uint32, len(votes)),
-	}
+	cast := make([]protocol.Vote, len(votes))
 	for i, vote := range votes {
-		ballot.Claims[i], ballot.Choices[i], ballot.Checks[i] = uint64(vote.duty.Claim), uint64(vote.choice), vote.check
+		cast[i] = protocol.Vote{Claim: uint64(vote.duty.Claim), Choice: uint64(vote.choice), Brief: vote.brief}
 	}
+	ballot := protocol.SetVotes(&pb.Ballot{Epoch: v.seal.GetEpoch(), Round: round, SealId: v.seal.GetId(), Seat: v.seat}, cast...)
 	request := &pb.PostBallotRequest{Ballot: v.host.signer.Ballot(ballot)}
 	err := v.persist(v.ctx, "post a ballot", func() error {
 		response, err := v.host.config.API.PostBallot(v.ctx, request)

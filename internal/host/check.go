@@ -11,10 +11,10 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 )
 
-// finding is a vote, and the check value of the brief that it rests on.
+// finding is a vote, and the hash of the brief that it rests on.
 type finding struct {
 	choice uint8
-	check  uint32
+	brief  protocol.BriefHash
 }
 
 // checker checks each claim of one seal once, for both rounds.
@@ -45,8 +45,8 @@ func (c *checker) decide(ctx context.Context, core *lease, brief *protocol.Brief
 		own.Lock()
 	}
 	defer own.Unlock()
-	value := brief.Check()
-	if own.found && own.finding.check == value {
+	value := brief.Hash()
+	if own.found && own.finding.brief == value {
 		return own.finding, nil
 	}
 	choice, err := c.choose(ctx, core, brief)
@@ -56,7 +56,7 @@ func (c *checker) decide(ctx context.Context, core *lease, brief *protocol.Brief
 	if choice > protocol.Accuse(puzzle.Samples-1) {
 		return finding{}, errors.New("the vote names no sample")
 	}
-	own.finding, own.found = finding{choice: uint8(choice), check: value}, true
+	own.finding, own.found = finding{choice: uint8(choice), brief: value}, true
 	return own.finding, nil
 }
 

@@ -79,6 +79,7 @@ func (h *Host) Run(ctx context.Context) error {
 func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) error {
 	response, err := h.config.API.Watch(ctx, &pb.WatchRequest{
 		AfterRevision: afterRevision, WaitMs: waitMs, Host: h.signer.Public(), KnownGeneration: h.view.Load().generation,
+		Rules: protocol.Version,
 	})
 	if err != nil {
 		return err

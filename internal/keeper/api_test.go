@@ -290,7 +290,7 @@ func TestOrderIsCarriedOutOnce(t *testing.T) {
 func TestLongPollsEndWhenTheirChangeComes(t *testing.T) {
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
-	watch := &pb.WatchRequest{AfterRevision: c.Epoch().GetRevision(), WaitMs: 1, Host: c.Hosts[0].Public()}
+	watch := &pb.WatchRequest{AfterRevision: c.Epoch().GetRevision(), WaitMs: 1, Rules: protocol.Version, Host: c.Hosts[0].Public()}
 	if got := get(c.Client.Watch(ctx, watch)); got.GetEpoch().GetRevision() != watch.GetAfterRevision() || got.GetRoster() == nil {
 		t.Errorf("with no change, Watch gives %v", got)
 	}

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
@@ -171,7 +172,7 @@ func FuzzAPI(f *testing.F) {
 		{api.NodeServicePostOpeningProcedure, c.Hosts[1].Opening(e)},
 		{api.NodeServicePostBallotProcedure, c.Hosts[1].Ballot(e)},
 		{api.NodeServicePostOrderProcedure, &pb.PostOrderRequest{Order: c.Operator.Order(&pb.Order{Id: "a", Epoch: 1, Params: e.GetParams()})}},
-		{api.NodeServiceWatchProcedure, &pb.WatchRequest{Host: validator, WaitMs: -1, AfterRevision: 1 << 63}},
+		{api.NodeServiceWatchProcedure, &pb.WatchRequest{Rules: protocol.Version, Host: validator, WaitMs: -1, AfterRevision: 1 << 63}},
 		{api.NodeServiceGetBriefsProcedure, &pb.GetBriefsRequest{Epoch: 1, Round: 1, Validator: validator, Claims: []uint32{0, 3}}},
 		{api.NodeServiceGetOutputsProcedure, &pb.GetOutputsRequest{Epoch: 1, Claim: 1<<32 - 1}},
 		{api.NodeServiceGetProgressProcedure, &pb.GetProgressRequest{Epoch: 1}},

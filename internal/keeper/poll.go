@@ -27,6 +27,9 @@ func (s nodeService) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 	if n := len(r.GetHost()); n != 0 && n != len(protocol.Key{}) {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "a host's key has %d bytes, not %d", len(protocol.Key{}), n)
 	}
+	if len(r.GetHost()) > 0 && r.GetRules() < protocol.Version {
+		return nil, protocol.ErrOutdatedHost
+	}
 	if s.presence.current().Err() != nil {
 		return nil, s.unavailable()
 	}

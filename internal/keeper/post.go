@@ -26,6 +26,11 @@ func (s nodeService) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) 
 	return new(pb.PostOpeningResponse), err
 }
 
+func (s nodeService) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
+	_, err := s.post(ctx, r.GetGoodbye().GetHost(), &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: r.GetGoodbye()}})
+	return new(pb.PostGoodbyeResponse), err
+}
+
 func (s nodeService) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	result, err := s.post(ctx, s.config.Network.GetOperatorKey(), &pb.Command{Kind: &pb.Command_Order{Order: r.GetOrder()}})
 	return &pb.PostOrderResponse{Repeated: !result.Changes}, err

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // hangingFS is a disk on which no file's Sync returns while hang is locked.
@@ -59,7 +60,7 @@ func TestKeeperWhoseDiskHangsSendsItsHostsAwayUntilItCatchesUp(t *testing.T) {
 	claim := host.Claim(leader.GetEpoch())
 	get(c.Client.At(leader.GetKeeper()).PostClaim(ctx, claim))
 	// A host that was kept waiting here would never learn of the seal, and lose its bond.
-	watch := &pb.WatchRequest{AfterRevision: leader.GetEpoch().GetRevision(), WaitMs: 30_000, Host: host.Public()}
+	watch := &pb.WatchRequest{AfterRevision: leader.GetEpoch().GetRevision(), WaitMs: 30_000, Rules: protocol.Version, Host: host.Public()}
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(c.Client.At(follower).Watch(ctx, watch)))
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(c.Client.At(follower).GetEpoch(ctx, new(pb.GetEpochRequest))))
 	if c.Status(follower).GetReady() {

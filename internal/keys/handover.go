@@ -18,6 +18,9 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
+// handoverVersion is the format version of handovers.
+const handoverVersion = 1
+
 // CeremonyIdentity returns a keeper's secret for ceremonies, which follows from its signing key.
 func CeremonyIdentity(signing ed25519.PrivateKey) beacon.Identity {
 	return beacon.Identity(canon.New("ceremony-identity").Bytes(signing.Seed()).Sum())
@@ -43,13 +46,13 @@ func NewHandover(roster *pb.Roster, oldCommits, deals [][]byte) (*pb.Handover, e
 		return nil, err
 	}
 	roster = &pb.Roster{Generation: roster.GetGeneration(), Keepers: roster.GetKeepers(), Commits: group.Commits}
-	return &pb.Handover{Version: protocol.Version, Roster: roster, OldCommits: oldCommits, Deals: deals}, nil
+	return &pb.Handover{Version: handoverVersion, Roster: roster, OldCommits: oldCommits, Deals: deals}, nil
 }
 
 // Open returns the keeper's share from a handover, checked against its roster.
 func (i *Identity) Open(h *pb.Handover) (beacon.Share, error) {
-	if h.GetVersion() != protocol.Version {
-		return beacon.Share{}, fmt.Errorf("the handover has format version %d, and this program reads version %d", h.GetVersion(), protocol.Version)
+	if h.GetVersion() != handoverVersion {
+		return beacon.Share{}, fmt.Errorf("the handover has format version %d, and this program reads version %d", h.GetVersion(), handoverVersion)
 	}
 	group, share, err := Ceremony(h.GetRoster(), h.GetOldCommits()).Finish(i.ID(), CeremonyIdentity(i.Signing), h.GetDeals())
 	if err == nil && !bytes.Equal(group.Hash(), beacon.Group{Commits: h.GetRoster().GetCommits()}.Hash()) {

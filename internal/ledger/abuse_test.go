@@ -73,8 +73,7 @@ func TestOneGoodVoteDoesNotCarryABallotOfJunkIntoTheLog(t *testing.T) {
 	var logged int
 	for claim := range uint32(claims) {
 		good := func(b *protocol.Brief) (uint64, bool) { return protocol.ChoiceValid, b.Claim() == claim }
-		b := voter.Draft(first, good)
-		b.Claims, b.Choices, b.Checks = slices.Repeat(b.Claims, protocol.MaxVotes), slices.Repeat(b.Choices, protocol.MaxVotes), slices.Repeat(b.Checks, protocol.MaxVotes)
+		b := voter.BallotOf(first, slices.Repeat(voter.Votes(first, good), protocol.MaxVotes)...)
 		if r := voter.Cast(b); r.Changes {
 			logged += protocol.MaxVotes
 		} else {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -80,6 +81,7 @@ func (e *Epoch) judgeVotes(voter *member, b *pb.Ballot) ([]pb.Fate, []*duty) {
 	fates, duties := make([]pb.Fate, len(b.GetClaims())), make([]*duty, 0, len(b.GetClaims()))
 	cursor := dutyCursor{epoch: e, voter: voter, round: b.GetRound()}
 	var taken protocol.Bitmap // by place in the rota
+	damaged := e.damagedBriefs(b)
 	for i, index := range b.GetClaims() {
 		d, fate := cursor.find(index)
 		repeated := taken.Has(uint32(cursor.at))
@@ -89,7 +91,7 @@ func (e *Epoch) judgeVotes(voter *member, b *pb.Ballot) ([]pb.Fate, []*duty) {
 			fate = pb.Fate_FATE_DUPLICATE
 		case b.GetChoices()[i] > puzzle.Samples:
 			fate = pb.Fate_FATE_NO_SUCH_SAMPLE
-		case b.GetChecks()[i] != e.sealed[index].check:
+		case damaged(i):
 			fate = pb.Fate_FATE_DAMAGED_BRIEF
 		case e.votingClosed(b.GetRound()):
 			fate = pb.Fate_FATE_LATE
@@ -103,6 +105,21 @@ func (e *Epoch) judgeVotes(voter *member, b *pb.Ballot) ([]pb.Fate, []*duty) {
 		fates[i] = fate
 	}
 	return fates, duties
+}
+
+// damagedBriefs returns a test of whether a vote may rest on another brief than the record's.
+func (e *Epoch) damagedBriefs(b *pb.Ballot) func(vote int) bool {
+	recorded := func(vote int) (none protocol.BriefHash) {
+		if index := b.GetClaims()[vote]; index < uint64(len(e.sealed)) {
+			return e.sealed[index].briefHash
+		}
+		return none
+	}
+	if checks := b.GetChecks(); len(checks) > 0 { // a ballot that was stored under rules 1
+		return func(vote int) bool { return checks[vote] != recorded(vote).Check() }
+	}
+	damaged := !bytes.Equal(b.GetBriefsHash(), protocol.BriefsHash(len(b.GetClaims()), recorded))
+	return func(int) bool { return damaged }
 }
 
 func (e *Epoch) votingClosed(round uint32) bool {

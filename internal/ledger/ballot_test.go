@@ -13,17 +13,23 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 )
 
-// with returns a ballot with one more vote, whose check is that of its first.
-func with(b *pb.Ballot, claim, choice uint64) *pb.Ballot {
+// with returns a ballot with one more vote. Like the others, it rests on the record's brief, if there is one.
+func with(n *ledgertest.Net, b *pb.Ballot, claim, choice uint64) *pb.Ballot {
 	b = proto.CloneOf(b)
-	b.Claims, b.Choices, b.Checks = append(b.Claims, claim), append(b.Choices, choice), append(b.Checks, b.GetChecks()[0])
+	b.Claims, b.Choices = append(b.Claims, claim), append(b.Choices, choice)
+	b.BriefsHash = protocol.BriefsHash(len(b.GetClaims()), func(vote int) (hash protocol.BriefHash) {
+		if position, ok := n.Open().Claimant(uint32(b.GetClaims()[vote])); ok && b.GetClaims()[vote] < protocol.MaxClaims {
+			copy(hash[:], n.Open().Host(position).GetClaim().GetBriefHash())
+		}
+		return hash
+	})
 	return b
 }
 
 func TestTheFirstVoteStandsAndItsSlotsCountOnce(t *testing.T) {
 	tr := openTrial(t, score)
 	inOne, inTwo := tr.validators[0], tr.validators[1]
-	wantFates(t, inOne.Cast(with(inOne.Draft(first, valid), 0, protocol.Accuse(0))), counted, pb.Fate_FATE_DUPLICATE)
+	wantFates(t, inOne.Cast(with(tr.Net, inOne.Draft(first, valid), 0, protocol.Accuse(0))), counted, pb.Fate_FATE_DUPLICATE)
 	contradiction := inTwo.Draft(first, invalid)
 	wantFates(t, inTwo.Cast(inTwo.Draft(first, valid)), counted)
 	wantFates(t, inTwo.Cast(contradiction), pb.Fate_FATE_DUPLICATE)
@@ -37,7 +43,7 @@ func TestABadVoteIsRefusedAndTheGoodOnesBesideItCount(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{86, 42, 0}})
 	playHonestly(t, n, n.Hosts[2:])
 	n.Rule()
-	ballot := with(with(n.Hosts[0].Draft(first, valid), 1, 0), math.MaxUint64, 0)
+	ballot := with(n, with(n, n.Hosts[0].Draft(first, valid), 1, 0), math.MaxUint64, 0)
 	wantFates(t, n.Hosts[0].Cast(ballot), counted, pb.Fate_FATE_NO_SUCH_CLAIM, pb.Fate_FATE_NO_SUCH_CLAIM)
 	verdict := n.Hosts[2].In(n.Open()).GetClaim().GetVerdict()
 	equal(t, "verdict", verdict.GetOutcome(), passed)
@@ -142,9 +148,10 @@ func TestAMisshapenBallotIsRefusedWhole(t *testing.T) {
 		spoil  func(*pb.Ballot)
 		reason pb.Reason
 	}{
-		"empty":        {func(b *pb.Ballot) { b.Claims, b.Choices, b.Checks = nil, nil, nil }, pb.Reason_REASON_MALFORMED},
+		"empty":        {func(b *pb.Ballot) { b.Claims, b.Choices = nil, nil }, pb.Reason_REASON_MALFORMED},
 		"extra choice": {func(b *pb.Ballot) { b.Choices = append(b.Choices, 0) }, pb.Reason_REASON_MALFORMED},
-		"no check":     {func(b *pb.Ballot) { b.Checks = nil }, pb.Reason_REASON_MALFORMED},
+		"no hash":      {func(b *pb.Ballot) { b.BriefsHash = nil }, pb.Reason_REASON_MALFORMED},
+		"of rules 1":   {func(b *pb.Ballot) { b.Checks = []uint32{0} }, pb.Reason_REASON_MALFORMED},
 		"round 3":      {func(b *pb.Ballot) { b.Round = 3 }, pb.Reason_REASON_MALFORMED},
 		"too long":     {func(b *pb.Ballot) { b.Claims = make([]uint64, protocol.MaxVotes+1) }, pb.Reason_REASON_LIMIT},
 		"next epoch":   {func(b *pb.Ballot) { b.Epoch++ }, pb.Reason_REASON_TOO_EARLY},
@@ -162,7 +169,7 @@ func TestADriftedSeatOrDamagedBriefIsRefusedWithoutPenalty(t *testing.T) {
 	v := tr.validators[0]
 	drifted, damaged := v.Draft(first, invalid), v.Draft(first, invalid)
 	drifted.Seat.Offset++
-	damaged.Checks[0]++
+	damaged.BriefsHash[31]++
 	wantRefusal(t, v.Cast(drifted), pb.Reason_REASON_DRIFTED)
 	wantFates(t, v.Cast(damaged), pb.Fate_FATE_DAMAGED_BRIEF)
 	wantFates(t, v.Cast(v.Draft(first, valid)), counted)

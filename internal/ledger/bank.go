@@ -10,7 +10,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// maxSupply bounds all that is ever credited or paid, so no sum of balances overflows.
+// maxSupply bounds what all accounts hold together, so no sum of balances overflows.
 const maxSupply = math.MaxInt64
 
 // account is the mutable form of pb.Account.
@@ -19,6 +19,7 @@ type account struct {
 	name                  string
 	balance, bond, staked uint64
 	weight, weightedEpoch uint64
+	unpaid                uint64
 }
 
 // known reports whether the host held weight recently enough to keep its place in a flood.
@@ -39,7 +40,7 @@ func (a *account) message() *pb.Account {
 	}
 	return &pb.Account{
 		Key: a.key[:], Name: a.name, Balance: a.balance, Bond: a.bond,
-		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: a.staked,
+		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: a.staked, Unpaid: a.unpaid,
 	}
 }
 
@@ -60,6 +61,7 @@ func newBank(c *pb.Checkpoint) *bank {
 	for _, from := range c.GetAccounts() {
 		a := b.open(protocol.Key(from.GetKey()), from.GetName())
 		a.balance, a.bond, a.weight, a.weightedEpoch = from.GetBalance(), from.GetBond(), from.GetWeight(), from.GetWeightedEpoch()
+		a.unpaid = from.GetUnpaid()
 	}
 	return b
 }
@@ -77,8 +79,16 @@ func (b *bank) open(key protocol.Key, name string) *account {
 	return a
 }
 
-// room returns how much more can be credited or paid.
-func (b *bank) room() uint64 { return maxSupply - b.credited - b.rewarded }
+// held returns what the totals say that all accounts hold. The totals themselves may wrap around.
+func (b *bank) held() uint64 { return b.credited + b.rewarded - b.debited - b.fees - b.burnt }
+
+// room returns how much more can be credited or paid. Under rules 1, funds that left made no room.
+func (l *Ledger) room() uint64 {
+	if l.rules < protocol.Version2 {
+		return maxSupply - l.bank.credited - l.bank.rewarded
+	}
+	return maxSupply - l.bank.held()
+}
 
 // audit checks that the accounts add up to the totals.
 func (b *bank) audit() error {
@@ -86,7 +96,7 @@ func (b *bank) audit() error {
 	for _, a := range b.byKey {
 		sum += a.funds()
 	}
-	if want := b.credited + b.rewarded - b.debited - b.fees - b.burnt; sum != want {
+	if want := b.held(); sum != want {
 		return fmt.Errorf("the accounts hold %d, but the totals come to %d", sum, want)
 	}
 	return nil

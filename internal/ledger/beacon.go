@@ -89,7 +89,10 @@ func (l *Ledger) addPartial(s *pb.Share, message []byte) {
 	signature, err := l.combine(l.roster, message, signing.partials)
 	switch {
 	case err != nil:
-		// One of the partials is damaged. The other keepers' will make up for it.
+		// Damaged partials are asked for again, as the other keepers may be down. Rules 1 kept them.
+		if damaged, ok := errors.AsType[beacon.BadPartialsError](err); ok && l.rules >= protocol.Version2 {
+			maps.DeleteFunc(signing.partials, func(keeper uint64, _ []byte) bool { return slices.Contains(damaged, keeper) })
+		}
 	case s.GetPurpose() == pb.Purpose_PURPOSE_CHALLENGE:
 		l.beginWork(signature)
 	default:

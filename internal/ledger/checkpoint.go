@@ -11,8 +11,8 @@ import (
 )
 
 // Genesis returns the checkpoint that a new network starts from. Of each
-// account it takes the key, name, weight and balance, and it locks the bond
-// for the weight as far as the balance reaches.
+// account it takes the key, name, weight, balance and unpaid reward, and it
+// locks the bond for the weight as far as the balance reaches.
 func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64) (*pb.Checkpoint, error) {
 	c := &pb.Checkpoint{Version: protocol.Version, Epoch: 1, Params: params, Roster: roster, HoldEpoch: holdEpoch, Totals: new(pb.Totals)}
 	for _, from := range accounts {
@@ -20,7 +20,7 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 			return nil, malformed("the balances add up to more than %d", uint64(maxSupply))
 		}
 		c.Totals.Credited += from.GetBalance()
-		a := account{name: from.GetName(), balance: from.GetBalance(), weight: from.GetWeight()}
+		a := account{name: from.GetName(), balance: from.GetBalance(), weight: from.GetWeight(), unpaid: min(from.GetUnpaid(), maxSupply)}
 		if a.weight > 0 {
 			a.bond, a.weightedEpoch = min(a.balance, protocol.Bond(params, a.weight)), 1
 			a.balance -= a.bond
@@ -43,20 +43,27 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 func (l *Ledger) checkpoint() *pb.Checkpoint {
 	e := l.epoch
 	next := e.Number() + 1
-	return &pb.Checkpoint{
-		Version: protocol.Version, Epoch: next, Index: l.index, Stamp: l.now,
+	c := &pb.Checkpoint{
+		Version: l.rules, Epoch: next, Index: l.index, Stamp: l.now,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.holdEpoch,
 		Accounts: l.bank.sweep(next), Totals: l.bank.totals(),
 		FactCount: e.nextFact(), FactsHash: l.factsHash,
 		Orders:       slices.DeleteFunc(l.orders, func(o *pb.PastOrder) bool { return orderExpired(o.GetEpoch(), next) }),
 		PreviousHash: e.beforeHash,
 	}
+	if l.rules >= protocol.Version2 {
+		c.DueAt, c.TableOrigin = e.summary.GetDueAt()+e.windows.periodMs, e.nextTableOrigin()
+	}
+	return c
 }
 
 // checkCheckpoint refuses a checkpoint that the rules cannot run from.
 func checkCheckpoint(c *pb.Checkpoint) error {
-	if c.GetVersion() != protocol.Version {
-		return malformed("it has format version %d, and this program reads version %d", c.GetVersion(), protocol.Version)
+	if err := protocol.CheckVersion("it", c.GetVersion()); err != nil {
+		return err
+	}
+	if c.GetVersion() < protocol.Version2 && holdsRules2State(c) {
+		return malformed("it has fields that rules 1 do not")
 	}
 	if err := protocol.CheckParams(c.GetParams()); err != nil {
 		return err

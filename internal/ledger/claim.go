@@ -12,13 +12,15 @@ import (
 type claim struct {
 	// What every vote touches comes first, to share a cache line.
 	panels              [2]panel
-	check               uint32
+	briefHash           protocol.BriefHash
 	verdict, resolution *pb.Fact
 
 	host  protocol.Key
 	score uint64
 	root  [32]byte
-	posts int
+	// posts counts how often it was posted in postsPart of the work phase.
+	posts     int
+	postsPart int64
 	// index is its place in the sealed list.
 	index uint32
 
@@ -47,12 +49,15 @@ func (c *claim) closed() bool { return c.outcome() != pb.Outcome_OUTCOME_UNSPECI
 
 func (l *Ledger) beginWork(challenge []byte) {
 	e := l.epoch
-	e.summary.Challenge, e.summary.WorkAt, e.summary.SealAt = challenge, l.now, l.now+e.params().GetWorkMs()
-	e.clock = clock{sealAt: e.summary.GetSealAt()}
+	e.clock = clock{sealAt: max(l.now+e.params().GetWorkMs(), e.graceUntil)}
+	e.summary.Challenge, e.summary.WorkAt, e.summary.SealAt = challenge, l.now, e.clock.sealAt
+	if l.rules >= protocol.Version2 {
+		e.placeInPeriod()
+	}
 	l.enter(pb.Phase_PHASE_WORK)
 }
 
-// restartWork gives up a work phase that an outage spoiled, and refunds its claims.
+// restartWork gives up a work phase that an outage or an order has spoiled, and refunds its claims.
 func (l *Ledger) restartWork() {
 	e := l.epoch
 	for key := range e.claims {
@@ -70,7 +75,7 @@ func (l *Ledger) planClaim(posted *pb.Claim) (plan, error) {
 	if err := l.needWork(posted); err != nil {
 		return plan{}, err
 	}
-	c := e.claims[key]
+	c, part := e.claims[key], l.partOfWork()
 	switch {
 	case c == nil:
 		c = &claim{host: key}
@@ -78,8 +83,8 @@ func (l *Ledger) planClaim(posted *pb.Claim) (plan, error) {
 		return plan{}, nil
 	case posted.GetScore() <= c.score:
 		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", c.score)
-	case c.posts >= protocol.MaxRaises:
-		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in an epoch; the score of %d stands", protocol.MaxRaises, c.score)
+	case c.posts >= protocol.MaxRaises && c.postsPart == part:
+		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in each quarter of the work phase; the score of %d stands", protocol.MaxRaises, c.score)
 	}
 	a, stake := l.bank.byKey[key], protocol.Stake(e.params(), posted.GetScore())
 	var funds uint64
@@ -92,10 +97,22 @@ func (l *Ledger) planClaim(posted *pb.Claim) (plan, error) {
 	return plan{change: func() {
 		a.stake(stake)
 		c.score, c.root = posted.GetScore(), [32]byte(posted.GetRoot())
+		if c.postsPart != part {
+			c.posts, c.postsPart = 0, part
+		}
 		c.posts++
 		e.claims[key] = c
 		e.counts().Claims = uint32(len(e.claims))
 	}}, nil
+}
+
+// partOfWork returns the quarter of the work phase that it is now. Each has its own
+// limit on posts, so earlier ones cannot use up the last. Rules 1 had one for the whole phase.
+func (l *Ledger) partOfWork() int64 {
+	if l.rules < protocol.Version2 {
+		return 0
+	}
+	return 4 * (l.now - l.epoch.summary.GetWorkAt()) / l.epoch.params().GetWorkMs()
 }
 
 func (c *claim) is(score uint64, root []byte) bool {
@@ -142,7 +159,10 @@ func (l *Ledger) open(c *claim, outputs []byte) {
 	e := l.epoch
 	c.openedAt, c.outputs = l.now, bytes.Clone(outputs)
 	c.brief = protocol.NewBrief(c.index, c.host, c.score, outputs)
-	c.check = c.brief.Check()
+	c.briefHash = c.brief.Hash()
+	if l.prunedBriefs != nil {
+		c.briefHash = l.prunedBriefs[c.index]
+	}
 	e.counts().Opened++
 	if c.index < e.snapshot.GetKnownClaims() {
 		e.knownOpened++

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // clock holds the open epoch's timers that are not published.
@@ -26,6 +27,8 @@ const (
 	maxTickMs   = 1000
 	// A gap in the log longer than this many ticks is an outage.
 	outageTicks = 5
+	// After an outage hosts get as long again to come back, up to this.
+	longestGraceMs = 30_000
 	// A work phase starts again after losing this part of its time, and gets as much after any outage.
 	workLossDivisor = 4
 	// Duties are excused once the validation window has lost this part of its time.
@@ -45,13 +48,18 @@ func tickMs(p *pb.Params) int64 {
 // NextTick returns the record time by which the log needs another entry, if it needs one.
 func (l *Ledger) NextTick() (stamp int64, wanted bool) {
 	e := l.epoch
+	if l.rules < protocol.Version {
+		return l.now, true // the entry upgrades the rules
+	}
 	switch e.Phase() {
 	case pb.Phase_PHASE_WORK, pb.Phase_PHASE_VALIDATION, pb.Phase_PHASE_ESCALATION:
+	case pb.Phase_PHASE_WAITING:
+		return e.summary.GetDueAt(), !l.held()
 	default:
 		return 0, false
 	}
 	stamp = l.now + tickMs(e.params())
-	for _, due := range []int64{e.clock.sealAt, e.summary.GetMidpoint() + 1, e.summary.GetDeadline() + 1, e.clock.abandonAt} {
+	for _, due := range []int64{e.clock.sealAt, e.summary.GetMidpoint() + 1, e.summary.GetDeadline() + 1, e.clock.abandonAt, e.graceUntil} {
 		if due > l.now {
 			stamp = min(stamp, due)
 		}
@@ -62,11 +70,13 @@ func (l *Ledger) NextTick() (stamp int64, wanted bool) {
 // advance moves record time to stamp, and does all that falls due by then.
 func (l *Ledger) advance(stamp int64) {
 	e := l.epoch
-	if stamp-l.now > outageTicks*tickMs(e.params()) {
-		e.noteOutage(l.now, stamp)
+	if from, needed := l.neededSince(); needed && stamp-from > outageTicks*tickMs(e.params()) {
+		l.noteOutage(from, stamp)
 	}
 	l.now = stamp
 	switch e.Phase() {
+	case pb.Phase_PHASE_WAITING:
+		l.beginIfDue()
 	case pb.Phase_PHASE_WORK:
 		if e.clock.lostMs > e.params().GetWorkMs()/workLossDivisor {
 			l.restartWork()
@@ -85,17 +95,38 @@ func (l *Ledger) advance(stamp int64) {
 	}
 }
 
+// neededSince returns the time from which a lack of entries shows that the record was down.
+func (l *Ledger) neededSince() (stamp int64, needed bool) {
+	if l.epoch.Phase() == pb.Phase_PHASE_WAITING {
+		return l.epoch.summary.GetDueAt(), !l.held()
+	}
+	return l.now, l.now > 0
+}
+
 // noteOutage sees to it that a time with no record costs no host anything.
-func (e *Epoch) noteOutage(from, to int64) {
+func (l *Ledger) noteOutage(from, to int64) {
+	e := l.epoch
+	if l.rules >= protocol.Version2 {
+		e.graceUntil = max(e.graceUntil, to+min(to-from, longestGraceMs))
+	}
 	switch e.Phase() {
 	case pb.Phase_PHASE_WORK:
 		e.clock.lostMs += to - from
-		e.clock.sealAt = max(e.clock.sealAt, to+e.params().GetWorkMs()/workLossDivisor)
+		e.clock.sealAt = max(e.clock.sealAt, to+e.params().GetWorkMs()/workLossDivisor, e.graceUntil)
+		l.publishSealTime()
 	case pb.Phase_PHASE_VALIDATION:
 		e.clock.lostMs += min(to, e.summary.GetDeadline()) - from
-		e.summary.DutiesExcused = e.clock.lostMs > e.params().GetValidationMs()/excuseDivisor
+		e.summary.DutiesExcused = e.summary.GetDutiesExcused() || e.clock.lostMs > e.windows.validationMs/excuseDivisor
 	case pb.Phase_PHASE_ESCALATION:
 		e.clock.abandonAt += to - from
+	}
+}
+
+// publishSealTime tells hosts that the seal has moved, so that all of them work as long. Rules 1 did not.
+func (l *Ledger) publishSealTime() {
+	if e := l.epoch; l.rules >= protocol.Version2 && e.summary.GetSealAt() != e.clock.sealAt {
+		e.summary.SealAt = e.clock.sealAt
+		l.revise()
 	}
 }
 
@@ -104,7 +135,7 @@ func (l *Ledger) advanceValidation() {
 	switch {
 	case l.now > e.summary.GetDeadline():
 		// The escalation window runs from this entry, so an outage does not shorten it.
-		e.clock.abandonAt = l.now + e.params().GetEscalationMs()/2
+		e.clock.abandonAt = l.now + e.windows.escalationMs/2
 		e.summary.SecondDeadline = e.clock.abandonAt
 		l.enter(pb.Phase_PHASE_ESCALATION)
 	case l.now > e.summary.GetMidpoint() && !e.clock.pastMidpoint:
@@ -118,7 +149,7 @@ func (l *Ledger) advanceValidation() {
 
 func (l *Ledger) advanceEscalation() {
 	c := &l.epoch.clock
-	second, abandon := l.now > l.epoch.summary.GetSecondDeadline(), l.now >= c.abandonAt
+	second, abandon := l.now > l.epoch.summary.GetSecondDeadline(), l.now >= max(c.abandonAt, l.epoch.graceUntil)
 	if second != c.pastSecondDeadline || abandon && !c.pastAbandon {
 		c.pastSecondDeadline, c.pastAbandon = second, abandon || c.pastAbandon
 		l.reviewAll()
@@ -129,7 +160,7 @@ func (l *Ledger) advanceEscalation() {
 // every host wakes, and late openings could otherwise be timed to cause that.
 func (l *Ledger) announceCalls() {
 	e := l.epoch
-	if e.counts().GetCalled() > e.clock.announced && l.now-e.clock.announcedAt >= e.params().GetValidationMs()/announceDivisor {
+	if e.counts().GetCalled() > e.clock.announced && l.now-e.clock.announcedAt >= e.windows.validationMs/announceDivisor {
 		e.clock.announced, e.clock.announcedAt = e.counts().GetCalled(), l.now
 		l.revise()
 	}

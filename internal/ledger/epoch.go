@@ -22,6 +22,12 @@ type Epoch struct {
 	claims  map[protocol.Key]*claim
 	signing signing
 	clock   clock
+	windows windows
+	// graceUntil is when hosts have had time to come back from the last outage.
+	// The seal, the abandonment of claims and the settlement wait for it.
+	graceUntil int64
+	// leaving holds the keys that have said goodbye.
+	leaving map[protocol.Key]bool
 
 	// The rest is set at the seal.
 	snapshot *pb.Seal
@@ -75,10 +81,6 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	if err != nil {
 		return err
 	}
-	work, err := puzzle.New(from.GetParams().GetPuzzle(), from.GetParams().GetCost())
-	if err != nil {
-		return err
-	}
 	l.nextParams, l.orders = from.GetParams(), slices.Clone(from.GetOrders())
 	l.ordersByID = make(map[string]*pb.PastOrder, len(l.orders))
 	for _, o := range l.orders {
@@ -86,24 +88,28 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	}
 	l.epoch = &Epoch{
 		summary: &pb.Epoch{
-			Number: from.GetEpoch(), Params: from.GetParams(), FirstFact: from.GetFactCount(),
+			Number: from.GetEpoch(), FirstFact: from.GetFactCount(),
+			DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),
 			Counts: &pb.Counts{Validators: uint32(table.Len())},
 		},
-		before: from, beforeHash: protocol.CheckpointHash(from), table: table, puzzle: work,
-		claims: map[protocol.Key]*claim{}, ballots: map[[32]byte]loggedBallot{},
+		before: from, beforeHash: protocol.CheckpointHash(from), table: table,
+		claims: map[protocol.Key]*claim{}, ballots: map[[32]byte]loggedBallot{}, leaving: map[protocol.Key]bool{},
+	}
+	if l.rules >= protocol.Version2 {
+		l.epoch.summary.Rules = l.rules
+	}
+	if err := l.epoch.setParams(from.GetParams()); err != nil {
+		return err
 	}
 	l.enter(pb.Phase_PHASE_WAITING)
 	l.hold(l.holdEpoch)
 	return nil
 }
 
-// hold sets the first epoch that may not begin, and begins the open one if that frees it.
-func (l *Ledger) hold(epoch uint64) {
-	e := l.epoch
-	l.holdEpoch, e.summary.HoldEpoch = epoch, epoch
-	if e.Phase() == pb.Phase_PHASE_WAITING && (epoch == 0 || e.Number() < epoch) {
-		l.enter(pb.Phase_PHASE_CHALLENGE)
-	}
+func (e *Epoch) setParams(p *pb.Params) (err error) {
+	e.summary.Params, e.windows = p, windowsOf(p)
+	e.puzzle, err = puzzle.New(p.GetPuzzle(), p.GetCost())
+	return err
 }
 
 // enter moves the open epoch to a phase.

@@ -19,8 +19,12 @@ type Ledger struct {
 	network []byte
 	combine Combine
 
+	// rules is the version of the rules in force.
+	rules uint32
 	index uint64
 	now   int64
+	// prunedBriefs is set only for a recount; see AssumeBriefs.
+	prunedBriefs map[uint32]protocol.BriefHash
 
 	bank       *bank
 	roster     *pb.Roster
@@ -63,7 +67,7 @@ func New(network *pb.Network, from *pb.Checkpoint, combine Combine) (*Ledger, er
 	}
 	l := &Ledger{
 		network: protocol.NetworkID(network), combine: combine,
-		index: from.GetIndex(), now: from.GetStamp(),
+		rules: from.GetVersion(), index: from.GetIndex(), now: from.GetStamp(),
 		bank: newBank(from), roster: from.GetRoster(), holdEpoch: from.GetHoldEpoch(), factsHash: from.GetFactsHash(),
 	}
 	if err := l.bank.audit(); err != nil {
@@ -81,29 +85,38 @@ func (l *Ledger) Roster() *pb.Roster { return l.roster }
 // Index returns the log index of the last entry applied.
 func (l *Ledger) Index() uint64 { return l.index }
 
-// Apply runs one entry: first what its stamp brings about, then its commands,
-// then the settlement if one is due. The commands must have passed Verify.
+// AssumeBriefs lets an audit recount an epoch whose openings are pruned. Votes
+// are then held against these hashes, by claim, whatever outputs are opened.
+func (l *Ledger) AssumeBriefs(hashes map[uint32]protocol.BriefHash) { l.prunedBriefs = hashes }
+
+// Apply runs one entry: first the upgrade, if its version is a later one, then
+// what its stamp brings about, then its commands, then the settlement if one
+// is due. The commands must have passed Verify.
 // After an error the ledger must not be used.
 func (l *Ledger) Apply(entry *pb.Entry) (Applied, error) {
-	if v := entry.GetBatch().GetVersion(); v != protocol.Version {
-		return Applied{}, fmt.Errorf("entry %d has format version %d, and this program reads version %d", entry.GetIndex(), v, protocol.Version)
+	version := entry.GetBatch().GetVersion()
+	if err := protocol.CheckVersion("its batch", version); err != nil {
+		return Applied{}, fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
 	}
 	if entry.GetIndex() <= l.index || entry.GetStamp() < l.now {
 		return Applied{}, fmt.Errorf("entry %d at %d cannot follow entry %d at %d", entry.GetIndex(), entry.GetStamp(), l.index, l.now)
 	}
 	l.index, l.tasks = entry.GetIndex(), nil
+	if version > l.rules {
+		l.upgrade(entry.GetStamp())
+	}
 	l.advance(entry.GetStamp())
 
 	applied := Applied{Results: make([]Result, len(entry.GetBatch().GetCommands()))}
 	for i, cmd := range entry.GetBatch().GetCommands() {
-		p, err := l.plan(cmd)
+		p, err := l.plan(version, cmd)
 		if p.change != nil {
 			p.change()
 		}
 		applied.Results[i] = Result{Err: err, Changes: p.change != nil, Receipt: p.receipt}
 	}
 	l.announceCalls()
-	if l.epoch.readyToSettle() {
+	if l.readyToSettle() {
 		applied.Settled = l.epoch
 		l.fault = errors.Join(l.fault, l.settle())
 	}
@@ -114,7 +127,7 @@ func (l *Ledger) Apply(entry *pb.Entry) (Applied, error) {
 // Preview says what a command would do if no other came first. It checks no
 // signature, so it can turn away hopeless requests before they cost anything.
 func (l *Ledger) Preview(cmd *pb.Command) Result {
-	p, err := l.plan(cmd)
+	p, err := l.plan(protocol.Version, cmd)
 	if p.change != nil {
 		return Result{Changes: true}
 	}
@@ -128,8 +141,8 @@ type plan struct {
 	receipt *pb.Receipt
 }
 
-func (l *Ledger) plan(cmd *pb.Command) (plan, error) {
-	if err := checkShape(cmd); err != nil {
+func (l *Ledger) plan(version uint32, cmd *pb.Command) (plan, error) {
+	if err := checkShape(version, cmd); err != nil {
 		return plan{}, err
 	}
 	switch kind := cmd.GetKind().(type) {
@@ -143,6 +156,8 @@ func (l *Ledger) plan(cmd *pb.Command) (plan, error) {
 		return l.planRuling(kind.Ruling)
 	case *pb.Command_Share:
 		return l.planShare(kind.Share)
+	case *pb.Command_Goodbye:
+		return l.planGoodbye(kind.Goodbye)
 	default:
 		return l.planOrder(cmd.GetOrder())
 	}

@@ -28,6 +28,9 @@ func checkOrderShape(o *pb.Order) error {
 	if o.GetParams() != nil {
 		return protocol.CheckParams(o.GetParams())
 	}
+	if o.GetAtOnce() {
+		return malformed("at_once needs params")
+	}
 	return nil
 }
 
@@ -49,8 +52,10 @@ func (l *Ledger) planOrder(o *pb.Order) (plan, error) {
 		return plan{}, l.needEpoch(o.GetEpoch())
 	case orderExpired(o.GetEpoch(), epoch):
 		return plan{}, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the order was signed over %d epochs ago", protocol.OrderEpochs)
+	case len(o.GetReplacesParams()) > 0 && !bytes.Equal(o.GetReplacesParams(), protocol.ParamsHash(l.nextParams)):
+		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "the settings have changed since this order was made from them; make it again")
 	}
-	if err := l.bank.checkTransfers(o.GetTransfers()); err != nil {
+	if err := l.checkTransfers(o.GetTransfers()); err != nil {
 		return plan{}, err
 	}
 	if err := l.checkRoster(o.GetRoster()); err != nil {
@@ -70,6 +75,9 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	if o.GetParams() != nil {
 		l.nextParams = o.GetParams()
 	}
+	if o.GetAtOnce() {
+		l.applyAtOnce(o.GetParams())
+	}
 	if o.GetRoster() != nil {
 		// Shares of two generations do not combine, so any signing starts again.
 		l.roster, l.epoch.signing = o.GetRoster(), signing{}
@@ -82,8 +90,9 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 }
 
 // checkTransfers refuses a list of which any would fail, taken in order.
-func (b *bank) checkTransfers(transfers []*pb.Transfer) error {
-	drafts, named, room := map[protocol.Key]account{}, map[string]bool{}, b.room()
+func (l *Ledger) checkTransfers(transfers []*pb.Transfer) error {
+	b := l.bank
+	drafts, named, room := map[protocol.Key]account{}, map[string]bool{}, l.room()
 	for _, t := range transfers {
 		key, name := protocol.Key(t.GetHost()), t.GetName()
 		a, drafted := drafts[key]
@@ -96,13 +105,16 @@ func (b *bank) checkTransfers(transfers []*pb.Transfer) error {
 		case renames && (named[name] || b.byName[name] != nil):
 			return pb.Refuse(pb.Reason_REASON_CONFLICT, "the name %q belongs to another key", name)
 		case t.GetCredit() > room:
-			return pb.Refuse(pb.Reason_REASON_LIMIT, "all credits and rewards together may not pass %d", uint64(maxSupply))
+			return pb.Refuse(pb.Reason_REASON_LIMIT, "all accounts together may not hold more than %d", uint64(maxSupply))
 		case t.GetDebit() > a.balance+t.GetCredit():
 			return pb.Refuse(pb.Reason_REASON_UNFUNDED, "key %x has %d free, so %d cannot be debited", key, a.balance+t.GetCredit(), t.GetDebit())
 		case renames:
 			a.name, named[name] = name, true
 		}
 		a.balance, room = a.balance+t.GetCredit()-t.GetDebit(), room-t.GetCredit()
+		if l.rules >= protocol.Version2 {
+			room += t.GetDebit()
+		}
 		drafts[key] = a
 	}
 	return nil

@@ -118,7 +118,12 @@ func (e *Epoch) host(m *member, slots [2][]*duty) *pb.HostRecord {
 			Index: c.index, Score: c.score, Root: c.root[:], Bond: protocol.Bond(e.params(), c.score),
 			OpenedAt: c.openedAt, CalledAt: c.calledAt,
 			FirstVotes: e.votesOn(c, protocol.FirstRound, slots[0]), SecondVotes: e.votesOn(c, protocol.SecondRound, slots[1]),
-			Rulings: slices.Clip(c.rulings), RuledFalse: c.ruledFalse, Verdict: c.verdict, Resolution: c.resolution, Check: c.check,
+			Rulings: slices.Clip(c.rulings), RuledFalse: c.ruledFalse, Verdict: c.verdict, Resolution: c.resolution,
+		}
+		if protocol.RulesOf(e.summary) < protocol.Version2 {
+			record.Claim.Check = c.briefHash.Check()
+		} else if c.opened() {
+			record.Claim.BriefHash = c.briefHash[:]
 		}
 	}
 	return record
@@ -138,7 +143,7 @@ func (l *Ledger) Standing(key []byte) *pb.Standing {
 		return nil
 	}
 	e, host := l.epoch, protocol.Key(key)
-	s := &pb.Standing{Account: l.bank.byKey[host].message()}
+	s := &pb.Standing{Account: l.bank.byKey[host].message(), Leaving: e.leaving[host]}
 	if c := e.claims[host]; c != nil {
 		s.Score, s.Root, s.ClaimIndex, s.Opened = c.score, bytes.Clone(c.root[:]), c.index, c.opened()
 	}

@@ -66,7 +66,7 @@ func (l *Ledger) beginValidation(seed []byte) {
 	for _, round := range []uint32{protocol.FirstRound, protocol.SecondRound} {
 		e.draws[round-1] = protocol.NewDraw(e.snapshot, e.params(), round)
 	}
-	window := e.params().GetValidationMs()
+	window := e.windows.validationMs
 	e.summary.Seal, e.summary.SeedAt, e.summary.Midpoint, e.summary.Deadline = e.snapshot, l.now, l.now+window/2, l.now+window
 	e.clock = clock{}
 	l.enter(pb.Phase_PHASE_VALIDATION)

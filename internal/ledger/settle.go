@@ -2,22 +2,21 @@ package ledger
 
 import (
 	"fmt"
-	"math/bits"
-	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-func (e *Epoch) readyToSettle() bool {
-	return e.Phase() == pb.Phase_PHASE_ESCALATION && e.open == 0 && e.disputed == 0
+func (l *Ledger) readyToSettle() bool {
+	e := l.epoch
+	return e.Phase() == pb.Phase_PHASE_ESCALATION && e.open == 0 && e.disputed == 0 && l.now >= e.graceUntil
 }
 
 // settle pays and punishes, fixes the next weight table, and opens the next epoch.
 func (l *Ledger) settle() error {
 	e := l.epoch
 	for _, m := range e.members {
-		m.payout = new(pb.Payout)
+		m.payout = &pb.Payout{Left: e.leaving[m.key]}
 	}
 	for _, m := range e.seats {
 		e.creditDuties(m)
@@ -26,12 +25,15 @@ func (l *Ledger) settle() error {
 		e.punishBackers(c)
 	}
 	for _, m := range e.members {
-		m.payout.Offence, m.payout.OffenceClaim = m.finalOffence(), m.offenceClaim
+		m.payout.Offence, m.payout.OffenceClaim = m.finalOffence(l.rules), m.offenceClaim
 	}
-	weigh := e.nextWeights()
+	table := e.planTable(l.rules)
+	if l.rules >= protocol.Version2 {
+		e.summary.TableRule, e.summary.StayingWeight, e.summary.BackedWeight = table.rule, table.staying, table.backed
+	}
 	var payouts []byte
 	for _, m := range e.members {
-		l.pay(m, weigh(m))
+		l.pay(m, table)
 		payouts = protocol.ChainPayout(payouts, m.key[:], m.payout)
 	}
 	if err := l.bank.audit(); err != nil {
@@ -71,10 +73,12 @@ func (e *Epoch) punishBackers(c *claim) {
 }
 
 // finalOffence returns what a member is punished for: its votes before its claim, as they cost more.
-func (m *member) finalOffence() pb.Offence {
+func (m *member) finalOffence(rules uint32) pb.Offence {
 	switch {
 	case m.offence != pb.Offence_OFFENCE_UNSPECIFIED || m.claim == nil:
 		return m.offence
+	case !m.claim.opened() && rules >= protocol.Version2:
+		// Absence is no offence.
 	case !protocol.Accepted(m.claim.outcome()):
 		return pb.Offence_OFFENCE_BAD_CLAIM
 	case m.claim.ruledFalse:
@@ -85,64 +89,10 @@ func (m *member) finalOffence() pb.Offence {
 
 func (m *member) blameless() bool { return m.payout.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED }
 
-// earns reports whether a member's claim becomes weight and reward.
-func (m *member) earns() bool { return m.claim != nil && m.blameless() }
-
-// nextWeights returns the rule that gives each member its next weight. The
-// table is never empty: with no accepted claim the old one stands, less the
-// offenders unless nobody else is in it.
-func (e *Epoch) nextWeights() func(*member) uint64 {
-	if slices.ContainsFunc(e.members, (*member).earns) {
-		return func(m *member) uint64 {
-			if m.earns() {
-				return m.claim.score
-			}
-			return 0
-		}
+// score returns what a member's claim is worth: 0 unless it was accepted and the member is blameless.
+func (m *member) score() uint64 {
+	if m.claim == nil || !m.blameless() || !protocol.Accepted(m.claim.outcome()) {
+		return 0
 	}
-	anyBlameless := slices.ContainsFunc(e.seats, (*member).blameless)
-	return func(m *member) uint64 {
-		if m.row < 0 || anyBlameless && !m.blameless() {
-			return 0
-		}
-		return e.table.Seat(m.row).Weight
-	}
-}
-
-func (l *Ledger) pay(m *member, weight uint64) {
-	a, p, params := l.bank.byKey[m.key], m.payout, l.epoch.params()
-	var claimBond uint64
-	if m.claim != nil {
-		p.Fee = params.GetFee()
-		claimBond, a.staked = a.staked-p.Fee, 0
-	}
-	if !m.blameless() {
-		p.Burnt = claimBond
-	}
-	// The bond behind the weight that it voted with answers for its votes.
-	if m.offence != pb.Offence_OFFENCE_UNSPECIFIED {
-		p.Burnt, a.bond = p.Burnt+a.bond, 0
-	}
-	if m.earns() || weight == 0 {
-		a.balance, a.bond = a.balance+a.bond, 0
-	}
-	if m.earns() {
-		p.Reward = min(prorate(m.claim.score*params.GetRewardPerUnit(), p.GetSlotsDone(), p.GetSlotsOwed()), l.bank.room())
-		a.balance, a.bond = a.balance+p.Reward, claimBond
-	}
-	a.weight = weight
-	p.NextWeight, p.Balance, p.Bond = weight, a.balance, a.bond
-	l.bank.fees += p.GetFee()
-	l.bank.burnt += p.GetBurnt()
-	l.bank.rewarded += p.GetReward()
-}
-
-// prorate returns amount times done over owed, rounded down, or all of it if nothing was owed.
-func prorate(amount, done, owed uint64) uint64 {
-	if owed == 0 {
-		return amount
-	}
-	high, low := bits.Mul64(amount, done)
-	share, _ := bits.Div64(high, low, owed)
-	return share
+	return m.claim.score
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -111,13 +112,24 @@ func (l *Ledger) Rerun(t Task) Rerun {
 
 // Run recomputes the task's samples, up to the first wrong one, and returns the keeper's ruling.
 func (r Rerun) Run(keeper uint64) *pb.Ruling {
+	ruling, _ := r.RunContext(context.Background(), keeper) // it fails only if the context ends
+	return ruling
+}
+
+// RunContext is Run, but gives up with ctx's error once that ends.
+func (r Rerun) RunContext(ctx context.Context, keeper uint64) (*pb.Ruling, error) {
 	t, host := r.task, r.brief.Host()
 	ruling := &pb.Ruling{Epoch: t.Epoch, Claim: t.Claim, Keeper: keeper, Scope: t.Scope, Sample: t.Sample}
 	job := puzzle.NewJob(r.network, t.Epoch, r.seal.GetChallenge(), host)
 	from, to := samplesOf(t.Scope, t.Sample)
-	if sample, right, found := puzzle.FirstWrong(r.puzzle, job, puzzle.Pick(r.seal.GetId(), host, r.brief.Score()), r.outputs, from, to); found {
+	picks := puzzle.Pick(r.seal.GetId(), host, r.brief.Score())
+	sample, right, found, err := puzzle.FirstWrongContext(ctx, r.puzzle, job, picks, r.outputs, from, to)
+	if err != nil {
+		return nil, err
+	}
+	if found {
 		ruling.Wrong, ruling.Sample, ruling.RightOutput = true, uint32(sample), right[:]
 		ruling.OpenedOutput = slices.Clone(r.outputs[sample*puzzle.OutputSize:][:puzzle.OutputSize])
 	}
-	return ruling
+	return ruling, nil
 }

@@ -86,7 +86,7 @@ func (l *Ledger) resolve(c *claim) {
 // verdict this comes before the deadline, so that the resolution can follow at once.
 func (l *Ledger) escalate(c *claim) {
 	e := l.epoch
-	c.rerunAt = l.now + e.params().GetValidationMs()/headStartDivisor
+	c.rerunAt = l.now + e.windows.validationMs/headStartDivisor
 	e.clock.escalated = append(e.clock.escalated, c)
 	if e.draws[1] != nil && !e.skipSecond && !e.votingClosed(protocol.SecondRound) {
 		c.panels[1].slots = int32(e.params().GetEscalationSlots())

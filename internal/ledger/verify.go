@@ -19,31 +19,60 @@ func (v Verified) Command() *pb.Command { return v.cmd }
 // Verify does the costly checks on a command, which need no state. Rulings and
 // shares come only from keepers, so they carry no signature of their own.
 func Verify(network *pb.Network, cmd *pb.Command) (Verified, error) {
-	err := checkShape(cmd)
-	if err != nil {
-		return Verified{}, err
-	}
-	id := protocol.NetworkID(network)
-	switch kind := cmd.GetKind().(type) {
-	case *pb.Command_Claim:
-		err = protocol.CheckSignature(kind.Claim.GetHost(), protocol.ClaimHash(id, kind.Claim), kind.Claim.GetSignature())
-	case *pb.Command_Opening:
-		err = verifyOpening(id, kind.Opening)
-	case *pb.Command_Ballot:
-		err = protocol.CheckSignature(kind.Ballot.GetValidator(), protocol.BallotHash(id, kind.Ballot), kind.Ballot.GetSignature())
-	case *pb.Command_Order:
-		err = protocol.CheckSignature(network.GetOperatorKey(), protocol.OrderHash(id, kind.Order), kind.Order.GetSignature())
-	}
-	if err != nil {
+	if err := VerifyStored(network, protocol.Version, cmd); err != nil {
 		return Verified{}, err
 	}
 	return Verified{cmd}, nil
 }
 
-func verifyOpening(network []byte, o *pb.Opening) error {
-	if err := protocol.CheckSignature(o.GetHost(), protocol.OpeningHash(network, o), o.GetSignature()); err != nil {
+// VerifyStored is Verify for a command in a logged batch of the given version.
+func VerifyStored(network *pb.Network, version uint32, cmd *pb.Command) error {
+	if err := checkShape(version, cmd); err != nil {
 		return err
 	}
+	id := protocol.NetworkID(network)
+	check := func(key, hash []byte, message interface{ GetSignature() []byte }) error {
+		return protocol.CheckStoredSignature(version, key, hash, message.GetSignature())
+	}
+	switch kind := cmd.GetKind().(type) {
+	case *pb.Command_Claim:
+		return check(kind.Claim.GetHost(), protocol.ClaimHash(id, kind.Claim), kind.Claim)
+	case *pb.Command_Opening:
+		if err := check(kind.Opening.GetHost(), protocol.OpeningHash(id, kind.Opening), kind.Opening); err != nil {
+			return err
+		}
+		return verifyProof(kind.Opening)
+	case *pb.Command_Ballot:
+		return check(kind.Ballot.GetValidator(), protocol.BallotHash(id, kind.Ballot), kind.Ballot)
+	case *pb.Command_Goodbye:
+		return check(kind.Goodbye.GetHost(), protocol.GoodbyeHash(id, kind.Goodbye), kind.Goodbye)
+	case *pb.Command_Order:
+		err := check(network.GetOperatorKey(), protocol.OrderHash(id, kind.Order), kind.Order)
+		if err != nil || version < protocol.Version2 {
+			return err
+		}
+		return verifyOrderContent(network, kind.Order)
+	}
+	return nil
+}
+
+// verifyOrderContent refuses a credit that no signature could ever use, and a roster that clients would not follow.
+func verifyOrderContent(network *pb.Network, o *pb.Order) error {
+	for _, t := range o.GetTransfers() {
+		if t.GetCredit() == 0 {
+			continue
+		}
+		if err := protocol.CheckKey(t.GetHost()); err != nil {
+			return err
+		}
+	}
+	if o.GetRoster() == nil {
+		return nil
+	}
+	return protocol.CheckRoster(network, o.GetRoster())
+}
+
+func verifyProof(o *pb.Opening) error {
 	picks := puzzle.Pick(o.GetSealId(), o.GetHost(), o.GetScore())
 	if err := puzzle.Verify(o.GetRoot(), o.GetScore(), picks, o.GetOutputs(), o.GetProof()); err != nil {
 		return pb.Refuse(pb.Reason_REASON_BAD_PROOF, "the outputs are not the ones that the claim committed to: %v", err)
@@ -52,7 +81,10 @@ func verifyOpening(network []byte, o *pb.Opening) error {
 }
 
 // checkShape refuses a command whose sizes are wrong, so that the rules can rely on them.
-func checkShape(cmd *pb.Command) error {
+func checkShape(version uint32, cmd *pb.Command) error {
+	if version < protocol.Version2 && needsRules2(cmd) {
+		return malformed("rules 1 have no such command")
+	}
 	switch kind := cmd.GetKind().(type) {
 	case *pb.Command_Claim:
 		return checkCommitment(kind.Claim.GetHost(), kind.Claim.GetScore(), kind.Claim.GetRoot())
@@ -63,7 +95,9 @@ func checkShape(cmd *pb.Command) error {
 		}
 		return checkCommitment(o.GetHost(), o.GetScore(), o.GetRoot())
 	case *pb.Command_Ballot:
-		return checkBallotShape(kind.Ballot)
+		return checkBallotShape(version, kind.Ballot)
+	case *pb.Command_Goodbye:
+		return checkKey(kind.Goodbye.GetHost())
 	case *pb.Command_Ruling:
 		r := kind.Ruling
 		if from, to := samplesOf(r.GetScope(), r.GetSample()); int(r.GetSample()) < from || int(r.GetSample()) >= min(to, puzzle.Samples) {
@@ -91,15 +125,23 @@ func checkCommitment(host []byte, score uint64, root []byte) error {
 	return checkKey(host)
 }
 
-func checkBallotShape(b *pb.Ballot) error {
+func checkBallotShape(version uint32, b *pb.Ballot) error {
 	votes := len(b.GetClaims())
 	switch {
 	case votes == 0:
 		return malformed("the ballot is empty")
 	case votes > protocol.MaxVotes:
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "a ballot holds at most %d votes, not %d; split it", protocol.MaxVotes, votes)
-	case len(b.GetChoices()) != votes || len(b.GetChecks()) != votes:
-		return malformed("the ballot has %d claims, %d choices and %d checks; they must be as many", votes, len(b.GetChoices()), len(b.GetChecks()))
+	case len(b.GetChoices()) != votes:
+		return malformed("the ballot has %d claims and %d choices; they must be as many", votes, len(b.GetChoices()))
+	case version < protocol.Version2:
+		if len(b.GetChecks()) != votes {
+			return malformed("the ballot has %d claims and %d checks; they must be as many", votes, len(b.GetChecks()))
+		}
+	case len(b.GetChecks()) > 0:
+		return protocol.ErrOutdatedHost
+	case len(b.GetBriefsHash()) != sha256.Size:
+		return malformed("a ballot's briefs_hash has %d bytes, not %d", sha256.Size, len(b.GetBriefsHash()))
 	}
 	return cmp.Or(checkRound(b.GetRound()), checkKey(b.GetValidator()))
 }

@@ -170,21 +170,17 @@ func (h *host) ballot(open *ledger.Epoch, epoch *pb.Epoch, round uint32, seat *p
 	if len(briefs) == 0 {
 		return nil
 	}
-	ballot := &pb.Ballot{Epoch: epoch.GetNumber(), Round: round, SealId: epoch.GetSeal().GetId(), Seat: seat}
-	vote := func(claim uint32, choice uint64, check uint32) {
-		ballot.Claims, ballot.Choices = append(ballot.Claims, uint64(claim)), append(ballot.Choices, choice)
-		ballot.Checks = append(ballot.Checks, check)
-	}
+	var votes []protocol.Vote
 	for data := range slices.Chunk(briefs, protocol.BriefSize) {
 		brief := (*protocol.Brief)(data)
-		choice := h.check(open, epoch, brief)
-		vote(brief.Claim(), choice, brief.Check())
+		vote := brief.Vote(h.check(open, epoch, brief))
+		votes = append(votes, vote)
 		if h.manner == rogue {
-			vote(brief.Claim(), protocol.Accuse(0), brief.Check())
-			vote(epoch.GetSeal().GetClaims(), choice, brief.Check())
+			noSuchClaim := protocol.Vote{Claim: uint64(epoch.GetSeal().GetClaims()), Choice: vote.Choice}
+			votes = append(votes, brief.Vote(protocol.Accuse(0)), noSuchClaim)
 		}
 	}
-	return ballot
+	return protocol.SetVotes(&pb.Ballot{Epoch: epoch.GetNumber(), Round: round, SealId: epoch.GetSeal().GetId(), Seat: seat}, votes...)
 }
 
 // check knows who did the work, so it recomputes only a fake's samples.

@@ -123,8 +123,8 @@ func decodeEntry(committed replica.Entry) (*pb.Entry, error) {
 	if err := proto.Unmarshal(committed.Data, batch); err != nil {
 		return nil, fmt.Errorf("entry %d is not a batch: %w", committed.Index, err)
 	}
-	if batch.GetVersion() != protocol.Version {
-		return nil, fmt.Errorf("entry %d has format version %d, and this program reads version %d", committed.Index, batch.GetVersion(), protocol.Version)
+	if err := protocol.CheckVersion("its batch", batch.GetVersion()); err != nil {
+		return nil, fmt.Errorf("entry %d: %w", committed.Index, err)
 	}
 	return &pb.Entry{Index: committed.Index, Stamp: committed.Stamp, Batch: batch}, nil
 }

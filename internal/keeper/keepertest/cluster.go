@@ -105,6 +105,7 @@ func New(t testing.TB, options Options) *Cluster {
 func (c *Cluster) genesis(roster *pb.Roster) (*pb.Checkpoint, error) {
 	params := ledgertest.Params()
 	params.WorkMs, params.ValidationMs, params.EscalationMs = phaseMs, phaseMs, phaseMs
+	params.PeriodMs = 100 // epochs run back to back
 	weighted := cmp.Or(c.options.Hosts, 4)
 	accounts := make([]*pb.Account, weighted+c.options.Newcomers)
 	for i := range accounts {

@@ -39,14 +39,14 @@ func (h *Host) Opening(e *pb.Epoch) *pb.PostOpeningRequest {
 }
 
 // Ballot votes valid on the host's open first-round duties. It is nil if there are none.
-func (h *Host) Ballot(e *pb.Epoch) *pb.PostBallotRequest {
+func (h *Host) Ballot(e *pb.Epoch, spared ...uint32) *pb.PostBallotRequest {
 	c, ctx := h.cluster, h.cluster.t.Context()
 	ask := &pb.GetBriefsRequest{Epoch: e.GetNumber(), Round: protocol.FirstRound, Validator: h.Public()}
 	// A quorum read on the same keeper first, so that it has the seal and every acknowledged opening.
 	leader := c.Client.At(c.Leader().GetKeeper())
 	_, err := leader.GetProgress(ctx, &pb.GetProgressRequest{Epoch: e.GetNumber()})
 	c.must(err)
-	watched, err := leader.Watch(ctx, &pb.WatchRequest{Host: h.Public()})
+	watched, err := leader.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: h.Public()})
 	c.must(err)
 	seat := watched.GetStanding().GetSeat()
 	if seat == nil {
@@ -62,10 +62,12 @@ func (h *Host) Ballot(e *pb.Epoch) *pb.PostBallotRequest {
 		return nil
 	}
 	ballot := &pb.Ballot{Epoch: e.GetNumber(), Round: protocol.FirstRound, SealId: e.GetSeal().GetId(), Seat: seat}
+	var votes []protocol.Vote
 	for bytes := range slices.Chunk(answer.GetBriefs(), protocol.BriefSize) {
-		brief := (*protocol.Brief)(bytes)
-		ballot.Claims, ballot.Checks = append(ballot.Claims, uint64(brief.Claim())), append(ballot.Checks, brief.Check())
+		if brief := (*protocol.Brief)(bytes); !slices.Contains(spared, brief.Claim()) {
+			votes = append(votes, brief.Vote(protocol.ChoiceValid))
+		}
 	}
-	ballot.Choices = make([]uint64, len(ballot.GetClaims()))
+	protocol.SetVotes(ballot, votes...)
 	return &pb.PostBallotRequest{Ballot: h.Signer.Ballot(ballot)}
 }

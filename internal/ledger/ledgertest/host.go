@@ -90,26 +90,41 @@ func (n *Net) Honest(b *protocol.Brief) (uint64, bool) {
 	return choice, true
 }
 
-// Draft returns an unsigned ballot on the host's duties that are open for its vote. It may be empty.
-func (h *Host) Draft(round uint32, voter Voter) *pb.Ballot {
-	e := h.net.Open()
-	b := &pb.Ballot{Epoch: e.Number(), Round: round, SealId: e.Summary().GetSeal().GetId(), Seat: h.net.Standing(h.Public()).GetSeat()}
+// Votes returns a voter's votes on the host's duties that are open for its vote.
+func (h *Host) Votes(round uint32, voter Voter) (votes []protocol.Vote) {
 	var claims []uint32
 	for _, duty := range h.Duties(round) {
 		claims = append(claims, duty.Claim)
 	}
 	if len(claims) == 0 {
-		return b
+		return nil
 	}
-	briefs, _, _, err := e.Briefs(round, h.Public(), claims)
+	briefs, _, _, err := h.net.Open().Briefs(round, h.Public(), claims)
 	h.net.must(err)
 	for chunk := range slices.Chunk(briefs, protocol.BriefSize) {
 		brief := (*protocol.Brief)(chunk)
-		if choice, votes := voter(brief); votes {
-			b.Claims, b.Choices, b.Checks = append(b.Claims, uint64(brief.Claim())), append(b.Choices, choice), append(b.Checks, brief.Check())
+		if choice, ok := voter(brief); ok {
+			votes = append(votes, brief.Vote(choice))
 		}
 	}
-	return b
+	return votes
+}
+
+// BallotOf returns the host's unsigned ballot with some votes.
+func (h *Host) BallotOf(round uint32, votes ...protocol.Vote) *pb.Ballot {
+	e := h.net.Open()
+	b := &pb.Ballot{Epoch: e.Number(), Round: round, SealId: e.Summary().GetSeal().GetId(), Seat: h.net.Standing(h.Public()).GetSeat()}
+	return protocol.SetVotes(b, votes...)
+}
+
+// Draft returns an unsigned ballot on the host's duties that are open for its vote. It may be empty.
+func (h *Host) Draft(round uint32, voter Voter) *pb.Ballot {
+	return h.BallotOf(round, h.Votes(round, voter)...)
+}
+
+// Leave posts the host's goodbye.
+func (h *Host) Leave() ledger.Result {
+	return h.net.Post(&pb.Command{Kind: &pb.Command_Goodbye{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: h.net.Open().Number()})}})
 }
 
 // BallotCommand signs a ballot.
@@ -127,13 +142,8 @@ func (n *Net) Vote(hosts []*Host, round uint32, voter Voter) {
 		if n.Open().Phase() < pb.Phase_PHASE_VALIDATION {
 			return
 		}
-		all := h.Draft(round, voter)
-		for from := 0; from < len(all.GetClaims()); from += protocol.MaxVotes {
-			to := min(from+protocol.MaxVotes, len(all.GetClaims()))
-			n.must(h.Cast(&pb.Ballot{
-				Epoch: all.GetEpoch(), Round: round, SealId: all.GetSealId(), Seat: all.GetSeat(),
-				Claims: all.GetClaims()[from:to], Choices: all.GetChoices()[from:to], Checks: all.GetChecks()[from:to],
-			}).Err)
+		for votes := range slices.Chunk(h.Votes(round, voter), protocol.MaxVotes) {
+			n.must(h.Cast(h.BallotOf(round, votes...)).Err)
 		}
 	}
 }

@@ -57,6 +57,7 @@ type Net struct {
 func Params() *pb.Params {
 	p := protocol.DefaultParams()
 	p.Cost, p.MinScore = 1, 256
+	p.Fee = protocol.DefaultFee(p)
 	p.WorkMs, p.ValidationMs, p.EscalationMs = 60_000, 60_000, 60_000
 	return p
 }
@@ -242,7 +243,10 @@ func (n *Net) Seal() {
 func (n *Net) Settle() *ledger.Epoch {
 	n.tb.Helper()
 	e := n.Open()
-	n.RunWhile(func() bool { return n.Open() == e })
+	n.RunWhile(func() bool {
+		_, due := n.NextTick()
+		return n.Open() == e || n.Open().Phase() == pb.Phase_PHASE_WAITING && due
+	})
 	n.Sign()
 	return e
 }

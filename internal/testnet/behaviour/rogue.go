@@ -29,18 +29,15 @@ type rogue struct {
 	mu    sync.Mutex
 	epoch *pb.Epoch
 	seat  *pb.Seat
-	held  *ballotVote
+	held  *protocol.Vote
+	// briefs has the hash of the latest brief that it checked under each claim index.
+	briefs map[uint32]protocol.BriefHash
 	// last is the ballot that set off the latest mischief.
 	last *pb.Ballot
 }
 
-type ballotVote struct {
-	claim, choice uint64
-	check         uint32
-}
-
 func newRogue(p Player) *rogue {
-	return &rogue{Line: p.Line, player: p, mischief: make(chan func(context.Context), mischiefBacklog)}
+	return &rogue{Line: p.Line, player: p, briefs: map[uint32]protocol.BriefHash{}, mischief: make(chan func(context.Context), mischiefBacklog)}
 }
 
 func (r *rogue) run(ctx context.Context) {
@@ -68,10 +65,11 @@ func (r *rogue) withholding(epoch uint64) voteFunc {
 		choice, err := check()
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		r.briefs[brief.Claim()] = brief.Hash()
 		if err != nil || chosen || r.epoch.GetNumber() != epoch {
 			return choice, err
 		}
-		chosen, r.held = true, &ballotVote{uint64(brief.Claim()), choice, brief.Check()}
+		chosen, r.held = true, new(brief.Vote(choice))
 		return 0, host.ErrAbstain
 	}
 }
@@ -106,7 +104,7 @@ func (r *rogue) PostBallot(ctx context.Context, request *pb.PostBallotRequest) (
 		return response, err
 	}
 	b = proto.CloneOf(b)
-	stray := r.strays(b, ballotVote{b.GetClaims()[i], b.GetChoices()[i], b.GetChecks()[i]})
+	stray := r.strays(b, protocol.Vote{Claim: b.GetClaims()[i], Choice: b.GetChoices()[i], Brief: r.briefs[uint32(b.GetClaims()[i])]})
 	forged, epoch := r.forgeries(b), r.epoch
 	r.last = b
 	r.later(func(ctx context.Context) {
@@ -122,10 +120,10 @@ func (r *rogue) PostBallot(ctx context.Context, request *pb.PostBallotRequest) (
 }
 
 // strays returns a counted ballot again, its vote repeated and contradicted, and the last round's ballot.
-func (r *rogue) strays(counted *pb.Ballot, v ballotVote) []*pb.Ballot {
-	opposite := ballotVote{v.claim, protocol.ChoiceValid, v.check}
-	if v.choice == protocol.ChoiceValid {
-		opposite.choice = protocol.Accuse(0)
+func (r *rogue) strays(counted *pb.Ballot, v protocol.Vote) []*pb.Ballot {
+	opposite := protocol.Vote{Claim: v.Claim, Choice: protocol.ChoiceValid, Brief: v.Brief}
+	if v.Choice == protocol.ChoiceValid {
+		opposite.Choice = protocol.Accuse(0)
 	}
 	ballots := []*pb.Ballot{
 		counted,
@@ -169,27 +167,24 @@ func (r *rogue) intrude(ctx context.Context, epoch *pb.Epoch, counted *pb.Ballot
 		}
 	}
 	b := proto.CloneOf(counted)
-	b.Claims, b.Choices, b.Checks = []uint64{uint64(claim)}, []uint64{protocol.ChoiceValid}, []uint32{0}
-	// With the right check value, nothing but the committee stands in the vote's way.
+	protocol.SetVotes(b, protocol.Vote{Claim: uint64(claim)})
+	// With the right brief, nothing but the committee stands in the vote's way.
 	briefs, _ := r.GetBriefs(ctx, &pb.GetBriefsRequest{
 		Epoch: b.GetEpoch(), Round: b.GetRound(), Validator: b.GetValidator(), Claims: []uint32{claim}, WaitMs: 1000,
 	})
 	if len(briefs.GetBriefs()) == protocol.BriefSize {
-		b.Checks[0] = (*protocol.Brief)(briefs.GetBriefs()).Check()
+		protocol.SetVotes(b, (*protocol.Brief)(briefs.GetBriefs()).Vote(protocol.ChoiceValid))
 	}
 	r.post(ctx, r.player.Signer.Ballot(b), history.Flaw_FLAW_STRAY)
 }
 
 // ballot returns an unsigned ballot for the epoch last seen.
-func (r *rogue) ballot(round uint32, votes ...ballotVote) *pb.Ballot {
+func (r *rogue) ballot(round uint32, votes ...protocol.Vote) *pb.Ballot {
 	b := &pb.Ballot{
 		Epoch: r.epoch.GetNumber(), Round: round, SealId: r.epoch.GetSeal().GetId(),
 		Validator: r.player.Signer.Public(), Seat: r.seat,
 	}
-	for _, v := range votes {
-		b.Claims, b.Choices, b.Checks = append(b.Claims, v.claim), append(b.Choices, v.choice), append(b.Checks, v.check)
-	}
-	return b
+	return protocol.SetVotes(b, votes...)
 }
 
 func (r *rogue) post(ctx context.Context, b *pb.Ballot, flaw history.Flaw) {

@@ -33,8 +33,10 @@ type WatchRequest struct {
 	Host []byte `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	// The roster is left out if it is of this generation.
 	KnownGeneration uint64 `protobuf:"varint,4,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version of the rules that the host follows. With `host` set, an older one is told to upgrade.
+	Rules         uint32 `protobuf:"varint,5,opt,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -95,6 +97,13 @@ func (x *WatchRequest) GetKnownGeneration() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
 // One host's place in the open epoch.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -104,9 +113,11 @@ type Standing struct {
 	Score uint64 `protobuf:"varint,2,opt,name=score,proto3" json:"score,omitempty"`
 	Root  []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
 	// The rest is set once the seed exists.
-	ClaimIndex    uint32 `protobuf:"varint,4,opt,name=claim_index,json=claimIndex,proto3" json:"claim_index,omitempty"`
-	Opened        bool   `protobuf:"varint,5,opt,name=opened,proto3" json:"opened,omitempty"`
-	Seat          *Seat  `protobuf:"bytes,6,opt,name=seat,proto3" json:"seat,omitempty"`
+	ClaimIndex uint32 `protobuf:"varint,4,opt,name=claim_index,json=claimIndex,proto3" json:"claim_index,omitempty"`
+	Opened     bool   `protobuf:"varint,5,opt,name=opened,proto3" json:"opened,omitempty"`
+	Seat       *Seat  `protobuf:"bytes,6,opt,name=seat,proto3" json:"seat,omitempty"`
+	// It has said goodbye in this epoch.
+	Leaving       bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +192,13 @@ func (x *Standing) GetSeat() *Seat {
 		return x.Seat
 	}
 	return nil
+}
+
+func (x *Standing) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
 }
 
 type WatchResponse struct {
@@ -500,6 +518,86 @@ func (x *PostBallotResponse) GetReceipt() *Receipt {
 	return nil
 }
 
+type PostGoodbyeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Goodbye       *Goodbye               `protobuf:"bytes,1,opt,name=goodbye,proto3" json:"goodbye,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostGoodbyeRequest) Reset() {
+	*x = PostGoodbyeRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostGoodbyeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostGoodbyeRequest) ProtoMessage() {}
+
+func (x *PostGoodbyeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostGoodbyeRequest.ProtoReflect.Descriptor instead.
+func (*PostGoodbyeRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PostGoodbyeRequest) GetGoodbye() *Goodbye {
+	if x != nil {
+		return x.Goodbye
+	}
+	return nil
+}
+
+type PostGoodbyeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostGoodbyeResponse) Reset() {
+	*x = PostGoodbyeResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostGoodbyeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostGoodbyeResponse) ProtoMessage() {}
+
+func (x *PostGoodbyeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostGoodbyeResponse.ProtoReflect.Descriptor instead.
+func (*PostGoodbyeResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
 type PostOrderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
@@ -509,7 +607,7 @@ type PostOrderRequest struct {
 
 func (x *PostOrderRequest) Reset() {
 	*x = PostOrderRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[9]
+	mi := &file_assay_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +619,7 @@ func (x *PostOrderRequest) String() string {
 func (*PostOrderRequest) ProtoMessage() {}
 
 func (x *PostOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[9]
+	mi := &file_assay_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +632,7 @@ func (x *PostOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostOrderRequest.ProtoReflect.Descriptor instead.
 func (*PostOrderRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PostOrderRequest) GetOrder() *Order {
@@ -554,7 +652,7 @@ type PostOrderResponse struct {
 
 func (x *PostOrderResponse) Reset() {
 	*x = PostOrderResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[10]
+	mi := &file_assay_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +664,7 @@ func (x *PostOrderResponse) String() string {
 func (*PostOrderResponse) ProtoMessage() {}
 
 func (x *PostOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[10]
+	mi := &file_assay_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +677,7 @@ func (x *PostOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostOrderResponse.ProtoReflect.Descriptor instead.
 func (*PostOrderResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PostOrderResponse) GetRepeated() bool {
@@ -606,7 +704,7 @@ type GetBriefsRequest struct {
 
 func (x *GetBriefsRequest) Reset() {
 	*x = GetBriefsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[11]
+	mi := &file_assay_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +716,7 @@ func (x *GetBriefsRequest) String() string {
 func (*GetBriefsRequest) ProtoMessage() {}
 
 func (x *GetBriefsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[11]
+	mi := &file_assay_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +729,7 @@ func (x *GetBriefsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBriefsRequest.ProtoReflect.Descriptor instead.
 func (*GetBriefsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBriefsRequest) GetEpoch() uint64 {
@@ -688,7 +786,7 @@ type GetBriefsResponse struct {
 
 func (x *GetBriefsResponse) Reset() {
 	*x = GetBriefsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[12]
+	mi := &file_assay_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +798,7 @@ func (x *GetBriefsResponse) String() string {
 func (*GetBriefsResponse) ProtoMessage() {}
 
 func (x *GetBriefsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[12]
+	mi := &file_assay_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +811,7 @@ func (x *GetBriefsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBriefsResponse.ProtoReflect.Descriptor instead.
 func (*GetBriefsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetBriefsResponse) GetBriefs() []byte {
@@ -740,7 +838,7 @@ type GetOutputsRequest struct {
 
 func (x *GetOutputsRequest) Reset() {
 	*x = GetOutputsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[13]
+	mi := &file_assay_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +850,7 @@ func (x *GetOutputsRequest) String() string {
 func (*GetOutputsRequest) ProtoMessage() {}
 
 func (x *GetOutputsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[13]
+	mi := &file_assay_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +863,7 @@ func (x *GetOutputsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutputsRequest.ProtoReflect.Descriptor instead.
 func (*GetOutputsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetOutputsRequest) GetEpoch() uint64 {
@@ -791,7 +889,7 @@ type GetOutputsResponse struct {
 
 func (x *GetOutputsResponse) Reset() {
 	*x = GetOutputsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[14]
+	mi := &file_assay_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +901,7 @@ func (x *GetOutputsResponse) String() string {
 func (*GetOutputsResponse) ProtoMessage() {}
 
 func (x *GetOutputsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[14]
+	mi := &file_assay_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +914,7 @@ func (x *GetOutputsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutputsResponse.ProtoReflect.Descriptor instead.
 func (*GetOutputsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetOutputsResponse) GetOutputs() []byte {
@@ -835,7 +933,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[15]
+	mi := &file_assay_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +945,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[15]
+	mi := &file_assay_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +958,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetProgressRequest) GetEpoch() uint64 {
@@ -883,7 +981,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[16]
+	mi := &file_assay_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +993,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[16]
+	mi := &file_assay_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1006,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetProgressResponse) GetDecided() []byte {
@@ -933,7 +1031,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[17]
+	mi := &file_assay_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1043,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[17]
+	mi := &file_assay_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1056,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 type GetStatusResponse struct {
@@ -993,7 +1091,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[18]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1103,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[18]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1116,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStatusResponse) GetKeeper() uint64 {
@@ -1149,7 +1247,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1259,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1272,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NetworkStatus) GetName() string {
@@ -1222,7 +1320,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1332,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1345,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VouchRequest) GetSignature() []byte {
@@ -1265,7 +1363,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1375,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1388,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 type GetEpochRequest struct {
@@ -1302,7 +1400,7 @@ type GetEpochRequest struct {
 
 func (x *GetEpochRequest) Reset() {
 	*x = GetEpochRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1412,7 @@ func (x *GetEpochRequest) String() string {
 func (*GetEpochRequest) ProtoMessage() {}
 
 func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1425,7 @@ func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetEpochRequest) GetEpoch() uint64 {
@@ -1346,7 +1444,7 @@ type GetEpochResponse struct {
 
 func (x *GetEpochResponse) Reset() {
 	*x = GetEpochResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1456,7 @@ func (x *GetEpochResponse) String() string {
 func (*GetEpochResponse) ProtoMessage() {}
 
 func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1469,7 @@ func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetEpochResponse) GetEpoch() *Epoch {
@@ -1390,7 +1488,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1500,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1513,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetAccountRequest) GetHost() string {
@@ -1434,7 +1532,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1544,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1557,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetAccountResponse) GetAccount() *Account {
@@ -1479,7 +1577,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1589,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1602,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetAccountsRequest) GetHosts() []string {
@@ -1524,7 +1622,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1634,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1647,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetAccountsResponse) GetAccounts() []*Account {
@@ -1569,7 +1667,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1679,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1692,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetVerdictRequest) GetEpoch() uint64 {
@@ -1621,7 +1719,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1731,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1744,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetVerdictResponse) GetVerdict() *Fact {
@@ -1675,7 +1773,7 @@ type GetCommitteeRequest struct {
 
 func (x *GetCommitteeRequest) Reset() {
 	*x = GetCommitteeRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1785,7 @@ func (x *GetCommitteeRequest) String() string {
 func (*GetCommitteeRequest) ProtoMessage() {}
 
 func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1798,7 @@ func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetCommitteeRequest) GetEpoch() uint64 {
@@ -1737,7 +1835,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1847,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1860,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Slot) GetKey() []byte {
@@ -1796,7 +1894,7 @@ type GetCommitteeResponse struct {
 
 func (x *GetCommitteeResponse) Reset() {
 	*x = GetCommitteeResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1906,7 @@ func (x *GetCommitteeResponse) String() string {
 func (*GetCommitteeResponse) ProtoMessage() {}
 
 func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1919,7 @@ func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetCommitteeResponse) GetSealId() []byte {
@@ -1848,7 +1946,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1958,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1971,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetHostRequest) GetEpoch() uint64 {
@@ -1899,7 +1997,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2009,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2022,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetHostResponse) GetHost() *HostRecord {
@@ -1947,7 +2045,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2057,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2070,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListHostsRequest) GetEpoch() uint64 {
@@ -2013,7 +2111,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2123,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2136,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostRecord {
@@ -2066,7 +2164,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2176,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2189,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListHistoryRequest) GetHost() string {
@@ -2125,7 +2223,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2235,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2248,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListHistoryResponse) GetHosts() []*HostRecord {
@@ -2177,7 +2275,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2287,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2300,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -2221,7 +2319,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2331,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2344,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -2267,7 +2365,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2377,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2390,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -2329,7 +2427,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2439,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2452,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -2487,7 +2585,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2597,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2610,7 @@ func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus_Report.ProtoReflect.Descriptor instead.
 func (*NetworkStatus_Report) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{19, 0}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *NetworkStatus_Report) GetKeeper() uint64 {
@@ -2547,12 +2645,13 @@ var File_assay_v1_api_proto protoreflect.FileDescriptor
 
 const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\"\x8d\x01\n" +
+	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\"\xa3\x01\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\fR\x04host\x12)\n" +
-	"\x10known_generation\x18\x04 \x01(\x04R\x0fknownGeneration\"\xbe\x01\n" +
+	"\x10known_generation\x18\x04 \x01(\x04R\x0fknownGeneration\x12\x14\n" +
+	"\x05rules\x18\x05 \x01(\rR\x05rules\"\xd8\x01\n" +
 	"\bStanding\x12+\n" +
 	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -2560,7 +2659,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\vclaim_index\x18\x04 \x01(\rR\n" +
 	"claimIndex\x12\x16\n" +
 	"\x06opened\x18\x05 \x01(\bR\x06opened\x12\"\n" +
-	"\x04seat\x18\x06 \x01(\v2\x0e.assay.v1.SeatR\x04seat\"\xa2\x01\n" +
+	"\x04seat\x18\x06 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12\x18\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\"\xa2\x01\n" +
 	"\rWatchResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12.\n" +
@@ -2575,7 +2675,10 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x11PostBallotRequest\x12(\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x10.assay.v1.BallotR\x06ballot\"A\n" +
 	"\x12PostBallotResponse\x12+\n" +
-	"\areceipt\x18\x01 \x01(\v2\x11.assay.v1.ReceiptR\areceipt\"9\n" +
+	"\areceipt\x18\x01 \x01(\v2\x11.assay.v1.ReceiptR\areceipt\"A\n" +
+	"\x12PostGoodbyeRequest\x12+\n" +
+	"\agoodbye\x18\x01 \x01(\v2\x11.assay.v1.GoodbyeR\agoodbye\"\x15\n" +
+	"\x13PostGoodbyeResponse\"9\n" +
 	"\x10PostOrderRequest\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.assay.v1.OrderR\x05order\"/\n" +
 	"\x11PostOrderResponse\x12\x1a\n" +
@@ -2705,13 +2808,14 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x04fact\x18\x05 \x01(\v2\x0e.assay.v1.FactH\x00R\x04fact\x12*\n" +
 	"\x04host\x18\x06 \x01(\v2\x14.assay.v1.HostRecordH\x00R\x04host\x12,\n" +
 	"\x05after\x18\a \x01(\v2\x14.assay.v1.CheckpointH\x00R\x05afterB\x06\n" +
-	"\x04item2\xc3\x04\n" +
+	"\x04item2\x8f\x05\n" +
 	"\vNodeService\x128\n" +
 	"\x05Watch\x12\x16.assay.v1.WatchRequest\x1a\x17.assay.v1.WatchResponse\x12D\n" +
 	"\tPostClaim\x12\x1a.assay.v1.PostClaimRequest\x1a\x1b.assay.v1.PostClaimResponse\x12J\n" +
 	"\vPostOpening\x12\x1c.assay.v1.PostOpeningRequest\x1a\x1d.assay.v1.PostOpeningResponse\x12G\n" +
 	"\n" +
-	"PostBallot\x12\x1b.assay.v1.PostBallotRequest\x1a\x1c.assay.v1.PostBallotResponse\x12D\n" +
+	"PostBallot\x12\x1b.assay.v1.PostBallotRequest\x1a\x1c.assay.v1.PostBallotResponse\x12J\n" +
+	"\vPostGoodbye\x12\x1c.assay.v1.PostGoodbyeRequest\x1a\x1d.assay.v1.PostGoodbyeResponse\x12D\n" +
 	"\tPostOrder\x12\x1a.assay.v1.PostOrderRequest\x1a\x1b.assay.v1.PostOrderResponse\x12D\n" +
 	"\tGetBriefs\x12\x1a.assay.v1.GetBriefsRequest\x1a\x1b.assay.v1.GetBriefsResponse\x12G\n" +
 	"\n" +
@@ -2746,7 +2850,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),         // 0: assay.v1.WatchRequest
 	(*Standing)(nil),             // 1: assay.v1.Standing
@@ -2757,134 +2861,140 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*PostOpeningResponse)(nil),  // 6: assay.v1.PostOpeningResponse
 	(*PostBallotRequest)(nil),    // 7: assay.v1.PostBallotRequest
 	(*PostBallotResponse)(nil),   // 8: assay.v1.PostBallotResponse
-	(*PostOrderRequest)(nil),     // 9: assay.v1.PostOrderRequest
-	(*PostOrderResponse)(nil),    // 10: assay.v1.PostOrderResponse
-	(*GetBriefsRequest)(nil),     // 11: assay.v1.GetBriefsRequest
-	(*GetBriefsResponse)(nil),    // 12: assay.v1.GetBriefsResponse
-	(*GetOutputsRequest)(nil),    // 13: assay.v1.GetOutputsRequest
-	(*GetOutputsResponse)(nil),   // 14: assay.v1.GetOutputsResponse
-	(*GetProgressRequest)(nil),   // 15: assay.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),  // 16: assay.v1.GetProgressResponse
-	(*GetStatusRequest)(nil),     // 17: assay.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 18: assay.v1.GetStatusResponse
-	(*NetworkStatus)(nil),        // 19: assay.v1.NetworkStatus
-	(*VouchRequest)(nil),         // 20: assay.v1.VouchRequest
-	(*VouchResponse)(nil),        // 21: assay.v1.VouchResponse
-	(*GetEpochRequest)(nil),      // 22: assay.v1.GetEpochRequest
-	(*GetEpochResponse)(nil),     // 23: assay.v1.GetEpochResponse
-	(*GetAccountRequest)(nil),    // 24: assay.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),   // 25: assay.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),   // 26: assay.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),  // 27: assay.v1.GetAccountsResponse
-	(*GetVerdictRequest)(nil),    // 28: assay.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),   // 29: assay.v1.GetVerdictResponse
-	(*GetCommitteeRequest)(nil),  // 30: assay.v1.GetCommitteeRequest
-	(*Slot)(nil),                 // 31: assay.v1.Slot
-	(*GetCommitteeResponse)(nil), // 32: assay.v1.GetCommitteeResponse
-	(*GetHostRequest)(nil),       // 33: assay.v1.GetHostRequest
-	(*GetHostResponse)(nil),      // 34: assay.v1.GetHostResponse
-	(*ListHostsRequest)(nil),     // 35: assay.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),    // 36: assay.v1.ListHostsResponse
-	(*ListHistoryRequest)(nil),   // 37: assay.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),  // 38: assay.v1.ListHistoryResponse
-	(*StreamFactsRequest)(nil),   // 39: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),  // 40: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),        // 41: assay.v1.ExportRequest
-	(*ExportResponse)(nil),       // 42: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil), // 43: assay.v1.NetworkStatus.Report
-	(*Account)(nil),              // 44: assay.v1.Account
-	(*Seat)(nil),                 // 45: assay.v1.Seat
-	(*Epoch)(nil),                // 46: assay.v1.Epoch
-	(*Roster)(nil),               // 47: assay.v1.Roster
-	(*Claim)(nil),                // 48: assay.v1.Claim
-	(*Opening)(nil),              // 49: assay.v1.Opening
-	(*Ballot)(nil),               // 50: assay.v1.Ballot
-	(*Receipt)(nil),              // 51: assay.v1.Receipt
-	(*Order)(nil),                // 52: assay.v1.Order
-	(*Fact)(nil),                 // 53: assay.v1.Fact
-	(*HostRecord)(nil),           // 54: assay.v1.HostRecord
-	(*Network)(nil),              // 55: assay.v1.Network
-	(*Checkpoint)(nil),           // 56: assay.v1.Checkpoint
-	(*Entry)(nil),                // 57: assay.v1.Entry
+	(*PostGoodbyeRequest)(nil),   // 9: assay.v1.PostGoodbyeRequest
+	(*PostGoodbyeResponse)(nil),  // 10: assay.v1.PostGoodbyeResponse
+	(*PostOrderRequest)(nil),     // 11: assay.v1.PostOrderRequest
+	(*PostOrderResponse)(nil),    // 12: assay.v1.PostOrderResponse
+	(*GetBriefsRequest)(nil),     // 13: assay.v1.GetBriefsRequest
+	(*GetBriefsResponse)(nil),    // 14: assay.v1.GetBriefsResponse
+	(*GetOutputsRequest)(nil),    // 15: assay.v1.GetOutputsRequest
+	(*GetOutputsResponse)(nil),   // 16: assay.v1.GetOutputsResponse
+	(*GetProgressRequest)(nil),   // 17: assay.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),  // 18: assay.v1.GetProgressResponse
+	(*GetStatusRequest)(nil),     // 19: assay.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),    // 20: assay.v1.GetStatusResponse
+	(*NetworkStatus)(nil),        // 21: assay.v1.NetworkStatus
+	(*VouchRequest)(nil),         // 22: assay.v1.VouchRequest
+	(*VouchResponse)(nil),        // 23: assay.v1.VouchResponse
+	(*GetEpochRequest)(nil),      // 24: assay.v1.GetEpochRequest
+	(*GetEpochResponse)(nil),     // 25: assay.v1.GetEpochResponse
+	(*GetAccountRequest)(nil),    // 26: assay.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),   // 27: assay.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),   // 28: assay.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),  // 29: assay.v1.GetAccountsResponse
+	(*GetVerdictRequest)(nil),    // 30: assay.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),   // 31: assay.v1.GetVerdictResponse
+	(*GetCommitteeRequest)(nil),  // 32: assay.v1.GetCommitteeRequest
+	(*Slot)(nil),                 // 33: assay.v1.Slot
+	(*GetCommitteeResponse)(nil), // 34: assay.v1.GetCommitteeResponse
+	(*GetHostRequest)(nil),       // 35: assay.v1.GetHostRequest
+	(*GetHostResponse)(nil),      // 36: assay.v1.GetHostResponse
+	(*ListHostsRequest)(nil),     // 37: assay.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),    // 38: assay.v1.ListHostsResponse
+	(*ListHistoryRequest)(nil),   // 39: assay.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),  // 40: assay.v1.ListHistoryResponse
+	(*StreamFactsRequest)(nil),   // 41: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),  // 42: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),        // 43: assay.v1.ExportRequest
+	(*ExportResponse)(nil),       // 44: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil), // 45: assay.v1.NetworkStatus.Report
+	(*Account)(nil),              // 46: assay.v1.Account
+	(*Seat)(nil),                 // 47: assay.v1.Seat
+	(*Epoch)(nil),                // 48: assay.v1.Epoch
+	(*Roster)(nil),               // 49: assay.v1.Roster
+	(*Claim)(nil),                // 50: assay.v1.Claim
+	(*Opening)(nil),              // 51: assay.v1.Opening
+	(*Ballot)(nil),               // 52: assay.v1.Ballot
+	(*Receipt)(nil),              // 53: assay.v1.Receipt
+	(*Goodbye)(nil),              // 54: assay.v1.Goodbye
+	(*Order)(nil),                // 55: assay.v1.Order
+	(*Fact)(nil),                 // 56: assay.v1.Fact
+	(*HostRecord)(nil),           // 57: assay.v1.HostRecord
+	(*Network)(nil),              // 58: assay.v1.Network
+	(*Checkpoint)(nil),           // 59: assay.v1.Checkpoint
+	(*Entry)(nil),                // 60: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	44, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	45, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	46, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	46, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	47, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	48, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	47, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	48, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	49, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	50, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	51, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	52, // 9: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	46, // 10: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	47, // 11: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	46, // 12: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	43, // 13: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	46, // 14: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	44, // 15: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	44, // 16: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	53, // 17: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	53, // 18: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	31, // 19: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	54, // 20: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	54, // 21: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	54, // 22: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	53, // 23: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	55, // 24: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	56, // 25: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	57, // 26: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	46, // 27: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	53, // 28: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	54, // 29: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	56, // 30: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	18, // 31: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 32: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 33: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 34: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 35: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 36: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	11, // 37: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	13, // 38: assay.v1.NodeService.GetOutputs:input_type -> assay.v1.GetOutputsRequest
-	15, // 39: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	17, // 40: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	22, // 41: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	24, // 42: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	26, // 43: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	28, // 44: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	30, // 45: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	33, // 46: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	35, // 47: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	37, // 48: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	39, // 49: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	41, // 50: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 51: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 52: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 53: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 54: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 55: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 56: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	12, // 57: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	14, // 58: assay.v1.NodeService.GetOutputs:output_type -> assay.v1.GetOutputsResponse
-	16, // 59: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 60: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 61: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 62: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 63: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	29, // 64: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	32, // 65: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	34, // 66: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	36, // 67: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	38, // 68: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	40, // 69: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	42, // 70: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 71: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	52, // [52:72] is the sub-list for method output_type
-	32, // [32:52] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	49, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	50, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	51, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	52, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	53, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	54, // 9: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	55, // 10: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	48, // 11: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	49, // 12: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	48, // 13: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	45, // 14: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	48, // 15: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	46, // 16: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	46, // 17: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	56, // 18: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	56, // 19: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	33, // 20: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	57, // 21: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	57, // 22: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	57, // 23: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	56, // 24: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	58, // 25: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	59, // 26: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	60, // 27: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	48, // 28: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	56, // 29: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	57, // 30: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	59, // 31: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	20, // 32: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 33: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 34: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 35: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 36: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 37: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	11, // 38: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13, // 39: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	15, // 40: assay.v1.NodeService.GetOutputs:input_type -> assay.v1.GetOutputsRequest
+	17, // 41: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	19, // 42: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	24, // 43: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	26, // 44: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	28, // 45: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	30, // 46: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	32, // 47: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	35, // 48: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	37, // 49: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	39, // 50: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	41, // 51: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	43, // 52: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	22, // 53: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 54: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 55: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 56: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 57: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 58: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	12, // 59: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14, // 60: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	16, // 61: assay.v1.NodeService.GetOutputs:output_type -> assay.v1.GetOutputsResponse
+	18, // 62: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	20, // 63: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	25, // 64: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	27, // 65: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	29, // 66: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	31, // 67: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	34, // 68: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	36, // 69: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	38, // 70: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	40, // 71: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	42, // 72: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	44, // 73: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	23, // 74: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	54, // [54:75] is the sub-list for method output_type
+	33, // [33:54] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -2893,7 +3003,7 @@ func file_assay_v1_api_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_init()
-	file_assay_v1_api_proto_msgTypes[42].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[44].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -2908,7 +3018,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -38,7 +38,7 @@ const (
 	Fate_FATE_NO_SUCH_SAMPLE   Fate = 6
 	// The claim is unopened, or is not before this round's committee.
 	Fate_FATE_NOT_CALLED Fate = 7
-	// The validator's brief differs from the record's. It should fetch the brief again.
+	// One of the ballot's briefs differs from the record's. The validator should fetch them again.
 	Fate_FATE_DAMAGED_BRIEF Fate = 8
 )
 
@@ -340,7 +340,7 @@ type Offence int32
 
 const (
 	Offence_OFFENCE_UNSPECIFIED Offence = 0
-	// Its claim failed, or was rejected or abandoned.
+	// Its claim failed or was rejected. Under rules 1, also if it was abandoned.
 	Offence_OFFENCE_BAD_CLAIM Offence = 1
 	// Its claim passed, and was then ruled false.
 	Offence_OFFENCE_FORFEIT            Offence = 2
@@ -398,7 +398,7 @@ type Phase int32
 
 const (
 	Phase_PHASE_UNSPECIFIED Phase = 0
-	// Not begun.
+	// Not due yet, or held by the operator.
 	Phase_PHASE_WAITING Phase = 1
 	// Keepers are signing the challenge.
 	Phase_PHASE_CHALLENGE Phase = 2
@@ -459,6 +459,66 @@ func (x Phase) Number() protoreflect.EnumNumber {
 // Deprecated: Use Phase.Descriptor instead.
 func (Phase) EnumDescriptor() ([]byte, []int) {
 	return file_assay_v1_record_proto_rawDescGZIP(), []int{6}
+}
+
+// How a settlement made the next weight table.
+type TableRule int32
+
+const (
+	TableRule_TABLE_RULE_UNSPECIFIED TableRule = 0
+	// Accepted scores became the weights.
+	TableRule_TABLE_RULE_SCORES TableRule = 1
+	// Much of the weight was absent, so weights moved a fifth of the way to the scores.
+	TableRule_TABLE_RULE_BLEND TableRule = 2
+	// The same with shares of the total, as weights and scores were in different units.
+	TableRule_TABLE_RULE_BLEND_SHARES TableRule = 3
+	// No host that stays had an accepted claim, so the old weights stand.
+	TableRule_TABLE_RULE_STANDS TableRule = 4
+)
+
+// Enum value maps for TableRule.
+var (
+	TableRule_name = map[int32]string{
+		0: "TABLE_RULE_UNSPECIFIED",
+		1: "TABLE_RULE_SCORES",
+		2: "TABLE_RULE_BLEND",
+		3: "TABLE_RULE_BLEND_SHARES",
+		4: "TABLE_RULE_STANDS",
+	}
+	TableRule_value = map[string]int32{
+		"TABLE_RULE_UNSPECIFIED":  0,
+		"TABLE_RULE_SCORES":       1,
+		"TABLE_RULE_BLEND":        2,
+		"TABLE_RULE_BLEND_SHARES": 3,
+		"TABLE_RULE_STANDS":       4,
+	}
+)
+
+func (x TableRule) Enum() *TableRule {
+	p := new(TableRule)
+	*p = x
+	return p
+}
+
+func (x TableRule) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TableRule) Descriptor() protoreflect.EnumDescriptor {
+	return file_assay_v1_record_proto_enumTypes[7].Descriptor()
+}
+
+func (TableRule) Type() protoreflect.EnumType {
+	return &file_assay_v1_record_proto_enumTypes[7]
+}
+
+func (x TableRule) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TableRule.Descriptor instead.
+func (TableRule) EnumDescriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 // Why a request was turned down.
@@ -535,11 +595,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_assay_v1_record_proto_enumTypes[7].Descriptor()
+	return file_assay_v1_record_proto_enumTypes[8].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_assay_v1_record_proto_enumTypes[7]
+	return &file_assay_v1_record_proto_enumTypes[8]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -548,7 +608,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 // The network file: all that a host or a verifier must know in advance.
@@ -562,8 +622,10 @@ type Network struct {
 	// The hash of the checkpoint that epoch 1 starts from.
 	GenesisHash []byte `protobuf:"bytes,5,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
 	// The authority that signs keepers' TLS certificates.
-	CaPem         string    `protobuf:"bytes,6,opt,name=ca_pem,json=caPem,proto3" json:"ca_pem,omitempty"`
-	Keepers       []*Keeper `protobuf:"bytes,7,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	CaPem   string    `protobuf:"bytes,6,opt,name=ca_pem,json=caPem,proto3" json:"ca_pem,omitempty"`
+	Keepers []*Keeper `protobuf:"bytes,7,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	// The generation of the roster that keepers lists. Absent means 1. Clients follow only later ones.
+	Generation    uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +707,13 @@ func (x *Network) GetKeepers() []*Keeper {
 		return x.Keepers
 	}
 	return nil
+}
+
+func (x *Network) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // One record keeper.
@@ -734,8 +803,11 @@ type Roster struct {
 	// Rises by one with each change.
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// In ascending order of ID.
-	Keepers       []*Keeper `protobuf:"bytes,2,rep,name=keepers,proto3" json:"keepers,omitempty"`
-	Commits       [][]byte  `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
+	Keepers []*Keeper `protobuf:"bytes,2,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	Commits [][]byte  `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
+	// The operator's, which shows clients that the roster was ordered. Absent from the
+	// first roster, and from one that was ordered under rules 1.
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +863,13 @@ func (x *Roster) GetCommits() [][]byte {
 	return nil
 }
 
+func (x *Roster) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // The rules' settings for one epoch.
 type Params struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -807,8 +886,10 @@ type Params struct {
 	RewardPerUnit uint64                 `protobuf:"varint,11,opt,name=reward_per_unit,json=rewardPerUnit,proto3" json:"reward_per_unit,omitempty"`
 	// Slots of the second committee. With 0, keepers re-run every undecided claim.
 	EscalationSlots uint32 `protobuf:"varint,12,opt,name=escalation_slots,json=escalationSlots,proto3" json:"escalation_slots,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The time from one epoch's beginning to the next one's. 0 is the sum of the three windows.
+	PeriodMs      int64 `protobuf:"varint,13,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Params) Reset() {
@@ -925,6 +1006,13 @@ func (x *Params) GetEscalationSlots() uint32 {
 	return 0
 }
 
+func (x *Params) GetPeriodMs() int64 {
+	if x != nil {
+		return x.PeriodMs
+	}
+	return 0
+}
+
 // A host's funds and voting weight.
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -938,7 +1026,9 @@ type Account struct {
 	// The last epoch in which the host had weight.
 	WeightedEpoch uint64 `protobuf:"varint,6,opt,name=weighted_epoch,json=weightedEpoch,proto3" json:"weighted_epoch,omitempty"`
 	// The fee and bond of a claim in the open epoch. Always 0 in a checkpoint.
-	Staked        uint64 `protobuf:"varint,7,opt,name=staked,proto3" json:"staked,omitempty"`
+	Staked uint64 `protobuf:"varint,7,opt,name=staked,proto3" json:"staked,omitempty"`
+	// Reward that its scores have earned, and that is paid as its weight serves.
+	Unpaid        uint64 `protobuf:"varint,8,opt,name=unpaid,proto3" json:"unpaid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,7 +1112,14 @@ func (x *Account) GetStaked() uint64 {
 	return 0
 }
 
-// credited + rewarded - debited - fees - burnt is the sum of all accounts.
+func (x *Account) GetUnpaid() uint64 {
+	if x != nil {
+		return x.Unpaid
+	}
+	return 0
+}
+
+// credited + rewarded - debited - fees - burnt is the sum of all accounts, modulo 2^64.
 type Totals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Credited      uint64                 `protobuf:"varint,1,opt,name=credited,proto3" json:"credited,omitempty"`
@@ -1160,10 +1257,76 @@ func (x *PastOrder) GetEpoch() uint64 {
 	return 0
 }
 
+// Where the weights of a table come from.
+type TableOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The settings of the last epoch whose scores became the weights. Absent if there has
+	// been none under rules 2: the weights are then in unknown units.
+	Params *Params `protobuf:"bytes,1,opt,name=params,proto3" json:"params,omitempty"`
+	// How much outages lengthened that epoch's work phase.
+	OvertimeMs int64 `protobuf:"varint,2,opt,name=overtime_ms,json=overtimeMs,proto3" json:"overtime_ms,omitempty"`
+	// How many settlements since then have carried old weights over.
+	CarriedEpochs uint32 `protobuf:"varint,3,opt,name=carried_epochs,json=carriedEpochs,proto3" json:"carried_epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableOrigin) Reset() {
+	*x = TableOrigin{}
+	mi := &file_assay_v1_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableOrigin) ProtoMessage() {}
+
+func (x *TableOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
+func (*TableOrigin) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TableOrigin) GetParams() *Params {
+	if x != nil {
+		return x.Params
+	}
+	return nil
+}
+
+func (x *TableOrigin) GetOvertimeMs() int64 {
+	if x != nil {
+		return x.OvertimeMs
+	}
+	return 0
+}
+
+func (x *TableOrigin) GetCarriedEpochs() uint32 {
+	if x != nil {
+		return x.CarriedEpochs
+	}
+	return 0
+}
+
 // The whole state between two epochs.
 type Checkpoint struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the rules that made it.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The epoch that starts from here.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The last log entry applied, and its stamp.
@@ -1181,14 +1344,17 @@ type Checkpoint struct {
 	FactsHash []byte       `protobuf:"bytes,11,opt,name=facts_hash,json=factsHash,proto3" json:"facts_hash,omitempty"`
 	Orders    []*PastOrder `protobuf:"bytes,12,rep,name=orders,proto3" json:"orders,omitempty"`
 	// The hash of the checkpoint before this one.
-	PreviousHash  []byte `protobuf:"bytes,13,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
+	PreviousHash []byte `protobuf:"bytes,13,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
+	// When the epoch is to begin. 0 is at once.
+	DueAt         int64        `protobuf:"varint,14,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	TableOrigin   *TableOrigin `protobuf:"bytes,15,opt,name=table_origin,json=tableOrigin,proto3" json:"table_origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_assay_v1_record_proto_msgTypes[7]
+	mi := &file_assay_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1366,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[7]
+	mi := &file_assay_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1379,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -1307,6 +1473,20 @@ func (x *Checkpoint) GetPreviousHash() []byte {
 	return nil
 }
 
+func (x *Checkpoint) GetDueAt() int64 {
+	if x != nil {
+		return x.DueAt
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetTableOrigin() *TableOrigin {
+	if x != nil {
+		return x.TableOrigin
+	}
+	return nil
+}
+
 // A host's score and its commitment to the work behind it.
 type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1322,7 +1502,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1514,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1527,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -1409,7 +1589,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1601,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1614,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -1504,7 +1684,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1696,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1709,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -1546,7 +1726,7 @@ func (x *Seat) GetWeight() uint64 {
 	return 0
 }
 
-// Many votes under one signature. claims, choices and checks have one item a vote.
+// Many votes under one signature. claims and choices have one item a vote.
 type Ballot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1559,16 +1739,18 @@ type Ballot struct {
 	Claims []uint64 `protobuf:"varint,6,rep,packed,name=claims,proto3" json:"claims,omitempty"`
 	// 0 votes valid. n from 1 to 128 votes invalid and accuses sample n - 1.
 	Choices []uint64 `protobuf:"varint,7,rep,packed,name=choices,proto3" json:"choices,omitempty"`
-	// The check value of the brief that each vote was worked out from.
-	Checks        []uint32 `protobuf:"fixed32,8,rep,packed,name=checks,proto3" json:"checks,omitempty"`
-	Signature     []byte   `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Only in ballots stored under rules 1: the check value of each vote's brief.
+	Checks    []uint32 `protobuf:"fixed32,8,rep,packed,name=checks,proto3" json:"checks,omitempty"`
+	Signature []byte   `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	// One hash of the briefs that the votes were worked out from.
+	BriefsHash    []byte `protobuf:"bytes,10,opt,name=briefs_hash,json=briefsHash,proto3" json:"briefs_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1762,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1775,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -1659,6 +1841,74 @@ func (x *Ballot) GetSignature() []byte {
 	return nil
 }
 
+func (x *Ballot) GetBriefsHash() []byte {
+	if x != nil {
+		return x.BriefsHash
+	}
+	return nil
+}
+
+// A host's word that it leaves the weight table when the epoch settles.
+type Goodbye struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Host          []byte                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Goodbye) Reset() {
+	*x = Goodbye{}
+	mi := &file_assay_v1_record_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Goodbye) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Goodbye) ProtoMessage() {}
+
+func (x *Goodbye) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
+func (*Goodbye) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Goodbye) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Goodbye) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *Goodbye) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // A keeper's signed word on a ballot.
 type Receipt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1676,7 +1926,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1938,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1951,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -1772,7 +2022,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +2034,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +2047,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -1873,7 +2123,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2135,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2148,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -1964,7 +2214,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2226,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2239,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -2032,15 +2282,19 @@ type Order struct {
 	Params *Params `protobuf:"bytes,4,opt,name=params,proto3" json:"params,omitempty"`
 	Roster *Roster `protobuf:"bytes,5,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Keeps this epoch and later ones from beginning. 0 lifts the hold.
-	HoldEpoch     *uint64 `protobuf:"varint,6,opt,name=hold_epoch,json=holdEpoch,proto3,oneof" json:"hold_epoch,omitempty"`
-	Signature     []byte  `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	HoldEpoch *uint64 `protobuf:"varint,6,opt,name=hold_epoch,json=holdEpoch,proto3,oneof" json:"hold_epoch,omitempty"`
+	Signature []byte  `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	// If set, the order is refused unless this is the hash of the next epoch's params.
+	ReplacesParams []byte `protobuf:"bytes,8,opt,name=replaces_params,json=replacesParams,proto3" json:"replaces_params,omitempty"`
+	// The params also restart the open epoch or, if it is sealed, shorten its windows.
+	AtOnce        bool `protobuf:"varint,9,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2306,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2319,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Order) GetId() string {
@@ -2117,6 +2371,20 @@ func (x *Order) GetSignature() []byte {
 	return nil
 }
 
+func (x *Order) GetReplacesParams() []byte {
+	if x != nil {
+		return x.ReplacesParams
+	}
+	return nil
+}
+
+func (x *Order) GetAtOnce() bool {
+	if x != nil {
+		return x.AtOnce
+	}
+	return false
+}
+
 // One input to the rules.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2128,6 +2396,7 @@ type Command struct {
 	//	*Command_Ruling
 	//	*Command_Share
 	//	*Command_Order
+	//	*Command_Goodbye
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2135,7 +2404,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2416,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2429,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2224,6 +2493,15 @@ func (x *Command) GetOrder() *Order {
 	return nil
 }
 
+func (x *Command) GetGoodbye() *Goodbye {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Goodbye); ok {
+			return x.Goodbye
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -2252,6 +2530,10 @@ type Command_Order struct {
 	Order *Order `protobuf:"bytes,6,opt,name=order,proto3,oneof"`
 }
 
+type Command_Goodbye struct {
+	Goodbye *Goodbye `protobuf:"bytes,7,opt,name=goodbye,proto3,oneof"`
+}
+
 func (*Command_Claim) isCommand_Kind() {}
 
 func (*Command_Opening) isCommand_Kind() {}
@@ -2264,10 +2546,13 @@ func (*Command_Share) isCommand_Kind() {}
 
 func (*Command_Order) isCommand_Kind() {}
 
+func (*Command_Goodbye) isCommand_Kind() {}
+
 // The data of one log entry. With no commands it is a tick, which only shows that the record is up.
 type Batch struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first batch of a later version than the rules in force upgrades them.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The proposer, and a number by which it knows the batch again.
 	Keeper        uint64     `protobuf:"varint,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	Nonce         uint64     `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -2278,7 +2563,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2575,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2588,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -2346,7 +2631,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2643,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2656,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -2417,7 +2702,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2714,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2727,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -2552,7 +2837,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2849,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2862,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -2671,15 +2956,20 @@ type Payout struct {
 	// The claim on which it cast the vote that it is punished for.
 	OffenceClaim uint32 `protobuf:"varint,8,opt,name=offence_claim,json=offenceClaim,proto3" json:"offence_claim,omitempty"`
 	// Its account afterwards.
-	Balance       uint64 `protobuf:"varint,9,opt,name=balance,proto3" json:"balance,omitempty"`
-	Bond          uint64 `protobuf:"varint,10,opt,name=bond,proto3" json:"bond,omitempty"`
+	Balance uint64 `protobuf:"varint,9,opt,name=balance,proto3" json:"balance,omitempty"`
+	Bond    uint64 `protobuf:"varint,10,opt,name=bond,proto3" json:"bond,omitempty"`
+	// The reward of its score in this epoch, which was added to its unpaid total, and that total afterwards.
+	Earned uint64 `protobuf:"varint,11,opt,name=earned,proto3" json:"earned,omitempty"`
+	Unpaid uint64 `protobuf:"varint,12,opt,name=unpaid,proto3" json:"unpaid,omitempty"`
+	// It said goodbye.
+	Left          bool `protobuf:"varint,13,opt,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2981,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2994,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -2777,6 +3067,27 @@ func (x *Payout) GetBond() uint64 {
 	return 0
 }
 
+func (x *Payout) GetEarned() uint64 {
+	if x != nil {
+		return x.Earned
+	}
+	return 0
+}
+
+func (x *Payout) GetUnpaid() uint64 {
+	if x != nil {
+		return x.Unpaid
+	}
+	return 0
+}
+
+func (x *Payout) GetLeft() bool {
+	if x != nil {
+		return x.Left
+	}
+	return false
+}
+
 // A sealed claim and all that happened to it.
 type ClaimRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2796,7 +3107,9 @@ type ClaimRecord struct {
 	RuledFalse  bool      `protobuf:"varint,10,opt,name=ruled_false,json=ruledFalse,proto3" json:"ruled_false,omitempty"`
 	Verdict     *Fact     `protobuf:"bytes,11,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Resolution  *Fact     `protobuf:"bytes,12,opt,name=resolution,proto3" json:"resolution,omitempty"`
-	// The check value of its brief, by which votes can be recounted once the opening is pruned.
+	// The hash of its brief, by which votes can be recounted once the opening is pruned.
+	BriefHash []byte `protobuf:"bytes,14,opt,name=brief_hash,json=briefHash,proto3" json:"brief_hash,omitempty"`
+	// In its place under rules 1: the first 4 bytes of that hash.
 	Check         uint32 `protobuf:"fixed32,13,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2804,7 +3117,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +3129,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +3142,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -2916,6 +3229,13 @@ func (x *ClaimRecord) GetResolution() *Fact {
 	return nil
 }
 
+func (x *ClaimRecord) GetBriefHash() []byte {
+	if x != nil {
+		return x.BriefHash
+	}
+	return nil
+}
+
 func (x *ClaimRecord) GetCheck() uint32 {
 	if x != nil {
 		return x.Check
@@ -2935,7 +3255,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3267,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3280,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -3003,7 +3323,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3335,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3348,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -3109,7 +3429,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3441,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3454,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -3254,7 +3574,7 @@ type Epoch struct {
 	Params    *Params `protobuf:"bytes,5,opt,name=params,proto3" json:"params,omitempty"`
 	Challenge []byte  `protobuf:"bytes,6,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	WorkAt    int64   `protobuf:"varint,7,opt,name=work_at,json=workAt,proto3" json:"work_at,omitempty"`
-	// The earliest time of the seal.
+	// When the work phase ends. An outage can move it later.
 	SealAt int64 `protobuf:"varint,8,opt,name=seal_at,json=sealAt,proto3" json:"seal_at,omitempty"`
 	// The stamp of the entry that froze the snapshot.
 	SealedAt int64 `protobuf:"varint,9,opt,name=sealed_at,json=sealedAt,proto3" json:"sealed_at,omitempty"`
@@ -3274,13 +3594,26 @@ type Epoch struct {
 	// An outage in the validation window excuses every duty.
 	DutiesExcused bool   `protobuf:"varint,18,opt,name=duties_excused,json=dutiesExcused,proto3" json:"duties_excused,omitempty"`
 	HoldEpoch     uint64 `protobuf:"varint,19,opt,name=hold_epoch,json=holdEpoch,proto3" json:"hold_epoch,omitempty"`
+	// The version of the rules that it runs and settles under. Absent for rules 1, and so are the fields below.
+	Rules uint32 `protobuf:"varint,20,opt,name=rules,proto3" json:"rules,omitempty"`
+	// If it was open under older rules, the stamp of the entry that upgraded it.
+	UpgradedAt int64 `protobuf:"varint,21,opt,name=upgraded_at,json=upgradedAt,proto3" json:"upgraded_at,omitempty"`
+	// Its place in the fixed period: when it is to begin, or was to.
+	DueAt int64 `protobuf:"varint,22,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	// How many settlements in a row have carried old weights into its table. Above 0, much weight was absent.
+	CarriedEpochs uint32 `protobuf:"varint,23,opt,name=carried_epochs,json=carriedEpochs,proto3" json:"carried_epochs,omitempty"`
+	// Set at settlement: how the next table was made, the weight that neither left nor
+	// lost a bond, and the part of that which accepted claims backed.
+	TableRule     TableRule `protobuf:"varint,24,opt,name=table_rule,json=tableRule,proto3,enum=assay.v1.TableRule" json:"table_rule,omitempty"`
+	StayingWeight uint64    `protobuf:"varint,25,opt,name=staying_weight,json=stayingWeight,proto3" json:"staying_weight,omitempty"`
+	BackedWeight  uint64    `protobuf:"varint,26,opt,name=backed_weight,json=backedWeight,proto3" json:"backed_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3625,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3638,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -3441,6 +3774,55 @@ func (x *Epoch) GetHoldEpoch() uint64 {
 	return 0
 }
 
+func (x *Epoch) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *Epoch) GetUpgradedAt() int64 {
+	if x != nil {
+		return x.UpgradedAt
+	}
+	return 0
+}
+
+func (x *Epoch) GetDueAt() int64 {
+	if x != nil {
+		return x.DueAt
+	}
+	return 0
+}
+
+func (x *Epoch) GetCarriedEpochs() uint32 {
+	if x != nil {
+		return x.CarriedEpochs
+	}
+	return 0
+}
+
+func (x *Epoch) GetTableRule() TableRule {
+	if x != nil {
+		return x.TableRule
+	}
+	return TableRule_TABLE_RULE_UNSPECIFIED
+}
+
+func (x *Epoch) GetStayingWeight() uint64 {
+	if x != nil {
+		return x.StayingWeight
+	}
+	return 0
+}
+
+func (x *Epoch) GetBackedWeight() uint64 {
+	if x != nil {
+		return x.BackedWeight
+	}
+	return 0
+}
+
 // The detail of every API error.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3453,7 +3835,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3847,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3860,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -3506,7 +3888,7 @@ var File_assay_v1_record_proto protoreflect.FileDescriptor
 
 const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x15assay/v1/record.proto\x12\bassay.v1\"\xdd\x01\n" +
+	"\x15assay/v1/record.proto\x12\bassay.v1\"\xfd\x01\n" +
 	"\aNetwork\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -3514,19 +3896,23 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\foperator_key\x18\x04 \x01(\fR\voperatorKey\x12!\n" +
 	"\fgenesis_hash\x18\x05 \x01(\fR\vgenesisHash\x12\x15\n" +
 	"\x06ca_pem\x18\x06 \x01(\tR\x05caPem\x12*\n" +
-	"\akeepers\x18\a \x03(\v2\x10.assay.v1.KeeperR\akeepers\"\x83\x01\n" +
+	"\akeepers\x18\a \x03(\v2\x10.assay.v1.KeeperR\akeepers\x12\x1e\n" +
+	"\n" +
+	"generation\x18\b \x01(\x04R\n" +
+	"generation\"\x83\x01\n" +
 	"\x06Keeper\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12\x1a\n" +
-	"\bidentity\x18\x05 \x01(\fR\bidentity\"n\n" +
+	"\bidentity\x18\x05 \x01(\fR\bidentity\"\x8c\x01\n" +
 	"\x06Roster\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12*\n" +
 	"\akeepers\x18\x02 \x03(\v2\x10.assay.v1.KeeperR\akeepers\x12\x18\n" +
-	"\acommits\x18\x03 \x03(\fR\acommits\"\xfb\x02\n" +
+	"\acommits\x18\x03 \x03(\fR\acommits\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x98\x03\n" +
 	"\x06Params\x12\x16\n" +
 	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x1b\n" +
@@ -3542,7 +3928,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rbond_per_unit\x18\n" +
 	" \x01(\x04R\vbondPerUnit\x12&\n" +
 	"\x0freward_per_unit\x18\v \x01(\x04R\rrewardPerUnit\x12)\n" +
-	"\x10escalation_slots\x18\f \x01(\rR\x0fescalationSlots\"\xb4\x01\n" +
+	"\x10escalation_slots\x18\f \x01(\rR\x0fescalationSlots\x12\x1b\n" +
+	"\tperiod_ms\x18\r \x01(\x03R\bperiodMs\"\xcc\x01\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3550,7 +3937,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04bond\x18\x04 \x01(\x04R\x04bond\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\x04R\x06weight\x12%\n" +
 	"\x0eweighted_epoch\x18\x06 \x01(\x04R\rweightedEpoch\x12\x16\n" +
-	"\x06staked\x18\a \x01(\x04R\x06staked\"\x84\x01\n" +
+	"\x06staked\x18\a \x01(\x04R\x06staked\x12\x16\n" +
+	"\x06unpaid\x18\b \x01(\x04R\x06unpaid\"\x84\x01\n" +
 	"\x06Totals\x12\x1a\n" +
 	"\bcredited\x18\x01 \x01(\x04R\bcredited\x12\x18\n" +
 	"\adebited\x18\x02 \x01(\x04R\adebited\x12\x1a\n" +
@@ -3560,7 +3948,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tPastOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\fR\vcontentHash\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xc4\x03\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x7f\n" +
+	"\vTableOrigin\x12(\n" +
+	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12\x1f\n" +
+	"\vovertime_ms\x18\x02 \x01(\x03R\n" +
+	"overtimeMs\x12%\n" +
+	"\x0ecarried_epochs\x18\x03 \x01(\rR\rcarriedEpochs\"\x95\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -3579,7 +3972,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"facts_hash\x18\v \x01(\fR\tfactsHash\x12+\n" +
 	"\x06orders\x18\f \x03(\v2\x13.assay.v1.PastOrderR\x06orders\x12#\n" +
-	"\rprevious_hash\x18\r \x01(\fR\fpreviousHash\"\x97\x01\n" +
+	"\rprevious_hash\x18\r \x01(\fR\fpreviousHash\x12\x15\n" +
+	"\x06due_at\x18\x0e \x01(\x03R\x05dueAt\x128\n" +
+	"\ftable_origin\x18\x0f \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\"\x97\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x12\n" +
@@ -3598,7 +3993,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tsignature\x18\b \x01(\fR\tsignature\"6\n" +
 	"\x04Seat\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x04R\x06weight\"\xf7\x01\n" +
+	"\x06weight\x18\x02 \x01(\x04R\x06weight\"\x98\x02\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x17\n" +
@@ -3608,7 +4003,14 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06claims\x18\x06 \x03(\x04R\x06claims\x12\x18\n" +
 	"\achoices\x18\a \x03(\x04R\achoices\x12\x16\n" +
 	"\x06checks\x18\b \x03(\aR\x06checks\x12\x1c\n" +
-	"\tsignature\x18\t \x01(\fR\tsignature\"\xc8\x01\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\x12\x1f\n" +
+	"\vbriefs_hash\x18\n" +
+	" \x01(\fR\n" +
+	"briefsHash\"Q\n" +
+	"\aGoodbye\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\fR\x04host\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc8\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vballot_hash\x18\x02 \x01(\fR\n" +
@@ -3642,7 +4044,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\x84\x02\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xc6\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -3651,15 +4053,18 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06roster\x18\x05 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\"\n" +
 	"\n" +
 	"hold_epoch\x18\x06 \x01(\x04H\x00R\tholdEpoch\x88\x01\x01\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignatureB\r\n" +
-	"\v_hold_epoch\"\x93\x02\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\x12'\n" +
+	"\x0freplaces_params\x18\b \x01(\fR\x0ereplacesParams\x12\x17\n" +
+	"\aat_once\x18\t \x01(\bR\x06atOnceB\r\n" +
+	"\v_hold_epoch\"\xc2\x02\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
 	"\x06ballot\x18\x03 \x01(\v2\x10.assay.v1.BallotH\x00R\x06ballot\x12*\n" +
 	"\x06ruling\x18\x04 \x01(\v2\x10.assay.v1.RulingH\x00R\x06ruling\x12'\n" +
 	"\x05share\x18\x05 \x01(\v2\x0f.assay.v1.ShareH\x00R\x05share\x12'\n" +
-	"\x05order\x18\x06 \x01(\v2\x0f.assay.v1.OrderH\x00R\x05orderB\x06\n" +
+	"\x05order\x18\x06 \x01(\v2\x0f.assay.v1.OrderH\x00R\x05order\x12-\n" +
+	"\agoodbye\x18\a \x01(\v2\x11.assay.v1.GoodbyeH\x00R\agoodbyeB\x06\n" +
 	"\x04kind\"~\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
@@ -3700,7 +4105,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"validSlots\x12#\n" +
 	"\rinvalid_slots\x18\n" +
 	" \x01(\rR\finvalidSlots\x12\x16\n" +
-	"\x06digest\x18\v \x01(\fR\x06digest\"\xa7\x02\n" +
+	"\x06digest\x18\v \x01(\fR\x06digest\"\xeb\x02\n" +
 	"\x06Payout\x12\x10\n" +
 	"\x03fee\x18\x01 \x01(\x04R\x03fee\x12\x16\n" +
 	"\x06reward\x18\x02 \x01(\x04R\x06reward\x12\x14\n" +
@@ -3715,7 +4120,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\roffence_claim\x18\b \x01(\rR\foffenceClaim\x12\x18\n" +
 	"\abalance\x18\t \x01(\x04R\abalance\x12\x12\n" +
 	"\x04bond\x18\n" +
-	" \x01(\x04R\x04bond\"\x9c\x03\n" +
+	" \x01(\x04R\x04bond\x12\x16\n" +
+	"\x06earned\x18\v \x01(\x04R\x06earned\x12\x16\n" +
+	"\x06unpaid\x18\f \x01(\x04R\x06unpaid\x12\x12\n" +
+	"\x04left\x18\r \x01(\bR\x04left\"\xbb\x03\n" +
 	"\vClaimRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -3733,7 +4141,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\averdict\x18\v \x01(\v2\x0e.assay.v1.FactR\averdict\x12.\n" +
 	"\n" +
 	"resolution\x18\f \x01(\v2\x0e.assay.v1.FactR\n" +
-	"resolution\x12\x14\n" +
+	"resolution\x12\x1d\n" +
+	"\n" +
+	"brief_hash\x18\x0e \x01(\fR\tbriefHash\x12\x14\n" +
 	"\x05check\x18\r \x01(\aR\x05check\"]\n" +
 	"\vRefusedVote\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x14\n" +
@@ -3767,7 +4177,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"validators\x12%\n" +
 	"\x0ekeeper_samples\x18\r \x01(\x04R\rkeeperSamples\x12\x1c\n" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
-	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\"\xdf\x04\n" +
+	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\"\xd4\x06\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -3791,7 +4201,16 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"first_fact\x18\x11 \x01(\x04R\tfirstFact\x12%\n" +
 	"\x0eduties_excused\x18\x12 \x01(\bR\rdutiesExcused\x12\x1d\n" +
 	"\n" +
-	"hold_epoch\x18\x13 \x01(\x04R\tholdEpoch\"s\n" +
+	"hold_epoch\x18\x13 \x01(\x04R\tholdEpoch\x12\x14\n" +
+	"\x05rules\x18\x14 \x01(\rR\x05rules\x12\x1f\n" +
+	"\vupgraded_at\x18\x15 \x01(\x03R\n" +
+	"upgradedAt\x12\x15\n" +
+	"\x06due_at\x18\x16 \x01(\x03R\x05dueAt\x12%\n" +
+	"\x0ecarried_epochs\x18\x17 \x01(\rR\rcarriedEpochs\x122\n" +
+	"\n" +
+	"table_rule\x18\x18 \x01(\x0e2\x13.assay.v1.TableRuleR\ttableRule\x12%\n" +
+	"\x0estaying_weight\x18\x19 \x01(\x04R\rstayingWeight\x12#\n" +
+	"\rbacked_weight\x18\x1a \x01(\x04R\fbackedWeight\"s\n" +
 	"\aRefusal\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.assay.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3849,7 +4268,13 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\fPHASE_SEALED\x10\x04\x12\x14\n" +
 	"\x10PHASE_VALIDATION\x10\x05\x12\x14\n" +
 	"\x10PHASE_ESCALATION\x10\x06\x12\x11\n" +
-	"\rPHASE_SETTLED\x10\a*\xbd\x02\n" +
+	"\rPHASE_SETTLED\x10\a*\x88\x01\n" +
+	"\tTableRule\x12\x1a\n" +
+	"\x16TABLE_RULE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11TABLE_RULE_SCORES\x10\x01\x12\x14\n" +
+	"\x10TABLE_RULE_BLEND\x10\x02\x12\x1b\n" +
+	"\x17TABLE_RULE_BLEND_SHARES\x10\x03\x12\x15\n" +
+	"\x11TABLE_RULE_STANDS\x10\x04*\xbd\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -3879,8 +4304,8 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 	return file_assay_v1_record_proto_rawDescData
 }
 
-var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),           // 0: assay.v1.Fate
 	(Scope)(0),          // 1: assay.v1.Scope
@@ -3889,81 +4314,88 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(Basis)(0),          // 4: assay.v1.Basis
 	(Offence)(0),        // 5: assay.v1.Offence
 	(Phase)(0),          // 6: assay.v1.Phase
-	(Reason)(0),         // 7: assay.v1.Reason
-	(*Network)(nil),     // 8: assay.v1.Network
-	(*Keeper)(nil),      // 9: assay.v1.Keeper
-	(*Roster)(nil),      // 10: assay.v1.Roster
-	(*Params)(nil),      // 11: assay.v1.Params
-	(*Account)(nil),     // 12: assay.v1.Account
-	(*Totals)(nil),      // 13: assay.v1.Totals
-	(*PastOrder)(nil),   // 14: assay.v1.PastOrder
-	(*Checkpoint)(nil),  // 15: assay.v1.Checkpoint
-	(*Claim)(nil),       // 16: assay.v1.Claim
-	(*Opening)(nil),     // 17: assay.v1.Opening
-	(*Seat)(nil),        // 18: assay.v1.Seat
-	(*Ballot)(nil),      // 19: assay.v1.Ballot
-	(*Receipt)(nil),     // 20: assay.v1.Receipt
-	(*Ruling)(nil),      // 21: assay.v1.Ruling
-	(*Share)(nil),       // 22: assay.v1.Share
-	(*Transfer)(nil),    // 23: assay.v1.Transfer
-	(*Order)(nil),       // 24: assay.v1.Order
-	(*Command)(nil),     // 25: assay.v1.Command
-	(*Batch)(nil),       // 26: assay.v1.Batch
-	(*Entry)(nil),       // 27: assay.v1.Entry
-	(*Seal)(nil),        // 28: assay.v1.Seal
-	(*Fact)(nil),        // 29: assay.v1.Fact
-	(*Payout)(nil),      // 30: assay.v1.Payout
-	(*ClaimRecord)(nil), // 31: assay.v1.ClaimRecord
-	(*RefusedVote)(nil), // 32: assay.v1.RefusedVote
-	(*HostRecord)(nil),  // 33: assay.v1.HostRecord
-	(*Counts)(nil),      // 34: assay.v1.Counts
-	(*Epoch)(nil),       // 35: assay.v1.Epoch
-	(*Refusal)(nil),     // 36: assay.v1.Refusal
+	(TableRule)(0),      // 7: assay.v1.TableRule
+	(Reason)(0),         // 8: assay.v1.Reason
+	(*Network)(nil),     // 9: assay.v1.Network
+	(*Keeper)(nil),      // 10: assay.v1.Keeper
+	(*Roster)(nil),      // 11: assay.v1.Roster
+	(*Params)(nil),      // 12: assay.v1.Params
+	(*Account)(nil),     // 13: assay.v1.Account
+	(*Totals)(nil),      // 14: assay.v1.Totals
+	(*PastOrder)(nil),   // 15: assay.v1.PastOrder
+	(*TableOrigin)(nil), // 16: assay.v1.TableOrigin
+	(*Checkpoint)(nil),  // 17: assay.v1.Checkpoint
+	(*Claim)(nil),       // 18: assay.v1.Claim
+	(*Opening)(nil),     // 19: assay.v1.Opening
+	(*Seat)(nil),        // 20: assay.v1.Seat
+	(*Ballot)(nil),      // 21: assay.v1.Ballot
+	(*Goodbye)(nil),     // 22: assay.v1.Goodbye
+	(*Receipt)(nil),     // 23: assay.v1.Receipt
+	(*Ruling)(nil),      // 24: assay.v1.Ruling
+	(*Share)(nil),       // 25: assay.v1.Share
+	(*Transfer)(nil),    // 26: assay.v1.Transfer
+	(*Order)(nil),       // 27: assay.v1.Order
+	(*Command)(nil),     // 28: assay.v1.Command
+	(*Batch)(nil),       // 29: assay.v1.Batch
+	(*Entry)(nil),       // 30: assay.v1.Entry
+	(*Seal)(nil),        // 31: assay.v1.Seal
+	(*Fact)(nil),        // 32: assay.v1.Fact
+	(*Payout)(nil),      // 33: assay.v1.Payout
+	(*ClaimRecord)(nil), // 34: assay.v1.ClaimRecord
+	(*RefusedVote)(nil), // 35: assay.v1.RefusedVote
+	(*HostRecord)(nil),  // 36: assay.v1.HostRecord
+	(*Counts)(nil),      // 37: assay.v1.Counts
+	(*Epoch)(nil),       // 38: assay.v1.Epoch
+	(*Refusal)(nil),     // 39: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
-	9,  // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
-	9,  // 1: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
-	11, // 2: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	10, // 3: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	12, // 4: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	13, // 5: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	14, // 6: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	18, // 7: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 8: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 9: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	2,  // 10: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	23, // 11: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	11, // 12: assay.v1.Order.params:type_name -> assay.v1.Params
-	10, // 13: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	16, // 14: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	17, // 15: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	19, // 16: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	21, // 17: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	22, // 18: assay.v1.Command.share:type_name -> assay.v1.Share
-	24, // 19: assay.v1.Command.order:type_name -> assay.v1.Order
-	25, // 20: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	26, // 21: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 22: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 23: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 24: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	21, // 25: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	29, // 26: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	29, // 27: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	0,  // 28: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	18, // 29: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	31, // 30: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	30, // 31: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	32, // 32: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 33: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	11, // 34: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	28, // 35: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	34, // 36: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 37: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	10, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
+	10, // 1: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
+	12, // 2: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
+	12, // 3: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	11, // 4: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	13, // 5: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	14, // 6: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	15, // 7: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	16, // 8: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	20, // 9: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 10: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 11: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	2,  // 12: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	26, // 13: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	12, // 14: assay.v1.Order.params:type_name -> assay.v1.Params
+	11, // 15: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	18, // 16: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	19, // 17: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	21, // 18: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	24, // 19: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	25, // 20: assay.v1.Command.share:type_name -> assay.v1.Share
+	27, // 21: assay.v1.Command.order:type_name -> assay.v1.Order
+	22, // 22: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	28, // 23: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	29, // 24: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	3,  // 25: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	4,  // 26: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	5,  // 27: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	24, // 28: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	32, // 29: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	32, // 30: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	0,  // 31: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	20, // 32: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	34, // 33: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	33, // 34: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	35, // 35: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	6,  // 36: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	12, // 37: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	31, // 38: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	37, // 39: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	7,  // 40: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	8,  // 41: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -3971,22 +4403,23 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[16].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[17].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[18].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[19].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
 		(*Command_Ruling)(nil),
 		(*Command_Share)(nil),
 		(*Command_Order)(nil),
+		(*Command_Goodbye)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   29,
+			NumEnums:      9,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,6 +48,8 @@ const (
 	NodeServicePostOpeningProcedure = "/assay.v1.NodeService/PostOpening"
 	// NodeServicePostBallotProcedure is the fully-qualified name of the NodeService's PostBallot RPC.
 	NodeServicePostBallotProcedure = "/assay.v1.NodeService/PostBallot"
+	// NodeServicePostGoodbyeProcedure is the fully-qualified name of the NodeService's PostGoodbye RPC.
+	NodeServicePostGoodbyeProcedure = "/assay.v1.NodeService/PostGoodbye"
 	// NodeServicePostOrderProcedure is the fully-qualified name of the NodeService's PostOrder RPC.
 	NodeServicePostOrderProcedure = "/assay.v1.NodeService/PostOrder"
 	// NodeServiceGetBriefsProcedure is the fully-qualified name of the NodeService's GetBriefs RPC.
@@ -95,6 +97,8 @@ type NodeServiceClient interface {
 	PostClaim(context.Context, *v1.PostClaimRequest) (*v1.PostClaimResponse, error)
 	PostOpening(context.Context, *v1.PostOpeningRequest) (*v1.PostOpeningResponse, error)
 	PostBallot(context.Context, *v1.PostBallotRequest) (*v1.PostBallotResponse, error)
+	// Takes a key out of the weight table, and frees its bonds, when the open epoch settles.
+	PostGoodbye(context.Context, *v1.PostGoodbyeRequest) (*v1.PostGoodbyeResponse, error)
 	PostOrder(context.Context, *v1.PostOrderRequest) (*v1.PostOrderResponse, error)
 	// Returns what a validator needs to check claims.
 	GetBriefs(context.Context, *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error)
@@ -139,6 +143,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("PostBallot")),
 			connect.WithClientOptions(opts...),
 		),
+		postGoodbye: connect.NewClient[v1.PostGoodbyeRequest, v1.PostGoodbyeResponse](
+			httpClient,
+			baseURL+NodeServicePostGoodbyeProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("PostGoodbye")),
+			connect.WithClientOptions(opts...),
+		),
 		postOrder: connect.NewClient[v1.PostOrderRequest, v1.PostOrderResponse](
 			httpClient,
 			baseURL+NodeServicePostOrderProcedure,
@@ -172,6 +182,7 @@ type nodeServiceClient struct {
 	postClaim   *connect.Client[v1.PostClaimRequest, v1.PostClaimResponse]
 	postOpening *connect.Client[v1.PostOpeningRequest, v1.PostOpeningResponse]
 	postBallot  *connect.Client[v1.PostBallotRequest, v1.PostBallotResponse]
+	postGoodbye *connect.Client[v1.PostGoodbyeRequest, v1.PostGoodbyeResponse]
 	postOrder   *connect.Client[v1.PostOrderRequest, v1.PostOrderResponse]
 	getBriefs   *connect.Client[v1.GetBriefsRequest, v1.GetBriefsResponse]
 	getOutputs  *connect.Client[v1.GetOutputsRequest, v1.GetOutputsResponse]
@@ -208,6 +219,15 @@ func (c *nodeServiceClient) PostOpening(ctx context.Context, req *v1.PostOpening
 // PostBallot calls assay.v1.NodeService.PostBallot.
 func (c *nodeServiceClient) PostBallot(ctx context.Context, req *v1.PostBallotRequest) (*v1.PostBallotResponse, error) {
 	response, err := c.postBallot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PostGoodbye calls assay.v1.NodeService.PostGoodbye.
+func (c *nodeServiceClient) PostGoodbye(ctx context.Context, req *v1.PostGoodbyeRequest) (*v1.PostGoodbyeResponse, error) {
+	response, err := c.postGoodbye.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -257,6 +277,8 @@ type NodeServiceHandler interface {
 	PostClaim(context.Context, *v1.PostClaimRequest) (*v1.PostClaimResponse, error)
 	PostOpening(context.Context, *v1.PostOpeningRequest) (*v1.PostOpeningResponse, error)
 	PostBallot(context.Context, *v1.PostBallotRequest) (*v1.PostBallotResponse, error)
+	// Takes a key out of the weight table, and frees its bonds, when the open epoch settles.
+	PostGoodbye(context.Context, *v1.PostGoodbyeRequest) (*v1.PostGoodbyeResponse, error)
 	PostOrder(context.Context, *v1.PostOrderRequest) (*v1.PostOrderResponse, error)
 	// Returns what a validator needs to check claims.
 	GetBriefs(context.Context, *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error)
@@ -297,6 +319,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("PostBallot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServicePostGoodbyeHandler := connect.NewUnaryHandlerSimple(
+		NodeServicePostGoodbyeProcedure,
+		svc.PostGoodbye,
+		connect.WithSchema(nodeServiceMethods.ByName("PostGoodbye")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServicePostOrderHandler := connect.NewUnaryHandlerSimple(
 		NodeServicePostOrderProcedure,
 		svc.PostOrder,
@@ -331,6 +359,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServicePostOpeningHandler.ServeHTTP(w, r)
 		case NodeServicePostBallotProcedure:
 			nodeServicePostBallotHandler.ServeHTTP(w, r)
+		case NodeServicePostGoodbyeProcedure:
+			nodeServicePostGoodbyeHandler.ServeHTTP(w, r)
 		case NodeServicePostOrderProcedure:
 			nodeServicePostOrderHandler.ServeHTTP(w, r)
 		case NodeServiceGetBriefsProcedure:
@@ -362,6 +392,10 @@ func (UnimplementedNodeServiceHandler) PostOpening(context.Context, *v1.PostOpen
 
 func (UnimplementedNodeServiceHandler) PostBallot(context.Context, *v1.PostBallotRequest) (*v1.PostBallotResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.NodeService.PostBallot is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) PostGoodbye(context.Context, *v1.PostGoodbyeRequest) (*v1.PostGoodbyeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.NodeService.PostGoodbye is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) PostOrder(context.Context, *v1.PostOrderRequest) (*v1.PostOrderResponse, error) {

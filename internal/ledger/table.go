@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"math"
+	"math/bits"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// Scores become the weights if they back this many tenths of the weight that stays.
+	backedTenths = 9
+	// Otherwise weights move one part in this many towards the scores.
+	blendParts = 5
+	// Weights in other units are first multiplied up to this mean, so that rounding drops nobody.
+	leastMeanWeight = 1024
+	// Scores in other units stand for at least this part of the weight, or newcomers
+	// could never take over a table whose hosts are all gone.
+	leastShareDivisor = 128
+)
+
+// nextTable is how a settlement turns weights and scores into the next weights.
+type nextTable struct {
+	epoch *Epoch
+	rule  pb.TableRule
+	// otherUnits is set if the old weights cannot be compared with this epoch's scores.
+	otherUnits bool
+	// staying is the weight of validators that neither leave nor lose a bond, and
+	// backed the part that their scores support. scores is the sum over all who stay.
+	staying, backed, scores uint64
+	// In other units, each old weight is multiplied by factor, and all scores together are worth scoresWorth.
+	factor, scoresWorth uint64
+}
+
+func (m *member) stays() bool { return m.blameless() && !m.payout.GetLeft() }
+
+func (e *Epoch) weightOf(m *member) uint64 {
+	if m.row < 0 {
+		return 0
+	}
+	return e.table.Seat(m.row).Weight
+}
+
+// planTable chooses the rule for the next table, once offences are known.
+func (e *Epoch) planTable(rules uint32) *nextTable {
+	origin := e.before.GetTableOrigin()
+	t := &nextTable{epoch: e, otherUnits: !sameUnits(origin.GetParams(), e.params())}
+	var validators uint64
+	for _, m := range e.members {
+		if !m.stays() {
+			continue
+		}
+		weight, score := e.weightOf(m), m.score()
+		t.staying += weight
+		t.scores += score
+		validators += min(weight, 1)
+		if t.otherUnits && score > 0 {
+			score = weight
+		}
+		t.backed += min(score, weight)
+	}
+	// Weights from a work phase that outages lengthened are more than hosts can score again.
+	usualMs := uint64(e.params().GetWorkMs())
+	measuredMs := usualMs
+	if !t.otherUnits {
+		measuredMs += uint64(origin.GetOvertimeMs())
+	}
+	switch {
+	case t.scores == 0:
+		t.rule = pb.TableRule_TABLE_RULE_STANDS
+	case rules < protocol.Version2 || mulDiv(t.backed, 10*measuredMs, backedTenths*usualMs) >= t.staying:
+		t.rule = pb.TableRule_TABLE_RULE_SCORES
+	case !t.otherUnits:
+		t.rule = pb.TableRule_TABLE_RULE_BLEND
+	default:
+		t.rule = pb.TableRule_TABLE_RULE_BLEND_SHARES
+		t.factor = (leastMeanWeight*validators-1)/t.staying + 1
+		t.scoresWorth = max(t.backed*t.factor, t.staying*t.factor/leastShareDivisor)
+	}
+	return t
+}
+
+func sameUnits(a, b *pb.Params) bool {
+	return a.GetPuzzle() == b.GetPuzzle() && a.GetCost() == b.GetCost() && a.GetWorkMs() == b.GetWorkMs()
+}
+
+// weight returns a member's next weight.
+func (t *nextTable) weight(m *member) uint64 {
+	old, score := t.epoch.weightOf(m), m.score()
+	switch {
+	case t.rule == pb.TableRule_TABLE_RULE_STANDS && (m.stays() || t.staying == 0): // the table is never empty
+		return old
+	case !m.stays():
+		return 0
+	case t.rule == pb.TableRule_TABLE_RULE_SCORES:
+		return score
+	case t.rule == pb.TableRule_TABLE_RULE_BLEND_SHARES:
+		old, score = old*t.factor, mulDiv(score, t.scoresWorth, t.scores)
+	}
+	return max(blend(old, score), min(m.score(), 1))
+}
+
+// blend returns (4 * weight + score) / 5, which may not fit 64 bits on the way.
+func blend(weight, score uint64) uint64 {
+	const kept = blendParts - 1
+	return kept*(weight/blendParts) + score/blendParts + (kept*(weight%blendParts)+score%blendParts)/blendParts
+}
+
+// nextTableOrigin returns where the weights come from after a settled epoch.
+func (e *Epoch) nextTableOrigin() *pb.TableOrigin {
+	s, old := e.summary, e.before.GetTableOrigin()
+	if s.GetTableRule() == pb.TableRule_TABLE_RULE_SCORES {
+		return &pb.TableOrigin{Params: e.params(), OvertimeMs: s.GetSealAt() - s.GetWorkAt() - e.params().GetWorkMs()}
+	}
+	return &pb.TableOrigin{Params: old.GetParams(), OvertimeMs: old.GetOvertimeMs(), CarriedEpochs: old.GetCarriedEpochs() + 1}
+}
+
+// mulDiv returns a * b / c, rounded down, or the largest number if that is too large.
+func mulDiv(a, b, c uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	if high >= c {
+		return math.MaxUint64
+	}
+	quotient, _ := bits.Div64(high, low, c)
+	return quotient
+}

@@ -1,0 +1,45 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	cofactored "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// signatureRule allows no point of small order and no second encoding, and uses the
+// cofactored equation, the only one on which single and batch verification agree.
+var signatureRule = &cofactored.Options{Verify: &cofactored.VerifyOptions{}}
+
+// CheckSignature refuses a signature that is not key's over hash.
+func CheckSignature(key, hash, signature []byte) error {
+	return CheckStoredSignature(Version, key, hash, signature)
+}
+
+// CheckStoredSignature is CheckSignature under the rules of a version.
+func CheckStoredSignature(version uint32, key, hash, signature []byte) error {
+	if len(key) != ed25519.PublicKeySize || !signs(version, key, hash, signature) {
+		return pb.Refuse(pb.Reason_REASON_BAD_SIGNATURE, "the signature is not by key %.32x for this message and network", key)
+	}
+	return nil
+}
+
+func signs(version uint32, key, hash, signature []byte) bool {
+	if version < Version2 {
+		return ed25519.Verify(key, hash, signature)
+	}
+	return cofactored.VerifyWithOptions(key, hash, signature, signatureRule)
+}
+
+// CheckKey refuses a key for which no signature is valid.
+func CheckKey(key []byte) error {
+	encoded, err := curve.NewCompressedEdwardsYFromBytes(key)
+	if err == nil && encoded.IsCanonicalVartime() {
+		if point, err := curve.NewEdwardsPoint().SetCompressedY(encoded); err == nil && !point.IsSmallOrder() {
+			return nil
+		}
+	}
+	return malformed("%.40x is not a usable Ed25519 public key; check it for a typing mistake", key)
+}

@@ -1,0 +1,32 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// One version number covers both the rules and the formats that store what they decide.
+const (
+	// Version1 is only read and replayed.
+	Version1 = 1
+	Version2 = 2
+	// Version is the one that this program writes and runs under.
+	Version = Version2
+)
+
+// ErrOutdatedHost is a keeper's answer to a host that follows older rules.
+var ErrOutdatedHost = pb.Refuse(pb.Reason_REASON_MALFORMED,
+	"this network follows rules %d, and this host's program does not: upgrade assay, and start it again on the same folder", Version)
+
+// CheckVersion refuses stored data that this program cannot read. what names the data.
+func CheckVersion(what string, version uint32) error {
+	if version < Version1 || version > Version {
+		return fmt.Errorf("%s has format version %d, and this program reads versions %d to %d", what, version, Version1, Version)
+	}
+	return nil
+}
+
+// RulesOf returns the version of the rules that an epoch runs and settles under.
+func RulesOf(e *pb.Epoch) uint32 { return cmp.Or(e.GetRules(), Version1) }
