@@ -7,8 +7,8 @@
 // holds no file open and nothing in memory between calls, so its cost does not
 // grow with its age. It starts no goroutine and is safe for concurrent use.
 //
-// A missing file is an error that matches fs.ErrNotExist, and a damaged one is a
-// *disk.CorruptError.
+// A missing file is an error that matches fs.ErrNotExist, a damaged one is a
+// *disk.CorruptError, and one of another format is a *disk.VersionError.
 package archive
 
 import (

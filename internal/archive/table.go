@@ -30,15 +30,15 @@ type block struct {
 // the wrong name is not taken for another epoch.
 func readTable(in io.ReaderAt, size int64, f File, path string) (*Table, error) {
 	t, want := &Table{in: in, path: path}, header(f)
-	if size < int64(len(want)+footerSize) {
-		return nil, t.corrupt("it has only %d bytes", size)
-	}
-	head, err := t.read(0, uint32(len(want)))
+	head, err := t.read(0, uint32(min(int64(len(want)), size)))
 	if err != nil {
 		return nil, err
 	}
-	if string(head) != want {
-		return nil, t.corrupt("it starts with %q, not %q", head, want)
+	if err := disk.CheckMagic(path, head, want); err != nil {
+		return nil, err
+	}
+	if size < int64(len(want)+footerSize) {
+		return nil, t.corrupt("it has only %d bytes", size)
 	}
 	end := uint64(size) - footerSize
 	footer, err := t.read(end, footerSize)

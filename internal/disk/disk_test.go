@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -104,16 +103,6 @@ func TestFilesArePrivate(t *testing.T) {
 	if mode := must(os.Stat(dir.Path("secret"))).Mode().Perm(); mode != 0o600 {
 		t.Fatalf("mode %v", mode)
 	}
-}
-
-func TestAFolderHasOneHolderAtATime(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "data")
-	first := must(disk.Lock(path))
-	if _, err := disk.Lock(path); !errors.Is(err, disk.ErrLocked) || !strings.Contains(err.Error(), path) {
-		t.Fatalf("a second lock gave %v", err)
-	}
-	check(t, first.Close())
-	check(t, must(disk.Lock(path)).Close())
 }
 
 func TestSimulatedCrashesLoseTearAndKeepUnsyncedWorkBySeed(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/enrol"
@@ -63,6 +64,21 @@ func TestKeeperWithNoValidCertificateGetsOneAndKeepsItsSeat(t *testing.T) {
 	}
 	c.Start(3)
 	c.Until("it has its share", func() bool { return c.Status(3).GetHoldsShare() })
+}
+
+func TestANewKeeperTakesANewVolumeButNoUsedOne(t *testing.T) {
+	home := enrol.Home{Dir: t.TempDir(), Public: setup.Layout(t.TempDir()), Data: t.TempDir()}
+	for _, folder := range []struct {
+		name string
+		used bool
+	}{{"lost+found", false}, {setup.LogFolder, true}} {
+		if err := os.Mkdir(filepath.Join(home.Data, folder.name), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := enrol.NewCandidate(home, setup.Addresses{}); (err != nil) != folder.used {
+			t.Errorf("with %s: %v", folder.name, err)
+		}
+	}
 }
 
 func FuzzInvitation(f *testing.F) {

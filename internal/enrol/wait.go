@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/pki"
 	"kestrelgrid.example/assay/internal/setup"
@@ -49,7 +50,11 @@ func NewCandidate(home Home, at setup.Addresses) (*Candidate, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if files, _ := os.ReadDir(home.Data); former == nil && len(files) > 0 {
+	empty, err := disk.IsEmpty(home.Data)
+	if err != nil {
+		return nil, err
+	}
+	if former == nil && !empty {
 		return nil, fmt.Errorf("the data folder %s is not empty, and a new keeper starts with none", home.Data)
 	}
 	entry, tlsKey, err := home.Keys().Generate()

@@ -91,7 +91,8 @@ func handoverName(roster *pb.Roster) string {
 	return fmt.Sprintf("handover-%d-%.8x.pem", roster.GetGeneration(), protocol.RosterHash(roster))
 }
 
-var generationFile = regexp.MustCompile(`^(?:share|handover)-(\d+)[-.]`)
+// generationFile also matches the hidden drafts that a crash leaves.
+var generationFile = regexp.MustCompile(`^\.?(?:share|handover)-(\d+)[-.]`)
 
 // Retire destroys the shares and handovers that a roster has made obsolete.
 func (f Folder) Retire(roster *pb.Roster) error {

@@ -3,22 +3,17 @@ package setup
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/replica"
 	"kestrelgrid.example/assay/internal/wal"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // What a data folder holds.
 const (
-	// ownerFile says whose the folder is, and in which format.
-	ownerFile     = "owner"
 	ArchiveFolder = "archive"
 	LogFolder     = "log"
 )
@@ -34,14 +29,7 @@ type Data struct {
 // OpenData opens a keeper's data folder, which may be empty. It refuses the
 // folder of another keeper or network, whose votes and log are not this one's.
 func OpenData(dir disk.FS, network *pb.Network, id uint64) (*Data, error) {
-	owner := fmt.Sprintf("format %d, keeper %d, network %x", protocol.Version, id, protocol.NetworkID(network))
-	found, err := disk.ReadFile(dir, ownerFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = disk.WriteFile(dir, ownerFile, []byte(owner))
-	} else if err == nil && string(found) != owner {
-		err = fmt.Errorf("this is another keeper's data folder: %s says %.120q, not %q", dir.Path(ownerFile), found, owner)
-	}
-	if err != nil {
+	if err := claim(dir, network, id); err != nil {
 		return nil, err
 	}
 	archive, err := dir.Sub(ArchiveFolder)
@@ -61,11 +49,16 @@ func OpenData(dir disk.FS, network *pb.Network, id uint64) (*Data, error) {
 
 // ReadArchive returns the archive's folder in a data folder of the network, which a keeper may be using.
 func ReadArchive(data string, network *pb.Network) (disk.FS, error) {
-	owner, err := os.ReadFile(filepath.Join(data, ownerFile))
+	path := filepath.Join(data, ownerFile)
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a keeper's data folder: %w", data, err)
 	}
-	if !strings.HasSuffix(string(owner), fmt.Sprintf("%x", protocol.NetworkID(network))) {
+	found, err := parseOwner(path, text)
+	if err != nil {
+		return nil, err
+	}
+	if !found.isOf(network) {
 		return nil, fmt.Errorf("%s is a data folder of another network", data)
 	}
 	return disk.OS(filepath.Join(data, ArchiveFolder))
@@ -74,6 +67,11 @@ func ReadArchive(data string, network *pb.Network) (disk.FS, error) {
 // Found makes the data folder of one of a new network's first keepers. It is
 // for set-up only: a keeper that lost its disk starts empty and is refilled.
 func Found(path string, network *pb.Network, id uint64) error {
+	lock, err := disk.Lock(path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	dir, err := disk.OS(path)
 	if err != nil {
 		return err

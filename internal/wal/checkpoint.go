@@ -121,11 +121,8 @@ func (c checkpoint) encode() ([]byte, error) {
 	return record{kind: kindSnapshot, body: snapshot}.appendTo(out), nil
 }
 
+// decodeCheckpoint parses what follows the magic.
 func decodeCheckpoint(raw []byte) (checkpoint, error) {
-	raw, known := bytes.CutPrefix(raw, []byte(checkpointMagic))
-	if !known {
-		return checkpoint{}, fmt.Errorf("it does not start with %q", checkpointMagic)
-	}
 	c := checkpoint{snapshot: &raftpb.Snapshot{}}
 	records := recordReader{in: bytes.NewReader(raw), left: int64(len(raw))}
 	for _, kind := range []byte{kindBase, kindResume, kindState, kindSnapshot} {

@@ -52,7 +52,10 @@ func (l *Log) readCheckpoint(names []string) (checkpoint, error) {
 	if err != nil {
 		return checkpoint{}, err
 	}
-	c, err := decodeCheckpoint(raw)
+	if err := disk.CheckMagic(l.dir.Path(checkpointName), raw, checkpointMagic); err != nil {
+		return checkpoint{}, err
+	}
+	c, err := decodeCheckpoint(raw[len(checkpointMagic):])
 	if err != nil {
 		return checkpoint{}, disk.Corrupt(l.dir, checkpointName, "%v", err)
 	}

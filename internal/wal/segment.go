@@ -71,10 +71,10 @@ func (s *segment) readHeader(dir disk.FS) (err error) {
 	if _, err := s.file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	marks, known := strings.CutPrefix(string(header), segmentMagic)
-	if !known {
-		return disk.Corrupt(dir, name, "it does not start with %q", segmentMagic)
+	if err := disk.CheckMagic(dir.Path(name), header, segmentMagic); err != nil {
+		return err
 	}
+	marks := string(header[len(segmentMagic):])
 	for i := range 2 {
 		mark := marks[i*markSize:][:markSize]
 		synced := int64(binary.BigEndian.Uint64([]byte(mark[8:])))

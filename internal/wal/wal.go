@@ -62,7 +62,8 @@ type Log struct {
 var _ raft.Storage = (*Log)(nil)
 
 // Open replays the log in a folder of its own, or starts an empty one. All that
-// it returns is durable. Damage to synced data is a *disk.CorruptError.
+// it returns is durable. Damage to synced data is a *disk.CorruptError, and
+// a log of another format is a *disk.VersionError.
 func Open(dir disk.FS, options Options) (*Log, error) {
 	l := &Log{
 		dir:          dir,
