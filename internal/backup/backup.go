@@ -9,13 +9,12 @@ package backup
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/archive"
@@ -26,15 +25,6 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-const manifestFile = "backup.json"
-
-// Manifest is written last, and says what a backup is sure to hold.
-type Manifest struct {
-	Version uint32 `json:"version"`
-	// Epoch is the last of the settled epochs, which start from 1.
-	Epoch uint64 `json:"epoch"`
-}
-
 // Backup is an open backup folder, locked until Close.
 type Backup struct {
 	Manifest
@@ -43,73 +33,113 @@ type Backup struct {
 
 	dir     string
 	archive *archive.Archive
-	unlock  func() error
+	lock    io.Closer
 }
 
 // Open reads a backup folder.
 func Open(dir string) (*Backup, error) {
-	text, err := os.ReadFile(filepath.Join(dir, manifestFile))
-	if err != nil {
-		return nil, fmt.Errorf("%s is not a backup: %w", dir, err)
-	}
-	b := &Backup{dir: dir}
-	if b.Manifest, err = parseManifest(text); err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, manifestFile), err)
-	}
-	if b.Network, err = client.ReadNetwork(setup.Layout(dir).Network()); err != nil {
+	if err := checkIsBackup(dir); err != nil {
 		return nil, err
 	}
-	if b.Genesis, err = setup.LoadGenesis(setup.Layout(dir).Genesis(), b.Network); err != nil {
-		return nil, err
-	}
-	b.archive, b.unlock, err = openArchive(dir)
-	return b, err
-}
-
-func parseManifest(text []byte) (m Manifest, err error) {
-	if err = json.Unmarshal(text, &m); err == nil && m.Version != protocol.Version {
-		err = fmt.Errorf("it has format version %d, and this program reads version %d", m.Version, protocol.Version)
-	}
-	return m, err
-}
-
-// openArchive locks a data folder or a backup, which keep their archives alike.
-func openArchive(dir string) (a *archive.Archive, unlock func() error, err error) {
-	lock, err := disk.Lock(dir)
-	if err != nil {
-		return nil, nil, err
-	}
-	folder, err := disk.OS(filepath.Join(dir, setup.ArchiveFolder))
-	if err == nil {
-		a, err = archive.Open(folder)
-	}
-	if err != nil {
-		return nil, nil, errors.Join(err, lock.Close())
-	}
-	return a, lock.Close, nil
+	return openLocked(dir, (*Backup).read)
 }
 
 // OpenOrCreate opens a network's backup, and starts one if the folder is empty or missing.
 func OpenOrCreate(dir string, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
-	if files, _ := os.ReadDir(dir); len(files) == 0 {
-		first := &Backup{dir: dir, Network: network, Genesis: genesis}
-		if err := first.commit(); err != nil {
-			return nil, err
-		}
+	// A folder that is no backup may be a running keeper's, so it is refused before the wait for its lock.
+	if _, err := isNew(dir); err != nil {
+		return nil, err
 	}
-	b, err := Open(dir)
+	return openLocked(dir, func(b *Backup) error {
+		fresh, err := isNew(dir)
+		if err != nil {
+			return err
+		}
+		if fresh {
+			b.Network, b.Genesis = network, genesis
+			if err := b.commit(); err != nil {
+				return err
+			}
+		}
+		if err := b.read(); err != nil {
+			return err
+		}
+		if err := b.isOf(network); err != nil {
+			return err
+		}
+		b.Network = network // it may list newer keepers
+		return nil
+	})
+}
+
+// isNew reports whether a folder is empty. One that holds anything but a backup is an error.
+func isNew(dir string) (bool, error) {
+	empty, err := disk.IsEmpty(dir)
+	if empty || err != nil {
+		return empty, err
+	}
+	return false, checkIsBackup(dir)
+}
+
+func checkIsBackup(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err != nil {
+		return fmt.Errorf("%s is not a backup: %w", dir, err)
+	}
+	return nil
+}
+
+// openLocked calls load once no other process can change the folder.
+func openLocked(dir string, load func(*Backup) error) (*Backup, error) {
+	lock, err := disk.Lock(dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := b.isOf(network); err != nil {
+	b := &Backup{dir: dir, lock: lock}
+	if err := load(b); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
-	b.Network = network // it may list newer keepers
 	return b, nil
 }
 
+func (b *Backup) read() (err error) {
+	layout, path := setup.Layout(b.dir), filepath.Join(b.dir, manifestFile)
+	if b.Network, err = client.ReadNetwork(layout.Network()); err != nil {
+		return err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if b.Manifest, err = parseManifest(path, text, b.Network); err != nil {
+		return err
+	}
+	if b.Genesis, err = setup.LoadGenesis(layout.Genesis(), b.Network); err != nil {
+		return err
+	}
+	if b.archive, err = openArchive(b.dir); err != nil {
+		return err
+	}
+	// The files outrank a manifest that names fewer: an update was cut short, or one with no checksum is damaged.
+	files, err := b.archive.Files()
+	for _, f := range files {
+		if f.Part == archive.Index {
+			b.Epoch = max(b.Epoch, f.Epoch)
+		}
+	}
+	return err
+}
+
+// openArchive opens the archive of a locked data folder or backup, which keep theirs alike.
+func openArchive(dir string) (*archive.Archive, error) {
+	folder, err := disk.OS(filepath.Join(dir, setup.ArchiveFolder))
+	if err != nil {
+		return nil, err
+	}
+	return archive.Open(folder)
+}
+
 // Close unlocks the folder.
-func (b *Backup) Close() error { return b.unlock() }
+func (b *Backup) Close() error { return b.lock.Close() }
 
 func (b *Backup) isOf(network *pb.Network) error {
 	if !bytes.Equal(protocol.NetworkID(b.Network), protocol.NetworkID(network)) {
@@ -122,11 +152,8 @@ func (b *Backup) commit() error {
 	if err := setup.Layout(b.dir).Publish(b.Network, b.Genesis); err != nil {
 		return err
 	}
-	text, err := json.Marshal(Manifest{Version: protocol.Version, Epoch: b.Epoch})
-	if err != nil {
-		return err
-	}
-	return keys.Replace(filepath.Join(b.dir, manifestFile), text)
+	b.Version = manifestVersion
+	return keys.Replace(filepath.Join(b.dir, manifestFile), b.encode(b.Network))
 }
 
 // Update copies the epochs that the backup lacks from a data folder, which a
@@ -165,13 +192,16 @@ func lastWhole(files []archive.File) (last uint64) {
 	return last
 }
 
-// Verify reads every byte of the backup, and names each damaged file.
+// Verify reads every byte of the backup, and names each damaged or missing file.
 func (b *Backup) Verify() error {
 	files, err := b.archive.Files()
 	if err != nil {
 		return err
 	}
 	var damage []error
+	if whole := lastWhole(files); whole < b.Epoch {
+		damage = append(damage, &disk.CorruptError{Path: b.dir, Reason: fmt.Sprintf("it lacks files of epoch %d", whole+1)})
+	}
 	for _, f := range files {
 		damage = append(damage, b.archive.Verify(f))
 	}
@@ -184,16 +214,31 @@ func (b *Backup) Restore(ctx context.Context, data string, network *pb.Network) 
 	if err := b.isOf(network); err != nil {
 		return err
 	}
-	files, err := os.ReadDir(data)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// The first look spares the wait for a running keeper's lock. The second is the one that counts.
+	if err := checkHasNoLog(data); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(files, func(f fs.DirEntry) bool { return f.Name() == setup.LogFolder }) {
-		return fmt.Errorf("%s holds a keeper's log, which may be newer than the backup: restore into an empty folder", data)
-	}
-	target, unlock, err := openArchive(data)
+	lock, err := disk.Lock(data)
 	if err != nil {
 		return err
 	}
-	return errors.Join(target.Fill(ctx, b.archive.Source(), 1, b.Epoch, 1), unlock())
+	defer lock.Close()
+	if err := checkHasNoLog(data); err != nil {
+		return err
+	}
+	target, err := openArchive(data)
+	if err != nil {
+		return err
+	}
+	return target.Fill(ctx, b.archive.Source(), 1, b.Epoch, 1)
+}
+
+func checkHasNoLog(data string) error {
+	_, err := os.Stat(filepath.Join(data, setup.LogFolder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("%s holds a keeper's log, which may be newer than the backup: restore into an empty folder", data)
 }

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func get[T any](value T, err error) T {
@@ -62,10 +63,12 @@ func TestBackupGrowsWithARunningKeeperAndRestoresOnlyWhereItIsSafe(t *testing.T)
 }
 
 func FuzzManifest(f *testing.F) {
+	network, written := &pb.Network{Name: "test"}, Manifest{Version: manifestVersion, Epoch: 3}
 	f.Add([]byte(`{"version":1,"epoch":3}`))
+	f.Add(written.encode(network))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if m, err := parseManifest(text); err == nil && m.Version != 1 {
-			t.Errorf("read version %d", m.Version)
+		if m, err := parseManifest(manifestFile, text, network); err == nil && m.Version != 1 && m != written {
+			t.Errorf("read %v", m)
 		}
 	})
 }

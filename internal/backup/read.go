@@ -1,15 +1,15 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"iter"
 
-	"google.golang.org/protobuf/proto"
-
-	"kestrelgrid.example/assay/internal/archive"
+	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Checkpoint returns the state after the last epoch in the backup.
@@ -17,20 +17,29 @@ func (b *Backup) Checkpoint() (*pb.Checkpoint, error) {
 	if b.Epoch == 0 {
 		return b.Genesis, nil
 	}
-	record, err := b.archive.Table(archive.File{Epoch: b.Epoch, Part: archive.Record})
+	store, err := b.storeWith(b.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	defer record.Close()
-	value, _, err := record.Get(archive.PositionKey(record.Len() - 1))
+	_, after, err := store.Checkpoints(b.Epoch)
+	return after, err
+}
+
+// storeWith returns the stored epochs, if the given one was sealed by the network of the backup's network file.
+func (b *Backup) storeWith(number uint64) (*epochs.Store, error) {
+	if number == 0 || number > b.Epoch {
+		return nil, fmt.Errorf("%s holds epochs up to %d, and not epoch %d", b.dir, b.Epoch, number)
+	}
+	store := epochs.NewStore(b.archive)
+	epoch, err := store.Epoch(number)
 	if err != nil {
 		return nil, err
 	}
-	last := new(pb.ExportResponse)
-	if err := proto.Unmarshal(value, last); err != nil || last.GetAfter() == nil {
-		return nil, fmt.Errorf("the record of epoch %d in %s does not end with a checkpoint", b.Epoch, b.dir)
+	seal := epoch.Summary().GetSeal()
+	if !bytes.Equal(protocol.SealID(protocol.NetworkID(b.Network), seal), seal.GetId()) {
+		return nil, &disk.CorruptError{Path: b.dir, Reason: fmt.Sprintf("epoch %d does not match its network file", number)}
 	}
-	return last.GetAfter(), nil
+	return store, nil
 }
 
 var errEnough = errors.New("the reader has stopped")
@@ -38,13 +47,13 @@ var errEnough = errors.New("the reader has stopped")
 // Export yields what a keeper would export for an epoch.
 func (b *Backup) Export(epoch uint64, withOpenings bool) iter.Seq2[*pb.ExportResponse, error] {
 	return func(yield func(*pb.ExportResponse, error) bool) {
-		if epoch == 0 || epoch > b.Epoch {
-			yield(nil, fmt.Errorf("%s holds epochs up to %d, and not epoch %d", b.dir, b.Epoch, epoch))
+		store, err := b.storeWith(epoch)
+		if err != nil {
+			yield(nil, err)
 			return
 		}
-		network := &pb.ExportResponse{Item: &pb.ExportResponse_Network{Network: b.Network}}
-		err := epochs.NewStore(b.archive).Export(epoch, withOpenings, func(item *pb.ExportResponse) error {
-			if item.GetBefore() != nil && !yield(network, nil) || !yield(item, nil) {
+		err = store.Export(b.Network, epoch, withOpenings, func(item *pb.ExportResponse) error {
+			if !yield(item, nil) {
 				return errEnough
 			}
 			return nil

@@ -97,13 +97,5 @@ func (c *Core) firstFact(number uint64) (uint64, error) {
 // Export sends all that is needed to recompute an epoch up to Position.Archived.
 // The items are the same on every keeper.
 func (c *Core) Export(number uint64, withOpenings bool, send func(*pb.ExportResponse) error) error {
-	// The network waits for the first item, so that a refusal comes before anything is sent.
-	return c.store.Export(number, withOpenings, func(item *pb.ExportResponse) error {
-		if item.GetBefore() != nil {
-			if err := send(&pb.ExportResponse{Item: &pb.ExportResponse_Network{Network: c.config.Network}}); err != nil {
-				return err
-			}
-		}
-		return send(item)
-	})
+	return c.store.Export(c.config.Network, number, withOpenings, send)
 }

@@ -9,10 +9,10 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// Export sends a stored epoch's items, from the checkpoint before it to the one
-// after. If its openings are wanted but have been pruned, it sends nothing and
-// refuses with REASON_NOT_FOUND.
-func (s *Store) Export(number uint64, withOpenings bool, send func(*pb.ExportResponse) error) error {
+// Export sends all that is needed to recompute a stored epoch. The items are the
+// same on every keeper and in every backup. If its openings are wanted but have
+// been pruned, it sends nothing and refuses with REASON_NOT_FOUND.
+func (s *Store) Export(network *pb.Network, number uint64, withOpenings bool, send func(*pb.ExportResponse) error) error {
 	epoch, err := s.Epoch(number)
 	if err != nil {
 		return err
@@ -30,16 +30,20 @@ func (s *Store) Export(number uint64, withOpenings bool, send func(*pb.ExportRes
 		defer stop()
 		x.nextOpening = next
 	}
-	for value, err := range s.archive.Stream(number, archive.Record, 0) {
-		item := new(pb.ExportResponse)
-		if err := x.decode(archive.Record, value, err, item); err != nil {
-			return err
-		}
-		if err := x.item(item); err != nil {
-			return err
-		}
+	before, after, err := s.Checkpoints(number)
+	if err != nil {
+		return err
 	}
-	return nil
+	if err := x.start(network, before); err != nil {
+		return err
+	}
+	if err := x.entries(); err != nil {
+		return err
+	}
+	if err := x.results(); err != nil {
+		return err
+	}
+	return send(&pb.ExportResponse{Item: &pb.ExportResponse_After{After: after}})
 }
 
 type exporter struct {
@@ -49,18 +53,40 @@ type exporter struct {
 	nextOpening func() (archive.Row, error, bool)
 }
 
-func (x exporter) item(item *pb.ExportResponse) error {
-	for _, command := range item.GetEntry().GetBatch().GetCommands() {
-		if err := x.restore(command.GetOpening()); err != nil {
+// start sends the network as it was when the epoch began, and the checkpoint before.
+// A network file's own version and keepers depend on when it was written.
+func (x exporter) start(file *pb.Network, before *pb.Checkpoint) error {
+	network := &pb.Network{
+		Version: before.GetVersion(), Keepers: before.GetRoster().GetKeepers(),
+		Name: file.GetName(), GroupKey: file.GetGroupKey(), OperatorKey: file.GetOperatorKey(),
+		GenesisHash: file.GetGenesisHash(), CaPem: file.GetCaPem(),
+	}
+	if err := x.send(&pb.ExportResponse{Item: &pb.ExportResponse_Network{Network: network}}); err != nil {
+		return err
+	}
+	return x.send(&pb.ExportResponse{Item: &pb.ExportResponse_Before{Before: before}})
+}
+
+// entries sends the record without its checkpoints.
+func (x exporter) entries() error {
+	for value, err := range x.store.archive.Stream(x.number, archive.Record, 0) {
+		item := new(pb.ExportResponse)
+		if err := x.decode(archive.Record, value, err, item); err != nil {
+			return err
+		}
+		if item.GetEntry() == nil {
+			continue
+		}
+		for _, command := range item.GetEntry().GetBatch().GetCommands() {
+			if err := x.restore(command.GetOpening()); err != nil {
+				return err
+			}
+		}
+		if err := x.send(item); err != nil {
 			return err
 		}
 	}
-	if item.GetAfter() != nil {
-		if err := x.results(); err != nil {
-			return err
-		}
-	}
-	return x.send(item)
+	return nil
 }
 
 // restore gives an opening its outputs and proof back.

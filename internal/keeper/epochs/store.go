@@ -1,8 +1,8 @@
 package epochs
 
 import (
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"io/fs"
 	"iter"
 	"sync"
@@ -18,7 +18,7 @@ import (
 
 // Store holds settled epochs in an archive. It is safe for concurrent use.
 // A file that is damaged, or is missing though its epoch was stored, is a
-// *disk.CorruptError.
+// *disk.CorruptError. One in a later layout is a *disk.VersionError.
 type Store struct {
 	archive *archive.Archive
 
@@ -40,10 +40,24 @@ func NewStore(a *archive.Archive) *Store { return &Store{archive: a} }
 // Epoch reads an epoch that has been stored.
 func (s *Store) Epoch(number uint64) (Epoch, error) {
 	e := stored{store: s, number: number, summary: new(pb.Epoch)}
-	return e, e.read(func(i index) error {
-		missing := e.damaged(archive.Index, fmt.Errorf("it has no summary in layout version %d", layoutVersion))
-		return i.get(numberKey(sectionSummary, layoutVersion), e.summary, missing)
-	})
+	return e, e.read(index.readSummary)
+}
+
+// readSummary fills in the summary, whose key names the layout of the index.
+func (i index) readSummary() error {
+	for r, err := range i.table.Scan([]byte{sectionSummary}) {
+		if err != nil {
+			return err
+		}
+		if len(r.Key) != len(numberKey(sectionSummary, 0)) || r.Key[0] != sectionSummary {
+			break
+		}
+		if found := binary.BigEndian.Uint64(r.Key[1:]); found != layoutVersion {
+			return &disk.VersionError{Path: i.path(archive.Index), Found: found, Newest: layoutVersion}
+		}
+		return i.decode(archive.Index, r.Value, nil, i.summary)
+	}
+	return i.damaged(archive.Index, errors.New("it has no summary"))
 }
 
 // FirstFact returns the seq of the first fact of an epoch that has been stored.
@@ -67,8 +81,12 @@ type stored struct {
 	summary *pb.Epoch
 }
 
+func (e stored) path(part archive.Part) string {
+	return "archive/" + archive.File{Epoch: e.number, Part: part}.Name()
+}
+
 func (e stored) damaged(part archive.Part, cause error) error {
-	return &disk.CorruptError{Path: "archive/" + archive.File{Epoch: e.number, Part: part}.Name(), Reason: cause.Error()}
+	return &disk.CorruptError{Path: e.path(part), Reason: cause.Error()}
 }
 
 // decode parses a value that was read with the given error.

@@ -18,9 +18,9 @@ import (
 
 // An epoch's index has these sections, each named by the first byte of its keys.
 //
-// Its record stream holds the checkpoint before, the entries and the
-// checkpoint after, each as an ExportResponse. Openings in those entries lack
-// their outputs and proof, which are in the openings stream in the same order.
+// Its record stream may start with the checkpoint before, and holds the entries,
+// each as an ExportResponse. It ends with an Ending. Openings in those entries
+// lack their outputs and proof, which are in the openings stream in the same order.
 const (
 	sectionClaims  = 'c' // claim index: HostRecord with only the key
 	sectionSummary = 'e' // layout version: Epoch
@@ -30,7 +30,7 @@ const (
 	sectionSeats   = 's' // host key: Account with only the name and weight
 )
 
-// layoutVersion is the version of the layout above.
+// layoutVersion is the version of the index's layout.
 const layoutVersion = 1
 
 func numberKey(section byte, n uint64) []byte {
@@ -48,16 +48,22 @@ func (s *Store) Write(epoch *ledger.Epoch, entries iter.Seq2[*pb.Entry, error]) 
 		return err
 	}
 	defer begun.Discard()
+	ending, whole, err := s.planEnding(epoch.Before(), epoch.After())
+	if err != nil {
+		return fmt.Errorf("archive epoch %d: %w", epoch.Number(), err)
+	}
 	w := &writer{Writer: begun}
 	w.index(epoch)
-	w.record(&pb.ExportResponse{Item: &pb.ExportResponse_Before{Before: epoch.Before()}})
+	if whole {
+		w.record(&pb.ExportResponse{Item: &pb.ExportResponse_Before{Before: epoch.Before()}})
+	}
 	for entry, err := range entries {
 		if err = cmp.Or(err, w.err); err != nil {
 			return fmt.Errorf("archive epoch %d: %w", epoch.Number(), err)
 		}
 		w.entry(entry)
 	}
-	w.record(&pb.ExportResponse{Item: &pb.ExportResponse_After{After: epoch.After()}})
+	w.record(ending)
 	if w.err != nil {
 		return fmt.Errorf("archive epoch %d: %w", epoch.Number(), w.err)
 	}
@@ -80,7 +86,7 @@ func (w *writer) note(err error) { w.err = cmp.Or(w.err, err) }
 
 func (w *writer) put(key []byte, m proto.Message) { w.note(w.Put(key, w.encode(m))) }
 
-func (w *writer) record(item *pb.ExportResponse) { w.note(w.Append(archive.Record, w.encode(item))) }
+func (w *writer) record(item proto.Message) { w.note(w.Append(archive.Record, w.encode(item))) }
 
 // entry moves the bulk of each opening out of the entry, which it modifies.
 func (w *writer) entry(entry *pb.Entry) {

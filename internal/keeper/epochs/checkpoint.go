@@ -1,0 +1,132 @@
+package epochs
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"kestrelgrid.example/assay/internal/archive"
+	"kestrelgrid.example/assay/internal/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+//go:generate sh -c "cd ../../.. && buf generate --config '{\"version\":\"v2\",\"modules\":[{\"path\":\"proto\"},{\"path\":\"internal/keeper/epochs\"}]}' --template internal/keeper/epochs/buf.gen.yaml --path internal/keeper/epochs/ending.proto"
+
+// A record ends with the rows that its epoch changed. It starts with a whole
+// checkpoint only once the endings since the last whole one have as many rows
+// as that would. So on average an epoch stores at most twice its changes,
+// however many accounts lie idle, and a read takes at most twice a checkpoint.
+//
+// No record names another as its base. Keepers may therefore differ on which
+// records are whole, and still copy any file from each other.
+const (
+	recordLayout = 2
+	// fileRows is how many rows take as long to read as one more file does to open.
+	fileRows = 64
+)
+
+// newEnding returns what turns one checkpoint into the next.
+func newEnding(before, after *pb.Checkpoint) *Ending {
+	ending := &Ending{Layout: recordLayout, After: shallowCopy(after)}
+	accountKey := func(a *pb.Account) string { return string(a.GetKey()) }
+	ending.Accounts, ending.After.Accounts = split(before.GetAccounts(), after.GetAccounts(), accountKey)
+	ending.Orders, ending.After.Orders = split(before.GetOrders(), after.GetOrders(), (*pb.PastOrder).GetId)
+	ending.ReplayRows = fileRows + rows(ending.GetAfter())
+	return ending
+}
+
+// apply is the inverse of newEnding.
+func (x *Ending) apply(before *pb.Checkpoint) (*pb.Checkpoint, error) {
+	after := shallowCopy(x.GetAfter())
+	var accountsErr, ordersErr error
+	after.Accounts, accountsErr = join(before.GetAccounts(), x.GetAccounts(), after.GetAccounts())
+	after.Orders, ordersErr = join(before.GetOrders(), x.GetOrders(), after.GetOrders())
+	return after, errors.Join(accountsErr, ordersErr)
+}
+
+func rows(c *pb.Checkpoint) uint64 { return uint64(len(c.GetAccounts()) + len(c.GetOrders())) }
+
+// shallowCopy returns a checkpoint that shares the other's lists and messages.
+func shallowCopy(c *pb.Checkpoint) *pb.Checkpoint {
+	to := new(pb.Checkpoint)
+	c.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		to.ProtoReflect().Set(field, value)
+		return true
+	})
+	return to
+}
+
+// planEnding returns an epoch's ending, and whether its record starts with a whole checkpoint.
+func (s *Store) planEnding(before, after *pb.Checkpoint) (ending *Ending, whole bool, _ error) {
+	ending = newEnding(before, after)
+	previous := stored{store: s, number: before.GetEpoch() - 1}
+	has, err := s.archive.Has(previous.number)
+	if err != nil || !has || ending.GetReplayRows() >= rows(before) {
+		return ending, true, err
+	}
+	_, last, err := previous.readEnds()
+	if err != nil {
+		return nil, false, err
+	}
+	if last.GetReplayRows()+ending.GetReplayRows() >= rows(before) {
+		return ending, true, nil
+	}
+	ending.ReplayRows += last.GetReplayRows()
+	return ending, false, nil
+}
+
+// readEnds returns the whole checkpoint that a record starts with, or nil, and its ending.
+func (e stored) readEnds() (*pb.Checkpoint, *Ending, error) {
+	file := archive.File{Epoch: e.number, Part: archive.Record}
+	table, err := e.store.archive.Table(file)
+	if err != nil {
+		return nil, nil, e.decode(archive.Record, nil, err, nil)
+	}
+	defer table.Close()
+	read := func(position uint64, into proto.Message) error {
+		value, _, err := table.Get(archive.PositionKey(position))
+		return e.decode(archive.Record, value, err, into)
+	}
+	first, ending := new(pb.ExportResponse), new(Ending)
+	if err := read(table.Len()-1, ending); err != nil {
+		return nil, nil, err
+	}
+	if found := uint64(ending.GetLayout()); found > recordLayout {
+		return nil, nil, &disk.VersionError{Path: e.path(archive.Record), Found: found, Newest: recordLayout}
+	}
+	if ending.GetAfter() == nil {
+		return nil, nil, e.damaged(archive.Record, errors.New("it does not end with a checkpoint"))
+	}
+	err = read(0, first)
+	return first.GetBefore(), ending, err
+}
+
+// Checkpoints returns the state before and after a stored epoch. It may read earlier epochs' records.
+func (s *Store) Checkpoints(number uint64) (before, after *pb.Checkpoint, err error) {
+	var endings []*Ending
+	e := stored{store: s, number: number + 1}
+	for after == nil {
+		e.number--
+		var ending *Ending
+		if after, ending, err = e.readEnds(); err != nil {
+			return nil, nil, err
+		}
+		endings = append(endings, ending)
+	}
+	for _, ending := range slices.Backward(endings) {
+		before = after
+		if after, err = ending.apply(before); err != nil {
+			return nil, nil, e.damaged(archive.Record, err)
+		}
+		e.number++
+	}
+	if !bytes.Equal(after.GetPreviousHash(), protocol.CheckpointHash(before)) {
+		e.number = number
+		return nil, nil, e.damaged(archive.Record, errMisfit)
+	}
+	return before, after, nil
+}

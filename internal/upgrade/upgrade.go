@@ -1,0 +1,32 @@
+// Package upgrade gives tests what the first release stored. Its own tests hold
+// this build to opening all of it. testdata/README.md describes the fixtures.
+package upgrade
+
+import (
+	"archive/zip"
+	"bytes"
+	"embed"
+	"os"
+	"testing"
+)
+
+//go:embed testdata/*.zip
+var fixtures embed.FS
+
+// Unpack writes a fixture into a new folder, which lasts as long as the test.
+func Unpack(t testing.TB, fixture string) string {
+	t.Helper()
+	packed, err := fixtures.ReadFile("testdata/" + fixture + ".zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, err := zip.NewReader(bytes.NewReader(packed), int64(len(packed)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, files); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
