@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 
 	"kestrelgrid.example/assay/beacon"
@@ -13,7 +14,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// operatorService serves resharing and the renewal of certificates.
+// operatorService serves settings, resharing and the renewal of certificates.
 type operatorService struct{ *Keeper }
 
 func (s operatorService) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
@@ -23,6 +24,31 @@ func (s operatorService) GetSettings(ctx context.Context, _ *pb.GetSettingsReque
 	answer := new(pb.GetSettingsResponse)
 	err := s.readLedger(ctx, func(l *ledger.Ledger) {
 		answer.Roster, answer.Epoch, answer.NextParams = l.Roster(), l.Open().Summary(), l.NextParams()
+		answer.TableOrigin = l.Open().Before().GetTableOrigin()
+	})
+	return answer, err
+}
+
+// ListAccounts uses the next account's key as the page token.
+func (s operatorService) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+	from, ok := protocol.ParseKey(r.GetPageToken())
+	if !ok && r.GetPageToken() != "" {
+		return nil, errPageToken
+	}
+	if err := s.barrier(ctx); err != nil {
+		return nil, err
+	}
+	answer := new(pb.ListAccountsResponse)
+	err := s.readLedger(ctx, func(l *ledger.Ledger) {
+		table := l.Open().Table()
+		for row, _ := table.Find(from[:]); row < table.Len(); row++ {
+			key := hex.EncodeToString(table.Row(row).ID)
+			if len(answer.Accounts) == pageSize(r.GetPageSize()) {
+				answer.NextPageToken = key
+				break
+			}
+			answer.Accounts = append(answer.Accounts, l.Account(key))
+		}
 	})
 	return answer, err
 }

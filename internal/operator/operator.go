@@ -8,8 +8,6 @@ import (
 	"crypto/rand"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -35,23 +33,6 @@ func (o Operator) give(ctx context.Context, now *pb.GetSettingsResponse, order *
 	}
 	answer, err := o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: o.Signer.Order(order)})
 	return answer.GetRepeated(), err
-}
-
-// ChangeParams edits the settings that the next epoch has so far, so that two
-// changes in one epoch add up. It returns the settings after the order.
-func (o Operator) ChangeParams(ctx context.Context, edit func(*pb.Params) error) (*pb.GetSettingsResponse, error) {
-	now, err := o.settings(ctx)
-	if err != nil {
-		return nil, err
-	}
-	params := proto.CloneOf(now.GetNextParams())
-	if err := edit(params); err != nil {
-		return nil, err
-	}
-	if _, err := o.give(ctx, now, &pb.Order{Params: params}); err != nil {
-		return nil, err
-	}
-	return o.settings(ctx)
 }
 
 // Hold keeps an epoch and later ones from beginning, and returns the first

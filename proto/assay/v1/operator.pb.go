@@ -136,7 +136,9 @@ type GetSettingsResponse struct {
 	// The open epoch.
 	Epoch *Epoch `protobuf:"bytes,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The settings of the epoch after it.
-	NextParams    *Params `protobuf:"bytes,3,opt,name=next_params,json=nextParams,proto3" json:"next_params,omitempty"`
+	NextParams *Params `protobuf:"bytes,3,opt,name=next_params,json=nextParams,proto3" json:"next_params,omitempty"`
+	// Where the open epoch's weights come from.
+	TableOrigin   *TableOrigin `protobuf:"bytes,4,opt,name=table_origin,json=tableOrigin,proto3" json:"table_origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,118 @@ func (x *GetSettingsResponse) GetNextParams() *Params {
 	return nil
 }
 
+func (x *GetSettingsResponse) GetTableOrigin() *TableOrigin {
+	if x != nil {
+		return x.TableOrigin
+	}
+	return nil
+}
+
+type ListAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 100 by default, and at most 1,000.
+	PageSize      uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsRequest) Reset() {
+	*x = ListAccountsRequest{}
+	mi := &file_assay_v1_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsRequest) ProtoMessage() {}
+
+func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
+func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListAccountsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListAccountsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListAccountsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsResponse) Reset() {
+	*x = ListAccountsResponse{}
+	mi := &file_assay_v1_operator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsResponse) ProtoMessage() {}
+
+func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_operator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
+func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListAccountsResponse) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type ReshareRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next roster, without commits.
@@ -203,7 +317,7 @@ type ReshareRequest struct {
 
 func (x *ReshareRequest) Reset() {
 	*x = ReshareRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[3]
+	mi := &file_assay_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +329,7 @@ func (x *ReshareRequest) String() string {
 func (*ReshareRequest) ProtoMessage() {}
 
 func (x *ReshareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[3]
+	mi := &file_assay_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +342,7 @@ func (x *ReshareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareRequest.ProtoReflect.Descriptor instead.
 func (*ReshareRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReshareRequest) GetRoster() *Roster {
@@ -254,7 +368,7 @@ type ReshareResponse struct {
 
 func (x *ReshareResponse) Reset() {
 	*x = ReshareResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[4]
+	mi := &file_assay_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +380,7 @@ func (x *ReshareResponse) String() string {
 func (*ReshareResponse) ProtoMessage() {}
 
 func (x *ReshareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[4]
+	mi := &file_assay_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +393,7 @@ func (x *ReshareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareResponse.ProtoReflect.Descriptor instead.
 func (*ReshareResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReshareResponse) GetDeal() []byte {
@@ -299,7 +413,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[5]
+	mi := &file_assay_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +425,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[5]
+	mi := &file_assay_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +438,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrepareRequest) GetHandover() *Handover {
@@ -351,7 +465,7 @@ type PrepareResponse struct {
 
 func (x *PrepareResponse) Reset() {
 	*x = PrepareResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[6]
+	mi := &file_assay_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +477,7 @@ func (x *PrepareResponse) String() string {
 func (*PrepareResponse) ProtoMessage() {}
 
 func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[6]
+	mi := &file_assay_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +490,7 @@ func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareResponse.ProtoReflect.Descriptor instead.
 func (*PrepareResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrepareResponse) GetConfirmation() []byte {
@@ -394,7 +508,7 @@ type GetCertificateRequest struct {
 
 func (x *GetCertificateRequest) Reset() {
 	*x = GetCertificateRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[7]
+	mi := &file_assay_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +520,7 @@ func (x *GetCertificateRequest) String() string {
 func (*GetCertificateRequest) ProtoMessage() {}
 
 func (x *GetCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[7]
+	mi := &file_assay_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +533,7 @@ func (x *GetCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateRequest.ProtoReflect.Descriptor instead.
 func (*GetCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 type GetCertificateResponse struct {
@@ -431,7 +545,7 @@ type GetCertificateResponse struct {
 
 func (x *GetCertificateResponse) Reset() {
 	*x = GetCertificateResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[8]
+	mi := &file_assay_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +557,7 @@ func (x *GetCertificateResponse) String() string {
 func (*GetCertificateResponse) ProtoMessage() {}
 
 func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[8]
+	mi := &file_assay_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +570,7 @@ func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateResponse.ProtoReflect.Descriptor instead.
 func (*GetCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetCertificateResponse) GetCertificatePem() string {
@@ -476,7 +590,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[9]
+	mi := &file_assay_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +602,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[9]
+	mi := &file_assay_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +615,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RenewRequest) GetCertificatePem() string {
@@ -526,7 +640,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[10]
+	mi := &file_assay_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +652,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[10]
+	mi := &file_assay_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +665,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 type IntroduceRequest struct {
@@ -562,7 +676,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[11]
+	mi := &file_assay_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +688,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[11]
+	mi := &file_assay_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +701,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 type IntroduceResponse struct {
@@ -601,7 +715,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[12]
+	mi := &file_assay_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +727,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[12]
+	mi := &file_assay_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +740,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IntroduceResponse) GetKeeper() *Keeper {
@@ -653,7 +767,7 @@ type GenerateRequest struct {
 
 func (x *GenerateRequest) Reset() {
 	*x = GenerateRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[13]
+	mi := &file_assay_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +779,7 @@ func (x *GenerateRequest) String() string {
 func (*GenerateRequest) ProtoMessage() {}
 
 func (x *GenerateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[13]
+	mi := &file_assay_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +792,7 @@ func (x *GenerateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerateRequest.ProtoReflect.Descriptor instead.
 func (*GenerateRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GenerateRequest) GetRoster() *Roster {
@@ -697,7 +811,7 @@ type GenerateResponse struct {
 
 func (x *GenerateResponse) Reset() {
 	*x = GenerateResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[14]
+	mi := &file_assay_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +823,7 @@ func (x *GenerateResponse) String() string {
 func (*GenerateResponse) ProtoMessage() {}
 
 func (x *GenerateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[14]
+	mi := &file_assay_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +836,7 @@ func (x *GenerateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerateResponse.ProtoReflect.Descriptor instead.
 func (*GenerateResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GenerateResponse) GetDeal() []byte {
@@ -745,7 +859,7 @@ type InstallRequest struct {
 
 func (x *InstallRequest) Reset() {
 	*x = InstallRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[15]
+	mi := &file_assay_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +871,7 @@ func (x *InstallRequest) String() string {
 func (*InstallRequest) ProtoMessage() {}
 
 func (x *InstallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[15]
+	mi := &file_assay_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +884,7 @@ func (x *InstallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
 func (*InstallRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InstallRequest) GetNetwork() *Network {
@@ -809,7 +923,7 @@ type InstallResponse struct {
 
 func (x *InstallResponse) Reset() {
 	*x = InstallResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[16]
+	mi := &file_assay_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +935,7 @@ func (x *InstallResponse) String() string {
 func (*InstallResponse) ProtoMessage() {}
 
 func (x *InstallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[16]
+	mi := &file_assay_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +948,7 @@ func (x *InstallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallResponse.ProtoReflect.Descriptor instead.
 func (*InstallResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 var File_assay_v1_operator_proto protoreflect.FileDescriptor
@@ -848,12 +962,20 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\vold_commits\x18\x03 \x03(\fR\n" +
 	"oldCommits\x12\x14\n" +
 	"\x05deals\x18\x04 \x03(\fR\x05deals\"\x14\n" +
-	"\x12GetSettingsRequest\"\x99\x01\n" +
+	"\x12GetSettingsRequest\"\xd3\x01\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
 	"\vnext_params\x18\x03 \x01(\v2\x10.assay.v1.ParamsR\n" +
-	"nextParams\"X\n" +
+	"nextParams\x128\n" +
+	"\ftable_origin\x18\x04 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\"Q\n" +
+	"\x13ListAccountsRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"m\n" +
+	"\x14ListAccountsResponse\x12-\n" +
+	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"X\n" +
 	"\x0eReshareRequest\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"%\n" +
@@ -884,9 +1006,10 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\agenesis\x18\x02 \x01(\v2\x14.assay.v1.CheckpointR\agenesis\x12'\n" +
 	"\x0fcertificate_pem\x18\x03 \x01(\tR\x0ecertificatePem\x12.\n" +
 	"\bhandover\x18\x04 \x01(\v2\x12.assay.v1.HandoverR\bhandover\"\x11\n" +
-	"\x0fInstallResponse2\xf6\x02\n" +
+	"\x0fInstallResponse2\xca\x03\n" +
 	"\x0fOperatorService\x12O\n" +
-	"\vGetSettings\x12\x1c.assay.v1.GetSettingsRequest\x1a\x1d.assay.v1.GetSettingsResponse\"\x03\x90\x02\x01\x12>\n" +
+	"\vGetSettings\x12\x1c.assay.v1.GetSettingsRequest\x1a\x1d.assay.v1.GetSettingsResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\fListAccounts\x12\x1d.assay.v1.ListAccountsRequest\x1a\x1e.assay.v1.ListAccountsResponse\"\x03\x90\x02\x01\x12>\n" +
 	"\aReshare\x12\x18.assay.v1.ReshareRequest\x1a\x19.assay.v1.ReshareResponse\x12>\n" +
 	"\aPrepare\x12\x18.assay.v1.PrepareRequest\x1a\x19.assay.v1.PrepareResponse\x12X\n" +
 	"\x0eGetCertificate\x12\x1f.assay.v1.GetCertificateRequest\x1a .assay.v1.GetCertificateResponse\"\x03\x90\x02\x01\x128\n" +
@@ -908,65 +1031,73 @@ func file_assay_v1_operator_proto_rawDescGZIP() []byte {
 	return file_assay_v1_operator_proto_rawDescData
 }
 
-var file_assay_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_assay_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_assay_v1_operator_proto_goTypes = []any{
 	(*Handover)(nil),               // 0: assay.v1.Handover
 	(*GetSettingsRequest)(nil),     // 1: assay.v1.GetSettingsRequest
 	(*GetSettingsResponse)(nil),    // 2: assay.v1.GetSettingsResponse
-	(*ReshareRequest)(nil),         // 3: assay.v1.ReshareRequest
-	(*ReshareResponse)(nil),        // 4: assay.v1.ReshareResponse
-	(*PrepareRequest)(nil),         // 5: assay.v1.PrepareRequest
-	(*PrepareResponse)(nil),        // 6: assay.v1.PrepareResponse
-	(*GetCertificateRequest)(nil),  // 7: assay.v1.GetCertificateRequest
-	(*GetCertificateResponse)(nil), // 8: assay.v1.GetCertificateResponse
-	(*RenewRequest)(nil),           // 9: assay.v1.RenewRequest
-	(*RenewResponse)(nil),          // 10: assay.v1.RenewResponse
-	(*IntroduceRequest)(nil),       // 11: assay.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),      // 12: assay.v1.IntroduceResponse
-	(*GenerateRequest)(nil),        // 13: assay.v1.GenerateRequest
-	(*GenerateResponse)(nil),       // 14: assay.v1.GenerateResponse
-	(*InstallRequest)(nil),         // 15: assay.v1.InstallRequest
-	(*InstallResponse)(nil),        // 16: assay.v1.InstallResponse
-	(*Roster)(nil),                 // 17: assay.v1.Roster
-	(*Epoch)(nil),                  // 18: assay.v1.Epoch
-	(*Params)(nil),                 // 19: assay.v1.Params
-	(*Keeper)(nil),                 // 20: assay.v1.Keeper
-	(*Network)(nil),                // 21: assay.v1.Network
-	(*Checkpoint)(nil),             // 22: assay.v1.Checkpoint
+	(*ListAccountsRequest)(nil),    // 3: assay.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 4: assay.v1.ListAccountsResponse
+	(*ReshareRequest)(nil),         // 5: assay.v1.ReshareRequest
+	(*ReshareResponse)(nil),        // 6: assay.v1.ReshareResponse
+	(*PrepareRequest)(nil),         // 7: assay.v1.PrepareRequest
+	(*PrepareResponse)(nil),        // 8: assay.v1.PrepareResponse
+	(*GetCertificateRequest)(nil),  // 9: assay.v1.GetCertificateRequest
+	(*GetCertificateResponse)(nil), // 10: assay.v1.GetCertificateResponse
+	(*RenewRequest)(nil),           // 11: assay.v1.RenewRequest
+	(*RenewResponse)(nil),          // 12: assay.v1.RenewResponse
+	(*IntroduceRequest)(nil),       // 13: assay.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),      // 14: assay.v1.IntroduceResponse
+	(*GenerateRequest)(nil),        // 15: assay.v1.GenerateRequest
+	(*GenerateResponse)(nil),       // 16: assay.v1.GenerateResponse
+	(*InstallRequest)(nil),         // 17: assay.v1.InstallRequest
+	(*InstallResponse)(nil),        // 18: assay.v1.InstallResponse
+	(*Roster)(nil),                 // 19: assay.v1.Roster
+	(*Epoch)(nil),                  // 20: assay.v1.Epoch
+	(*Params)(nil),                 // 21: assay.v1.Params
+	(*TableOrigin)(nil),            // 22: assay.v1.TableOrigin
+	(*Account)(nil),                // 23: assay.v1.Account
+	(*Keeper)(nil),                 // 24: assay.v1.Keeper
+	(*Network)(nil),                // 25: assay.v1.Network
+	(*Checkpoint)(nil),             // 26: assay.v1.Checkpoint
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
-	17, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
-	17, // 1: assay.v1.GetSettingsResponse.roster:type_name -> assay.v1.Roster
-	18, // 2: assay.v1.GetSettingsResponse.epoch:type_name -> assay.v1.Epoch
-	19, // 3: assay.v1.GetSettingsResponse.next_params:type_name -> assay.v1.Params
-	17, // 4: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	0,  // 5: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	20, // 6: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	17, // 7: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	21, // 8: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	22, // 9: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 10: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	1,  // 11: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 12: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	5,  // 13: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	7,  // 14: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	9,  // 15: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	11, // 16: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	13, // 17: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	15, // 18: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 19: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 20: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	6,  // 21: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	8,  // 22: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	10, // 23: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	12, // 24: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	14, // 25: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	16, // 26: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	19, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
+	19, // 1: assay.v1.GetSettingsResponse.roster:type_name -> assay.v1.Roster
+	20, // 2: assay.v1.GetSettingsResponse.epoch:type_name -> assay.v1.Epoch
+	21, // 3: assay.v1.GetSettingsResponse.next_params:type_name -> assay.v1.Params
+	22, // 4: assay.v1.GetSettingsResponse.table_origin:type_name -> assay.v1.TableOrigin
+	23, // 5: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	19, // 6: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	0,  // 7: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	24, // 8: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	19, // 9: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	25, // 10: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	26, // 11: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 12: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	1,  // 13: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 14: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 15: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 16: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 17: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	11, // 18: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	13, // 19: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	15, // 20: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	17, // 21: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 22: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 23: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 24: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 25: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 26: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	12, // 27: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	14, // 28: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	16, // 29: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	18, // 30: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }
@@ -981,7 +1112,7 @@ func file_assay_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_operator_proto_rawDesc), len(file_assay_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -40,6 +40,9 @@ const (
 	// OperatorServiceGetSettingsProcedure is the fully-qualified name of the OperatorService's
 	// GetSettings RPC.
 	OperatorServiceGetSettingsProcedure = "/assay.v1.OperatorService/GetSettings"
+	// OperatorServiceListAccountsProcedure is the fully-qualified name of the OperatorService's
+	// ListAccounts RPC.
+	OperatorServiceListAccountsProcedure = "/assay.v1.OperatorService/ListAccounts"
 	// OperatorServiceReshareProcedure is the fully-qualified name of the OperatorService's Reshare RPC.
 	OperatorServiceReshareProcedure = "/assay.v1.OperatorService/Reshare"
 	// OperatorServicePrepareProcedure is the fully-qualified name of the OperatorService's Prepare RPC.
@@ -61,6 +64,8 @@ const (
 type OperatorServiceClient interface {
 	// Returns what orders have set, confirmed by a quorum.
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
+	// Pages through the accounts that hold weight in the open epoch, in order of key, as they stand now.
+	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// Splits this keeper's seed share among the keepers of the next roster.
 	Reshare(context.Context, *v1.ReshareRequest) (*v1.ReshareResponse, error)
 	// Stores the deals from which this keeper gets its share if that roster is ordered.
@@ -85,6 +90,13 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+OperatorServiceGetSettingsProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("GetSettings")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listAccounts: connect.NewClient[v1.ListAccountsRequest, v1.ListAccountsResponse](
+			httpClient,
+			baseURL+OperatorServiceListAccountsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListAccounts")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -119,6 +131,7 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
 	getSettings    *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
+	listAccounts   *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
 	reshare        *connect.Client[v1.ReshareRequest, v1.ReshareResponse]
 	prepare        *connect.Client[v1.PrepareRequest, v1.PrepareResponse]
 	getCertificate *connect.Client[v1.GetCertificateRequest, v1.GetCertificateResponse]
@@ -128,6 +141,15 @@ type operatorServiceClient struct {
 // GetSettings calls assay.v1.OperatorService.GetSettings.
 func (c *operatorServiceClient) GetSettings(ctx context.Context, req *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error) {
 	response, err := c.getSettings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAccounts calls assay.v1.OperatorService.ListAccounts.
+func (c *operatorServiceClient) ListAccounts(ctx context.Context, req *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error) {
+	response, err := c.listAccounts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -174,6 +196,8 @@ func (c *operatorServiceClient) Renew(ctx context.Context, req *v1.RenewRequest)
 type OperatorServiceHandler interface {
 	// Returns what orders have set, confirmed by a quorum.
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
+	// Pages through the accounts that hold weight in the open epoch, in order of key, as they stand now.
+	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// Splits this keeper's seed share among the keepers of the next roster.
 	Reshare(context.Context, *v1.ReshareRequest) (*v1.ReshareResponse, error)
 	// Stores the deals from which this keeper gets its share if that roster is ordered.
@@ -194,6 +218,13 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		OperatorServiceGetSettingsProcedure,
 		svc.GetSettings,
 		connect.WithSchema(operatorServiceMethods.ByName("GetSettings")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceListAccountsHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListAccountsProcedure,
+		svc.ListAccounts,
+		connect.WithSchema(operatorServiceMethods.ByName("ListAccounts")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -226,6 +257,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		switch r.URL.Path {
 		case OperatorServiceGetSettingsProcedure:
 			operatorServiceGetSettingsHandler.ServeHTTP(w, r)
+		case OperatorServiceListAccountsProcedure:
+			operatorServiceListAccountsHandler.ServeHTTP(w, r)
 		case OperatorServiceReshareProcedure:
 			operatorServiceReshareHandler.ServeHTTP(w, r)
 		case OperatorServicePrepareProcedure:
@@ -245,6 +278,10 @@ type UnimplementedOperatorServiceHandler struct{}
 
 func (UnimplementedOperatorServiceHandler) GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.OperatorService.GetSettings is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.OperatorService.ListAccounts is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) Reshare(context.Context, *v1.ReshareRequest) (*v1.ReshareResponse, error) {

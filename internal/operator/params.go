@@ -1,0 +1,47 @@
+package operator
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// paramsTries is how often a change is made before other changes are left to win.
+const paramsTries = 8
+
+// ChangeParams edits the settings that the next epoch has so far, so that two
+// changes in one epoch add up. If another order changes them meanwhile, edit is
+// called again on the new ones. It returns the settings after the order.
+func (o Operator) ChangeParams(ctx context.Context, edit func(*pb.Params) error) (*pb.GetSettingsResponse, error) {
+	return o.changeParams(ctx, edit, false)
+}
+
+// ChangeParamsAtOnce is ChangeParams that also restarts the open epoch under
+// the new settings or, if that is sealed, shortens its windows to them.
+func (o Operator) ChangeParamsAtOnce(ctx context.Context, edit func(*pb.Params) error) (*pb.GetSettingsResponse, error) {
+	return o.changeParams(ctx, edit, true)
+}
+
+func (o Operator) changeParams(ctx context.Context, edit func(*pb.Params) error, atOnce bool) (*pb.GetSettingsResponse, error) {
+	for try := 1; ; try++ {
+		now, err := o.settings(ctx)
+		if err != nil {
+			return nil, err
+		}
+		params := proto.CloneOf(now.GetNextParams())
+		if err := edit(params); err != nil {
+			return nil, err
+		}
+		order := &pb.Order{Params: params, ReplacesParams: protocol.ParamsHash(now.GetNextParams()), AtOnce: atOnce}
+		_, err = o.give(ctx, now, order)
+		if err == nil {
+			return o.settings(ctx)
+		}
+		if pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT || try == paramsTries {
+			return nil, err
+		}
+	}
+}
