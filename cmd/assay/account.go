@@ -9,6 +9,15 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
+const accountFormat = `name     %s
+key      %x
+weight   %d
+balance  %d free
+bond     %d behind the weight
+staked   %d on a claim in the open epoch
+unpaid   %d earned, and paid as the weight serves
+`
+
 func init() { root.AddCommand(accountCommand()) }
 
 func accountCommand() *cobra.Command {
@@ -28,8 +37,8 @@ func accountCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(cmd, a)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "name     %s\nkey      %x\nweight   %d\nbalance  %d free\nbond     %d behind the weight\nstaked   %d on a claim in the open epoch\n",
-			a.GetName(), a.GetKey(), a.GetWeight(), a.GetBalance(), a.GetBond(), a.GetStaked())
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), accountFormat,
+			a.GetName(), a.GetKey(), a.GetWeight(), a.GetBalance(), a.GetBond(), a.GetStaked(), a.GetUnpaid())
 		return err
 	}
 	return cmd

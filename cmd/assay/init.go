@@ -36,6 +36,7 @@ group key among themselves. Epoch 1 is held until "assay release".
 
 The hosts file has the columns name and weight, and may have key and balance. A host
 with no key gets one in DIR/hosts. One with no balance gets two bonds and a fee.
+The default fee follows --min-score and --reward-per-unit.
 
 With --deal, give each keeper's HOST:PORT, or HOST:PORT,PEERHOST:PORT, in place of an
 invitation. All secrets are then made here, which suits a network on one machine.
@@ -88,6 +89,9 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost strin
 		rows, ignored, err := weights.ReadHostsFile(f.hosts)
 		if err := errors.Join(err, f.params.apply(params)); err != nil {
 			return nil, "", err
+		}
+		if !cmd.Flags().Changed("fee") {
+			params.Fee = protocol.DefaultFee(params)
 		}
 		printIgnored(cmd, f.hosts, ignored)
 		return operator.FromTable(rows, params), "", nil

@@ -13,7 +13,9 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -157,7 +159,7 @@ func TestChangesOfParamsAddUpAndWaitForTheNextEpoch(t *testing.T) {
 func TestInitImportsHostsAndRefusesBadInputBeforeItFoundsAnything(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	hosts := fileHolding(t, fmt.Sprintf("name,weight,key,balance\nown,10,%064x,5\nRack/../1,20,,\nrack_1,40,,\n", 1))
+	hosts := fileHolding(t, fmt.Sprintf("name,weight,key,balance\nown,10,%x,5\nRack/../1,20,,\nrack_1,40,,\n", keys.Public(ledgertest.Key("own"))))
 	expect := func(want string, args ...string) {
 		t.Helper()
 		out, err := outputOf(initCommand(), append([]string{"--dir", dir, "--hosts", hosts}, args...)...)
@@ -177,5 +179,21 @@ func TestInitImportsHostsAndRefusesBadInputBeforeItFoundsAnything(t *testing.T) 
 	config, err := os.ReadFile(filepath.Join(dir, "keeper-1", "keeper.toml"))
 	if err != nil || string(config) != "data = 'data'\nkeys = 'keys'\nnetwork = '../network.json'\n" {
 		t.Errorf("the keeper's config is %q (%v)", config, err)
+	}
+}
+
+func TestInitScalesTheDefaultFeeWithTheMinimumScore(t *testing.T) {
+	t.Parallel()
+	hosts := fileHolding(t, "name,weight\na,1000\n")
+	for flags, want := range map[string]uint64{"": 16_000, "--min-score 1024": 1000, "--min-score 1024 --fee 7": 7} {
+		layout := setup.Layout(t.TempDir())
+		args := append(strings.Fields(flags), "--dir", string(layout), "--hosts", hosts, "--period", "1h", "--deal", "127.0.0.1:7400")
+		if _, err := outputOf(initCommand(), args...); err != nil {
+			t.Fatal(err)
+		}
+		_, genesis, err := (&networkFile{layout.Network()}).readWithGenesis("")
+		if p := genesis.GetParams(); err != nil || p.GetFee() != want || p.GetPeriodMs() != 3_600_000 {
+			t.Errorf("%q gives %v (%v), want a fee of %d", flags, p, err, want)
+		}
 	}
 }

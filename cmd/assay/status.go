@@ -88,7 +88,8 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 			fmt.Fprintf(table, "%d\t%s\tunreachable\t-\t-\t-\n", report.GetKeeper(), report.GetAddress())
 			notes = append(notes, report.GetError())
 		} else {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\n", report.GetKeeper(), report.GetAddress(), client.KeeperState(s), s.GetTerm(), s.GetApplied(), s.GetLive())
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\n", report.GetKeeper(), report.GetAddress(), client.KeeperState(s),
+				s.GetTerm(), s.GetApplied(), s.GetLive())
 			if roster := setup.IDs(s.GetRoster().GetKeepers()); s.GetLeader() == s.GetKeeper() && !slices.Equal(roster, s.GetMembers()) {
 				notes = append(notes, fmt.Sprintf("The keepers are changing: %v vote until all of %v have caught up.", s.GetMembers(), roster))
 			}
@@ -112,6 +113,8 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 	case pb.Phase_PHASE_WAITING:
 		if e.GetHoldEpoch() != 0 && e.GetHoldEpoch() <= e.GetNumber() {
 			fmt.Fprint(w, ", held by the operator")
+		} else if e.GetDueAt() > now {
+			fmt.Fprintf(w, ", %v until it is due", left(e.GetDueAt()))
 		}
 	case pb.Phase_PHASE_WORK:
 		fmt.Fprintf(w, ", %v to the seal", left(e.GetSealAt()))
@@ -128,4 +131,8 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 			n.GetPassed(), n.GetFailed(), n.GetUndecided(), n.GetUpheld(), n.GetRejected(), n.GetAbandoned())
 	}
 	fmt.Fprintln(w)
+	if e.GetCarriedEpochs() > 0 {
+		fmt.Fprintf(w, "Much weight is absent, so old weights have been carried over since epoch %d.\n",
+			e.GetNumber()-uint64(e.GetCarriedEpochs()))
+	}
 }

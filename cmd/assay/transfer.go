@@ -37,7 +37,7 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	cobra.CheckErr(cmd.MarkFlagRequired("id"))
 	cmd.MarkFlagsMutuallyExclusive("csv", "name")
 	cmd.RunE = operatorFlags(cmd).run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
-		rows, err := readAmounts(cmd, *file, *name, args)
+		rows, err := readAmounts(cmd, *file, *name, args, debit)
 		if err != nil {
 			return err
 		}
@@ -54,9 +54,9 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	return cmd
 }
 
-func readAmounts(cmd *cobra.Command, file, name string, args []string) ([]weights.Amount, error) {
+func readAmounts(cmd *cobra.Command, file, name string, args []string, debit bool) ([]weights.Amount, error) {
 	if file != "" && len(args) == 0 {
-		rows, ignored, err := weights.ReadAmountsFile(file)
+		rows, ignored, err := weights.ReadAmountsFile(file, debit)
 		printIgnored(cmd, file, ignored)
 		return rows, err
 	}

@@ -23,8 +23,8 @@ func vouchCommand() *cobra.Command {
 
 Use it only when "assay status" says that the record waits for it and the missing
 keepers cannot be brought back. If the folder is an older copy, such as a disk
-snapshot, acknowledged votes and verdicts can be lost. The word holds until that
-keeper restarts.`,
+snapshot, acknowledged votes and verdicts can be lost. So check first that its disk
+reaches the time at which the keeper stopped. The word holds until it restarts.`,
 		Args: cobra.NoArgs,
 	}
 	f := operatorFlags(cmd)

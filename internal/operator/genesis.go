@@ -52,8 +52,15 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 // settings, and the IDs of its orders, so that none is carried out twice.
 func Succeeding(last *pb.Checkpoint) *Start {
 	s := &Start{Params: last.GetParams()}
+	if last.GetVersion() < protocol.Version2 {
+		// As in an upgrade: under rules 2 an unopened fake loses only its fee.
+		s.Params.Fee = max(s.Params.GetFee(), protocol.DefaultFee(s.Params))
+	}
 	for _, a := range last.GetAccounts() {
-		s.Accounts = append(s.Accounts, &pb.Account{Key: a.GetKey(), Name: a.GetName(), Weight: a.GetWeight(), Balance: a.GetBalance() + a.GetBond()})
+		s.Accounts = append(s.Accounts, &pb.Account{
+			Key: a.GetKey(), Name: a.GetName(), Weight: a.GetWeight(),
+			Balance: a.GetBalance() + a.GetBond(), Unpaid: a.GetUnpaid(),
+		})
 	}
 	for _, o := range last.GetOrders() {
 		s.orders = append(s.orders, &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Epoch: 1})

@@ -37,6 +37,10 @@ type Row struct {
 	NextWeight uint64 `json:"next_weight"`
 	Balance    uint64 `json:"balance"`
 	Bond       uint64 `json:"bond"`
+
+	Earned uint64 `json:"earned"`
+	Unpaid uint64 `json:"unpaid"`
+	Left   bool   `json:"left"`
 }
 
 // NewRow flattens a host's record.
@@ -49,6 +53,7 @@ func NewRow(h *pb.HostRecord) Row {
 		Resolution: pb.Word(h.GetClaim().GetResolution().GetOutcome()), Offence: pb.Word(p.GetOffence()),
 		SlotsOwed: p.GetSlotsOwed(), SlotsDone: p.GetSlotsDone(), Fee: p.GetFee(), Reward: p.GetReward(), Burnt: p.GetBurnt(),
 		NextWeight: p.GetNextWeight(), Balance: p.GetBalance(), Bond: p.GetBond(),
+		Earned: p.GetEarned(), Unpaid: p.GetUnpaid(), Left: p.GetLeft(),
 	}
 }
 

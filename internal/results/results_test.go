@@ -51,11 +51,14 @@ func TestARowHasTheOutcomesInWordsAndAmountsInFull(t *testing.T) {
 			Score: 6, Verdict: &pb.Fact{Outcome: pb.Outcome_OUTCOME_UNDECIDED, ValidSlots: 80, InvalidSlots: 1},
 			Resolution: &pb.Fact{Outcome: pb.Outcome_OUTCOME_UPHELD},
 		},
-		Payout: &pb.Payout{Offence: pb.Offence_OFFENCE_FALSE_ACCUSATION, SlotsOwed: 9, SlotsDone: 8, Fee: 2, Burnt: 7, Balance: 1<<63 - 1},
+		Payout: &pb.Payout{
+			Offence: pb.Offence_OFFENCE_FALSE_ACCUSATION, SlotsOwed: 9, SlotsDone: 8, Fee: 2, Burnt: 7, Balance: 1<<63 - 1,
+			Earned: 60, Unpaid: 10, Left: true,
+		},
 	}, nil))
 	want := `{"epoch":3,"host":"ab","name":"=a","settled":true,"weight":5,"score":6,"verdict":"undecided","valid_slots":80,"invalid_slots":1,` +
 		`"resolution":"upheld","offence":"false_accusation","slots_owed":9,"slots_done":8,"fee":2,"reward":0,"burnt":7,"next_weight":0,` +
-		`"balance":9223372036854775807,"bond":0}` + "\n"
+		`"balance":9223372036854775807,"bond":0,"earned":60,"unpaid":10,"left":true}` + "\n"
 	if err != nil || out.String() != want {
 		t.Errorf("got %s%v", &out, err)
 	}

@@ -21,13 +21,17 @@ var amountsLayout = layout{
 
 // ReadAmounts returns the rows of a file with the columns amount, and name or
 // key or both. It takes all the spellings that Read does. A host may have several rows.
-func ReadAmounts(r io.Reader) (rows []Amount, ignored Ignored, err error) {
+// Only a debit may name a key that cannot be funded.
+func ReadAmounts(r io.Reader, debit bool) (rows []Amount, ignored Ignored, err error) {
 	tally := newTally()
 	ignored, err = scan(r, amountsLayout, func(record record, line int) error {
 		row, err := ParseAmount(record.name, record.key, record.amount)
 		rows = append(rows, row)
 		tally.add(line, row.Name, row.Key, row.Amount)
-		return err
+		if err != nil || debit {
+			return err
+		}
+		return checkKey(row.Key)
 	})
 	if err := cmp.Or(err, tally.checkAll()); err != nil {
 		return nil, Ignored{}, err
@@ -36,9 +40,9 @@ func ReadAmounts(r io.Reader) (rows []Amount, ignored Ignored, err error) {
 }
 
 // ReadAmountsFile is ReadAmounts on a named file. Its errors name the file.
-func ReadAmountsFile(path string) (rows []Amount, ignored Ignored, err error) {
+func ReadAmountsFile(path string, debit bool) (rows []Amount, ignored Ignored, err error) {
 	err = withFile(path, func(r io.Reader) error {
-		rows, ignored, err = ReadAmounts(r)
+		rows, ignored, err = ReadAmounts(r, debit)
 		return err
 	})
 	return rows, ignored, err

@@ -67,7 +67,7 @@ func TestTotalsAreRefusedByLine(t *testing.T) {
 		"a,1000\nb,2000\nTotal,3000," + usableKey: "",
 	} {
 		_, _, hostsErr := importHosts(t, "name,weight,key\n"+rows)
-		_, _, amountsErr := ReadAmounts(strings.NewReader("name,amount,key\n" + rows))
+		_, _, amountsErr := ReadAmounts(strings.NewReader("name,amount,key\n"+rows), false)
 		for _, err := range []error{hostsErr, amountsErr} {
 			if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 				t.Errorf("%q: got error %v, want %q", rows, err, want)
@@ -86,5 +86,20 @@ func TestWhatNoAccountCanHaveIsRefusedByLine(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "line 2: ") || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got error %v, want %q", row, err, want)
 		}
+	}
+}
+
+func TestAnUnusableKeyIsRefusedByLineUnlessItIsDebited(t *testing.T) {
+	identity := "01" + strings.Repeat("00", 31)
+	sheet := "name,weight,amount,key\na,1,1," + usableKey + "\nb,5,5," + identity
+	_, _, hostsErr := importHosts(t, sheet)
+	_, _, creditErr := ReadAmounts(strings.NewReader(sheet), false)
+	for _, err := range []error{hostsErr, creditErr} {
+		if err == nil || !strings.Contains(err.Error(), "line 3: ") {
+			t.Errorf("got %v", err)
+		}
+	}
+	if rows, _, err := ReadAmounts(strings.NewReader(sheet), true); err != nil || len(rows) != 2 {
+		t.Errorf("a debit gets %v (%v)", rows, err)
 	}
 }

@@ -83,14 +83,22 @@ func ReadHostsFile(path string) (rows []Row, ignored Ignored, err error) {
 }
 
 // checkAccount reports why no account can be opened under a name and a key, if any.
-func checkAccount(name string, _ []byte) error {
+func checkAccount(name string, key []byte) error {
 	if protocol.CanonicalHost(name) != name {
 		return fmt.Errorf("name %q could be taken for a key", name)
 	}
 	if err := protocol.CheckName(name); err != nil {
 		return fmt.Errorf("name %w", err)
 	}
-	return nil
+	return checkKey(key)
+}
+
+// checkKey refuses a key, if there is one, that may not be funded.
+func checkKey(key []byte) error {
+	if key == nil {
+		return nil
+	}
+	return protocol.CheckKey(key)
 }
 
 var weightsLayout = layout{
