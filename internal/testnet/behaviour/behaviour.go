@@ -23,6 +23,7 @@ import (
 // Line is one host's way to the keepers.
 type Line interface {
 	host.API
+	PostGoodbye(context.Context, *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error)
 	// PostFlawed posts a ballot that the host knows to be wrong.
 	PostFlawed(context.Context, *pb.Ballot, history.Flaw) (*pb.PostBallotResponse, error)
 }
@@ -91,6 +92,8 @@ func (d *Director) Script(p Player) Script {
 		script.API = &drifter{Line: p.Line, group: p.Group}
 	case scenario.CannotClaim, scenario.CannotOpen:
 		script.API = shutOut{p.Line, p.Group}
+	case scenario.Leave:
+		script.API = leaver{p.Line, p}
 	}
 	script.Plan = func(epoch uint64) host.Plan {
 		h := p.In(epoch)

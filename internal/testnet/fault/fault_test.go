@@ -22,6 +22,7 @@ func TestMomentsFollowWhatTheRecordAnnounces(t *testing.T) {
 	epochs := map[uint64]*pb.Epoch{
 		1: {WorkAt: 100_000, SealAt: 110_000, SealedAt: 112_000, Deadline: 123_000},
 		2: {WorkAt: 124_000, SealAt: 134_000},
+		4: {DueAt: 200_000, WorkAt: 200_100, SealAt: 210_100, Deadline: 220_200, Params: &pb.Params{PeriodMs: 60_000}},
 	}
 	const unknown = -1
 	for _, c := range []struct {
@@ -31,7 +32,7 @@ func TestMomentsFollowWhatTheRecordAnnounces(t *testing.T) {
 	}{
 		{1, "work-1s", 0}, {1, "work+2s", 102_000}, {1, "seal+300ms", 112_300}, {1, "deadline-3s", 120_000}, {1, "settle", 133_000},
 		{2, "work-1s", 122_000}, {2, "seal-1s", 133_000}, {2, "deadline-15s", 129_000}, {2, "deadline-3s", unknown},
-		{3, "work", unknown}, {3, "work-1s", unknown},
+		{3, "work", unknown}, {3, "work-1s", unknown}, {5, "work-1s", 259_000},
 	} {
 		var at scenario.Moment
 		if err := at.UnmarshalText([]byte(c.at)); err != nil {

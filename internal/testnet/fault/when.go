@@ -6,6 +6,7 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/monitor"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // await waits until record time reaches a moment. It looks again each time,
@@ -32,7 +33,10 @@ func due(t scenario.Timing, seen func(uint64) *pb.Epoch, epoch uint64, at scenar
 	case sinceWork < 0 && epoch == 1:
 		return 0, true
 	case sinceWork < 0:
-		return due(t, seen, epoch-1, scenario.Moment{Anchor: scenario.Deadline, Offset: sinceWork})
+		// The epoch begins a period after the one before it, and never before that one's deadline.
+		stamp, known = due(t, seen, epoch-1, scenario.Moment{Anchor: scenario.Deadline, Offset: sinceWork})
+		before := seen(epoch - 1)
+		return max(stamp, before.GetDueAt()+protocol.PeriodMs(before.GetParams())+sinceWork.Milliseconds()), known
 	case at.Anchor == scenario.Work:
 		return from(scenario.Work, e.GetWorkAt())
 	case at.Anchor == scenario.Seal || sinceWork <= t.Work.Duration:

@@ -28,6 +28,7 @@ const (
 	allKilled = `fault = [{ epoch = 1, at = "seal+1s", action = "kill", target = "all", for = "200ms" }]`
 	// On a busy machine the first ballots can take over a second.
 	allKilledLate = `fault = [{ epoch = 1, at = "seal+2500ms", action = "kill", target = "all", for = "200ms" }]`
+	absent        = `group = [{ behaviour = "cannot_open", count = 3 }, { behaviour = "leave", count = 2 }]`
 	captured      = `group = [{ behaviour = "lazy", count = 72 }, { behaviour = "fake", count = 5 }]`
 )
 
@@ -141,6 +142,22 @@ var bugs = []struct {
 	{"an epoch settles with a claim open", rogues, "P9", "still open", []patch{
 		{"internal/ledger/settle.go", " && e.open == 0", ""},
 	}},
+	{"abandonment burns the bond", absent, "P10", "burnt for OFFENCE_BAD_CLAIM (its claim: OUTCOME_ABANDONED)", []patch{
+		{"internal/ledger/settle.go", "case !m.claim.opened() && rules >= protocol.Version2:", "case false:"},
+	}},
+	{"an absent host's bond is booked as a fee", absent, "P10", "but is left with", []patch{
+		{"internal/ledger/pay.go", "p.Fee = l.epoch.params().GetFee()", `p.Fee = l.epoch.params().GetFee()
+		if !m.claim.opened() {
+			p.Fee = a.staked
+		}`},
+	}},
+	{"a bond leaves the account after its payout", absent, "P10", "the account of honest", []patch{
+		{"internal/ledger/pay.go", "= a.balance, a.bond, a.unpaid", `= a.balance, a.bond, a.unpaid
+	l.bank.burnt, a.bond = l.bank.burnt+a.bond, 0`},
+	}},
+	{"a goodbye leaves the bond locked", absent, "P10", "is still locked", []patch{
+		{"internal/ledger/pay.go", "case p.GetNextWeight() == 0 || p.GetLeft():", "case p.GetNextWeight() == 0 && !p.GetLeft():"},
+	}},
 }
 
 func TestEachCheckerCatchesItsPlantedBugs(t *testing.T) {
@@ -166,6 +183,7 @@ func TestTheSameRunsPassWithoutTheBugs(t *testing.T) {
 		"cut off and killed": {steadyVotes + cutOffAndKilled, lostProposal},
 		"power cut":          {steadyVotes + allKilled, nil},
 		"late power cut":     {steadyVotes + allKilledLate, fewBallots},
+		"absent":             {absent, nil},
 		"captured":           {captured, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -59,6 +59,9 @@ func TestEveryBehaviourMeetsItsFate(t *testing.T) {
 		{ behaviour = "drift", count = 2 },
 		{ behaviour = "silent", count = 2 },
 		{ behaviour = "offline", count = 1 },
+		{ behaviour = "cannot_claim", count = 1 },
+		{ behaviour = "cannot_open", count = 1 },
+		{ behaviour = "leave", count = 2 },
 		{ behaviour = "slow", count = 2, check_delay = "2ms" },
 		{ behaviour = "lazy", count = 2 },
 		{ behaviour = "collude", count = 4, on_honest = "invalid" },
@@ -72,13 +75,15 @@ func TestEveryBehaviourMeetsItsFate(t *testing.T) {
 	}
 	e := r.Epochs[0]
 	for what, pair := range map[string][2]int{
-		"honest claims accepted": {e.Honest.Passed + e.Honest.Upheld, 80 - 1 - 3},
-		"fakes caught":           {e.Fake.Failed + e.Fake.Rejected, 3 + 20},
-		"fakes abandoned":        {e.Fake.Abandoned, 2},
-		"fakes refused":          {e.Fake.Refused, 10},
-		"honest hosts punished":  {e.HonestHostsPunished, 0},
-		"cheats punished":        {e.CheatsPunished, 2 + 4 + 3 + 22},
-		"keepers read back":      {e.KeepersReadBack, 3},
+		"honest claims accepted":  {e.Honest.Passed + e.Honest.Upheld, 80 - 3 - 3},
+		"honest claims abandoned": {e.Honest.Abandoned, 1},
+		"hosts that left":         {e.HostsLeft, 2},
+		"fakes caught":            {e.Fake.Failed + e.Fake.Rejected, 3 + 20},
+		"fakes abandoned":         {e.Fake.Abandoned, 2},
+		"fakes refused":           {e.Fake.Refused, 10},
+		"honest hosts punished":   {e.HonestHostsPunished, 0},
+		"cheats punished":         {e.CheatsPunished, 2 + 4 + 3 + 20},
+		"keepers read back":       {e.KeepersReadBack, 3},
 	} {
 		if pair[0] != pair[1] {
 			t.Errorf("%s: got %d, want %d", what, pair[0], pair[1])

@@ -10,7 +10,7 @@ import (
 
 // honestBondsStay checks P10. A host is honest in an epoch unless it cheats
 // there, however silent, absent, shut out or dead it is. No settlement may burn
-// an honest host's bond or keep it locked behind no weight. A bond could also
+// an honest host's bond or keep it locked once the host is gone. A bond could also
 // vanish unannounced, so each host's funds are followed from its first balance,
 // through every payout, to the account that it has at the end.
 func honestBondsStay(r *run, result *Result) {
@@ -56,8 +56,8 @@ func checkPayout(rec *record, role *history.Role, h *pb.HostRecord, before uint6
 	case before > 0 && after+fee < before+p.GetReward():
 		result.broken(rec.Number, "honest %s held %d, owed a fee of %d and was paid %d, but is left with %d",
 			name, before, fee, p.GetReward(), after)
-	case p.GetNextWeight() == 0 && p.GetBond() > 0:
-		result.broken(rec.Number, "honest %s has no weight left, and its bond of %d is still locked", name, p.GetBond())
+	case (p.GetLeft() || p.GetNextWeight() == 0) && p.GetBond() > 0:
+		result.broken(rec.Number, "honest %s is out of the table, and its bond of %d is still locked", name, p.GetBond())
 	}
 }
 

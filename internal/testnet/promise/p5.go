@@ -8,13 +8,14 @@ import (
 )
 
 // acknowledgedMeansDurable checks P5: whatever failed afterwards, every vote
-// that a receipt counted is on the final record, and so is every claim and
-// opening that was acknowledged. A ballot that is sent again gets the same receipt.
+// that a receipt counted is on the final record, and so is every claim,
+// opening and goodbye that was acknowledged. A ballot that is sent again gets the same receipt.
 func acknowledgedMeansDurable(r *run, result *Result) {
 	for rec := range r.settled(result) {
 		checkVotesKept(r, rec, result)
 		checkReceiptsStay(r, rec, result)
 		checkPostsKept(r, rec, result)
+		checkGoodbyesKept(r, rec, result)
 	}
 	if missing := r.Hosts - len(r.Roles); missing > 0 {
 		result.unproven("%d of the %d hosts left no history", missing, r.Hosts)
@@ -94,6 +95,16 @@ func checkPostsKept(r *run, rec *record, result *Result) {
 		key := r.Roles[e.GetHost()].GetKey()
 		if result.Checked++; rec.hosts[string(key)].GetClaim().GetOpenedAt() == 0 {
 			result.broken(rec.Number, "the opening of %s was acknowledged, and is not on the record", r.label(key))
+		}
+	}
+}
+
+func checkGoodbyesKept(r *run, rec *record, result *Result) {
+	for _, e := range rec.Goodbyes {
+		key := r.Roles[e.GetHost()].GetKey()
+		// A key that has no part in the epoch has nothing to leave.
+		if h := rec.hosts[string(key)]; e.OK() && h != nil && !h.GetPayout().GetLeft() {
+			result.broken(rec.Number, "the goodbye of %s was acknowledged, and is not on the record", r.label(key))
 		}
 	}
 }

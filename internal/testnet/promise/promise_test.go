@@ -185,6 +185,7 @@ func TestP5CatchesLostPosts(t *testing.T) {
 		{"a ballot that is counted anew", "different receipts", func(p patient) { p.resend().Receipt.Index += 1000 }},
 		{"a claim", "and the record has 0", func(p patient) { p.Claims[0].Refusal = 0 }},
 		{"a raise", "and the record has 999", func(p patient) { p.claim(2).Score-- }},
+		{"a goodbye", "the goodbye of host-2", func(p patient) { p.Goodbyes = []*history.Event{{Host: 2}} }},
 		{"an opening", "the opening of host-2", func(p patient) { p.claim(2).OpenedAt = 0 }},
 	})
 }
@@ -217,7 +218,14 @@ func TestP8CatchesWrongOutcomes(t *testing.T) {
 		}},
 		{"an honest claim fails", "has OUTCOME_FAILED", func(p patient) { p.Roles[historytest.Fake].Behaviour = "" }},
 		{"an honest claim is forfeited", "ruled false: true", func(p patient) { p.claim(2).RuledFalse = true }},
-		{"an honest host's bond is burnt", "host-2 was punished", func(p patient) { p.hosts[2].Payout.Burnt = 1 }},
+		{"an absent host is dropped from a blend", "from weight 1000 and score 0", func(p patient) {
+			p.summary.TableRule, p.hosts[2].Payout.NextWeight = pb.TableRule_TABLE_RULE_BLEND, 0
+			p.claim(2).Verdict = nil
+		}},
+		{"a share is cut", "made weight 799", func(p patient) {
+			p.summary.TableRule, p.hosts[2].Payout.NextWeight = pb.TableRule_TABLE_RULE_BLEND_SHARES, 799
+		}},
+		{"a table stands despite scores", "was punished", func(p patient) { p.summary.TableRule = pb.TableRule_TABLE_RULE_STANDS }},
 		{"an honest host's weight is cut", "host-2 was punished", func(p patient) { p.hosts[2].Payout.NextWeight-- }},
 	})
 }
@@ -266,6 +274,7 @@ func TestP10CatchesLostBonds(t *testing.T) {
 		{"gone from the account", "account of honest host-2 holds", func(p patient) { p.account(2).Bond-- }},
 		{"left staked", "account of honest host-2 holds", func(p patient) { p.account(2).Bond--; p.account(2).Staked++ }},
 		{"locked by the payout", "is still locked", func(p patient) { p.hosts[2].Payout.NextWeight = 0 }},
+		{"locked after a goodbye", "is still locked", func(p patient) { p.hosts[2].Payout.Left = true }},
 		{"locked in the account", "2000 still locked", func(p patient) { p.account(2).Weight = 0 }},
 		{"before its host turns cheat", "host-2 had 1 burnt", func(p patient) {
 			p.Roles[2].Behaviour, p.Roles[2].Epochs, p.hosts[2].Payout.Burnt = "lazy", []uint64{2}, 1

@@ -2,6 +2,7 @@ package report
 
 import (
 	"slices"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/testnet/history"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
@@ -37,6 +38,10 @@ type Epoch struct {
 	HonestClaimsShutOut int `json:"honest_claims_shut_out"`
 	// AcceptedWeightShare is that of the hosts whose claims were accepted.
 	AcceptedWeightShare WeightShare `json:"accepted_weight_share"`
+	// TableRule says how the next weight table was made.
+	TableRule string `json:"table_rule"`
+	// HostsLeft counts goodbyes.
+	HostsLeft int `json:"hosts_left"`
 }
 
 // Claims counts claims by outcome. Claims is Refused plus the three verdicts,
@@ -78,14 +83,19 @@ func (s settled) sumUp() Epoch {
 		AttackerWeightShare: s.share(s.colludes),
 		AcceptedWeightShare: s.share(func(h *pb.HostRecord) bool { return history.Accepted(h.GetClaim()) }),
 		Ballots:             len(s.events.Ballots), Fates: s.fates(), Times: s.times(), KeepersReadBack: s.events.KeepersReadBack(),
-		DutiesExcused: s.summary.GetDutiesExcused(),
+		DutiesExcused: s.summary.GetDutiesExcused(), TableRule: ruleWord(s.summary.GetTableRule()),
 	}
 	s.countClaims(&e)
 	for _, h := range s.hosts {
 		e.countLosses(s.roles[string(h.GetKey())], h.GetPayout())
+		if h.GetPayout().GetLeft() {
+			e.HostsLeft++
+		}
 	}
 	return e
 }
+
+func ruleWord(rule pb.TableRule) string { return strings.TrimPrefix(pb.Word(rule), "rule_") }
 
 // dutiesUndone are the honest behaviours with which the scenario itself leaves duties undone.
 var dutiesUndone = []scenario.Behaviour{

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // Print writes a report for people to read.
@@ -20,6 +22,10 @@ func Print(w io.Writer, r *Report) {
 		}
 		if share := e.AttackerWeightShare; share.Before > 0 {
 			fmt.Fprintf(w, "  colluders      %.1f%% of the weight before, %.1f%% after\n", 100*share.Before, 100*share.After)
+		}
+		if share := e.AcceptedWeightShare; e.TableRule != "" && e.TableRule != ruleWord(pb.TableRule_TABLE_RULE_SCORES) {
+			fmt.Fprintf(w, "  next table     %s: accepted hosts hold %.1f%% of the weight before, %.1f%% after\n",
+				strings.ReplaceAll(e.TableRule, "_", " "), 100*share.Before, 100*share.After)
 		}
 		fmt.Fprintf(w, "  seal to final  p50 %.2f s, p99 %.2f s, max %.2f s\n", e.HonestFinalS.P50, e.HonestFinalS.P99, e.HonestFinalS.Max)
 		fmt.Fprintf(w, "  ballots        %d, acknowledged in p50 %.0f ms, p99 %.0f ms\n", e.Ballots, e.AckMS.P50, e.AckMS.P99)

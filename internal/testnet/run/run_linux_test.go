@@ -52,6 +52,22 @@ func runCommand(t *testing.T, text string) (cmd *exec.Cmd, dir string) {
 	return exec.CommandContext(t.Context(), binary, "run", file, "--dir", dir, "--report", filepath.Join(dir, "report.json")), dir
 }
 
+// mustPlay plays a scenario that must keep every promise, and returns its report.
+func mustPlay(t *testing.T, text string) (r report.Report) {
+	t.Helper()
+	cmd, dir := runCommand(t, text)
+	printed, err := cmd.CombinedOutput()
+	t.Logf("%s", printed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	saved, _ := os.ReadFile(filepath.Join(dir, "report.json"))
+	if err := json.Unmarshal(saved, &r); err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
 // processes returns the processes whose command line has the given text.
 func processes(t *testing.T, text string) (found []procfs.Proc) {
 	t.Helper()

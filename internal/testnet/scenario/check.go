@@ -16,6 +16,7 @@ const maxLoss = 0.9
 
 // check fills in the defaults that depend on other keys, and reports the first mistake.
 func (s *Scenario) check(dir string) error {
+	s.Rules.Fee = new(s.Params().GetFee())
 	err := cmp.Or(
 		within("epochs", s.Epochs, 1, MaxEpochs),
 		within("keepers", s.Keepers, 1, protocol.MaxKeepers),

@@ -25,7 +25,11 @@ func draft(seed int64, rng *rand.Rand) *Scenario {
 	s := defaults()
 	s.Seed, s.Epochs, s.Swarms = seed, 2, 4
 	s.Keepers = choice(rng, 3, 5, 5, 5, 5, 7)
-	s.Timing = Timing{millis(5000), millis(8000), millis(10_000)}
+	s.Timing = Timing{Work: millis(5000), Validation: millis(8000), Escalation: millis(10_000)}
+	// Two seeds in three run their epochs back to back, and the third waits for the period.
+	if seed%3 != 0 {
+		s.Timing.Period = s.Timing.Work
+	}
 	s.Puzzle.Cost = 8
 	s.Hosts.Count = 300 + rng.IntN(500)
 	s.Hosts.Weights = choice(rng, Distribution{"lognormal", 1.5}, Distribution{"pareto", 1.3}, Distribution{"zipf", 0.9})

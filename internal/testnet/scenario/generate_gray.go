@@ -19,7 +19,7 @@ func addGrayFailures(s *Scenario, rng *rand.Rand) {
 			s.Faults = append(s.Faults, draftGrayFault(epoch, epoch == s.Epochs, rng))
 		}
 	}
-	for _, behaviour := range []Behaviour{Offline, CannotClaim, CannotOpen} {
+	for _, behaviour := range []Behaviour{Offline, CannotClaim, CannotOpen, Leave} {
 		if rng.IntN(3) == 0 {
 			s.Groups = append(s.Groups, Group{Behaviour: behaviour, Count: 5, Epochs: []uint64{1 + rng.Uint64N(s.Epochs)}})
 		}

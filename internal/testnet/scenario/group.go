@@ -28,6 +28,8 @@ const (
 	// CannotClaim and CannotOpen are honest, but from that step of the epoch on none of their posts arrives.
 	CannotClaim Behaviour = "cannot_claim"
 	CannotOpen  Behaviour = "cannot_open"
+	// Leave is honest, says goodbye in one epoch, and is Offline afterwards.
+	Leave Behaviour = "leave"
 )
 
 // What colluders do on claims that they do not back.
@@ -65,10 +67,18 @@ func (g *Group) Active(epoch uint64) bool {
 	return g.Epochs == nil || slices.Contains(g.Epochs, epoch)
 }
 
+// LastEpoch returns the epoch in which a Leave group says goodbye.
+func (g *Group) LastEpoch() uint64 {
+	if len(g.Epochs) == 0 {
+		return 1
+	}
+	return g.Epochs[0]
+}
+
 func (g *Group) check(s *Scenario) error {
 	b := g.Behaviour
 	err := cmp.Or(
-		oneOf("behaviour", b, Silent, Offline, Slow, Lazy, Collude, Inflate, Fake, Rogue, Drift, CannotClaim, CannotOpen),
+		oneOf("behaviour", b, Silent, Offline, Slow, Lazy, Collude, Inflate, Fake, Rogue, Drift, CannotClaim, CannotOpen, Leave),
 		onlyIf(b == Slow, "check_delay", g.CheckDelay.Duration != 0, b),
 		onlyIf(b == Collude, "on_honest", g.OnHonest != "", b),
 		onlyIf(b == Inflate, "factor", g.Factor != 0, b),
@@ -101,6 +111,8 @@ func (g *Group) checkOwnKeys(s *Scenario) error {
 	switch g.Behaviour {
 	case Slow:
 		return within("check_delay", g.CheckDelay.Duration, time.Microsecond, time.Hour)
+	case Leave:
+		return within("the length of epochs", len(g.Epochs), 0, 1)
 	case Collude:
 		g.OnHonest = cmp.Or(g.OnHonest, OnHonestHonest)
 		return oneOf("on_honest", g.OnHonest, OnHonestHonest, OnHonestAbstain, OnHonestInvalid)

@@ -49,6 +49,8 @@ func (h Host) Behaviour(epoch uint64) Behaviour {
 	switch {
 	case h.Group == nil:
 		return Honest
+	case h.Group.Behaviour == Leave && epoch > h.Group.LastEpoch():
+		return Offline
 	case h.Group.Active(epoch):
 		return h.Group.Behaviour
 	case h.Group.Behaviour == Fake:

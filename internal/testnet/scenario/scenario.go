@@ -5,6 +5,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"kestrelgrid.example/assay/internal/textfile"
 	"kestrelgrid.example/assay/internal/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -55,11 +57,13 @@ type Scenario struct {
 	rows []weights.Row // the content of Hosts.WeightsFile
 }
 
-// Timing holds the lengths of an epoch's phases.
+// Timing holds the lengths of an epoch and of its phases.
 type Timing struct {
 	Work       Duration `toml:"work"`
 	Validation Duration `toml:"validation"`
 	Escalation Duration `toml:"escalation"`
+	// Period is the time from one epoch's beginning to the next one's. 0 is the sum of the phases.
+	Period Duration `toml:"period,omitempty"`
 }
 
 // Puzzle selects the work that hosts do.
@@ -70,13 +74,13 @@ type Puzzle struct {
 
 // Rules holds the rest of the network's parameters.
 type Rules struct {
-	MinScore        uint64 `toml:"min_score"`
-	MaxClaims       uint32 `toml:"max_claims"`
-	EscalationSlots uint32 `toml:"escalation_slots"`
-	Fee             uint64 `toml:"fee"`
-	BondFixed       uint64 `toml:"bond_fixed"`
-	BondPerUnit     uint64 `toml:"bond_per_unit"`
-	RewardPerUnit   uint64 `toml:"reward_per_unit"`
+	MinScore        uint64  `toml:"min_score"`
+	MaxClaims       uint32  `toml:"max_claims"`
+	EscalationSlots uint32  `toml:"escalation_slots"`
+	Fee             *uint64 `toml:"fee"` // nil only until the scenario is checked
+	BondFixed       uint64  `toml:"bond_fixed"`
+	BondPerUnit     uint64  `toml:"bond_per_unit"`
+	RewardPerUnit   uint64  `toml:"reward_per_unit"`
 }
 
 // Network holds the conditions that last for a whole run. Delays are one way.
@@ -119,11 +123,13 @@ func defaults() *Scenario {
 	return &Scenario{
 		Epochs:  1,
 		Keepers: defaultKeepers,
-		Timing:  Timing{millis(p.GetWorkMs()), millis(p.GetValidationMs()), millis(p.GetEscalationMs())},
-		Puzzle:  Puzzle{Kind: p.GetPuzzle(), Cost: p.GetCost()},
+		Timing: Timing{
+			Work: millis(p.GetWorkMs()), Validation: millis(p.GetValidationMs()), Escalation: millis(p.GetEscalationMs()),
+		},
+		Puzzle: Puzzle{Kind: p.GetPuzzle(), Cost: p.GetCost()},
 		Rules: Rules{
 			MinScore: defaultMinScore, MaxClaims: p.GetMaxClaims(), EscalationSlots: p.GetEscalationSlots(),
-			Fee: p.GetFee(), BondFixed: p.GetBondFixed(), BondPerUnit: p.GetBondPerUnit(), RewardPerUnit: p.GetRewardPerUnit(),
+			BondFixed: p.GetBondFixed(), BondPerUnit: p.GetBondPerUnit(), RewardPerUnit: p.GetRewardPerUnit(),
 		},
 	}
 }
@@ -135,7 +141,7 @@ func Load(path string) (*Scenario, error) {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	text, err := io.ReadAll(io.LimitReader(textfile.Decode(file), MaxFileSize+1))
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +158,6 @@ func Parse(text []byte, dir string) (*Scenario, error) {
 		return nil, fmt.Errorf("a scenario is at most %d bytes", MaxFileSize)
 	}
 	s := defaults()
-	text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s); err != nil {
 		return nil, locate(err)
 	}
@@ -185,12 +190,15 @@ func (s *Scenario) Format() ([]byte, error) { return toml.Marshal(s) }
 // Params returns the network's first parameters.
 func (s *Scenario) Params() *pb.Params {
 	r := s.Rules
-	return &pb.Params{
+	p := &pb.Params{
 		Puzzle: s.Puzzle.Kind, Cost: s.Puzzle.Cost,
 		WorkMs:       s.Timing.Work.Milliseconds(),
 		ValidationMs: s.Timing.Validation.Milliseconds(),
 		EscalationMs: s.Timing.Escalation.Milliseconds(),
+		PeriodMs:     s.Timing.Period.Milliseconds(),
 		MinScore:     r.MinScore, MaxClaims: r.MaxClaims, EscalationSlots: r.EscalationSlots,
-		Fee: r.Fee, BondFixed: r.BondFixed, BondPerUnit: r.BondPerUnit, RewardPerUnit: r.RewardPerUnit,
+		BondFixed: r.BondFixed, BondPerUnit: r.BondPerUnit, RewardPerUnit: r.RewardPerUnit,
 	}
+	p.Fee = *cmp.Or(r.Fee, new(protocol.DefaultFee(p)))
+	return p
 }

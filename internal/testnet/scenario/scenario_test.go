@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/protocol"
 )
 
 const tenHosts = "[hosts]\ncount = 10\n"
@@ -51,6 +53,35 @@ func TestOmittedKeysKeepProductionValues(t *testing.T) {
 	p := s.Params()
 	if p.GetWorkMs() != 8000 || p.GetValidationMs() != 600_000 || p.GetCost() != 65_536 || p.GetMinScore() != 256 || s.Keepers != 5 {
 		t.Errorf("got %v with %d keepers", p, s.Keepers)
+	}
+}
+
+func TestTheDefaultFeeFollowsTheMinimumScore(t *testing.T) {
+	for params, want := range map[string]uint64{"": 250, "min_score = 1024": 1000, "min_score = 65536": 16_000, "fee = 0": 0} {
+		if got := mustParse(t, "[params]\n"+params+"\n"+tenHosts).Params().GetFee(); got != want {
+			t.Errorf("with %q the fee is %d, want %d", params, got, want)
+		}
+	}
+}
+
+func TestScoresFollowAChangeOfCost(t *testing.T) {
+	s := mustParse(t, "epochs = 3\npuzzle = {cost = 8}\nchange = [{epoch = 2, cost = 2}, {epoch = 3, cost = 4096}]\n"+tenHosts)
+	h := s.Populate().Host(0)
+	if got := [3]uint64{h.In(1).Score, h.In(2).Score, h.In(3).Score}; got != [3]uint64{4096, 16_384, 256} {
+		t.Errorf("the scores are %v", got)
+	}
+	if want := 4 * protocol.Stake(s.Params(), 16_384); h.Funds() != want {
+		t.Errorf("it starts with %d, want %d", h.Funds(), want)
+	}
+}
+
+func TestAFileSavedOnWindowsIsRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "scenario.toml")
+	if err := os.WriteFile(path, []byte("\ufeff"+tenHosts), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if s, err := Load(path); err != nil || s.Hosts.Count != 10 {
+		t.Errorf("got %+v, %v", s, err)
 	}
 }
 
@@ -102,6 +133,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"change 1: epoch must be after 1":   tenHosts + "[[change]]\nepoch = 1\ncost = 2",
 		"change 1: epoch must be from":      tenHosts + "[[change]]\nepoch = 2\ncost = 2",
 		"change 1: ":                        "epochs = 2\n" + tenHosts + "[[change]]\nepoch = 2",
+		"period_ms must be":                 "[timing]\nperiod = '-1s'\n" + tenHosts,
+		"length of epochs":                  "epochs = 2\n" + tenHosts + group("behaviour = 'leave'", "count = 1", "epochs = [1, 2]"),
 		"a fault needs at and target":       tenHosts + "[[fault]]\nepoch = 1\naction = 'kill'",
 		"too many disks are bad at once (3": tenHosts + strings.Repeat(fault("seal", "wipe", "follower", "for = '1s'"), 3),
 		"too many disks are bad at once (2": tenHosts + strings.Repeat(fault("seal", "rollback", "follower"), 2) + fault("deadline", "kill", "all"),

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/testnet/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -52,7 +53,7 @@ func (r *recorder) close() error {
 
 // line is one host's client, which records the host's posts and their answers.
 type line struct {
-	host.API
+	*client.Client
 	record *recorder
 	host   uint32
 	seated atomic.Pointer[history.Seated]
@@ -63,7 +64,7 @@ func (l *line) event(epoch uint64) *history.Event {
 }
 
 func (l *line) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	response, err := l.API.Watch(ctx, r)
+	response, err := l.Client.Watch(ctx, r)
 	if seal := response.GetEpoch().GetSeal(); seal != nil {
 		seated := &history.Seated{SealId: seal.GetId(), Seat: response.GetStanding().GetSeat()}
 		if !proto.Equal(l.seated.Swap(seated), seated) {
@@ -79,7 +80,7 @@ func (l *line) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostC
 	claim := r.GetClaim()
 	e := l.event(claim.GetEpoch())
 	e.Kind = &history.Event_Claimed{Claimed: &history.Claimed{Score: claim.GetScore(), Challenge: history.ShortChallenge(claim.GetChallenge())}}
-	response, err := l.API.PostClaim(ctx, r)
+	response, err := l.Client.PostClaim(ctx, r)
 	l.record.Finish(e, err)
 	return response, err
 }
@@ -87,7 +88,15 @@ func (l *line) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostC
 func (l *line) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
 	e := l.event(r.GetOpening().GetEpoch())
 	e.Kind = &history.Event_Opened{Opened: new(history.Opened)}
-	response, err := l.API.PostOpening(ctx, r)
+	response, err := l.Client.PostOpening(ctx, r)
+	l.record.Finish(e, err)
+	return response, err
+}
+
+func (l *line) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
+	e := l.event(r.GetGoodbye().GetEpoch())
+	e.Kind = &history.Event_Goodbye{Goodbye: new(history.Goodbye)}
+	response, err := l.Client.PostGoodbye(ctx, r)
 	l.record.Finish(e, err)
 	return response, err
 }
@@ -107,7 +116,7 @@ func (l *line) PostFlawed(ctx context.Context, b *pb.Ballot, flaw history.Flaw) 
 	l.record.Write(sent, l.record.effort(b.GetEpoch()))
 
 	e := l.event(b.GetEpoch())
-	response, err := l.API.PostBallot(ctx, &pb.PostBallotRequest{Ballot: b})
+	response, err := l.Client.PostBallot(ctx, &pb.PostBallotRequest{Ballot: b})
 	receipt := response.GetReceipt()
 	e.Kind = &history.Event_Answer{Answer: &history.Answer{Id: id, Index: receipt.GetIndex(), Stamp: receipt.GetStamp(), Fates: receipt.GetFates()}}
 	l.record.Finish(e, err)
