@@ -31,6 +31,7 @@ func signed[M any, P interface {
 var hashers = map[string]hasher{
 	"claim": signed(ClaimHash), "opening": signed(OpeningHash), "ballot": signed(BallotHash), "receipt": signed(ReceiptHash),
 	"order": signed(OrderHash), "snapshot": signed(SnapshotHash), "seal": signed(SealID), "beacon": signed(BeaconMessage), "fact": signed(FactHash),
+	"goodbye": signed(GoodbyeHash), "ordered-roster": signed(OrderedRosterHash),
 	"network":    signed(func(_ []byte, n *pb.Network) []byte { return NetworkID(n) }),
 	"params":     signed(func(_ []byte, p *pb.Params) []byte { return ParamsHash(p) }),
 	"roster":     signed(func(_ []byte, r *pb.Roster) []byte { return RosterHash(r) }),
@@ -50,9 +51,10 @@ func TestHashesAndBriefsMatchVectors(t *testing.T) {
 			Hash    vectors.Hex
 		}
 		Brief struct {
-			Claim, Check         uint32
-			Score                uint64
-			Host, Outputs, Brief vectors.Hex
+			Claim, Check               uint32
+			Score                      uint64
+			Host, Outputs, Brief, Hash vectors.Hex
+			BriefsHash                 vectors.Hex `json:"briefs_hash"`
 		}
 	}
 	if err := vectors.Load("protocol.json", &v); err != nil || len(v.Hashes) < len(hashers) {
@@ -66,6 +68,10 @@ func TestHashesAndBriefsMatchVectors(t *testing.T) {
 	b := NewBrief(v.Brief.Claim, Key(v.Brief.Host), v.Brief.Score, v.Brief.Outputs)
 	if !bytes.Equal(b[:], v.Brief.Brief) || b.Hash().Check() != v.Brief.Check || b.Claim() != v.Brief.Claim || b.Score() != v.Brief.Score {
 		t.Errorf("brief %x with check %d", b[:], b.Hash().Check())
+	}
+	ballot := SetVotes(new(pb.Ballot), b.Vote(ChoiceValid), Vote{})
+	if b.Hash() != BriefHash(v.Brief.Hash) || !bytes.Equal(ballot.GetBriefsHash(), v.Brief.BriefsHash) {
+		t.Errorf("brief hash %x, briefs hash %x", b.Hash(), ballot.GetBriefsHash())
 	}
 }
 
@@ -100,6 +106,7 @@ func TestASettingOutOfRangeIsNamed(t *testing.T) {
 	for name, spoil := range map[string]func(*pb.Params){
 		"cost":             func(p *pb.Params) { p.Cost = 0 },
 		"work_ms":          func(p *pb.Params) { p.WorkMs = -1 },
+		"period_ms":        func(p *pb.Params) { p.PeriodMs = -1 },
 		"bond_per_unit":    func(p *pb.Params) { p.BondPerUnit = MaxRate + 1 },
 		"escalation_slots": func(p *pb.Params) { p.EscalationSlots = 127 },
 	} {

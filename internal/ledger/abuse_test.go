@@ -33,6 +33,9 @@ func TestOneOfTwoKeepersCannotOverruleTheOthersFinding(t *testing.T) {
 func TestLapsedKeysCannotOutbidValidatorsForTheirPlaces(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, 7), Tune: func(p *pb.Params) { p.MaxClaims = 4 }})
 	validators, lapsed := n.Hosts[:4], n.Hosts[4:]
+	for _, h := range lapsed {
+		accept(t, h.Leave())
+	}
 	playHonestly(t, n, validators)
 	n.Settle()
 

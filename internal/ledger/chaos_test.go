@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -110,6 +112,14 @@ func (c *chaos) trouble() {
 		if len(ids) > 1 || ids[0]+1 != faultyKeeper {
 			accept(c.t, changeRoster(c.Net, func(k *pb.Keeper) bool { return slices.Contains(ids, int(k.GetId())-1) }))
 		}
+	case 3:
+		if h := oneOf(c, c.Hosts...); c.oneIn(3) {
+			c.send(&pb.Command{Kind: &pb.Command_Goodbye{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: c.Open().Number()})}})
+		}
+	case 4:
+		params := proto.CloneOf(c.NextParams())
+		params.Cost, params.ValidationMs = oneOf[uint32](c, 1, 1, 2), oneOf[int64](c, 500, 2000)
+		accept(c.t, c.Order(&pb.Order{Id: fmt.Sprint("params-", c.Index()), Params: params, AtOnce: c.oneIn(4)}))
 	}
 }
 

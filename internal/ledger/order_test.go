@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func smallNet(t *testing.T) *ledgertest.Net {
@@ -61,9 +62,27 @@ func TestAHeldEpochDoesNotBeginUntilReleased(t *testing.T) {
 	if _, ticks := n.NextTick(); ticks || n.Open().Phase() != pb.Phase_PHASE_WAITING {
 		t.Fatalf("a held epoch is in %v", n.Open().Phase())
 	}
+	n.Now = n.Open().Summary().GetDueAt()
 	accept(t, n.Order(&pb.Order{Id: "release", HoldEpoch: new(uint64(0))}))
 	n.Sign()
 	equal(t, "phase", n.Open().Phase(), pb.Phase_PHASE_WORK)
+}
+
+func TestAKeyThatCanSignNothingCannotBeFunded(t *testing.T) {
+	identity := append([]byte{1}, make([]byte, 31)...)
+	credit := &pb.Order{Id: "credit", Transfers: []*pb.Transfer{{Host: identity, Credit: 1}}}
+	wantRefusal(t, smallNet(t).Order(credit), pb.Reason_REASON_MALFORMED)
+}
+
+func TestARosterNeedsASignatureOfItsOwn(t *testing.T) {
+	n := smallNet(t)
+	order := n.Operator.Order(&pb.Order{Id: "roster", Epoch: 1, Roster: ledgertest.Roster(2, 3)})
+	order.Roster.Signature[0]++
+	wantRefusal(t, n.Post(&pb.Command{Kind: &pb.Command_Order{Order: order}}), pb.Reason_REASON_BAD_SIGNATURE)
+	accept(t, n.Order(order))
+	if err := protocol.CheckRoster(n.Network, n.Settle().After().GetRoster()); err != nil {
+		t.Errorf("the checkpoint's roster: %v", err)
+	}
 }
 
 func TestANewRosterStartsTheSigningAgain(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // outage lets time pass with no entry, until the record comes back.
@@ -35,9 +36,52 @@ func TestTheSealWaitsForHostsToPostAfterAnOutage(t *testing.T) {
 	tr.RunTo(tr.epoch.Summary().GetSealAt() - 5000)
 	tr.outage(10_000)
 	back := tr.Now
+	equal(t, "published time of the seal", tr.epoch.Summary().GetSealAt()-back, 15_000)
+	equal(t, "revision, which wakes hosts", tr.epoch.Revision(), tr.Index())
 	accept(t, tr.claimant.Claim(score, score))
 	tr.Seal()
 	equal(t, "wait for the seal", tr.epoch.Summary().GetSealedAt()-back, 15_000)
+}
+
+func TestHostsGetTimeToComeBackWhateverThePhaseAndTheWindows(t *testing.T) {
+	for phase := pb.Phase_PHASE_WAITING; phase < pb.Phase_PHASE_SETTLED; phase++ {
+		t.Run(phase.String(), func(t *testing.T) {
+			n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}, Tune: func(p *pb.Params) {
+				p.WorkMs, p.ValidationMs, p.EscalationMs = 2000, 2000, 2000
+			}})
+			h := n.Hosts[0]
+			n.RunWhile(func() bool { return n.Open().Number() == 1 })
+			e := n.Open()
+			n.RunWhile(func() bool { return e.Phase() < min(phase, pb.Phase_PHASE_WORK) })
+			if phase > pb.Phase_PHASE_WORK {
+				accept(t, h.Claim(score, score))
+				n.RunWhile(func() bool { return e.Phase() < phase })
+			}
+			n.Now += 40_000
+			n.Log()
+			n.RunTo(n.Now + 29_000)
+			if phase <= pb.Phase_PHASE_WORK {
+				accept(t, h.Claim(score, score))
+				n.Seal()
+			}
+			accept(t, h.Open())
+			n.Settle()
+			equal(t, "next weight", h.In(e).GetPayout().GetNextWeight(), score)
+		})
+	}
+}
+
+func TestEachQuarterOfTheWorkPhaseHasItsOwnPosts(t *testing.T) {
+	tr := newTrial(t, ledgertest.Config{})
+	next := uint64(score)
+	for quarter := range int64(4) {
+		tr.RunTo(tr.epoch.Summary().GetWorkAt() + quarter*window/4)
+		for range protocol.MaxRaises {
+			accept(t, tr.claimant.Claim(next, next))
+			next++
+		}
+		wantRefusal(t, tr.claimant.Claim(next, next), pb.Reason_REASON_LIMIT)
+	}
 }
 
 func TestAnOutageOverTheWholeWindowCostsNoBondWeightOrReward(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 var seeds = flag.Uint64("seeds", 150, "how many seeds of random orders, outages and faults to play")
 
 func TestTheRulesHoldInAnyOrderThroughOutagesAndKeepersMistakes(t *testing.T) {
-	seen := map[pb.Outcome]int{}
+	seen, tables := map[pb.Outcome]int{}, map[pb.TableRule]int{}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c := newChaos(t, seed)
@@ -32,6 +32,7 @@ func TestTheRulesHoldInAnyOrderThroughOutagesAndKeepersMistakes(t *testing.T) {
 				if epoch > 0 {
 					c.checkReplay(e)
 				}
+				tables[e.Summary().GetTableRule()]++
 				for _, f := range e.Facts() {
 					seen[f.GetOutcome()]++
 				}
@@ -43,7 +44,8 @@ func TestTheRulesHoldInAnyOrderThroughOutagesAndKeepersMistakes(t *testing.T) {
 			t.Errorf("no seed led to %v", outcome)
 		}
 	}
-	t.Log(seen)
+	equal(t, "table rules seen", len(tables), 4)
+	t.Log(seen, tables)
 }
 
 func (c *chaos) checkHost(e *ledger.Epoch, i int) {
@@ -60,14 +62,36 @@ func (c *chaos) checkHost(e *ledger.Epoch, i int) {
 		"a true, opened claim is not accepted":       claim != nil && missing == 0 && !unopened && !accepted,
 		"an honest accusation is not upheld":         accused && !claim.GetRuledFalse(),
 		"a false claim is paid":                      claim.GetRuledFalse() && payout.GetReward() > 0,
-		"an honest host is punished":                 honest(i) && !unopened && (payout.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || payout.GetBurnt() > 0),
-		"an honest, accepted claim is not weight":    honest(i) && accepted && payout.GetNextWeight() != claim.GetScore(),
+		"an honest host is punished":                 honest(i) && (payout.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || payout.GetBurnt() > 0),
+		"an honest, accepted claim is not earned":    honest(i) && accepted && payout.GetEarned() != full,
+		"an honest host's weight is not the rule's":  honest(i) && record != nil && !weighedRightly(e, record, accepted),
+		"a leaver's bond is locked":                  payout.GetLeft() && payout.GetBond() > 0,
 		"a claim has no final outcome at settlement": claim != nil && (claim.GetVerdict() == nil || (claim.GetVerdict().GetOutcome() == undecided) != (claim.GetResolution() != nil)),
 	} {
 		if is {
 			c.t.Fatalf("%s: {%v}", broken, record)
 		}
 	}
+}
+
+// weighedRightly restates the rules for the next weight of a host without an offence.
+func weighedRightly(e *ledger.Epoch, record *pb.HostRecord, accepted bool) bool {
+	weight, next, s := record.GetSeat().GetWeight(), record.GetPayout().GetNextWeight(), e.Summary()
+	var earned uint64
+	if accepted {
+		earned = record.GetClaim().GetScore()
+	}
+	switch rule := s.GetTableRule(); {
+	case record.GetPayout().GetLeft():
+		return next == 0 || s.GetStayingWeight() == 0 && next == weight
+	case rule == byScores:
+		return next == earned
+	case rule == byBlend:
+		return next == (4*weight+earned)/5 && record.GetPayout().GetBond() >= protocol.Bond(s.GetParams(), next)*min(next, 1)
+	case rule == byShares:
+		return next >= 4*weight/5 && (next > 0 || !accepted)
+	}
+	return next == weight
 }
 
 // honestVotes returns the votes that honest hosts cast on a claim's first committee.

@@ -3,11 +3,13 @@ package ledger_test
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -23,7 +25,6 @@ func TestAcceptedScoresBecomeWeightAndRewardsFollowDutiesDone(t *testing.T) {
 	e := n.Settle()
 
 	params := ledgertest.Params()
-	full := score * params.GetRewardPerUnit()
 	equal(t, "balance", n.Account(diligent.Name).GetBalance(), ledgertest.Funds+full-protocol.Stake(params, score))
 	equal(t, "bond", n.Account(diligent.Name).GetBond(), protocol.Bond(params, score))
 	p := half.In(e).GetPayout()
@@ -54,6 +55,8 @@ func TestASpentIdentityIsForgottenButStaysInItsEpoch(t *testing.T) {
 	fake := n.NewHost("fake")
 	accept(t, n.Order(&pb.Order{Id: "fund", Transfers: []*pb.Transfer{{Host: fake.Public(), Name: "fake", Credit: protocol.Stake(ledgertest.Params(), score)}}}))
 	accept(t, fake.Claim(score, 0))
+	n.Seal()
+	accept(t, fake.Open())
 	e := n.Settle()
 	if _, listed := e.Find("fake"); !listed || n.Account("fake") != nil || len(e.After().GetAccounts()) != 1 {
 		t.Fatalf("listed in its epoch: %t; accounts after: %v", listed, e.After().GetAccounts())
@@ -70,7 +73,7 @@ func eventfulEpoch(t *testing.T, n *ledgertest.Net) (*ledger.Epoch, []*pb.Entry)
 			entries = append(entries, entry)
 		}
 	}
-	n.Sign()
+	n.RunWhile(func() bool { return e.Phase() < pb.Phase_PHASE_WORK })
 	accept(t, n.Hosts[0].Claim(score, score/2))
 	accept(t, n.Hosts[1].Claim(score, score))
 	playHonestly(t, n, n.Hosts[2:])
@@ -139,6 +142,29 @@ func TestADriftedKeepersShareIsIgnored(t *testing.T) {
 	equal(t, "phase with two good shares", tr.epoch.Phase(), pb.Phase_PHASE_SEALED)
 }
 
+func TestADamagedShareIsAskedForAgain(t *testing.T) {
+	group, shares, err := beacon.Deal([]uint64{1, 2, 3}, rand.NewChaCha8([32]byte{}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}, Keepers: 3})
+	n.Genesis.Roster.Commits = group.Commits
+	if n.Ledger, err = ledger.New(n.Network, n.Genesis, ledger.CombineBLS); err != nil {
+		t.Fatal(err)
+	}
+	give := func(keeper uint64, damage byte) {
+		share := n.WantedShare(keeper)
+		share.Partial = shares[keeper-1].Sign(protocol.BeaconMessage(n.Operator.Network, share))
+		share.Partial[20] ^= damage
+		n.Log(&pb.Command{Kind: &pb.Command_Share{Share: share}})
+	}
+	give(1, 1)
+	give(2, 0)
+	equal(t, "wanted again of keepers 1 and 2", [2]bool{n.WantedShare(1) != nil, n.WantedShare(2) != nil}, [2]bool{true, false})
+	give(1, 0)
+	equal(t, "phase with keeper 3 down", n.Open().Phase(), pb.Phase_PHASE_WORK)
+}
+
 // FuzzCommand gives the rules any bytes as a command, unverified, in the middle of an epoch.
 func FuzzCommand(f *testing.F) {
 	start := func(tb testing.TB) *ledgertest.Net {
@@ -154,6 +180,8 @@ func FuzzCommand(f *testing.F) {
 		n.Hosts[1].OpeningCommand(), n.Hosts[1].BallotCommand(n.Hosts[1].Draft(first, invalid)), n.Hosts[1].ClaimCommand(make([]byte, 16)),
 		{Kind: &pb.Command_Ruling{Ruling: n.Rerun(n.Tasks[0]).Run(1)}},
 		{Kind: &pb.Command_Share{Share: &pb.Share{Epoch: 2, Keeper: 1, Generation: 1}}},
+		{Kind: &pb.Command_Goodbye{Goodbye: &pb.Goodbye{Epoch: 1, Host: n.Hosts[0].Public()}}},
+		{Kind: &pb.Command_Order{Order: &pb.Order{Id: "b", Params: ledgertest.Params(), AtOnce: true}}},
 		{Kind: &pb.Command_Order{Order: &pb.Order{Id: "a", Params: ledgertest.Params(), Roster: ledgertest.Roster(2, 3), Transfers: []*pb.Transfer{{Host: n.Hosts[0].Public(), Debit: 1}}}}},
 	} {
 		data, err := proto.Marshal(cmd)

@@ -110,10 +110,15 @@ func blend(weight, score uint64) uint64 {
 // nextTableOrigin returns where the weights come from after a settled epoch.
 func (e *Epoch) nextTableOrigin() *pb.TableOrigin {
 	s, old := e.summary, e.before.GetTableOrigin()
-	if s.GetTableRule() == pb.TableRule_TABLE_RULE_SCORES {
+	carried := old.GetCarriedEpochs() + 1
+	switch s.GetTableRule() {
+	case pb.TableRule_TABLE_RULE_SCORES:
 		return &pb.TableOrigin{Params: e.params(), OvertimeMs: s.GetSealAt() - s.GetWorkAt() - e.params().GetWorkMs()}
+	case pb.TableRule_TABLE_RULE_BLEND_SHARES:
+		// The weights are now in no settings' units, even if the old settings come back.
+		return &pb.TableOrigin{CarriedEpochs: carried}
 	}
-	return &pb.TableOrigin{Params: old.GetParams(), OvertimeMs: old.GetOvertimeMs(), CarriedEpochs: old.GetCarriedEpochs() + 1}
+	return &pb.TableOrigin{Params: old.GetParams(), OvertimeMs: old.GetOvertimeMs(), CarriedEpochs: carried}
 }
 
 // mulDiv returns a * b / c, rounded down, or the largest number if that is too large.

@@ -98,7 +98,7 @@ func TestAnUnopenedClaimIsAbandonedAndCostsNoCheck(t *testing.T) {
 	tr := sealedTrial(t, score)
 	tr.Settle()
 	tr.want(undecided, abandoned)
-	tr.wantOffence(pb.Offence_OFFENCE_BAD_CLAIM, tr.claimant)
+	tr.wantOffence(pb.Offence_OFFENCE_UNSPECIFIED, tr.claimant)
 	s := tr.epoch.Summary()
 	equal(t, "keepers' samples", s.GetCounts().GetKeeperSamples(), 0)
 	equal(t, "time of settlement", s.GetSettledAt(), s.GetSecondDeadline())

@@ -36,6 +36,7 @@ func (w *world) found() (err error) {
 	}
 	params := protocol.DefaultParams()
 	params.Cost, params.MinScore = 1, 128
+	params.Fee = protocol.DefaultFee(params)
 	params.WorkMs, params.ValidationMs, params.EscalationMs = phase.Milliseconds(), phase.Milliseconds(), phase.Milliseconds()
 	roster := newRoster(1, w.founders)
 	if w.genesis, err = ledger.Genesis(params, roster, w.populate(), 0); err != nil {

@@ -34,7 +34,7 @@ var mutants = []struct{ name, file, right, wrong string }{
 	{"count a late vote", "ledger/ballot.go", "case e.votingClosed(b.GetRound()):", "case false:"},
 	{"count a vote twice in one ballot", "ledger/ballot.go", "case repeated:", "case repeated && false:"},
 	{"give out the seed before the seal", "ledger/beacon.go", "	case pb.Phase_PHASE_SEALED:", "	case pb.Phase_PHASE_SEALED, pb.Phase_PHASE_WORK:"},
-	{"ignore outages", "ledger/clock.go", "e.noteOutage(l.now, stamp)", ""},
+	{"ignore outages", "ledger/clock.go", "l.noteOutage(from, stamp)", "_ = from"},
 }
 
 // TestPlantedBugsAreCaught rebuilds the simulation with each bug, and expects

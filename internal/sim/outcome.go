@@ -56,8 +56,10 @@ func (a *auditor) checkSettlement(e *ledger.Epoch) {
 			if accepted {
 				a.w.fail("P8", "epoch %d accepted the fake claim", e.Number())
 			}
-		case !accepted || payout.GetBurnt() > 0 || payout.GetNextWeight() == 0:
-			a.w.fail("fairness", "in epoch %d honest %s lost bond or weight: %v, %v", e.Number(), h.name, claim.GetResolution(), payout)
+		case payout.GetBurnt() > 0:
+			a.w.fail("P10", "in epoch %d honest %s lost a bond: %v, %v", e.Number(), h.name, claim.GetResolution(), payout)
+		case !accepted || payout.GetNextWeight() == 0:
+			a.w.fail("fairness", "in epoch %d honest %s lost its claim or weight: %v, %v", e.Number(), h.name, claim.GetResolution(), payout)
 		case h.manner == prompt && payout.GetSlotsDone() < payout.GetSlotsOwed():
 			a.w.fail("fairness", "in epoch %d prompt %s lost reward: %v", e.Number(), h.name, payout)
 		}

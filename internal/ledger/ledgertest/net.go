@@ -3,6 +3,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -22,6 +23,8 @@ type Config struct {
 	// Name tells networks apart, and so gives each its own seeds.
 	Name    string
 	Keepers int
+	// Version is that of the genesis, and of batches until a test changes Net.Version.
+	Version uint32
 	// Weights has one item a host. A host of weight 0 is funded, but is no validator.
 	Weights []uint64
 	// Tune changes the settings that Params returns.
@@ -35,8 +38,9 @@ type Net struct {
 	Genesis  *pb.Checkpoint
 	Hosts    []*Host
 	Operator protocol.Signer
-	// Now is the stamp of the next entry.
-	Now int64
+	// Now is the stamp of the next entry, and Version the version of its batch.
+	Now     int64
+	Version uint32
 	// Tasks holds the rulings that keepers have not got to.
 	Tasks []ledger.Task
 	// Stalled keeps time from running the tasks, as if keepers were slow.
@@ -95,7 +99,7 @@ func New(tb testing.TB, c Config) *Net {
 	if c.Keepers == 0 {
 		c.Keepers = 5
 	}
-	n := &Net{tb: tb, Now: 1_700_000_000_000, Operator: protocol.Signer{Key: Key("operator")}}
+	n := &Net{tb: tb, Version: cmp.Or(c.Version, protocol.Version), Now: 1_700_000_000_000, Operator: protocol.Signer{Key: Key("operator")}}
 	accounts := make([]*pb.Account, len(c.Weights))
 	for i, weight := range c.Weights {
 		h := n.NewHost(fmt.Sprint("host-", i))
@@ -105,6 +109,7 @@ func New(tb testing.TB, c Config) *Net {
 	var err error
 	n.Genesis, err = ledger.Genesis(params, roster, accounts, 0)
 	n.must(err)
+	n.Genesis.Version = n.Version
 	n.Start(c.Name)
 	return n
 }
@@ -139,7 +144,7 @@ func (n *Net) must(err error) {
 // Log applies one entry that holds the commands, unverified.
 func (n *Net) Log(commands ...*pb.Command) []ledger.Result {
 	n.tb.Helper()
-	entry := &pb.Entry{Index: n.Index() + 1, Stamp: n.Now, Batch: &pb.Batch{Version: protocol.Version, Commands: commands}}
+	entry := &pb.Entry{Index: n.Index() + 1, Stamp: n.Now, Batch: &pb.Batch{Version: n.Version, Commands: commands}}
 	if n.OnEntry != nil {
 		n.OnEntry(entry)
 	}

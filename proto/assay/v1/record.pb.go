@@ -1261,7 +1261,7 @@ func (x *PastOrder) GetEpoch() uint64 {
 type TableOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The settings of the last epoch whose scores became the weights. Absent if there has
-	// been none under rules 2: the weights are then in unknown units.
+	// been none under rules 2, or shares have been blended since: the units are then unknown.
 	Params *Params `protobuf:"bytes,1,opt,name=params,proto3" json:"params,omitempty"`
 	// How much outages lengthened that epoch's work phase.
 	OvertimeMs int64 `protobuf:"varint,2,opt,name=overtime_ms,json=overtimeMs,proto3" json:"overtime_ms,omitempty"`
