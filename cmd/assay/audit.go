@@ -1,14 +1,12 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/audit"
@@ -30,11 +28,12 @@ func auditCommand() *cobra.Command {
 		Short: "Recompute exported epochs offline",
 		Long: `Recompute an export, or a folder of them: the challenge and seed, every committee,
 signature, opening proof, tally, ruling, verdict, resolution and payout, and the link
-to the epoch before.
+to the epoch before. Each epoch is replayed under the rules that it ran under.
 
 The exit code is 1 if there is a discrepancy. The first is named.`,
-		Example: "  assay audit exports --network network.json\n  assay audit epoch-12 --network network.json --receipt data/receipts/epoch-12.jsonl",
-		Args:    cobra.ExactArgs(1),
+		Example: `  assay audit exports --network network.json
+  assay audit epoch-12 --network network.json --receipt assay-host/receipts/NETWORK/epoch-12.jsonl`,
+		Args: cobra.ExactArgs(1),
 	}
 	var flags auditFlags
 	cmd.Flags().StringVar(&flags.network, "network", os.Getenv("ASSAY_NETWORK"), "the network `file` that the exports must match (environment: ASSAY_NETWORK)")
@@ -43,7 +42,7 @@ The exit code is 1 if there is a discrepancy. The first is named.`,
 	cmd.Flags().BoolVar(&flags.withoutOpenings, "without-openings", false, "recount exports whose openings are pruned; their rulings and opening proofs cannot be checked")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		options, err := flags.read()
+		options, gaps, err := flags.read()
 		if err != nil {
 			return err
 		}
@@ -53,6 +52,7 @@ The exit code is 1 if there is a discrepancy. The first is named.`,
 		} else if err != nil {
 			return err
 		}
+		report.Unchecked = append(report.Unchecked, gaps...)
 		if *asJSON {
 			err = printJSON(cmd, report)
 		} else {
@@ -66,50 +66,32 @@ The exit code is 1 if there is a discrepancy. The first is named.`,
 	return cmd
 }
 
-func (f auditFlags) read() (options audit.Options, err error) {
+// read also returns a sentence on each file of which a part cannot be checked.
+func (f auditFlags) read() (options audit.Options, gaps []string, err error) {
 	options.WithoutOpenings = f.withoutOpenings
 	if f.network != "" {
 		if options.Network, err = client.ReadNetwork(f.network); err != nil {
-			return options, err
+			return options, nil, err
 		}
 	}
 	for _, path := range f.receipts {
-		receipts, err := readReceipts(path)
+		receipts, torn, err := audit.ReadReceipts(path)
 		if err != nil {
-			return options, err
+			return options, nil, err
+		}
+		if torn > 0 {
+			gaps = append(gaps, fmt.Sprintf("%d torn or damaged receipts in %s.", torn, path))
 		}
 		options.Receipts = append(options.Receipts, receipts...)
 	}
 	for _, path := range f.proofs {
 		p := new(pb.Proof)
 		if err := readMessage(path, p); err != nil {
-			return options, err
+			return options, nil, err
 		}
 		options.Proofs = append(options.Proofs, p)
 	}
-	return options, nil
-}
-
-// readReceipts reads one or more receipts, as JSON objects in a row.
-func readReceipts(path string) (receipts []*pb.Receipt, _ error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	for decoder := json.NewDecoder(file); ; {
-		var text json.RawMessage
-		receipt := new(pb.Receipt)
-		if err = decoder.Decode(&text); errors.Is(err, io.EOF) && len(receipts) > 0 {
-			return receipts, nil
-		} else if err == nil {
-			err = protojson.Unmarshal(text, receipt)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: cannot read receipt %d: %w", path, len(receipts)+1, err)
-		}
-		receipts = append(receipts, receipt)
-	}
+	return options, gaps, nil
 }
 
 func printAudit(w io.Writer, r *audit.Report) {
@@ -120,6 +102,11 @@ func printAudit(w io.Writer, r *audit.Report) {
 			done = "recounted without its openings"
 		}
 		fmt.Fprintf(w, "\nEpoch %d, %s: no discrepancy.\n", e.Number, done)
+		if e.Upgraded {
+			fmt.Fprintf(w, "  It was upgraded to rules %d while it was open.\n", e.Rules)
+		} else {
+			fmt.Fprintf(w, "  It ran under rules %d.\n", e.Rules)
+		}
 		fmt.Fprintf(w, "  %d claims: %d passed, %d failed, %d undecided (%d upheld, %d rejected, %d abandoned)\n",
 			n.GetClaims(), n.GetPassed(), n.GetFailed(), n.GetUndecided(), n.GetUpheld(), n.GetRejected(), n.GetAbandoned())
 		fmt.Fprintf(w, "  %d entries, %d signatures, %d opening proofs, %d rulings, %d facts, %d payouts\n",

@@ -56,6 +56,8 @@ func TestAnOutsiderChecksAnEpochFromEndToEnd(t *testing.T) {
 		t.Errorf("it leaves something unchecked:\n%s", out)
 	}
 	expectOn(t, c, auditCommand(), exitBadInput, "", export, "--receipt", fileHolding(t, ""))
+	torn := fileHolding(t, `{"epoch":"1","ballot_h`+protojson.Format(posted.GetReceipt()))
+	expectOn(t, c, auditCommand(), 0, "1 torn or damaged receipts", export, "--receipt", torn)
 	expectOn(t, c, auditCommand(), exitBadInput, "", pruned)
 	expectOn(t, c, auditCommand(), 0, "false ruling there would go unnoticed", pruned, "--without-openings")
 	whole, err := os.ReadFile(export)

@@ -1,6 +1,7 @@
 // Package audit recomputes settled epochs from their exports, with no keeper.
-// It checks every signature and proof, runs the log through the rules, re-runs
-// every ruling, and compares the results with those that the export states.
+// It checks every signature and proof, runs the log through the rules of its
+// time, re-runs every ruling, and compares the results with those that the
+// export states.
 package audit
 
 import (
@@ -64,6 +65,9 @@ type Epoch struct {
 	// Before and After are the hashes of its two checkpoints, in hex.
 	Before string `json:"before"`
 	After  string `json:"after"`
+	// Rules is the version that it settled under. Upgraded is set if it began under an earlier one.
+	Rules    uint32 `json:"rules"`
+	Upgraded bool   `json:"upgraded"`
 	// Pruned is set if it was only recounted.
 	Pruned bool `json:"pruned"`
 
@@ -188,6 +192,7 @@ func (r *Report) listGaps() {
 		}
 	}
 	if len(pruned) > 0 {
-		r.unchecked("Opening proofs, rulings and briefs' check values, in the epochs without openings, %v: a false ruling there would go unnoticed.", pruned)
+		r.unchecked("Opening proofs, rulings and briefs' hashes, in the epochs without openings, %v: "+
+			"a false ruling there would go unnoticed.", pruned)
 	}
 }

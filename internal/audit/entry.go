@@ -12,14 +12,15 @@ import (
 
 // verify checks an entry's signatures and opening proofs. It changes nothing, so many run at once.
 func (r *replay) verify(entry *pb.Entry) error {
+	version := entry.GetBatch().GetVersion()
 	for _, command := range entry.GetBatch().GetCommands() {
 		var err error
 		if o := command.GetOpening(); !pruned(o) {
-			err = ledger.VerifyStored(r.Network, entry.GetBatch().GetVersion(), command)
+			err = ledger.VerifyStored(r.Network, version, command)
 		} else if r.standIns == nil {
 			return ErrPruned
 		} else {
-			err = protocol.CheckStoredSignature(entry.GetBatch().GetVersion(), o.GetHost(), protocol.OpeningHash(r.id, o), o.GetSignature())
+			err = protocol.CheckStoredSignature(version, o.GetHost(), protocol.OpeningHash(r.id, o), o.GetSignature())
 		}
 		if err != nil {
 			return discrepancy("entry %d: %s: %v", entry.GetIndex(), describe(command), err)
@@ -33,7 +34,7 @@ func (r *replay) apply(ctx context.Context, entry *pb.Entry) error {
 		return discrepancy("entry %d comes after the settlement, at entry %d", entry.GetIndex(), r.ledger.Index())
 	}
 	commands := entry.GetBatch().GetCommands()
-	// Applying the entry may settle the epoch, and a recount rewrites ballots, so these come first.
+	// Applying the entry may settle the epoch, and a recount rewrites openings, so these come first.
 	reruns, ballots := make([]*ledger.Rerun, len(commands)), make([][]byte, len(commands))
 	for i, command := range commands {
 		reruns[i] = r.prepareRerun(command.GetRuling())
@@ -119,6 +120,8 @@ func describe(command *pb.Command) string {
 		return fmt.Sprintf("the opening of host %.32x", kind.Opening.GetHost())
 	case *pb.Command_Ballot:
 		return fmt.Sprintf("a ballot of validator %.32x", kind.Ballot.GetValidator())
+	case *pb.Command_Goodbye:
+		return fmt.Sprintf("the goodbye of host %.32x", kind.Goodbye.GetHost())
 	case *pb.Command_Ruling:
 		return describeRuling(kind.Ruling)
 	case *pb.Command_Order:

@@ -68,6 +68,11 @@ func auditEpoch(ctx context.Context, x export, options Options, previous *Epoch)
 	if err := cmp.Or(r.checkReceipts(), r.checkResults(next, in), r.checkProofs()); err != nil {
 		return nil, err
 	}
+	r.tally.Rules = protocol.RulesOf(r.settled.Summary())
+	r.tally.Upgraded = r.tally.Rules > before.GetVersion()
+	if version := x.network.GetVersion(); version != r.tally.Rules {
+		return nil, discrepancy("the export has version %d, but the log settles under rules %d", version, r.tally.Rules)
+	}
 	r.tally.Before, r.tally.After = fmt.Sprintf("%x", protocol.CheckpointHash(before)), fmt.Sprintf("%x", protocol.CheckpointHash(r.settled.After()))
 	r.tally.Counts, r.tally.Facts, r.tally.Payouts = r.settled.Summary().GetCounts(), len(r.settled.Facts()), r.settled.Hosts()
 	r.tally.Pruned = r.standIns != nil

@@ -102,16 +102,23 @@ func (x export) start() (*reader, *pb.Checkpoint, error) {
 	}
 	r := &reader{Closer: file, in: bufio.NewReaderSize(file, bufferBytes)}
 	first, _ := r.next()
-	second, _ := r.next()
-	switch r.network = first.GetNetwork(); {
-	case r.network == nil || second.GetBefore() == nil:
-		err = fmt.Errorf("%s is not an export: it does not start with a network and a checkpoint", x.name)
-	case protocol.CheckVersion(x.name, r.network.GetVersion()) != nil:
-		err = protocol.CheckVersion(x.name, r.network.GetVersion())
-	default:
-		return r, second.GetBefore(), nil
+	r.network = first.GetNetwork()
+	if r.network == nil {
+		return nil, nil, errors.Join(x.notAnExport(), file.Close())
 	}
-	return nil, nil, errors.Join(err, file.Close())
+	// A later version may go on in any way.
+	if err := protocol.CheckVersion(x.name, r.network.GetVersion()); err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	second, _ := r.next()
+	if second.GetBefore() == nil {
+		return nil, nil, errors.Join(x.notAnExport(), file.Close())
+	}
+	return r, second.GetBefore(), nil
+}
+
+func (x export) notAnExport() error {
+	return fmt.Errorf("%s is not an export: it does not start with a network and a checkpoint", x.name)
 }
 
 // next returns nil at the end of the file.

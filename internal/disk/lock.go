@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,22 +20,31 @@ const (
 // ErrLocked means that another process is using a folder.
 var ErrLocked = errors.New("in use by another process")
 
-// Lock claims a folder, creating it if it is missing, until the result is
-// closed or the process ends. It waits up to 10 seconds for another holder to
-// let go. The caller must keep the result reachable.
+// Lock is TryLock, but waits up to 10 seconds for another holder to let go.
 func Lock(path string) (io.Closer, error) {
+	giveUp := time.Now().Add(lockPatience)
+	for {
+		lock, err := TryLock(path)
+		if !errors.Is(err, ErrLocked) || time.Now().After(giveUp) {
+			return lock, err
+		}
+		time.Sleep(lockRetry)
+	}
+}
+
+// TryLock claims a folder, creating it if it is missing, until the result is
+// closed or the process ends. The caller must keep the result reachable.
+func TryLock(path string) (io.Closer, error) {
 	if _, err := OS(path); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
-	defer cancel()
 	lock := flock.New(filepath.Join(path, lockFile))
-	_, err := lock.TryLockContext(ctx, lockRetry)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("%s is %w", path, ErrLocked)
-	}
+	held, err := lock.TryLock()
 	if err != nil {
 		return nil, fmt.Errorf("lock %s: %w", path, err)
+	}
+	if !held {
+		return nil, fmt.Errorf("%s is %w", path, ErrLocked)
 	}
 	return lock, nil
 }

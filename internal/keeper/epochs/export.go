@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Export sends all that is needed to recompute a stored epoch. The items are the
@@ -53,11 +54,11 @@ type exporter struct {
 	nextOpening func() (archive.Row, error, bool)
 }
 
-// start sends the network as it was when the epoch began, and the checkpoint before.
+// start sends the network, with the epoch's rules and first roster, and the checkpoint before.
 // A network file's own version and keepers depend on when it was written.
 func (x exporter) start(file *pb.Network, before *pb.Checkpoint) error {
 	network := &pb.Network{
-		Version: before.GetVersion(), Keepers: before.GetRoster().GetKeepers(),
+		Version: protocol.RulesOf(x.summary), Keepers: before.GetRoster().GetKeepers(),
 		Name: file.GetName(), GroupKey: file.GetGroupKey(), OperatorKey: file.GetOperatorKey(),
 		GenesisHash: file.GetGenesisHash(), CaPem: file.GetCaPem(),
 	}
