@@ -69,6 +69,7 @@ func (f *paramsFlags) show(cmd *cobra.Command) error {
 		if err := f.edit(cmd, operator.Operator{Client: c}, settings.GetNextParams()); err != nil {
 			return err
 		}
+		cmd.PrintErrln("This is a dry run: nothing was ordered.")
 	}
 	return f.print(cmd, settings)
 }

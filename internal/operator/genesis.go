@@ -70,7 +70,7 @@ func Succeeding(last *pb.Checkpoint) *Start {
 
 // Genesis returns the first checkpoint, and makes a host's folder under dir
 // for each account with no key. Epoch 1 is held, since a host that misses it
-// loses its weight.
+// loses pay and weight.
 func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 	var writers errgroup.Group
 	writers.SetLimit(keyWriters)

@@ -23,7 +23,7 @@ type Review struct {
 	// Hosts counts all that hold weight, and LockedShare is the lockouts' share of it.
 	Hosts       int
 	LockedShare float64
-	typos       []error
+	typo        error
 }
 
 // Lockout is a host that a change keeps from claiming.
@@ -38,7 +38,7 @@ func (r *Review) Objection() error {
 	if r.LockedShare > maxLockedShare {
 		locks = fmt.Errorf("the change locks out %.1f%% of the weight", 100*r.LockedShare)
 	}
-	return errors.Join(locks, errors.Join(r.typos...))
+	return errors.Join(locks, r.typo)
 }
 
 // Review foresees what new settings would do to the hosts that hold weight. It needs no key.
@@ -63,7 +63,7 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, proposed *pb.Pa
 	slices.SortStableFunc(accounts, func(a, b *pb.Account) int { return cmp.Compare(b.GetWeight(), a.GetWeight()) })
 	before, after := f.causes(accounts, next), f.causes(accounts, proposed)
 
-	r := &Review{Hosts: len(accounts), typos: typos(proposed, next, open, f.measured)}
+	r := &Review{Hosts: len(accounts), typo: recent{next, open, f.measured}.checkTypos(proposed)}
 	var locked, total uint64
 	for i, a := range accounts {
 		total += a.GetWeight()

@@ -67,7 +67,7 @@ func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.
 	}
 	// The certificate follows the order, so a failed change leaves none for an ID that is still free.
 	network := proto.CloneOf(o.Client.Network())
-	network.Keepers = roster.GetKeepers()
+	network.Keepers, network.Generation = roster.GetKeepers(), roster.GetGeneration()
 	if err := newcomer.install(ctx, change.Authority, &pb.InstallRequest{Network: network, Genesis: change.Genesis}); err != nil {
 		return nil, 0, fmt.Errorf("keeper %d is in the roster and lacks its files, so repeat this command: %w", newcomer.entry.GetId(), err)
 	}

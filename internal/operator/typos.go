@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,37 +17,47 @@ const (
 	ordinaryWindow = time.Hour
 )
 
-// typos returns the values of p that lock nobody out, yet are far from those in
-// all the recent settings, newest first. So going back to one of those is never a typo.
-func typos(p *pb.Params, recent ...*pb.Params) (found []error) {
-	far := func(value func(*pb.Params) float64) bool {
-		return !slices.ContainsFunc(recent, func(q *pb.Params) bool {
-			return value(p) <= typoFactor*value(q) && value(q) <= typoFactor*value(p)
-		})
+// recent are the settings that a change is compared with, first those that it replaces.
+// A value near any of them is no typo, so that a mistake can always be taken back.
+type recent []*pb.Params
+
+// checkTypos reports the values of p that lock nobody out, yet are likely to be slips.
+func (r recent) checkTypos(p *pb.Params) error {
+	found := []error{
+		r.checkWindow(p, "work", (*pb.Params).GetWorkMs),
+		r.checkWindow(p, "validation", (*pb.Params).GetValidationMs),
+		r.checkWindow(p, "escalation", (*pb.Params).GetEscalationMs),
+		r.checkReward(p),
 	}
-	for _, w := range []struct {
-		name string
-		ms   func(*pb.Params) int64
-		// mayShrink is set if any short value is harmless.
-		mayShrink bool
-	}{
-		{"work", (*pb.Params).GetWorkMs, false},
-		{"validation", (*pb.Params).GetValidationMs, false},
-		{"escalation", (*pb.Params).GetEscalationMs, false},
-		{"period", protocol.PeriodMs, true},
-	} {
-		was, is := time.Duration(w.ms(recent[0]))*time.Millisecond, time.Duration(w.ms(p))*time.Millisecond
-		grows := is > was && is > ordinaryWindow
-		shrinks := is < was && was <= ordinaryWindow && !w.mayShrink
-		if (grows || shrinks) && far(func(q *pb.Params) float64 { return float64(w.ms(q)) }) {
-			found = append(found, fmt.Errorf("%s goes from %v to %v, which looks like a typo", w.name, was, is))
-		}
+	// A short period only runs epochs back to back.
+	if p.GetPeriodMs() > protocol.PeriodMs(r[0]) {
+		found = append(found, r.checkWindow(p, "period", protocol.PeriodMs))
 	}
-	was, is := rewardRate(recent[0]), rewardRate(p)
-	if p.GetPuzzle() == recent[0].GetPuzzle() && was > 0 && is > was && far(rewardRate) {
-		found = append(found, fmt.Errorf("the same work would earn %.0f times as much, which looks like a typo", is/was))
+	return errors.Join(found...)
+}
+
+func (r recent) checkWindow(p *pb.Params, name string, ms func(*pb.Params) int64) error {
+	was, is := time.Duration(ms(r[0]))*time.Millisecond, time.Duration(ms(p))*time.Millisecond
+	grows := is > was && is > ordinaryWindow
+	shrinks := is < was && was <= ordinaryWindow
+	if (grows || shrinks) && r.farFromAll(p, func(q *pb.Params) float64 { return float64(ms(q)) }) {
+		return fmt.Errorf("%s goes from %v to %v, which looks like a typo", name, was, is)
 	}
-	return found
+	return nil
+}
+
+func (r recent) checkReward(p *pb.Params) error {
+	was, is := rewardRate(r[0]), rewardRate(p)
+	if p.GetPuzzle() == r[0].GetPuzzle() && was > 0 && is > was && r.farFromAll(p, rewardRate) {
+		return fmt.Errorf("the same work would earn %.0f times as much, which looks like a typo", is/was)
+	}
+	return nil
+}
+
+func (r recent) farFromAll(p *pb.Params, value func(*pb.Params) float64) bool {
+	return !slices.ContainsFunc(r, func(q *pb.Params) bool {
+		return value(p) <= typoFactor*value(q) && value(q) <= typoFactor*value(p)
+	})
 }
 
 // rewardRate returns the reward for an amount of work that does not depend on the cost of a unit.
