@@ -86,7 +86,7 @@ func TestEachRoleIsToldWhatHappenedAndWhy(t *testing.T) {
 		fmt.Sprintf("opened %x, and the right output is %x", wrong.GetOpenedOutput(), wrong.GetRightOutput()),
 		"failed.", "sits on no committee", fmt.Sprintf("bond of %d was burnt", fake.GetBond()), "weight in epoch 2 is 0")
 	wantSaid(t, e, honest, "spot-checked", "passed.", "sat on 5 committees, and its vote counted on 5",
-		"earned 2560 of a possible 2560", "weight in epoch 2 is 256; in this one it was 8000")
+		"score earned 2560", "was paid 2560", "weight in epoch 2 is 256; in this one it was 8000")
 	wantSaid(t, e, backer, "this vote is an offence", fmt.Sprintf("voted valid on claim %d, which keepers ruled false", fake.GetIndex()))
 	wantSaid(t, e, accuser, "has no claim", "naming sample 77", "which keepers ruled right")
 	// Only its first accusation is ruled on, as that voids the rest.
@@ -94,9 +94,9 @@ func TestEachRoleIsToldWhatHappenedAndWhy(t *testing.T) {
 		return h != accuser && h.In(e).GetClaim().GetIndex() == accuser.In(e).GetPayout().GetOffenceClaim()
 	})
 	wantSaid(t, e, n.Hosts[accused], "disputed sample 77 and found it right")
-	wantSaid(t, e, tardy, "counted on 0", "after the deadline", "Silence on a second committee costs nothing", "earned 0 of a possible 2560")
+	wantSaid(t, e, tardy, "counted on 0", "after the deadline", "Silence on a second committee costs nothing", "score earned 2560", "was paid 0")
 	wantSaid(t, e, slow, "past the midpoint", "undecided. It was not opened by the midpoint", "second committee has 512 slots, of which 342", "upheld by the second committee")
-	wantSaid(t, e, absent, "did not open", "abandoned.")
+	wantSaid(t, e, absent, "did not open", "abandoned.", "no offence", "lost no bond")
 
 	// The slots found from the seat alone are those that the settlement charged.
 	var slots uint64
@@ -122,6 +122,27 @@ func TestSilenceIsToldAsARerunByKeepers(t *testing.T) {
 	e := n.Settle()
 	wantSaid(t, e, n.Hosts[0], "128 did not vote", "deadline passed without a decision", "No second committee sat", "re-ran all 128 samples", "upheld. A keeper re-ran")
 	wantSaid(t, e, n.Hosts[1], "So the claim is false", "rejected. Keepers confirmed a wrong sample")
+}
+
+func TestABlendAGoodbyeAndUnpaidRewardAreTold(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score, score, 0}})
+	play := func(hosts ...*ledgertest.Host) *ledger.Epoch {
+		for _, h := range hosts {
+			h.Claim(score, score)
+		}
+		n.Seal()
+		for _, h := range hosts {
+			h.Open()
+		}
+		return n.Settle()
+	}
+	play(n.Hosts[:3]...)
+	absent, leaver, newcomer := n.Hosts[1], n.Hosts[2], n.Hosts[3]
+	leaver.Leave()
+	e := play(n.Hosts[0], newcomer)
+	wantSaid(t, e, absent, "weight in epoch 3 is 204", "backed only 256 of a weight of 512")
+	wantSaid(t, e, leaver, "said goodbye")
+	wantSaid(t, e, newcomer, "score earned 2560", "was paid 0", "Another 2560 is unpaid")
 }
 
 func TestNameStaysOnOneQuotedLine(t *testing.T) {

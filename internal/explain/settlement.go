@@ -2,6 +2,7 @@ package explain
 
 import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Settlement tells what an epoch's end did to a host's bond, reward and weight.
@@ -25,28 +26,51 @@ func Settlement(epoch *pb.Epoch, host *pb.HostRecord) []string {
 	case pb.Offence_OFFENCE_FALSE_ACCUSATION:
 		t.say("It accused a sample of claim %d, which keepers ruled right. So all its bonds, %d, were burnt and it earned nothing.", p.GetOffenceClaim(), p.GetBurnt())
 	default:
+		if c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED {
+			t.say("Its claim was never opened, so the claim earned nothing. That is no offence.")
+		}
 		t.reward(epoch, c, p)
 	}
 	t.say("Its weight in epoch %d is %d; in this one it was %d. It is left with %d free and %d in bond.",
 		epoch.GetNumber()+1, p.GetNextWeight(), host.GetSeat().GetWeight(), p.GetBalance(), p.GetBond())
-	if p.GetNextWeight() > 0 && (c == nil || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED) {
-		t.say("No host earned a weight in this epoch, so the old weights stand.")
-	}
+	t.nextWeight(epoch, c, p)
 	return t
 }
 
 func (t *text) reward(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
-	if c == nil {
-		t.say("It lost no bond. With no claim, it earned no reward.")
-		return
+	earned := p.GetEarned()
+	if protocol.RulesOf(epoch) == protocol.Version1 {
+		earned = c.GetScore() * epoch.GetParams().GetRewardPerUnit()
 	}
-	full := c.GetScore() * epoch.GetParams().GetRewardPerUnit()
-	if p.GetSlotsOwed() == 0 {
-		t.say("It lost no bond. It owed no votes, and earned %d of a possible %d.", p.GetReward(), full)
+	if c == nil {
+		t.say("It lost no bond. With no claim, it earned nothing new.")
 	} else {
-		t.say("It lost no bond. It voted %d of the %s that it owed, and so earned %d of a possible %d.", p.GetSlotsDone(), count(p.GetSlotsOwed(), "slot"), p.GetReward(), full)
+		t.say("It lost no bond. Its score earned %d.", earned)
+	}
+	if owed := p.GetSlotsOwed(); owed == 0 {
+		t.say("It owed no votes, and was paid %d.", p.GetReward())
+	} else {
+		t.say("It voted %d of the %s that it owed, and so was paid %d.", p.GetSlotsDone(), count(owed, "slot"), p.GetReward())
 	}
 	if epoch.GetDutiesExcused() {
-		t.say("An outage of the record excused the duties that it did not do.")
+		t.say("The duties that it did not do were excused, since an outage or the operator cut into the window.")
+	}
+	if p.GetUnpaid() > 0 {
+		t.say("Another %d is unpaid so far: a score is paid as the weight that it brings does its duties.", p.GetUnpaid())
+	}
+}
+
+// nextWeight says why a host's next weight is not simply its score.
+func (t *text) nextWeight(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
+	rule := epoch.GetTableRule()
+	switch {
+	case p.GetLeft():
+		t.say("It said goodbye, so its bonds are free.")
+	case p.GetNextWeight() == 0:
+	case rule == pb.TableRule_TABLE_RULE_BLEND || rule == pb.TableRule_TABLE_RULE_BLEND_SHARES:
+		t.say("Accepted claims backed only %d of a weight of %d, so the table moved just a fifth of the way to the scores.",
+			epoch.GetBackedWeight(), epoch.GetStayingWeight())
+	case rule == pb.TableRule_TABLE_RULE_STANDS || c == nil || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:
+		t.say("No host earned a weight in this epoch, so the old weights stand.")
 	}
 }

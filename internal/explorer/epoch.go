@@ -131,7 +131,7 @@ func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
 		if hold := e.GetHoldEpoch(); hold != 0 && hold <= e.GetNumber() {
 			return "Held by the operator", 0
 		}
-		return "About to begin", 0
+		return until(e.GetDueAt(), "until it begins", "About to begin")
 	case pb.Phase_PHASE_CHALLENGE:
 		return "Keepers are signing the challenge", 0
 	case pb.Phase_PHASE_WORK:

@@ -23,8 +23,9 @@ func TestPagesTellWhatTheRecordHolds(t *testing.T) {
 		"10 passed", "1 upheld", "1 abandoned", "2 claims undecided")
 	s.expect("/", http.StatusOK, "Epoch 2 work", "to the seal", "1 of 1 keeper up", "here is epoch 1")
 	s.expect("/epochs", http.StatusOK, "Epoch 2 0 0 0 0 – work", "Epoch 1 12 11 1 2")
-	s.expect("/escalations", http.StatusOK, "host-0 bond burnt ? undecided – abandoned", "host-1 ? undecided ↑ upheld (rerun)", "1 to 2 of 2")
-	s.expect("/hosts/host-0", http.StatusOK, "0 weight", "Epoch 1 – abandoned 256", "bad claim")
+	s.expect("/escalations", http.StatusOK, "host-0 ? undecided – abandoned", "host-1 ? undecided ↑ upheld (rerun)", "1 to 2 of 2")
+	s.expect("/hosts/host-0", http.StatusOK, "0 weight", "Epoch 1 – abandoned 256")
+	s.expect("/epochs/1/hosts/host-0", http.StatusOK, "That is no offence", "It lost no bond")
 	s.expect("/epochs/1/hosts/host-0", http.StatusOK, "No committee has sat", "It did not open its samples")
 	s.expect("/keepers", http.StatusOK, "Keeper 1 ✓ leader")
 

@@ -13,7 +13,7 @@ import (
 
 // search leads to the host or the epoch that the text names, or else to the hosts that it is part of.
 func (x *Explorer) search(ctx context.Context, r *http.Request) (page, error) {
-	text := strings.TrimSpace(r.URL.Query().Get("q"))
+	text := protocol.CanonicalHost(strings.TrimSpace(r.URL.Query().Get("q")))
 	if key, isKey := protocol.ParseKey(text); isKey {
 		return page{redirect: fmt.Sprintf("/hosts/%x", key)}, nil
 	}
