@@ -9,12 +9,15 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/config"
 )
 
 func main() {
 	root := &cobra.Command{Use: "bench", Short: "Measure Assay against its peers", SilenceUsage: true, SilenceErrors: true}
 	root.SetOut(os.Stdout)
 	root.AddCommand(compareCommand(), everyoneCommand(), keeperCommand())
+	config.Decimal(root)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()
