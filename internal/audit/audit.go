@@ -192,7 +192,7 @@ func (r *Report) listGaps() {
 		}
 	}
 	if len(pruned) > 0 {
-		r.unchecked("Opening proofs, rulings and briefs' hashes, in the epochs without openings, %v: "+
+		r.unchecked("Opening proofs, rulings and briefs' check values, in the epochs without openings, %v: "+
 			"a false ruling there would go unnoticed.", pruned)
 	}
 }

@@ -1,0 +1,90 @@
+package upgrade_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/audit"
+	"kestrelgrid.example/assay/internal/backup"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/setup"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func openReleasedBackup(t *testing.T) *backup.Backup {
+	b, err := backup.Open(unpackFolder(t, "backup"))
+	check(t, err)
+	t.Cleanup(func() { check(t, b.Close()) })
+	return b
+}
+
+func TestAReleasedBackupExportsAsBefore(t *testing.T) {
+	b, answers := openReleasedBackup(t), unpackFolder(t, "answers")
+	check(t, b.Verify())
+	expectReleasedExport(t, exportBytes(t, b.Export(1, false)), filepath.Join(answers, "pruned", epochName(1)))
+	expectReleasedExport(t, exportBytes(t, b.Export(2, true)), filepath.Join(answers, "exports", epochName(2)))
+}
+
+func TestAReleasedBackupRestoresAKeeper(t *testing.T) {
+	s, b := unpackPhase(t, "waiting"), openReleasedBackup(t)
+	check(t, os.RemoveAll(s.layout.Data(2)))
+	check(t, b.Restore(t.Context(), s.layout.Data(2), get(client.ReadNetwork(s.layout.Network()))))
+	n := startKeepers(t, s.layout, s.atMs)
+	// All three have just started, and two disks alone make no quorum until they are vouched for.
+	n.vouch(1)
+	n.vouch(3)
+	n.awaitUpgrade()
+	n.expectReleasedAnswers()
+}
+
+func TestAReleasedBackupFoundsANetwork(t *testing.T) {
+	s, answers := unpackPhase(t, "waiting"), unpackFolder(t, "answers")
+	founded := found(t, get(openReleasedBackup(t).Checkpoint()))
+	n := startKeepers(t, founded.Layout, s.atMs)
+	for _, path := range glob(answers, "accounts", "*") {
+		old := readMessage(path, new(pb.Account))
+		got := get(n.client.GetAccount(n.ctx, &pb.GetAccountRequest{Host: old.GetName()})).GetAccount()
+		if got.GetBalance()+got.GetBond() != old.GetBalance()+old.GetBond() || got.GetWeight() != old.GetWeight() {
+			t.Errorf("an account is %v, and was %v", got, old)
+		}
+	}
+	n.startHosts(s.layout.Hosts())
+	n.release()
+	n.settle(1)
+	n.expectAllAccepted(1)
+	cleanAudit(t, n.saveExports(1, true), audit.Options{Network: n.Network})
+}
+
+func TestAReleasedBackupGoesOnUnderTheNewRules(t *testing.T) {
+	s, b := unpackPhase(t, "validation"), openReleasedBackup(t)
+	n := startKeepers(t, s.layout, s.atMs)
+	n.startHosts(s.layout.Hosts())
+	n.settle(openEpoch)
+	n.await("the backup has the upgraded epoch", func(*pb.GetStatusResponse) bool {
+		check(t, b.Update(n.ctx, s.layout.Data(1), 1))
+		return b.Epoch == openEpoch
+	})
+	check(t, b.Verify())
+	if string(exportBytes(t, b.Export(openEpoch, true))) != string(exportBytes(t, n.client.Export(n.ctx, openEpoch))) {
+		t.Error("the backup's export differs from the keepers'")
+	}
+	last := get(b.Checkpoint())
+	last.GetAccounts()[0].Unpaid = 1234
+	if first := found(t, last).Genesis.GetAccounts()[0]; first.GetUnpaid() != 1234 {
+		t.Errorf("a new network forgets an unpaid reward: %v", first)
+	}
+}
+
+// found makes a network of one keeper from another's last state, as `assay init --from-backup` does.
+func found(t *testing.T, last *pb.Checkpoint) *setup.Dealt {
+	dealt, err := setup.Deal(t.TempDir(), setup.Plan{
+		Name: "successor", Keepers: []setup.Addresses{{API: "keeper.example:7400", Peer: "keeper.example:7401"}},
+		Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
+			return operator.Succeeding(last).Genesis(roster, t.TempDir())
+		},
+	})
+	check(t, err)
+	return dealt
+}
