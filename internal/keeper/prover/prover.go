@@ -30,6 +30,9 @@ const (
 	// restFactor is how much longer the prover rests after a client's request
 	// than it worked on it. So all clients together get 5% of one core.
 	restFactor = 19
+	// longestTurn bounds a request's work and rest together. Work takes a few
+	// milliseconds, so a request that takes longer is waiting, and costs no core.
+	longestTurn = 500 * time.Millisecond
 )
 
 // Record is a keeper's own copy of the record.
@@ -115,13 +118,18 @@ func (p *Prover) inTurn(ctx context.Context, size int64, work func(tlog.HashRead
 		return err
 	}
 	start := time.Now()
-	defer func() { time.AfterFunc(restFactor*time.Since(start), func() { p.turns.Leave(1) }) }()
+	turnEnd := time.AfterFunc(longestTurn, func() { p.turns.Leave(1) })
+	defer func() {
+		if took := time.Since(start); turnEnd.Stop() {
+			turnEnd.Reset(min(restFactor*took, longestTurn-took))
+		}
+	}()
 	return p.read(size, work)
 }
 
 func (p *Prover) read(size int64, work func(tlog.HashReader) error) error {
 	err := p.tree.read(size, work)
-	if errors.Is(err, errBehind) || errors.Is(err, errDamaged) {
+	if errors.Is(err, errBehind) || isDamage(err) {
 		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "%v", err)
 	}
 	return err

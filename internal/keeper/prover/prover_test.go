@@ -10,7 +10,9 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -262,4 +264,43 @@ func BenchmarkLongHistory(b *testing.B) {
 	b.ReportMetric(reopened.Seconds()*1000, "reopen-ms")
 	b.ReportMetric(float64(must(k.tree.file.Size()))/1e6, "file-MB")
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+}
+
+// blockedRecord is a record whose next read waits for release, as one does behind a settlement or on a cold disk.
+type blockedRecord struct {
+	Record
+	block   atomic.Bool
+	release chan struct{}
+}
+
+func (b *blockedRecord) Facts(from uint64, limit int) ([]*pb.Fact, error) {
+	if b.block.Swap(false) {
+		<-b.release
+	}
+	return b.Record.Facts(from, limit)
+}
+
+func TestAReadThatWaitsHoldsUpOtherProofsForOneTurnAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newCluster(t, 1000, inMemory).keepers[0]
+		record := &blockedRecord{Record: k.record, release: make(chan struct{})}
+		k.Config.Record = record
+		k.restart()
+		prove := func(when string) {
+			start := time.Now()
+			must(k.GetPrefix(t.Context(), &pb.GetPrefixRequest{Size: 10, TreeSize: 1000}))
+			if waited := time.Since(start); waited > longestTurn {
+				t.Errorf("%s, a proof waited %v of virtual time", when, waited)
+			}
+		}
+		prove("at first")
+		record.block.Store(true)
+		go func() { must(k.GetHead(t.Context(), nil)) }()
+		synctest.Wait()
+		prove("while a read waits")
+		time.Sleep(2 * time.Second)
+		close(record.release)
+		synctest.Wait()
+		prove("after that read")
+	})
 }

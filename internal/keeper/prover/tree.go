@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -33,11 +34,13 @@ type tree struct {
 	network []byte
 	record  Record
 
+	// mu is held to change the file or blocks. Proofs read both without it, so
+	// that one which waits for its facts holds up no other.
 	mu   sync.Mutex
 	file disk.File
-	// blocks is how many whole blocks the file covers. It counts once checked is set.
-	blocks  int64
-	checked bool
+	// blocks is how many whole blocks the file covers. It is 0 until adopted is set.
+	blocks  atomic.Int64
+	adopted bool
 }
 
 func openTree(dir disk.FS, network []byte, record Record) (*tree, error) {
@@ -50,20 +53,26 @@ func openTree(dir disk.FS, network []byte, record Record) (*tree, error) {
 
 // grow adds up to limit blocks of the first size facts, and reports whether the file then covers all.
 func (t *tree) grow(size, limit int64) (covered bool, err error) {
+	if t.covers(size) {
+		return true, nil
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.checked && size >= blockFacts {
+	if !t.adopted {
 		if err := t.adopt(int64(t.record.Count())); err != nil {
 			return false, err
 		}
 	}
-	for ; t.blocks < size/blockFacts && limit > 0; limit-- {
+	for ; !t.covers(size) && limit > 0; limit-- {
 		if err := t.addBlock(); err != nil {
+			t.forgetDamage(err)
 			return false, err
 		}
 	}
-	return t.blocks >= size/blockFacts, nil
+	return t.covers(size), nil
 }
+
+func (t *tree) covers(size int64) bool { return t.blocks.Load() >= size/blockFacts }
 
 // adopt takes over as much of an earlier file as the record has facts for,
 // unless its last block shows it to be of another history.
@@ -72,25 +81,27 @@ func (t *tree) adopt(facts int64) error {
 	if err != nil {
 		return err
 	}
-	t.blocks = min(blocksWithin(size/nodeBytes), facts/blockFacts)
-	for t.blocks > 0 {
-		want, err := t.blockHash(t.blocks - 1)
+	blocks := min(blocksWithin(size/nodeBytes), facts/blockFacts)
+	for blocks > 0 {
+		want, err := t.blockHash(blocks - 1)
 		if err != nil {
 			return err
 		}
-		stored, err := t.node(tlog.StoredHashIndex(0, t.blocks-1))
-		if errors.Is(err, errDamaged) {
+		stored, err := t.node(tlog.StoredHashIndex(0, blocks-1))
+		if damage, ok := errors.AsType[damageError](err); ok {
+			blocks = blocksWithin(damage.node)
 			continue
 		} else if err != nil {
 			return err
 		}
 		if stored != want {
-			t.blocks = 0
+			blocks = 0
 		}
 		break
 	}
-	t.checked = true
-	return t.file.Truncate(tlog.StoredHashCount(t.blocks) * nodeBytes)
+	t.adopted = true
+	t.blocks.Store(blocks)
+	return t.file.Truncate(tlog.StoredHashCount(blocks) * nodeBytes)
 }
 
 // blocksWithin returns how many blocks the first nodes of the file cover.
@@ -99,15 +110,16 @@ func blocksWithin(nodes int64) int64 {
 }
 
 func (t *tree) addBlock() error {
-	hash, err := t.blockHash(t.blocks)
+	block := t.blocks.Load()
+	hash, err := t.blockHash(block)
 	if err != nil {
 		return err
 	}
-	nodes, err := tlog.StoredHashesForRecordHash(t.blocks, hash, hashReader(t.node))
+	nodes, err := tlog.StoredHashesForRecordHash(block, hash, hashReader(t.node))
 	if err != nil {
 		return err
 	}
-	first := tlog.StoredHashIndex(0, t.blocks)
+	first := tlog.StoredHashIndex(0, block)
 	var data []byte
 	for i, node := range nodes {
 		data = append(data, encodeNode(first+int64(i), node)...)
@@ -115,7 +127,7 @@ func (t *tree) addBlock() error {
 	if _, err := t.file.WriteAt(data, first*nodeBytes); err != nil {
 		return err
 	}
-	t.blocks++
+	t.blocks.Add(1)
 	return nil
 }
 
@@ -124,9 +136,23 @@ func encodeNode(index int64, hash tlog.Hash) []byte {
 	return binary.BigEndian.AppendUint32(hash[:], checksum)
 }
 
-var errDamaged = errors.New("the file of tree hashes is damaged, and is being made again")
+// damageError names a node of the file that fails its checksum.
+type damageError struct{ node int64 }
 
-// node reads one node of the file. If that is damaged, it gives up the file from there on.
+func (damageError) Error() string {
+	return "the file of tree hashes is damaged, and is being made again"
+}
+
+// forgetDamage gives up the file from the damaged node on, if err names one. The caller holds mu.
+func (t *tree) forgetDamage(err error) {
+	if damage, ok := errors.AsType[damageError](err); ok {
+		t.blocks.Store(min(t.blocks.Load(), blocksWithin(damage.node)))
+	}
+}
+
+func isDamage(err error) bool { return errors.As(err, new(damageError)) }
+
+// node reads one node of the file.
 func (t *tree) node(index int64) (tlog.Hash, error) {
 	data := make([]byte, nodeBytes)
 	if n, err := t.file.ReadAt(data, index*nodeBytes); n < nodeBytes && !errors.Is(err, io.EOF) {
@@ -134,8 +160,7 @@ func (t *tree) node(index int64) (tlog.Hash, error) {
 	}
 	hash := tlog.Hash(data)
 	if !bytes.Equal(data, encodeNode(index, hash)) {
-		t.blocks = min(t.blocks, blocksWithin(index))
-		return tlog.Hash{}, errDamaged
+		return tlog.Hash{}, damageError{index}
 	}
 	return hash, nil
 }
@@ -177,16 +202,26 @@ var errBehind = errors.New("the tree of facts is still being built")
 
 // read calls use with the hashes of the tree of the first size facts.
 func (t *tree) read(size int64, use func(tlog.HashReader) error) error {
-	if _, err := t.grow(size, stride); err != nil {
+	covered, err := t.grow(size, stride)
+	if err != nil {
 		return err
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if size >= blockFacts && t.blocks < size/blockFacts {
+	if !covered {
 		return errBehind
 	}
+	err = use(t.hashes(size))
+	if isDamage(err) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.forgetDamage(err)
+	}
+	return err
+}
+
+// hashes reads the tree of the first size facts, which the file must cover.
+func (t *tree) hashes(size int64) hashReader {
 	blocks := map[int64][]tlog.Hash{}
-	return use(hashReader(func(index int64) (_ tlog.Hash, err error) {
+	return func(index int64) (_ tlog.Hash, err error) {
 		level, n := tlog.SplitStoredHashIndex(index)
 		if level >= blockLevel {
 			return t.node(tlog.StoredHashIndex(level-blockLevel, n))
@@ -199,7 +234,7 @@ func (t *tree) read(size int64, use func(tlog.HashReader) error) error {
 			}
 		}
 		return blocks[block][tlog.StoredHashIndex(level, n%width)], nil
-	}))
+	}
 }
 
 // hashReader is a tlog.HashReader that reads one hash at a time.
