@@ -65,6 +65,8 @@ type Core struct {
 	outbox      outbox
 	tasks       tasks
 	tick, share chore
+	// loggedShare is the last share of this keeper's that was applied, less its signature.
+	loggedShare atomic.Pointer[pb.Share]
 }
 
 // New returns a core at genesis.

@@ -92,7 +92,8 @@ func (o *outbox) add(command *pb.Command, done func(ledger.Result)) {
 }
 
 // flush proposes what is new, lost or overdue. It reports whether commands
-// are left waiting for the next round. Only one call may run at a time.
+// are left waiting for the next round, and the first error. A batch that
+// propose refuses is offered again by the next call. Only one call may run at a time.
 func (o *outbox) flush(view View, propose func([]byte) error) (waiting bool, err error) {
 	light, bulk, waiting := o.take(view.Now)
 	if err := o.pack(light, view.Now, lightPatience); err != nil {
@@ -102,11 +103,15 @@ func (o *outbox) flush(view View, propose func([]byte) error) (waiting bool, err
 		return false, err
 	}
 	for _, f := range o.sweep(view.Now) {
-		if view.Ready() && f.due(view) {
-			f.sent, f.sentAt, f.sentTo, f.overdueAt = propose(f.data) == nil, view.Now, leadership{view.Leader, view.Term}, 0
+		if !view.Ready() || !f.due(view) {
+			continue
 		}
+		refusal := propose(f.data)
+		f.sent, f.overdueAt = refusal == nil, 0
+		f.sentAt, f.sentTo = view.Now, leadership{view.Leader, view.Term}
+		err = cmp.Or(err, refusal)
 	}
-	return waiting, nil
+	return waiting, err
 }
 
 func (o *outbox) take(now time.Duration) (light, bulk []item, waiting bool) {

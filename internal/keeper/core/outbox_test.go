@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -27,7 +28,8 @@ func (s *sender) submit(command *pb.Command) {
 	s.add(command, func(r ledger.Result) { s.results = append(s.results, r) })
 }
 
-// expect flushes under a term's leader, or none for term 0, and checks how many batches are accepted.
+// expect flushes under a term's leader, or none for term 0, and checks how many batches are
+// accepted, and that a refusal is passed on.
 func (s *sender) expect(want int, now time.Duration, term uint64) (batches []*pb.Batch) {
 	s.t.Helper()
 	_, err := s.flush(View{Status: replica.Status{Leader: min(term, 1), Term: term, Commit: s.commit, Applied: s.applied}, Now: now}, func(data []byte) error {
@@ -37,7 +39,7 @@ func (s *sender) expect(want int, now time.Duration, term uint64) (batches []*pb
 		batches = append(batches, new(pb.Batch))
 		return proto.Unmarshal(data, batches[len(batches)-1])
 	})
-	if err != nil || len(batches) != want {
+	if !errors.Is(err, s.refusal) || len(batches) != want {
 		s.t.Fatalf("at %v it proposed %d batches, want %d (%v)", now, len(batches), want, err)
 	}
 	return batches

@@ -1,9 +1,13 @@
 package core
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -18,6 +22,9 @@ const (
 	// shareGap paces a share that is still wanted after it was tried.
 	shareGap = 500 * time.Millisecond
 )
+
+// ErrShareRejected means that this keeper's share reached the log damaged. Step sends it again.
+var ErrShareRejected = errors.New("this keeper's share reached the log damaged, and is sent again")
 
 // chore is a command of the keeper's own, of which one is under way at a time.
 type chore struct {
@@ -49,13 +56,10 @@ func (c *Core) Step(view View, propose func(data []byte) error) (pause time.Dura
 		err = c.queueShare(view)
 	}
 	waiting, flushErr := c.outbox.flush(view, propose)
-	if flushErr != nil {
-		return pause, flushErr
-	}
 	if waiting {
 		pause = min(pause, batchGap)
 	}
-	return pause, err
+	return pause, errors.Join(err, flushErr)
 }
 
 // queueTick returns how long the next tick can wait.
@@ -75,20 +79,40 @@ func (c *Core) queueTick(view View) time.Duration {
 	return tickGap
 }
 
-func (c *Core) queueShare(view View) (err error) {
+// queueShare signs and queues the share that the ledger waits for. If the ledger
+// has had that very share and did not keep it, it also returns ErrShareRejected.
+func (c *Core) queueShare(view View) error {
+	// This comes before the ledger is read, or a share that lands in between would seem to be wanted again.
+	logged := c.loggedShare.Load()
 	c.mu.RLock()
-	share, roster := c.ledger.WantedShare(c.config.ID), c.ledger.Roster()
+	wanted, roster := c.ledger.WantedShare(c.config.ID), c.ledger.Roster()
 	c.mu.RUnlock()
-	goal := [3]uint64{share.GetEpoch(), uint64(share.GetAttempt()), uint64(share.GetPurpose())}
-	if share == nil || !c.share.begin(goal, view.Now, shareGap) {
+	goal := [3]uint64{wanted.GetEpoch(), uint64(wanted.GetAttempt()), uint64(wanted.GetPurpose())}
+	if wanted == nil || !c.share.begin(goal, view.Now, shareGap) {
 		return nil
 	}
-	if share.Partial, err = c.config.Sign(roster, protocol.BeaconMessage(c.network, share)); err != nil {
+	partial, err := c.config.Sign(roster, protocol.BeaconMessage(c.network, wanted))
+	if err != nil {
 		c.share.end(ledger.Result{})
-		return fmt.Errorf("sign a share for epoch %d: %w", share.GetEpoch(), err)
+		return fmt.Errorf("sign a share for epoch %d: %w", wanted.GetEpoch(), err)
 	}
-	c.outbox.add(&pb.Command{Kind: &pb.Command_Share{Share: share}}, c.share.end)
+	share := proto.CloneOf(wanted)
+	share.Partial = partial
+	c.outbox.add(&pb.Command{Kind: &pb.Command_Share{Share: share}}, func(result ledger.Result) {
+		if isLogged(result) {
+			c.loggedShare.Store(wanted)
+		}
+		c.share.end(result)
+	})
+	if proto.Equal(wanted, logged) {
+		return fmt.Errorf("epoch %d: %w", wanted.GetEpoch(), ErrShareRejected)
+	}
 	return nil
+}
+
+// isLogged reports whether a result comes from the ledger, and not from giving up on a command.
+func isLogged(result ledger.Result) bool {
+	return pb.ReasonOf(result.Err) != pb.Reason_REASON_UNAVAILABLE
 }
 
 // Job is a re-run that this keeper has taken on.
@@ -132,11 +156,23 @@ func (c *Core) prepare(task queuedTask) (Job, bool) {
 	return Job{core: c, task: task, rerun: c.ledger.Rerun(task.Task)}, true
 }
 
-// Run does the puzzle work, under no lock, and queues the ruling for the next Step.
-func (j Job) Run() {
+// Needed reports whether the ledger still waits for the job's ruling.
+func (j Job) Needed() bool { return len(j.core.eligible(j.task.Task)) > 0 }
+
+// Run is RunContext for a job that is never given up.
+func (j Job) Run() { j.RunContext(context.Background()) }
+
+// RunContext does the puzzle work, under no lock, and queues the ruling for the
+// next Step. If ctx ends first, it puts the task back and returns false.
+func (j Job) RunContext(ctx context.Context) (ruled bool) {
 	c, task := j.core, j.task
-	ruling := &pb.Command{Kind: &pb.Command_Ruling{Ruling: j.rerun.Run(c.config.ID)}}
-	c.outbox.add(ruling, func(result ledger.Result) {
-		c.tasks.finish(task, pb.ReasonOf(result.Err) != pb.Reason_REASON_UNAVAILABLE)
+	ruling, err := j.rerun.RunContext(ctx, c.config.ID)
+	if err != nil {
+		c.tasks.finish(task, false)
+		return false
+	}
+	c.outbox.add(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}, func(result ledger.Result) {
+		c.tasks.finish(task, isLogged(result))
 	})
+	return true
 }
