@@ -11,6 +11,9 @@ import (
 	"google.golang.org/protobuf/types/pluginpb"
 )
 
+// enrolService is served by `assay keeper init`, and never by a running keeper.
+const enrolService = "EnrolService"
+
 type object = map[string]any
 
 func main() {
@@ -41,6 +44,9 @@ func describe(file *protogen.File, paths, schemas object) {
 	}
 	describeMessages(file.Messages, schemas)
 	for _, service := range file.Services {
+		if service.Desc.Name() == enrolService {
+			continue
+		}
 		for _, method := range service.Methods {
 			if !method.Desc.IsStreamingServer() {
 				paths["/"+string(service.Desc.FullName())+"/"+string(method.Desc.Name())] = operations(method)
@@ -79,8 +85,16 @@ func operations(method *protogen.Method) object {
 	get["parameters"] = []object{
 		{"name": "encoding", "in": "query", "required": true, "schema": object{"type": "string", "enum": []string{"json"}}},
 		{"name": "message", "in": "query", "required": true, "content": request},
+		networkParameter(),
 	}
 	return object{"post": post, "get": get}
+}
+
+func networkParameter() object {
+	return object{
+		"name": "network", "in": "query", "schema": object{"type": "string", "pattern": "^[0-9a-f]{64}$"},
+		"description": "The network's ID. Only a URL that has it gets an answer that caches may keep.",
+	}
 }
 
 func downloads() object {
@@ -88,9 +102,12 @@ func downloads() object {
 	for extension, mediaType := range map[string]string{"csv": "text/csv", "jsonl": "application/jsonl"} {
 		paths["/v1/epochs/{epoch}/results."+extension] = object{"get": object{
 			"operationId": "Download" + strings.ToUpper(extension), "tags": []string{"Downloads"},
-			"description": "Returns a settled epoch's results, one row a host.",
-			"parameters":  []object{{"name": "epoch", "in": "path", "required": true, "schema": object{"type": "integer", "minimum": 1}}},
-			"responses":   responses(content(mediaType, object{"type": "string"})),
+			"description": "Returns a settled epoch's results, one row a host, with Content-Length and Repr-Digest.",
+			"parameters": []object{
+				{"name": "epoch", "in": "path", "required": true, "schema": object{"type": "integer", "minimum": 1}},
+				networkParameter(),
+			},
+			"responses": responses(content(mediaType, object{"type": "string"})),
 		}}
 	}
 	return paths

@@ -1,0 +1,64 @@
+package assayv1
+
+import "slices"
+
+// partItems is the most accounts, or past orders, that one message of an export's stream holds.
+// With the longest names that is about a quarter of the 4 MB that gRPC clients take by default.
+const partItems = 4096
+
+// SplitExportItem returns the messages that carry an item in an export's stream.
+// Only a checkpoint grows with the network, so any other item is its own message.
+func SplitExportItem(item *ExportResponse) (messages []*ExportResponse) {
+	whole := item.checkpoint()
+	if len(whole.GetAccounts())+len(whole.GetOrders()) <= partItems {
+		return []*ExportResponse{item}
+	}
+	add := func(part *CheckpointPart) {
+		messages = append(messages, &ExportResponse{Item: &ExportResponse_Part{Part: part}})
+	}
+	for accounts := range slices.Chunk(whole.GetAccounts(), partItems) {
+		add(&CheckpointPart{Accounts: accounts})
+	}
+	for orders := range slices.Chunk(whole.GetOrders(), partItems) {
+		add(&CheckpointPart{Orders: orders})
+	}
+	// A shallow copy, since the lists that it leaves out are nearly all of the checkpoint.
+	rest := new(Checkpoint)
+	for field, value := range whole.ProtoReflect().Range {
+		rest.ProtoReflect().Set(field, value)
+	}
+	rest.Accounts, rest.Orders = nil, nil
+	if item.GetBefore() != nil {
+		return append(messages, &ExportResponse{Item: &ExportResponse_Before{Before: rest}})
+	}
+	return append(messages, &ExportResponse{Item: &ExportResponse_After{After: rest}})
+}
+
+// ExportJoiner turns the messages of one export's stream back into items. Its zero value is ready.
+type ExportJoiner struct {
+	accounts []*Account
+	orders   []*PastOrder
+}
+
+// Add takes the next message, and returns the item that it completes, or nil for a part.
+func (j *ExportJoiner) Add(message *ExportResponse) *ExportResponse {
+	if part := message.GetPart(); part != nil {
+		j.accounts = append(j.accounts, part.GetAccounts()...)
+		j.orders = append(j.orders, part.GetOrders()...)
+		return nil
+	}
+	if checkpoint := message.checkpoint(); checkpoint != nil {
+		checkpoint.Accounts = slices.Concat(j.accounts, checkpoint.GetAccounts())
+		checkpoint.Orders = slices.Concat(j.orders, checkpoint.GetOrders())
+		*j = ExportJoiner{}
+	}
+	return message
+}
+
+// checkpoint returns nil if the item is not one.
+func (x *ExportResponse) checkpoint() *Checkpoint {
+	if x.GetBefore() != nil {
+		return x.GetBefore()
+	}
+	return x.GetAfter()
+}
