@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/hex"
 	"io"
 	"net/http"
@@ -413,4 +414,24 @@ func TestGRPCClientsAndReflectionWork(t *testing.T) {
 		t.Error("reflection gives no schema")
 	}
 	get(reflection.Close())
+}
+
+func TestAKeyFromAJSONAnswerCanBeLookedUp(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Play()
+	client, url := web(t, c, true)
+	host := `"host": "` + base64.StdEncoding.EncodeToString(c.Hosts[0].Public()) + `"`
+	for procedure, epoch := range map[string]string{
+		api.RecordServiceGetAccountProcedure:   "",
+		api.RecordServiceListHistoryProcedure:  "",
+		api.RecordServiceGetVerdictProcedure:   `"epoch": 1, `,
+		api.RecordServiceGetHostProcedure:      `"epoch": 1, `,
+		api.RecordServiceGetCommitteeProcedure: `"epoch": 1, `,
+	} {
+		_, want := fetch(client, url+procedure, "{"+epoch+`"host": "host-0"}`)
+		if code, got := fetch(client, url+procedure, "{"+epoch+host+"}"); code != http.StatusOK || got != want {
+			t.Errorf("%s gives %d %.200s", procedure, code, got)
+		}
+	}
 }

@@ -2,6 +2,8 @@ package keeper
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -98,7 +100,11 @@ func (b *addressBook) askAround(ctx context.Context) error {
 	for pause(ctx, askInterval, nil) {
 		var heard []*pb.Keeper
 		if !b.ready() {
-			for _, theirs := range askPeers[pb.Roster](ctx, b.Keeper, b.contacts(), contactsPath) {
+			answers, err := askPeers[pb.Roster](ctx, b.Keeper, b.contacts(), contactsPath)
+			if err != nil {
+				b.log.Debug("not every keeper gave its contacts", "reason", err)
+			}
+			for _, theirs := range answers {
 				heard = append(heard, theirs.GetKeepers()...)
 			}
 		}
@@ -110,22 +116,28 @@ func (b *addressBook) askAround(ctx context.Context) error {
 	return nil
 }
 
-// askPeers asks the other keepers at once, and returns the answers that come in time.
+// askPeers asks the other keepers at once, and returns the answers that come in time, and why others did not.
 func askPeers[T any, M interface {
 	*T
 	proto.Message
-}](ctx context.Context, k *Keeper, keepers []*pb.Keeper, path string) []M {
+}](ctx context.Context, k *Keeper, keepers []*pb.Keeper, path string) ([]M, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*askInterval)
 	defer cancel()
-	answers := make([]M, len(keepers))
+	answers, failures := make([]M, len(keepers)), make([]error, len(keepers))
 	var asking sync.WaitGroup
 	for i, keeper := range keepers {
+		if keeper.GetId() == k.ID() {
+			continue
+		}
 		asking.Go(func() {
-			if answer := M(new(T)); keeper.GetId() != k.ID() && peer.Get(ctx, k.peers.Client(), keeper.GetId(), path, answer) == nil {
-				answers[i] = answer
+			answer := M(new(T))
+			if err := peer.Get(ctx, k.peers.Client(), keeper.GetId(), path, answer); err != nil {
+				failures[i] = fmt.Errorf("keeper %d: %w", keeper.GetId(), err)
+				return
 			}
+			answers[i] = answer
 		})
 	}
 	asking.Wait()
-	return slices.DeleteFunc(answers, func(answer M) bool { return answer == nil })
+	return slices.DeleteFunc(answers, func(answer M) bool { return answer == nil }), errors.Join(failures...)
 }

@@ -3,69 +3,120 @@ package keeper
 import (
 	"bufio"
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 
 	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"kestrelgrid.example/assay/internal/results"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// downloadsPath starts the path of every download.
-const downloadsPath = "/v1/epochs/"
+const (
+	// downloadsPath starts the path of every download.
+	downloadsPath = "/v1/epochs/"
+	// keptMeasures is how many epochs' lengths and digests are remembered for each format.
+	keptMeasures = 256
+)
 
-// download serves a settled epoch's results as one file.
+// download serves a settled epoch's results as one file. The file is never stored
+// or held in memory: it is made once to be measured, and again to be sent.
 type download struct {
 	*Keeper
 	extension, contentType string
 	write                  func(io.Writer, results.Hosts) error
+	measures               *lru.Cache[uint64, measure]
+}
+
+// measure is a file's length in bytes, and its SHA-256.
+type measure struct {
+	length int64
+	digest []byte
+}
+
+// Write counts bytes.
+func (m *measure) Write(p []byte) (int, error) {
+	m.length += int64(len(p))
+	return len(p), nil
 }
 
 func (k *Keeper) routeDownloads(mux *http.ServeMux) {
 	for _, d := range []download{
-		{k, "csv", "text/csv; charset=utf-8", results.WriteCSV},
-		{k, "jsonl", "application/jsonl", results.WriteLines},
+		{extension: "csv", contentType: "text/csv; charset=utf-8", write: results.WriteCSV},
+		{extension: "jsonl", contentType: "application/jsonl", write: results.WriteLines},
 	} {
+		d.Keeper = k
+		d.measures, _ = lru.New[uint64, measure](keptMeasures) // it fails only for a size below 1
 		mux.Handle("GET "+downloadsPath+"{epoch}/results."+d.extension, withTimeout(d, exportTimeout))
 	}
-	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		_, _ = io.WriteString(w, pb.OpenAPI)
-	})
 }
 
 func (d download) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	number, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
+	ctx := r.Context()
+	epoch, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
 	if err != nil {
-		err = pb.Refuse(pb.Reason_REASON_MALFORMED, "%.40q is not an epoch's number", r.PathValue("epoch"))
-	} else {
-		err = d.needSettled(r.Context(), number)
-	}
-	header := w.Header()
-	if err != nil {
-		header.Set(cacheControl, changeable)
-		_ = connect.NewErrorWriter().Write(w, r, d.wireError(err))
+		d.writeRefusal(w, r, pb.Refuse(pb.Reason_REASON_MALFORMED, "%.40q is not an epoch's number", r.PathValue("epoch")))
 		return
 	}
-	header.Set(cacheControl, immutable)
+	file, err := unlessLagging(d.Keeper, func() (measure, error) { return d.measure(ctx, epoch) })
+	if err != nil {
+		d.writeRefusal(w, r, err)
+		return
+	}
+	markImmutable(ctx)
+	header := w.Header()
 	header.Set("Content-Type", d.contentType)
+	header.Set("Content-Length", strconv.FormatInt(file.length, 10))
+	header.Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(file.digest)+":")
+	header.Set("Content-Location", r.URL.Path+"?"+networkParameter+"="+d.networkID())
+	header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="epoch-%d.%s"`, epoch, d.extension))
 	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="epoch-%d.%s"`, number, d.extension))
-	out := bufio.NewWriterSize(w, 64*kib)
-	if d.write(out, d.allHosts(r.Context(), number)) != nil || out.Flush() != nil {
-		// Breaking the connection keeps clients and caches from taking a part for the whole.
+	if r.Method == http.MethodHead {
+		return
+	}
+	if err := d.writeFile(ctx, w, epoch); err != nil {
+		d.log.Info("a download broke off", "epoch", epoch, "reason", err)
 		panic(http.ErrAbortHandler)
 	}
+}
+
+func (d download) measure(ctx context.Context, epoch uint64) (file measure, err error) {
+	if known, ok := d.measures.Get(epoch); ok {
+		return known, nil
+	}
+	if err := d.needSettled(ctx, epoch); err != nil {
+		return file, err
+	}
+	hash := sha256.New()
+	if err := d.writeFile(ctx, io.MultiWriter(&file, hash), epoch); err != nil {
+		return file, err
+	}
+	file.digest = hash.Sum(nil)
+	d.measures.Add(epoch, file)
+	return file, nil
+}
+
+func (d download) writeFile(ctx context.Context, to io.Writer, epoch uint64) error {
+	out := bufio.NewWriterSize(to, 64*kib)
+	if err := d.write(out, d.allHosts(ctx, epoch)); err != nil {
+		return err
+	}
+	return out.Flush()
 }
 
 // allHosts reads an epoch a page at a time, so that a slow reader holds no turn.
 func (k *Keeper) allHosts(ctx context.Context, epoch uint64) results.Hosts {
 	return func(yield func(*pb.HostRecord, error) bool) {
 		for token, more := "", true; more; more = token != "" {
-			page, err := k.Records().ListHosts(ctx, &pb.ListHostsRequest{Epoch: epoch, PageSize: maxPageSize, PageToken: token})
+			request := &pb.ListHostsRequest{Epoch: epoch, PageSize: maxPageSize, PageToken: token}
+			page, err := unlessLagging(k, func() (*pb.ListHostsResponse, error) {
+				return recordService{k}.ListHosts(ctx, request)
+			})
 			if err != nil {
 				yield(nil, err)
 				return
@@ -78,4 +129,10 @@ func (k *Keeper) allHosts(ctx context.Context, epoch uint64) results.Hosts {
 			token = page.GetNextPageToken()
 		}
 	}
+}
+
+// writeRefusal answers a request that no Connect handler has taken, in Connect's form.
+func (k *Keeper) writeRefusal(w http.ResponseWriter, r *http.Request, refusal error) {
+	// This fails only if the client has gone.
+	_ = connect.NewErrorWriter().Write(w, r, k.wireError(refusal))
 }

@@ -1,11 +1,15 @@
 package keeper_test
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +17,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/results"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
@@ -44,42 +49,117 @@ func TestADownloadHasEveryHostAcrossPages(t *testing.T) {
 	}
 }
 
-func TestOnlyFinalAnswersMayBeCachedAndAllFitTheOpenAPIDescription(t *testing.T) {
+// getAll returns an answer with its whole body.
+func getAll(client *http.Client, url string) (*http.Response, []byte) {
+	response, err := client.Get(url)
+	get(0, err)
+	defer response.Body.Close()
+	return response, get(io.ReadAll(response.Body))
+}
+
+func TestAnswersStateTheirLengthAndDownloadsTheirDigest(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Hosts: 1001})
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+	client, base := web(t, c, false)
+	for path, isDownload := range map[string]bool{
+		"/v1/epochs/1/results.csv":   true,
+		"/v1/epochs/1/results.jsonl": true,
+		"/openapi.json":              false,
+		lookupPath(api.RecordServiceListHostsProcedure, `{"epoch":1,"page_size":1000}`): false,
+	} {
+		response, body := getAll(client, base+path)
+		if response.StatusCode != http.StatusOK || response.ContentLength != int64(len(body)) {
+			t.Errorf("%s: %s with %d bytes, which states %d", path, response.Status, len(body), response.ContentLength)
+		}
+		if !isDownload {
+			continue
+		}
+		sum := sha256.Sum256(body)
+		if got := response.Header.Get("Repr-Digest"); got != "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":" {
+			t.Errorf("%s states the digest %q", path, got)
+		}
+		lasting, again := getAll(client, base+response.Header.Get("Content-Location"))
+		if !bytes.Equal(again, body) || !strings.Contains(lasting.Header.Get("Cache-Control"), "immutable") {
+			t.Errorf("%s: its Content-Location gives %d bytes and %v", path, len(again), lasting.Header)
+		}
+	}
+}
+
+func describedBy(t *testing.T, client *http.Client, base string) *openapi3.T {
+	_, text := getAll(client, base+"/openapi.json")
+	description := get(openapi3.NewLoader().LoadFromData(text))
+	if err := description.Validate(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return description
+}
+
+func TestEveryDescribedPathIsServed(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	client, base := web(t, c, false)
+	for path, item := range describedBy(t, client, base).Paths.Map() {
+		body := ""
+		if item.Post != nil {
+			body = "{}"
+		}
+		// A path that is served answers in JSON, even when it refuses.
+		if code, text := fetch(client, base+strings.Replace(path, "{epoch}", "1", 1), body); !json.Valid([]byte(text)) {
+			t.Errorf("%s gives %d %s", path, code, text)
+		}
+	}
+}
+
+func TestOnlyFinalAnswersThatNameTheNetworkMayBeCachedAndAllFitTheirDescription(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	c.Play()
 	c.Seal(c.Hosts...)
 	client, base := web(t, c, false)
-	_, text := fetch(client, base+"/openapi.json", "")
-	description := get(openapi3.NewLoader().LoadFromData([]byte(text)))
-	if err := description.Validate(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	description := describedBy(t, client, base)
+	own, other := "&network="+c.Status(1).GetNetworkId(), "&network="+strings.Repeat("0", 64)
 	for path, final := range map[string]bool{
 		lookupPath(api.RecordServiceGetVerdictProcedure, `{"epoch":1,"host":"host-0"}`):   true,
 		lookupPath(api.RecordServiceGetCommitteeProcedure, `{"epoch":1,"host":"host-0"}`): true,
 		lookupPath(api.RecordServiceListHostsProcedure, `{"epoch":1}`):                    true,
 		lookupPath(api.RecordServiceGetEpochProcedure, `{"epoch":1}`):                     true,
-		"/v1/epochs/1/results.csv": true,
-		"/v1/epochs/2/results.csv": false,
-		lookupPath(api.RecordServiceGetVerdictProcedure, `{"epoch":2,"host":"host-0"}`): false,
-		lookupPath(api.RecordServiceGetVerdictProcedure, `{"epoch":2,"host":"nobody"}`): false,
-		lookupPath(api.RecordServiceGetHostProcedure, `{"epoch":2,"host":"host-0"}`):    false,
-		lookupPath(api.RecordServiceListHistoryProcedure, `{"host":"host-0"}`):          false,
-		lookupPath(api.RecordServiceGetEpochProcedure, `{}`):                            false,
-		lookupPath(api.RecordServiceGetStatusProcedure, `{}`):                           false,
+		lookupPath(api.RecordServiceGetVerdictProcedure, `{"epoch":2,"host":"host-0"}`):   false,
+		lookupPath(api.RecordServiceGetVerdictProcedure, `{"epoch":2,"host":"nobody"}`):   false,
+		lookupPath(api.RecordServiceGetHostProcedure, `{"epoch":1,"host":"nobody"}`):      false,
+		lookupPath(api.RecordServiceGetHostProcedure, `{"epoch":2,"host":"host-0"}`):      false,
+		lookupPath(api.RecordServiceListHistoryProcedure, `{"host":"host-0"}`):            false,
+		lookupPath(api.RecordServiceGetEpochProcedure, `{}`):                              false,
+		lookupPath(api.RecordServiceGetStatusProcedure, `{}`):                             false,
+		lookupPath(api.ProofServiceGetHeadProcedure, `{}`):                                false,
+		lookupPath(api.ProofServiceGetProofProcedure, `{"facts":[0]}`):                    false,
+		lookupPath(api.OperatorServiceGetSettingsProcedure, `{}`):                         false,
+		lookupPath(api.OperatorServiceGetCertificateProcedure, `{}`):                      false,
+
+		"/v1/epochs/1/results.csv?": true,
+		"/v1/epochs/2/results.csv?": false,
+		"/readyz?":                  false,
+		"/metrics?":                 false,
+		"/openapi.json?":            false,
+		"/nowhere?":                 false,
 	} {
-		response, err := client.Get(base + path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		body := get(io.ReadAll(response.Body))
-		response.Body.Close()
-		if control := response.Header.Get("Cache-Control"); strings.Contains(control, "immutable") != final || (control == "no-store") == final {
-			t.Errorf("%s: Cache-Control is %q", path, control)
-		}
-		if procedure, _, isCall := strings.Cut(path, "?"); isCall {
-			wantDescribed(t, description.Paths.Value(procedure).Get.Responses, response.StatusCode, body)
+		for _, network := range []string{own, "", other} {
+			response, body := getAll(client, base+path+network)
+			want := "no-store"
+			if final && network == own {
+				want = "public, max-age=31536000, immutable"
+			}
+			if got := response.Header.Values("Cache-Control"); !slices.Equal(got, []string{want}) {
+				t.Errorf("%s: Cache-Control is %q", path+network, got)
+			}
+			if code := response.StatusCode; network == other && code != http.StatusNotFound {
+				t.Errorf("%s gives %d for another network", path, code)
+			} else if network != other && final && code != http.StatusOK {
+				t.Errorf("%s gives %d", path+network, code)
+			}
+			if procedure, _, isCall := strings.Cut(path, "?encoding"); isCall {
+				wantDescribed(t, description.Paths.Value(procedure).Get.Responses, response.StatusCode, body)
+			}
 		}
 	}
 }

@@ -247,3 +247,23 @@ func TestWrongKeysAndFoldersAreRefusedAtStart(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusSaysHowFarTheDiskReachesWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Seal(c.Hosts...)
+	before := c.Leader()
+	id := before.GetKeeper()
+	for other := uint64(1); other <= 3; other++ {
+		c.Stop(other)
+	}
+	c.Start(id)
+	var s *pb.GetStatusResponse
+	c.Until("it answers", func() bool {
+		s = c.Status(id)
+		return s != nil
+	})
+	if s.GetDiskIndex() < before.GetApplied() || s.GetDiskTerm() != before.GetTerm() || s.GetDiskStamp() < before.GetAppliedAt() {
+		t.Errorf("it had %v, and now has %v", before, s)
+	}
+}

@@ -50,7 +50,20 @@ func wantEqual(t *testing.T, got, want proto.Message) {
 func web(tb testing.TB, c *keepertest.Cluster, http2 bool) (*http.Client, string) {
 	transport := &http.Transport{TLSClientConfig: get(pki.ClientConfig([]byte(c.Network.GetCaPem()))), ForceAttemptHTTP2: http2}
 	tb.Cleanup(transport.CloseIdleConnections)
-	return &http.Client{Transport: transport}, "https://" + c.Network.GetKeepers()[0].GetAddress()
+	return &http.Client{Transport: transport}, urlOf(c, 1)
+}
+
+// urlOf returns the URL of one of the first keepers.
+func urlOf(c *keepertest.Cluster, keeper uint64) string {
+	return "https://" + c.Network.GetKeepers()[keeper-1].GetAddress()
+}
+
+func wantMetric(t *testing.T, c *keepertest.Cluster, keeper uint64, line string) {
+	t.Helper()
+	client, _ := web(t, c, true)
+	if _, text := fetch(client, urlOf(c, keeper)+"/metrics", ""); !strings.Contains(text, "\n"+line+"\n") {
+		t.Errorf("keeper %d's metrics lack %q", keeper, line)
+	}
 }
 
 // fetch makes a GET request, or a POST if there is a JSON body.

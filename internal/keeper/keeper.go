@@ -83,17 +83,21 @@ type Keeper struct {
 	// sharing guards the key folder, and adopted is the generation that it is in step with.
 	sharing sync.Mutex
 	adopted atomic.Uint64
+	// held is the share that was last read, so that signing waits for no disk.
+	held atomic.Pointer[heldShare]
 
 	// announced is the state after the last entry, for readers that must never wait.
 	announced atomic.Pointer[overview]
-	// applying is set while the ledger works on an entry.
-	applying atomic.Bool
+	// archived is the last epoch in the archive, for the same readers. Its writers hold noting.
+	archived atomic.Uint64
+	noting   sync.Mutex
 	progress progressCache
 	events   *events
-	presence presence
-	limits   *limits
-	metrics  *metrics
-	mux      *http.ServeMux
+	// presence lasts while the keeper takes posts and keeps clients waiting, and keepingUp while it does not lag.
+	presence, keepingUp presence
+	limits              *limits
+	metrics             *metrics
+	mux                 http.Handler
 	// halts carries the first damage that a request came upon.
 	halts chan error
 }
@@ -110,7 +114,9 @@ func Open(config Config) (*Keeper, error) {
 		started: time.Now(), startID: []byte(rand.Text()),
 		events: newEvents(), halts: make(chan error, 1),
 	}
-	k.presence.start()
+	k.keepingUp.begin()
+	k.presence.begin()
+	k.presence.end()
 	data, err := setup.OpenData(config.Data, config.Network, k.ID())
 	if err != nil {
 		return nil, explain(err)
@@ -159,6 +165,7 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	}
 	k.limits = newLimits(k.core.Read)
 	k.refresh(0)
+	k.noteArchived()
 	k.replica, err = k.config.newReplica(replica.Config{
 		ID: k.ID(), Members: setup.IDs(k.config.Network.GetKeepers()), Log: data.Log, Machine: machine{k},
 		Send:  func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
@@ -184,9 +191,6 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 // ID returns the keeper's ID.
 func (k *Keeper) ID() uint64 { return k.identity.ID() }
 
-// Handle adds a handler to the API port, under the limits on look-ups. Call it before Run.
-func (k *Keeper) Handle(pattern string, handler http.Handler) { k.mux.Handle(pattern, handler) }
-
 // Close releases what Open took. Run does so itself.
 func (k *Keeper) Close() error {
 	k.peers.Close()
@@ -197,6 +201,9 @@ func (k *Keeper) Close() error {
 // closes them. It returns nil once ctx ends, or the reason why it had to halt.
 func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	k.log.Info("starting", "network", k.config.Network.GetName(), "api", api.Addr(), "peer", peers.Addr())
+	if expires := k.identity.Expires(); time.Now().After(expires) {
+		k.log.Error("this keeper's certificate has expired; run `assay keepers renew`", "expired", expires)
+	}
 	headroom.Reserve(burstGarbage)
 	k.book.update()
 	group, ctx := errgroup.WithContext(ctx)
@@ -213,7 +220,7 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	if err != nil {
 		k.log.Error("halted", "reason", err)
 	}
-	return cmp.Or(err, k.Close())
+	return errors.Join(err, k.Close())
 }
 
 func (k *Keeper) awaitHalt(ctx context.Context) error {
@@ -244,6 +251,8 @@ type overview struct {
 	facts  uint64
 	// knownOpened is set once every known host has opened its claim.
 	knownOpened bool
+	// listed is set if the keeper is in the roster, and removed if it was only in an earlier one.
+	listed, removed bool
 	// stamp is that of the last entry, or 0 at a checkpoint.
 	stamp int64
 }
@@ -254,5 +263,20 @@ func (k *Keeper) refresh(stamp int64) (was, now *overview) {
 	k.core.Read(func(l *ledger.Ledger) {
 		now.epoch, now.roster, now.knownOpened = l.Open().Summary(), l.Roster(), l.Open().KnownOpened()
 	})
-	return k.announced.Swap(now), now
+	was = cmp.Or(k.announced.Load(), new(overview))
+	now.listed = protocol.FindKeeper(now.roster.GetKeepers(), k.ID()) != nil
+	now.removed = !now.listed && (was.listed || was.removed)
+	k.announced.Store(now)
+	return was, now
+}
+
+// openEpoch returns the open epoch's number, without waiting for the ledger.
+func (k *Keeper) openEpoch() uint64 { return k.announced.Load().epoch.GetNumber() }
+
+// noteArchived brings archived up to date.
+func (k *Keeper) noteArchived() {
+	k.noting.Lock()
+	defer k.noting.Unlock()
+	k.archived.Store(k.core.Position().Archived)
+	k.events.archived.fire()
 }

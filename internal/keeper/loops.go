@@ -2,20 +2,31 @@ package keeper
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
 )
 
+// jobRecheck is how often a re-run that is under way is checked for being needed.
+const jobRecheck = 250 * time.Millisecond
+
 // propose gives the replica what the core wants in the log.
 func (k *Keeper) propose(ctx context.Context) error {
+	// Step tries again many times a second.
+	warnings := rate.Sometimes{Interval: time.Second}
 	for {
 		wait, err := k.core.Step(k.view(), k.replica.Propose)
-		if err != nil {
-			k.log.Warn("could not propose", "reason", err)
+		if errors.Is(err, core.ErrShareRejected) {
+			k.metrics.damagedShares.Inc()
+		}
+		if err != nil && ctx.Err() == nil {
+			k.metrics.proposalErrors.Inc()
+			warnings.Do(func() { k.log.Warn("could not propose", "reason", err) })
 		}
 		if !pause(ctx, wait, k.events.toPropose) {
 			return nil
@@ -34,13 +45,28 @@ func (k *Keeper) rule(ctx context.Context) error {
 			continue
 		}
 		workers.Go(func() error {
-			job.Run()
-			k.metrics.reruns.Inc()
-			k.events.toPropose.send()
+			k.rerun(ctx, job)
 			return nil
 		})
 	}
 	return workers.Wait()
+}
+
+// rerun runs a job until it is done or no longer needed. At a high cost, one can outlast its epoch.
+func (k *Keeper) rerun(ctx context.Context, job core.Job) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for pause(ctx, jobRecheck, nil) {
+			if !job.Needed() {
+				cancel()
+			}
+		}
+	}()
+	if job.RunContext(ctx) {
+		k.metrics.reruns.Inc()
+		k.events.toPropose.send()
+	}
 }
 
 // archiveSettled moves settled epochs from memory and the log to the archive.
@@ -58,7 +84,7 @@ func (k *Keeper) archiveSettled(ctx context.Context) error {
 			continue
 		}
 		k.log.Info("archived an epoch", "epoch", number, "took", time.Since(start))
-		k.events.archived.fire()
+		k.noteArchived()
 	}
 	return nil
 }

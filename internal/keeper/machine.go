@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,12 +24,10 @@ const (
 type machine struct{ *Keeper }
 
 func (m machine) Apply(entry replica.Entry) error {
-	m.applying.Store(true)
 	if err := m.core.Apply(entry); err != nil {
 		return err
 	}
 	m.announce(entry.Stamp)
-	m.applying.Store(false)
 	for {
 		archived := m.events.archived.wait()
 		if m.core.Unarchived() <= maxUnarchived {
@@ -48,7 +47,7 @@ func (m machine) Restore(index uint64, snapshot []byte) error {
 	}
 	m.log.Info("restored a checkpoint", "index", index)
 	m.announce(0)
-	m.events.archived.fire()
+	m.noteArchived()
 	return nil
 }
 
@@ -79,9 +78,14 @@ func (m machine) fill(ctx context.Context, from, first, last, firstOpenings uint
 	}
 	m.log.Warn("another keeper has a damaged file", "peer", from, "reason", err)
 	for _, id := range m.replica.Status().Live {
-		if id != from && id != m.ID() && fillFrom(id) == nil {
+		if id == from || id == m.ID() {
+			continue
+		}
+		failure := fillFrom(id)
+		if failure == nil {
 			return nil
 		}
+		err = fmt.Errorf("%w; from keeper %d: %w", err, id, failure)
 	}
 	return err
 }

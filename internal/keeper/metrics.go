@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,40 +12,43 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"kestrelgrid.example/assay/internal/spool"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // metrics are one keeper's, so that several keepers can share a process.
 type metrics struct {
-	registry   *prometheus.Registry
-	requests   *prometheus.CounterVec
-	durations  *prometheus.HistogramVec
-	turnedAway *prometheus.CounterVec
-	reruns     prometheus.Counter
+	registry                      *prometheus.Registry
+	requests                      *prometheus.CounterVec
+	durations                     *prometheus.HistogramVec
+	turnedAway                    *prometheus.CounterVec
+	reruns                        prometheus.Counter
+	proposalErrors, damagedShares prometheus.Counter
 }
 
+// newMetrics registers every metric. docs/monitoring.md lists them.
 func newMetrics(k *Keeper) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("assay_keeper_", registry))
-	gauge := func(name, help string, labels prometheus.Labels, value func() float64) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, value)
+	for _, g := range slices.Concat(replicaGauges(k), rosterGauges(k), epochGauges(k)) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: g.name, Help: g.help}, g.read)
 	}
-	replicaGauges(k, gauge)
-	epochGauges(k, gauge)
-	const fullness = "Share of a budget that is taken."
-	gauge("budget_used_ratio", fullness, prometheus.Labels{"lane": "connections"}, k.limits.connections.Used)
-	for _, lane := range k.limits.lanes {
-		gauge("budget_used_ratio", fullness, prometheus.Labels{"lane": lane.name}, lane.Used)
-	}
+	registerCounts(k, with)
+	registerBudgets(k.limits, with)
+	with.NewCounterFunc(counter("log_dropped_lines_total", "Lines of output that nobody read in time."),
+		func() float64 { return float64(spool.Dropped()) })
 	m := &metrics{
 		registry: registry,
-		requests: with.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Calls by method and result."}, []string{"method", "result"}),
+		requests: with.NewCounterVec(counter("requests_total", "Calls by method and result."), []string{"method", "result"}),
 		durations: with.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "request_duration_seconds", Help: "Time from reading a call to answering it.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
+			Name: "request_duration_seconds", Help: "Time from reading a call to answering it.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
 		}, []string{"method"}),
-		turnedAway: with.NewCounterVec(prometheus.CounterOpts{Name: "turned_away_total", Help: "Requests refused unread, as too large or too many."}, []string{"lane"}),
-		reruns:     with.NewCounter(prometheus.CounterOpts{Name: "reruns_total", Help: "Rulings that this keeper worked out."}),
+		turnedAway:     with.NewCounterVec(counter("turned_away_total", "Requests refused unread."), []string{"lane"}),
+		reruns:         with.NewCounter(counter("reruns_total", "Rulings that this keeper worked out.")),
+		proposalErrors: with.NewCounter(counter("proposal_errors_total", "Failed tries to propose.")),
+		damagedShares:  with.NewCounter(counter("damaged_shares_total", "Its partial signatures that did not verify.")),
 	}
 	// A counter that first appears above zero has no rate.
 	for _, lane := range k.limits.lanes {
@@ -53,56 +57,97 @@ func newMetrics(k *Keeper) *metrics {
 	return m
 }
 
-type addGauge func(name, help string, labels prometheus.Labels, value func() float64)
-
-func replicaGauges(k *Keeper, gauge addGauge) {
-	status := k.replica.Status
-	gauge("ready", "1 while /readyz succeeds.", nil, func() float64 { return one(k.health() == nil) })
-	gauge("recovering", "1 from a start until it has caught up.", nil, func() float64 { return one(status().Recovering) })
-	gauge("leader", "The leader's ID, or 0.", nil, func() float64 { return float64(status().Leader) })
-	gauge("term", "The Raft term.", nil, func() float64 { return float64(status().Term) })
-	gauge("commit_index", "The last entry known to be committed.", nil, func() float64 { return float64(status().Commit) })
-	gauge("applied_index", "The last entry applied.", nil, func() float64 { return float64(status().Applied) })
-	gauge("live_keepers", "Keepers heard from lately, this one included.", nil, func() float64 { return float64(len(status().Live)) })
-	gauge("voting_keepers", "Keepers that vote.", nil, func() float64 { return float64(len(status().Members)) })
-	roster := func() *pb.Roster { return k.announced.Load().roster }
-	gauge("roster_generation", "Rises with each change of keepers.", nil, func() float64 { return float64(roster().GetGeneration()) })
-	gauge("roster_keepers", "Keepers in the roster.", nil, func() float64 { return float64(len(roster().GetKeepers())) })
-	gauge("holds_share", "1 if it has its seed share of the roster.", nil, func() float64 { return one(k.holdsShare(roster())) })
-	gauge("record_time_seconds", "Record time.", nil, func() float64 { return float64(k.replica.Now()) / 1000 })
-	gauge("certificate_expiry_seconds", "When its TLS certificate expires.", nil, func() float64 { return float64(k.identity.Expires().Unix()) })
+func counter(name, help string) prometheus.CounterOpts {
+	return prometheus.CounterOpts{Name: name, Help: help}
 }
 
-func epochGauges(k *Keeper, gauge addGauge) {
+// gauge is a metric that is read at each scrape. It must not wait for the ledger or a disk.
+type gauge struct {
+	name, help string
+	read       func() float64
+}
+
+func replicaGauges(k *Keeper) []gauge {
+	status := k.replica.Status
+	return []gauge{
+		{"ready", "1 while /readyz succeeds.", func() float64 { return one(k.health() == nil) }},
+		{"recovering", "1 from a start until it has caught up.", func() float64 { return one(status().Recovering) }},
+		{"lagging", "1 while it does not keep up with the others.", func() float64 { return one(status().Lagging) }},
+		{"leader", "The leader's ID, or 0.", func() float64 { return float64(status().Leader) }},
+		{"term", "The Raft term.", func() float64 { return float64(status().Term) }},
+		{"commit_index", "The last entry known to be committed.", func() float64 { return float64(status().Commit) }},
+		{"applied_index", "The last entry applied.", func() float64 { return float64(status().Applied) }},
+		{"live_keepers", "Keepers heard from lately, itself too.", func() float64 { return float64(len(status().Live)) }},
+		{"voting_keepers", "Keepers that vote.", func() float64 { return float64(len(status().Members)) }},
+		{"record_time_seconds", "Record time.", func() float64 { return seconds(k.replica.Now()) }},
+	}
+}
+
+func rosterGauges(k *Keeper) []gauge {
+	roster := func() *pb.Roster { return k.announced.Load().roster }
+	return []gauge{
+		{"roster_generation", "Rises with each change.", func() float64 { return float64(roster().GetGeneration()) }},
+		{"roster_keepers", "Keepers in the roster.", func() float64 { return float64(len(roster().GetKeepers())) }},
+		{"removed", "1 once it has left the roster.", func() float64 { return one(k.announced.Load().removed) }},
+		{"holds_share", "1 if it has its seed share.", func() float64 { return one(k.holdsShare(roster())) }},
+		{"certificate_expiry_seconds", "When its TLS certificate expires.", func() float64 {
+			return float64(k.identity.Expires().Unix())
+		}},
+	}
+}
+
+func epochGauges(k *Keeper) []gauge {
 	open := func() *pb.Epoch { return k.announced.Load().epoch }
-	gauge("epoch", "The open epoch.", nil, func() float64 { return float64(open().GetNumber()) })
-	gauge("phase", "The open epoch's phase, numbered as in the schema.", nil, func() float64 { return float64(open().GetPhase()) })
-	gauge("deadline_seconds", "The open epoch's deadline, or 0.", nil, func() float64 { return float64(open().GetDeadline()) / 1000 })
-	gauge("epoch_length_seconds", "The open epoch's three windows together.", nil, func() float64 {
-		p := open().GetParams()
-		return float64(p.GetWorkMs()+p.GetValidationMs()+p.GetEscalationMs()) / 1000
-	})
-	gauge("archived_epoch", "The last epoch in the archive.", nil, func() float64 { return float64(k.core.Position().Archived) })
+	return []gauge{
+		{"epoch", "The open epoch.", func() float64 { return float64(open().GetNumber()) }},
+		{"phase", "Its phase, numbered as in the schema.", func() float64 { return float64(open().GetPhase()) }},
+		{"due_seconds", "When it is to begin, or was to.", func() float64 { return seconds(open().GetDueAt()) }},
+		{"deadline_seconds", "Its deadline, or 0.", func() float64 { return seconds(open().GetDeadline()) }},
+		{"held", "1 if the operator's hold covers it.", func() float64 {
+			e := open()
+			return one(e.GetHoldEpoch() != 0 && e.GetHoldEpoch() <= e.GetNumber())
+		}},
+		{"epoch_length_seconds", "Its three windows together.", func() float64 {
+			p := open().GetParams()
+			return seconds(p.GetWorkMs() + p.GetValidationMs() + p.GetEscalationMs())
+		}},
+		{"carried_epochs", "Settlements in a row that carried old weights over, as much weight was absent.",
+			func() float64 { return float64(open().GetCarriedEpochs()) }},
+		{"archived_epoch", "The last epoch in the archive.", func() float64 { return float64(k.archived.Load()) }},
+	}
+}
+
+// registerCounts adds a series for each number in the open epoch's Counts.
+func registerCounts(k *Keeper, with promauto.Factory) {
 	fields := new(pb.Counts).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
-		if field := fields.Get(i); field.Kind() == protoreflect.Uint32Kind || field.Kind() == protoreflect.Uint64Kind {
-			gauge("epoch_counts", "The open epoch's running counts.", prometheus.Labels{"of": string(field.Name())}, func() float64 {
-				return float64(open().GetCounts().ProtoReflect().Get(field).Uint())
-			})
+		field := fields.Get(i)
+		if field.Kind() != protoreflect.Uint32Kind && field.Kind() != protoreflect.Uint64Kind {
+			continue
 		}
+		options := prometheus.GaugeOpts{
+			Name: "epoch_counts", Help: "The open epoch's running counts.",
+			ConstLabels: prometheus.Labels{"of": string(field.Name())},
+		}
+		with.NewGaugeFunc(options, func() float64 {
+			return float64(k.announced.Load().epoch.GetCounts().ProtoReflect().Get(field).Uint())
+		})
 	}
 }
 
-// health says why the keeper is not ready, or why the record makes no progress although it has a leader.
-func (k *Keeper) health() error {
-	if !k.ready() {
-		return k.unavailable()
+func registerBudgets(limits *limits, with promauto.Factory) {
+	register := func(lane string, used func() float64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "budget_used_ratio", Help: "Share of a budget that is taken.", ConstLabels: prometheus.Labels{"lane": lane},
+		}, used)
 	}
-	if waiting := k.replica.Status().Waiting; waiting != "" {
-		return errors.New(waiting)
+	register("connections", limits.connections.Used)
+	for _, lane := range limits.lanes {
+		register(lane.name, lane.Used)
 	}
-	return nil
 }
+
+func seconds(ms int64) float64 { return float64(ms) / 1000 }
 
 func one(is bool) float64 {
 	if is {

@@ -15,8 +15,8 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // postAllOnce opens and votes with no retry, so any refusal fails the test.

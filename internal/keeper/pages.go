@@ -25,7 +25,7 @@ func (s recordService) ListHosts(ctx context.Context, r *pb.ListHostsRequest) (*
 		return nil, errPageToken
 	}
 	size := pageSize(r.GetPageSize())
-	return Lookup(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
+	return lookUp(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
 		hosts, err := e.Hosts(from[:], size+1)
 		if len(hosts) <= size {
 			return &pb.ListHostsResponse{Hosts: hosts}, err
@@ -38,7 +38,7 @@ func (s recordService) listClaimants(ctx context.Context, r *pb.ListHostsRequest
 	if len(r.GetClaims()) > protocol.MaxClaimants || r.GetPageToken() != "" || r.GetPageSize() != 0 {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "give at most %d claims, and neither page_size nor page_token with them", protocol.MaxClaimants)
 	}
-	return Lookup(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
+	return lookUp(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
 		hosts, err := e.Claimants(r.GetClaims())
 		return &pb.ListHostsResponse{Hosts: hosts}, err
 	})
@@ -47,7 +47,8 @@ func (s recordService) listClaimants(ctx context.Context, r *pb.ListHostsRequest
 // ListHistory uses the next epoch's number as the page token. A page may be
 // short, or empty, and still have a next one.
 func (s recordService) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*pb.ListHistoryResponse, error) {
-	if err := checkHost(r.GetHost()); err != nil {
+	name, err := parseHost(r.GetHost())
+	if err != nil {
 		return nil, err
 	}
 	number, err := s.historyStart(ctx, r.GetPageToken())
@@ -56,7 +57,7 @@ func (s recordService) ListHistory(ctx context.Context, r *pb.ListHistoryRequest
 	}
 	answer := new(pb.ListHistoryResponse)
 	for last := number - min(number, maxHistoryEpochs); number > last && len(answer.Hosts) < pageSize(r.GetPageSize()); number-- {
-		host, err := peek(ctx, s.Keeper, number, func(e epochs.Epoch) (*pb.HostRecord, error) { return e.Host(r.GetHost()) })
+		host, err := peek(ctx, s.Keeper, number, func(e epochs.Epoch) (*pb.HostRecord, error) { return e.Host(name) })
 		if reason := pb.ReasonOf(err); reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_NOT_SEALED {
 			continue
 		} else if err != nil {
@@ -76,10 +77,10 @@ func (s recordService) historyStart(ctx context.Context, token string) (uint64, 
 	switch {
 	case token != "" && (err != nil || number == 0):
 		return 0, errPageToken
-	case token != "" && number < s.core.Position().Open:
+	case token != "" && number < s.openEpoch():
 		return number, nil
 	}
 	err = s.barrier(ctx)
-	open := s.core.Position().Open
+	open := s.openEpoch()
 	return min(cmp.Or(number, open), open), err
 }

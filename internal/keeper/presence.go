@@ -1,12 +1,16 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -15,45 +19,32 @@ import (
 // elections end sooner, and then no host has to move or to send anything twice.
 const leaderGrace = time.Second
 
-// A keeper that has applied nothing for idleLimit makes a quorum read, and has
-// fallen behind if it applies nothing in another behindLimit of waiting for that.
-const (
-	idleLimit   = time.Second
-	behindLimit = 2 * time.Second
-)
-
-var errBehind = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper has fallen behind the others; its disk or its link to the leader may hang")
-
-// presence says whether this keeper takes posts and keeps clients waiting.
+// presence says whether this keeper is in some state, such as in service, and tells waiters when that ends.
 type presence struct{ spell atomic.Pointer[spell] }
 
-// spell is one stretch of service.
+// spell is one stretch of that state.
 type spell struct {
 	ctx context.Context
-	end context.CancelCauseFunc
-}
-
-// start leaves the keeper out of service.
-func (p *presence) start() {
-	p.begin()
-	p.end(nil)
+	end context.CancelFunc
 }
 
 func (p *presence) begin() {
-	ctx, end := context.WithCancelCause(context.Background())
+	ctx, end := context.WithCancel(context.Background())
 	p.spell.Store(&spell{ctx, end})
 }
 
-func (p *presence) end(cause error) { p.spell.Load().end(cause) }
+func (p *presence) end() { p.spell.Load().end() }
 
-// current returns a context that is done once the keeper is out of service.
+// current returns a context that is done once the state has ended.
 func (p *presence) current() context.Context { return p.spell.Load().ctx }
+
+func (p *presence) active() bool { return p.current().Err() == nil }
 
 // watchLeader puts the keeper in service once a quorum read shows that it has
 // caught up, and takes it out when it has had no leader for leaderGrace, or
 // hears too few keepers to elect one.
 func (k *Keeper) watchLeader(ctx context.Context) error {
-	defer k.presence.end(nil)
+	defer k.presence.end()
 	var lastReady time.Duration
 	for {
 		changed, view := k.replica.LeaderChanged(), k.view()
@@ -61,13 +52,13 @@ func (k *Keeper) watchLeader(ctx context.Context) error {
 		if view.Ready() {
 			lastReady = view.Now
 		}
-		switch serving := k.presence.current().Err() == nil; {
-		case !serving && view.Ready() && k.replica.Barrier(ctx) == nil:
-			k.presence.begin()
-			k.log.Info("serving", "leader", view.Leader)
-		case serving && (view.Now-lastReady > leaderGrace || !view.Ready() && len(view.Live) < protocol.Majority(len(view.Members))):
-			k.presence.end(nil)
-			k.log.Warn("out of service", "waiting", view.Waiting)
+		tooFew := !view.Ready() && len(view.Live) < protocol.Majority(len(view.Members))
+		switch serving := k.presence.active(); {
+		case !serving && view.Ready() && !view.Lagging:
+			k.enterService(ctx)
+		case serving && (view.Now-lastReady > leaderGrace || tooFew):
+			k.presence.end()
+			k.log.Warn("out of service", "waiting", k.waiting(view.Status))
 		}
 		if !pause(ctx, core.MaxPause, changed) {
 			return nil
@@ -75,52 +66,52 @@ func (k *Keeper) watchLeader(ctx context.Context) error {
 	}
 }
 
-// watchProgress takes the keeper out of service while the record goes on
-// without it. It may still hear the leader, and would otherwise keep its hosts
-// waiting on an old state until they had missed the seal.
-func (k *Keeper) watchProgress(ctx context.Context) error {
-	for last := k.announced.Load(); pause(ctx, idleLimit, nil); last = k.announced.Load() {
-		// An entry that is slow to apply is as slow on every keeper, so hosts gain nothing by moving.
-		idle := func() bool { return !k.applying.Load() && k.announced.Load() == last }
-		if !idle() || !k.ready() {
-			continue
-		}
-		limited, cancel := context.WithTimeout(ctx, behindLimit)
-		err := k.replica.Barrier(limited)
-		cancel()
-		if errors.Is(err, context.DeadlineExceeded) && idle() {
-			k.presence.end(errBehind)
-			k.log.Warn("out of service", "reason", errBehind)
-		}
+func (k *Keeper) enterService(ctx context.Context) {
+	if err := k.replica.Barrier(ctx); err != nil {
+		k.log.Debug("not in service yet", "reason", err)
+		return
+	}
+	k.presence.begin()
+	k.log.Info("serving", "leader", k.replica.Status().Leader)
+}
+
+// ready reports whether the keeper has a leader, and keeps up with it.
+func (k *Keeper) ready() bool {
+	view := k.view()
+	return k.presence.active() && view.Ready() && !view.Lagging
+}
+
+// waiting says what is amiss, if anything. A keeper that has been removed hears nobody, and that is no fault.
+func (k *Keeper) waiting(status replica.Status) string {
+	if last := k.announced.Load(); last.removed && status.Leader == 0 {
+		return fmt.Sprintf("this keeper has been removed; the keepers are now %v", setup.IDs(last.roster.GetKeepers()))
+	}
+	return status.Waiting
+}
+
+// health says why the keeper is not ready, or why the record makes no progress although it has a leader.
+func (k *Keeper) health() error {
+	if !k.ready() {
+		return k.unavailable()
+	}
+	if waiting := k.replica.Status().Waiting; waiting != "" {
+		return errors.New(waiting)
 	}
 	return nil
 }
 
-// ready reports whether the keeper is caught up and has a leader.
-func (k *Keeper) ready() bool { return k.presence.current().Err() == nil && k.view().Ready() }
-
-// behind reports whether the keeper has a leader, but is out of service until it catches up.
-func (k *Keeper) behind() bool {
-	return errors.Is(context.Cause(k.presence.current()), errBehind) && k.view().Ready()
-}
-
 // unavailable is the refusal of a keeper that cannot reach a quorum, or keep up with it.
 func (k *Keeper) unavailable() error {
-	if k.behind() {
-		return errBehind
+	status := k.replica.Status()
+	reason := cmp.Or(k.waiting(status), "no quorum has confirmed that this keeper is up to date")
+	if status.Leader == 0 && !status.Lagging && !k.announced.Load().removed {
+		reason = "this keeper has no quorum: " + reason
 	}
-	message := "this keeper has no quorum"
-	if waiting := k.replica.Status().Waiting; waiting != "" {
-		message += ": " + waiting
-	}
-	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "%s", message)
+	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "%s", reason)
 }
 
 // barrier returns once all that was committed before the call is applied here.
 func (k *Keeper) barrier(ctx context.Context) error {
-	if k.behind() {
-		return errBehind
-	}
 	if err := k.replica.Barrier(ctx); err == nil || ctx.Err() != nil {
 		return ctx.Err()
 	}

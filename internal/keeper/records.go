@@ -9,21 +9,16 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // recordService reads the record.
 type recordService struct{ *Keeper }
 
-// Records returns the record service, for handlers in this process to call.
-// Its errors are refusals.
-func (k *Keeper) Records() api.RecordServiceHandler { return recordService{k} }
-
-// Lookup calls read with an epoch that shows all that was committed before the
+// lookUp calls read with an epoch that shows all that was committed before the
 // call. Number 0 is the open epoch. A settled epoch needs no quorum.
-func Lookup[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error)) (none T, err error) {
-	if number == 0 || number >= k.core.Position().Open {
+func lookUp[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error)) (none T, err error) {
+	if number == 0 || number >= k.openEpoch() {
 		if err := k.barrier(ctx); err != nil {
 			return none, err
 		}
@@ -31,7 +26,7 @@ func Lookup[T any](ctx context.Context, k *Keeper, number uint64, read func(epoc
 	return peek(ctx, k, number, read)
 }
 
-// peek is Lookup on this keeper's own copy, which may lag.
+// peek is lookUp on this keeper's own copy, which may lag.
 func peek[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error)) (answer T, err error) {
 	err = k.reading(ctx, func() error {
 		epoch, err := k.core.Epoch(number)
@@ -57,27 +52,32 @@ func (k *Keeper) readLedger(ctx context.Context, read func(*ledger.Ledger)) erro
 	return k.limits.ledger.Read(ctx, read)
 }
 
-func checkHost(host string) error {
+// parseHost returns the spelling under which the record knows a host.
+func parseHost(text string) (string, error) {
+	host := protocol.CanonicalHost(text)
 	if _, isKey := protocol.ParseKey(host); isKey {
-		return nil
+		return host, nil
 	}
 	if err := protocol.CheckName(host); err != nil {
-		return pb.Refuse(pb.Reason_REASON_MALFORMED, "give a host's name or its key in hex: %v", err)
+		return "", pb.Refuse(pb.Reason_REASON_MALFORMED, "give a host's name or its key in hex or base64: %v", err)
 	}
-	return nil
+	return host, nil
 }
 
 func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	view, last := s.view(), s.announced.Load()
 	return &pb.GetStatusResponse{
 		Keeper: s.ID(), Leader: view.Leader, Term: view.Term, Applied: view.Applied, Commit: view.Commit,
-		Live: view.Live, Members: view.Members, Recovering: view.Recovering, Waiting: view.Waiting, Ready: s.ready(),
-		Epoch: last.epoch, Roster: last.roster, AppliedAt: last.stamp, Now: view.Record, StartId: s.startID, HoldsShare: s.holdsShare(last.roster),
+		Live: view.Live, Members: view.Members, Recovering: view.Recovering, Waiting: s.waiting(view.Status),
+		Ready: s.ready(), Removed: last.removed, HoldsShare: s.holdsShare(last.roster),
+		Epoch: last.epoch, Roster: last.roster, AppliedAt: last.stamp, Now: view.Record,
+		DiskIndex: view.Disk.Index, DiskTerm: view.Disk.Term, DiskStamp: view.Disk.Stamp,
+		StartId: s.startID, NetworkId: s.networkID(),
 	}, nil
 }
 
 func (s recordService) GetEpoch(ctx context.Context, r *pb.GetEpochRequest) (*pb.GetEpochResponse, error) {
-	return Lookup(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetEpochResponse, error) {
+	return lookUp(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetEpochResponse, error) {
 		return &pb.GetEpochResponse{Epoch: e.Summary()}, nil
 	})
 }
@@ -91,14 +91,16 @@ func (s recordService) GetAccount(ctx context.Context, r *pb.GetAccountRequest) 
 }
 
 func (s recordService) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
-	hosts := r.GetHosts()
+	hosts := slices.Clone(r.GetHosts())
 	if len(hosts) == 0 || len(hosts) > protocol.MaxAccounts {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for 1 to %d accounts, not %d", protocol.MaxAccounts, len(hosts))
 	}
-	for _, host := range hosts {
-		if err := checkHost(host); err != nil {
+	for i, text := range hosts {
+		host, err := parseHost(text)
+		if err != nil {
 			return nil, err
 		}
+		hosts[i] = host
 	}
 	if err := s.barrier(ctx); err != nil {
 		return nil, err
@@ -130,11 +132,12 @@ func claimOf(e epochs.Epoch, host string) (*pb.ClaimRecord, error) {
 // GetVerdict serves a final outcome from this keeper's copy, with or without
 // a quorum. All else is an absence, which only a quorum read can confirm.
 func (s recordService) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) (*pb.GetVerdictResponse, error) {
-	if err := checkHost(r.GetHost()); err != nil {
+	name, err := parseHost(r.GetHost())
+	if err != nil {
 		return nil, err
 	}
 	read := func(e epochs.Epoch) (*pb.GetVerdictResponse, error) {
-		claim, err := claimOf(e, r.GetHost())
+		claim, err := claimOf(e, name)
 		return &pb.GetVerdictResponse{Verdict: claim.GetVerdict(), Resolution: claim.GetResolution()}, err
 	}
 	if r.GetEpoch() != 0 {
@@ -143,7 +146,7 @@ func (s recordService) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) 
 			return answer, nil
 		}
 	}
-	return Lookup(ctx, s.Keeper, r.GetEpoch(), read)
+	return lookUp(ctx, s.Keeper, r.GetEpoch(), read)
 }
 
 func isFinal(answer *pb.GetVerdictResponse) bool {
@@ -152,11 +155,12 @@ func isFinal(answer *pb.GetVerdictResponse) bool {
 }
 
 func (s recordService) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostResponse, error) {
-	if err := checkHost(r.GetHost()); err != nil {
+	name, err := parseHost(r.GetHost())
+	if err != nil {
 		return nil, err
 	}
-	return Lookup(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetHostResponse, error) {
-		host, err := e.Host(r.GetHost())
+	return lookUp(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetHostResponse, error) {
+		host, err := e.Host(name)
 		return &pb.GetHostResponse{Host: host}, err
 	})
 }
@@ -166,11 +170,12 @@ func (s recordService) GetCommittee(ctx context.Context, r *pb.GetCommitteeReque
 	if round > protocol.SecondRound {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "round %d is neither the first nor the second", round)
 	}
-	if err := checkHost(r.GetHost()); err != nil {
+	name, err := parseHost(r.GetHost())
+	if err != nil {
 		return nil, err
 	}
-	return Lookup(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetCommitteeResponse, error) {
-		claim, err := claimOf(e, r.GetHost())
+	return lookUp(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetCommitteeResponse, error) {
+		claim, err := claimOf(e, name)
 		if err != nil {
 			return nil, err
 		}

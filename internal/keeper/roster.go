@@ -17,18 +17,32 @@ const (
 // followRoster makes the log's members those of the ledger's roster.
 func (k *Keeper) followRoster(ctx context.Context) error {
 	for pause(ctx, rosterInterval, nil) {
+		if k.wantedMembers() == nil {
+			continue
+		}
 		// The quorum read keeps a keeper that lags from undoing a change.
-		if k.wantedMembers() == nil || k.replica.Barrier(ctx) != nil {
+		if err := k.replica.Barrier(ctx); err != nil {
+			k.log.Debug("cannot change the keepers yet", "reason", err)
 			continue
 		}
 		if ids := k.wantedMembers(); ids != nil {
-			attempt, cancel := context.WithTimeout(ctx, changeAttempt)
-			err := k.replica.ChangeMembers(attempt, ids)
-			cancel()
-			k.log.Info("changing the keepers", "to", ids, "done", err == nil, "waiting", k.replica.Status().Waiting)
+			k.changeMembers(ctx, ids)
 		}
 	}
 	return nil
+}
+
+func (k *Keeper) changeMembers(ctx context.Context, ids []uint64) {
+	attempt, cancel := context.WithTimeout(ctx, changeAttempt)
+	defer cancel()
+	switch err := k.replica.ChangeMembers(attempt, ids); {
+	case err == nil:
+		k.log.Info("changed the keepers", "to", ids)
+	case attempt.Err() != nil:
+		k.log.Info("changing the keepers", "to", ids, "waiting", k.replica.Status().Waiting)
+	default:
+		k.log.Warn("could not change the keepers", "to", ids, "reason", err)
+	}
 }
 
 // wantedMembers returns the roster's IDs if the log has others and it falls to

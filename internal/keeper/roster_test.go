@@ -142,3 +142,26 @@ func TestCertificateIsRenewedWithoutARestart(t *testing.T) {
 	c.Start(1)
 	c.Leader()
 }
+
+func TestARemovedKeeperSaysSo(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	// This client goes on asking the keeper that leaves.
+	client, _ := web(t, c, true)
+	c.Change(3, 0)
+	awaitMembers(c, []uint64{1, 2}, 1, 2)
+	for _, when := range []string{"at once", "after a restart"} {
+		var text string
+		c.Until("it says that it was removed, "+when, func() bool {
+			_, text = fetch(client, urlOf(c, 3)+"/readyz", "")
+			return strings.Contains(text, "has been removed; the keepers are now [1 2]")
+		})
+		if strings.Contains(text, "quorum") {
+			t.Errorf("%s, /readyz gives %s", when, text)
+		}
+		wantMetric(t, c, 3, "assay_keeper_removed 1")
+		c.Stop(3)
+		c.Start(3)
+	}
+	wantMetric(t, c, 1, "assay_keeper_removed 0")
+}

@@ -3,12 +3,14 @@ package keeper
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
@@ -18,9 +20,9 @@ const (
 	metricsPath = "/metrics"
 )
 
-func (k *Keeper) routes() *http.ServeMux {
+func (k *Keeper) routes() http.Handler {
 	options := connect.WithHandlerOptions(
-		connect.WithInterceptors(interceptor{k}),
+		connect.WithInterceptors(interceptor{k}, connect.UnaryInterceptorFunc(k.refuseWhileLagging)),
 		connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		// Hashes and signatures do not compress, and clients ask for gzip by default.
 		connect.WithCompression("gzip", nil, nil),
@@ -29,15 +31,21 @@ func (k *Keeper) routes() *http.ServeMux {
 		}),
 	)
 	mux := http.NewServeMux()
-	mux.Handle(api.NewNodeServiceHandler(nodeService{k}, options))
-	mux.Handle(api.NewAdminServiceHandler(adminService{k}, options))
-	mux.Handle(api.NewOperatorServiceHandler(operatorService{k}, options))
-	mux.Handle(api.NewProofServiceHandler(k.prover, options))
-	path, records := api.NewRecordServiceHandler(k.Records(), connect.WithInterceptors(connect.UnaryInterceptorFunc(k.markCacheable)), options)
-	mux.Handle(path, records)
+	unary := func(path string, handler http.Handler) { mux.Handle(path, statingLength(handler)) }
+	unary(api.NewNodeServiceHandler(nodeService{k}, options))
+	unary(api.NewAdminServiceHandler(adminService{k}, options))
+	unary(api.NewOperatorServiceHandler(operatorService{k}, options))
+	unary(api.NewProofServiceHandler(k.prover, options))
+	// It comes first, so that it sees a refusal from any other interceptor.
+	caching := connect.WithInterceptors(connect.UnaryInterceptorFunc(k.markCacheable))
+	path, records := api.NewRecordServiceHandler(recordService{k}, caching, options)
+	unary(path, records)
 	mux.Handle(api.RecordServiceStreamFactsProcedure, withTimeout(records, 0))
 	mux.Handle(api.RecordServiceExportProcedure, withTimeout(inBulk(records), exportTimeout))
 	k.routeDownloads(mux)
+	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "openapi.json", time.Time{}, strings.NewReader(pb.OpenAPI))
+	})
 
 	reflector := grpcreflect.NewStaticReflector(api.NodeServiceName, api.RecordServiceName, api.ProofServiceName, api.AdminServiceName, api.OperatorServiceName)
 	small := connect.WithReadMaxBytes(int(k.limits.lookups.maxBytes))
@@ -53,7 +61,7 @@ func (k *Keeper) routes() *http.ServeMux {
 		}
 		fmt.Fprintln(w, "ok")
 	})
-	return mux
+	return k.forNetwork(mux)
 }
 
 // withTimeout replaces answerTimeout for a stream. Zero sets no limit.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"time"
@@ -20,11 +21,28 @@ const (
 	askInterval = time.Second
 )
 
-// share returns this keeper's seed share for a roster that has come into
-// force. The first call after a change opens the handover for it.
+// heldShare is a seed share in memory, with the generation of its roster.
+type heldShare struct {
+	beacon.Share
+	generation uint64
+}
+
+// share returns this keeper's seed share for a roster that has come into force.
 func (k *Keeper) share(roster *pb.Roster) (beacon.Share, error) {
+	if held := k.held.Load(); held != nil && held.generation == roster.GetGeneration() {
+		return held.Share, nil
+	}
 	k.sharing.Lock()
 	defer k.sharing.Unlock()
+	share, err := k.loadShare(roster)
+	if err == nil {
+		k.held.Store(&heldShare{share, roster.GetGeneration()})
+	}
+	return share, err
+}
+
+// loadShare reads the key folder. The first call after a change of roster opens the handover for it.
+func (k *Keeper) loadShare(roster *pb.Roster) (beacon.Share, error) {
 	share, missing := k.config.Keys.Share(roster)
 	if !errors.Is(missing, fs.ErrNotExist) {
 		return share, missing
@@ -41,12 +59,19 @@ func (k *Keeper) share(roster *pb.Roster) (beacon.Share, error) {
 	return share, k.config.Keys.SaveShare(roster.GetGeneration(), share)
 }
 
+// signShare returns a partial signature that it has checked, since a bad one holds up the epoch.
 func (k *Keeper) signShare(roster *pb.Roster, message []byte) ([]byte, error) {
 	share, err := k.share(roster)
 	if err != nil {
 		return nil, err
 	}
-	return share.Sign(message), nil
+	partial := share.Sign(message)
+	if err := (beacon.Group{Commits: roster.GetCommits()}).CheckPartial(k.ID(), message, partial); err != nil {
+		k.held.Store(nil)
+		k.metrics.damagedShares.Inc()
+		return nil, fmt.Errorf("the seed share in memory is damaged, and will be read again: %w", err)
+	}
+	return partial, nil
 }
 
 // holdsShare reports whether the keeper is in a roster, has its share, and has destroyed older ones.
@@ -91,10 +116,7 @@ func (k *Keeper) adopt(ctx context.Context, roster *pb.Roster) error {
 	if roster.GetGeneration() == k.config.Genesis.GetRoster().GetGeneration() {
 		return nil
 	}
-	k.sharing.Lock()
-	err := k.config.Keys.Retire(roster)
-	k.sharing.Unlock()
-	if err != nil {
+	if err := k.retire(roster); err != nil {
 		return err
 	}
 	k.log.Info("took up a roster", "generation", roster.GetGeneration(), "member", member)
@@ -104,13 +126,25 @@ func (k *Keeper) adopt(ctx context.Context, roster *pb.Roster) error {
 	return nil
 }
 
+// retire destroys the shares of rosters before the given one.
+func (k *Keeper) retire(roster *pb.Roster) error {
+	k.sharing.Lock()
+	defer k.sharing.Unlock()
+	if held := k.held.Load(); held != nil && held.generation < roster.GetGeneration() {
+		k.held.Store(nil)
+	}
+	return k.config.Keys.Retire(roster)
+}
+
 // fetchShare gets the handover from another keeper, for one that is new or was down.
 func (k *Keeper) fetchShare(ctx context.Context, roster *pb.Roster) error {
-	for _, handover := range askPeers[pb.Handover](ctx, k, roster.GetKeepers(), handoverPath) {
+	handovers, failures := askPeers[pb.Handover](ctx, k, roster.GetKeepers(), handoverPath)
+	for _, handover := range handovers {
 		if !bytes.Equal(protocol.RosterHash(handover.GetRoster()), protocol.RosterHash(roster)) {
 			continue
 		}
 		if _, err := k.identity.Open(handover); err != nil {
+			failures = errors.Join(failures, err)
 			continue
 		}
 		if err := k.config.Keys.SaveHandover(handover); err != nil {
@@ -119,7 +153,8 @@ func (k *Keeper) fetchShare(ctx context.Context, roster *pb.Roster) error {
 		_, err := k.share(roster)
 		return err
 	}
-	return errors.New("this keeper has no seed share, and no other keeper gave it the deals for one")
+	missing := errors.New("this keeper has no seed share, and no other keeper gave it the deals for one")
+	return errors.Join(missing, failures)
 }
 
 func (k *Keeper) serveHandover(w http.ResponseWriter, _ *http.Request) {

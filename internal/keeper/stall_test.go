@@ -2,13 +2,18 @@ package keeper_test
 
 import (
 	"bytes"
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -73,4 +78,100 @@ func TestKeeperWhoseDiskHangsSendsItsHostsAwayUntilItCatchesUp(t *testing.T) {
 	if got := get(c.Client.At(follower).Watch(ctx, watch)).GetStanding(); !bytes.Equal(got.GetRoot(), claim.GetClaim().GetRoot()) {
 		t.Errorf("back in service, the keeper gives the standing %v", got)
 	}
+}
+
+// wantSentAway waits until a keeper lags and has given up any lead, and checks that it says so.
+func wantSentAway(t *testing.T, c *keepertest.Cluster, id uint64) {
+	t.Helper()
+	c.Until("it is not ready, and follows another", func() bool {
+		status := c.Status(id)
+		return status != nil && !status.GetReady() && status.GetLeader() != 0 && status.GetLeader() != id
+	})
+	client, _ := web(t, c, true)
+	code, text := fetch(client, urlOf(c, id)+"/readyz", "")
+	if code != http.StatusServiceUnavailable || !strings.Contains(text, "stopped applying") {
+		t.Errorf("/readyz gives %d %s", code, text)
+	}
+	wantMetric(t, c, id, "assay_keeper_lagging 1")
+}
+
+func TestKeeperWhoseLedgerIsStuckRefusesEvenCallsThatWaitForIt(t *testing.T) {
+	t.Parallel()
+	for role, offset := range map[string]uint64{"leader": 0, "follower": 1} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			keepers := map[uint64]*keeper.Keeper{}
+			c := keepertest.New(t, keepertest.Options{Keepers: 3, Opened: func(k *keeper.Keeper) { keepers[k.ID()] = k }})
+			c.Play()
+			leader := c.Leader()
+			stuck := (leader.GetKeeper()+offset-1)%3 + 1
+			release := sync.OnceFunc(keepers[stuck].HoldLedger())
+			defer release()
+			get(c.Client.At(stuck%3+1).PostClaim(t.Context(), c.Hosts[0].Claim(leader.GetEpoch())))
+			c.Until("its apply waits for the lock", func() bool {
+				status := c.Status(stuck)
+				return status.GetCommit() > status.GetApplied()
+			})
+
+			client, _ := web(t, c, true)
+			claim := string(get(protojson.Marshal(c.Hosts[1].Claim(leader.GetEpoch()))))
+			var calls sync.WaitGroup
+			for path, body := range map[string]string{
+				api.NodeServiceWatchProcedure:           `{"after_revision": 1000000, "wait_ms": 30000}`,
+				api.NodeServicePostClaimProcedure:       claim,
+				api.NodeServiceGetOutputsProcedure:      `{}`,
+				api.RecordServiceGetEpochProcedure:      `{}`,
+				api.RecordServiceGetVerdictProcedure:    `{"epoch": 2, "host": "host-0"}`,
+				api.OperatorServiceGetSettingsProcedure: `{}`,
+				api.ProofServiceGetProofProcedure:       `{"facts": [1000]}`,
+				"/v1/epochs/2/results.csv":              "",
+			} {
+				calls.Go(func() {
+					if code, text := fetch(client, urlOf(c, stuck)+path, body); code != http.StatusServiceUnavailable {
+						t.Errorf("%s gives %d %s", path, code, text)
+					}
+				})
+			}
+			calls.Wait()
+			wantSentAway(t, c, stuck)
+
+			release()
+			c.Play()
+			wantMetric(t, c, stuck, "assay_keeper_lagging 0")
+		})
+	}
+}
+
+// hangingArchive is a data folder in which only the archive hangs.
+type hangingArchive struct {
+	disk.FS
+	hang *sync.RWMutex
+}
+
+func (h hangingArchive) Sub(name string) (disk.FS, error) {
+	if name == "archive" {
+		return hangingFS(h).Sub(name)
+	}
+	return h.FS.Sub(name)
+}
+
+func TestLeaderWhoseArchiveHangsIsSentAwayOnceItStopsApplying(t *testing.T) {
+	t.Parallel()
+	var hangs [4]sync.RWMutex
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+		config.Data = hangingArchive{config.Data, &hangs[id]}
+	}})
+	stuck := c.Leader().GetKeeper()
+	hangs[stuck].Lock()
+	mend := sync.OnceFunc(hangs[stuck].Unlock)
+	defer mend()
+	// It holds two settled epochs in memory, and stops at the third.
+	c.RunTo(3, pb.Phase_PHASE_WORK)
+	c.Ignore(stuck)
+	c.RunTo(5, pb.Phase_PHASE_WORK)
+	wantSentAway(t, c, stuck)
+
+	mend()
+	c.Until("it has caught up", func() bool { return c.Status(stuck).GetReady() })
+	get(exportOf(t, c, stuck, 4))
 }

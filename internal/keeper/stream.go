@@ -15,12 +15,13 @@ const factsGap = 5 * time.Millisecond
 
 // StreamFacts starts with an empty message, which shows that the stream is open.
 func (s recordService) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, stream *connect.ServerStream[pb.StreamFactsResponse]) error {
-	cursor, err := confirmed(ctx, s.Keeper, func() (uint64, error) {
-		if made := s.core.Position().Facts; r.GetCursor() > made {
+	check := func() (uint64, error) {
+		if made := s.announced.Load().facts; r.GetCursor() > made {
 			return 0, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "the cursor is %d, and the record has only %d facts", r.GetCursor(), made)
 		}
 		return r.GetCursor(), nil
-	})
+	}
+	cursor, err := unlessLagging(s.Keeper, func() (uint64, error) { return confirmed(ctx, s.Keeper, check) })
 	if err != nil {
 		return err
 	}
@@ -29,7 +30,7 @@ func (s recordService) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest
 	}
 	for {
 		made := s.events.facts.wait()
-		if cursor >= s.core.Position().Facts {
+		if cursor >= s.announced.Load().facts {
 			gap := time.After(factsGap)
 			if _, err := s.await(ctx, made, nil); err != nil {
 				return err
@@ -37,25 +38,31 @@ func (s recordService) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest
 			<-gap
 			continue
 		}
-		message := new(pb.StreamFactsResponse)
-		err := s.reading(ctx, func() (err error) {
-			message.Facts, err = s.core.Facts(cursor, factsPerMessage)
-			return err
-		})
-		if err == nil {
-			err = stream.Send(message)
-		}
+		facts, err := s.factsFrom(ctx, cursor)
 		if err != nil {
 			return err
 		}
-		cursor += uint64(len(message.GetFacts()))
+		if err := stream.Send(&pb.StreamFactsResponse{Facts: facts}); err != nil {
+			return err
+		}
+		cursor += uint64(len(facts))
 	}
+}
+
+func (k *Keeper) factsFrom(ctx context.Context, cursor uint64) ([]*pb.Fact, error) {
+	return unlessLagging(k, func() (facts []*pb.Fact, err error) {
+		err = k.reading(ctx, func() (err error) {
+			facts, err = k.core.Facts(cursor, factsPerMessage)
+			return err
+		})
+		return facts, err
+	})
 }
 
 // needSettled refuses an epoch that is not settled.
 func (k *Keeper) needSettled(ctx context.Context, number uint64) error {
 	_, err := confirmed(ctx, k, func() (uint64, error) {
-		if open := k.core.Position().Open; number == 0 || number >= open {
+		if open := k.openEpoch(); number == 0 || number >= open {
 			return 0, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "only a settled epoch can be downloaded or exported, and the open one is %d", open)
 		}
 		return number, nil
@@ -63,15 +70,33 @@ func (k *Keeper) needSettled(ctx context.Context, number uint64) error {
 	return err
 }
 
-func (s recordService) Export(ctx context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
-	number := r.GetEpoch()
-	err := s.needSettled(ctx, number)
-	for err == nil {
-		archived := s.events.archived.wait()
-		if number <= s.core.Position().Archived {
-			return s.core.Export(number, !r.GetWithoutOpenings(), stream.Send)
-		}
-		_, err = s.await(ctx, archived, nil)
+// needArchived waits until a settled epoch is in the archive. A keeper whose
+// archive hangs may apply entries for two more epochs, so the wait is bounded.
+func (k *Keeper) needArchived(ctx context.Context, number uint64) error {
+	if err := k.needSettled(ctx, number); err != nil {
+		return err
 	}
-	return err
+	for timeout := time.After(maxWait); ; {
+		archived := k.events.archived.wait()
+		if number <= k.archived.Load() {
+			return nil
+		}
+		woken, err := k.await(ctx, archived, timeout)
+		if err != nil {
+			return err
+		}
+		if !woken {
+			return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper has not archived epoch %d yet", number)
+		}
+	}
+}
+
+func (s recordService) Export(
+	ctx context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse],
+) error {
+	_, err := unlessLagging(s.Keeper, func() (any, error) { return nil, s.needArchived(ctx, r.GetEpoch()) })
+	if err != nil {
+		return err
+	}
+	return s.core.Export(r.GetEpoch(), !r.GetWithoutOpenings(), stream.Send)
 }

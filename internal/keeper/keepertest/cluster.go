@@ -69,6 +69,8 @@ type member struct {
 	stop func()
 	// ended is nil while the keeper is down.
 	ended chan error
+	// ignored is set if Leader does not wait for it.
+	ignored bool
 }
 
 // New starts a cluster, and returns once it is in the work phase of epoch 1.
@@ -246,6 +248,9 @@ func (c *Cluster) Status(id uint64) *pb.GetStatusResponse {
 	return status
 }
 
+// Ignore lets the cluster go on while a running keeper is not ready.
+func (c *Cluster) Ignore(id uint64) { c.members[id].ignored = true }
+
 // Leader returns the status of the leader, once every running keeper is ready.
 func (c *Cluster) Leader() (leader *pb.GetStatusResponse) {
 	c.t.Helper()
@@ -256,10 +261,10 @@ func (c *Cluster) Leader() (leader *pb.GetStatusResponse) {
 				continue
 			}
 			status := c.Status(id)
-			if !status.GetReady() {
+			if !status.GetReady() && !m.ignored {
 				return false
 			}
-			if status.GetLeader() == id {
+			if status.GetReady() && status.GetLeader() == id {
 				leader = status
 			}
 		}
