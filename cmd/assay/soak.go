@@ -24,8 +24,10 @@ func soakCommand() *cobra.Command {
 		Short: "Play random fault schedules with real processes",
 		Long: `Play random fault schedules with real processes, each for about a minute. One fails if
 it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
-		Example: "  assay soak --runs 100\n  assay soak --runs 100 --parallel 4 --load 7\n  assay soak --seed 17 --print > 17.toml",
-		Args:    cobra.NoArgs,
+		Example: `  assay soak --runs 100
+  assay soak --runs 100 --parallel 4 --load 7
+  assay soak --seed 17 --print > 17.toml`,
+		Args: cobra.NoArgs,
 	}
 	var config soak.Config
 	cmd.Flags().Int64Var(&config.FirstSeed, "seed", 1, "the seed of the first schedule; the others follow it")
@@ -97,7 +99,8 @@ func playSoak(cmd *cobra.Command, config soak.Config, asJSON bool) (err error) {
 	case asJSON:
 		err = printJSON(cmd, results)
 	default:
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d of %d schedules passed, with %d faults in all; %d kept every promise\n",
+		_, err = fmt.Fprintf(cmd.OutOrStdout(),
+			"%d of %d schedules passed, with %d faults in all; %d kept every promise\n",
 			len(results)-failed, len(results), faults, kept)
 	}
 	if failed > 0 {

@@ -50,7 +50,8 @@ The scenario's faults, changes and network conditions are left for you to cause.
 			return err
 		}
 		if len(s.Faults)+len(s.Changes) > 0 || s.Network != (scenario.Network{}) {
-			fmt.Fprintln(cmd.ErrOrStderr(), "These commands do not cause the scenario's faults, changes or network conditions.")
+			fmt.Fprintln(cmd.ErrOrStderr(),
+				"These commands do not cause the scenario's faults, changes or network conditions.")
 		}
 		script := st.Script(os.Args[0])
 		if *asJSON {

@@ -37,7 +37,10 @@ type rogue struct {
 }
 
 func newRogue(p Player) *rogue {
-	return &rogue{Line: p.Line, player: p, briefs: map[uint32]protocol.BriefHash{}, mischief: make(chan func(context.Context), mischiefBacklog)}
+	return &rogue{
+		Line: p.Line, player: p, briefs: map[uint32]protocol.BriefHash{},
+		mischief: make(chan func(context.Context), mischiefBacklog),
+	}
 }
 
 func (r *rogue) run(ctx context.Context) {
@@ -104,7 +107,8 @@ func (r *rogue) PostBallot(ctx context.Context, request *pb.PostBallotRequest) (
 		return response, err
 	}
 	b = proto.CloneOf(b)
-	stray := r.strays(b, protocol.Vote{Claim: b.GetClaims()[i], Choice: b.GetChoices()[i], Brief: r.briefs[uint32(b.GetClaims()[i])]})
+	claim := b.GetClaims()[i]
+	stray := r.strays(b, protocol.Vote{Claim: claim, Choice: b.GetChoices()[i], Brief: r.briefs[uint32(claim)]})
 	forged, epoch := r.forgeries(b), r.epoch
 	r.last = b
 	r.later(func(ctx context.Context) {

@@ -9,8 +9,8 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/stall"
 )
 
-// inflict begins a fault. One that is never undone lasts until ctx ends.
-func (p *Player) inflict(ctx context.Context, index int, f scenario.Fault, victims []*Member) (undo func() error, err error) {
+// inflict begins a fault, and returns what undoes it. One that is never undone lasts until ctx ends.
+func (p *Player) inflict(ctx context.Context, index int, f scenario.Fault, victims []*Member) (func() error, error) {
 	switch {
 	case f.Action.OnLinks():
 		return p.impair(f, victims), nil

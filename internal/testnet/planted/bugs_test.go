@@ -94,7 +94,7 @@ var bugs = []struct {
 		{"internal/ledger/duty.go", "return nil, pb.Fate_FATE_NOT_IN_COMMITTEE", "return &duty{claim: uint32(claim), slots: 1}, pb.Fate_FATE_COUNTED"},
 	}},
 	{"signatures are not checked", rogues, "P2", "FLAW_FORGED", []patch{
-		{"protocol/signed.go", "!ed25519.Verify(key, hash, signature)", "false"},
+		{"protocol/signature.go", "return cofactored.VerifyWithOptions(key, hash, signature, signatureRule)", "return true"},
 	}},
 	{"85 slots pass a claim", steadyVotes, "P3", "85 slots valid", []patch{
 		{"internal/ledger/panel.go", "return t.valid >= t.quorum", "return t.valid >= t.quorum-1"},
@@ -156,7 +156,7 @@ var bugs = []struct {
 	l.bank.burnt, a.bond = l.bank.burnt+a.bond, 0`},
 	}},
 	{"a goodbye leaves the bond locked", absent, "P10", "is still locked", []patch{
-		{"internal/ledger/pay.go", "case p.GetNextWeight() == 0 || p.GetLeft():", "case p.GetNextWeight() == 0 && !p.GetLeft():"},
+		{"internal/ledger/pay.go", "== 0 || p.GetLeft():", "== 0 && !p.GetLeft():"},
 	}},
 }
 

@@ -75,7 +75,7 @@ func TestSoundHistoriesPass(t *testing.T) {
 		"a keeper has no quorum":    func(p patient) { e := last(p.VerdictReads); e.Kind, e.Refusal = nil, pb.Reason_REASON_UNAVAILABLE },
 		"a slow read finds nothing": func(p patient) { p.VerdictReads[0].TookUs = 5e6 },
 		"a cheat loses its bond":    func(p patient) { p.hosts[historytest.Colluder].Payout.Burnt = 1 },
-		"a host is credited":        func(p patient) { p.account(2).Balance++ },
+		"a host is credited":        func(p patient) { p.account().Balance++ },
 		"slight padding passes":     func(p patient) { p.Roles[2].Behaviour, p.Roles[2].Factor = "inflate", 1.05 },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -225,7 +225,9 @@ func TestP8CatchesWrongOutcomes(t *testing.T) {
 		{"a share is cut", "made weight 799", func(p patient) {
 			p.summary.TableRule, p.hosts[2].Payout.NextWeight = pb.TableRule_TABLE_RULE_BLEND_SHARES, 799
 		}},
-		{"a table stands despite scores", "was punished", func(p patient) { p.summary.TableRule = pb.TableRule_TABLE_RULE_STANDS }},
+		{"a table stands despite scores", "was punished", func(p patient) {
+			p.summary.TableRule = pb.TableRule_TABLE_RULE_STANDS
+		}},
 		{"an honest host's weight is cut", "host-2 was punished", func(p patient) { p.hosts[2].Payout.NextWeight-- }},
 	})
 }
@@ -258,9 +260,9 @@ func TestP9CatchesOpenClaims(t *testing.T) {
 	})
 }
 
-// account returns a host's account after the last epoch.
-func (p patient) account(i int) *pb.Account {
-	return p.Epochs[historytest.Epochs-1].Observers[0].Accounts[i]
+// account returns host 2's account after the last epoch.
+func (p patient) account() *pb.Account {
+	return p.Epochs[historytest.Epochs-1].Observers[0].Accounts[2]
 }
 
 func TestP10CatchesLostBonds(t *testing.T) {
@@ -271,16 +273,20 @@ func TestP10CatchesLostBonds(t *testing.T) {
 		{"gone from the payout", "host-2 held 100000", func(p patient) { p.hosts[2].Payout.Bond = 0 }},
 		{"taken as a fee", "host-2 held 100000", func(p patient) { p.hosts[2].Payout.Fee++; p.hosts[2].Payout.Bond-- }},
 		{"gone between two epochs", "epoch 2: honest host-2 held", func(p patient) { p.hosts[2].Payout.Bond++ }},
-		{"gone from the account", "account of honest host-2 holds", func(p patient) { p.account(2).Bond-- }},
-		{"left staked", "account of honest host-2 holds", func(p patient) { p.account(2).Bond--; p.account(2).Staked++ }},
+		{"gone from the account", "account of honest host-2 holds", func(p patient) { p.account().Bond-- }},
+		{"left staked", "account of honest host-2 holds", func(p patient) {
+			p.account().Bond--
+			p.account().Staked++
+		}},
 		{"locked by the payout", "is still locked", func(p patient) { p.hosts[2].Payout.NextWeight = 0 }},
 		{"locked after a goodbye", "is still locked", func(p patient) { p.hosts[2].Payout.Left = true }},
-		{"locked in the account", "2000 still locked", func(p patient) { p.account(2).Weight = 0 }},
+		{"locked in the account", "2000 still locked", func(p patient) { p.account().Weight = 0 }},
 		{"before its host turns cheat", "host-2 had 1 burnt", func(p patient) {
 			p.Roles[2].Behaviour, p.Roles[2].Epochs, p.hosts[2].Payout.Burnt = "lazy", []uint64{2}, 1
 		}},
 	}
-	for _, behaviour := range []string{"", "silent", "offline", "slow", "drift", "cannot_claim", "cannot_open", "leave"} {
+	honest := []string{"", "silent", "offline", "slow", "drift", "cannot_claim", "cannot_open", "leave"}
+	for _, behaviour := range honest {
 		ailments = append(ailments, ailment{"burnt while " + behaviour, "host-2 had 1 burnt", func(p patient) {
 			p.Roles[2].Behaviour, p.hosts[2].Payout.Burnt = behaviour, 1
 		}})

@@ -82,8 +82,9 @@ func (s settled) sumUp() Epoch {
 		ValidatorChecks: s.events.Checks, ValidatorSamples: s.events.Samples, KeeperSamples: s.summary.GetCounts().GetKeeperSamples(),
 		AttackerWeightShare: s.share(s.colludes),
 		AcceptedWeightShare: s.share(func(h *pb.HostRecord) bool { return history.Accepted(h.GetClaim()) }),
-		Ballots:             len(s.events.Ballots), Fates: s.fates(), Times: s.times(), KeepersReadBack: s.events.KeepersReadBack(),
-		DutiesExcused: s.summary.GetDutiesExcused(), TableRule: ruleWord(s.summary.GetTableRule()),
+		Ballots:             len(s.events.Ballots), Fates: s.fates(), Times: s.times(),
+		KeepersReadBack: s.events.KeepersReadBack(),
+		DutiesExcused:   s.summary.GetDutiesExcused(), TableRule: ruleWord(s.summary.GetTableRule()),
 	}
 	s.countClaims(&e)
 	for _, h := range s.hosts {

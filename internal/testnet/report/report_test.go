@@ -122,5 +122,6 @@ func TestAPromiseThatWasNotObservedIsNotCalledBroken(t *testing.T) {
 	h.Epochs[1].Observers = nil
 	var text strings.Builder
 	Print(&text, New(h))
-	same(t, "not shown, broken", [2]int{strings.Count(text.String(), "NOT SHOWN"), strings.Count(text.String(), "BROKEN")}, [2]int{10, 0})
+	same(t, "not shown", strings.Count(text.String(), "NOT SHOWN"), 10)
+	same(t, "broken", strings.Count(text.String(), "BROKEN"), 0)
 }

@@ -23,6 +23,7 @@ func TestShuttingOutAllButOnePercentBurnsNothingAndHandsNobodyTheTable(t *testin
 	t.Parallel()
 	for _, behaviour := range []string{"cannot_claim", "cannot_open"} {
 		t.Run(behaviour, func(t *testing.T) {
+			t.Parallel()
 			r := mustPlay(t, fmt.Sprintf(massAbsence, behaviour))
 			for i, want := range []struct {
 				accepted int

@@ -21,7 +21,8 @@ func addGrayFailures(s *Scenario, rng *rand.Rand) {
 	}
 	for _, behaviour := range []Behaviour{Offline, CannotClaim, CannotOpen, Leave} {
 		if rng.IntN(3) == 0 {
-			s.Groups = append(s.Groups, Group{Behaviour: behaviour, Count: 5, Epochs: []uint64{1 + rng.Uint64N(s.Epochs)}})
+			epoch := 1 + rng.Uint64N(s.Epochs)
+			s.Groups = append(s.Groups, Group{Behaviour: behaviour, Count: 5, Epochs: []uint64{epoch}})
 		}
 	}
 }

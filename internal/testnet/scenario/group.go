@@ -32,6 +32,10 @@ const (
 	Leave Behaviour = "leave"
 )
 
+var behaviours = []Behaviour{
+	Silent, Offline, Slow, Lazy, Collude, Inflate, Fake, Rogue, Drift, CannotClaim, CannotOpen, Leave,
+}
+
 // What colluders do on claims that they do not back.
 const (
 	OnHonestHonest  = "honest"
@@ -78,7 +82,7 @@ func (g *Group) LastEpoch() uint64 {
 func (g *Group) check(s *Scenario) error {
 	b := g.Behaviour
 	err := cmp.Or(
-		oneOf("behaviour", b, Silent, Offline, Slow, Lazy, Collude, Inflate, Fake, Rogue, Drift, CannotClaim, CannotOpen, Leave),
+		oneOf("behaviour", b, behaviours...),
 		onlyIf(b == Slow, "check_delay", g.CheckDelay.Duration != 0, b),
 		onlyIf(b == Collude, "on_honest", g.OnHonest != "", b),
 		onlyIf(b == Inflate, "factor", g.Factor != 0, b),

@@ -124,7 +124,8 @@ func defaults() *Scenario {
 		Epochs:  1,
 		Keepers: defaultKeepers,
 		Timing: Timing{
-			Work: millis(p.GetWorkMs()), Validation: millis(p.GetValidationMs()), Escalation: millis(p.GetEscalationMs()),
+			Work: millis(p.GetWorkMs()), Validation: millis(p.GetValidationMs()),
+			Escalation: millis(p.GetEscalationMs()),
 		},
 		Puzzle: Puzzle{Kind: p.GetPuzzle(), Cost: p.GetCost()},
 		Rules: Rules{

@@ -57,7 +57,8 @@ func TestOmittedKeysKeepProductionValues(t *testing.T) {
 }
 
 func TestTheDefaultFeeFollowsTheMinimumScore(t *testing.T) {
-	for params, want := range map[string]uint64{"": 250, "min_score = 1024": 1000, "min_score = 65536": 16_000, "fee = 0": 0} {
+	fees := map[string]uint64{"": 250, "min_score = 1024": 1000, "min_score = 65536": 16_000, "fee = 0": 0}
+	for params, want := range fees {
 		if got := mustParse(t, "[params]\n"+params+"\n"+tenHosts).Params().GetFee(); got != want {
 			t.Errorf("with %q the fee is %d, want %d", params, got, want)
 		}
@@ -65,7 +66,8 @@ func TestTheDefaultFeeFollowsTheMinimumScore(t *testing.T) {
 }
 
 func TestScoresFollowAChangeOfCost(t *testing.T) {
-	s := mustParse(t, "epochs = 3\npuzzle = {cost = 8}\nchange = [{epoch = 2, cost = 2}, {epoch = 3, cost = 4096}]\n"+tenHosts)
+	const changes = "change = [{epoch = 2, cost = 2}, {epoch = 3, cost = 4096}]\n"
+	s := mustParse(t, "epochs = 3\npuzzle = {cost = 8}\n"+changes+tenHosts)
 	h := s.Populate().Host(0)
 	if got := [3]uint64{h.In(1).Score, h.In(2).Score, h.In(3).Score}; got != [3]uint64{4096, 16_384, 256} {
 		t.Errorf("the scores are %v", got)
@@ -134,7 +136,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"change 1: epoch must be from":      tenHosts + "[[change]]\nepoch = 2\ncost = 2",
 		"change 1: ":                        "epochs = 2\n" + tenHosts + "[[change]]\nepoch = 2",
 		"period_ms must be":                 "[timing]\nperiod = '-1s'\n" + tenHosts,
-		"length of epochs":                  "epochs = 2\n" + tenHosts + group("behaviour = 'leave'", "count = 1", "epochs = [1, 2]"),
+		"length of epochs":                  tenHosts + group("behaviour = 'leave'", "count = 1", "epochs = [1, 1]"),
 		"a fault needs at and target":       tenHosts + "[[fault]]\nepoch = 1\naction = 'kill'",
 		"too many disks are bad at once (3": tenHosts + strings.Repeat(fault("seal", "wipe", "follower", "for = '1s'"), 3),
 		"too many disks are bad at once (2": tenHosts + strings.Repeat(fault("seal", "rollback", "follower"), 2) + fault("deadline", "kill", "all"),

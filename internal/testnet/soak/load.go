@@ -35,7 +35,7 @@ func Spin(ctx context.Context, threads int) {
 	var ended atomic.Bool
 	for range threads {
 		go func() {
-			for !ended.Load() {
+			for !ended.Load() { //nolint:revive // doing nothing at full speed is the point
 			}
 		}()
 	}

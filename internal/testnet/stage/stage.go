@@ -96,7 +96,8 @@ func (st *Stage) Prolong(ctx context.Context, c *client.Client) error {
 
 // Change orders the parameters that the scenario gives an epoch. The epoch before it must be open.
 func (st *Stage) Change(ctx context.Context, c *client.Client, epoch uint64) error {
-	return st.order(ctx, c, &pb.Order{Id: fmt.Sprint("change-", epoch), Epoch: epoch - 1, Params: st.Scenario.ParamsIn(epoch)})
+	params := st.Scenario.ParamsIn(epoch)
+	return st.order(ctx, c, &pb.Order{Id: fmt.Sprint("change-", epoch), Epoch: epoch - 1, Params: params})
 }
 
 func (st *Stage) order(ctx context.Context, c *client.Client, order *pb.Order) error {

@@ -166,7 +166,8 @@ func (s *swarm) cast(member scenario.Host, connections *client.Client) behaviour
 	}
 	s.record.Write(&history.Event{Host: uint32(member.Index), Kind: &history.Event_Role{Role: role}})
 	api := connections.Share(client.Options{Spread: role.GetKey()})
-	return behaviour.Player{Host: member, Signer: signer, Line: &line{Client: api, record: s.record, host: uint32(member.Index)}}
+	recorded := &line{Client: api, record: s.record, host: uint32(member.Index)}
+	return behaviour.Player{Host: member, Signer: signer, Line: recorded}
 }
 
 // connect returns a client that follows the routes, and calls accepted for each connection that it makes.
