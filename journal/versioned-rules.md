@@ -22,7 +22,7 @@ An epoch that is upgraded after its snapshot has its duties excused, and needs n
 
 ## One ledger or two
 
-A frozen copy of the old package cannot be broken by later work, which is a real merit. But it is 2,400 lines, nearly all the same as their twins, and an epoch upgraded midway would need its claims, votes, disputes and timers carried from one ledger to the other. We did not build it. Rules 1 turned out to be a special case of rules 2 (scores always become weights, pay is always at once, an abandoned claim is an offence), and the differences are about a dozen tests of `rules` or of a batch's version. What guards them in place of a frozen copy is the released build's own output, in `internal/upgrade/testdata`.
+A frozen copy of the old package cannot be broken by later work, which is a real merit. But it is 2,400 lines, nearly all the same as their twins, and an epoch upgraded midway would need its claims, votes, disputes and timers carried from one ledger to the other. We did not build it. Rules 1 turned out to be a special case of rules 2 (scores always become weights, pay is always at once, an abandoned claim is an offence), and the differences are about twenty tests of `rules` or of a batch's version. What guards them in place of a frozen copy is the released build's own output, in `internal/upgrade/testdata`.
 
 ## Hashes
 
@@ -34,5 +34,5 @@ An unopened fake now loses only its fee, so an upgraded network needs the new on
 
 ## What went wrong
 
-- The old tests set a long escalation window as "never", because the next epoch began at settlement. With a fixed period, ten of them waited for two minutes and gave up. `period_ms` was going to be left out as needless; it stays because test networks and demos want epochs back to back.
+- The old tests set a long escalation window as "never", because the next epoch began at settlement. With a fixed period, several of them waited for two minutes and gave up. `period_ms` was going to be left out as needless; it stays because test networks and demos want epochs back to back.
 - The audit of pruned epochs shifted each vote's 32-bit check by an exclusive or, so that it matched blank outputs. One hash over all of a ballot's briefs cannot be shifted. The ledger now takes the stated hashes instead, for both versions, which is less code than the trick was.
