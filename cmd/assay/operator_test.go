@@ -100,19 +100,21 @@ func TestANameOrKeyThatOneCommandTakesOrPrintsWorksInAll(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{})
 	h := c.NewHost(typed)
 	c.Hosts = append(c.Hosts, h)
-	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "--name", typed, hex.EncodeToString(h.Public()), "1000000")
+	key := hex.EncodeToString(h.Public())
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "--name", typed, key, "1000000")
 	c.Play()
 	var account struct{ Key, Name string }
 	if err := json.Unmarshal([]byte(expectOn(t, c, accountCommand(), 0, "", typed, "--json")), &account); err != nil {
 		t.Fatal(err)
 	}
-	for _, host := range []string{typed, account.Name, account.Key, fmt.Sprintf("%X", h.Public())} {
+	for _, host := range []string{typed, account.Name, account.Key, strings.ToUpper(key)} {
 		expectOn(t, c, accountCommand(), 0, account.Name, host)
 		expectOn(t, c, explainCommand(), 0, "claimant", "--epoch", "1", "--host", host)
 		expectOn(t, c, verdictCommand(), 0, "Verdict", "--epoch", "1", "--host", host)
 		expectOn(t, c, resultsCommand(), 0, account.Name, "--host", host)
 		expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "for "+host, host, "5")
-		expectOn(t, c, debitCommand(), 0, "1 debited", "--id", "from "+host, "--csv", fileHolding(t, "host,amount\n"+host+",5"))
+		sheet := fileHolding(t, "host,amount\n"+host+",5")
+		expectOn(t, c, debitCommand(), 0, "1 debited", "--id", "from "+host, "--csv", sheet)
 	}
 }
 
@@ -125,7 +127,7 @@ func TestCreditNamesWhatItIgnoresInASheet(t *testing.T) {
 	cmd.SetOut(io.Discard)
 	cmd.SetErr(&notes)
 	cmd.SetArgs([]string{"--id", "a", "--csv", sheet, "--network", c.Layout.Network()})
-	want := fmt.Sprintf("%s: ignored all above the header, which is line 2\n%[1]s: ignored the column \"Paid by\"\n", sheet)
+	want := sheet + ": ignored all above the header, which is line 2\n" + sheet + ": ignored the column \"Paid by\"\n"
 	if err := cmd.Execute(); err != nil || notes.String() != want {
 		t.Errorf("it says %q (%v)", &notes, err)
 	}
@@ -159,7 +161,8 @@ func TestChangesOfParamsAddUpAndWaitForTheNextEpoch(t *testing.T) {
 func TestInitImportsHostsAndRefusesBadInputBeforeItFoundsAnything(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	hosts := fileHolding(t, fmt.Sprintf("name,weight,key,balance\nown,10,%x,5\nRack/../1,20,,\nrack_1,40,,\n", keys.Public(ledgertest.Key("own"))))
+	own := keys.Public(ledgertest.Key("own"))
+	hosts := fileHolding(t, fmt.Sprintf("name,weight,key,balance\nown,10,%x,5\nRack/../1,20,,\nrack_1,40,,\n", own))
 	expect := func(want string, args ...string) {
 		t.Helper()
 		out, err := outputOf(initCommand(), append([]string{"--dir", dir, "--hosts", hosts}, args...)...)
@@ -187,8 +190,8 @@ func TestInitScalesTheDefaultFeeWithTheMinimumScore(t *testing.T) {
 	hosts := fileHolding(t, "name,weight\na,1000\n")
 	for flags, want := range map[string]uint64{"": 16_000, "--min-score 1024": 1000, "--min-score 1024 --fee 7": 7} {
 		layout := setup.Layout(t.TempDir())
-		args := append(strings.Fields(flags), "--dir", string(layout), "--hosts", hosts, "--period", "1h", "--deal", "127.0.0.1:7400")
-		if _, err := outputOf(initCommand(), args...); err != nil {
+		args := append(strings.Fields(flags), "--dir", string(layout), "--hosts", hosts, "--period", "1h")
+		if _, err := outputOf(initCommand(), append(args, "--deal", "127.0.0.1:7400")...); err != nil {
 			t.Fatal(err)
 		}
 		_, genesis, err := (&networkFile{layout.Network()}).readWithGenesis("")

@@ -38,8 +38,10 @@ hold over a tenth of the weight, or if a value looks like a typo.
 
 --at-once corrects a mistake that is already in force. An epoch that is not sealed starts
 again under the new settings, and a sealed one has its windows shortened to them.`,
-		Example: "  assay params\n  assay params --cost 131072 --validation 5m\n  assay params --validation 10m --at-once",
-		Args:    cobra.NoArgs,
+		Example: `  assay params
+  assay params --cost 131072 --validation 5m
+  assay params --validation 10m --at-once`,
+		Args: cobra.NoArgs,
 	}
 	f := &paramsFlags{operating: operatorFlags(cmd), changes: paramFlags(cmd, new(pb.Params)), asJSON: jsonFlag(cmd)}
 	cmd.Flags().BoolVar(&f.force, "force", false, "make a change that locks out much weight, or looks like a typo")

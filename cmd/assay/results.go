@@ -50,7 +50,8 @@ func resultsCommand() *cobra.Command {
 
 func printResults(w io.Writer, hosts results.Hosts) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "EPOCH\tHOST\tSCORE\tVERDICT\tRESOLUTION\tREWARD\tBURNT\tNEXT WEIGHT\tOFFENCE\tEARNED\tUNPAID\tLEFT")
+	fmt.Fprintln(table, "EPOCH\tHOST\tSCORE\tVERDICT\tRESOLUTION\t"+
+		"REWARD\tBURNT\tNEXT WEIGHT\tOFFENCE\tEARNED\tUNPAID\tLEFT")
 	rows := 0
 	err := results.Each(hosts, func(r results.Row) error {
 		rows++
@@ -59,7 +60,8 @@ func printResults(w io.Writer, hosts results.Hosts) error {
 		}
 		payout := "\t\t\t(not settled)"
 		if r.Settled {
-			payout = fmt.Sprintf("%d\t%d\t%d\t%s\t%d\t%d\t", r.Reward, r.Burnt, r.NextWeight, r.Offence, r.Earned, r.Unpaid)
+			payout = fmt.Sprintf("%d\t%d\t%d\t%s\t%d\t%d\t",
+				r.Reward, r.Burnt, r.NextWeight, r.Offence, r.Earned, r.Unpaid)
 		}
 		if r.Left {
 			payout += "left"

@@ -88,8 +88,8 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 			fmt.Fprintf(table, "%d\t%s\tunreachable\t-\t-\t-\n", report.GetKeeper(), report.GetAddress())
 			notes = append(notes, report.GetError())
 		} else {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\n", report.GetKeeper(), report.GetAddress(), client.KeeperState(s),
-				s.GetTerm(), s.GetApplied(), s.GetLive())
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\n", report.GetKeeper(), report.GetAddress(),
+				client.KeeperState(s), s.GetTerm(), s.GetApplied(), s.GetLive())
 			if roster := setup.IDs(s.GetRoster().GetKeepers()); s.GetLeader() == s.GetKeeper() && !slices.Equal(roster, s.GetMembers()) {
 				notes = append(notes, fmt.Sprintf("The keepers are changing: %v vote until all of %v have caught up.", s.GetMembers(), roster))
 			}

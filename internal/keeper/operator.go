@@ -30,7 +30,9 @@ func (s operatorService) GetSettings(ctx context.Context, _ *pb.GetSettingsReque
 }
 
 // ListAccounts uses the next account's key as the page token.
-func (s operatorService) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+func (s operatorService) ListAccounts(
+	ctx context.Context, r *pb.ListAccountsRequest,
+) (*pb.ListAccountsResponse, error) {
 	from, ok := protocol.ParseKey(r.GetPageToken())
 	if !ok && r.GetPageToken() != "" {
 		return nil, errPageToken

@@ -12,20 +12,23 @@ import (
 // paramsTries is how often a change is made before other changes are left to win.
 const paramsTries = 8
 
+// An Edit changes settings in place, or refuses to.
+type Edit = func(*pb.Params) error
+
 // ChangeParams edits the settings that the next epoch has so far, so that two
 // changes in one epoch add up. If another order changes them meanwhile, edit is
 // called again on the new ones. It returns the settings after the order.
-func (o Operator) ChangeParams(ctx context.Context, edit func(*pb.Params) error) (*pb.GetSettingsResponse, error) {
+func (o Operator) ChangeParams(ctx context.Context, edit Edit) (*pb.GetSettingsResponse, error) {
 	return o.changeParams(ctx, edit, false)
 }
 
 // ChangeParamsAtOnce is ChangeParams that also restarts the open epoch under
 // the new settings or, if that is sealed, shortens its windows to them.
-func (o Operator) ChangeParamsAtOnce(ctx context.Context, edit func(*pb.Params) error) (*pb.GetSettingsResponse, error) {
+func (o Operator) ChangeParamsAtOnce(ctx context.Context, edit Edit) (*pb.GetSettingsResponse, error) {
 	return o.changeParams(ctx, edit, true)
 }
 
-func (o Operator) changeParams(ctx context.Context, edit func(*pb.Params) error, atOnce bool) (*pb.GetSettingsResponse, error) {
+func (o Operator) changeParams(ctx context.Context, edit Edit, atOnce bool) (*pb.GetSettingsResponse, error) {
 	for try := 1; ; try++ {
 		now, err := o.settings(ctx)
 		if err != nil {

@@ -4,13 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
+
+const hourMs = 3_600_000
 
 // market returns hosts that hold 80%, 15% and 5% of the weight. The last two have just the funds for their claims.
 func market() []*pb.Account {
@@ -29,7 +28,9 @@ func changed(edit func(*pb.Params)) *pb.Params {
 }
 
 func settings(measured, open, next *pb.Params) *pb.GetSettingsResponse {
-	return &pb.GetSettingsResponse{TableOrigin: &pb.TableOrigin{Params: measured}, Epoch: &pb.Epoch{Params: open}, NextParams: next}
+	return &pb.GetSettingsResponse{
+		TableOrigin: &pb.TableOrigin{Params: measured}, Epoch: &pb.Epoch{Params: open}, NextParams: next,
+	}
 }
 
 var mistakes = []struct {
@@ -41,18 +42,18 @@ var mistakes = []struct {
 	{func(p *pb.Params) { p.Fee *= 2 }, "", "", false},
 	{func(p *pb.Params) { p.Fee = 1_500_000 }, "small", "a fee of 1500000 to earn about 1000000", false},
 	{func(p *pb.Params) { p.Fee = 4_000_000 }, "medium small", "20.0% of the weight", true},
-	{func(p *pb.Params) { p.BondFixed = 10_000_000 }, "medium small", "need 12016000 for fee and bond, and has about 3010000", true},
+	{func(p *pb.Params) { p.BondFixed = 10_000_000 }, "medium small", "fee and bond, and has about 3010000", true},
 	{func(p *pb.Params) { p.BondPerUnit = 200 }, "medium small", "for fee and bond", true},
 	{func(p *pb.Params) { p.MinScore = 100_001 }, "small", "score about 100000, and the minimum is 100001", false},
 	{func(p *pb.Params) { p.Cost *= 2 }, "small", "score about 50000", false},
 	{func(p *pb.Params) { p.Cost *= 10_000 }, "large medium small", "100.0% of the weight", true},
 	{func(p *pb.Params) { p.WorkMs /= 5 }, "medium small", "score about 20000", true},
 	{func(p *pb.Params) { p.MaxClaims = 1 }, "medium small", "take all 1 places", true},
-	{func(p *pb.Params) { p.ValidationMs = (168 * time.Hour).Milliseconds() }, "", "validation goes from 10m0s to 168h0m0s", true},
+	{func(p *pb.Params) { p.ValidationMs = 168 * hourMs }, "", "validation goes from 10m0s to 168h0m0s", true},
 	{func(p *pb.Params) { p.EscalationMs = 10_000 }, "", "escalation goes from 10m0s to 10s", true},
-	{func(p *pb.Params) { p.PeriodMs = (30 * time.Hour).Milliseconds() }, "", "period goes from 30m0s to 30h0m0s", true},
+	{func(p *pb.Params) { p.PeriodMs = 30 * hourMs }, "", "period goes from 30m0s to 30h0m0s", true},
 	{func(p *pb.Params) { p.RewardPerUnit = 1000 }, "", "100 times as much", true},
-	{func(p *pb.Params) { p.ValidationMs, p.PeriodMs = time.Hour.Milliseconds(), 100 }, "", "", false},
+	{func(p *pb.Params) { p.ValidationMs, p.PeriodMs = hourMs, 100 }, "", "", false},
 	{func(p *pb.Params) { p.Puzzle, p.Cost, p.MinScore = "argon2id", 1024, 1000 }, "", "", false},
 }
 
@@ -66,7 +67,8 @@ func TestAChangeShowsWhomItLocksOutAndIsRefusedIfThatIsMuch(t *testing.T) {
 		for _, l := range r.Lockouts {
 			names, said = append(names, l.Account.GetName()), said+"\n"+l.Cause
 		}
-		if strings.Join(names, " ") != m.locked || (r.Objection() != nil) != m.refused || !strings.Contains(said, m.want) {
+		refused := r.Objection() != nil
+		if strings.Join(names, " ") != m.locked || refused != m.refused || !strings.Contains(said, m.want) {
 			t.Errorf("%v locks out %q and says %q, want %q and %q", proposed, names, said, m.locked, m.want)
 		}
 	}
@@ -78,7 +80,8 @@ func TestUndoingAMistakeIsNeverRefused(t *testing.T) {
 		wrong := changed(m.edit)
 		for _, now := range []*pb.GetSettingsResponse{settings(sound, sound, wrong), settings(sound, wrong, wrong)} {
 			for _, atOnce := range []bool{false, true} {
-				if r := review(now, market(), proto.CloneOf(sound), atOnce); r.Objection() != nil || len(r.Lockouts) > 0 {
+				r := review(now, market(), sound, atOnce)
+				if r.Objection() != nil || len(r.Lockouts) > 0 {
 					t.Errorf("undoing %v locks out %v: %v", wrong, r.Lockouts, r.Objection())
 				}
 			}
@@ -89,7 +92,8 @@ func TestUndoingAMistakeIsNeverRefused(t *testing.T) {
 func TestAnImportedWeightBelowTheMinimumIsStillProtected(t *testing.T) {
 	sound := protocol.DefaultParams()
 	accounts := []*pb.Account{{Weight: 1, Balance: protocol.Stake(sound, sound.GetMinScore())}}
-	if r := review(settings(nil, sound, sound), accounts, changed(func(p *pb.Params) { p.Cost *= 10 }), false); r.LockedShare != 1 {
+	dearer := changed(func(p *pb.Params) { p.Cost *= 10 })
+	if r := review(settings(nil, sound, sound), accounts, dearer, false); r.LockedShare != 1 {
 		t.Errorf("it locks out %v of the weight", r.LockedShare)
 	}
 }

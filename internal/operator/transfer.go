@@ -26,7 +26,8 @@ type Transferred struct {
 // Transfer credits the amounts, or debits them. The same rows under the same
 // ID are carried out once. Each protocol.MaxTransfers of them are one order,
 // which is carried out whole or not at all.
-func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount, debit bool) (count Transferred, err error) {
+func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount, debit bool) (Transferred, error) {
+	var count Transferred
 	if err := protocol.CheckName(id); err != nil {
 		return count, fmt.Errorf("the ID: %w", err)
 	}
@@ -43,7 +44,8 @@ func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount
 		repeated, err := o.give(ctx, now, &pb.Order{Id: partID(id, before), Transfers: part})
 		switch {
 		case err != nil && before > 0:
-			return count, fmt.Errorf("the first %d rows are carried out, and the same ID will skip them; the next part: %w", before, err)
+			return count, fmt.Errorf("the first %d rows are carried out, and the same ID will skip them; the next part: %w",
+				before, err)
 		case err != nil:
 			return count, err
 		case repeated:

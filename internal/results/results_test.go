@@ -3,6 +3,7 @@ package results
 import (
 	"encoding/csv"
 	"errors"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -35,7 +36,7 @@ func TestNoSeparatorMakesAFormulaOfAName(t *testing.T) {
 		if err := WriteCSV(&out, only(&pb.HostRecord{Name: name}, nil)); err != nil {
 			t.Fatal(err)
 		}
-		for _, cell := range strings.FieldsFunc(out.String(), func(r rune) bool { return strings.ContainsRune(",;|", r) }) {
+		for _, cell := range regexp.MustCompile(`[,;|]`).Split(out.String(), -1) {
 			if strings.IndexAny(strings.TrimLeft(cell, "\" \u00a0"), "=+-@") == 0 {
 				t.Errorf("%q gives the cell %q", name, cell)
 			}
@@ -52,8 +53,8 @@ func TestARowHasTheOutcomesInWordsAndAmountsInFull(t *testing.T) {
 			Resolution: &pb.Fact{Outcome: pb.Outcome_OUTCOME_UPHELD},
 		},
 		Payout: &pb.Payout{
-			Offence: pb.Offence_OFFENCE_FALSE_ACCUSATION, SlotsOwed: 9, SlotsDone: 8, Fee: 2, Burnt: 7, Balance: 1<<63 - 1,
-			Earned: 60, Unpaid: 10, Left: true,
+			Offence: pb.Offence_OFFENCE_FALSE_ACCUSATION, SlotsOwed: 9, SlotsDone: 8, Fee: 2, Burnt: 7,
+			Balance: 1<<63 - 1, Earned: 60, Unpaid: 10, Left: true,
 		},
 	}, nil))
 	want := `{"epoch":3,"host":"ab","name":"=a","settled":true,"weight":5,"score":6,"verdict":"undecided","valid_slots":80,"invalid_slots":1,` +

@@ -70,7 +70,8 @@ func (l layout) locate(h header) (positions map[string]int, others []string, err
 	for _, column := range l.columns {
 		switch found := h.find(column); {
 		case len(found) > 1:
-			return nil, nil, fmt.Errorf("the header has two %q columns, %.40q and %.40q", column, h[found[0]], h[found[1]])
+			return nil, nil, fmt.Errorf("the header has two %q columns, %.40q and %.40q",
+				column, h[found[0]], h[found[1]])
 		case len(found) == 1:
 			positions[column], others[found[0]] = found[0], ""
 		}

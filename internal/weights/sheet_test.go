@@ -41,7 +41,8 @@ func TestObviousSpellingsOfColumnsAreRead(t *testing.T) {
 }
 
 func TestOtherColumnsAreNamedAsIgnored(t *testing.T) {
-	rows, ignored, err := importHosts(t, "May\n\nHost,name,,Weight (%),Weight,Secret key,Balance ($)\nh1,a,,100,10,x,5\n")
+	const sheet = "May\n\nHost,name,,Weight (%),Weight,Secret key,Balance ($)\nh1,a,,100,10,x,5\n"
+	rows, ignored, err := importHosts(t, sheet)
 	want := Ignored{Columns: []string{"Host", "Weight (%)", "Secret key", "Balance ($)"}, Lines: 2}
 	if err != nil || !reflect.DeepEqual(rows, []Row{{Name: "a", Weight: 10}}) || !reflect.DeepEqual(ignored, want) {
 		t.Errorf("got %v, ignoring %v (%v)", rows, ignored, err)
