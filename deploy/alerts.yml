@@ -1,19 +1,30 @@
 # Prometheus alert rules for one network. They expect the scrape jobs
-# assay-keeper and assay-host, as docs/operations.md sets them up.
+# assay-keeper and assay-host, as docs/monitoring.md sets them up.
 groups:
   - name: assay-keeper
     rules:
+      # What a keeper says of the record counts only while it is ready: one that is cut off repeats an old state.
       - alert: AssayNoQuorum
-        expr: max(assay_keeper_ready) == 0 or absent(assay_keeper_ready)
+        expr: count(up{job="assay-keeper"}) unless max(assay_keeper_ready) == 1
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No keeper is ready. Run assay status."}
       - alert: AssayEpochStuck
-        # Phase 1 is a hold. Signing, in phases 2 and 4, takes no time on a sound network.
-        expr: max(assay_keeper_phase == 2 or assay_keeper_phase == 4) unless max(changes(assay_keeper_phase[2m])) > 0
+        # Signing, in phases 2 and 4, takes no time on a sound network.
+        expr: >-
+          max((assay_keeper_phase == 2 or assay_keeper_phase == 4)
+          and assay_keeper_ready == 1 and changes(assay_keeper_phase[2m]) == 0)
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Too few keepers sign the challenge or the seed."}
+      - alert: AssayEpochNotBegun
+        # In phase 1 an epoch waits for its due time, or for the end of a hold.
+        expr: >-
+          max((assay_keeper_record_time_seconds - assay_keeper_due_seconds > 60)
+          and assay_keeper_phase == 1 and assay_keeper_held == 0 and assay_keeper_ready == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The open epoch is due and not held, but has not begun."}
       - alert: AssayEpochOverdue
         expr: >-
           max((assay_keeper_record_time_seconds - assay_keeper_deadline_seconds > assay_keeper_epoch_length_seconds)
@@ -21,13 +32,30 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The open epoch is long past its deadline."}
+      - alert: AssayWeightsCarriedOver
+        expr: max(assay_keeper_carried_epochs and assay_keeper_ready == 1) > 0
+        labels: {severity: page}
+        annotations: {summary: "Over a tenth of the weight was absent, so the old weights were carried over."}
       - alert: AssayKeeperDown
-        expr: up{job="assay-keeper"} == 0 or assay_keeper_ready == 0
+        expr: up{job="assay-keeper"} == 0 or (assay_keeper_ready == 0 unless assay_keeper_removed == 1)
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} is down or not ready."}
+      - alert: AssayKeeperRemoved
+        expr: assay_keeper_removed == 1 and assay_keeper_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Keeper {{ $labels.instance }} has been removed. Stop it, and stop scraping it."}
+      - alert: AssayKeeperRestarting
+        expr: changes(process_start_time_seconds{job="assay-keeper"}[1h]) > 3
+        labels: {severity: ticket}
+        annotations: {summary: "Keeper {{ $labels.instance }} keeps restarting. Its log says why."}
+      - alert: AssayKeeperDamagedShare
+        expr: increase(assay_keeper_damaged_shares_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Keeper {{ $labels.instance }} made a bad partial signature. Test its memory."}
       - alert: AssayKeeperHasNoShare
-        expr: assay_keeper_holds_share == 0 and assay_keeper_ready == 1
+        expr: assay_keeper_holds_share == 0 and assay_keeper_ready == 1 unless assay_keeper_removed == 1
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} has no seed share."}
@@ -42,9 +70,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} keeps turning requests away."}
       - alert: AssayManyUndecided
-        expr: max(assay_keeper_epoch_counts{of="undecided"}) / max(assay_keeper_epoch_counts{of="claims"}) > 0.1
+        # A claim that is never opened is undecided too, whoever votes, so those are taken off.
+        expr: >-
+          max((assay_keeper_epoch_counts{of="undecided"} - ignoring(of) assay_keeper_epoch_counts{of="claims"}
+          + ignoring(of) assay_keeper_epoch_counts{of="opened"}) / ignoring(of) assay_keeper_epoch_counts{of="opened"}
+          and assay_keeper_ready == 1) > 0.1
         labels: {severity: ticket}
-        annotations: {summary: "Over a tenth of claims are undecided: much weight is silent."}
+        annotations: {summary: "Over a tenth of opened claims are undecided: much weight is silent."}
       - alert: AssayCertificateExpiring
         expr: assay_keeper_certificate_expiry_seconds - time() < 60 * 86400
         labels: {severity: ticket}
@@ -65,3 +97,9 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "Host {{ $labels.instance }} will not finish its checks in time."}
+  - name: assay-node
+    rules:
+      - alert: AssayLogDropped
+        expr: increase(assay_keeper_log_dropped_lines_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Nothing reads the log of {{ $labels.instance }}, so it drops lines."}

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,18 +28,56 @@ type idleHost struct{}
 func (idleHost) Status() host.Status      { return host.Status{} }
 func (idleHost) Counters() *host.Counters { return new(host.Counters) }
 
-func TestAlertsUseOnlyMetricsThatAFreshNodeServes(t *testing.T) {
-	c := keepertest.New(t, keepertest.Options{})
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: get(pki.ClientConfig(c.Authority.CertPEM)), DisableKeepAlives: true}}
-	response, err := web.Get("https://" + c.Network.GetKeepers()[0].GetAddress() + "/metrics")
-	if err != nil {
-		t.Fatal(err)
-	}
+// keeperMetrics returns the /metrics of a cluster's first keeper.
+func keeperMetrics(c *keepertest.Cluster) string {
+	transport := &http.Transport{TLSClientConfig: get(pki.ClientConfig(c.Authority.CertPEM)), DisableKeepAlives: true}
+	response, err := (&http.Client{Transport: transport}).Get("https://" + c.Network.GetKeepers()[0].GetAddress() + "/metrics")
+	get(0, err)
 	defer response.Body.Close()
+	return string(get(io.ReadAll(response.Body)))
+}
+
+// freshMetrics returns the /metrics of a keeper and of a host that have just started.
+func freshMetrics(t *testing.T) string {
 	hosts := httptest.NewRecorder()
 	monitor.Metrics(idleHost{}).ServeHTTP(hosts, httptest.NewRequest(http.MethodGet, "/metrics", nil))
-	served := string(get(io.ReadAll(response.Body))) + hosts.Body.String()
+	return keeperMetrics(keepertest.New(t, keepertest.Options{})) + hosts.Body.String()
+}
 
+// names returns, sorted, the distinct texts that a pattern's group matches.
+func names(pattern, text string) (found []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
+	}
+	slices.Sort(found)
+	return slices.Compact(found)
+}
+
+func TestThePageListsExactlyTheMetricsAndAlertsThatExist(t *testing.T) {
+	page := string(get(os.ReadFile("../docs/monitoring.md")))
+	for _, lists := range [][2][]string{
+		{names(`# TYPE (assay_\w+)`, freshMetrics(t)), names("`(assay_\\w+)", page)},
+		{names(`alert: (\w+)`, string(get(os.ReadFile("alerts.yml")))), names("`(Assay\\w+)", page)},
+	} {
+		exist, listed := lists[0], lists[1]
+		for _, name := range exist {
+			if !slices.Contains(listed, name) {
+				t.Errorf("docs/monitoring.md lacks %s", name)
+			}
+		}
+		for _, name := range listed {
+			if !slices.Contains(exist, name) {
+				t.Errorf("docs/monitoring.md lists %s, which does not exist", name)
+			}
+		}
+		if len(exist) == 0 {
+			t.Error("found nothing to look for")
+		}
+	}
+}
+
+func TestAlertsUseOnlyMetricsThatAFreshNodeServes(t *testing.T) {
+	served := freshMetrics(t)
 	used := regexp.MustCompile(`assay_\w+(\{.*?\})?`).FindAllString(string(get(os.ReadFile("alerts.yml"))), -1)
 	for _, series := range used {
 		if !strings.Contains(served, "\n"+series+" ") && !strings.Contains(served, "\n"+series+"{") {
