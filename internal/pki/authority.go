@@ -18,7 +18,7 @@ import (
 
 const (
 	day = 24 * time.Hour
-	// backdate lets a machine with a slow clock accept a new certificate.
+	// backdate lets a browser or curl with a slow clock accept a new certificate.
 	backdate      = 7 * day
 	authorityLife = 20 * 365 * day
 	// keeperLife is within the 825 days that Apple's systems accept.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -59,6 +60,50 @@ func TestAHostNameDoesNotMakeOneKeeperAnother(t *testing.T) {
 	server := serve(t, enrol(ca, 1, KeeperName(2)).APIConfig())
 	if caller := enrol(ca, 3); !connects(server, caller.PeerClientConfig(1)) || connects(server, caller.PeerClientConfig(2)) {
 		t.Fatal("the server must pass for keeper 1 and not for keeper 2")
+	}
+}
+
+func TestClientAcceptsOnlyTheKeeperThatItCalls(t *testing.T) {
+	ca := must(NewAuthority("test"))
+	server := serve(t, enrol(ca, 7, "keeper.example", KeeperName(8)).APIConfig())
+	trust, stranger := must(NewTrust(ca.CertPEM)), must(NewTrust(must(NewAuthority("test")).CertPEM))
+	if !connects(server, trust.KeeperConfig(7)) {
+		t.Error("keeper 7 was refused at an address that its certificate does not list")
+	}
+	if connects(server, trust.KeeperConfig(8)) || connects(server, stranger.KeeperConfig(7)) {
+		t.Error("it passed for another keeper, or for one of another network")
+	}
+}
+
+func TestKeepersAndClientsConnectWhateverTheDate(t *testing.T) {
+	for name, issuedAt := range map[string]time.Time{
+		"long expired":  time.Now().AddDate(-25, 0, 0),
+		"not yet valid": time.Now().AddDate(0, 1, 0),
+	} {
+		t.Run(name, func(t *testing.T) {
+			var ca *Authority
+			var cert, key []byte
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(issuedAt))
+				ca = must(NewAuthority("test"))
+				var err error
+				if cert, key, err = ca.Issue(1, nil); err != nil {
+					t.Fatal(err)
+				}
+			})
+			keeper := must(LoadIdentity(ca.CertPEM, cert, key))
+			if !connects(serve(t, keeper.APIConfig()), must(NewTrust(ca.CertPEM)).KeeperConfig(1)) {
+				t.Error("a client refused the keeper")
+			}
+			peers := serve(t, keeper.PeerServerConfig(func(uint64) bool { return true }))
+			caller := http.Client{Transport: &http.Transport{TLSClientConfig: keeper.PeerClientConfig(1)}}
+			defer caller.CloseIdleConnections()
+			response, err := caller.Get(peers.URL)
+			if err != nil {
+				t.Fatalf("keepers refused each other: %v", err)
+			}
+			_ = response.Body.Close()
+		})
 	}
 }
 

@@ -37,14 +37,15 @@ func (i *Identity) CertPEM() []byte { return encodePEM(certBlock, i.pair.Load().
 func (i *Identity) Renew(certPEM []byte, save func(certPEM []byte) error) error {
 	old := i.pair.Load()
 	leaf, err := parseCertificate(certPEM)
-	if err == nil {
-		_, err = leaf.Verify(x509.VerifyOptions{Roots: i.roots})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotRenewal, err)
 	}
+	id, err := i.trust.keeperOf(leaf)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotRenewal, err)
 	}
 	key, ok := leaf.PublicKey.(*ecdsa.PublicKey)
-	if !ok || !key.Equal(old.Leaf.PublicKey) || leaf.Subject.CommonName != KeeperName(i.id) || leaf.NotAfter.Before(old.Leaf.NotAfter) {
+	if !ok || !key.Equal(old.Leaf.PublicKey) || id != i.id || leaf.NotAfter.Before(old.Leaf.NotAfter) {
 		return fmt.Errorf("%w: it has another key or name, or expires sooner", ErrNotRenewal)
 	}
 	if err := save(certPEM); err != nil {

@@ -3,7 +3,6 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -25,35 +24,37 @@ func ParseKeeperName(name string) (uint64, error) {
 	return id, nil
 }
 
-// PeerID returns the keeper at the other end of a verified connection.
+// PeerID returns the keeper at the other end of a connection made with an Identity's peer settings.
 func PeerID(state tls.ConnectionState) (uint64, error) {
-	if len(state.VerifiedChains) == 0 {
-		return 0, errors.New("the peer has no verified certificate")
+	if len(state.PeerCertificates) == 0 {
+		return 0, errNoCertificate
 	}
-	return ParseKeeperName(state.VerifiedChains[0][0].Subject.CommonName)
+	return ParseKeeperName(state.PeerCertificates[0].Subject.CommonName)
 }
 
-// ClientConfig is for a client of the public API, and trusts only the network's
-// authority.
+// ClientConfig checks a keeper as a browser would that trusts only the network's
+// authority: by host name and date. Assay's own clients use Trust.KeeperConfig.
 func ClientConfig(caPEM []byte) (*tls.Config, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(caPEM) {
-		return nil, errors.New("the CA file holds no PEM certificate")
+	trust, err := NewTrust(caPEM)
+	if err != nil {
+		return nil, err
 	}
+	roots := x509.NewCertPool()
+	roots.AddCert(trust.authority)
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots}, nil
 }
 
 // Identity is a keeper's certificate and key, checked against the authority.
 type Identity struct {
 	pair  atomic.Pointer[tls.Certificate]
-	roots *x509.CertPool
+	trust *Trust
 	id    uint64
 }
 
-// LoadIdentity refuses a certificate that has expired, is not a keeper's, is
-// from another authority or does not match the key.
+// LoadIdentity refuses a certificate that is not a keeper's, is from another
+// authority or does not match the key.
 func LoadIdentity(caPEM, certPEM, keyPEM []byte) (*Identity, error) {
-	trust, err := ClientConfig(caPEM)
+	trust, err := NewTrust(caPEM)
 	if err != nil {
 		return nil, err
 	}
@@ -61,14 +62,11 @@ func LoadIdentity(caPEM, certPEM, keyPEM []byte) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the keeper's certificate: %w", err)
 	}
-	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: trust.RootCAs}); err != nil {
+	id, err := trust.keeperOf(pair.Leaf)
+	if err != nil {
 		return nil, fmt.Errorf("check the keeper's certificate: %w", err)
 	}
-	id, err := ParseKeeperName(pair.Leaf.Subject.CommonName)
-	if err != nil {
-		return nil, err
-	}
-	identity := &Identity{roots: trust.RootCAs, id: id}
+	identity := &Identity{trust: trust, id: id}
 	identity.pair.Store(&pair)
 	return identity, nil
 }
@@ -76,7 +74,7 @@ func LoadIdentity(caPEM, certPEM, keyPEM []byte) (*Identity, error) {
 // ID returns the keeper that the certificate names.
 func (i *Identity) ID() uint64 { return i.id }
 
-// Expires returns when peers and clients start to refuse the certificate.
+// Expires returns when tools that check dates, such as curl, start to refuse the certificate.
 func (i *Identity) Expires() time.Time { return i.pair.Load().Leaf.NotAfter }
 
 // APIConfig is for the server of the public API, which asks for no certificate.
@@ -88,37 +86,26 @@ func (i *Identity) APIConfig() *tls.Config {
 
 // PeerServerConfig admits only keepers of this authority that isMember accepts.
 func (i *Identity) PeerServerConfig(isMember func(id uint64) bool) *tls.Config {
-	config := i.peerConfig(isMember)
-	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, i.roots
+	config := i.config()
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.VerifyConnection = i.trust.verifier(isMember)
 	return config
 }
 
 // PeerClientConfig connects only to the given keeper, at whatever address.
 func (i *Identity) PeerClientConfig(to uint64) *tls.Config {
-	config := i.peerConfig(func(id uint64) bool { return id == to })
-	config.RootCAs, config.ServerName = i.roots, KeeperName(to)
+	config := i.trust.KeeperConfig(to)
+	config.Certificates = []tls.Certificate{*i.pair.Load()}
 	return config
 }
 
+// config is for a server, whose settings outlive a renewal.
 func (i *Identity) config() *tls.Config {
 	config := &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*i.pair.Load()}}
-	// A server's settings outlive a renewal. A client's are made for each connection.
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		current := config.Clone()
 		current.Certificates = []tls.Certificate{*i.pair.Load()}
 		return current, nil
-	}
-	return config
-}
-
-func (i *Identity) peerConfig(accept func(id uint64) bool) *tls.Config {
-	config := i.config()
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := PeerID(state)
-		if err == nil && !accept(id) {
-			return fmt.Errorf("%s is not expected here", KeeperName(id))
-		}
-		return err
 	}
 	return config
 }
