@@ -1,127 +1,139 @@
 package keeper
 
 import (
-	"context"
-	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"net/http"
-	"net/netip"
-	"sync"
+	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// listener gives each connection a source, and closes those over the budget.
-type listener struct {
-	net.Listener
-	budget   *admit.Budget
-	accepted uint64
-}
+// firstChunk is the first buffer for a body. Each further one is as large as all before it.
+const firstChunk = 2 * kib
 
-type connection struct {
-	net.Conn
-	source  admit.Source
-	release func()
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		l.accepted++
-		source := admit.Source{Address: addressOf(conn.RemoteAddr()), Connection: l.accepted}
-		if l.budget.Take(source, 1) {
-			return &connection{Conn: conn, source: source, release: sync.OnceFunc(func() { l.budget.Return(source, 1) })}, nil
-		}
-		_ = conn.Close()
-	}
-}
-
-func (c *connection) Close() error {
-	c.release()
-	return c.Conn.Close()
-}
-
-// addressOf treats an IPv6 /64 as one address, since one machine may own it all.
-func addressOf(remote net.Addr) string {
-	parsed, _ := netip.ParseAddrPort(remote.String()) // any other kind of address shares the zero one
-	address := parsed.Addr().Unmap()
-	if address.Is6() {
-		return netip.PrefixFrom(address, 64).Masked().String()
-	}
-	return address.String()
-}
-
-// visit is what the keeper holds for one request.
-type visit struct {
-	source admit.Source
-	lane   *lane
-	// Until the request ends, cost is taken from its lane and answerBytes from the lane for answers.
-	cost, answerBytes int64
-	// unsized is set if the request did not state its length, as gRPC clients need not.
-	unsized bool
-}
-
-// enter takes a request's cost from its lane. A negative length is unknown.
-func (v *visit) enter(length int64) error {
-	if length > v.lane.maxBytes {
-		return pb.Refuse(pb.Reason_REASON_LIMIT, "the request has %d bytes, and %s may have %d", length, v.lane.name, v.lane.maxBytes)
-	}
-	if v.unsized = length < 0; v.unsized {
-		length = v.lane.maxBytes
-	}
-	if v.cost = v.lane.cost(length); !v.lane.Take(v.source, v.cost) {
-		return v.lane.overloaded()
-	}
-	return nil
-}
-
-// resize gives back what a request of unknown length turned out not to need.
-func (v *visit) resize(request proto.Message) {
-	if v.unsized {
-		spare := max(v.cost-v.lane.cost(int64(proto.Size(request))), 0)
-		v.lane.Return(v.source, spare)
-		v.cost -= spare
-	}
-}
-
-type visitKey struct{}
-
-func withSource(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, visitKey{}, &visit{source: conn.(*tls.Conn).NetConn().(*connection).source})
-}
-
-// visitOf returns an empty visit for a call from inside the process.
-func visitOf(ctx context.Context) *visit {
-	if v, ok := ctx.Value(visitKey{}).(*visit); ok {
-		return v
-	}
-	return new(visit)
-}
-
-// door admits a request to its lane before its body is read. It never waits:
-// an unread body would hold up every other request on its connection.
-func (k *Keeper) door(next http.Handler) http.Handler {
+// admitRequests lets a request into its lane once its whole body has come, or refuses it. It
+// never waits for room: an unread body would hold up every other request on its connection.
+func (k *Keeper) admitRequests(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		v := &visit{source: visitOf(r.Context()).source, lane: k.limits.laneOf(r.URL.Path)}
-		if err := v.enter(r.ContentLength); err != nil {
-			k.metrics.turnedAway.WithLabelValues(v.lane.name).Inc()
+		w.Header().Set(cacheControl, changeable)
+		v, r := beginVisit(w, r)
+		defer v.end()
+		l := k.limits.laneOf(r.URL.Path)
+		hold, err := k.enterLane(v, l, r)
+		if err != nil {
+			k.metrics.turnedAway.WithLabelValues(l.name).Inc()
 			_ = refusals.Write(w, r, k.wireError(err))
 			return
 		}
-		defer func() {
-			v.lane.leave(v.source, v.cost)
-			if v.answerBytes > 0 {
-				k.limits.answers.leave(v.source, v.answerBytes)
-			}
-		}()
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), visitKey{}, v)))
+		if l.longAnswers {
+			w = &watchedWriter{ResponseWriter: w, hold: hold}
+		}
+		next.ServeHTTP(w, r)
 	})
+}
+
+// enterLane reads a request's body into memory, and takes its cost from the lane.
+func (k *Keeper) enterLane(v *visit, l *lane, r *http.Request) (*admit.Hold, error) {
+	if r.ContentLength > l.maxBytes {
+		return nil, l.tooLarge()
+	}
+	if l.dialogue {
+		return v.take(l, l.maxBytes)
+	}
+	if r.ContentLength == 0 {
+		return v.take(l, 0)
+	}
+	body, size, err := k.receiveBody(v, l, r)
+	if err != nil {
+		return nil, err
+	}
+	r.Body = io.NopCloser(&body)
+	return v.take(l, size)
+}
+
+// receiveBody holds no room in the request's lane, and none for bytes that are merely
+// declared. If arrivals run out of room, those that have been waited for longest are refused.
+func (k *Keeper) receiveBody(v *visit, l *lane, r *http.Request) (body net.Buffers, size int64, err error) {
+	arrivals := k.limits.arrivals
+	hold, err := v.take(arrivals, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer hold.Release()
+	hold.SetIdle(true)
+	longest := l.maxBytes
+	if r.ContentLength > 0 {
+		longest = r.ContentLength
+	}
+	// The byte past the longest shows either the end or an excess.
+	for size <= longest {
+		room := min(max(size, firstChunk), longest+1-size)
+		if !hold.Grow(room) {
+			return nil, 0, arrivals.overloaded()
+		}
+		chunk, err := fill(make([]byte, room), r.Body)
+		body = append(body, chunk)
+		size += int64(len(chunk))
+		if size <= longest && errors.Is(err, io.EOF) {
+			return body, size, nil
+		}
+		if size <= longest && err != nil {
+			return nil, 0, v.explain(pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the request did not arrive whole: %v", err))
+		}
+	}
+	return nil, 0, l.tooLarge()
+}
+
+// fill reads until the buffer is full or an error comes. Unlike io.ReadFull, it
+// keeps the end of a body apart from a body that was cut short.
+func fill(buffer []byte, from io.Reader) ([]byte, error) {
+	for filled := 0; filled < len(buffer); {
+		n, err := from.Read(buffer[filled:])
+		filled += n
+		if err != nil {
+			return buffer[:filled], err
+		}
+	}
+	return buffer, nil
+}
+
+// unreadAfter is how long one write may wait before its answer counts as unread.
+const unreadAfter = 5 * time.Second
+
+// watchedWriter marks a hold idle while its client does not read, so that it gives way to one who will.
+type watchedWriter struct {
+	http.ResponseWriter
+	hold *admit.Hold
+}
+
+func (w *watchedWriter) Write(p []byte) (int, error) {
+	defer w.watch()()
+	return w.ResponseWriter.Write(p)
+}
+
+func (w *watchedWriter) Flush() {
+	defer w.watch()()
+	_ = http.NewResponseController(w.ResponseWriter).Flush() // the next write fails too
+}
+
+func (w *watchedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *watchedWriter) watch() (written func()) {
+	marked := make(chan struct{})
+	timer := time.AfterFunc(unreadAfter, func() {
+		w.hold.SetIdle(true)
+		close(marked)
+	})
+	return func() {
+		if !timer.Stop() {
+			<-marked
+			w.hold.SetIdle(false)
+		}
+	}
 }

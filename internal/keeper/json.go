@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"io"
 	"net/http"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -29,8 +28,6 @@ func refuseForms(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		// An unread body resets the HTTP/2 stream, and curl then drops the answer.
-		_, _ = io.CopyN(io.Discard, r.Body, 4*kib)
 		http.Error(w, "send JSON with Content-Type: application/json, as curl --json does", http.StatusUnsupportedMediaType)
 	})
 }

@@ -1,12 +1,15 @@
 package keeper
 
 import (
+	"cmp"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/admit"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/listen"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -18,9 +21,7 @@ const (
 	mib = 1 << 20
 
 	maxConnections = 100_000
-	// spareFiles are the descriptors that clients may not take from the log and the archive.
-	spareFiles = 256
-	maxStreams = 4096
+	maxStreams     = 4096
 
 	maxWait         = 30 * time.Second
 	defaultPageSize = 100
@@ -31,6 +32,7 @@ const (
 
 	// requestCost stands for a request's goroutine, stream and headers.
 	requestCost = 16 * kib
+	leastGrowth = 2
 	// smallAnswer is the most that an answer may hold without being counted.
 	smallAnswer = 32 * kib
 
@@ -43,26 +45,36 @@ const (
 	postsPerKey   = 4
 
 	maxLedgerReaders = 4
+
+	// reflectionPath starts the paths of gRPC's reflection.
+	reflectionPath = "/grpc.reflection."
 )
 
 // lane is the memory for one kind of request, so that no kind crowds out another.
 type lane struct {
 	*admit.Budget
-	name string
+	name     string
+	capacity int64
 	// maxBytes bounds one request, with room for its JSON form.
 	maxBytes int64
 	// A request costs overhead, and its body growth times over: at least once
 	// decoded and once in a batch, and more where small fields decode to large values.
+	// They default to requestCost and leastGrowth.
 	overhead, growth int64
-	retry            admit.Backoff
+	// retryAfter is the least that a refused client is told to wait.
+	retryAfter time.Duration
+	// longAnswers is set if a client can make an answer last by not reading it.
+	longAnswers bool
+	// dialogue is set if a request's body stays open while it is answered.
+	dialogue bool
+
+	retry admit.Backoff
 }
 
 func (l *lane) cost(bodyBytes int64) int64 { return l.overhead + l.growth*bodyBytes }
 
-// leave gives back what an admitted request took.
-func (l *lane) leave(source admit.Source, cost int64) {
-	l.Return(source, cost)
-	l.retry.Served()
+func (l *lane) tooLarge() error {
+	return pb.Refuse(pb.Reason_REASON_LIMIT, "the request is too large: %s may have %d bytes", l.name, l.maxBytes)
 }
 
 func (l *lane) overloaded() error {
@@ -78,9 +90,12 @@ type limits struct {
 	lanes  []*lane
 	byPath map[string]*lane
 	// lookups takes every path that has no lane of its own.
-	lookups *lane
-	// newcomers bounds their part of the lanes for claims and openings.
-	newcomers *lane
+	lookups, downloads, reflection *lane
+	// arrivals holds requests whose bodies are still on their way.
+	arrivals *lane
+	// newcomerPosts bounds their part of the lanes for claims and openings.
+	newcomerPosts *lane
+	newcomers     formerLane
 	// answers holds large answers until the client has read them.
 	answers     *lane
 	connections *admit.Budget
@@ -102,29 +117,54 @@ type poster struct {
 func newLimits(readLedger func(func(*ledger.Ledger))) *limits {
 	cores := int64(runtime.GOMAXPROCS(0))
 	l := &limits{
-		byPath: map[string]*lane{}, connections: admit.NewBudget(min(maxConnections, max(openFileLimit()-spareFiles, spareFiles))),
-		verifiers: admit.NewGate(cores), readers: admit.NewGate(cores), ledger: admit.NewRelay(int(min(cores, maxLedgerReaders)), readLedger),
+		byPath: map[string]*lane{}, connections: listen.Limit(maxConnections),
+		verifiers: admit.NewGate(cores), readers: admit.NewGate(cores),
 		bulk: admit.NewGate(bulkWindow), ballots: admit.NewGate(ballotWindow),
+		ledger: admit.NewRelay(int(min(cores, maxLedgerReaders)), readLedger),
 	}
-	const soon, later = 250 * time.Millisecond, time.Second
-	l.add("ballots", 192*mib, 128*kib, soon, api.NodeServicePostBallotProcedure).growth = 10
-	l.add("openings", 256*mib, 256*kib, later, api.NodeServicePostOpeningProcedure)
-	l.add("claims", 128*mib, 2*kib, soon, api.NodeServicePostClaimProcedure)
-	l.add("orders", 288*mib, 2*mib, later, api.NodeServicePostOrderProcedure).growth = 64
-	l.add("polls", 1536*mib, 64*kib, later, api.NodeServiceWatchProcedure, api.NodeServiceGetBriefsProcedure,
-		api.NodeServiceGetOutputsProcedure, api.NodeServiceGetProgressProcedure).growth = 4
-	l.add("probes", 128*mib, 2*kib, soon, api.RecordServiceGetStatusProcedure, api.AdminServiceVouchProcedure, livePath, readyPath, metricsPath)
-	l.add("subscriptions", 256*mib, 2*kib, later, api.RecordServiceStreamFactsProcedure).overhead = 128 * kib
-	l.add("exports", 256*mib, 2*kib, 5*later, api.RecordServiceExportProcedure).overhead = 16 * mib
-	l.add("operator's calls", 16*mib, 64*kib, later, api.OperatorServiceReshareProcedure, api.OperatorServicePrepareProcedure)
-	l.lookups = l.add("look-ups", 64*mib, 4*kib, soon)
-	l.newcomers = l.add("newcomers' posts", 96*mib, 0, later)
-	l.answers = l.add("unread answers", 256*mib, 0, later)
+	const soon, later, muchLater = 250 * time.Millisecond, time.Second, 5 * time.Second
+	l.add(&lane{name: "ballots", capacity: 192 * mib, maxBytes: 128 * kib, growth: 10, retryAfter: soon},
+		api.NodeServicePostBallotProcedure)
+	l.add(&lane{name: "openings", capacity: 256 * mib, maxBytes: 256 * kib, retryAfter: later},
+		api.NodeServicePostOpeningProcedure)
+	l.add(&lane{name: "claims", capacity: 128 * mib, maxBytes: 2 * kib, retryAfter: soon},
+		api.NodeServicePostClaimProcedure)
+	l.add(&lane{name: "orders", capacity: 288 * mib, maxBytes: 2 * mib, growth: 64, retryAfter: later},
+		api.NodeServicePostOrderProcedure)
+	l.add(&lane{name: "polls", capacity: 1536 * mib, maxBytes: 64 * kib, growth: 4, retryAfter: later},
+		api.NodeServiceWatchProcedure, api.NodeServiceGetBriefsProcedure,
+		api.NodeServiceGetOutputsProcedure, api.NodeServiceGetProgressProcedure)
+	l.add(&lane{name: "probes", capacity: 128 * mib, maxBytes: 2 * kib, retryAfter: soon},
+		api.RecordServiceGetStatusProcedure, api.AdminServiceVouchProcedure, livePath, readyPath, metricsPath)
+	l.add(&lane{name: "operator's calls", capacity: 16 * mib, maxBytes: 64 * kib, retryAfter: later},
+		api.OperatorServiceReshareProcedure, api.OperatorServicePrepareProcedure)
+	l.add(&lane{
+		name: "subscriptions", capacity: 256 * mib, maxBytes: 2 * kib, overhead: 128 * kib, retryAfter: later,
+		longAnswers: true,
+	}, api.RecordServiceStreamFactsProcedure)
+	l.add(&lane{
+		name: "exports", capacity: 256 * mib, maxBytes: 2 * kib, overhead: 16 * mib, retryAfter: muchLater,
+		longAnswers: true,
+	}, api.RecordServiceExportProcedure)
+	l.downloads = l.add(&lane{
+		name: "downloads", capacity: 256 * mib, maxBytes: 2 * kib, overhead: 16 * mib, retryAfter: muchLater,
+		longAnswers: true,
+	})
+	l.reflection = l.add(&lane{name: "reflections", capacity: 8 * mib, maxBytes: 4 * kib, retryAfter: later, dialogue: true})
+	l.lookups = l.add(&lane{name: "look-ups", capacity: 64 * mib, maxBytes: 4 * kib, retryAfter: soon})
+	l.arrivals = l.add(&lane{name: "arriving requests", capacity: 256 * mib, retryAfter: soon})
+	l.newcomerPosts = l.add(&lane{name: "newcomers' posts", capacity: 96 * mib, retryAfter: later})
+	l.newcomers = formerLane{l.newcomerPosts, new(atomic.Int64)}
+	l.answers = l.add(&lane{name: "unread answers", capacity: 256 * mib, retryAfter: later})
 	return l
 }
 
-func (l *limits) add(name string, capacity, maxBytes int64, retry time.Duration, paths ...string) *lane {
-	added := &lane{Budget: admit.NewBudget(capacity), name: name, maxBytes: maxBytes, overhead: requestCost, growth: 2, retry: admit.Backoff{Least: retry}}
+// add completes a lane, and leads the given paths to it.
+func (l *limits) add(added *lane, paths ...string) *lane {
+	added.Budget = admit.NewBudget(added.capacity)
+	added.overhead = cmp.Or(added.overhead, requestCost)
+	added.growth = cmp.Or(added.growth, leastGrowth)
+	added.retry.Least = added.retryAfter
 	l.lanes = append(l.lanes, added)
 	for _, path := range paths {
 		l.byPath[path] = added
@@ -133,13 +173,31 @@ func (l *limits) add(name string, capacity, maxBytes int64, retry time.Duration,
 }
 
 func (l *limits) laneOf(path string) *lane {
-	if own := l.byPath[path]; own != nil {
-		return own
-	}
-	if strings.HasPrefix(path, downloadsPath) {
-		return l.byPath[api.RecordServiceExportProcedure]
+	switch {
+	case l.byPath[path] != nil:
+		return l.byPath[path]
+	case strings.HasPrefix(path, downloadsPath):
+		return l.downloads
+	case strings.HasPrefix(path, reflectionPath):
+		return l.reflection
 	}
 	return l.lookups
 }
+
+// formerLane serves post.go until that takes its room through the visit.
+type formerLane struct {
+	*lane
+	used *atomic.Int64
+}
+
+func (l formerLane) Take(from admit.Source, cost int64) bool {
+	if l.used.Add(cost) > l.capacity {
+		l.leave(from, cost)
+		return false
+	}
+	return true
+}
+
+func (l formerLane) leave(_ admit.Source, cost int64) { l.used.Add(-cost) }
 
 var errKeyBusy = overloaded(100*time.Millisecond, "this key has too many posts under way")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -63,39 +64,54 @@ func TestFloodOfForgeriesFromTheSameAddressKeepsNoHostOut(t *testing.T) {
 	postAllOnce(t, c, e)
 }
 
-// stall sends posts whose bodies never end, until the keeper refuses one.
-func stall(ctx context.Context, web *http.Client, url string, senders *sync.WaitGroup) {
-	refused := make(chan struct{}, 1024)
-	for range cap(refused) {
-		body, writer := io.Pipe()
-		context.AfterFunc(ctx, func() { _ = writer.Close() })
-		request := get(http.NewRequestWithContext(ctx, http.MethodPost, url, body))
-		request.Header.Set("Content-Type", "application/proto")
-		senders.Go(func() {
-			if response, err := web.Do(request); err == nil {
-				if response.StatusCode == http.StatusTooManyRequests && response.Header.Get("Retry-After") != "" {
-					refused <- struct{}{}
-				}
-				_ = writer.Close()
-				_ = response.Body.Close()
-			}
-		})
+// declare sends a post that declares a body and sends none, and returns its answer's status, or 0.
+func declare(ctx context.Context, web *http.Client, url string, length int64) int {
+	body, writer := io.Pipe()
+	defer writer.Close()
+	defer context.AfterFunc(ctx, func() { _ = writer.Close() })()
+	request := get(http.NewRequestWithContext(ctx, http.MethodPost, url, body))
+	request.ContentLength = length
+	request.Header.Set("Content-Type", "application/proto")
+	response, err := web.Do(request)
+	if err != nil {
+		return 0
 	}
-	<-refused
+	_ = writer.Close()
+	_ = response.Body.Close()
+	return response.StatusCode
 }
 
-func TestClientThatFillsItsLanesKeepsNoHostOut(t *testing.T) {
-	t.Parallel()
+func TestRequestsThatSendNoBodyTakeNoRoomFromHosts(t *testing.T) {
+	// Together they are more than a keeper waits for, so it must refuse some.
+	const connections, perLane, declared = 4, 1900, 100_000
 	c := keepertest.New(t, keepertest.Options{})
 	e := c.Seal(c.Hosts...)
-	noisy, url := web(t, c, true)
-	fetch(noisy, url+"/livez", "")
 	ctx, stop := context.WithCancel(t.Context())
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	defer stop()
-	stall(ctx, noisy, url+api.NodeServicePostBallotProcedure, &senders)
-	stall(ctx, noisy, url+api.NodeServicePostOpeningProcedure, &senders)
+	var refused atomic.Bool
+	for range connections {
+		noisy, url := web(t, c, true)
+		fetch(noisy, url+"/livez", "")
+		for range perLane {
+			for _, path := range []string{api.NodeServicePostBallotProcedure, api.NodeServicePostOpeningProcedure} {
+				senders.Go(func() {
+					if declare(ctx, noisy, url+path, declared) == http.StatusTooManyRequests {
+						refused.Store(true)
+					}
+				})
+			}
+		}
+	}
+	c.Until("the keeper has refused one", refused.Load)
+	observer, url := web(t, c, true)
+	_, metrics := fetch(observer, url+"/metrics", "")
+	for _, lane := range []string{"ballots", "openings"} {
+		if !strings.Contains(metrics, `budget_used_ratio{lane="`+lane+`"} 0`+"\n") {
+			t.Errorf("requests without a body hold room among the %s", lane)
+		}
+	}
 	postAllOnce(t, c, e)
 }
 

@@ -2,12 +2,13 @@ package keeper
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
+
+	"kestrelgrid.example/assay/internal/listen"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // all posts are safe to repeat, and clients move to another keeper.
 func (k *Keeper) serve(ctx context.Context, plain net.Listener) error {
 	server := &http.Server{
-		Handler: k.door(refuseForms(k.mux)), TLSConfig: k.identity.APIConfig(), ConnContext: withSource,
+		Handler: k.admitRequests(refuseForms(k.mux)), TLSConfig: k.identity.APIConfig(),
 		ReadTimeout: readTimeout, WriteTimeout: answerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 8 * kib,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 * kib, MaxReceiveBufferPerConnection: 2 * mib,
@@ -31,11 +32,8 @@ func (k *Keeper) serve(ctx context.Context, plain net.Listener) error {
 		},
 		ErrorLog: slog.NewLogLogger(k.log.Handler(), slog.LevelDebug),
 	}
-	defer server.Close()
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	err := server.ServeTLS(&listener{Listener: plain, budget: k.limits.connections}, "", "")
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
+	if err := listen.Serve(ctx, server, plain, k.limits.connections); err != nil {
+		return fmt.Errorf("serve the API: %w", err)
 	}
-	return fmt.Errorf("serve the API: %w", err)
+	return nil
 }

@@ -75,8 +75,7 @@ type interceptor struct{ *Keeper }
 func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		v := visitOf(ctx)
-		v.resize(request.Any().(proto.Message))
-		err = i.call(request.Spec(), func() error {
+		err = i.call(v, request.Spec(), func() error {
 			if response, err = next(ctx, request); err != nil {
 				return err
 			}
@@ -88,7 +87,7 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return i.call(conn.Spec(), func() error { return next(ctx, conn) })
+		return i.call(visitOf(ctx), conn.Spec(), func() error { return next(ctx, conn) })
 	}
 }
 
@@ -96,7 +95,7 @@ func (interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect
 	return next
 }
 
-func (i interceptor) call(spec connect.Spec, handle func() error) (err error) {
+func (i interceptor) call(v *visit, spec connect.Spec, handle func() error) (err error) {
 	start := time.Now()
 	defer func() {
 		// The HTTP server would recover too, but would log it among its routine noise.
@@ -106,7 +105,7 @@ func (i interceptor) call(spec connect.Spec, handle func() error) (err error) {
 		i.metrics.observe(spec.Procedure, err, time.Since(start))
 		err = i.wireError(err)
 	}()
-	return i.vet(handle())
+	return v.explain(i.vet(handle()))
 }
 
 // holdAnswer bounds the memory of clients that ask for much and read nothing.
@@ -114,12 +113,8 @@ func (i interceptor) holdAnswer(v *visit, size int64) error {
 	if size <= smallAnswer {
 		return nil
 	}
-	cost := i.limits.answers.cost(size)
-	if !i.limits.answers.Take(v.source, cost) {
-		return i.limits.answers.overloaded()
-	}
-	v.answerBytes = cost
-	return nil
+	_, err := v.take(i.limits.answers, size)
+	return err
 }
 
 // binaryCodec is protobuf less unknown fields, which no signature covers and

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"kestrelgrid.example/assay/internal/listen"
 	"kestrelgrid.example/assay/internal/pki"
 )
 
@@ -63,5 +64,6 @@ func (t *Transport) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this keeper is not a member", http.StatusForbidden)
 		return
 	}
+	listen.ExemptRequest(r)
 	t.config.Handler.ServeHTTP(w, r)
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"kestrelgrid.example/assay/internal/listen"
 	"kestrelgrid.example/assay/internal/pki"
 )
 
@@ -20,6 +21,7 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener) error {
 	config.NextProtos = []string{urgentLane.protocol, bulkLane.protocol, httpProtocol}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(t.serveHTTP),
+		TLSConfig:         config,
 		ReadHeaderTimeout: dialTimeout, // bounds the handshake too
 		IdleTimeout:       2 * silence,
 		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelDebug),
@@ -28,13 +30,8 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener) error {
 			bulkLane.protocol:   func(_ *http.Server, conn *tls.Conn, _ http.Handler) { t.receive(conn, bulkLane) },
 		},
 	}
-	defer server.Close()
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	err := server.Serve(tls.NewListener(listener, config))
-	if ctx.Err() == nil {
-		return err
-	}
-	return nil
+	// Only strangers count against the limit: a member is exempt once its handshake is done.
+	return listen.Serve(ctx, server, listener, listen.Limit(listen.Few))
 }
 
 // admit returns the member behind a connection, or nil. Close waits for an
@@ -63,6 +60,7 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 		return
 	}
 	defer t.workers.Done()
+	listen.Exempt(conn)
 	ctx, cancel := context.WithCancel(m.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { abort(conn) })

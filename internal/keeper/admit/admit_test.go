@@ -3,57 +3,11 @@ package admit
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"pgregory.net/rapid"
 )
-
-func takeAll(b *Budget, from Source) (held int) {
-	for b.Take(from, 1) {
-		held++
-	}
-	return held
-}
-
-func TestOneConnectionGetsHalfAndOneAddressEightNinths(t *testing.T) {
-	b := NewBudget(9000)
-	held := takeAll(b, Source{"a", 0})
-	if held != 4500 {
-		t.Errorf("one connection holds %d of 9000", held)
-	}
-	for connection := range uint64(1000) {
-		held += takeAll(b, Source{"a", connection})
-	}
-	if other := takeAll(b, Source{"b", 0}); held != 8000 || other != 500 {
-		t.Errorf("the noisy address holds %d, and leaves another %d", held, other)
-	}
-}
-
-func TestBudgetIsNeverOverdrawnAndForgetsIdleClients(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		b := NewBudget(1000)
-		var returns []func()
-		for range rapid.IntRange(0, 200).Draw(t, "takes") {
-			from := Source{fmt.Sprint(rapid.IntRange(0, 9).Draw(t, "address")), rapid.Uint64Range(0, 3).Draw(t, "connection")}
-			if cost := rapid.Int64Range(1, 2000).Draw(t, "cost"); b.Take(from, cost) {
-				returns = append(returns, func() { b.Return(from, cost) })
-			}
-			if b.Used() >= 1 {
-				t.Fatal("nothing is left")
-			}
-		}
-		for _, giveBack := range returns {
-			giveBack()
-		}
-		if b.Used() != 0 || len(b.byAddress)+len(b.byConnection) > 0 {
-			t.Fatalf("left with %v and %v", b.byAddress, b.byConnection)
-		}
-	})
-}
 
 func TestQuotaCountsEachKeyApart(t *testing.T) {
 	var q Quota[string]

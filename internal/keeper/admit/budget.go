@@ -1,11 +1,14 @@
-// Package admit shares a keeper's memory, cores and log among its clients.
+// Package admit shares a server's memory, connections, cores and log among its clients.
 //
 // It limits what a client holds at one time, never its rate, because thousands
 // of honest hosts may share one address or one connection. A client alone gets
-// nearly everything, and a noisy one still leaves room and turns for the rest.
+// everything, and a noisy one still leaves room and turns for the rest.
 package admit
 
-import "sync"
+import (
+	"container/list"
+	"sync"
+)
 
 // Source is where a request comes from.
 type Source struct {
@@ -15,89 +18,146 @@ type Source struct {
 	Connection uint64
 }
 
-// addressFactor is how many times the free room one address may hold.
-const addressFactor = 8
-
-// Budget is an amount that is granted or refused at once. A connection may
-// hold as much as is left free, so at most half, and an address eight times
-// that. Each further greedy client gets less, and some room always remains
-// for a client that holds little.
+// Budget is an amount that is granted or refused at once. When it runs out,
+// the address that holds most gives way to one that holds less, and so does a
+// connection within an address. So nobody can keep others out by coming first.
 type Budget struct {
-	mu           sync.Mutex
-	capacity     int64
-	free         int64
-	byAddress    map[string]int64
-	byConnection map[Source]int64
+	mu             sync.Mutex
+	capacity, used int64
+	addresses      ranking[string]
+}
+
+// Hold is a part of a Budget.
+type Hold struct {
+	budget *Budget
+	from   Source
+	evict  func()
+
+	// The budget's lock guards the rest.
+	cost     int64
+	released bool
+	// inConnection is its place among its connection's holds, and inIdle among its address's idle ones.
+	inConnection, inIdle *list.Element
 }
 
 // NewBudget returns a budget with nothing taken.
-func NewBudget(capacity int64) *Budget {
-	return &Budget{capacity: capacity, free: capacity, byAddress: map[string]int64{}, byConnection: map[Source]int64{}}
-}
+func NewBudget(capacity int64) *Budget { return &Budget{capacity: capacity} }
 
-// Take reports whether the source may have cost more. If so, it must Return it.
-func (b *Budget) Take(from Source, cost int64) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	left := b.free - cost
-	if b.byConnection[from]+cost > left || b.byAddress[from.Address]+cost > addressFactor*left {
-		return false
+// Take returns a hold that the caller must Release, or nil if there is no room.
+// If the hold has to give way, it is released and evict is called, from any
+// goroutine and perhaps just after the caller's own Release.
+func (b *Budget) Take(from Source, cost int64, evict func()) *Hold {
+	h := &Hold{budget: b, from: from, evict: evict}
+	if !h.Grow(cost) {
+		return nil
 	}
-	b.add(from, cost)
-	return true
-}
-
-// Return gives back what Take granted.
-func (b *Budget) Return(from Source, cost int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.add(from, -cost)
+	return h
 }
 
 // Used returns the share of the budget that is taken, from 0 to 1.
 func (b *Budget) Used() float64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return float64(b.capacity-b.free) / float64(b.capacity)
+	return float64(b.used) / float64(b.capacity)
 }
 
-func (b *Budget) add(from Source, cost int64) {
-	b.free -= cost
-	adjust(b.byAddress, from.Address, cost)
-	adjust(b.byConnection, from, cost)
-}
-
-// Quota bounds how many things each key has under way. The zero value is ready to use.
-type Quota[K comparable] struct {
-	mu   sync.Mutex
-	held map[K]int64
-}
-
-// Take reports whether key holds fewer than limit. If so, it must Return.
-func (q *Quota[K]) Take(key K, limit int64) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.held[key] >= limit {
-		return false
+// Grow adds to a hold, and reports whether there was room.
+func (h *Hold) Grow(cost int64) bool {
+	evicted, grown := h.budget.grow(h, cost)
+	for _, other := range evicted {
+		other.evict()
 	}
-	if q.held == nil {
-		q.held = map[K]int64{}
-	}
-	q.held[key]++
-	return true
+	return grown
 }
 
-// Return gives back what Take granted.
-func (q *Quota[K]) Return(key K) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	adjust(q.held, key, -1)
+// SetIdle says whether the hold only waits for its client, as an unused
+// connection does. An address gives up its idle holds first, oldest first, and
+// gives them up even to itself.
+func (h *Hold) SetIdle(idle bool) {
+	b := h.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !h.released {
+		b.setIdle(h, idle)
+	}
 }
 
-func adjust[K comparable](held map[K]int64, key K, change int64) {
-	if now := held[key] + change; now == 0 {
-		delete(held, key)
-	} else {
-		held[key] = now
+// Release gives the hold back. Further calls do nothing.
+func (h *Hold) Release() {
+	b := h.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.release(h)
+}
+
+func (b *Budget) grow(h *Hold, cost int64) (evicted []*Hold, grown bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if h.released || h.cost+cost > b.capacity {
+		return nil, false
 	}
+	for b.used+cost > b.capacity {
+		victim := b.victim(h.from, cost)
+		if victim == nil || victim == h {
+			return evicted, false
+		}
+		b.release(victim)
+		evicted = append(evicted, victim)
+	}
+	connection := b.charge(h, cost)
+	if h.inConnection == nil {
+		h.inConnection = connection.holds.PushBack(h)
+	}
+	return evicted, true
+}
+
+// victim returns the hold that must go so that from may have cost more, or nil.
+// One that is not idle goes only if its owner is left with no less than from
+// will have. Clients with equal needs thus never undo each other's work.
+func (b *Budget) victim(from Source, cost int64) *Hold {
+	own, address := b.addresses.find(from.Address), b.addresses.first()
+	if own.amount() >= address.amount() {
+		address = own
+	}
+	if oldest := address.holds.Front(); oldest != nil {
+		return oldest.Value.(*Hold)
+	}
+	connection := address.connections.first()
+	newest := connection.holds.Back().Value.(*Hold)
+	theirs, ours := address.amount(), own.amount()
+	if address == own {
+		theirs, ours = connection.amount(), own.connections.find(from.Connection).amount()
+	}
+	if theirs-newest.cost < ours+cost {
+		return nil
+	}
+	return newest
+}
+
+func (b *Budget) setIdle(h *Hold, idle bool) {
+	address := b.addresses.find(h.from.Address)
+	if h.inIdle != nil {
+		address.holds.Remove(h.inIdle)
+		h.inIdle = nil
+	}
+	if idle {
+		h.inIdle = address.holds.PushBack(h)
+	}
+	b.addresses.add(h.from.Address, 0)
+}
+
+func (b *Budget) release(h *Hold) {
+	if h.released {
+		return
+	}
+	h.released = true
+	b.setIdle(h, false)
+	b.charge(h, -h.cost).holds.Remove(h.inConnection)
+}
+
+// charge changes what a hold costs, and returns its connection.
+func (b *Budget) charge(h *Hold, change int64) *holder[uint64] {
+	h.cost += change
+	b.used += change
+	return b.addresses.add(h.from.Address, change).connections.add(h.from.Connection, change)
 }

@@ -1,0 +1,86 @@
+// Package listen serves HTTP within a bound on connections, so that no port
+// can use up a process's open files, and idle strangers keep nobody out.
+package listen
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper/admit"
+)
+
+const (
+	// Few is the limit for a port with a handful of clients, such as one for metrics.
+	Few = 64
+	// spareFiles are left for a process's own files, and for its ports that take Few connections.
+	spareFiles = 384
+
+	defaultHeaderTimeout = 10 * time.Second
+	defaultIdleTimeout   = time.Minute
+)
+
+// Limit returns room for the given number of connections, or for fewer if the process may not open that many files.
+func Limit(connections int64) *admit.Budget {
+	return admit.NewBudget(min(connections, max(openFileLimit()-spareFiles, Few)))
+}
+
+// Serve runs server on a plain TCP listener, with TLS if the server has a
+// TLSConfig. It returns nil once ctx ends or the server is shut down, and
+// closes the listener. The end of ctx also drops every connection.
+//
+// Past the limit, the address with the most connections loses the one that has
+// been idle longest. If it has none, [admit.Budget] decides who gives way.
+func Serve(ctx context.Context, server *http.Server, plain net.Listener, limit *admit.Budget) error {
+	server.ReadHeaderTimeout = cmp.Or(server.ReadHeaderTimeout, server.ReadTimeout, defaultHeaderTimeout)
+	server.IdleTimeout = cmp.Or(server.IdleTimeout, defaultIdleTimeout)
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, unwrap(conn))
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		unwrap(conn).hold.SetIdle(state == http.StateNew || state == http.StateIdle)
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	defer plain.Close()
+
+	bounded := &listener{Listener: plain, limit: limit}
+	var err error
+	if server.TLSConfig == nil {
+		err = server.Serve(bounded)
+	} else {
+		server.TLSConfig = queueHandshakes(server.TLSConfig, server.ReadHeaderTimeout)
+		err = server.ServeTLS(bounded, "", "")
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return errors.Join(err, server.Close())
+}
+
+type connectionKey struct{}
+
+// SourceOf returns where the request with this context came from, or the zero value if not through Serve.
+func SourceOf(ctx context.Context) admit.Source {
+	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
+		return c.source
+	}
+	return admit.Source{}
+}
+
+// Exempt takes a connection of Serve out of the limit, once its client has
+// proved to be one of a known few.
+func Exempt(conn net.Conn) { unwrap(conn).hold.Release() }
+
+// ExemptRequest is Exempt for the connection that a request of Serve came on.
+func ExemptRequest(r *http.Request) { Exempt(r.Context().Value(connectionKey{}).(*connection)) }
+
+func unwrap(conn net.Conn) *connection {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return conn.(*connection)
+}
