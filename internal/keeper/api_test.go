@@ -403,7 +403,7 @@ func TestGRPCClientsAndReflectionWork(t *testing.T) {
 	response, err := client.Post(url+api.NodeServicePostClaimProcedure, "application/proto", unstated)
 	get(0, err)
 	defer response.Body.Close()
-	if text := get(io.ReadAll(response.Body)); !bytes.Contains(text, []byte("larger than configured max 2048")) {
+	if text := get(io.ReadAll(response.Body)); !bytes.Contains(text, []byte("REASON_LIMIT")) {
 		t.Errorf("an oversized claim of unstated length gives %s", text)
 	}
 	reflection := grpcreflect.NewClient(client, url, connect.WithGRPC()).NewStream(ctx)

@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"kestrelgrid.example/assay/internal/keeper/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -19,16 +17,15 @@ const firstChunk = 2 * kib
 // admitRequests lets a request into its lane once its whole body has come, or refuses it. It
 // never waits for room: an unread body would hold up every other request on its connection.
 func (k *Keeper) admitRequests(next http.Handler) http.Handler {
-	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(cacheControl, changeable)
 		v, r := beginVisit(w, r)
 		defer v.end()
 		l := k.limits.laneOf(r.URL.Path)
 		hold, err := k.enterLane(v, l, r)
 		if err != nil {
+			w.Header().Set(cacheControl, changeable)
 			k.metrics.turnedAway.WithLabelValues(l.name).Inc()
-			_ = refusals.Write(w, r, k.wireError(err))
+			k.writeRefusal(w, r, err)
 			return
 		}
 		if l.longAnswers {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"runtime"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/admit"
@@ -93,9 +92,8 @@ type limits struct {
 	lookups, downloads, reflection *lane
 	// arrivals holds requests whose bodies are still on their way.
 	arrivals *lane
-	// newcomerPosts bounds their part of the lanes for claims and openings.
-	newcomerPosts *lane
-	newcomers     formerLane
+	// newcomers bounds their part of the lanes for claims and openings.
+	newcomers *lane
 	// answers holds large answers until the client has read them.
 	answers     *lane
 	connections *admit.Budget
@@ -128,7 +126,7 @@ func newLimits(readLedger func(func(*ledger.Ledger))) *limits {
 	l.add(&lane{name: "openings", capacity: 256 * mib, maxBytes: 256 * kib, retryAfter: later},
 		api.NodeServicePostOpeningProcedure)
 	l.add(&lane{name: "claims", capacity: 128 * mib, maxBytes: 2 * kib, retryAfter: soon},
-		api.NodeServicePostClaimProcedure)
+		api.NodeServicePostClaimProcedure, api.NodeServicePostGoodbyeProcedure)
 	l.add(&lane{name: "orders", capacity: 288 * mib, maxBytes: 2 * mib, growth: 64, retryAfter: later},
 		api.NodeServicePostOrderProcedure)
 	l.add(&lane{name: "polls", capacity: 1536 * mib, maxBytes: 64 * kib, growth: 4, retryAfter: later},
@@ -153,8 +151,7 @@ func newLimits(readLedger func(func(*ledger.Ledger))) *limits {
 	l.reflection = l.add(&lane{name: "reflections", capacity: 8 * mib, maxBytes: 4 * kib, retryAfter: later, dialogue: true})
 	l.lookups = l.add(&lane{name: "look-ups", capacity: 64 * mib, maxBytes: 4 * kib, retryAfter: soon})
 	l.arrivals = l.add(&lane{name: "arriving requests", capacity: 256 * mib, retryAfter: soon})
-	l.newcomerPosts = l.add(&lane{name: "newcomers' posts", capacity: 96 * mib, retryAfter: later})
-	l.newcomers = formerLane{l.newcomerPosts, new(atomic.Int64)}
+	l.newcomers = l.add(&lane{name: "newcomers' posts", capacity: 96 * mib, retryAfter: later})
 	l.answers = l.add(&lane{name: "unread answers", capacity: 256 * mib, retryAfter: later})
 	return l
 }
@@ -183,21 +180,5 @@ func (l *limits) laneOf(path string) *lane {
 	}
 	return l.lookups
 }
-
-// formerLane serves post.go until that takes its room through the visit.
-type formerLane struct {
-	*lane
-	used *atomic.Int64
-}
-
-func (l formerLane) Take(from admit.Source, cost int64) bool {
-	if l.used.Add(cost) > l.capacity {
-		l.leave(from, cost)
-		return false
-	}
-	return true
-}
-
-func (l formerLane) leave(_ admit.Source, cost int64) { l.used.Add(-cost) }
 
 var errKeyBusy = overloaded(100*time.Millisecond, "this key has too many posts under way")

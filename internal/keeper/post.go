@@ -75,11 +75,11 @@ func (k *Keeper) attempt(ctx context.Context, p *post) (ledger.Result, error) {
 		return preview, err
 	}
 	if p.class == admit.Newcomer {
-		newcomers := k.limits.newcomers
-		if !newcomers.Take(p.source, newcomers.cost(p.size)) {
-			return preview, newcomers.overloaded()
+		hold, err := visitOf(ctx).take(k.limits.newcomers, p.size)
+		if err != nil {
+			return preview, err
 		}
-		defer newcomers.leave(p.source, newcomers.cost(p.size))
+		defer hold.Release()
 		if err := k.yield(ctx, p); err != nil {
 			return preview, err
 		}

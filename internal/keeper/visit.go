@@ -16,10 +16,9 @@ const refusalTimeout = time.Second
 // visit is what the keeper holds for one request.
 type visit struct {
 	source admit.Source
-	// taken belongs to the request's own goroutine.
-	taken []laneHold
 
-	mu sync.Mutex
+	mu    sync.Mutex
+	taken []laneHold
 	// control is nil once the request has ended, and for a call from inside the process.
 	control *http.ResponseController
 	cancel  context.CancelFunc
@@ -49,12 +48,15 @@ func visitOf(ctx context.Context) *visit {
 	return new(visit)
 }
 
-// take holds room in a lane for a message of the given size, at most until the request ends.
+// take holds room in a lane for a message of the given size, until the request ends. A caller
+// that may outlive the request, or run without one, must release the hold itself.
 func (v *visit) take(l *lane, size int64) (*admit.Hold, error) {
 	hold := l.Take(v.source, l.cost(size), func() { v.evict(l) })
 	if hold == nil {
 		return nil, l.overloaded()
 	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	v.taken = append(v.taken, laneHold{l, hold})
 	return hold, nil
 }
@@ -85,8 +87,8 @@ func (v *visit) explain(err error) error {
 
 func (v *visit) end() {
 	v.mu.Lock()
+	defer v.mu.Unlock()
 	v.control = nil
-	v.mu.Unlock()
 	v.cancel()
 	for _, t := range v.taken {
 		t.hold.Release()

@@ -55,7 +55,7 @@ func (t *Trust) verifier(accept func(id uint64) bool) func(tls.ConnectionState) 
 // keeperOf returns the keeper to which the authority gave a certificate.
 func (t *Trust) keeperOf(leaf *x509.Certificate) (uint64, error) {
 	if err := leaf.CheckSignatureFrom(t.authority); err != nil {
-		return 0, fmt.Errorf("the certificate is not from this network's authority: %w", err)
+		return 0, fmt.Errorf("the certificate is from an unknown authority: %w", err)
 	}
 	return ParseKeeperName(leaf.Subject.CommonName)
 }
