@@ -100,7 +100,7 @@ var bugs = []struct {
 		{"internal/ledger/panel.go", "return t.valid >= t.quorum", "return t.valid >= t.quorum-1"},
 	}},
 	{"no verdict is said without a quorum", steadyVotes + cutOff, "P4", "gave none", []patch{
-		{"internal/keeper/records.go", "return Lookup(ctx, s.Keeper, r.GetEpoch(), read)", "return peek(ctx, s.Keeper, r.GetEpoch(), read)"},
+		{"internal/keeper/records.go", "return lookUp(ctx, s.Keeper, r.GetEpoch(), read)", "return peek(ctx, s.Keeper, r.GetEpoch(), read)"},
 	}},
 	{"a ballot is acknowledged before it is committed", steadyVotes + cutOffAndKilled, "P5", "is not on the record", append([]patch{
 		{"internal/keeper/post.go", "\tif _, err := k.await(ctx, applied, nil); err != nil {", `	if b := p.command.GetBallot(); b != nil {

@@ -10,7 +10,8 @@ import (
 
 // Keepers' ports lie below those that systems give to outgoing connections,
 // one of which could otherwise take the port of a keeper that is down.
-const lowestPort, highestPort = 10_000, 32_767
+// Most start at 32,768, and some virtual machines at 16,384.
+const lowestPort, highestPort = 10_000, 16_383
 
 // closers holds what a run lets go of at its end.
 type closers []io.Closer

@@ -5,10 +5,10 @@ package stage
 import (
 	"context"
 	"fmt"
-	"os"
 	"strconv"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup"
@@ -30,7 +30,9 @@ func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses) (*Stag
 	if len(keepers) != s.Keepers {
 		return nil, fmt.Errorf("the scenario has %d keepers, but %d were given", s.Keepers, len(keepers))
 	}
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+	if empty, err := disk.IsEmpty(dir); err != nil {
+		return nil, err
+	} else if !empty {
 		return nil, fmt.Errorf("%s is not empty; name a new folder", dir)
 	}
 	dealt, err := setup.Deal(dir, setup.Plan{
