@@ -7,7 +7,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,13 +15,11 @@ import (
 	"os"
 	"path/filepath"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/archive"
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // Backup is an open backup folder, locked until Close.
@@ -36,124 +33,13 @@ type Backup struct {
 	lock    io.Closer
 }
 
-// Open reads a backup folder.
-func Open(dir string) (*Backup, error) {
-	if err := checkIsBackup(dir); err != nil {
-		return nil, err
-	}
-	return openLocked(dir, (*Backup).read)
-}
-
-// OpenOrCreate opens a network's backup, and starts one if the folder is empty or missing.
-func OpenOrCreate(dir string, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
-	// A folder that is no backup may be a running keeper's, so it is refused before the wait for its lock.
-	if _, err := isNew(dir); err != nil {
-		return nil, err
-	}
-	return openLocked(dir, func(b *Backup) error {
-		fresh, err := isNew(dir)
-		if err != nil {
-			return err
-		}
-		if fresh {
-			b.Network, b.Genesis = network, genesis
-			if err := b.commit(); err != nil {
-				return err
-			}
-		}
-		if err := b.read(); err != nil {
-			return err
-		}
-		if err := b.isOf(network); err != nil {
-			return err
-		}
-		b.Network = network // it may list newer keepers
-		return nil
-	})
-}
-
-// isNew reports whether a folder is empty. One that holds anything but a backup is an error.
-func isNew(dir string) (bool, error) {
-	empty, err := disk.IsEmpty(dir)
-	if empty || err != nil {
-		return empty, err
-	}
-	return false, checkIsBackup(dir)
-}
-
-func checkIsBackup(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err != nil {
-		return fmt.Errorf("%s is not a backup: %w", dir, err)
-	}
-	return nil
-}
-
-// openLocked calls load once no other process can change the folder.
-func openLocked(dir string, load func(*Backup) error) (*Backup, error) {
-	lock, err := disk.Lock(dir)
-	if err != nil {
-		return nil, err
-	}
-	b := &Backup{dir: dir, lock: lock}
-	if err := load(b); err != nil {
-		return nil, errors.Join(err, b.Close())
-	}
-	return b, nil
-}
-
-func (b *Backup) read() (err error) {
-	layout, path := setup.Layout(b.dir), filepath.Join(b.dir, manifestFile)
-	if b.Network, err = client.ReadNetwork(layout.Network()); err != nil {
-		return err
-	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if b.Manifest, err = parseManifest(path, text, b.Network); err != nil {
-		return err
-	}
-	if b.Genesis, err = setup.LoadGenesis(layout.Genesis(), b.Network); err != nil {
-		return err
-	}
-	if b.archive, err = openArchive(b.dir); err != nil {
-		return err
-	}
-	// The files outrank a manifest that names fewer: an update was cut short, or one with no checksum is damaged.
-	files, err := b.archive.Files()
-	for _, f := range files {
-		if f.Part == archive.Index {
-			b.Epoch = max(b.Epoch, f.Epoch)
-		}
-	}
-	return err
-}
-
-// openArchive opens the archive of a locked data folder or backup, which keep theirs alike.
-func openArchive(dir string) (*archive.Archive, error) {
-	folder, err := disk.OS(filepath.Join(dir, setup.ArchiveFolder))
-	if err != nil {
-		return nil, err
-	}
-	return archive.Open(folder)
-}
-
-// Close unlocks the folder.
-func (b *Backup) Close() error { return b.lock.Close() }
-
-func (b *Backup) isOf(network *pb.Network) error {
-	if !bytes.Equal(protocol.NetworkID(b.Network), protocol.NetworkID(network)) {
-		return fmt.Errorf("%s is the backup of another network, named %q", b.dir, b.Network.GetName())
-	}
-	return nil
-}
-
+// commit writes the manifest first, so that a new folder is known for a backup whenever it is cut short.
 func (b *Backup) commit() error {
-	if err := setup.Layout(b.dir).Publish(b.Network, b.Genesis); err != nil {
+	b.Version = manifestVersion
+	if err := keys.Replace(filepath.Join(b.dir, manifestFile), b.encode(b.Network)); err != nil {
 		return err
 	}
-	b.Version = manifestVersion
-	return keys.Replace(filepath.Join(b.dir, manifestFile), b.encode(b.Network))
+	return setup.Layout(b.dir).Publish(b.Network, b.Genesis)
 }
 
 // Update copies the epochs that the backup lacks from a data folder, which a

@@ -121,3 +121,31 @@ func TestOfTwoNetworksOneGetsANewVolume(t *testing.T) {
 		get(0, b.Close())
 	}
 }
+
+func TestAnyOneDeletedFileIsWrittenAgainByItsOwnNetworkOnly(t *testing.T) {
+	data := setup.Layout(filepath.Join(upgrade.Unpack(t, "waiting"), "net")).Data(1)
+	other := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
+	for _, name := range []string{manifestFile, "network.json", "genesis.bin", "archive/0000000002.index"} {
+		for _, dir := range []string{releasedBackup(t), currentBackup(t)} {
+			want, old := get(lastState(dir)), get(Open(dir))
+			get(0, errors.Join(old.Close(), os.Remove(filepath.Join(dir, name))))
+			if _, err := OpenOrCreate(dir, other.Network, other.Genesis); err == nil {
+				t.Fatalf("without %s, another network takes the folder", name)
+			}
+			b := get(OpenOrCreate(dir, old.Network, old.Genesis))
+			get(0, errors.Join(b.Update(t.Context(), data, 1), b.Verify(), b.Close()))
+			if got, err := lastState(dir); err != nil || !proto.Equal(got, want) {
+				t.Errorf("after %s was deleted: %v", name, err)
+			}
+		}
+	}
+}
+
+func TestAManifestWithNoEpochIsRefused(t *testing.T) {
+	dir := releasedBackup(t)
+	for _, text := range []string{`{"version":1}`, `{"version":1,"epoch":null}`, `{"version":2,"epoch":2}`, ``} {
+		get(0, os.WriteFile(filepath.Join(dir, manifestFile), []byte(text), 0o600))
+		_, err := Open(dir)
+		wantError(t, "damaged", err)
+	}
+}

@@ -16,7 +16,7 @@ const (
 	manifestVersion = 2
 )
 
-// Manifest is written last, and says what a backup is sure to hold.
+// Manifest is written after the epochs, and says what a backup is sure to hold.
 type Manifest struct {
 	Version uint32 `json:"version"`
 	// Epoch is the last of the settled epochs, which start from 1.

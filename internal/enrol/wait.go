@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/listen"
 	"kestrelgrid.example/assay/internal/pki"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -92,14 +94,13 @@ func (c *Candidate) Wait(ctx context.Context, listener net.Listener) (uint64, er
 		Handler: handler, TLSConfig: secure, ReadHeaderTimeout: dialTimeout,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug), // hosts may already be calling this port
 	}
-	defer server.Close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	failed := make(chan error, 1)
-	go func() { failed <- server.ServeTLS(listener, "", "") }()
+	go func() { failed <- listen.Serve(ctx, server, listener, listen.Limit(listen.Few)) }()
 	select {
 	case err := <-failed:
-		return 0, err
-	case <-ctx.Done():
-		return 0, ctx.Err()
+		return 0, cmp.Or(err, ctx.Err())
 	case <-c.installed:
 		// Shutdown lets the operator have its answer.
 		return c.entry.GetId(), server.Shutdown(ctx)
