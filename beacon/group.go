@@ -69,14 +69,7 @@ func (g Group) Confirm(s Share) []byte { return s.Sign(g.Hash()) }
 // CheckConfirmation checks keeper id's result from [Group.Confirm]. It fails
 // if the keeper finished the ceremony with other deals.
 func (g Group) CheckConfirmation(id uint64, confirmation []byte) error {
-	if id == 0 {
-		return errZeroID
-	}
-	p, err := g.decode()
-	if err != nil {
-		return err
-	}
-	if err := verify(p.keyAt(id), g.Hash(), confirmation); err != nil {
+	if err := g.CheckPartial(id, g.Hash(), confirmation); err != nil {
 		return fmt.Errorf("keeper %d's confirmation is not for this group: %w", id, err)
 	}
 	return nil

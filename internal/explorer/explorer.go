@@ -9,12 +9,12 @@ package explorer
 import (
 	"context"
 	"embed"
-	"errors"
 	"net"
 	"net/http"
 	"time"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/listen"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -110,9 +110,6 @@ func Serve(ctx context.Context, listener net.Listener, c *client.Client) error {
 		Handler: New(ctx, c), MaxHeaderBytes: 16 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 2*pageTimeout + 10*time.Second, IdleTimeout: time.Minute,
 	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	const mostConnections = 1024
+	return listen.Serve(ctx, server, listener, listen.Limit(mostConnections))
 }

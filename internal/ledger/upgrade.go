@@ -33,7 +33,8 @@ func (l *Ledger) upgrade(stamp int64) {
 func needsRules2(cmd *pb.Command) bool {
 	o := cmd.GetOrder()
 	return cmd.GetGoodbye() != nil || len(cmd.GetBallot().GetBriefsHash()) > 0 ||
-		o.GetAtOnce() || len(o.GetReplacesParams()) > 0 || o.GetParams().GetPeriodMs() != 0
+		o.GetAtOnce() || len(o.GetReplacesParams()) > 0 || o.GetParams().GetPeriodMs() != 0 ||
+		len(o.GetRoster().GetSignature()) > 0
 }
 
 // holdsRules2State reports whether a checkpoint has fields that the hash of version 1 does not cover.
