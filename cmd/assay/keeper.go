@@ -10,13 +10,13 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/listen"
 	"kestrelgrid.example/assay/internal/testnet/skew"
 	"kestrelgrid.example/assay/internal/testnet/stall"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -138,10 +138,8 @@ func serveProfiler(ctx context.Context, address string) error {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
 	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := listen.Serve(ctx, &http.Server{Handler: mux}, listener, listen.Limit(listen.Few)); err != nil {
 			slog.Error("the profiler stopped", "reason", err)
 		}
 	}()

@@ -68,16 +68,13 @@ func (n *Node) waitingForClocks() string {
 }
 
 func (n *Node) missingQuorum(s Status) string {
-	var absent, doubted []uint64
+	var absent []uint64
 	disks := 0
 	for _, id := range s.Members {
 		switch l := n.link(id); {
 		case !n.live(l):
 			absent = append(absent, id)
-		case l.standing == restarted:
-			doubted = append(doubted, id)
-			disks++
-		case l.standing > restarted:
+		case l.standing > wiped:
 			disks++
 		}
 	}
@@ -87,7 +84,7 @@ func (n *Node) missingQuorum(s Status) string {
 		text += fmt.Sprintf(", and keepers %v are not heard from", absent)
 	}
 	if disks >= n.majority() {
-		text += fmt.Sprintf("; if no more can return, vouch for the disks of keepers %v, but never for an old copy", doubted)
+		text += "; too few of those disks are vouched for"
 	}
 	return text
 }
