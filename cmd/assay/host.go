@@ -10,9 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +21,7 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/host/monitor"
 	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/listen"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -32,10 +31,10 @@ const defaultMaxScore = 1 << 24
 
 // hostFlags are the flags that `assay host` shares with its subcommands.
 type hostFlags struct {
-	network  *networkFile
-	dir      string
-	cores    int
-	maxScore uint64
+	network *networkFile
+	dir     string
+	cores   int
+	limits  host.Limits
 }
 
 func init() { root.AddCommand(hostCommand()) }
@@ -46,14 +45,18 @@ func hostCommand() *cobra.Command {
 		Short: "Work, claim a score and check other hosts' claims, epoch after epoch",
 		Example: `  assay host init
   assay host test --network network.json
-  assay host --network network.json --cores 8 --metrics 127.0.0.1:9464`,
+  assay host --network network.json --cores 8 --metrics 127.0.0.1:9464
+  assay host leave --network network.json`,
 		Args: cobra.NoArgs,
 	}
 	f := &hostFlags{network: networkFlag(cmd)}
 	cmd.PersistentFlags().StringVar(&f.dir, "dir", "assay-host", "the `folder` for the host's key and outputs")
 	configFlag(cmd)
 	cmd.PersistentFlags().IntVar(&f.cores, "cores", 0, "use at most this many cores (default all)")
-	cmd.PersistentFlags().Uint64Var(&f.maxScore, "max-score", defaultMaxScore, "stop working at this score; each unit takes 16 bytes of memory")
+	cmd.PersistentFlags().Uint64Var(&f.limits.Score, "max-score", defaultMaxScore,
+		"stop working at this score; each unit takes 16 bytes of memory")
+	cmd.PersistentFlags().Uint64Var(&f.limits.Loss, "max-loss", host.DefaultMaxLoss,
+		"make no claim whose fee exceeds its reward by more than this")
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics at this `address`, such as 127.0.0.1:9464")
 	logs := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -63,7 +66,7 @@ func hostCommand() *cobra.Command {
 		}
 		return f.run(cmd.Context(), *metrics, log)
 	}
-	cmd.AddCommand(hostInitCommand(f), hostTestCommand(f))
+	cmd.AddCommand(hostInitCommand(f), hostTestCommand(f), hostLeaveCommand(f), hostJoinCommand(f))
 	return cmd
 }
 
@@ -71,51 +74,67 @@ func (f *hostFlags) keyPath() string { return filepath.Join(f.dir, keys.HostFile
 
 // key reads the host's key, unless other users can.
 func (f *hostFlags) key() (ed25519.PrivateKey, error) {
-	info, err := os.Stat(f.keyPath())
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("there is no key at %s: run `assay host init`, or name the host's folder with --dir", f.keyPath())
-	case err != nil:
-		return nil, err
-	case info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows": // which has no such modes
-		return nil, fmt.Errorf("other users have access to %[1]s, and whoever reads it can burn the bond: run `chmod 600 %[1]s`", f.keyPath())
+	key, err := keys.LoadPrivate(f.keyPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		const advice = "run `assay host init`, or name the host's folder with --dir"
+		return nil, fmt.Errorf("there is no key at %s: %s", f.keyPath(), advice)
 	}
-	return keys.Load(f.keyPath())
+	return key, err
 }
 
-// join returns the key, a client and a pool, as the flags describe them.
-func (f *hostFlags) join(observe func(client.Attempt)) (ed25519.PrivateKey, *client.Client, *host.Pool, error) {
+// machine is a host's key, folder, cores and client, as the flags describe them.
+type machine struct {
+	flags  *hostFlags
+	signer protocol.Signer
+	dir    disk.FS
+	pool   *host.Pool
+	client *client.Client
+}
+
+// open returns the machine. The caller closes its client.
+func (f *hostFlags) open() (*machine, error) {
 	if f.cores < 0 {
-		return nil, nil, nil, fmt.Errorf("--cores cannot be %d", f.cores)
+		return nil, fmt.Errorf("--cores cannot be %d", f.cores)
 	}
 	key, err := f.key()
 	if err != nil {
-		return nil, nil, nil, err
+		return nil, err
 	}
-	c, err := client.Open(f.network.path, client.Options{Spread: keys.Public(key), Observe: observe})
-	return key, c, host.NewPool(f.cores), err
+	dir, err := disk.OS(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.Open(f.network.path, client.Options{Spread: keys.Public(key)})
+	if err != nil {
+		return nil, err
+	}
+	signer := protocol.Signer{Network: protocol.NetworkID(c.Network()), Key: key}
+	return &machine{flags: f, signer: signer, dir: dir, pool: host.NewPool(f.cores), client: c}, nil
 }
 
 func (f *hostFlags) run(ctx context.Context, metrics string, log *slog.Logger) error {
-	key, c, pool, err := f.join(monitor.Receipts(filepath.Join(f.dir, "receipts"), log))
+	m, err := f.open()
 	if err != nil {
 		return err
 	}
-	defer c.Close()
+	defer m.client.Close()
 	lock, err := disk.Lock(f.dir)
 	if errors.Is(err, disk.ErrLocked) {
-		return fmt.Errorf("%w: this host is already running, so stop it first", err)
+		return fmt.Errorf("%w: this host is already running, or `assay host leave` is, so stop that first", err)
 	} else if err != nil {
 		return err
 	}
 	defer lock.Close()
-	dir, err := disk.OS(f.dir)
-	if err != nil {
-		return err
-	}
+	return m.run(ctx, metrics, log)
+}
+
+// run plays the host until ctx ends. The caller holds the folder's lock.
+func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) error {
+	network, limits := m.client.Network(), m.flags.limits
 	h := host.New(host.Config{
-		Network: protocol.NetworkID(c.Network()), Key: key, API: c, Dir: dir, Pool: pool, Log: log,
-		Plan: func(uint64) host.Plan { return host.Plan{Target: f.maxScore} },
+		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, API: m.client,
+		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss,
+		Dir: m.dir, KeepReceipts: true, Pool: m.pool, Log: log,
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	if metrics != "" {
@@ -126,10 +145,10 @@ func (f *hostFlags) run(ctx context.Context, metrics string, log *slog.Logger) e
 		log.Info("serving metrics", "url", "http://"+listener.Addr().String()+"/metrics")
 		group.Go(func() error { return serveHostMetrics(ctx, listener, h) })
 	}
-	public := hex.EncodeToString(keys.Public(key))
-	log.Info("started", "key", public, "network", c.Network().GetName(), "cores", pool.Cores())
+	public := hex.EncodeToString(m.signer.Public())
+	log.Info("started", "key", public, "network", network.GetName(), "cores", m.pool.Cores())
 	group.Go(func() error { return h.Run(ctx) })
-	monitor.Progress(ctx, h, c, public, log)
+	monitor.Progress(ctx, h, m.client, public, log)
 	return group.Wait()
 }
 
@@ -137,8 +156,7 @@ func serveHostMetrics(ctx context.Context, listener net.Listener, h *host.Host) 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", monitor.Metrics(h))
 	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := listen.Serve(ctx, server, listener, listen.Limit(listen.Few)); err != nil {
 		return fmt.Errorf("serve metrics: %w", err)
 	}
 	return nil

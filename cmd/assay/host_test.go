@@ -26,14 +26,15 @@ import (
 
 // startKeeperFor runs a network of one keeper in which one key has funds and
 // all the weight, and returns the path of its network file.
-func startKeeperFor(t *testing.T, key []byte) string {
+func startKeeperFor(t *testing.T, key []byte, validationMs int64) string {
 	api, apiErr := net.Listen("tcp", "127.0.0.1:0")
 	peers, peersErr := net.Listen("tcp", "127.0.0.1:0")
 	if err := errors.Join(apiErr, peersErr); err != nil {
 		t.Fatal(err)
 	}
 	params := protocol.DefaultParams()
-	params.Cost, params.MinScore, params.WorkMs, params.ValidationMs = 4, 256, 3000, 20_000
+	params.Cost, params.MinScore, params.WorkMs, params.ValidationMs = 4, 256, 3000, validationMs
+	params.Fee, params.PeriodMs = protocol.DefaultFee(params), 100
 	dealt, err := setup.Deal(t.TempDir(), setup.Plan{
 		Name: "test", Keepers: []setup.Addresses{{API: api.Addr().String(), Peer: peers.Addr().String()}},
 		Genesis: func(r *pb.Roster) (*pb.Checkpoint, error) {
@@ -77,14 +78,19 @@ func initHost(t *testing.T) (string, []byte) {
 // startHost runs `assay host`, and returns a function that reads its log up to a message.
 func startHost(t *testing.T, args ...string) func(message string) map[string]any {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	reader, writer := io.Pipe()
+	reader, writer, err := os.Pipe() // its buffer holds the log while the test does something else
+	if err != nil {
+		t.Fatal(err)
+	}
 	cmd := hostCommand()
 	cmd.SetErr(writer)
 	cmd.SetArgs(append(args, "--log-format", "json"))
-	go func() { writer.CloseWithError(cmd.ExecuteContext(ctx)) }()
+	stopped := make(chan error, 1)
+	go func() { stopped <- errors.Join(cmd.ExecuteContext(ctx), writer.Close()) }()
 	t.Cleanup(func() {
 		cancel()
-		if _, err := io.Copy(io.Discard, reader); err != nil {
+		_, err := io.Copy(io.Discard, reader)
+		if err := errors.Join(err, <-stopped, reader.Close()); err != nil {
 			t.Errorf("the host stopped with %v", err)
 		}
 	})
@@ -104,7 +110,7 @@ func startHost(t *testing.T, args ...string) func(message string) map[string]any
 
 func TestThreeHostCommandsLeadToAnAcceptedClaim(t *testing.T) {
 	dir, key := initHost(t)
-	flags := []string{"--dir", dir, "--network", startKeeperFor(t, key), "--cores", "1", "--max-score", "300"}
+	flags := []string{"--dir", dir, "--network", startKeeperFor(t, key, 20_000), "--cores", "1", "--max-score", "300"}
 	awaitLog := startHost(t, append([]string{"--metrics", "127.0.0.1:0"}, flags...)...)
 	url := awaitLog("serving metrics")["url"].(string)
 	if line := awaitLog("the claim is accepted"); line["score"] != 300.0 {
@@ -130,6 +136,29 @@ func TestThreeHostCommandsLeadToAnAcceptedClaim(t *testing.T) {
 	}
 	if _, err := outputOf(hostCommand(), append(flags, "test", "--for", "10ms", "--max-score", "10")...); exitCode(err) != exitBadAnswer {
 		t.Errorf("a self-test below the minimum score gave %v", err)
+	}
+}
+
+func TestHostLeavesWhetherOrNotItRunsAndJoinsAgain(t *testing.T) {
+	dir, key := initHost(t)
+	flags := []string{"--dir", dir, "--network", startKeeperFor(t, key, 2000), "--cores", "1", "--max-score", "300"}
+	want := func(phrase string, args ...string) {
+		t.Helper()
+		out, err := outputOf(hostCommand(), append(args, flags...)...)
+		if err != nil || !strings.Contains(out, phrase) {
+			t.Fatalf("%v printed %q, %v, and not %q", args, out, err, phrase)
+		}
+	}
+	want("is free", "leave")
+	want("The key leaves when epoch", "leave", "--now")
+
+	awaitLog := startHost(t, flags...)
+	awaitLog("leaving: no new claim is made, and duties go on until nothing is unpaid")
+	want("claims again", "join")
+	awaitLog("opened the claim")
+	want("is free", "leave")
+	if receipts, err := filepath.Glob(filepath.Join(dir, "receipts", "*", "epoch-*.jsonl")); len(receipts) == 0 {
+		t.Errorf("the host kept no receipts: %v", err)
 	}
 }
 

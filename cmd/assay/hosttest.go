@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/host"
-	"kestrelgrid.example/assay/internal/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -20,8 +19,9 @@ func hostTestCommand(f *hostFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "test",
 		Short: "Say what score to expect, what funds it needs, and whether this machine keeps up",
-		Long:  "Times the network's puzzle on this machine. Exits with 1 if the machine cannot reach the minimum score or keep up with its duties.",
-		Args:  cobra.NoArgs,
+		Long: `Times the network's puzzle on this machine. Exits with 1 if the machine cannot reach the
+minimum score, would lose more than --max-loss, or cannot keep up with its duties.`,
+		Args: cobra.NoArgs,
 	}
 	asJSON := jsonFlag(cmd)
 	length := cmd.Flags().Duration("for", 4*time.Second, "how long to time the puzzle")
@@ -43,8 +43,10 @@ func hostTestCommand(f *hostFlags) *cobra.Command {
 		switch {
 		case forecast.Score < forecast.MinScore:
 			return exitError{exitBadAnswer, errors.New("the score is below the minimum: raise --cores or --max-score")}
+		case forecast.Declines:
+			return exitError{exitBadAnswer, errors.New("the fee exceeds the reward by more than --max-loss")}
 		case !forecast.KeepsUp:
-			return exitError{exitBadAnswer, errors.New("this machine would not keep up with its duties: raise --cores, or lower --max-score")}
+			return exitError{exitBadAnswer, errors.New("the checks would be late: raise --cores or lower --max-score")}
 		}
 		return nil
 	}
@@ -53,42 +55,46 @@ func hostTestCommand(f *hostFlags) *cobra.Command {
 
 // forecast also returns the host's public key in hex.
 func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Forecast, string, error) {
-	key, c, pool, err := f.join(nil)
+	m, err := f.open()
 	if err != nil {
 		return host.Forecast{}, "", err
 	}
-	defer c.Close()
-	now, err := c.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: keys.Public(key)})
+	defer m.client.Close()
+	now, err := m.client.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: m.signer.Public()})
 	if err != nil {
 		return host.Forecast{}, "", err
 	}
 	epoch := now.GetEpoch()
 	seal := epoch.GetSeal()
 	if seal == nil && epoch.GetNumber() > 1 {
-		last, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch.GetNumber() - 1})
+		last, err := m.client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch.GetNumber() - 1})
 		if err != nil {
 			return host.Forecast{}, "", err
 		}
 		seal = last.GetEpoch().GetSeal()
 	}
-	pace, err := host.MeasurePace(ctx, epoch.GetParams(), pool, length/2)
+	pace, err := host.MeasurePace(ctx, epoch.GetParams(), m.pool, length/2)
 	if err != nil {
 		return host.Forecast{}, "", err
 	}
-	return host.NewForecast(epoch.GetParams(), pace, f.maxScore, now.GetStanding().GetAccount(), seal), hex.EncodeToString(keys.Public(key)), nil
+	forecast := host.NewForecast(epoch.GetParams(), pace, f.limits, now.GetStanding().GetAccount(), seal)
+	return forecast, hex.EncodeToString(m.signer.Public()), nil
 }
 
 func printForecast(w io.Writer, f host.Forecast, key string) {
 	fmt.Fprintf(w, "Speed    %.0f units or %.1f checks a second on %d cores\n", f.Units, f.Checks, f.Cores)
 	fmt.Fprintf(w, "Score    about %d (the minimum is %d)\n", f.Score, f.MinScore)
 	fmt.Fprintf(w, "Stake    a bond of %d and a fee of %d a claim\n", f.Bond, f.Fee)
+	fmt.Fprintf(w, "Reward   %d an epoch, paid as its weight serves in the next (%d is unpaid)\n", f.Reward, f.Unpaid)
 	fmt.Fprintf(w, "Funds    %d held, %d needed for two bonds and a fee\n", f.Held, f.Needed)
 	verdict := "keeps up"
 	if !f.KeepsUp {
 		verdict = "does not keep up"
 	}
-	fmt.Fprintf(w, "Duties   about %d checks, in %.1f s of a %.0f s window: %s\n", f.Duties, f.DutySeconds, f.WindowSeconds, verdict)
+	fmt.Fprintf(w, "Duties   about %d checks, in %.1f s of a %.0f s window: %s\n",
+		f.Duties, f.DutySeconds, f.WindowSeconds, verdict)
 	if f.Held < f.Needed {
-		fmt.Fprintf(w, "\nAsk the market's operator to credit %d to %s.\nWith less, the host claims the highest score that it can cover.\n", f.Needed-f.Held, key)
+		fmt.Fprintf(w, "\nAsk the market's operator to credit %d to %s.\n", f.Needed-f.Held, key)
+		fmt.Fprintln(w, "With less, the host claims the highest score that it can cover.")
 	}
 }

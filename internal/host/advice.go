@@ -1,13 +1,27 @@
 package host
 
-import pb "kestrelgrid.example/assay/proto/assay/v1"
+import (
+	"errors"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
 
 const (
 	adviceReach   = "The host keeps trying. If this lasts, check that it can reach the keepers, and run `assay status`."
 	adviceVersion = "Check that this program and the network file are the ones that the market's operator publishes."
 	adviceWait    = "Nothing to do: the host tries again."
 	adviceRefetch = "Nothing to do: the host fetches the data again, and there is no penalty."
-	adviceSlow    = "Give the host more cores with --cores, or lower --max-score: duties grow with weight."
+	adviceDisk    = "Free or repair the disk that holds the host's folder."
+	adviceFault   = "It was caught before it could cost the bond. Test this machine's memory and cooling."
+	adviceSlow    = "give the host more cores with --cores, or lower --max-score: duties grow with weight."
+	adviceLate    = "Unless an outage excuses them, they cost their share of the pay. If this recurs, " + adviceSlow
+	adviceBehind  = "Claims that still need a vote go first, and the pay shrinks by the share left undone. " +
+		"To keep up, " + adviceSlow
+	adviceTwin = "Two machines with one key earn as one. Stop the other, or give it its own key. " +
+		"If you run no other, the key is stolen: move to a new one."
+	adviceUpgrade = "Install the release that the market's operator names, and start it on the same folder. " +
+		"Until then the host neither claims nor votes, and its bond is safe."
+	adviceKeepersUpgrade = "The host neither claims nor votes until the market's operator has upgraded the keepers."
 )
 
 var refusalAdvice = map[pb.Reason]string{
@@ -15,21 +29,23 @@ var refusalAdvice = map[pb.Reason]string{
 	pb.Reason_REASON_MALFORMED:     adviceVersion,
 	pb.Reason_REASON_BAD_SIGNATURE: adviceVersion,
 	pb.Reason_REASON_BAD_PROOF:     "The outputs changed after they were claimed. Test this machine's memory.",
-	pb.Reason_REASON_UNFUNDED:      "Ask the market's operator to credit this host's key. `assay host test` says how much. The host claims once it has the funds.",
-	pb.Reason_REASON_TOO_EARLY:     adviceWait,
-	pb.Reason_REASON_TOO_LATE:      "Whatever was accepted earlier stands. If this recurs, check the machine's load and its link to the keepers.",
-	pb.Reason_REASON_NOT_SEALED:    adviceWait,
-	pb.Reason_REASON_DRIFTED:       adviceRefetch,
-	pb.Reason_REASON_NOT_FOUND:     "The record does not have what the request names. The host goes on with the next epoch.",
-	pb.Reason_REASON_CONFLICT:      "The record holds a claim that this process did not send. Check that the key runs on one machine only.",
-	pb.Reason_REASON_LIMIT:         "Whatever was accepted earlier stands. The limit starts afresh in the next epoch.",
-	pb.Reason_REASON_OVERLOADED:    adviceWait,
-	pb.Reason_REASON_UNAVAILABLE:   adviceReach,
+	pb.Reason_REASON_UNFUNDED: "Ask the market's operator to credit this host's key. " +
+		"`assay host test` says how much. The host claims once it has the funds.",
+	pb.Reason_REASON_TOO_EARLY: adviceWait,
+	pb.Reason_REASON_TOO_LATE: "Whatever was accepted earlier stands. " +
+		"If this recurs, check the machine's load and its link to the keepers.",
+	pb.Reason_REASON_NOT_SEALED:  adviceWait,
+	pb.Reason_REASON_DRIFTED:     adviceRefetch,
+	pb.Reason_REASON_NOT_FOUND:   "The record lacks what the request names. The host goes on with the next epoch.",
+	pb.Reason_REASON_CONFLICT:    "Check that the key runs on one machine only.",
+	pb.Reason_REASON_LIMIT:       "Whatever was accepted earlier stands. A claim is tried again at its next raise.",
+	pb.Reason_REASON_OVERLOADED:  adviceWait,
+	pb.Reason_REASON_UNAVAILABLE: adviceReach,
 }
 
 var fateAdvice = map[pb.Fate]string{
 	pb.Fate_FATE_NOT_IN_COMMITTEE: adviceVersion,
-	pb.Fate_FATE_LATE:             adviceSlow,
+	pb.Fate_FATE_LATE:             adviceLate,
 	pb.Fate_FATE_NO_SUCH_CLAIM:    adviceVersion,
 	pb.Fate_FATE_NO_SUCH_SAMPLE:   adviceVersion,
 	pb.Fate_FATE_NOT_CALLED:       "Nothing to do: the claim does not need this vote.",
@@ -38,6 +54,14 @@ var fateAdvice = map[pb.Fate]string{
 
 // advise says what the host's operator can do about an error.
 func advise(err error) string {
+	switch {
+	case errors.Is(err, errNewerRules):
+		return adviceUpgrade
+	case errors.Is(err, errOlderRules):
+		return adviceKeepersUpgrade
+	case errors.Is(err, errDamagedEpoch):
+		return adviceVersion
+	}
 	if advice, ok := refusalAdvice[pb.ReasonOf(err)]; ok {
 		return advice
 	}

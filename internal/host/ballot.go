@@ -16,6 +16,8 @@ type vote struct {
 	duty committee.Duty
 	lane *lane
 	finding
+	// retried is set if an earlier try at the duty went wrong.
+	retried bool
 }
 
 // ballotBox gathers one round's votes into ballots.
@@ -31,7 +33,8 @@ type ballotBox struct {
 // cast puts a vote in its box.
 func (v *validator) cast(next vote) {
 	box := &v.boxes[next.lane.round-1]
-	if box.votes = append(box.votes, next); len(box.votes) == 1 {
+	box.votes = append(box.votes, next)
+	if len(box.votes) == 1 {
 		box.timer = time.AfterFunc(v.holdTime(next.lane.round), func() {
 			v.change(func() { box.ripe = len(box.votes) > 0 })
 		})
@@ -64,28 +67,56 @@ func (v *validator) startBallot(round uint32, idle bool) {
 	box.timer.Stop()
 	box.votes, box.ripe = nil, false
 	box.sending += len(votes)
-	v.host.running.Go(func() {
-		fates := v.send(round, votes)
-		v.change(func() {
-			box.sending -= len(votes)
-			v.takeFates(votes, fates)
-		})
+	v.host.running.Go(func() { v.deliver(round, votes) })
+}
+
+// deliver sends votes, and acts on their fates. One damaged brief voids a whole
+// ballot. If fetching the briefs again did not help, halving it saves the rest.
+func (v *validator) deliver(round uint32, votes []vote) {
+	fates := v.send(round, votes)
+	retried := slices.ContainsFunc(votes, func(vote vote) bool { return vote.retried })
+	if half := len(votes) / 2; half > 0 && retried && slices.Contains(fates, pb.Fate_FATE_DAMAGED_BRIEF) {
+		v.deliver(round, votes[:half])
+		v.deliver(round, votes[half:])
+		return
+	}
+	v.change(func() {
+		v.boxes[round-1].sending -= len(votes)
+		v.takeFates(votes, fates)
 	})
 }
 
-// send posts a ballot and returns each vote's fate, or nil if it was refused.
-func (v *validator) send(round uint32, votes []vote) (fates []pb.Fate) {
-	// Keepers find votes fastest in order of claim.
-	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.duty.Claim, b.duty.Claim) })
+// sign returns the ballot of some votes, or nil if a choice has changed since
+// it was found. Any later change breaks the signature.
+func (v *validator) sign(round uint32, votes []vote) *pb.Ballot {
 	cast := make([]protocol.Vote, len(votes))
 	for i, vote := range votes {
 		cast[i] = protocol.Vote{Claim: uint64(vote.duty.Claim), Choice: uint64(vote.choice), Brief: vote.brief}
 	}
-	ballot := protocol.SetVotes(&pb.Ballot{Epoch: v.seal.GetEpoch(), Round: round, SealId: v.seal.GetId(), Seat: v.seat}, cast...)
-	request := &pb.PostBallotRequest{Ballot: v.host.signer.Ballot(ballot)}
+	ballot := &pb.Ballot{Epoch: v.seal.GetEpoch(), Round: round, SealId: v.seal.GetId(), Seat: v.seat}
+	v.host.signer.Ballot(protocol.SetVotes(ballot, cast...))
+	for i, vote := range votes {
+		if !vote.is(ballot.GetChoices()[i]) {
+			return nil
+		}
+	}
+	return ballot
+}
+
+// send posts a ballot and returns each vote's fate, or nil if it was refused.
+func (v *validator) send(round uint32, votes []vote) []pb.Fate {
+	// Keepers find votes fastest in order of claim.
+	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.duty.Claim, b.duty.Claim) })
+	ballot := v.sign(round, votes)
+	if ballot == nil {
+		v.noteFault("a ballot")
+		return slices.Repeat([]pb.Fate{pb.Fate_FATE_DAMAGED_BRIEF}, len(votes))
+	}
+	var receipt *pb.Receipt
 	err := v.persist(v.ctx, "post a ballot", func() error {
-		response, err := v.host.config.API.PostBallot(v.ctx, request)
-		if fates = response.GetReceipt().GetFates(); err == nil && len(fates) != len(votes) {
+		response, err := v.host.config.API.PostBallot(v.ctx, &pb.PostBallotRequest{Ballot: ballot})
+		receipt = response.GetReceipt()
+		if err == nil && len(receipt.GetFates()) != len(votes) {
 			return errors.New("the receipt does not give every vote's fate")
 		}
 		return err
@@ -94,17 +125,21 @@ func (v *validator) send(round uint32, votes []vote) (fates []pb.Fate) {
 		return nil
 	}
 	v.counters.Ballots.Add(1)
-	return fates
+	if v.host.config.KeepReceipts {
+		v.host.receipts.keep(v.host.life, receipt)
+	}
+	return receipt.GetFates()
 }
 
 func (v *validator) takeFates(votes []vote, fates []pb.Fate) {
 	tally := map[pb.Fate]int{}
 	for i, fate := range fates {
 		tally[fate]++
+		onRecord := fate == pb.Fate_FATE_COUNTED || fate == pb.Fate_FATE_DUPLICATE
 		switch {
 		case fate == pb.Fate_FATE_DAMAGED_BRIEF:
 			v.refetch(votes[i].lane, votes[i].duty)
-		case votes[i].lane.round == protocol.FirstRound && (fate == pb.Fate_FATE_COUNTED || fate == pb.Fate_FATE_DUPLICATE):
+		case votes[i].lane.round == protocol.FirstRound && onRecord:
 			v.voted++
 		}
 	}

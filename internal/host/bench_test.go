@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -50,5 +51,27 @@ func BenchmarkHotValidator(b *testing.B) {
 		}
 		b.ReportMetric(float64(h.Counters().Checks.Load()), "checks")
 		b.ReportMetric(float64(h.Counters().Ballots.Load()), "ballots")
+	}
+}
+
+// BenchmarkSelfCheck times what a host's check of its own samples adds between the seed and its opening.
+func BenchmarkSelfCheck(b *testing.B) {
+	net := ledgertest.New(b, ledgertest.Config{Weights: []uint64{1}, Tune: func(p *pb.Params) {
+		p.Cost, p.MinScore = protocol.DefaultParams().GetCost(), puzzle.Samples
+	}})
+	own := net.Hosts[0]
+	own.Claim(puzzle.Samples, puzzle.Samples)
+	net.Seal()
+	sealed, opening := net.Open().Summary(), own.OpeningCommand().GetOpening()
+	for _, cores := range []int{1, 2, 8} {
+		b.Run(fmt.Sprint("cores=", cores), func(b *testing.B) {
+			h := New(Config{Network: own.Network, Key: own.Key, Pool: NewPool(cores)})
+			c := newClaimant(&term{host: h, epoch: sealed})
+			for b.Loop() {
+				if err := c.checkOwn(b.Context(), sealed, opening); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }

@@ -13,14 +13,25 @@ import (
 
 // finding is a vote, and the hash of the brief that it rests on.
 type finding struct {
-	choice uint8
-	brief  protocol.BriefHash
+	// The choice is kept twice, as one flipped bit turns a valid vote into an accusation.
+	choice, inverted uint8
+	brief            protocol.BriefHash
 }
+
+func newFinding(choice uint8, brief protocol.BriefHash) finding {
+	return finding{choice: choice, inverted: ^choice, brief: brief}
+}
+
+// is reports whether a choice is the one that was found.
+func (f finding) is(choice uint64) bool { return choice == uint64(^f.inverted) }
+
+// errFault means that the machine gave two different results for one computation.
+var errFault = errors.New("two runs of the check disagree")
 
 // checker checks each claim of one seal once, for both rounds.
 type checker struct {
 	*term
-	seal *pb.Seal
+	sealed *pb.Epoch
 
 	mu    sync.Mutex
 	cases map[uint32]*checkCase
@@ -30,11 +41,10 @@ type checker struct {
 type checkCase struct {
 	sync.Mutex
 	finding finding
-	found   bool
 }
 
-func newChecker(t *term, seal *pb.Seal) *checker {
-	return &checker{term: t, seal: seal, cases: map[uint32]*checkCase{}}
+func newChecker(t *term, sealed *pb.Epoch) *checker {
+	return &checker{term: t, sealed: sealed, cases: map[uint32]*checkCase{}}
 }
 
 // decide returns the vote on a brief. The caller holds core.
@@ -45,18 +55,20 @@ func (c *checker) decide(ctx context.Context, core *lease, brief *protocol.Brief
 		own.Lock()
 	}
 	defer own.Unlock()
-	value := brief.Hash()
-	if own.found && own.finding.brief == value {
-		return own.finding, nil
+	hash := brief.Hash()
+	if known := own.finding; known.brief == hash && known.is(uint64(known.choice)) {
+		return known, nil
 	}
 	choice, err := c.choose(ctx, core, brief)
-	if err != nil {
+	switch {
+	case err != nil:
 		return finding{}, err
-	}
-	if choice > protocol.Accuse(puzzle.Samples-1) {
+	case choice > protocol.Accuse(puzzle.Samples-1):
 		return finding{}, errors.New("the vote names no sample")
+	case choice != protocol.ChoiceValid && brief.Hash() != hash: // it changed in memory during the check
+		return finding{}, errFault
 	}
-	own.finding, own.found = finding{choice: uint8(choice), brief: value}, true
+	own.finding = newFinding(uint8(choice), hash)
 	return own.finding, nil
 }
 
@@ -86,48 +98,75 @@ func (c *checker) check(ctx context.Context, core *lease, brief *protocol.Brief)
 	if err := core.hold(ctx); err != nil {
 		return 0, err
 	}
-	job := puzzle.NewJob(c.host.config.Network, c.seal.GetEpoch(), c.seal.GetChallenge(), brief.Host())
-	picks := puzzle.Pick(c.seal.GetId(), brief.Host(), brief.Score())
-	var right [puzzle.Samples * puzzle.OutputSize]byte
-	samples := 0
-	defer func() {
-		c.counters.Checks.Add(1)
-		c.counters.Samples.Add(uint64(samples))
-	}()
-	for sample, output := range puzzle.Recompute(c.puzzle, job, picks[:]) {
-		if samples++; output[0] != brief.Hint(sample) {
-			return protocol.Accuse(sample), nil
-		}
-		if sample%lanes == 0 && ctx.Err() != nil {
-			return 0, ctx.Err()
-		}
-		copy(right[sample*puzzle.OutputSize:], output[:])
+	s, err := c.host.samplesOf(c.sealed, brief.Host(), brief.Score())
+	if err != nil {
+		return 0, err
 	}
-	if brief.Matches(right[:]) {
+	var room [puzzle.Samples * puzzle.OutputSize]byte
+	computed, last, hinted := room[:0], -1, true
+	err = puzzle.RecomputeContext(ctx, s.puzzle, s.job, s.picks[:], func(sample int, output puzzle.Output) bool {
+		computed, last = append(computed, output[:]...), sample
+		hinted = output[0] == brief.Hint(sample)
+		return hinted
+	})
+	c.counters.Checks.Add(1)
+	c.counters.Samples.Add(uint64(last + 1))
+	switch {
+	case err != nil:
+		return 0, err
+	case !hinted:
+		return c.accuse(ctx, core, brief, last, outputAt(computed, last), []byte{brief.Hint(last)})
+	case brief.Matches(computed):
 		return protocol.ChoiceValid, nil
 	}
-	core.release()
-	return c.accuse(ctx, brief, right[:])
+	return c.findWrongSample(ctx, core, brief, bytes.Clone(computed))
 }
 
-// accuse names the wrong sample of a claim whose hints are all right.
-func (c *checker) accuse(ctx context.Context, brief *protocol.Brief, right []byte) (uint64, error) {
+// findWrongSample names the wrong sample of a claim whose hints are all right.
+func (c *checker) findWrongSample(
+	ctx context.Context, core *lease, brief *protocol.Brief, computed []byte,
+) (uint64, error) {
+	core.release()
+	request := &pb.GetOutputsRequest{Epoch: c.sealed.GetNumber(), Claim: brief.Claim()}
 	var opened []byte
-	err := c.persist(ctx, "fetch a claim's outputs", func() error {
-		response, err := c.host.config.API.GetOutputs(ctx, &pb.GetOutputsRequest{Epoch: c.seal.GetEpoch(), Claim: brief.Claim()})
+	err := c.retry(ctx, "fetch a claim's outputs", func() error {
+		response, err := c.host.config.API.GetOutputs(ctx, request)
 		opened = response.GetOutputs()
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
-	if len(opened) == len(right) && brief.Matches(opened) {
-		for sample := range puzzle.Samples {
-			from, to := sample*puzzle.OutputSize, (sample+1)*puzzle.OutputSize
-			if !bytes.Equal(opened[from:to], right[from:to]) {
-				return protocol.Accuse(sample), nil
-			}
+	for sample := 0; sample < puzzle.Samples && len(opened) == len(computed); sample++ {
+		// The digest comes after the comparison, so that it covers the very bytes compared.
+		claimed := outputAt(opened, sample)
+		if claimed != outputAt(computed, sample) && brief.Matches(opened) {
+			return c.accuse(ctx, core, brief, sample, outputAt(computed, sample), claimed[:])
 		}
 	}
 	return 0, errors.New("the outputs do not match the brief, so one of them is damaged")
+}
+
+// accuse returns the vote against a sample whose output was computed, and was
+// claimed to begin otherwise. A false accusation burns the accuser's bonds, so
+// the sample is computed again from the seal, and both runs must agree.
+func (c *checker) accuse(
+	ctx context.Context, core *lease, brief *protocol.Brief, sample int, computed puzzle.Output, claimed []byte,
+) (uint64, error) {
+	if err := core.hold(ctx); err != nil {
+		return 0, err
+	}
+	s, err := c.host.provenSamplesOf(c.sealed, brief.Host(), brief.Score())
+	if err != nil {
+		return 0, err
+	}
+	again, err := s.computeOne(ctx, sample)
+	if err != nil {
+		return 0, err
+	}
+	c.counters.Samples.Add(1)
+	if again != computed || bytes.HasPrefix(again[:], claimed) {
+		return 0, errFault
+	}
+	return protocol.Accuse(sample), nil
 }

@@ -22,26 +22,51 @@ type API interface {
 	PostClaim(context.Context, *pb.PostClaimRequest) (*pb.PostClaimResponse, error)
 	PostOpening(context.Context, *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error)
 	PostBallot(context.Context, *pb.PostBallotRequest) (*pb.PostBallotResponse, error)
+	PostGoodbye(context.Context, *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error)
 	GetBriefs(context.Context, *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error)
 	GetOutputs(context.Context, *pb.GetOutputsRequest) (*pb.GetOutputsResponse, error)
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.GetProgressResponse, error)
 }
 
-// Config describes one host. Network, Key, API and Plan are required.
+// Config describes one host. Network, Seals, Key, API and Plan are required.
 type Config struct {
 	// Network is the network's ID, from protocol.NetworkID.
 	Network []byte
-	Key     ed25519.PrivateKey
-	API     API
+	// Seals verifies that network's seals.
+	Seals *Seals
+	Key   ed25519.PrivateKey
+	API   API
 	// Plan says what to do in an epoch. It is asked once an attempt.
 	Plan func(epoch uint64) Plan
-	// Dir keeps the outputs behind the claim. A host without one has to
-	// compute them again if it restarts before its claim is opened.
+	// MaxLoss is the most by which a claim's fee may exceed its reward. Nil is DefaultMaxLoss.
+	MaxLoss *uint64
+	// Dir keeps the outputs behind the claim, and the word to leave. A host without
+	// one has to compute them again if it restarts before its claim is opened.
 	Dir disk.FS
+	// KeepReceipts also keeps the receipts of its ballots in Dir.
+	KeepReceipts bool
 	// Pool bounds the cores in use. The default is one of its own, with all.
 	Pool *Pool
 	// Log defaults to none.
 	Log *slog.Logger
+
+	// newPuzzle is puzzle.New, except where a test plays a faulty machine.
+	newPuzzle func(kind string, cost uint32) (puzzle.Puzzle, error)
+}
+
+func (c *Config) setDefaults() {
+	if c.MaxLoss == nil {
+		c.MaxLoss = new(uint64(DefaultMaxLoss))
+	}
+	if c.Pool == nil {
+		c.Pool = NewPool(0)
+	}
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	if c.newPuzzle == nil {
+		c.newPuzzle = puzzle.New
+	}
 }
 
 // Plan is what a host does in one epoch.
@@ -52,7 +77,7 @@ type Plan struct {
 	// SkipDuties leaves out validation.
 	SkipDuties bool
 	// Work, if set, replaces the puzzle for the host's own claim. Any prefix
-	// of the units may be claimed, and a restart may compute a unit again.
+	// of the units may be claimed, and a unit may be computed more than once.
 	Work func(puzzle.Puzzle) puzzle.Puzzle
 	// Vote, if set, decides each vote in place of check, once a claim for both
 	// rounds. It is called concurrently and holds a core only inside check.
@@ -61,6 +86,14 @@ type Plan struct {
 	// Counters, if set, takes this epoch's counts in place of the host's own.
 	// Hosts may share one.
 	Counters *Counters
+}
+
+// work returns the puzzle for the host's own claim.
+func (p Plan) work(honest puzzle.Puzzle) puzzle.Puzzle {
+	if p.Work == nil {
+		return honest
+	}
+	return p.Work(honest)
 }
 
 // ErrAbstain from Plan.Vote gives a duty up. After any other error the host
@@ -77,6 +110,8 @@ type Counters struct {
 	Ballots, Votes atomic.Uint64
 	// CheckErrors are checks that gave no vote.
 	CheckErrors atomic.Uint64
+	// Faults are computations that gave two different results.
+	Faults atomic.Uint64
 	// Refusals are requests and votes that the record turned down.
 	Refusals atomic.Uint64
 }

@@ -33,6 +33,8 @@ type lane struct {
 	pending  []committee.Duty
 	fetching int // duties in the request under way
 	inHand   int // duties that are queued or being checked
+	// unopened is how many duties the last answer had no brief for.
+	unopened int
 	// refetched counts the tries at duties that went wrong.
 	refetched map[uint32]int
 
@@ -42,6 +44,14 @@ type lane struct {
 
 // left returns the number of duties that are not checked yet.
 func (l *lane) left() int { return len(l.pending) + l.fetching + l.inHand }
+
+// backlog returns the number of checks that the lane is sure to have. An unopened claim may never need one.
+func (l *lane) backlog() int {
+	if l.inHand == 0 {
+		return 0
+	}
+	return max(l.left()-l.unopened, l.inHand)
+}
 
 // startFetch asks for the lane's next briefs, unless it is already doing so.
 func (v *validator) startFetch(l *lane) {
@@ -55,8 +65,10 @@ func (v *validator) startFetch(l *lane) {
 	v.host.running.Go(func() { v.fetch(l, batch, batches) })
 }
 
+func byClaim(a, b committee.Duty) int { return cmp.Compare(a.Claim, b.Claim) }
+
 func (v *validator) fetch(l *lane, batch []committee.Duty, batches int) {
-	slices.SortFunc(batch, func(a, b committee.Duty) int { return cmp.Compare(a.Claim, b.Claim) })
+	slices.SortFunc(batch, byClaim)
 	request := &pb.GetBriefsRequest{
 		Epoch: v.seal.GetEpoch(), Round: l.round, Validator: v.host.signer.Public(), Claims: make([]uint32, len(batch)),
 	}
@@ -89,6 +101,7 @@ func (v *validator) fetch(l *lane, batch []committee.Duty, batches int) {
 			v.voted += got.done
 		}
 		l.pending = append(l.pending, got.unopened...)
+		l.unopened = len(got.unopened)
 		l.inHand += len(got.tasks)
 		v.queue.push(got.tasks...)
 	})
@@ -133,7 +146,7 @@ var errDamagedBriefs = errors.New("the briefs that arrived are damaged")
 func unpack(l *lane, batch []committee.Duty, response *pb.GetBriefsResponse) (delivery, error) {
 	answered := make([]bool, len(batch))
 	answer := func(claim uint32) (committee.Duty, bool) {
-		i, ok := slices.BinarySearchFunc(batch, claim, func(d committee.Duty, claim uint32) int { return cmp.Compare(d.Claim, claim) })
+		i, ok := slices.BinarySearchFunc(batch, committee.Duty{Claim: claim}, byClaim)
 		if !ok || answered[i] {
 			return committee.Duty{}, false
 		}
@@ -170,8 +183,10 @@ func (v *validator) refetch(l *lane, duty committee.Duty) {
 	if l.refetched == nil {
 		l.refetched = map[uint32]int{}
 	}
-	if l.refetched[duty.Claim]++; l.refetched[duty.Claim] > maxRefetches {
-		v.log.Error("gave up a duty", "claim", duty.Claim, "advice", "Test this machine's memory and its link to the keepers.")
+	l.refetched[duty.Claim]++
+	if l.refetched[duty.Claim] > maxRefetches {
+		v.log.Error("gave up a duty", "claim", duty.Claim,
+			"advice", "Test this machine's memory and its link to the keepers.")
 		return
 	}
 	l.pending = append(l.pending, duty)
@@ -183,7 +198,11 @@ func (v *validator) checkFailed(t task, err error) {
 		return
 	}
 	v.counters.CheckErrors.Add(1)
-	v.log.Warn("a check gave no vote", "claim", t.duty.Claim, "why", err, "advice", adviceRefetch)
+	if errors.Is(err, errFault) {
+		v.noteFault("a check")
+	} else {
+		v.log.Warn("a check gave no vote", "claim", t.duty.Claim, "why", err, "advice", adviceRefetch)
+	}
 	v.refetch(t.lane, t.duty)
 }
 

@@ -33,7 +33,7 @@ func (r *record) start(i int, plan Plan, adjust ...func(*Config)) *running {
 	h := new(running)
 	signer := r.net.Hosts[i].Signer
 	config := Config{
-		Network: signer.Network, Key: signer.Key, API: r, Pool: NewPool(2),
+		Network: signer.Network, Seals: r.seals, Key: signer.Key, API: r, Pool: NewPool(2),
 		Plan: func(uint64) Plan { return plan }, Log: slog.New(slog.NewTextHandler(&h.log, nil)),
 	}
 	for _, f := range adjust {
@@ -63,12 +63,21 @@ func (r *record) startFrom(first int, plan Plan) (hosts []*running) {
 	return hosts
 }
 
-// wantPaid fails the test unless host i's claim was accepted, it did all its duties and it kept its bond.
+// wantEarned fails the test unless host i's claim was accepted, it did all its duties and it kept its bond.
+func (r *record) wantEarned(e *ledger.Epoch, i int, score uint64) {
+	r.tb.Helper()
+	p, rate := r.net.Hosts[i].In(e).GetPayout(), e.Summary().GetParams().GetRewardPerUnit()
+	if p.GetEarned() != score*rate || p.GetBurnt() > 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
+		r.tb.Errorf("host %d should have a score of %d, its bond and all duties done, but its payout is %v", i, score, p)
+	}
+}
+
+// wantPaid is wantEarned where enough of the weight takes part for the score to become the host's weight.
 func (r *record) wantPaid(e *ledger.Epoch, i int, score uint64) {
 	r.tb.Helper()
-	p := r.net.Hosts[i].In(e).GetPayout()
-	if p.GetNextWeight() != score || p.GetBurnt() > 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
-		r.tb.Errorf("host %d should have weight %d, its bond and all duties done, but its payout is %v", i, score, p)
+	r.wantEarned(e, i, score)
+	if weight := r.net.Hosts[i].In(e).GetPayout().GetNextWeight(); weight != score {
+		r.tb.Errorf("host %d has weight %d, want %d", i, weight, score)
 	}
 }
 
@@ -93,6 +102,14 @@ func (l *logText) want(tb testing.TB, phrase string) {
 	tb.Helper()
 	if !strings.Contains(l.String(), phrase) {
 		tb.Errorf("the log lacks %q:\n%s", phrase, l)
+	}
+}
+
+// wantCalm fails the test if the log has a warning or an error.
+func (l *logText) wantCalm(tb testing.TB) {
+	tb.Helper()
+	if text := l.String(); strings.Contains(text, "level=WARN") || strings.Contains(text, "level=ERROR") {
+		tb.Errorf("the host complained:\n%s", text)
 	}
 }
 
@@ -164,6 +181,34 @@ func spoil(at int) func(puzzle.Puzzle) puzzle.Puzzle {
 	}
 }
 
+// flipping returns a puzzle in which a bit of an output flips whenever flips says so.
+func flipping(p puzzle.Puzzle, at int, flips func(job puzzle.Job, unit uint64) bool) puzzle.Puzzle {
+	return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
+		output := p.Unit(job, i)
+		if flips(job, i) {
+			output[at] ^= 1
+		}
+		return output
+	})
+}
+
+// pacedWork takes a given virtual time over each 16 units that it has not computed before.
+func pacedWork(batch time.Duration) func(puzzle.Puzzle) puzzle.Puzzle {
+	var done sync.Map
+	return func(p puzzle.Puzzle) puzzle.Puzzle {
+		return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
+			if i%puzzle.Lanes == 0 {
+				if _, again := done.LoadOrStore(i, true); !again {
+					time.Sleep(batch)
+				}
+			}
+			return p.Unit(job, i)
+		})
+	}
+}
+
+func oneCore(c *Config) { c.Pool = NewPool(1) }
+
 // slowWork takes about 100 µs a unit, in virtual time.
 func slowWork(p puzzle.Puzzle) puzzle.Puzzle {
 	return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
@@ -189,3 +234,11 @@ func slowVote(delay time.Duration, seen func(claim uint32)) voter {
 }
 
 func sealed(e *pb.Epoch) bool { return e.GetSeal() != nil }
+
+func working(e *pb.Epoch) bool { return e.GetPhase() == pb.Phase_PHASE_WORK }
+
+func endedContext(tb testing.TB) context.Context {
+	ctx, cancel := context.WithCancel(tb.Context())
+	cancel()
+	return ctx
+}

@@ -43,11 +43,8 @@ func MeasurePace(ctx context.Context, params *pb.Params, pool *Pool, length time
 		group.Go(func() {
 			for done := false; !done; done = time.Since(start) >= length || ctx.Err() != nil {
 				picks := puzzle.Pick(nil, nil, puzzle.MaxScore)
-				for range puzzle.Recompute(p, w.job, picks[:]) {
-					if ctx.Err() != nil {
-						break
-					}
-				}
+				// The caller learns of an ended ctx below.
+				_ = puzzle.RecomputeContext(ctx, p, w.job, picks[:], func(int, puzzle.Output) bool { return true })
 				checks.Add(1)
 			}
 		})
@@ -66,10 +63,16 @@ type Forecast struct {
 	// A claim of Score pays Fee and locks Bond.
 	Fee  uint64 `json:"fee"`
 	Bond uint64 `json:"bond"`
+	// Reward is what Score earns in an epoch, before the fee. It is paid as the weight serves.
+	Reward uint64 `json:"reward"`
+	// Declines is set if that falls so far short of the fee that the host would make no claim.
+	Declines bool `json:"declines"`
 	// Needed lets the host claim Score in every epoch: the last claim's bond
 	// is still locked when the next is made. Held is all that it has.
 	Needed uint64 `json:"funds_needed"`
 	Held   uint64 `json:"funds_held"`
+	// Unpaid is the reward that the key has earned and not yet been paid.
+	Unpaid uint64 `json:"unpaid"`
 	// Duties is the number of checks that Score's weight brings, which take
 	// DutySeconds of a window of WindowSeconds.
 	Duties        int     `json:"duties"`
@@ -80,12 +83,15 @@ type Forecast struct {
 	KeepsUp bool `json:"keeps_up"`
 }
 
+// Limits are the highest score that a host works for, and the most that a claim may lose.
+type Limits struct{ Score, Loss uint64 }
+
 // NewForecast works out what a machine of the given pace can expect. The
 // account is nil for an unfunded key. The seal, a recent one, gives the size of
 // the network. With none, the host is taken to be of average weight.
-func NewForecast(params *pb.Params, pace Pace, target uint64, account *pb.Account, seal *pb.Seal) Forecast {
-	working := millis(lastPost(&pb.Epoch{Params: params, SealAt: params.GetWorkMs()}, 0))
-	score := min(uint64(pace.Units*working.Seconds()), target)
+func NewForecast(params *pb.Params, pace Pace, limits Limits, account *pb.Account, seal *pb.Seal) Forecast {
+	_, marginMs := postPlan{epoch: &pb.Epoch{Params: params, Counts: &pb.Counts{Claims: seal.GetClaims()}}}.margins()
+	score := min(uint64(pace.Units*millis(params.GetWorkMs()-marginMs).Seconds()), limits.Score, puzzle.MaxScore)
 	duties := float64(committee.Slots)
 	if seal != nil {
 		others := seal.GetTotalWeight() - min(account.GetWeight(), seal.GetTotalWeight())
@@ -93,9 +99,12 @@ func NewForecast(params *pb.Params, pace Pace, target uint64, account *pb.Accoun
 		duties = float64(seal.GetClaims()) * (1 - math.Pow(1-share, committee.Slots))
 	}
 	f := Forecast{
-		Pace: pace, Score: score, MinScore: params.GetMinScore(), Fee: params.GetFee(), Bond: protocol.Bond(params, score),
-		Held: funds(account) + account.GetBond(), Duties: int(math.Ceil(duties)), WindowSeconds: millis(params.GetValidationMs()).Seconds(),
+		Pace: pace, Score: score, MinScore: params.GetMinScore(),
+		Fee: params.GetFee(), Bond: protocol.Bond(params, score), Reward: score * params.GetRewardPerUnit(),
+		Held: funds(account) + account.GetBond(), Unpaid: account.GetUnpaid(),
+		Duties: int(math.Ceil(duties)), WindowSeconds: millis(params.GetValidationMs()).Seconds(),
 	}
+	f.Declines = score >= f.MinScore && score < leastClaim(params, limits.Loss)
 	f.Needed = f.Fee + 2*f.Bond
 	f.DutySeconds = float64(f.Duties) / pace.Checks
 	f.KeepsUp = f.DutySeconds <= f.WindowSeconds/2

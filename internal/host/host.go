@@ -3,22 +3,27 @@
 //
 // The record is a host's journal. Outputs and votes are pure functions of what
 // the record says, so a host that restarts asks where it stands and goes on,
-// and can never sign two different votes. Only outputs are kept on disk,
-// because they take a whole work phase to compute again.
+// and can never sign two different votes. Outputs are also kept on disk, as
+// they take a whole work phase to compute again, but nothing waits for the disk.
 package host
 
 import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
+
+// stopPatience is how long a host that is stopping waits for its disk.
+const stopPatience = 5 * time.Second
 
 // Host takes part in epochs under one key.
 type Host struct {
@@ -26,26 +31,35 @@ type Host struct {
 	signer   protocol.Signer
 	log      *slog.Logger
 	counters Counters
+	outputs  writer
+	receipts receipts
 
 	view atomic.Pointer[view]
 	term atomic.Pointer[term]
 	// twinEpoch is the last epoch in which another process used the key.
 	twinEpoch atomic.Uint64
+	// resumed is set once a claim has looked for what an earlier process left.
+	resumed atomic.Bool
 
 	// mu orders changes of view and term.
 	mu      sync.Mutex
 	life    context.Context
+	stopped bool
 	running sync.WaitGroup
 }
 
 // New returns a host that is ready to run.
 func New(config Config) *Host {
-	if config.Pool == nil {
-		config.Pool = NewPool(0)
-	}
+	config.setDefaults()
 	h := &Host{config: config, signer: protocol.Signer{Network: config.Network, Key: config.Key}, log: config.Log}
-	if h.log == nil {
-		h.log = slog.New(slog.DiscardHandler)
+	h.outputs = writer{
+		pool: config.Pool, log: h.log, warning: "cannot save the outputs",
+		advice: "Claims go on, but a restart would compute them again. " + adviceDisk,
+	}
+	h.receipts.dir, h.receipts.network = config.Dir, config.Network
+	h.receipts.writer = writer{
+		pool: config.Pool, log: h.log,
+		warning: "cannot keep a receipt", advice: "The votes count all the same. " + adviceDisk,
 	}
 	h.view.Store(&view{superseded: make(chan struct{})})
 	return h
@@ -54,52 +68,100 @@ func New(config Config) *Host {
 // Run takes part in epochs until ctx ends, then saves its work and returns
 // nil. It outlasts any outage. Only an incomplete Config is an error.
 func (h *Host) Run(ctx context.Context) error {
-	if c := h.config; len(c.Network) == 0 || len(c.Key) != ed25519.PrivateKeySize || c.API == nil || c.Plan == nil {
+	c := h.config
+	if len(c.Network) == 0 || len(c.Key) != ed25519.PrivateKeySize || c.API == nil || c.Plan == nil {
 		return errors.New("a host needs a network, a key, an API and a plan")
 	}
 	h.life = ctx
-	defer h.running.Wait()
-	for pause := (backoff{}); ; {
+	defer h.stop()
+	if c.Dir != nil {
+		go h.followLeaving(ctx)
+	}
+	for pause := (backoff{}); ctx.Err() == nil; {
 		known := h.view.Load()
-		err := h.watch(ctx, known.epoch.GetRevision(), known.pollMs())
-		switch {
-		case err == nil:
-			pause = backoff{}
-			if now := h.view.Load(); known.epoch.GetSeal() == nil && now.rest() > 0 {
-				_ = client.Pause(ctx, now.rest(), nil) // the next watch notices the end of ctx
-			}
-		case pause.wait(ctx, h.log, "follow the record", err):
-		default:
-			return nil
+		if err := h.watch(ctx, known.epoch.GetRevision(), known.pollMs()); err != nil {
+			pause.wait(ctx, h.log, "follow the record", err)
+			continue
+		}
+		pause = backoff{}
+		if rest := h.view.Load().rest(); known.epoch.GetSeal() == nil && rest > 0 {
+			_ = client.Pause(ctx, rest, nil) // the loop notices the end of ctx
 		}
 	}
+	return nil
+}
+
+// stop waits for the host's tasks, and a short while for its disk.
+func (h *Host) stop() {
+	h.mu.Lock()
+	h.stopped = true
+	h.mu.Unlock()
+	h.running.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
+	defer cancel()
+	h.outputs.flush(ctx)
+	h.receipts.flush(ctx)
 }
 
 // watch asks the record where the host stands, and acts on the answer.
 func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) error {
 	response, err := h.config.API.Watch(ctx, &pb.WatchRequest{
-		AfterRevision: afterRevision, WaitMs: waitMs, Host: h.signer.Public(), KnownGeneration: h.view.Load().generation,
-		Rules: protocol.Version,
+		AfterRevision: afterRevision, WaitMs: waitMs, KnownGeneration: h.view.Load().generation,
+		Host: h.signer.Public(), Rules: protocol.Version,
 	})
+	if pb.ReasonOf(err) == pb.Reason_REASON_MALFORMED { // a keeper's answer to an outdated host
+		err = fmt.Errorf("%w: %w", errNewerRules, err)
+	} else if err == nil {
+		err = checkRules(response.GetEpoch())
+	}
+	if errors.Is(err, errNewerRules) || errors.Is(err, errOlderRules) {
+		h.update(func(old *view) *view {
+			next := old.successor()
+			next.rulesDiffer = true
+			return next
+		})
+	}
 	if err != nil {
 		return err
 	}
-	if err := checkEpoch(h.config.Network, response.GetEpoch()); err != nil {
-		return err
+	if err := h.config.Seals.check(h.config.Network, response.GetEpoch()); err != nil {
+		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	old := h.view.Load()
-	if next := old.next(response); next != nil {
-		h.view.Store(next)
-		h.follow(next)
-		close(old.superseded)
-	}
+	h.update(func(old *view) *view { return old.next(response) })
 	return ctx.Err()
 }
 
-// follow starts and stops the host's tasks to suit a new view.
-func (h *Host) follow(v *view) {
+var (
+	errDamagedEpoch = errors.New("a keeper's account of the epoch cannot be used")
+	errNewerRules   = errors.New("this program is too old for the network")
+	errOlderRules   = errors.New("the keepers' program is older than this one")
+)
+
+// checkRules refuses an epoch under other rules than this program's. Any post could then cost the bond.
+func checkRules(e *pb.Epoch) error {
+	switch rules := protocol.RulesOf(e); {
+	case rules > protocol.Version:
+		return fmt.Errorf("%w: it follows rules %d, and the network rules %d", errNewerRules, protocol.Version, rules)
+	case rules < protocol.Version:
+		return fmt.Errorf("%w: they follow rules %d, and this host rules %d", errOlderRules, rules, protocol.Version)
+	}
+	return nil
+}
+
+// update replaces the view, unless change returns nil, and starts and stops the host's tasks to suit.
+func (h *Host) update(change func(old *view) *view) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	old := h.view.Load()
+	v := change(old)
+	if v == nil || h.stopped {
+		return
+	}
+	h.view.Store(v)
+	defer close(old.superseded)
+	if v.epoch == nil {
+		return
+	}
 	t := h.term.Load()
 	if t == nil || !t.covers(v.epoch) {
 		t = newTerm(h, v, t)
@@ -112,7 +174,6 @@ func (h *Host) follow(v *view) {
 // Both compute the same outputs and votes, so neither is harmed by going on.
 func (h *Host) noticeTwin(epoch uint64, evidence string) {
 	if h.twinEpoch.Swap(epoch) != epoch {
-		h.log.Error("this key is running elsewhere", "epoch", epoch, "evidence", evidence,
-			"advice", "Two machines with one key earn as one. Stop the other, or give it its own key. If you run no other, the key is stolen: move to a new one.")
+		h.log.Error("this key is running elsewhere", "epoch", epoch, "evidence", evidence, "advice", adviceTwin)
 	}
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -15,38 +16,68 @@ func (c *claimant) open() {
 	if v == nil {
 		return
 	}
-	if c.score.Load() > 0 && v.standing.GetScore() == 0 {
-		c.log.Warn("the claim gave way to larger bonds at the seal", "advice", "Nothing is lost but this epoch's reward. A higher score keeps a place.")
-	}
+	c.explainNoClaim(v)
 	c.noteScore(v)
 	c.score.Store(v.standing.GetScore())
-	if c.opened.Store(v.standing.GetOpened()); v.standing.GetScore() == 0 || v.standing.GetOpened() {
+	if v.standing.GetScore() == 0 {
 		return
 	}
-	tree := c.sealedTree(v.standing)
-	if tree == nil {
+	err := c.openUnder(v)
+	if errors.Is(err, errResealed) {
+		c.open()
 		return
 	}
-	if !v.awaitTurn(c.ctx, openingDelayMs(v.epoch, v.standing.GetClaimIndex())) {
-		return
+	switch {
+	case err == nil:
+		c.opened.Store(true)
+	case c.view() == nil:
+	case pb.ReasonOf(err) != pb.Reason_REASON_UNSPECIFIED:
+		c.givenUp.Store(true)
+		c.reportRefusal("open the claim", err)
+	default:
+		c.givenUp.Store(true)
+		c.log.Error("the claim stays unopened, to keep its bond", "why", err,
+			"advice", "Its fee and reward are lost. Test the memory and cooling of each machine that runs the key.")
 	}
-	var request *pb.PostOpeningRequest
-	err := c.persist(c.ctx, "open the claim", func() error {
-		v := c.view()
-		if v == nil {
-			return context.Canceled
+}
+
+var errResealed = errors.New("the epoch has another seal")
+
+// openUnder opens the claim under a view's seal, unless that has been done.
+func (c *claimant) openUnder(v *view) error {
+	needed, err := c.completeOutputs(v.standing.GetScore())
+	if !needed {
+		return err
+	}
+	opening, err := c.prepareOpening(v)
+	if err != nil {
+		return err
+	}
+	v.awaitTurn(c.ctx, openingDelayMs(v.epoch, v.standing.GetClaimIndex()))
+	// A refusal may correct the seal, and the samples with it.
+	resealed := func() bool {
+		now := c.view()
+		if now == nil || now.epoch.GetSeal() == nil {
+			return false
 		}
-		// The seal is looked up on each try, since a refusal may have corrected it.
-		if sealID := v.epoch.GetSeal().GetId(); !bytes.Equal(sealID, request.GetOpening().GetSealId()) {
-			request = &pb.PostOpeningRequest{Opening: c.opening(tree, sealID)}
+		return !bytes.Equal(now.epoch.GetSeal().GetId(), opening.GetSealId())
+	}
+	posted := false
+	err = c.retry(c.ctx, "open the claim", func() error {
+		if resealed() {
+			return nil
 		}
-		_, err := c.host.config.API.PostOpening(c.ctx, request)
+		_, err := c.host.config.API.PostOpening(c.ctx, &pb.PostOpeningRequest{Opening: opening})
+		posted = err == nil
 		return err
 	})
-	if err == nil {
-		c.opened.Store(true)
-		c.log.Info("opened the claim", "score", tree.Score())
+	switch {
+	case posted:
+		c.log.Info("opened the claim", "score", opening.GetScore())
+	case err == nil:
+		return errResealed
 	}
+	return err
 }
 
 // awaitSeal returns the first view with a seal, or nil if the term ends first.
@@ -63,30 +94,57 @@ func (c *claimant) awaitSeal() *view {
 	}
 }
 
-// sealedTree returns the tree behind the sealed claim, computing any outputs
-// that were lost, or nil if it cannot.
-func (c *claimant) sealedTree(sealed *pb.Standing) *puzzle.Tree {
-	for c.work.units() < sealed.GetScore() {
-		if c.step(c.ctx, sealed.GetScore(), longestStep); c.ctx.Err() != nil {
-			return nil
-		}
+// explainNoClaim says why work has led to no sealed claim, unless a refusal has said so.
+func (c *claimant) explainNoClaim(sealed *view) {
+	switch {
+	case sealed.standing.GetScore() > 0:
+	case c.score.Load() > 0:
+		c.log.Warn("the claim gave way to larger bonds at the seal",
+			"advice", "Nothing is lost but this epoch's reward. A higher score keeps a place.")
+	case c.worked && c.work.units() < c.least && !c.staysOut(sealed):
+		c.log.Warn("the work fell short of a score worth claiming", "units", c.work.units(), "needs", c.least,
+			"advice", "If the host ran for the whole work phase, run `assay host test`.")
 	}
-	tree := c.tree
-	if tree == nil || tree.Score() != sealed.GetScore() {
-		tree = puzzle.NewTree(c.work.outputs[:sealed.GetScore()*puzzle.OutputSize])
-	}
-	if !bytes.Equal(tree.Root(), sealed.GetRoot()) {
-		c.log.Error("cannot open the claim: the sealed root is not that of this host's outputs",
-			"advice", "Either someone else has the key, or this machine computes wrongly. Test its memory, and move to a new key.")
-		return nil
-	}
-	return tree
 }
 
-func (c *claimant) opening(tree *puzzle.Tree, sealID []byte) *pb.Opening {
-	signer := c.host.signer
+// prepareOpening returns the signed opening of the sealed claim, once its samples have been found right.
+func (c *claimant) prepareOpening(v *view) (*pb.Opening, error) {
+	tree := c.treeOf(v.standing.GetScore())
+	if !bytes.Equal(tree.Root(), v.standing.GetRoot()) {
+		return nil, errors.New("the sealed root is not that of this host's outputs")
+	}
+	signer, sealID := c.host.signer, v.epoch.GetSeal().GetId()
 	outputs, proof := tree.Open(puzzle.Pick(sealID, signer.Public(), tree.Score()))
-	return signer.Opening(&pb.Opening{
-		Epoch: c.epoch.GetNumber(), SealId: sealID, Score: tree.Score(), Root: tree.Root(), Outputs: outputs, Proof: proof,
+	opening := signer.Opening(&pb.Opening{
+		Epoch: v.epoch.GetNumber(), SealId: sealID, Score: tree.Score(), Root: tree.Root(),
+		Outputs: outputs, Proof: proof,
 	})
+	return opening, c.checkOwn(c.ctx, v.epoch, opening)
+}
+
+// completeOutputs computes what the sealed score needs and this process lacks.
+// None are needed once an earlier process, or another machine, has opened the claim.
+func (c *claimant) completeOutputs(score uint64) (needed bool, _ error) {
+	for {
+		v := c.view()
+		switch {
+		case v == nil:
+			return false, context.Canceled
+		case v.standing.GetOpened():
+			return false, nil
+		case c.work.units() >= score:
+			return true, nil
+		}
+		c.step(c.ctx, score, longestStep)
+	}
+}
+
+// treeOf returns the tree over the first outputs. It is nearly always that of a post.
+func (c *claimant) treeOf(score uint64) *puzzle.Tree {
+	for _, tree := range []*puzzle.Tree{c.accepted, c.last.tree} {
+		if tree != nil && tree.Score() == score {
+			return tree
+		}
+	}
+	return puzzle.NewTree(c.work.outputs[:score*puzzle.OutputSize])
 }

@@ -17,6 +17,8 @@ const (
 // Pool shares a machine between hosts, first come first served.
 type Pool struct {
 	cores, writes chan struct{}
+	// urgent has as many places as cores, for short jobs that must not queue behind the others.
+	urgent chan struct{}
 }
 
 // NewPool returns a pool of the given number of cores, or with 0 of all that
@@ -25,7 +27,9 @@ func NewPool(cores int) *Pool {
 	if cores <= 0 {
 		cores = runtime.GOMAXPROCS(0)
 	}
-	return &Pool{cores: make(chan struct{}, cores), writes: make(chan struct{}, maxWrites)}
+	return &Pool{
+		cores: make(chan struct{}, cores), urgent: make(chan struct{}, cores), writes: make(chan struct{}, maxWrites),
+	}
 }
 
 // Cores returns the size of the pool.
@@ -48,9 +52,14 @@ func (p *Pool) write(f func() error) error {
 
 // lease is one goroutine's use of a core.
 type lease struct {
-	pool  *Pool
-	since time.Time // zero without a core
+	places chan struct{}
+	since  time.Time // zero without a core
 }
+
+func (p *Pool) lease() *lease { return &lease{places: p.cores} }
+
+// urgentLease is for a host's check of its own opening, which its verdict waits for.
+func (p *Pool) urgentLease() *lease { return &lease{places: p.urgent} }
 
 // hold returns once the goroutine has a core. It queues again when its turn is over.
 func (l *lease) hold(ctx context.Context) error {
@@ -59,7 +68,7 @@ func (l *lease) hold(ctx context.Context) error {
 	}
 	l.release()
 	select {
-	case l.pool.cores <- struct{}{}:
+	case l.places <- struct{}{}:
 		l.since = time.Now()
 		return ctx.Err()
 	case <-ctx.Done():
@@ -70,6 +79,6 @@ func (l *lease) hold(ctx context.Context) error {
 func (l *lease) release() {
 	if !l.since.IsZero() {
 		l.since = time.Time{}
-		<-l.pool.cores
+		<-l.places
 	}
 }

@@ -1,14 +1,18 @@
 package host
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // record serves the real rules as an API, with no network. In a synctest
@@ -16,6 +20,9 @@ import (
 type record struct {
 	tb  testing.TB
 	net *ledgertest.Net
+	// seals is shared by the record's hosts, and has verified this many.
+	seals    *Seals
+	verified atomic.Int32
 
 	mu      sync.Mutex
 	changed chan struct{}
@@ -27,8 +34,13 @@ func newRecord(tb testing.TB, weights ...uint64) *record {
 	return serve(tb, ledgertest.New(tb, ledgertest.Config{Weights: weights}))
 }
 
+func tunedRecord(tb testing.TB, tune func(*pb.Params), weights ...uint64) *record {
+	return serve(tb, ledgertest.New(tb, ledgertest.Config{Weights: weights, Tune: tune}))
+}
+
 func serve(tb testing.TB, net *ledgertest.Net) *record {
 	r := &record{tb: tb, net: net, changed: make(chan struct{}), clock: clock{net.Now, time.Now()}}
+	r.seals = &Seals{verify: r.verifySeal}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -43,6 +55,36 @@ func serve(tb testing.TB, net *ledgertest.Net) *record {
 	}()
 	tb.Cleanup(func() { <-done })
 	return r
+}
+
+// verifySeal is protocol.CheckSeal for the stand-in that signs this record's seeds.
+func (r *record) verifySeal(s *pb.Seal) error {
+	r.verified.Add(1)
+	network := r.net.Operator.Network
+	signed := &pb.Share{
+		Purpose: pb.Purpose_PURPOSE_SEED, Epoch: s.GetEpoch(), Attempt: s.GetAttempt(),
+		StateHash: protocol.SnapshotHash(network, s),
+	}
+	seed, err := ledgertest.Combine(nil, protocol.BeaconMessage(network, signed), nil)
+	if err == nil && !bytes.Equal(seed, s.GetSeed()) {
+		return errors.New("the seed is not the keepers'")
+	}
+	return err
+}
+
+// outage takes the record down for a while.
+func (r *record) outage(length time.Duration) {
+	r.write(func() { r.down = true })
+	time.Sleep(length)
+	r.write(func() { r.down = false })
+}
+
+// sleepUntil lets record time pass.
+func (r *record) sleepUntil(at int64) { time.Sleep(millis(at - r.clock.now())) }
+
+func (r *record) account(i int) (a *pb.Account) {
+	r.read(func() { a = r.net.Standing(r.net.Hosts[i].Public()).GetAccount() })
+	return a
 }
 
 func (r *record) tick() {
@@ -135,6 +177,10 @@ func (r *record) PostOpening(ctx context.Context, q *pb.PostOpeningRequest) (*pb
 func (r *record) PostBallot(ctx context.Context, q *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
 	result := r.post(ctx, &pb.Command{Kind: &pb.Command_Ballot{Ballot: q.GetBallot()}})
 	return &pb.PostBallotResponse{Receipt: result.Receipt}, result.Err
+}
+
+func (r *record) PostGoodbye(ctx context.Context, q *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
+	return new(pb.PostGoodbyeResponse), r.post(ctx, &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: q.GetGoodbye()}}).Err
 }
 
 func (r *record) GetBriefs(ctx context.Context, q *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {

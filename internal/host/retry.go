@@ -2,11 +2,20 @@ package host
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	firstPause, longestPause = 50 * time.Millisecond, time.Second
+	// An upgrade takes a person, so a host that waits for one asks seldom.
+	longestUpgradePause = 15 * time.Second
+	// logEvery is how often a request that keeps failing is reported.
+	logEvery = 30 * time.Second
 )
 
 // backoff spaces out the tries at one request.
@@ -15,24 +24,41 @@ type backoff struct {
 	loggedAt time.Time
 }
 
-// wait pauses after a failure, and reports whether ctx is still live.
-func (b *backoff) wait(ctx context.Context, log *slog.Logger, what string, err error) bool {
-	const firstPause, longestPause, logEvery = 50 * time.Millisecond, time.Second, 30 * time.Second
+// wait pauses after a failure, or until ctx ends.
+func (b *backoff) wait(ctx context.Context, log *slog.Logger, what string, err error) {
 	if ctx.Err() != nil {
-		return false
+		return
+	}
+	level, message, longest := slog.LevelWarn, "cannot "+what+" yet", longestPause
+	if errors.Is(err, errNewerRules) {
+		level, message, longest = slog.LevelError, "this host must be upgraded", longestUpgradePause
 	}
 	if time.Since(b.loggedAt) > logEvery {
 		b.loggedAt = time.Now()
-		log.Warn("cannot "+what+" yet", "why", err, "advice", advise(err))
+		log.Log(ctx, level, message, "why", err, "advice", advise(err))
 	}
-	b.pause = min(max(2*b.pause, firstPause), longestPause)
-	return client.Pause(ctx, b.pause, err) == nil
+	b.pause = min(max(2*b.pause, firstPause), longest)
+	_ = client.Pause(ctx, b.pause, err) // the caller notices the end of ctx
 }
 
-// persist repeats a request until it succeeds, is refused for good, or ctx
-// ends. It logs a final refusal with what to do about it.
+// persist is retry that also reports a final refusal.
 func (t *term) persist(ctx context.Context, what string, send func() error) error {
-	for pause := (backoff{}); ; {
+	err := t.retry(ctx, what, send)
+	if pb.ReasonOf(err) != pb.Reason_REASON_UNSPECIFIED {
+		t.reportRefusal(what, err)
+	}
+	return err
+}
+
+func (t *term) reportRefusal(what string, err error) {
+	t.counters.Refusals.Add(1)
+	t.log.Warn("cannot "+what, "reason", pb.ReasonOf(err), "why", err, "advice", advise(err))
+}
+
+// retry repeats a request until it succeeds, is refused for good, or ctx ends.
+// It sends nothing while the network follows other rules than the host.
+func (t *term) retry(ctx context.Context, what string, send func() error) error {
+	for pause := (backoff{}); t.awaitKnownRules(ctx); {
 		err := send()
 		switch pb.ReasonOf(err) {
 		case pb.Reason_REASON_UNSPECIFIED, pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_OVERLOADED,
@@ -42,15 +68,23 @@ func (t *term) persist(ctx context.Context, what string, send func() error) erro
 			t.counters.Refusals.Add(1)
 			_ = t.host.watch(ctx, 0, 0)
 		default:
-			t.counters.Refusals.Add(1)
-			t.log.Warn("cannot "+what, "reason", pb.ReasonOf(err), "why", err, "advice", advise(err))
 			return err
 		}
 		if err == nil {
 			return nil
 		}
-		if !pause.wait(ctx, t.log, what, err) {
-			return ctx.Err()
+		pause.wait(ctx, t.log, what, err)
+	}
+	return ctx.Err()
+}
+
+// awaitKnownRules waits while the rules differ, and reports whether ctx is still live.
+func (t *term) awaitKnownRules(ctx context.Context) bool {
+	for v := t.host.view.Load(); v.rulesDiffer && ctx.Err() == nil; v = t.host.view.Load() {
+		select {
+		case <-v.superseded:
+		case <-ctx.Done():
 		}
 	}
+	return ctx.Err() == nil
 }

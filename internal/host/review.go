@@ -22,10 +22,10 @@ func (v *validator) review(now *view) {
 	v.change(func() {
 		needed := v.timeNeeded(v.lanes[:secondLane])
 		backlog = v.timeNeeded(v.lanes[:])
-		behind := !v.closed && needed > max(left, 0)
+		behind := !v.closed && v.knowsPace() && needed > max(left, 0)
 		if behind && !v.behind {
-			v.log.Warn("cannot finish the checks before the deadline", "needs", needed.Round(time.Millisecond), "has", left,
-				"advice", "Claims that still need a vote go first, and the reward shrinks by the share left undone. "+adviceSlow)
+			v.log.Warn("cannot finish the checks before the deadline",
+				"needs", needed.Round(time.Millisecond), "has", left, "advice", adviceBehind)
 		}
 		v.behind = behind
 	})
@@ -43,9 +43,17 @@ func (v *validator) review(now *view) {
 	})
 }
 
-// timeNeeded projects the remaining checks from each lane's own
-// pace, since newcomers' fakes take a fraction of the time of real claims.
-// A lane that has not begun is taken to go at the pace of the one before.
+// knowsPace reports whether enough checks are done to judge the pace by. One
+// that the machine paused in says nothing of the hundred that are to follow.
+func (v *validator) knowsPace() bool {
+	const windowParts = 10
+	spent := v.lanes[knownLane].spent + v.lanes[newcomerLane].spent
+	return spent >= millis(v.params().GetValidationMs()/windowParts)
+}
+
+// timeNeeded projects the remaining checks from each lane's own pace, since
+// newcomers' fakes take a fraction of the time of real claims. Except in a
+// flood, a lane that has not begun is taken to go at the pace of the one before.
 func (v *validator) timeNeeded(lanes []lane) (needed time.Duration) {
 	if v.checking == 0 {
 		return 0
@@ -54,8 +62,10 @@ func (v *validator) timeNeeded(lanes []lane) (needed time.Duration) {
 	for _, l := range lanes {
 		if l.checks > 0 {
 			pace = l.spent / time.Duration(l.checks)
+		} else if protocol.Flooded(v.seal) {
+			continue
 		}
-		needed += pace * time.Duration(l.left())
+		needed += pace * time.Duration(l.backlog())
 	}
 	return needed / time.Duration(v.checking)
 }

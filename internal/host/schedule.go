@@ -2,39 +2,68 @@ package host
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/puzzle"
 )
 
-// earlyPosts is how many claims a host posts before its last. It leaves room
-// under protocol.MaxRaises for a restart or a late credit.
-const earlyPosts = 4
+// postsPerMs is about how many claims or openings keepers take in a millisecond.
+const postsPerMs = 5
 
-// nextEarlyPost returns the first time for an early claim that is after the
-// given one. Those times are in the first, third, fifth and seventh eighth of
-// the work phase, at a point that differs by key so that hosts spread out.
-func nextEarlyPost(e *pb.Epoch, key []byte, after int64) int64 {
-	eighth := (e.GetSealAt() - e.GetWorkAt()) / (2 * earlyPosts)
-	spread := eighth / 2 * int64(key[0]) / 256
-	for post := range int64(earlyPosts) {
-		if at := e.GetWorkAt() + (2*post+1)*eighth - spread; at > after {
+// postPlan says when a host posts its claim. There is an early post in each
+// quarter of the work phase, a safe one with time to change keepers, and a
+// closing one as late as a healthy keeper allows. All follow a seal that moves.
+type postPlan struct {
+	epoch *pb.Epoch
+	key   []byte
+	// takes is how long a post takes when all is well.
+	takes     time.Duration
+	skipEarly bool
+}
+
+// margins returns how long before the seal the safe and the closing post are
+// made. They are equal if a burst of all hosts' posts leaves no room for two.
+func (p postPlan) margins() (safeMs, closingMs int64) {
+	const changeKeeperMs, safeParts, longestParts, slackMs = 1500, 60, 4, 100
+	length, twice := p.epoch.GetParams().GetWorkMs(), 2*p.takes.Milliseconds()
+	safeMs = min(max(length/safeParts, changeKeeperMs)+twice, length/longestParts)
+	closingMs = slackMs + twice + int64(p.epoch.GetCounts().GetClaims())/postsPerMs
+	if closingMs > safeMs/2 {
+		return safeMs, safeMs
+	}
+	return safeMs, closingMs
+}
+
+// next returns the time of the post that follows one made at the given time.
+// After the last, it is a work phase past the seal.
+func (p postPlan) next(after int64) int64 {
+	safeMs, closingMs := p.margins()
+	sealAt := p.epoch.GetSealAt()
+	// The margins shift a little with each post, which must not make it due again.
+	gapMs := min(closingMs, safeMs/2)
+	if early := p.nextEarly(after); early < sealAt-safeMs-gapMs && !p.skipEarly {
+		return early
+	}
+	for _, at := range []int64{sealAt - safeMs, sealAt - closingMs} {
+		if at >= after+gapMs {
 			return at
 		}
 	}
-	return math.MaxInt64
+	return max(sealAt, after) + p.epoch.GetParams().GetWorkMs()
 }
 
-// lastPost returns when work stops for the last raise. It leaves time to
-// change keepers, and for a post twice as slow as the previous one.
-func lastPost(e *pb.Epoch, previous time.Duration) int64 {
-	const leastMarginMs = 1500
-	length := e.GetParams().GetWorkMs()
-	margin := max(length/60, leastMarginMs) + 2*previous.Milliseconds()
-	return e.GetSealAt() - min(margin, length/4)
+// nextEarly returns the first time for an early post that is after the given
+// one. Those times are in the first, third, fifth... eighth of the work phase,
+// at a point that differs by key so that hosts spread out.
+func (p postPlan) nextEarly(after int64) int64 {
+	eighth := p.epoch.GetParams().GetWorkMs() / 8
+	first := p.epoch.GetWorkAt() + eighth - eighth/2*int64(p.key[0])/256
+	if after < first {
+		return first
+	}
+	quarter := 2 * eighth
+	return first + ((after-first)/quarter+1)*quarter
 }
 
 // openingDelayMs returns how long after the seed the claim with an index is
@@ -42,12 +71,12 @@ func lastPost(e *pb.Epoch, previous time.Duration) int64 {
 // refused opening is uploaded again. So in a large epoch hosts take turns, at
 // about the rate that keepers take them, and all well before the midpoint.
 func openingDelayMs(e *pb.Epoch, index uint32) int64 {
-	const burst, openingsPerMs = 16_384, 5
+	const burst = 16_384
 	late := int64(e.GetSeal().GetClaims()) - burst
 	if late <= 0 || index <= burst {
 		return 0
 	}
-	spread := min(late/openingsPerMs, e.GetParams().GetValidationMs()/6)
+	spread := min(late/postsPerMs, e.GetParams().GetValidationMs()/6)
 	return spread * min(int64(index)-burst, late) / late
 }
 
@@ -63,29 +92,12 @@ func briefingDelayMs(e *pb.Epoch, claims uint32, seat *pb.Seat, duties int) int6
 	return int64(float64(openingDelayMs(e, claims)) * (margin + lightness*lightness*(0.5+place)))
 }
 
-// awaitTurn sleeps until a delay after the seed, and reports whether ctx is still live.
-func (v *view) awaitTurn(ctx context.Context, delayMs int64) bool {
+// awaitTurn sleeps until a delay after the seed, or until ctx ends.
+func (v *view) awaitTurn(ctx context.Context, delayMs int64) {
 	if left := min(v.epoch.GetSeedAt()+delayMs-v.clock.now(), delayMs); left > 0 {
 		select {
 		case <-time.After(millis(left)):
 		case <-ctx.Done():
 		}
-	}
-	return ctx.Err() == nil
-}
-
-// funds returns what a host can stake on a claim in the open epoch.
-func funds(account *pb.Account) uint64 { return account.GetBalance() + account.GetStaked() }
-
-// affordable returns the highest score whose fee and bond the funds cover.
-func affordable(p *pb.Params, funds uint64) uint64 {
-	fixed := p.GetFee() + p.GetBondFixed()
-	switch {
-	case funds < fixed:
-		return 0
-	case p.GetBondPerUnit() == 0:
-		return puzzle.MaxScore
-	default:
-		return min((funds-fixed)/p.GetBondPerUnit(), puzzle.MaxScore)
 	}
 }

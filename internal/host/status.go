@@ -12,8 +12,10 @@ type Status struct {
 	// Epoch is nil until the host has heard from a keeper. It must not be changed.
 	Epoch   *pb.Epoch
 	Account *pb.Account
-	// Left is the time to the seal or the deadline, whichever is next.
+	// Left is the time until the epoch is due, is sealed or has its deadline, whichever is next.
 	Left time.Duration
+	// NextWork is the least time until another work phase begins.
+	NextWork time.Duration
 	// Silence is the time since a keeper last answered a Watch, to within seconds.
 	Silence time.Duration
 	// Units have been computed, and Score is claimed on the record.
@@ -26,6 +28,10 @@ type Status struct {
 	Behind bool
 	// Twin is set if another process has used the key in this epoch or the last.
 	Twin bool
+	// Leaving is set while the owner wants the key to stay out, and Gone once it has no weight, claim or bond.
+	Leaving, Gone bool
+	// Outdated is set while the network follows other rules than this program.
+	Outdated bool
 	// RestartCost says what downtime would cost now. It is empty when a restart is safe.
 	RestartCost string
 }
@@ -38,24 +44,31 @@ func (h *Host) Status() Status {
 	h.mu.Lock()
 	v, t := h.view.Load(), h.term.Load()
 	h.mu.Unlock()
+	s := Status{Leaving: v.leaving, Outdated: v.rulesDiffer}
 	if t == nil {
-		return Status{}
+		return s
 	}
 	e, now, twin := v.epoch, v.clock.now(), h.twinEpoch.Load()
-	s := Status{
-		Epoch: e, Account: v.standing.GetAccount(), Left: millis(max(max(e.GetSealAt(), e.GetDeadline())-now, 0)),
-		Silence: time.Since(v.clock.readAt),
-		Units:   t.units.Load(), Score: t.score.Load(), Opened: t.opened.Load(), Twin: twin > 0 && twin+1 >= e.GetNumber(),
+	s.Epoch, s.Account, s.Silence = e, v.standing.GetAccount(), time.Since(v.clock.readAt)
+	s.Left = millis(max(e.GetDueAt(), e.GetSealAt(), e.GetDeadline(), now) - now)
+	s.NextWork = s.Left
+	if e.GetPhase() >= pb.Phase_PHASE_WORK {
+		s.NextWork = millis(nextWorkAt(e, now) - now)
 	}
+	s.Units, s.Score, s.Opened = t.units.Load(), t.score.Load(), t.opened.Load()
+	s.Twin = twin > 0 && twin+1 >= e.GetNumber()
+	s.Gone = v.leaving && !t.hasClaim(v) && holdsNothing(s.Account)
 	owesVotes := t.validator.Load().report(&s, now <= e.GetMidpoint())
 	switch phase := e.GetPhase(); {
-	case phase < pb.Phase_PHASE_WORK || phase == pb.Phase_PHASE_SETTLED:
+	case phase < pb.Phase_PHASE_WORK || phase == pb.Phase_PHASE_SETTLED || s.Gone || s.Outdated:
+	case phase <= pb.Phase_PHASE_SEALED && t.staysOut(v):
+		s.RestartCost = "the host must be back to vote after the seal"
 	case phase <= pb.Phase_PHASE_SEALED:
-		s.RestartCost = "work stops while the host is down, and it must be back to open its claim and vote after the seal"
-	case v.standing.GetScore() > 0 && !s.Opened:
-		s.RestartCost = "the claim is not opened yet, and an unopened claim loses its bond"
+		s.RestartCost = "work stops while the host is down, and it must be back to open and vote after the seal"
+	case v.standing.GetScore() > 0 && !s.Opened && !t.givenUp.Load():
+		s.RestartCost = "the claim is not opened yet, and an unopened claim loses its fee and earns nothing"
 	case owesVotes:
-		s.RestartCost = "votes are still owed, and those not sent by the deadline cost their share of the reward"
+		s.RestartCost = "votes are still owed, and those not sent by the deadline cost their share of the pay"
 	}
 	return s
 }
@@ -71,7 +84,8 @@ func (v *validator) report(s *Status, beforeMidpoint bool) (owesVotes bool) {
 	s.Duties, s.Voted, s.Behind = max(v.duties, 0), v.voted, v.behind
 	owed := 0
 	for _, l := range v.lanes {
-		if owed += l.inHand; beforeMidpoint || l.round == protocol.SecondRound {
+		owed += l.inHand
+		if beforeMidpoint || l.round == protocol.SecondRound {
 			owed += len(l.pending) + l.fetching
 		}
 	}

@@ -26,7 +26,8 @@ func saveOutputs(dir disk.FS, job puzzle.Job, outputs []byte) error {
 		return err
 	}
 	defer draft.Discard()
-	for _, part := range [][]byte{[]byte(outputsFormat), job[:], outputs, binary.BigEndian.AppendUint32(nil, disk.Checksum(outputs))} {
+	checksum := binary.BigEndian.AppendUint32(nil, disk.Checksum(outputs))
+	for _, part := range [][]byte{[]byte(outputsFormat), job[:], outputs, checksum} {
 		if _, err := draft.Write(part); err != nil {
 			return err
 		}
@@ -43,7 +44,8 @@ func loadOutputs(dir disk.FS, job puzzle.Job) ([]byte, error) {
 		return nil, err
 	}
 	end := len(data) - checksumSize
-	if end < outputsStart || !bytes.HasPrefix(data, []byte(outputsFormat)) || (end-outputsStart)%puzzle.OutputSize != 0 {
+	whole := end >= outputsStart && (end-outputsStart)%puzzle.OutputSize == 0
+	if !whole || !bytes.HasPrefix(data, []byte(outputsFormat)) {
 		return nil, disk.Corrupt(dir, outputsFile, "it is not a whole file of format %q", outputsFormat)
 	}
 	if puzzle.Job(data[len(outputsFormat):]) != job {

@@ -7,61 +7,52 @@ import (
 	"sync/atomic"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/puzzle"
 )
 
-// term is a host's part in one attempt at one epoch. When an outage restarts
-// the work phase, a new term begins.
+// term is a host's part in one attempt at one epoch. When an outage or an order
+// restarts the work phase, a new term begins.
 type term struct {
 	host     *Host
 	log      *slog.Logger
 	epoch    *pb.Epoch // as first seen: only its number, challenge and params hold for the term
 	plan     Plan
 	counters *Counters
-	puzzle   puzzle.Puzzle
 
 	ctx context.Context
 	end context.CancelFunc
 	// endWork stops what only the work phase can use.
 	endWork context.CancelFunc
-	// claimed is closed when this term and all before it are done with the disk.
-	claimed chan struct{}
 
 	validator atomic.Pointer[validator]
 
-	// What Status shows of the claim.
-	units, score atomic.Uint64
-	opened       atomic.Bool
+	// claiming is set once the term has begun to post a claim. It and saidGoodbye change only under the host's lock.
+	claiming    atomic.Bool
+	saidGoodbye bool
+
+	// What Status shows of the claim. It is given up once it cannot be opened.
+	units, score    atomic.Uint64
+	opened, givenUp atomic.Bool
 }
 
 // newTerm ends the previous term, if any, and starts on the claim.
 func newTerm(h *Host, v *view, previous *term) *term {
-	t := &term{host: h, log: h.log, epoch: v.epoch, counters: &h.counters, claimed: make(chan struct{})}
+	if previous != nil {
+		previous.end()
+	}
+	t := &term{host: h, log: h.log, epoch: v.epoch, counters: &h.counters}
 	t.ctx, t.end = context.WithCancel(h.life)
 	var working context.Context
 	working, t.endWork = context.WithCancel(t.ctx)
 	if len(v.epoch.GetChallenge()) > 0 {
 		t.log = h.log.With("epoch", v.epoch.GetNumber())
 		t.plan = h.config.Plan(v.epoch.GetNumber())
-		if t.plan.Counters != nil {
-			t.counters = t.plan.Counters
-		}
-		t.puzzle, _ = puzzle.New(t.params().GetPuzzle(), t.params().GetCost()) // checkEpoch has passed them
 	}
-	var earlier chan struct{}
-	if previous != nil {
-		previous.end()
-		earlier = previous.claimed
+	if t.plan.Counters != nil {
+		t.counters = t.plan.Counters
 	}
-	h.running.Go(func() {
-		defer close(t.claimed)
-		if earlier != nil {
-			<-earlier
-		}
-		if t.plan.Target > 0 {
-			newClaimant(t).run(working)
-		}
-	})
+	if t.plan.Target > 0 {
+		h.running.Go(func() { newClaimant(t).run(working) })
+	}
 	return t
 }
 
@@ -88,8 +79,12 @@ func (t *term) follow(v *view) {
 	if v.epoch.GetPhase() == pb.Phase_PHASE_SETTLED {
 		t.end()
 	}
+	if t.ctx.Err() != nil {
+		return
+	}
+	t.leaveIfDue(v)
 	old := t.validator.Load()
-	if t.ctx.Err() != nil || v.epoch.GetSeal() == nil || t.plan.SkipDuties || old.suits(v) {
+	if v.epoch.GetSeal() == nil || t.plan.SkipDuties || old.suits(v) {
 		return
 	}
 	next := newValidator(t, v, old)

@@ -51,7 +51,7 @@ func newValidator(t *term, from *view, previous *validator) *validator {
 		first: previous == nil && t.epoch.GetSeal() == nil,
 	}
 	v.ctx, v.stop = context.WithCancel(t.ctx)
-	v.checker = newChecker(t, v.seal)
+	v.checker = newChecker(t, from.epoch)
 	if previous != nil {
 		previous.stop()
 		if bytes.Equal(previous.seal.GetId(), v.seal.GetId()) {
@@ -59,7 +59,9 @@ func newValidator(t *term, from *view, previous *validator) *validator {
 		}
 	}
 	v.queue.known, v.queue.salt = v.seal.GetKnownClaims(), uint32(v.seat.GetOffset())
-	v.lanes[knownLane].round, v.lanes[newcomerLane].round, v.lanes[secondLane].round = protocol.FirstRound, protocol.FirstRound, protocol.SecondRound
+	v.lanes[knownLane].round = protocol.FirstRound
+	v.lanes[newcomerLane].round = protocol.FirstRound
+	v.lanes[secondLane].round = protocol.SecondRound
 	v.duties = -1 // until run has drawn them
 	return v
 }
@@ -119,15 +121,15 @@ func (v *validator) draw(round uint32) []committee.Duty {
 	return draw.Duties(committee.Seat{Offset: v.seat.GetOffset(), Weight: v.seat.GetWeight()})
 }
 
+// closeFirstRound gives up the checks whose votes can no longer count.
 func (v *validator) closeFirstRound() {
 	v.closed = true
-	v.drop(func(t task) bool { return t.lane.round == protocol.FirstRound })
-}
-
-// drop takes tasks out of the queue unchecked.
-func (v *validator) drop(unwanted func(task) bool) {
-	for _, t := range v.queue.remove(unwanted) {
+	undone := v.queue.remove(func(t task) bool { return t.lane.round == protocol.FirstRound })
+	for _, t := range undone {
 		t.lane.inHand--
+	}
+	if len(undone) > 0 {
+		v.log.Warn("the deadline passed with checks undone", "checks", len(undone), "advice", adviceLate)
 	}
 }
 
@@ -171,7 +173,8 @@ func (v *validator) dispatch() {
 // yields reports whether a lane waits for the known hosts' lane. In a flood
 // keepers hold newcomers back, so asking for their briefs early is of no use.
 func (v *validator) yields(l *lane) bool {
-	if l != &v.lanes[newcomerLane] || !protocol.Flooded(v.seal) || v.lanes[knownLane].left()+v.boxes[0].sending+len(v.boxes[0].votes) == 0 {
+	knownLeft := v.lanes[knownLane].left() + v.boxes[0].sending + len(v.boxes[0].votes)
+	if l != &v.lanes[newcomerLane] || !protocol.Flooded(v.seal) || knownLeft == 0 {
 		return false
 	}
 	now := v.host.view.Load()
@@ -180,7 +183,7 @@ func (v *validator) yields(l *lane) bool {
 
 // checkAll checks claims until the queue is empty.
 func (v *validator) checkAll() {
-	core := &lease{pool: v.host.config.Pool}
+	core := v.host.config.Pool.lease()
 	defer core.release()
 	for {
 		// The core comes first, so that the task is the most urgent one by then.
@@ -202,7 +205,7 @@ func (v *validator) checkAll() {
 			t.lane.checks++
 			t.lane.spent += took
 			if err == nil {
-				v.cast(vote{duty: t.duty, lane: t.lane, finding: found})
+				v.cast(vote{duty: t.duty, lane: t.lane, finding: found, retried: t.lane.refetched[t.duty.Claim] > 0})
 			} else {
 				v.checkFailed(t, err)
 			}

@@ -48,10 +48,11 @@ func TestHonestHostsCheckEachClaimOnceAndSendOneBallot(t *testing.T) {
 }
 
 func TestFakeFailsAtItsFirstWrongSample(t *testing.T) {
+	const confirming = 1 // the accused sample is computed twice
 	for name, c := range map[string]struct {
 		spoiled int
 		samples uint64
-	}{"wrong hint": {0, 1}, "right hints": {puzzle.OutputSize - 1, puzzle.Samples}} {
+	}{"wrong hint": {0, 1 + confirming}, "right hints": {puzzle.OutputSize - 1, puzzle.Samples + confirming}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := newRecord(t, testScore, 0)
@@ -266,8 +267,55 @@ func TestUnopenedClaimHoldsUpNoOtherVote(t *testing.T) {
 		if waited := r.clock.now() - e.GetSeedAt(); waited > 500 {
 			t.Errorf("votes waited %d ms of virtual time for the third opening", waited)
 		}
-		if r.wantPaid(r.settle(), 0, testScore); fetches.Load() > 12 {
+		if r.wantEarned(r.settle(), 0, testScore); fetches.Load() > 12 {
 			t.Errorf("it asked for briefs %d times", fetches.Load())
 		}
+	})
+}
+
+func TestOnePausedCheckIsNoReasonToWarn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, equalWeights(24)...)
+		r.startFrom(1, honest)
+		var checks atomic.Int32
+		firstPauses := func(_ context.Context, _ *protocol.Brief, check func() (uint64, error)) (uint64, error) {
+			if checks.Add(1) == 1 {
+				time.Sleep(4 * time.Second)
+			}
+			time.Sleep(200 * time.Millisecond)
+			return check()
+		}
+		h := r.start(0, Plan{Target: testScore, Vote: firstPauses})
+		r.wantPaid(r.settle(), 0, testScore)
+		h.log.wantCalm(t)
+	})
+}
+
+func TestUnopenedClaimsAreNoReasonToWarn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const opened = 8
+		r := newRecord(t, equalWeights(32)...)
+		r.write(func() {
+			for _, absent := range r.net.Hosts[opened:] {
+				absent.Claim(testScore, testScore)
+			}
+		})
+		for i := 1; i < opened; i++ {
+			r.start(i, honest)
+		}
+		h := r.start(0, Plan{Target: testScore, Vote: slowVote(3*time.Second, func(uint32) {})})
+		r.wantEarned(r.settle(), 0, testScore)
+		h.log.wantCalm(t)
+	})
+}
+
+func TestChecksLeftAtTheDeadlineAreReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, equalWeights(3)...)
+		r.startFrom(1, honest)
+		r.write(func() { r.net.Hosts[0].Claim(testScore, testScore) }) // unopened, it keeps the epoch from settling
+		h := r.start(0, Plan{Vote: slowVote(time.Hour, func(uint32) {})})
+		r.settle()
+		h.log.want(t, `msg="the deadline passed with checks undone" epoch=1 checks=1`)
 	})
 }

@@ -1,12 +1,9 @@
 package host
 
 import (
-	"bytes"
-	"errors"
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -18,12 +15,16 @@ const (
 	restoredMs = 30_000
 )
 
-// view is what a host last learnt from the record. It is immutable.
+// view is what a host last learnt from the record and its owner. It is immutable.
 type view struct {
 	epoch      *pb.Epoch
 	standing   *pb.Standing
 	generation uint64
 	clock      clock
+	// leaving is set while the owner wants the key to stay out.
+	leaving bool
+	// rulesDiffer is set while the network follows other rules than this program. The rest is then stale.
+	rulesDiffer bool
 	// superseded is closed once there is a newer view.
 	superseded chan struct{}
 }
@@ -33,22 +34,34 @@ func (v *view) next(r *pb.WatchResponse) *view {
 	if r.GetEpoch().GetRevision() < v.epoch.GetRevision() && r.GetNow() < v.clock.recordMs+restoredMs {
 		return nil
 	}
-	return &view{
-		epoch: r.GetEpoch(), standing: r.GetStanding(), generation: max(v.generation, r.GetRoster().GetGeneration()),
-		clock: v.clock.set(r.GetNow()), superseded: make(chan struct{}),
-	}
+	next := v.successor()
+	next.epoch, next.standing, next.rulesDiffer = r.GetEpoch(), r.GetStanding(), false
+	next.generation = max(v.generation, r.GetRoster().GetGeneration())
+	next.clock = v.clock.set(r.GetNow())
+	return next
+}
+
+// successor returns a copy that may be changed until it is published.
+func (v *view) successor() *view {
+	next := *v
+	next.superseded = make(chan struct{})
+	return &next
 }
 
 // pollMs returns how long a keeper may hold the next Watch. A paused keeper is
 // noticed only once that has passed, so a poll ends soon after each published time.
 func (v *view) pollMs() int64 {
+	if v.rulesDiffer {
+		return 0
+	}
 	e, now := v.epoch, v.clock.now()
 	wait := int64(longestPollMs)
-	// Outside the window, a challenge may come at any time.
-	if e.GetPhase() != pb.Phase_PHASE_VALIDATION || now > e.GetDeadline() {
+	// A challenge may come at any time, except in the window and before an epoch is due.
+	inWindow := e.GetPhase() == pb.Phase_PHASE_VALIDATION && now <= e.GetDeadline()
+	if !inWindow && now >= e.GetDueAt() {
 		wait = min(wait, max(e.GetParams().GetWorkMs()/4, shortestPollMs))
 	}
-	for _, at := range []int64{e.GetSealAt(), e.GetMidpoint(), e.GetDeadline()} {
+	for _, at := range []int64{e.GetDueAt(), e.GetSealAt(), e.GetMidpoint(), e.GetDeadline()} {
 		if at > now-shortestPollMs {
 			wait = min(wait, max(at-now, 0)+shortestPollMs/2)
 		}
@@ -67,23 +80,6 @@ func (v *view) rest() time.Duration {
 	window, elapsed := e.GetParams().GetValidationMs(), v.clock.now()-e.GetSeedAt()
 	busyMs := min(4*openingDelayMs(e, e.GetSeal().GetClaims()), window/2)
 	return millis(max(min(window/4-elapsed, longestPollMs), min(busyMs-elapsed, busyMs)))
-}
-
-// checkEpoch refuses an epoch that does not hash to its seal. Checking claims
-// under damaged settings would make false accusations.
-func checkEpoch(network []byte, e *pb.Epoch) error {
-	if err := protocol.CheckParams(e.GetParams()); err != nil {
-		return err
-	}
-	s := e.GetSeal()
-	if s == nil {
-		return nil
-	}
-	if s.GetEpoch() != e.GetNumber() || !bytes.Equal(s.GetChallenge(), e.GetChallenge()) ||
-		!bytes.Equal(s.GetParamsHash(), protocol.ParamsHash(e.GetParams())) || !bytes.Equal(s.GetId(), protocol.SealID(network, s)) {
-		return errors.New("the seal does not match its ID: the answer is damaged, or the network file is for another network")
-	}
-	return nil
 }
 
 // clock tells record time from one reading and the machine's monotonic clock.

@@ -84,7 +84,8 @@ func (n *network) startHosts(dir string) {
 		folder := filepath.Join(dir, name)
 		h := host.New(host.Config{
 			Network: protocol.NetworkID(n.Network), Key: get(keys.Load(filepath.Join(folder, keys.HostFile))),
-			API: n.connect(), Dir: get(disk.OS(folder)), Pool: host.NewPool(1), Log: n.logger().With("host", name),
+			Seals: host.NewSeals(n.Network),
+			API:   n.connect(), Dir: get(disk.OS(folder)), Pool: host.NewPool(1), Log: n.logger().With("host", name),
 			Plan: func(uint64) host.Plan { return host.Plan{Target: score} },
 		})
 		n.run(name, func() error { return h.Run(n.ctx) })

@@ -4,13 +4,13 @@ package monitor
 
 import (
 	"net/http"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/spool"
 )
 
 // Source is the part of a host that can be watched.
@@ -21,23 +21,37 @@ type Source interface {
 
 const prefix = "assay_host_"
 
+type status = host.Status
+
 var gauges = []struct {
 	name, help string
-	read       func(host.Status) float64
+	read       func(status) float64
 }{
-	{"epoch", "The open epoch, or 0 before a keeper has answered.", func(s host.Status) float64 { return float64(s.Epoch.GetNumber()) }},
-	{"phase", "The open epoch's phase, numbered as in the schema.", func(s host.Status) float64 { return float64(s.Epoch.GetPhase()) }},
-	{"seconds_left", "Time to the seal or the deadline.", func(s host.Status) float64 { return s.Left.Seconds() }},
-	{"contact_age_seconds", "Time since a keeper last said where the epoch stands.", func(s host.Status) float64 { return s.Silence.Seconds() }},
-	{"score", "The score claimed in the open epoch.", func(s host.Status) float64 { return float64(s.Score) }},
-	{"opened", "1 once the claim is opened.", func(s host.Status) float64 { return flag(s.Opened) }},
-	{"weight", "Voting weight.", func(s host.Status) float64 { return float64(s.Account.GetWeight()) }},
-	{"balance", "Funds that are free to stake.", func(s host.Status) float64 { return float64(s.Account.GetBalance()) }},
-	{"duties", "Claims to check in the first round.", func(s host.Status) float64 { return float64(s.Duties) }},
-	{"duties_done", "Those that need no more from this host.", func(s host.Status) float64 { return float64(s.Voted) }},
-	{"behind", "1 while the checks will not be finished by the deadline.", func(s host.Status) float64 { return flag(s.Behind) }},
-	{"key_elsewhere", "1 if another process used the key in this epoch or the last.", func(s host.Status) float64 { return flag(s.Twin) }},
-	{"restart_safe", "1 while a restart costs nothing.", func(s host.Status) float64 { return flag(s.RestartCost == "") }},
+	{"epoch", "The open epoch, or 0 before a keeper has answered.",
+		func(s status) float64 { return float64(s.Epoch.GetNumber()) }},
+	{"phase", "The open epoch's phase, numbered as in the schema.",
+		func(s status) float64 { return float64(s.Epoch.GetPhase()) }},
+	{"seconds_left", "Time until the epoch is due, is sealed or has its deadline.",
+		func(s status) float64 { return s.Left.Seconds() }},
+	{"contact_age_seconds", "Time since a keeper last said where the epoch stands.",
+		func(s status) float64 { return s.Silence.Seconds() }},
+	{"score", "The score claimed in the open epoch.", func(s status) float64 { return float64(s.Score) }},
+	{"opened", "1 once the claim is opened.", func(s status) float64 { return flag(s.Opened) }},
+	{"weight", "Voting weight.", func(s status) float64 { return float64(s.Account.GetWeight()) }},
+	{"balance", "Funds that are free to stake.", func(s status) float64 { return float64(s.Account.GetBalance()) }},
+	{"unpaid", "Reward that is earned and not yet paid.",
+		func(s status) float64 { return float64(s.Account.GetUnpaid()) }},
+	{"duties", "Claims to check in the first round.", func(s status) float64 { return float64(s.Duties) }},
+	{"duties_done", "Those that need no more from this host.", func(s status) float64 { return float64(s.Voted) }},
+	{"behind", "1 while the checks will not be finished by the deadline.",
+		func(s status) float64 { return flag(s.Behind) }},
+	{"key_elsewhere", "1 if another process used the key in this epoch or the last.",
+		func(s status) float64 { return flag(s.Twin) }},
+	{"leaving", "1 from `assay host leave` until `assay host join`.",
+		func(s status) float64 { return flag(s.Leaving) }},
+	{"outdated", "1 while the network follows other rules than this program.",
+		func(s status) float64 { return flag(s.Outdated) }},
+	{"restart_safe", "1 while a restart costs nothing.", func(s status) float64 { return flag(s.RestartCost == "") }},
 }
 
 // Metrics returns the handler of a host's /metrics.
@@ -51,18 +65,20 @@ func Metrics(h Source) http.Handler {
 	counters := h.Counters()
 	for _, c := range []struct {
 		name, help string
-		value      *atomic.Uint64
+		read       func() uint64
 	}{
-		{"units", "Units computed for this host's claims.", &counters.Units},
-		{"checks", "Claims checked.", &counters.Checks},
-		{"samples", "Samples recomputed for checks.", &counters.Samples},
-		{"ballots", "Ballots acknowledged.", &counters.Ballots},
-		{"votes", "Votes counted.", &counters.Votes},
-		{"check_errors", "Checks that gave no vote.", &counters.CheckErrors},
-		{"refusals", "Requests and votes that the record turned down.", &counters.Refusals},
+		{"units", "Units computed for this host's claims.", counters.Units.Load},
+		{"checks", "Claims checked.", counters.Checks.Load},
+		{"samples", "Samples recomputed for checks.", counters.Samples.Load},
+		{"ballots", "Ballots acknowledged.", counters.Ballots.Load},
+		{"votes", "Votes counted.", counters.Votes.Load},
+		{"check_errors", "Checks that gave no vote.", counters.CheckErrors.Load},
+		{"faults", "Computations that gave two different results.", counters.Faults.Load},
+		{"refusals", "Requests and votes that the record turned down.", counters.Refusals.Load},
+		{"log_dropped_lines", "Lines of the log that were dropped, as its reader was slow or gone.", spool.Dropped},
 	} {
-		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: prefix + c.name + "_total", Help: c.help},
-			func() float64 { return float64(c.value.Load()) }))
+		options := prometheus.CounterOpts{Name: prefix + c.name + "_total", Help: c.help}
+		registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(c.read()) }))
 	}
 	// A compressor's megabyte would be a large part of a host's memory.
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})

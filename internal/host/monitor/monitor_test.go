@@ -4,12 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -65,16 +62,20 @@ func TestProgressTellsEachStepOfAnEpochOnce(t *testing.T) {
 	wantAll(t, text.String(), "units=90", `cost="work stops"`, "done=9 duties=9", "a restart is safe", `is accepted" epoch=1 outcome=upheld`, "reward=3000", "phase=waiting")
 }
 
-func TestReceiptsAreKeptByEpochForAMonth(t *testing.T) {
-	folder := filepath.Join(t.TempDir(), "receipts")
-	observe := Receipts(folder, slog.New(slog.DiscardHandler))
-	observe(client.Attempt{Response: new(pb.WatchResponse)})
-	for _, epoch := range []uint64{1, 2, 2, keptEpochs + 1} {
-		observe(client.Attempt{Response: &pb.PostBallotResponse{Receipt: &pb.Receipt{Epoch: epoch}}})
+func TestProgressTellsOfLeavingAndThenFallsSilent(t *testing.T) {
+	var text strings.Builder
+	record := &pb.HostRecord{Payout: &pb.Payout{Reward: 3000, Left: true}}
+	p := progress{record: oneRecord{record}, log: slog.New(slog.NewTextHandler(&text, nil))}
+	show := func(epoch uint64, s host.Status) {
+		s.Epoch = &pb.Epoch{Number: epoch, Phase: pb.Phase_PHASE_WORK}
+		p.show(t.Context(), s)
 	}
-	files, _ := os.ReadDir(folder)
-	second, err := os.ReadFile(filepath.Join(folder, "epoch-2.jsonl"))
-	if len(files) != 2 || err != nil || strings.Count(string(second), "\n") != 2 {
-		t.Errorf("the folder holds %v, and epoch 2 has %q, %v", files, second, err)
+	show(1, host.Status{Leaving: true, Account: &pb.Account{Weight: 300, Unpaid: 3000}})
+	show(2, host.Status{Leaving: true, Gone: true})
+	show(3, host.Status{Leaving: true, Gone: true})
+	show(4, host.Status{})
+	wantAll(t, text.String(), "unpaid=3000", "reward=3000", "the key has left", "taking part again", "msg=working")
+	if strings.Contains(text.String(), "epoch=3") {
+		t.Errorf("a host that has left went on logging:\n%s", &text)
 	}
 }

@@ -49,13 +49,18 @@ type progress struct {
 
 func (p *progress) show(ctx context.Context, s host.Status) {
 	last, e := p.last, s.Epoch
-	if p.last = s; e == nil {
+	if e == nil || s.Outdated {
 		return
 	}
-	if ended := last.Epoch.GetNumber(); ended != e.GetNumber() && (last.Score > 0 || last.Duties > 0) {
+	p.last = s
+	if ended := last.Epoch.GetNumber(); ended != e.GetNumber() && (last.Score > 0 || last.Account.GetWeight() > 0) {
 		p.lookUp(ctx, ended)
 	}
 	log := p.log.With("epoch", e.GetNumber())
+	showLeaving(log, last, s)
+	if s.Gone {
+		return
+	}
 	moved := e.GetNumber() != last.Epoch.GetNumber() || e.GetPhase() != last.Epoch.GetPhase()
 	if moved || time.Now().After(p.nextAt) {
 		p.nextAt = time.Now().Add(max(time.Duration(e.GetParams().GetWorkMs())*time.Millisecond/20, 2*time.Second))
@@ -67,15 +72,30 @@ func (p *progress) show(ctx context.Context, s host.Status) {
 	switch {
 	case s.RestartCost == last.RestartCost && last.Epoch != nil:
 	case s.RestartCost == "":
-		log.Info("a restart is safe until the next work phase", "earliest_in", s.Left.Round(time.Second))
+		log.Info("a restart is safe until the next work phase", "earliest_in", s.NextWork.Round(time.Second))
 	default:
 		log.Info("a restart would resume, at a cost", "cost", s.RestartCost)
 	}
 }
 
+func showLeaving(log *slog.Logger, last, s host.Status) {
+	switch {
+	case s.Gone && !last.Gone:
+		log.Info("the key has left, and the host can be stopped", "balance", s.Account.GetBalance(),
+			"to_return", "assay host join")
+	case s.Leaving && !last.Leaving:
+		log.Info("leaving: no new claim is made, and duties go on until nothing is unpaid",
+			"unpaid", s.Account.GetUnpaid())
+	case last.Leaving && !s.Leaving:
+		log.Info("taking part again")
+	}
+}
+
 func showPhase(log *slog.Logger, s host.Status, moved bool) {
 	switch phase := s.Epoch.GetPhase(); {
-	case phase == pb.Phase_PHASE_WORK:
+	case phase == pb.Phase_PHASE_WAITING && moved && s.Left > 0:
+		log.Info("waiting", "phase", word(phase.String()), "due_in", s.Left.Round(time.Second))
+	case phase == pb.Phase_PHASE_WORK && (!s.Leaving || s.Score > 0):
 		log.Info("working", "units", s.Units, "claimed", s.Score, "seal_in", s.Left.Round(time.Second))
 	case phase == pb.Phase_PHASE_VALIDATION && (moved || s.RestartCost != ""):
 		log.Info("checking", "done", s.Voted, "duties", s.Duties, "deadline_in", s.Left.Round(time.Second))
@@ -108,11 +128,12 @@ func (p *progress) lookUp(ctx context.Context, epoch uint64) {
 	if payout == nil {
 		return
 	}
-	log.Info("settled", "reward", payout.GetReward(), "weight", payout.GetNextWeight(), "balance", payout.GetBalance(),
+	log.Info("settled", "earned", payout.GetEarned(), "reward", payout.GetReward(), "unpaid", payout.GetUnpaid(),
+		"fee", payout.GetFee(), "weight", payout.GetNextWeight(), "balance", payout.GetBalance(),
 		"slots_done", payout.GetSlotsDone(), "slots_owed", payout.GetSlotsOwed())
 	if payout.GetBurnt() > 0 {
 		log.Error("the bond is burnt", "amount", payout.GetBurnt(), "offence", word(payout.GetOffence().String()),
-			"advice", "`assay explain` shows the evidence. A host that was up and is unmodified computes wrongly: test its memory and cooling.")
+			"advice", "`assay explain` shows the evidence. Either the key is stolen, or this machine computes wrongly.")
 	}
 }
 

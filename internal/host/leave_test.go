@@ -1,0 +1,181 @@
+package host
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/disk/memdisk"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func leave(tb testing.TB, dir disk.FS) {
+	tb.Helper()
+	if err := Leave(tb.Context(), dir); err != nil {
+		tb.Fatal(err)
+	}
+}
+
+func (r *record) departure(i int, atOnce bool) (d Departure) {
+	r.read(func() {
+		standing := r.net.Standing(r.net.Hosts[i].Public())
+		now := &pb.WatchResponse{Epoch: r.net.Open().Summary(), Standing: standing, Now: r.clock.now()}
+		d = ForecastDeparture(now, atOnce)
+	})
+	return d
+}
+
+// joinLate runs epoch 1 with 12 hosts. Host 0 is funded and has yet to start, so it will be paid an epoch behind.
+func joinLate(tb testing.TB) *record {
+	r := newRecord(tb, append([]uint64{0}, equalWeights(12)...)...)
+	r.startFrom(1, honest)
+	r.settle()
+	return r
+}
+
+func TestLeavingCollectsAllPayAndFreesTheBondsWhenItSays(t *testing.T) {
+	waiting := func(e *pb.Epoch) bool { return e.GetPhase() == pb.Phase_PHASE_WAITING }
+	allClaimed := func(e *pb.Epoch) bool { return e.GetCounts().GetClaims() == 13 }
+	for name, c := range map[string]struct {
+		at      func(*pb.Epoch) bool
+		restart bool
+		// The host claims in epoch 2, and is told to leave in epoch 3.
+		claims, lastEpoch uint64
+	}{
+		"between epochs":         {waiting, false, 1, 3},
+		"between epochs, down":   {waiting, true, 1, 3},
+		"with a claim":           {allClaimed, false, 2, 4},
+		"with a claim, down":     {allClaimed, true, 2, 4},
+		"with a sealed claim":    {sealed, false, 2, 4},
+		"after its checks, down": {allDecided, true, 2, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, dir := joinLate(t), memdisk.New()
+				h := r.start(0, honest, onDisk(dir))
+				params := r.settle().Summary().GetParams()
+				r.until(c.at)
+				if c.restart {
+					h.stop()
+				}
+				leave(t, dir)
+				leave(t, dir)
+				if c.restart {
+					h = r.start(0, honest, onDisk(dir))
+				}
+				forecast, from := r.departure(0, false), time.Now()
+				last := r.settle()
+				if last.Number() < c.lastEpoch {
+					last = r.settle()
+				}
+				off := (time.Since(from) - forecast.In).Abs()
+				payout := r.net.Hosts[0].In(last).GetPayout()
+				if forecast.Epoch != c.lastEpoch || off > time.Second || !payout.GetLeft() {
+					t.Errorf("the forecast %+v is off by %v, and the last payout is %v", forecast, off, payout)
+				}
+				r.settle()
+				want := ledgertest.Funds + c.claims*(testScore*params.GetRewardPerUnit()-params.GetFee())
+				if a := r.account(0); a.GetBalance() != want || !r.departure(0, false).Done || !h.Status().Gone {
+					t.Errorf("the account is %v, want a balance of %d; the status is %+v", a, want, h.Status())
+				}
+				h.log.wantCalm(t)
+			})
+		})
+	}
+}
+
+func TestHostWithNothingUnpaidLeavesInTheEpochOfItsLastClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := newRecord(t, equalWeights(2)...), memdisk.New()
+		r.start(0, honest, onDisk(dir))
+		r.start(1, honest)
+		r.settle()
+		r.until(func(e *pb.Epoch) bool { return e.GetCounts().GetClaims() == 2 })
+		leave(t, dir)
+		e := r.settle()
+		p := r.net.Hosts[0].In(e).GetPayout()
+		if !p.GetLeft() || p.GetReward() != p.GetEarned() || p.GetReward() == 0 || p.GetBond() > 0 {
+			t.Errorf("the payout is %v", p)
+		}
+		if rule := e.Summary().GetTableRule(); rule != pb.TableRule_TABLE_RULE_SCORES {
+			t.Errorf("half the weight left in good order, and the table was made by %v", rule)
+		}
+	})
+}
+
+func TestHostThatHasLeftJoinsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := newRecord(t, equalWeights(2)...), memdisk.New()
+		leave(t, dir)
+		r.start(0, honest, onDisk(dir))
+		r.start(1, honest)
+		if p := r.net.Hosts[0].In(r.settle()).GetPayout(); !p.GetLeft() || p.GetFee() > 0 {
+			t.Errorf("the payout is %v", p)
+		}
+		r.until(claimed)
+		for range 2 {
+			if err := Join(dir); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r.wantPaid(r.settle(), 0, testScore)
+	})
+}
+
+func TestHostMakesNoClaimAfterAGoodbyeFromElsewhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, equalWeights(2)...)
+		goodbye := r.net.Hosts[0].Goodbye(&pb.Goodbye{Epoch: 1})
+		if _, err := r.PostGoodbye(t.Context(), &pb.PostGoodbyeRequest{Goodbye: goodbye}); err != nil {
+			t.Fatal(err)
+		}
+		r.startFrom(0, honest)
+		if p := r.net.Hosts[0].In(r.settle()).GetPayout(); p.GetFee() > 0 || p.GetSlotsDone() == 0 {
+			t.Errorf("the payout is %v", p)
+		}
+	})
+}
+
+func TestLeavingAtOnceSaysWhatStaysUnpaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := joinLate(t)
+		r.start(0, honest)
+		e := r.until(sealed)
+		if d := r.departure(0, true); d.Epoch != 2 || d.Unpaid != testScore*e.GetParams().GetRewardPerUnit() {
+			t.Errorf("the forecast is %+v", d)
+		}
+	})
+}
+
+func TestDepartureSaysWhenItsEpochIsOnHold(t *testing.T) {
+	standing := &pb.Standing{Account: &pb.Account{Weight: 1, Bond: 1}}
+	for phase, held := range map[pb.Phase]bool{pb.Phase_PHASE_WAITING: true, pb.Phase_PHASE_WORK: false} {
+		e := &pb.Epoch{Number: 3, HoldEpoch: 3, Phase: phase, Params: ledgertest.Params()}
+		if d := ForecastDeparture(&pb.WatchResponse{Epoch: e, Standing: standing}, false); d.Held != held {
+			t.Errorf("in %v the forecast is %+v", phase, d)
+		}
+	}
+}
+
+func TestHostThatIsStoppedAtAnyPhaseBurnsNothing(t *testing.T) {
+	for name, at := range map[string]func(*pb.Epoch) bool{
+		"claimed": func(e *pb.Epoch) bool { return e.GetCounts().GetClaims() == 5 },
+		"sealed":  sealed, "decided": allDecided,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRecord(t, equalWeights(5)...)
+				h := r.startFrom(0, honest)[0]
+				r.until(at)
+				h.stop()
+				for range 3 {
+					if p := r.net.Hosts[0].In(r.settle()).GetPayout(); p.GetBurnt() > 0 {
+						t.Errorf("the payout is %v", p)
+					}
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,129 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// posts is what a claimant knows of its tries at putting a score on the record.
+type posts struct {
+	// posting is set while a post is under way, and yields its result.
+	posting chan post
+	last    post
+	// postedAt is when the newest post began, or was planned for if that is later, in record time.
+	postedAt int64
+	// accepted is the tree of the last post that the record took.
+	accepted *puzzle.Tree
+	// quickest is the shortest time in which the record took a post. A slow
+	// one says little of the next, since it may have waited out an outage.
+	quickest time.Duration
+	// sent is the highest score that this process can account for.
+	sent uint64
+	// inherited is set while a post of an earlier process may still reach the record.
+	inherited bool
+}
+
+// post is one try at putting a score on the record.
+type post struct {
+	// funds is what the host had when it began.
+	score, funds uint64
+
+	tree              *puzzle.Tree
+	building, sending time.Duration
+	error             error
+}
+
+// nextPost returns the record time of the next planned post.
+func (c *claimant) nextPost(v *view) int64 {
+	plan := postPlan{
+		epoch: v.epoch, key: c.host.signer.Public(), takes: c.last.building + c.quickest,
+		// Machines with one key share its limit on posts, so they save it for the last ones.
+		skipEarly: c.host.twinEpoch.Load() == v.epoch.GetNumber() && c.score.Load() > 0,
+	}
+	return plan.next(c.postedAt)
+}
+
+// wantsPost reports whether to post a score now. It is final if no more work will raise it.
+func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
+	if c.posting != nil || score < c.least || score <= c.score.Load() {
+		return false
+	}
+	// A refused post is not repeated, except that time lifts a limit.
+	repeats := score == c.last.score && funds(v.standing.GetAccount()) == c.last.funds
+	if repeats {
+		return due && pb.ReasonOf(c.last.error) == pb.Reason_REASON_LIMIT
+	}
+	return final || due
+}
+
+// begin claims a score in the background, so that a slow keeper costs no work.
+// It does not wait for the outputs to be saved: they can be computed again, and
+// an unopened claim loses only its fee.
+func (c *claimant) begin(ctx context.Context, v *view, score uint64) {
+	c.save()
+	p := post{score: score, funds: funds(v.standing.GetAccount())}
+	outputs := c.work.outputs[:score*puzzle.OutputSize]
+	result := make(chan post, 1)
+	c.posting, c.sent = result, max(c.sent, score)
+	go func() {
+		start := time.Now()
+		p.tree = puzzle.NewTree(outputs)
+		p.building = time.Since(start)
+		p.error = c.send(ctx, p.tree)
+		p.sending = time.Since(start) - p.building
+		result <- p
+	}()
+}
+
+func (c *claimant) send(ctx context.Context, tree *puzzle.Tree) error {
+	claim := &pb.Claim{
+		Epoch: c.epoch.GetNumber(), Challenge: c.epoch.GetChallenge(), Score: tree.Score(), Root: tree.Root(),
+	}
+	request := &pb.PostClaimRequest{Claim: c.host.signer.Claim(claim)}
+	return c.retry(ctx, "post the claim", func() error {
+		_, err := c.host.config.API.PostClaim(ctx, request)
+		return err
+	})
+}
+
+func (c *claimant) finish(p post) {
+	c.posting, c.last = nil, p
+	switch reason := pb.ReasonOf(p.error); {
+	case p.error == nil:
+		if c.accepted == nil || p.sending < c.quickest {
+			c.quickest = p.sending
+		}
+		c.accepted, c.inherited = p.tree, false
+		c.score.Store(max(c.score.Load(), p.score))
+		c.log.Info("claimed", "score", p.score)
+	case reason == pb.Reason_REASON_CONFLICT:
+		c.noteForeignClaim("a claim conflicts with one on the record")
+	case reason == pb.Reason_REASON_TOO_LATE && c.score.Load() > 0:
+		// The closing raise is timed so tightly that this is ordinary.
+		c.log.Info("a raise came after the seal", "score", p.score, "claimed", c.score.Load())
+	case reason != pb.Reason_REASON_UNSPECIFIED:
+		c.reportRefusal("post the claim", p.error)
+	}
+}
+
+// noteScore takes in the score that the record shows.
+func (c *claimant) noteScore(v *view) {
+	score := v.standing.GetScore()
+	if score > c.sent {
+		c.sent = score
+		c.noteForeignClaim("the record holds a higher claim than this process has sent")
+	}
+	c.score.Store(max(c.score.Load(), score))
+}
+
+// noteForeignClaim deals with a claim by the key that this process did not send.
+func (c *claimant) noteForeignClaim(evidence string) {
+	if c.inherited {
+		c.inherited = false
+		return
+	}
+	c.host.noticeTwin(c.epoch.GetNumber(), evidence)
+}

@@ -1,0 +1,276 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// unitsPerMs is the pace of a host that runs steadyPlan on one core.
+const unitsPerMs = 4
+
+func steadyPlan() Plan {
+	return Plan{Target: puzzle.MaxScore, Work: pacedWork(puzzle.Lanes * time.Millisecond / unitsPerMs)}
+}
+
+// timedRecord has one host, and a cost at which a chunk of work is short beside the margins before the seal.
+func timedRecord(tb testing.TB) *record {
+	return tunedRecord(tb, func(p *pb.Params) { p.Cost = 16 }, testScore)
+}
+
+// shareOfPossible returns host i's accepted score, over what its pace gives from the challenge to the seal.
+func (r *record) shareOfPossible(e *ledger.Epoch, i int) float64 {
+	possible := unitsPerMs * (e.Summary().GetSealedAt() - e.Summary().GetWorkAt())
+	return float64(r.net.Hosts[i].In(e).GetPayout().GetNextWeight()) / float64(possible)
+}
+
+func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
+	for name, gaps := range map[string][]struct{ beforeSeal, length time.Duration }{
+		"none":                  {},
+		"over the safe raise":   {{3 * time.Second, 6 * time.Second}},
+		"after the closing one": {{50 * time.Millisecond, 6 * time.Second}},
+		"over an early raise":   {{12 * time.Second, 8 * time.Second}},
+		"twice":                 {{time.Second, 6 * time.Second}, {2 * time.Second, 6 * time.Second}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := timedRecord(t)
+				h := r.start(0, steadyPlan(), oneCore)
+				first := r.until(working)
+				for _, gap := range gaps {
+					r.sleepUntil(r.until(working).GetSealAt() - gap.beforeSeal.Milliseconds())
+					r.outage(gap.length)
+					time.Sleep(time.Second)
+				}
+				e := r.settle()
+				share, moved := r.shareOfPossible(e, 0), e.Summary().GetSealAt()-first.GetSealAt()
+				t.Logf("the seal moved by %d ms, and the host claimed %.4f of the time", moved, share)
+				if share < 0.99 || (moved > 0) != (len(gaps) > 0) {
+					t.Error("a host that worked on would gain")
+				}
+				h.log.wantCalm(t)
+			})
+		})
+	}
+}
+
+// distant holds each claim on its way to the record.
+type distant struct {
+	API
+	delay func() time.Duration
+}
+
+func (d distant) install(c *Config) {
+	d.API = c.API
+	c.API = d
+}
+
+func (d distant) PostClaim(_ context.Context, q *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+	time.Sleep(d.delay())
+	return d.API.PostClaim(context.Background(), q)
+}
+
+func TestBestClaimOfAKeyOnSeveralMachinesIsSealedAndOpened(t *testing.T) {
+	for _, machines := range []int{2, 3, 6} {
+		t.Run(fmt.Sprint(machines), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := timedRecord(t)
+				// The faster a machine, the later its posts arrive, so that each uses up one of the key's.
+				for i := range machines {
+					slower := time.Duration(machines - 1 - i)
+					pace := puzzle.Lanes * time.Millisecond / unitsPerMs * (10 + slower) / 10
+					far := distant{delay: func() time.Duration { return time.Duration(i) * 100 * time.Millisecond }}
+					r.start(0, Plan{Target: puzzle.MaxScore, Work: pacedWork(pace)}, oneCore, far.install)
+				}
+				if share := r.shareOfPossible(r.settle(), 0); share < 0.95 {
+					t.Errorf("%.3f of the fastest machine's work was accepted", share)
+				}
+			})
+		})
+	}
+}
+
+func TestClaimThatMetTheLimitIsPostedInTheNextQuarter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		r.write(func() {
+			for post := range uint64(protocol.MaxRaises) {
+				r.net.Hosts[0].Claim(testScore/2+post, testScore/2+post)
+			}
+		})
+		h := r.start(0, honest)
+		r.wantPaid(r.settle(), 0, testScore)
+		h.log.want(t, "REASON_LIMIT")
+	})
+}
+
+func TestClosingRaiseThatMissesTheSealIsNoWarning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := timedRecord(t)
+		sealAt := r.until(working).GetSealAt()
+		slow := distant{delay: func() time.Duration {
+			if r.clock.now() > sealAt-500 {
+				return time.Second
+			}
+			return 0
+		}}
+		h := r.start(0, steadyPlan(), oneCore, slow.install)
+		if share := r.shareOfPossible(r.settle(), 0); share < 0.96 {
+			t.Errorf("%.3f of the work was accepted", share)
+		}
+		h.log.want(t, "a raise came after the seal")
+		h.log.wantCalm(t)
+	})
+}
+
+func TestPostOfAnEarlierProcessIsNoTwin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		h := r.start(0, steadyPlan(), oneCore)
+		time.Sleep(time.Second)
+		r.write(func() { r.net.Hosts[0].Claim(40_000, 40_000) })
+		r.settle()
+		h.log.wantCalm(t)
+	})
+}
+
+func TestPostsLeaveRoomForAllHostsBeforeTheSeal(t *testing.T) {
+	for _, c := range []struct {
+		workMs        int64
+		claims        uint32
+		takes         time.Duration
+		safe, closing int64
+	}{
+		{600_000, 4_000, 50 * time.Millisecond, 10_100, 1_000},
+		{600_000, 100_000, 50 * time.Millisecond, 10_100, 10_100},
+		{600_000, 4_000, time.Hour, 150_000, 150_000},
+		{4_000, 5, 10 * time.Millisecond, 1_000, 121},
+	} {
+		e := &pb.Epoch{Params: &pb.Params{WorkMs: c.workMs}, Counts: &pb.Counts{Claims: c.claims}}
+		if safe, closing := (postPlan{epoch: e, takes: c.takes}).margins(); safe != c.safe || closing != c.closing {
+			t.Errorf("%+v: the margins are %d and %d ms", c, safe, closing)
+		}
+	}
+}
+
+func TestHostDeclinesAClaimThatLosesMoreThanItsLimit(t *testing.T) {
+	const fee, reward = 150_000, 10 * testScore
+	for name, c := range map[string]struct {
+		maxLoss *uint64
+		pays    uint64
+	}{
+		"default": {nil, 0}, "just short": {new(uint64(fee - reward - 1)), 0}, "enough": {new(uint64(fee - reward)), fee},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := tunedRecord(t, func(p *pb.Params) { p.Fee = fee }, testScore)
+				h := r.start(0, honest, func(config *Config) { config.MaxLoss = c.maxLoss })
+				if p := r.net.Hosts[0].In(r.settle()).GetPayout(); p.GetFee() != c.pays {
+					t.Errorf("the payout is %v", p)
+				}
+				if c.pays == 0 {
+					h.log.want(t, "any would lose money")
+				}
+			})
+		})
+	}
+}
+
+func TestHostThatNeverCoversTheFeeMakesNoClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := tunedRecord(t, func(p *pb.Params) { p.Fee = 10_000_000 }, testScore)
+		h := r.start(0, steadyPlan(), oneCore)
+		if p := r.net.Hosts[0].In(r.settle()).GetPayout(); p.GetFee() > 0 {
+			t.Errorf("the payout is %v", p)
+		}
+		h.log.want(t, "fell short of a score worth claiming")
+	})
+}
+
+// One unit at the mistyped cost takes minutes of real time, so this test runs in real time.
+func TestMistypedCostOutlastsNeitherItsCorrectionNorAStop(t *testing.T) {
+	r := tunedRecord(t, func(p *pb.Params) { p.Cost = math.MaxUint32 }, testScore)
+	pool := NewPool(1)
+	h := r.start(0, honest, func(c *Config) { c.Pool = pool })
+	atWork := func(e *pb.Epoch) bool { return working(e) && len(pool.cores) > 0 }
+	setCost := func(cost uint32) {
+		r.write(func() {
+			params := proto.CloneOf(r.net.Open().Summary().GetParams())
+			params.Cost = cost
+			if err := r.net.Order(&pb.Order{Id: fmt.Sprint(cost), Params: params, AtOnce: true}).Err; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	r.until(atWork)
+	setCost(1)
+	if e := r.until(func(e *pb.Epoch) bool { return claimed(e) || sealed(e) }); !claimed(e) {
+		t.Error("the corrected epoch was sealed without a claim")
+	}
+	setCost(math.MaxUint32)
+	before := r.until(atWork)
+	h.stop()
+	if after := r.until(func(*pb.Epoch) bool { return true }); sealed(after) || after.GetNumber() > before.GetNumber() {
+		t.Error("the host took a whole work phase to stop")
+	}
+}
+
+func TestCancelledStepKeepsOnlyFinishedOutputs(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	chain, _ := puzzle.New(puzzle.KindChain, 1)
+	var runs atomic.Int32
+	cancelling := flipping(chain, 0, func(puzzle.Job, uint64) bool {
+		if runs.Add(1) == 100_000 {
+			cancel()
+		}
+		return false
+	})
+	w := work{pool: NewPool(4), puzzle: cancelling, cost: 1}
+	w.step(ctx, 1<<20, time.Hour)
+	if w.units() > 100_000 {
+		t.Errorf("%d units were kept", w.units())
+	}
+	for unit := range w.units() {
+		if outputAt(w.outputs, int(unit)) != chain.Unit(w.job, unit) {
+			t.Fatalf("unit %d of %d is wrong", unit, w.units())
+		}
+	}
+}
+
+func TestHostWaitsForTheNextEpochWithFewPollsAndBeginsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs, p.PeriodMs = 4_000, 600_000 }, testScore)
+		var polls, lastPollEnds atomic.Int64
+		count := &tap{before: func(request proto.Message) error {
+			if q, ok := request.(*pb.WatchRequest); ok {
+				polls.Add(1)
+				lastPollEnds.Store(r.clock.now() + q.GetWaitMs())
+			}
+			return nil
+		}}
+		r.start(0, honest, count.install)
+		r.settle()
+		polls.Store(0)
+		dueAt := r.until(func(*pb.Epoch) bool { return true }).GetDueAt()
+		waitMs := dueAt - r.clock.now()
+		r.sleepUntil(dueAt - 1)
+		if late := lastPollEnds.Load() - dueAt; polls.Load() > waitMs/longestPollMs+2 || late > shortestPollMs {
+			t.Errorf("%d polls in %d ms; the last ends %d ms after the epoch is due", polls.Load(), waitMs, late)
+		}
+		if e := r.until(claimed); r.clock.now() > e.GetWorkAt() {
+			t.Errorf("the claim came %d ms of virtual time after the challenge", r.clock.now()-e.GetWorkAt())
+		}
+	})
+}

@@ -1,0 +1,69 @@
+package host
+
+import (
+	"time"
+
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// readPatience is how long a new process waits for its folder before it works without it.
+const readPatience = time.Second
+
+// resume takes up what an earlier process left on the record and on disk.
+func (c *claimant) resume(v *view) {
+	score := v.standing.GetScore()
+	c.sent = score
+	c.score.Store(score)
+	if score > 0 {
+		c.postedAt = v.clock.now()
+		c.log.Info("resumed a claim", "score", score)
+	}
+	// Only a process's first claim can have been begun by another.
+	if c.host.resumed.Swap(true) {
+		return
+	}
+	c.inherited = true
+	if c.host.config.Dir == nil {
+		return
+	}
+	restoring := make(chan []byte, 1)
+	c.restoring = restoring
+	go func() { restoring <- c.restore() }()
+	select {
+	case outputs := <-restoring:
+		c.adopt(outputs)
+	case <-time.After(readPatience):
+	case <-c.ctx.Done():
+	}
+}
+
+// restore reads the folder, and returns the outputs that it holds for this claim.
+func (c *claimant) restore() []byte {
+	c.host.readLeaving()
+	outputs, err := loadOutputs(c.host.config.Dir, c.work.job)
+	if err != nil {
+		c.log.Error("cannot read the saved outputs", "why", err,
+			"advice", "The host computes them again. Check the disk.")
+	}
+	return outputs
+}
+
+// adopt takes over saved outputs, unless work has overtaken them.
+func (c *claimant) adopt(outputs []byte) {
+	c.restoring = nil
+	if units := uint64(len(outputs)) / puzzle.OutputSize; units > c.work.units() {
+		c.work.outputs, c.saved = outputs, units
+		c.units.Store(units)
+		c.log.Info("read the saved outputs", "units", units)
+	}
+}
+
+// save writes the outputs to disk in the background, so that a restart need not compute them again.
+func (c *claimant) save() {
+	dir, job, outputs := c.host.config.Dir, c.work.job, c.work.outputs
+	if dir == nil || c.work.units() <= c.saved {
+		return
+	}
+	c.saved = c.work.units()
+	c.host.outputs.submit(c.ctx, func() error { return saveOutputs(dir, job, outputs) })
+}
