@@ -81,15 +81,15 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 	if status.GetEpoch() != nil {
 		printOpenEpoch(table, status.GetEpoch(), status.GetNow())
 	}
-	fmt.Fprintln(table, "\nKEEPER\tADDRESS\tSTATE\tTERM\tAPPLIED\tHEARS")
+	fmt.Fprintln(table, "\nKEEPER\tADDRESS\tSTATE\tTERM\tAPPLIED\tHEARS\tDISK REACHES")
 	var notes []string
 	for _, report := range status.GetKeepers() {
 		if s := report.GetStatus(); s == nil {
-			fmt.Fprintf(table, "%d\t%s\tunreachable\t-\t-\t-\n", report.GetKeeper(), report.GetAddress())
+			fmt.Fprintf(table, "%d\t%s\tunreachable\t-\t-\t-\t-\n", report.GetKeeper(), report.GetAddress())
 			notes = append(notes, report.GetError())
 		} else {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\n", report.GetKeeper(), report.GetAddress(),
-				client.KeeperState(s), s.GetTerm(), s.GetApplied(), s.GetLive())
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\t%s\n", report.GetKeeper(), report.GetAddress(),
+				client.KeeperState(s), s.GetTerm(), s.GetApplied(), s.GetLive(), diskReach(s))
 			if roster := setup.IDs(s.GetRoster().GetKeepers()); s.GetLeader() == s.GetKeeper() && !slices.Equal(roster, s.GetMembers()) {
 				notes = append(notes, fmt.Sprintf("The keepers are changing: %v vote until all of %v have caught up.", s.GetMembers(), roster))
 			}
@@ -98,6 +98,7 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 			}
 		}
 	}
+	notes = append(notes, diskNotes(status)...)
 	if len(notes) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(notes, "\n"))
 	}

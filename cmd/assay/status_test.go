@@ -1,9 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/disk/memdisk"
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -21,5 +25,39 @@ func TestStatusShowsAnEpochThatIsNotDueAndATableCarriedOver(t *testing.T) {
 	out := statusText(t, &pb.NetworkStatus{Epoch: waiting, Now: 10_000})
 	if !strings.Contains(out, "waiting, 1m30s until it is due") || !strings.Contains(out, "over since epoch 7") {
 		t.Errorf("got %s", out)
+	}
+}
+
+func TestStatusWarnsOfADiskThatIsAnOldCopy(t *testing.T) {
+	t.Parallel()
+	restored := map[uint64]*memdisk.Disk{}
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+		if restored[id] != nil {
+			config.Data = restored[id]
+		}
+	}})
+	c.Stop(1)
+	old := c.Disk(1).Clone()
+	c.Start(1)
+	c.Play()
+	c.Until("keeper 2 has the epoch", func() bool { return c.Status(2).GetEpoch().GetNumber() == 2 })
+	for id := uint64(1); id <= 3; id++ {
+		c.Stop(id)
+	}
+	restored[1] = old
+	c.Start(1)
+	c.Start(2)
+	c.Until("both wait for a quorum", func() bool {
+		return strings.Contains(c.Status(1).GetWaiting(), "not heard from") &&
+			strings.Contains(c.Status(2).GetWaiting(), "not heard from")
+	})
+	out := expectOn(t, c, statusCommand(), exitUnavailable, "Warning: keeper 1's disk ends")
+	if strings.Contains(out, "keeper 2's disk ends") || strings.Contains(out, "vouch for the disks") {
+		t.Errorf("it doubts the newest disk, or advises vouching:\n%s", out)
+	}
+	for id := uint64(1); id <= 2; id++ {
+		if reach := fmt.Sprintf("entry %d of term", c.Status(id).GetDiskIndex()); !strings.Contains(out, reach) {
+			t.Errorf("it does not show %q:\n%s", reach, out)
+		}
 	}
 }
