@@ -3,13 +3,35 @@ import { create } from "@bufbuild/protobuf";
 import { Fate, RefusedVoteSchema, type Ballot } from "../gen/assay/v1/record_pb.js";
 import type { Court } from "./court.js";
 import { demand } from "./errors.js";
-import { at, hex, same } from "./frame.js";
-import { SAMPLES } from "./puzzle.js";
+import { HASH_BYTES, at, hex, same } from "./frame.js";
+import { briefsHash } from "./hashes.js";
+import { SAMPLES, checkOf } from "./puzzle.js";
 import type { Trial, Validator } from "./trial.js";
 
 const MAX_VOTES = 4096;
 const MAX_NOTED = 64;
 const MAX_REFUSED_LESS_COUNTED = 4096;
+
+/** The brief hash of a claim that is not opened, or does not exist. */
+export const NO_BRIEF = new Uint8Array(HASH_BYTES);
+
+/** Checks the form that a ballot has in a batch of the given version. */
+export function checkBallot(version: number, ballot: Ballot): void {
+  const votes = ballot.claims.length;
+  demand(ballot.round === 1 || ballot.round === 2, `it is for round ${ballot.round}`);
+  demand(votes >= 1 && votes <= MAX_VOTES, `it has ${votes} votes`);
+  demand(ballot.choices.length === votes, "its lists differ in length");
+  const [checks, hashBytes] = version === 1 ? [votes, 0] : [0, HASH_BYTES];
+  demand(
+    ballot.checks.length === checks && ballot.briefsHash.length === hashBytes,
+    `it does not name its briefs as version ${version} does`,
+  );
+}
+
+/** The hash of a claim's brief, as the record has it now. */
+export function briefHashOf(court: Court, claim: bigint): Uint8Array {
+  return court.trials[Number(claim)]?.opened?.briefHash ?? NO_BRIEF;
+}
 
 /** Takes a signed ballot of this epoch, which has the given hash. */
 export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array): void {
@@ -35,10 +57,7 @@ export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array): void
 }
 
 /** Finds the voter. No honest keeper logs a ballot that fails these checks. */
-function admit(court: Court, { round, claims, choices, checks, sealId, validator: key, seat }: Ballot): Validator {
-  demand(round === 1 || round === 2, `it is for round ${round}`);
-  demand(claims.length >= 1 && claims.length <= MAX_VOTES, `it has ${claims.length} votes`);
-  demand(choices.length === claims.length && checks.length === claims.length, "its lists differ in length");
+function admit(court: Court, { sealId, validator: key, seat }: Ballot): Validator {
   demand(same(sealId, court.seal.id), "it names another seal");
   const validator = court.validators.get(hex(key));
   demand(validator, "its signer has no weight");
@@ -49,6 +68,7 @@ function admit(court: Court, { round, claims, choices, checks, sealId, validator
 
 function fatesOf(court: Court, ballot: Ballot, { row }: Validator): Fate[] {
   const counted = new Set<Trial>();
+  const sound = soundBriefs(court, ballot);
   return ballot.claims.map((claim, i) => {
     const trial = court.trials[Number(claim)];
     if (!trial) return Fate.NO_SUCH_CLAIM;
@@ -58,11 +78,19 @@ function fatesOf(court: Court, ballot: Ballot, { row }: Validator): Fate[] {
     if (slot < 0) return Fate.NOT_IN_COMMITTEE;
     if (committee.votes[slot] !== 0 || counted.has(trial)) return Fate.DUPLICATE;
     if (at(ballot.choices, i) > SAMPLES) return Fate.NO_SUCH_SAMPLE;
-    if (ballot.checks[i] !== trial.opened?.check) return Fate.DAMAGED_BRIEF;
+    if (!sound[i]) return Fate.DAMAGED_BRIEF;
     if (court.isOver(ballot.round)) return Fate.LATE;
     counted.add(trial);
     return Fate.COUNTED;
   });
+}
+
+/** For each vote, whether it was worked out from the record's brief. */
+function soundBriefs(court: Court, ballot: Ballot): boolean[] {
+  const briefs = ballot.claims.map((claim) => briefHashOf(court, claim));
+  if (ballot.checks.length > 0) return briefs.map((brief, i) => checkOf(brief) === ballot.checks[i]);
+  const allSound = same(ballot.briefsHash, briefsHash(briefs));
+  return briefs.map(() => allSound);
 }
 
 function count(court: Court, trial: Trial, round: number, validator: Validator, choice: number): void {

@@ -1,11 +1,12 @@
 // The state that outlives an epoch: accounts, totals, settings and the chain of facts.
 import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { isBlsKey, threshold } from "./bls.js";
 import { demand } from "./errors.js";
-import { hex, same } from "./frame.js";
+import { MAX_INT64, hex, same } from "./frame.js";
 import { chainFact, checkpointHash, networkId } from "./hashes.js";
 import { checkParams } from "./limits.js";
-import { isBlsKey, threshold } from "./signatures.js";
+import { Timetable } from "./timetable.js";
 
 const KNOWN_EPOCHS = 4n;
 const MAX_KEEPERS = 64;
@@ -30,14 +31,21 @@ export class Books {
   readonly networkId: Uint8Array;
   readonly startHash: Uint8Array;
   readonly epoch: bigint;
-  readonly params: pb.Params;
+  readonly timetable: Timetable;
+  /** Not yet reduced modulo 2^64. */
   readonly totals: pb.Totals;
   /** By key in hex. */
   readonly accounts: Map<string, pb.Account>;
   readonly orders: Map<string, pb.PastOrder>;
   /** This epoch's facts so far. */
   readonly facts: pb.Fact[] = [];
+  /** The keys that have said goodbye, in hex. */
+  readonly leaving = new Set<string>();
+  /** The version of the rules in force. */
+  rules: number;
+  params: pb.Params;
   nextParams: pb.Params;
+  origin: pb.TableOrigin;
   roster: pb.Roster;
   holdEpoch: bigint;
   /** The index and stamp of the entry being applied. */
@@ -48,9 +56,11 @@ export class Books {
     readonly network: pb.Network,
     readonly start: pb.Checkpoint,
   ) {
-    const { params, roster, totals, accounts, orders } = clone(pb.CheckpointSchema, start);
+    const { params, roster, totals, accounts, orders, tableOrigin } = clone(pb.CheckpointSchema, start);
     demand(params, "it has no params");
-    checkParams(params);
+    checkParams(start.version, params);
+    const usesVersion2 = start.dueAt !== 0n || tableOrigin || accounts.some((account) => account.unpaid > 0n);
+    demand(start.version > 1 || !usesVersion2, "it has a field that version 1 lacks");
     demand(roster && isRoster(roster, network.groupKey), "its roster is no group with the network's key");
     demand(
       accounts.every(
@@ -61,7 +71,10 @@ export class Books {
     this.networkId = networkId(network);
     this.startHash = checkpointHash(start);
     this.epoch = start.epoch;
+    this.rules = start.version;
     this.params = this.nextParams = params;
+    this.origin = tableOrigin ?? create(pb.TableOriginSchema);
+    this.timetable = new Timetable(params, start.dueAt);
     this.totals = totals ?? create(pb.TotalsSchema);
     this.accounts = new Map(accounts.map((account) => [hex(account.key), account]));
     this.orders = new Map(orders.map((order) => [order.id, order]));
@@ -69,6 +82,22 @@ export class Books {
     this.holdEpoch = start.holdEpoch;
     this.index = start.index;
     this.now = start.stamp;
+    const sum = accounts.reduce((total, account) => total + account.balance + account.bond, 0n);
+    demand(sum === this.held && sum <= MAX_INT64, "its totals are not those of its accounts");
+  }
+
+  get onHold(): boolean {
+    return this.holdEpoch !== 0n && this.holdEpoch <= this.epoch;
+  }
+
+  /** How much more may be credited or rewarded. */
+  get room(): bigint {
+    return MAX_INT64 - (this.rules === 1 ? this.totals.credited + this.totals.rewarded : this.held);
+  }
+
+  private get held(): bigint {
+    const { credited, rewarded, debited, fees, burnt } = this.totals;
+    return wrap(credited + rewarded - debited - fees - burnt);
   }
 
   /** The account of a validator or a claimant, which always has one. */
@@ -100,8 +129,9 @@ export class Books {
       .filter((a) => a.balance > 0n || a.bond > 0n || isKnown(a, epoch))
       .sort((a, b) => Buffer.compare(a.key, b.key));
     const orders = [...this.orders.values()].filter((order) => order.epoch + ORDER_EPOCHS >= epoch);
+    const { credited, debited, rewarded, fees, burnt } = this.totals;
     return create(pb.CheckpointSchema, {
-      version: 1,
+      version: this.rules,
       epoch,
       index: this.index,
       stamp: this.now,
@@ -109,11 +139,22 @@ export class Books {
       roster: this.roster,
       holdEpoch: this.holdEpoch,
       accounts,
-      totals: this.totals,
+      totals: {
+        credited: wrap(credited),
+        debited: wrap(debited),
+        rewarded: wrap(rewarded),
+        fees: wrap(fees),
+        burnt: wrap(burnt),
+      },
       factCount: this.start.factCount + BigInt(this.facts.length),
       factsHash: this.facts.reduce((chain, fact) => chainFact(this.networkId, chain, fact), this.start.factsHash),
       orders,
       previousHash: this.startHash,
+      ...(this.rules > 1 && { dueAt: this.timetable.nextDueAt, tableOrigin: this.origin }),
     });
   }
+}
+
+function wrap(total: bigint): bigint {
+  return BigInt.asUintN(64, total);
 }

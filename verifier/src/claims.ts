@@ -4,7 +4,7 @@ import { isKnown, type Books } from "./books.js";
 import { H, hex } from "./frame.js";
 import { MAX_SCORE } from "./puzzle.js";
 
-const MAX_POSTS = 8;
+const MAX_POSTS_PER_QUARTER = 8;
 
 export function bondOf(params: pb.Params, score: bigint): bigint {
   return params.bondFixed + params.bondPerUnit * score;
@@ -21,27 +21,32 @@ export interface Selection {
 
 /** The claims of one attempt, with their stakes locked. */
 export class Pool {
-  private readonly posted = new Map<string, { claim: pb.Claim; posts: number }>();
+  private readonly posted = new Map<string, { claim: pb.Claim; quarter: bigint; posts: number }>();
 
   constructor(private readonly books: Books) {}
 
-  /** Takes a claim for the current challenge, unless the rules refuse it. */
-  post(claim: pb.Claim): void {
-    const { params, accounts } = this.books;
+  has(host: Uint8Array): boolean {
+    return this.posted.has(hex(host));
+  }
+
+  /** Takes a claim for the work phase that began at the given stamp, unless the rules refuse it. */
+  post(claim: pb.Claim, workAt: bigint): void {
+    const { params, accounts, rules, now } = this.books;
     const key = hex(claim.host);
     const [account, last] = [accounts.get(key), this.posted.get(key)];
     if (!account || claim.score < params.minScore || claim.score > MAX_SCORE) return;
-    if (last && (last.posts >= MAX_POSTS || claim.score <= last.claim.score)) return;
+    const quarter = rules === 1 ? 0n : (4n * (now - workAt)) / params.workMs;
+    const posts = last?.quarter === quarter ? last.posts : 0;
+    if (posts >= MAX_POSTS_PER_QUARTER || (last && claim.score <= last.claim.score)) return;
     const stake = params.fee + bondOf(params, claim.score);
     if (account.balance + account.staked < stake) return;
     account.balance += account.staked - stake;
     account.staked = stake;
-    this.posted.set(key, { claim, posts: (last?.posts ?? 0) + 1 });
+    this.posted.set(key, { claim, quarter, posts: posts + 1 });
   }
 
   refundAll(): void {
     for (const { claim } of this.posted.values()) this.refund(claim);
-    this.posted.clear();
   }
 
   /** Chooses and orders the sealed claims, and refunds the rest. */
@@ -71,5 +76,6 @@ export class Pool {
     const account = this.books.account(claim.host);
     account.balance += account.staked;
     account.staked = 0n;
+    this.posted.delete(hex(claim.host));
   }
 }

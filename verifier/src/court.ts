@@ -6,13 +6,14 @@ import type { Selection } from "./claims.js";
 import { Draw, FIRST_SLOTS, type Table } from "./draw.js";
 import { demand } from "./errors.js";
 import { hex, least, same } from "./frame.js";
-import { briefOf, checkOf } from "./puzzle.js";
+import { briefOf, hashBrief } from "./puzzle.js";
 import { Committee, Trial, Validator } from "./trial.js";
 
 type Finding = [Outcome, Basis];
 
 /** Runs the validation and escalation phases. */
 export class Court {
+  readonly selection: Selection;
   readonly trials: Trial[];
   /** By key in hex. */
   readonly claimants: Map<string, Trial>;
@@ -20,10 +21,11 @@ export class Court {
   /** The hashes of the ballots taken so far. */
   readonly ballots = new Set<string>();
   readonly seedAt: bigint;
-  readonly midpoint: bigint;
-  readonly deadline: bigint;
+  midpoint: bigint;
+  deadline: bigint;
   /** 0 until the deadline has passed. */
   secondDeadline = 0n;
+  dutiesExcused: boolean;
   private abandonAt = 0n;
   private lost = 0n;
   private skipping = false;
@@ -35,25 +37,25 @@ export class Court {
     readonly books: Books,
     readonly table: Table,
     readonly seal: Seal,
-    readonly selection: Selection,
+    { selection, excused }: { selection: Selection; excused: boolean },
   ) {
     const { claims } = selection;
+    this.selection = selection;
+    this.dutiesExcused = excused;
     this.trials = claims.map((claim, index) => new Trial(index, claim));
     this.claimants = new Map(this.trials.map((trial) => [hex(trial.claim.host), trial]));
     this.validators = new Map(table.rows.map(({ key }, row) => [hex(key), new Validator(row)]));
     this.seedAt = books.now;
-    this.midpoint = books.now + books.params.validationMs / 2n;
-    this.deadline = books.now + books.params.validationMs;
+    this.midpoint = books.now + books.timetable.validationMs / 2n;
+    this.deadline = books.now + books.timetable.validationMs;
     this.firstDraw = new Draw(table, seal.id, 1, claims.length, FIRST_SLOTS);
     this.secondDraw = new Draw(table, seal.id, 2, claims.length, books.params.escalationSlots);
   }
 
-  get dutiesExcused(): boolean {
-    return this.lost > this.books.params.validationMs / 50n;
-  }
-
   get canSettle(): boolean {
-    return this.passed.deadline && this.trials.every((trial) => trial.closed && trial.waiting.length === 0);
+    const { now, timetable } = this.books;
+    if (!this.passed.deadline || now < timetable.graceEnd) return false;
+    return this.trials.every((trial) => trial.closed && trial.waiting.length === 0);
   }
 
   /** Whether a vote of this round comes too late. */
@@ -63,34 +65,55 @@ export class Court {
 
   /** Charges an outage that lasted from the given stamp until now. */
   chargeOutage(since: bigint): void {
-    if (this.passed.deadline) this.abandonAt += this.books.now - since;
-    else this.lost += least(this.books.now, this.deadline) - since;
+    const { now, timetable } = this.books;
+    if (this.passed.deadline) {
+      this.abandonAt += now - since;
+    } else {
+      this.lost += least(now, this.deadline) - since;
+      this.dutiesExcused ||= this.lost > timetable.validationMs / 50n;
+    }
+  }
+
+  /** Brings every time that is still to come within the timetable's windows, counted from now. */
+  hasten(): void {
+    const { now } = this.books;
+    const { validationMs, escalationMs } = this.books.timetable;
+    if (this.passed.deadline) {
+      this.abandonAt = least(this.abandonAt, now + escalationMs / 2n);
+      this.secondDeadline = least(this.secondDeadline, this.abandonAt);
+    } else {
+      this.dutiesExcused ||= now + validationMs < this.deadline;
+      this.midpoint = least(this.midpoint, now + validationMs / 2n);
+      this.deadline = least(this.deadline, now + validationMs);
+    }
+    for (const trial of this.trials) trial.rerunAt &&= least(trial.rerunAt, now + validationMs / 4n);
   }
 
   /** Does all that has come due. */
   advance(): void {
-    const { now, params } = this.books;
+    const { now, timetable } = this.books;
     const was = this.passed;
     const deadline = now > this.deadline;
-    if (deadline && !was.deadline) this.secondDeadline = this.abandonAt = now + params.escalationMs / 2n;
+    if (deadline && !was.deadline) this.secondDeadline = this.abandonAt = now + timetable.escalationMs / 2n;
     this.passed = {
       midpoint: now > this.midpoint,
       deadline,
       secondDeadline: deadline && now > this.secondDeadline,
-      abandonment: was.abandonment || (deadline && now >= this.abandonAt),
+      abandonment: was.abandonment || (deadline && now >= this.abandonAt && now >= timetable.graceEnd),
     };
     if (this.passed.midpoint !== was.midpoint || deadline !== was.deadline) this.decideSkipping();
     if (!isDeepStrictEqual(this.passed, was)) this.reviewAll();
   }
 
-  /** Takes an opening of this epoch whose signature and proof are valid. */
-  open(opening: Opening): void {
+  /** Takes a valid opening of this epoch. A pruned one comes with the hash of its brief. */
+  open(opening: Opening, exportedBriefHash?: Uint8Array): void {
     const trial = this.claimants.get(hex(opening.host));
     demand(same(opening.sealId, this.seal.id), "it names another seal");
     demand(trial?.claim.score === opening.score && same(trial.claim.root, opening.root), "it opens no sealed claim");
     if (trial.opened || trial.closed) return;
-    const check = checkOf(briefOf(trial.index, opening.host, opening.score, opening.outputs));
-    trial.opened = { ...opening, at: this.books.now, check };
+    const briefHash =
+      exportedBriefHash ?? hashBrief(briefOf(trial.index, opening.host, opening.score, opening.outputs));
+    trial.opened = { ...opening, at: this.books.now, briefHash };
     if (!this.passed.midpoint) trial.first = new Committee(this.firstDraw.committee(trial.index));
     this.review(trial);
   }
@@ -104,10 +127,10 @@ export class Court {
 
   /** Whether the keepers owe a re-run of all samples. */
   rerunDue(trial: Trial): boolean {
-    const { second, escalatedAt } = trial;
-    if (escalatedAt === undefined || trial.closed || (second && second.valid >= second.quorum)) return false;
+    const { second, rerunAt } = trial;
+    if (rerunAt === undefined || trial.closed || (second && second.valid >= second.quorum)) return false;
     const reachable = second && !this.passed.secondDeadline && second.valid + second.silent >= second.quorum;
-    return this.books.now >= escalatedAt + this.books.params.validationMs / 4n || (trial.undecided && !reachable);
+    return this.books.now >= rerunAt || (trial.undecided && !reachable);
   }
 
   reviewAll(): void {
@@ -128,6 +151,7 @@ export class Court {
 
   private escalate(trial: Trial): void {
     trial.escalatedAt = this.books.now;
+    trial.rerunAt = this.books.now + this.books.timetable.validationMs / 4n;
     if (this.books.params.escalationSlots === 0 || this.passed.secondDeadline || this.skipping) return;
     trial.second = new Committee(this.secondDraw.committee(trial.index));
   }

@@ -5,6 +5,7 @@ import { hash } from "node:crypto";
 export type Field = Uint8Array | string | bigint | number;
 
 export const EMPTY: Uint8Array = new Uint8Array();
+export const HASH_BYTES = 32;
 export const MAX_INT64 = 2n ** 63n - 1n;
 
 export function sha256(...parts: Uint8Array[]): Buffer {
@@ -38,6 +39,11 @@ export function H(tag: string, ...fields: (Field | Field[])[]): Buffer {
 /** The protocol's `[list]`: the count, then each item's fields. */
 export function list<T>(items: readonly T[], fields: (item: T) => Field | Field[]): Field[] {
   return [items.length, ...items.flatMap(fields)];
+}
+
+/** The protocol's `{braces}`: the fields, or none if each is empty or 0. */
+export function optional(...fields: (Uint8Array | bigint | number)[]): Field[] {
+  return fields.some((field) => (field instanceof Uint8Array ? field.length : field)) ? fields : [];
 }
 
 /** Lower-case hex, which sorts as the bytes do and so serves as a map key. */

@@ -1,7 +1,7 @@
 // The hash of each signed message and each piece of state.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
-import { EMPTY, H, list } from "./frame.js";
+import { EMPTY, H, list, optional } from "./frame.js";
 
 type Bytes = Uint8Array;
 
@@ -20,7 +20,16 @@ export function openingHash(network: Bytes, o: pb.Opening): Bytes {
 export function ballotHash(network: Bytes, b: pb.Ballot): Bytes {
   const seat = [b.seat?.offset ?? 0, b.seat?.weight ?? 0];
   const votes = [b.claims, b.choices, b.checks].map((items) => [items.length, ...items]);
-  return H("ballot", network, b.epoch, b.round, b.sealId, b.validator, seat, ...votes);
+  return H("ballot", network, b.epoch, b.round, b.sealId, b.validator, seat, ...votes, optional(b.briefsHash));
+}
+
+/** One hash of the brief hashes of a ballot's votes. */
+export function briefsHash(briefHashes: readonly Bytes[]): Bytes {
+  return H("briefs", Buffer.concat(briefHashes));
+}
+
+export function goodbyeHash(network: Bytes, g: pb.Goodbye): Bytes {
+  return H("goodbye", network, g.epoch, g.host);
 }
 
 export function receiptHash(network: Bytes, r: pb.Receipt): Bytes {
@@ -31,11 +40,16 @@ export function orderContent(o: pb.Order): Bytes {
   const transfers = list(o.transfers, (t) => [t.host, t.name, t.credit, t.debit]);
   const params = o.params ? paramsHash(o.params) : EMPTY;
   const roster = o.roster ? rosterHash(o.roster) : EMPTY;
-  return H("order-content", transfers, params, roster, o.holdEpoch === undefined ? 0 : [1, o.holdEpoch]);
+  const hold = o.holdEpoch === undefined ? 0 : [1, o.holdEpoch];
+  return H("order-content", transfers, params, roster, hold, optional(Number(o.atOnce)));
 }
 
 export function orderHash(network: Bytes, o: pb.Order): Bytes {
-  return H("order", network, o.id, o.epoch, orderContent(o));
+  return H("order", network, o.id, o.epoch, orderContent(o), optional(o.replacesParams));
+}
+
+export function orderedRosterHash(network: Bytes, r: pb.Roster): Bytes {
+  return H("ordered-roster", network, rosterHash(r));
 }
 
 /** What the keepers' group signs to make a challenge or a seed. */
@@ -46,7 +60,7 @@ export function shareMessage(network: Bytes, s: pb.Share): Bytes {
 export function paramsHash(p: pb.Params): Bytes {
   const times = [p.workMs, p.validationMs, p.escalationMs];
   const prices = [p.fee, p.bondFixed, p.bondPerUnit, p.rewardPerUnit];
-  return H("params", p.puzzle, p.cost, p.minScore, p.maxClaims, times, prices, p.escalationSlots);
+  return H("params", p.puzzle, p.cost, p.minScore, p.maxClaims, times, prices, p.escalationSlots, optional(p.periodMs));
 }
 
 export function rosterHash(r: pb.Roster): Bytes {
@@ -56,6 +70,8 @@ export function rosterHash(r: pb.Roster): Bytes {
 
 export function checkpointHash(c: pb.Checkpoint): Bytes {
   const totals = c.totals ?? create(pb.TotalsSchema);
+  const { params, overtimeMs, carriedEpochs } = c.tableOrigin ?? create(pb.TableOriginSchema);
+  const origin = [params ? paramsHash(params) : EMPTY, overtimeMs, carriedEpochs];
   return H(
     "checkpoint",
     [c.previousHash, c.epoch, c.index, c.stamp],
@@ -64,6 +80,7 @@ export function checkpointHash(c: pb.Checkpoint): Bytes {
     [c.factCount, c.factsHash],
     list(c.accounts, (a) => [a.key, a.name, a.balance, a.bond, a.weight, a.weightedEpoch]),
     list(c.orders, (o) => [o.id, o.contentHash, o.epoch]),
+    c.version < 2 ? [] : [c.version, c.dueAt, ...origin, ...c.accounts.map((a) => a.unpaid)],
   );
 }
 
@@ -92,5 +109,6 @@ export function chainFact(network: Bytes, chain: Bytes, f: pb.Fact): Bytes {
 
 export function chainPayout(chain: Bytes, key: Bytes, p: pb.Payout): Bytes {
   const duty = [p.slotsOwed, p.slotsDone, p.offence, p.offenceClaim];
-  return H("payout", chain, key, p.fee, p.reward, p.burnt, p.nextWeight, duty, p.balance, p.bond);
+  const since2 = optional(p.earned, p.unpaid, Number(p.left));
+  return H("payout", chain, key, p.fee, p.reward, p.burnt, p.nextWeight, duty, p.balance, p.bond, since2);
 }

@@ -1,13 +1,20 @@
-// The form that params and orders must have before any keeper logs them.
+// The versions that this verifier knows, and the form that params and orders must have before a keeper logs them.
 import type { Order, Params } from "../gen/assay/v1/record_pb.js";
-import { demand } from "./errors.js";
+import { isUsableKey } from "./ed25519.js";
+import { BadInput, demand } from "./errors.js";
 import { MAX_SCORE, isPuzzle } from "./puzzle.js";
 
+const LATEST_VERSION = 2;
 const WEEK_MS = 604_800_000n;
 const MAX_TEXT_BYTES = 128;
 const MAX_TRANSFERS = 10_000;
 
-export function checkParams(p: Params): void {
+export function checkVersion(what: string, version: number): void {
+  if (version >= 1 && version <= LATEST_VERSION) return;
+  throw new BadInput(`${what} has format version ${version}, and this verifier reads 1 to ${LATEST_VERSION}`);
+}
+
+export function checkParams(version: number, p: Params): void {
   demand(isPuzzle(p), "its params have no valid puzzle");
   const ranges: [string, bigint | number, bigint, bigint][] = [
     ["min_score", p.minScore, 1n, MAX_SCORE],
@@ -15,6 +22,7 @@ export function checkParams(p: Params): void {
     ["work_ms", p.workMs, 100n, WEEK_MS],
     ["validation_ms", p.validationMs, 100n, WEEK_MS],
     ["escalation_ms", p.escalationMs, 100n, WEEK_MS],
+    ["period_ms", p.periodMs, p.periodMs === 0n ? 0n : 100n, version === 1 ? 0n : 3n * WEEK_MS],
     ["fee", p.fee, 0n, 2n ** 60n],
     ["bond_fixed", p.bondFixed, 1n, 2n ** 60n],
     ["bond_per_unit", p.bondPerUnit, 0n, 2n ** 20n],
@@ -24,13 +32,16 @@ export function checkParams(p: Params): void {
   for (const [name, value, min, max] of ranges) demand(min <= value && value <= max, `its ${name} is out of range`);
 }
 
-export function checkOrder({ id, transfers, params }: Order): void {
+export function checkOrder(version: number, { id, transfers, params, replacesParams, atOnce }: Order): void {
   demand(id !== "" && isText(id), "its ID is malformed");
   demand(transfers.length <= MAX_TRANSFERS, `it has ${transfers.length} transfers`);
-  for (const { host, name } of transfers) {
+  for (const { host, name, credit } of transfers) {
     demand(host.length === 32 && isText(name) && !/^[0-9a-f]{64}$/i.test(name), "it has a malformed key or name");
+    demand(version === 1 || credit === 0n || isUsableKey(host), "it credits a key that is not usable");
   }
-  if (params) checkParams(params);
+  demand(version > 1 || (replacesParams.length === 0 && !atOnce), "it has a field that version 1 lacks");
+  demand(params || !atOnce, "it is at once, but has no params");
+  if (params) checkParams(version, params);
 }
 
 function isText(text: string): boolean {

@@ -7,13 +7,14 @@ import { hex } from "./frame.js";
 import { checkpointHash } from "./hashes.js";
 import { verifyPath, type Verified } from "./verify.js";
 
-const USAGE = `Usage: assay-verifier PATH [--network FILE] [--json]
+const USAGE = `Usage: assay-verifier PATH [--network FILE] [--without-openings] [--json]
 
 Recounts an export, or each epoch-N in a folder, from its log entries.
 The exit code is 0 if all agrees, 1 at the first discrepancy, and 2 for bad input.`;
 
 const OPTIONS = {
   network: { type: "string", default: process.env.ASSAY_NETWORK ?? "" },
+  "without-openings": { type: "boolean", default: false },
   json: { type: "boolean" },
   help: { type: "boolean", short: "h" },
 } as const;
@@ -31,6 +32,7 @@ interface Report {
 function describe({ epoch, hosts, after }: Verified) {
   return {
     epoch: Number(epoch.number),
+    rules: after.version,
     claims: epoch.counts?.claims ?? 0,
     outcomes: Object.fromEntries(OUTCOMES.map((outcome) => [outcome, epoch.counts?.[outcome] ?? 0])),
     payouts: hosts.length,
@@ -38,12 +40,13 @@ function describe({ epoch, hosts, after }: Verified) {
   };
 }
 
-async function recount(path: string, networkFile: string): Promise<Report> {
+async function recount(path: string, networkFile: string, withoutOpenings: boolean): Promise<Report> {
   const network = networkFile ? await readNetwork(networkFile) : undefined;
   const report: Report = { ok: true, epochs: [], unchecked: [] };
   if (!network) report.unchecked.push("that the keys are your network's: give --network");
+  if (withoutOpenings) report.unchecked.push("the proofs of pruned openings, and the rulings on them");
   try {
-    for await (const verified of verifyPath(path, network)) {
+    for await (const verified of verifyPath(path, { network, withoutOpenings })) {
       report.epochs.push(describe(verified));
       if (!verified.linked) report.unchecked.push(`that epoch ${verified.epoch.number} follows from the one before`);
     }
@@ -80,7 +83,7 @@ async function main(args: string[]): Promise<number> {
   }
   const [path, ...extra] = positionals;
   if (path === undefined || extra.length > 0) throw new BadInput(`give one path\n\n${USAGE}`);
-  const report = await recount(path, values.network);
+  const report = await recount(path, values.network, values["without-openings"]);
   if (values.json) console.log(JSON.stringify(report, null, 2));
   else print(report);
   return report.ok ? 0 : 1;

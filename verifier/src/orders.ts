@@ -2,20 +2,22 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { ORDER_EPOCHS, isRoster, type Books } from "./books.js";
-import { MAX_INT64, hex } from "./frame.js";
-import { orderContent } from "./hashes.js";
+import { hex, same } from "./frame.js";
+import { orderContent, paramsHash } from "./hashes.js";
 
-/** Carries out a signed order whole, or changes nothing. Returns whether it was carried out. */
+/** Enters a signed order in the books whole, or changes nothing. Returns whether it was carried out. */
 export function carryOut(books: Books, order: pb.Order): boolean {
   const timely = order.epoch <= books.epoch && order.epoch + ORDER_EPOCHS >= books.epoch;
   if (!timely || books.orders.has(order.id) || (order.roster && !isNextRoster(books, order.roster))) return false;
-  const credited = order.transfers.reduce((sum, t) => sum + t.credit, books.totals.credited);
+  if (order.replacesParams.length > 0 && !same(order.replacesParams, paramsHash(books.nextParams))) return false;
   const changed = tryTransfers(books, order.transfers);
-  if (!changed || credited + books.totals.rewarded > MAX_INT64) return false;
+  if (!changed) return false;
 
   for (const [key, account] of changed) books.accounts.set(key, account);
-  books.totals.credited = credited;
-  books.totals.debited = order.transfers.reduce((sum, t) => sum + t.debit, books.totals.debited);
+  for (const { credit, debit } of order.transfers) {
+    books.totals.credited += credit;
+    books.totals.debited += debit;
+  }
   books.nextParams = order.params ?? books.nextParams;
   books.roster = order.roster ?? books.roster;
   books.holdEpoch = order.holdEpoch ?? books.holdEpoch;
@@ -32,7 +34,11 @@ function isNextRoster(books: Books, roster: pb.Roster): boolean {
 function tryTransfers(books: Books, transfers: readonly pb.Transfer[]): Map<string, pb.Account> | undefined {
   const changed = new Map<string, pb.Account>();
   const names = new Set([...books.accounts.values()].map((account) => account.name));
+  let { room } = books;
   for (const { host, name, credit, debit } of transfers) {
+    room -= credit;
+    if (room < 0n) return undefined;
+    if (books.rules > 1) room += debit;
     const key = hex(host);
     const account = { ...(changed.get(key) ?? books.accounts.get(key) ?? create(pb.AccountSchema, { key: host })) };
     account.balance += credit - debit;

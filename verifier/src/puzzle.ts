@@ -111,6 +111,16 @@ export function briefOf(claim: number, host: Uint8Array, score: bigint, outputs:
   return Buffer.concat([u32(claim), host, u64(score), H("outputs", outputs), firstBytes]);
 }
 
-export function checkOf(brief: Uint8Array): number {
-  return H("brief", brief).readUInt32BE(0);
+export function hashBrief(brief: Uint8Array): Uint8Array {
+  return H("brief", brief);
+}
+
+/** What rules 1 keep of a brief's hash. */
+export function checkOf(briefHash: Uint8Array): number {
+  return Buffer.from(briefHash).readUInt32BE(0);
+}
+
+/** Whether an opening's outputs and proof were left out of the export. */
+export function isPruned({ outputs, proof }: Opened): boolean {
+  return outputs.length === 0 && proof.length === 0;
 }

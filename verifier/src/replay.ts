@@ -1,21 +1,26 @@
 // Applies an epoch's log entries, from the checkpoint before it to its settlement.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
-import { castBallot } from "./ballots.js";
+import { NO_BRIEF, castBallot, checkBallot } from "./ballots.js";
 import type { Books } from "./books.js";
 import { Pool, type Selection } from "./claims.js";
 import { Court } from "./court.js";
 import { Table } from "./draw.js";
+import { signedBy } from "./ed25519.js";
 import { BadInput, Discrepancy, demand, within } from "./errors.js";
 import { greatest, hex, least, same } from "./frame.js";
 import * as hashes from "./hashes.js";
-import { checkOrder } from "./limits.js";
+import { checkOrder, checkVersion } from "./limits.js";
 import { carryOut } from "./orders.js";
-import { provesRoot } from "./puzzle.js";
+import { isPruned, provesRoot } from "./puzzle.js";
 import { applyRuling, changeKeepers } from "./rulings.js";
 import { settle } from "./settlement.js";
-import { blsSignedBy, combine, keeperKey, signedBy, threshold } from "./signatures.js";
+import { Shares } from "./shares.js";
 import { countsOf } from "./summary.js";
+
+/** The upgrade raises the fee to the reward of this many units, or of fewer if the least score is below the full one. */
+const FEE_UNITS = 1600n;
+const FULL_FEE_SCORE = 16_384n;
 
 /** All that follows from an epoch's entries. */
 export interface Recount {
@@ -27,8 +32,8 @@ export interface Recount {
 
 type Stage =
   | { phase: "waiting" | "challenge" }
-  | { phase: "work"; lost: bigint; notBefore: bigint }
-  | { phase: "sealed"; seal: pb.Seal; selection: Selection }
+  | { phase: "work"; lost: bigint; sealAt: bigint }
+  | { phase: "sealed"; seal: pb.Seal; selection: Selection; excused: boolean }
   | { phase: "court"; court: Court };
 
 export class Replay {
@@ -38,18 +43,26 @@ export class Replay {
   readonly summary: pb.Epoch;
   private readonly table: Table;
   private readonly pool: Pool;
-  private readonly partials = new Map<bigint, Uint8Array>();
+  private readonly shares: Shares;
   /** The challenge of each attempt so far, in hex. */
   private readonly challenges = new Set<string>();
-  private readonly outageMs: bigint;
+  /** The version of the batch being applied, which its commands' forms and signatures follow. */
+  private version = 1;
 
-  constructor(private readonly books: Books) {
-    const { params } = books;
-    const tick = least(params.workMs, least(params.validationMs, params.escalationMs)) / 40n;
-    this.outageMs = 5n * least(greatest(tick, 50n), 1000n);
-    this.summary = create(pb.EpochSchema, { number: books.epoch, params, firstFact: books.start.factCount });
+  /** `briefHashes` are those that the export states, by host in hex. Only with them may openings be pruned. */
+  constructor(
+    private readonly books: Books,
+    private readonly briefHashes?: ReadonlyMap<string, Uint8Array>,
+  ) {
+    this.summary = create(pb.EpochSchema, {
+      number: books.epoch,
+      firstFact: books.start.factCount,
+      carriedEpochs: books.origin.carriedEpochs,
+    });
     this.table = new Table(books.start.accounts.filter((account) => account.weight > 0n));
     this.pool = new Pool(books);
+    this.shares = new Shares(books);
+    this.beginIfDue();
   }
 
   apply({ index, stamp, batch }: pb.Entry): void {
@@ -57,37 +70,64 @@ export class Replay {
     demand(!this.result, "it comes after the settlement");
     demand(index > books.index, `it follows entry ${books.index}`);
     demand(stamp >= books.now, "its stamp goes back");
-    if (batch && batch.version > 1) throw new BadInput(`entry ${index} has format version ${batch.version}`);
+    this.version = batch?.version || 1;
+    checkVersion(`entry ${index}`, this.version);
+    if (this.version > books.rules) this.upgrade(stamp);
     const since = books.now;
     books.index = index;
     books.now = stamp;
-    if (stamp - since > this.outageMs) this.chargeOutage(since);
+    this.chargeAnyOutage(since);
     this.advance();
     batch?.commands.forEach(({ kind }, i) => within(`command ${i} (${kind.case})`, () => this.run(kind)));
     if (this.stage.phase === "court" && this.stage.court.canSettle) this.finish(this.stage.court);
   }
 
-  private chargeOutage(since: bigint): void {
+  private upgrade(stamp: bigint): void {
+    const { books, stage, summary } = this;
+    books.rules = this.version;
+    summary.upgradedAt = stamp;
+    books.timetable.dueAt = summary.workAt;
+    if (stage.phase === "work") summary.sealAt = stage.sealAt;
+    if (stage.phase === "sealed") stage.excused = true;
+    if (stage.phase === "court") stage.court.dutiesExcused = true;
+    const { fee, rewardPerUnit, minScore } = books.nextParams;
+    const leastFee = (rewardPerUnit * FEE_UNITS * least(minScore, FULL_FEE_SCORE)) / FULL_FEE_SCORE;
+    books.nextParams = { ...books.nextParams, fee: greatest(fee, leastFee) };
+  }
+
+  private chargeAnyOutage(lastStamp: bigint): void {
     const { stage, books } = this;
+    const { now, timetable } = books;
+    const waiting = stage.phase === "waiting";
+    if (lastStamp === 0n || (waiting && books.onHold)) return;
+    const since = waiting ? greatest(lastStamp, timetable.dueAt) : lastStamp;
+    if (now - since <= timetable.outageMs) return;
+    if (books.rules > 1) timetable.extendGrace(now, now - since);
     if (stage.phase === "court") stage.court.chargeOutage(since);
     if (stage.phase !== "work") return;
-    stage.lost += books.now - since;
-    stage.notBefore = greatest(stage.notBefore, books.now + books.params.workMs / 4n);
+    stage.lost += now - since;
+    stage.sealAt = greatest(stage.sealAt, greatest(now + books.params.workMs / 4n, timetable.graceEnd));
+    if (books.rules > 1) this.summary.sealAt = stage.sealAt;
   }
 
   private advance(): void {
-    const { stage, books, summary } = this;
-    if (stage.phase === "waiting" && (books.holdEpoch === 0n || books.holdEpoch > books.epoch)) {
-      this.stage = { phase: "challenge" };
-    } else if (stage.phase === "work" && stage.lost > books.params.workMs / 4n) {
-      this.pool.refundAll();
-      summary.attempt++;
-      this.stage = { phase: "challenge" };
-    } else if (stage.phase === "work" && books.now >= stage.notBefore) {
-      this.freeze();
-    } else if (stage.phase === "court") {
-      stage.court.advance();
-    }
+    const { stage, books } = this;
+    if (stage.phase === "waiting") this.beginIfDue();
+    else if (stage.phase === "work" && stage.lost > books.params.workMs / 4n) this.restartWork();
+    else if (stage.phase === "work" && books.now >= stage.sealAt) this.freeze();
+    else if (stage.phase === "court") stage.court.advance();
+  }
+
+  private beginIfDue(): void {
+    const { onHold, now, timetable } = this.books;
+    if (!onHold && now >= timetable.dueAt) this.stage = { phase: "challenge" };
+  }
+
+  private restartWork(): void {
+    this.pool.refundAll();
+    this.summary.attempt++;
+    this.summary.workAt = 0n;
+    this.stage = { phase: "challenge" };
   }
 
   private freeze(): void {
@@ -106,7 +146,7 @@ export class Replay {
       knownClaims: selection.known,
     });
     summary.sealedAt = books.now;
-    this.stage = { phase: "sealed", seal, selection };
+    this.stage = { phase: "sealed", seal, selection, excused: false };
   }
 
   private run(kind: pb.Command["kind"]): void {
@@ -123,6 +163,8 @@ export class Replay {
         return this.share(kind.value);
       case "order":
         return this.order(kind.value);
+      case "goodbye":
+        return this.goodbye(kind.value);
       case undefined:
         throw new Discrepancy("it is of no known kind");
     }
@@ -130,26 +172,39 @@ export class Replay {
 
   private claim(claim: pb.Claim): void {
     const { books } = this;
-    demandSignature(claim.host, hashes.claimHash(books.networkId, claim), claim.signature);
+    this.demandSignature(claim.host, hashes.claimHash(books.networkId, claim), claim.signature);
     if (claim.epoch < books.epoch) return;
     demand(
       claim.epoch === books.epoch && this.challenges.has(hex(claim.challenge)),
       "the log never made its challenge",
     );
-    if (this.stage.phase === "work" && same(claim.challenge, this.summary.challenge)) this.pool.post(claim);
+    const { challenge, workAt } = this.summary;
+    if (this.stage.phase === "work" && same(claim.challenge, challenge)) this.pool.post(claim, workAt);
   }
 
   private opening(opening: pb.Opening): void {
-    demandSignature(opening.host, hashes.openingHash(this.books.networkId, opening), opening.signature);
-    if (opening.outputs.length === 0) throw new BadInput("it was exported without openings, which this recount needs");
-    demand(provesRoot(opening), `its proof does not lead to the root of host ${hex(opening.host)}`);
-    this.inCourt(opening.epoch, (court) => court.open(opening));
+    this.demandSignature(opening.host, hashes.openingHash(this.books.networkId, opening), opening.signature);
+    const pruned = isPruned(opening);
+    if (pruned && !this.briefHashes) throw new BadInput("it was exported without openings: give --without-openings");
+    demand(pruned || provesRoot(opening), `its proof does not lead to the root of host ${hex(opening.host)}`);
+    const briefHash = pruned ? (this.briefHashes?.get(hex(opening.host)) ?? NO_BRIEF) : undefined;
+    this.inCourt(opening.epoch, (court) => court.open(opening, briefHash));
   }
 
   private ballot(ballot: pb.Ballot): void {
     const hash = hashes.ballotHash(this.books.networkId, ballot);
-    demandSignature(ballot.validator, hash, ballot.signature);
+    this.demandSignature(ballot.validator, hash, ballot.signature);
+    checkBallot(this.version, ballot);
     this.inCourt(ballot.epoch, (court) => castBallot(court, ballot, hash));
+  }
+
+  private goodbye(goodbye: pb.Goodbye): void {
+    const { books } = this;
+    const { epoch, host, signature } = goodbye;
+    demand(this.version > 1, "version 1 has no goodbye");
+    this.demandSignature(host, hashes.goodbyeHash(books.networkId, goodbye), signature);
+    const takesPart = books.accounts.get(hex(host))?.weight || this.pool.has(host);
+    if (epoch === books.epoch && takesPart) books.leaving.add(hex(host));
   }
 
   /** Runs a command that needs the seed, unless it is left over from an earlier epoch. */
@@ -160,12 +215,36 @@ export class Replay {
   }
 
   private order(order: pb.Order): void {
+    const { books } = this;
+    const { networkId, network, timetable } = books;
+    const { roster } = order;
+    this.demandSignature(network.operatorKey, hashes.orderHash(networkId, order), order.signature);
+    checkOrder(this.version, order);
+    if (roster && this.version > 1) {
+      const hash = hashes.orderedRosterHash(networkId, roster);
+      within("its roster", () => this.demandSignature(network.operatorKey, hash, roster.signature));
+    }
+    const wasOnHold = books.onHold;
+    if (!carryOut(books, order)) return;
+    if (order.atOnce) this.applyAtOnce(books.nextParams);
+    if (roster) this.shares.clear();
+    if (roster && this.stage.phase === "court") changeKeepers(this.stage.court);
+    if (this.stage.phase !== "waiting") return;
+    if (wasOnHold && !books.onHold && timetable.dueAt < books.now) timetable.dueAt = 0n;
+    this.beginIfDue();
+  }
+
+  private applyAtOnce(params: pb.Params): void {
     const { books, stage } = this;
-    demandSignature(books.network.operatorKey, hashes.orderHash(books.networkId, order), order.signature);
-    checkOrder(order);
-    if (!carryOut(books, order) || !order.roster) return;
-    this.partials.clear();
-    if (stage.phase === "court") changeKeepers(stage.court);
+    if (stage.phase === "sealed" || stage.phase === "court") {
+      books.timetable.shorten(params);
+      if (stage.phase === "court") stage.court.hasten();
+      return;
+    }
+    books.params = params;
+    books.timetable.adopt(params);
+    books.timetable.dueAt = 0n;
+    if (stage.phase === "work") this.restartWork();
   }
 
   private share(share: pb.Share): void {
@@ -176,43 +255,37 @@ export class Replay {
       this.challenges.add(hex(challenge));
       summary.challenge = challenge;
       summary.workAt = books.now;
-      summary.sealAt = books.now + books.params.workMs;
-      this.stage = { phase: "work", lost: 0n, notBefore: summary.sealAt };
+      summary.sealAt = greatest(books.now + books.params.workMs, books.timetable.graceEnd);
+      books.timetable.beginWork(books.now);
+      this.stage = { phase: "work", lost: 0n, sealAt: summary.sealAt };
     } else if (stage.phase === "sealed") {
-      const { seal, selection } = stage;
+      const { seal } = stage;
       const seed = this.gather(share, pb.Purpose.SEED, hashes.snapshotHash(books.networkId, seal));
       if (!seed) return;
       seal.seed = seed;
       seal.id = hashes.sealId(books.networkId, seal);
-      const court = new Court(books, this.table, seal, selection);
-      this.stage = { phase: "court", court };
+      this.stage = { phase: "court", court: new Court(books, this.table, seal, stage) };
     }
   }
 
-  /** Counts a share if it is the one expected, and returns the group's signature once there are enough. */
+  /** Counts a share if it is of the message expected, and returns the group's signature once there is one. */
   private gather(share: pb.Share, purpose: pb.Purpose, stateHash: Uint8Array): Uint8Array | undefined {
-    const { books, partials } = this;
-    const { generation, commits, keepers } = books.roster;
-    const current = share.epoch === books.epoch && share.attempt === this.summary.attempt && share.purpose === purpose;
-    if (!current || share.generation !== generation || !books.isKeeper(share.keeper)) return undefined;
-    if (!same(share.stateHash, stateHash)) return undefined;
-    const message = hashes.shareMessage(books.networkId, share);
-    demand(blsSignedBy(keeperKey(commits, share.keeper), message, share.partial), `it is not keeper ${share.keeper}'s`);
-    partials.set(share.keeper, share.partial);
-    if (partials.size < threshold(keepers.length)) return undefined;
-    const signature = combine(partials);
-    partials.clear();
-    demand(blsSignedBy(books.network.groupKey, message, signature), "the shares do not make the group's signature");
+    const current = share.epoch === this.books.epoch && share.attempt === this.summary.attempt;
+    if (!current || share.purpose !== purpose || !same(share.stateHash, stateHash)) return undefined;
+    const signature = this.shares.add(share);
+    if (signature) this.shares.clear();
     return signature;
   }
 
   private finish(court: Court): void {
-    const { books } = this;
-    const hosts = settle(court);
+    const { books, summary } = this;
+    const { hosts, table } = settle(court);
+    books.origin = table.origin(summary.sealAt - summary.workAt - books.params.workMs);
     const epoch: pb.Epoch = {
-      ...this.summary,
+      ...summary,
       phase: pb.Phase.SETTLED,
       revision: books.index,
+      params: books.params,
       seal: court.seal,
       seedAt: court.seedAt,
       midpoint: court.midpoint,
@@ -222,11 +295,18 @@ export class Replay {
       counts: countsOf(court),
       dutiesExcused: court.dutiesExcused,
       holdEpoch: books.holdEpoch,
+      ...(books.rules > 1 && {
+        rules: books.rules,
+        dueAt: books.timetable.dueAt,
+        tableRule: table.rule,
+        stayingWeight: table.stayingWeight,
+        backedWeight: table.backedWeight,
+      }),
     };
     this.result = { epoch, facts: books.facts, hosts, after: books.close() };
   }
-}
 
-function demandSignature(key: Uint8Array, hash: Uint8Array, signature: Uint8Array): void {
-  demand(signedBy(key, hash, signature), `it is not signed by ${hex(key)}`);
+  private demandSignature(key: Uint8Array, hash: Uint8Array, signature: Uint8Array): void {
+    demand(signedBy(this.version, key, hash, signature), `it is not signed by ${hex(key)}`);
+  }
 }

@@ -2,8 +2,8 @@
 import { Scope, type Ruling } from "../gen/assay/v1/record_pb.js";
 import type { Court } from "./court.js";
 import { demand } from "./errors.js";
-import { hex, same } from "./frame.js";
-import { SAMPLES, SPOT_SAMPLES, firstWrong, jobOf, openedOutput } from "./puzzle.js";
+import { at, hex, same } from "./frame.js";
+import { SAMPLES, SPOT_SAMPLES, firstWrong, isPruned, jobOf, openedOutput } from "./puzzle.js";
 import type { Dispute, Trial } from "./trial.js";
 
 /** The samples that a ruling covers, from the first up to the last's successor. */
@@ -14,7 +14,7 @@ export function samplesOf({ scope, sample }: Ruling): [number, number] {
   return [sample, sample + 1];
 }
 
-/** Takes a ruling of this epoch. A false one is a discrepancy, whether or not it would count. */
+/** Takes a ruling of this epoch. One that its re-run shows false is a discrepancy, whether or not it would count. */
 export function applyRuling(court: Court, ruling: Ruling): void {
   const trial = court.trials[ruling.claim];
   demand(trial, "there is no such claim");
@@ -35,8 +35,10 @@ export function changeKeepers(court: Court): void {
 
 function rerun({ books, seal }: Court, { opened }: Trial, ruling: Ruling): void {
   demand(opened, "the claim is not opened");
+  const [from, to] = samplesOf(ruling);
+  if (isPruned(opened)) return demand(ruling.sample < to, `it names sample ${ruling.sample}, which it does not cover`);
   const job = jobOf(books.networkId, books.epoch, seal.challenge, opened.host);
-  const wrong = firstWrong(books.params, job, opened, ...samplesOf(ruling));
+  const wrong = firstWrong(books.params, job, opened, from, to);
   if (!wrong) return demand(!ruling.wrong, `it calls sample ${ruling.sample} wrong, but the re-run is clean`);
   demand(ruling.wrong, `it is clean, but sample ${wrong.sample} is wrong`);
   demand(ruling.sample === wrong.sample, `it names sample ${ruling.sample}, but the first wrong is ${wrong.sample}`);
@@ -51,17 +53,22 @@ function counts(court: Court, trial: Trial, { wrong, scope, sample, keeper }: Ru
   if (trial.isFalse) return false;
   if (wrong || scope === Scope.SAMPLE) {
     const dispute = trial.dispute(sample);
-    return !dispute.words.has(keeper) && (wrong || trial.waits(dispute));
+    return !dispute.ruledRight && !dispute.words.has(keeper) && (wrong || trial.waits(dispute));
   }
   if (trial.waiting.some((dispute) => dispute.everWrong)) return false;
   return scope === Scope.SPOT ? !trial.cleanSpot : !trial.cleanAll && court.rerunDue(trial);
 }
 
-// Every ruling that gets here survived its re-run, so keepers never disagree on a sample.
 function hear(court: Court, trial: Trial, dispute: Dispute, { keeper, wrong }: Ruling): void {
-  dispute.words.add(keeper);
+  const { words } = dispute;
+  const keepers = court.books.roster.keepers.length;
+  words.set(keeper, wrong);
   dispute.everWrong ||= wrong;
-  if (dispute.words.size < Math.min(2, court.books.roster.keepers.length)) return;
+  const agreeing = [...words.values()].filter((word) => word === wrong).length;
+  if (agreeing < Math.min(2, keepers)) {
+    if (words.size === keepers) words.delete(at([...words.keys()], 0));
+    return;
+  }
   if (wrong) {
     trial.isFalse = true;
     return;

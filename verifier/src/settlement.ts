@@ -6,7 +6,9 @@ import { bondOf } from "./claims.js";
 import type { Court } from "./court.js";
 import { EMPTY, MAX_INT64, at, greatest, hex, least } from "./frame.js";
 import { chainPayout } from "./hashes.js";
+import { checkOf } from "./puzzle.js";
 import { VALID, type Trial, type Validator } from "./trial.js";
+import { NextTable, type Standing } from "./weights.js";
 
 /** What a row of the weight table did with its slots. */
 interface Conduct {
@@ -17,37 +19,41 @@ interface Conduct {
 }
 
 /** A claimant, a validator or both. */
-interface Party {
+interface Party extends Standing {
   account: pb.Account;
   trial?: Trial;
   validator?: Validator;
   payout: pb.Payout;
 }
 
-/** Pays every claimant and validator, records the settlement, and returns their records in order of key. */
-export function settle(court: Court): pb.HostRecord[] {
+/** Pays every claimant and validator, and records the settlement. Their records are in order of key. */
+export function settle(court: Court): { hosts: pb.HostRecord[]; table: NextTable } {
   const { books } = court;
   const conduct = conductByRow(court);
   const keys = [...new Set([...court.claimants.keys(), ...court.validators.keys()])].sort();
   const parties = keys.map((key): Party => {
     const [trial, validator] = [court.claimants.get(key), court.validators.get(key)];
+    const account = books.account(Buffer.from(key, "hex"));
     const { owed, done, backed }: Conduct = validator ? at(conduct, validator.row) : { owed: 0, done: 0 };
-    const [offence, offenceClaim] = offenceOf(trial, validator?.falseOn, backed);
+    const [offence, offenceClaim] = offenceOf(books.rules, trial, validator?.falseOn, backed);
     const duty = { slotsOwed: BigInt(court.dutiesExcused ? done : owed), slotsDone: BigInt(done) };
-    const payout = create(pb.PayoutSchema, { offence, offenceClaim, ...duty });
-    return { account: books.account(Buffer.from(key, "hex")), trial, validator, payout };
+    const payout = create(pb.PayoutSchema, { offence, offenceClaim, left: books.leaving.has(key), ...duty });
+    const innocent = offence === pb.Offence.UNSPECIFIED;
+    const score = innocent && trial?.accepted ? trial.claim.score : 0n;
+    return { account, trial, validator, payout, weight: account.weight, score, stays: innocent && !payout.left };
   });
 
-  const nobodyEarns = !parties.some((party) => party.trial && innocent(party));
-  const allOffend = !parties.some((party) => party.validator && innocent(party));
-  for (const party of parties) pay(books, party, nobodyEarns && (innocent(party) || allOffend));
+  const table = new NextTable(books, parties);
+  for (const party of parties) {
+    party.payout.nextWeight = party.account.weight = table.weightOf(party);
+    settleStake(books, table, party);
+    payReward(books, table, party);
+    party.payout.balance = party.account.balance;
+    party.payout.bond = party.account.bond;
+  }
   const digest = parties.reduce((chain, { account, payout }) => chainPayout(chain, account.key, payout), EMPTY);
   books.record({ outcome: pb.Outcome.SETTLED, digest });
-  return parties.map((party) => hostRecord(court, party));
-}
-
-function innocent({ payout }: Party): boolean {
-  return payout.offence === pb.Offence.UNSPECIFIED;
+  return { hosts: parties.map((party) => hostRecord(court, party)), table };
 }
 
 function conductByRow(court: Court): Conduct[] {
@@ -66,48 +72,48 @@ function conductByRow(court: Court): Conduct[] {
   return conduct;
 }
 
-function offenceOf(trial?: Trial, falselyAccused?: number, backed?: number): [pb.Offence, number] {
+function offenceOf(rules: number, trial?: Trial, falselyAccused?: number, backed?: number): [pb.Offence, number] {
   if (falselyAccused !== undefined) return [pb.Offence.FALSE_ACCUSATION, falselyAccused];
   if (backed !== undefined) return [pb.Offence.BACKED_FALSE_CLAIM, backed];
-  if (trial && !trial.accepted) return [pb.Offence.BAD_CLAIM, 0];
+  if (trial && !trial.accepted && (trial.opened || rules === 1)) return [pb.Offence.BAD_CLAIM, 0];
   return [trial?.isFalse ? pb.Offence.FORFEIT : pb.Offence.UNSPECIFIED, 0];
 }
 
-function pay(books: Books, party: Party, weightStands: boolean): void {
-  const { account, trial, payout } = party;
-  if (payout.offence === pb.Offence.FALSE_ACCUSATION || payout.offence === pb.Offence.BACKED_FALSE_CLAIM) {
-    payout.burnt = account.bond;
-    account.bond = 0n;
-  }
-  if (!weightStands) {
-    account.balance += account.bond;
-    account.bond = account.weight = 0n;
-  }
-  if (trial) {
-    const { score } = trial.claim;
-    payout.fee = books.params.fee;
-    account.staked = 0n;
-    if (innocent(party)) {
-      payout.reward = rewardOf(books, score, payout);
-      account.bond = bondOf(books.params, score);
-      account.weight = score;
-    } else {
-      payout.burnt += bondOf(books.params, score);
-    }
-  }
-  account.balance += payout.reward;
-  books.totals.fees += payout.fee;
-  books.totals.rewarded += payout.reward;
-  books.totals.burnt += payout.burnt;
-  payout.nextWeight = account.weight;
-  payout.balance = account.balance;
-  payout.bond = account.bond;
+/** Takes the fee, burns what an offence costs, locks one bond behind the next weight, and frees the rest. */
+function settleStake({ params, totals }: Books, table: NextTable, { account, trial, payout, score }: Party): void {
+  const { offence } = payout;
+  const votedFalsely = offence === pb.Offence.FALSE_ACCUSATION || offence === pb.Offence.BACKED_FALSE_CLAIM;
+  const staked = trial ? bondOf(params, trial.claim.score) : 0n;
+  const claimBond = offence === pb.Offence.UNSPECIFIED ? staked : 0n;
+  const oldBond = votedFalsely ? 0n : account.bond;
+  payout.fee = trial ? params.fee : 0n;
+  payout.burnt = staked - claimBond + account.bond - oldBond;
+  totals.fees += payout.fee;
+  totals.burnt += payout.burnt;
+
+  if (payout.nextWeight === 0n || payout.left) account.bond = 0n;
+  else if (table.rule === pb.TableRule.SCORES) account.bond = claimBond;
+  else account.bond = score > 0n ? greatest(claimBond, oldBond) : oldBond;
+  account.balance += claimBond + oldBond - account.bond;
+  account.staked = 0n;
 }
 
-function rewardOf({ params, totals }: Books, score: bigint, { slotsOwed, slotsDone }: pb.Payout): bigint {
-  const whole = score * params.rewardPerUnit;
-  const earned = slotsOwed === 0n ? whole : (whole * slotsDone) / slotsOwed;
-  return least(earned, greatest(0n, MAX_INT64 - totals.credited - totals.rewarded));
+function payReward(books: Books, table: NextTable, party: Party): void {
+  const { account, payout } = party;
+  if (payout.offence !== pb.Offence.UNSPECIFIED) {
+    account.unpaid = 0n;
+    return;
+  }
+  const { rewardPerUnit } = books.params;
+  const earned = party.score * rewardPerUnit;
+  const total = least(account.unpaid + earned, MAX_INT64);
+  const due = table.paysAtOnce ? total : least(total, table.serving(party) * rewardPerUnit);
+  const reward = payout.slotsOwed === 0n ? due : (due * payout.slotsDone) / payout.slotsOwed;
+  payout.reward = least(reward, books.room);
+  payout.earned = books.rules === 1 ? 0n : earned;
+  payout.unpaid = account.unpaid = total - due;
+  account.balance += payout.reward;
+  books.totals.rewarded += payout.reward;
 }
 
 function hostRecord({ books, table, selection }: Court, { account, trial, validator, payout }: Party): pb.HostRecord {
@@ -117,13 +123,14 @@ function hostRecord({ books, table, selection }: Court, { account, trial, valida
     key: account.key,
     name: selection.names.get(hex(account.key)),
     seat: row && { offset: row.offset, weight: row.weight },
-    claim: trial && claimRecord(books.params, trial),
+    claim: trial && claimRecord(books, trial),
     payout,
     refusedVotes: validator?.noted,
   });
 }
 
-function claimRecord(params: pb.Params, trial: Trial): pb.ClaimRecord {
+function claimRecord({ params, rules }: Books, trial: Trial): pb.ClaimRecord {
+  const briefHash = trial.opened?.briefHash;
   return create(pb.ClaimRecordSchema, {
     index: trial.index,
     score: trial.claim.score,
@@ -137,6 +144,6 @@ function claimRecord(params: pb.Params, trial: Trial): pb.ClaimRecord {
     ruledFalse: trial.isFalse,
     verdict: trial.verdict,
     resolution: trial.resolution,
-    check: trial.opened?.check,
+    ...(rules === 1 ? { check: briefHash && checkOf(briefHash) } : { briefHash }),
   });
 }

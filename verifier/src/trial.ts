@@ -48,8 +48,8 @@ export class Committee {
 /** A disagreement over one sample. */
 export class Dispute {
   readonly accusers: Validator[] = [];
-  /** The keepers that have ruled. */
-  readonly words = new Set<bigint>();
+  /** Whether the sample is wrong, by each keeper that has ruled, earliest first. */
+  readonly words = new Map<bigint, boolean>();
   everWrong = false;
   ruledRight = false;
 }
@@ -59,10 +59,12 @@ export class Trial {
   readonly disputes = new Map<number, Dispute>();
   /** The rulings that counted. */
   readonly rulings: Ruling[] = [];
-  opened?: Opened & { at: bigint; check: number };
+  opened?: Opened & { at: bigint; briefHash: Uint8Array };
   first?: Committee;
   second?: Committee;
   escalatedAt?: bigint;
+  /** Once it is escalated, when the keepers stop waiting for its second committee. */
+  rerunAt?: bigint;
   cleanSpot = false;
   cleanAll = false;
   isFalse = false;

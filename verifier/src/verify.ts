@@ -5,8 +5,9 @@ import { Books } from "./books.js";
 import { demandEqual } from "./compare.js";
 import { BadInput, Discrepancy, demand, within } from "./errors.js";
 import { Reader, exportsAt, readItems } from "./export.js";
-import { hex, same } from "./frame.js";
+import { HASH_BYTES, hex, same, u32 } from "./frame.js";
 import { checkpointHash, networkId } from "./hashes.js";
+import { checkVersion } from "./limits.js";
 import { Replay, type Recount } from "./replay.js";
 
 /** What the caller already knows, and an export must agree with. */
@@ -14,6 +15,8 @@ export interface Known {
   network?: pb.Network;
   /** The checkpoint that an earlier export ended in. */
   checkpoint?: pb.Checkpoint;
+  /** For an export without openings, the brief hashes that it states, by host in hex. */
+  briefHashes?: ReadonlyMap<string, Uint8Array>;
 }
 
 /** An epoch whose export agrees with the recount. */
@@ -24,29 +27,46 @@ export interface Verified extends Recount {
 }
 
 /** Verifies an export, or each in a folder, as epochs of one network. */
-export async function* verifyPath(path: string, network?: pb.Network): AsyncGenerator<Verified> {
+export async function* verifyPath(
+  path: string,
+  { network, withoutOpenings }: { network?: pb.Network; withoutOpenings?: boolean } = {},
+): AsyncGenerator<Verified> {
   let known: Known = { network };
   for (const file of await exportsAt(path)) {
-    const verified = await verifyExport(new Reader(readItems(file)), known).catch((error: unknown) => {
+    try {
+      const briefHashes = withoutOpenings ? await readBriefHashes(file) : undefined;
+      const verified = await verifyExport(new Reader(readItems(file)), { ...known, briefHashes });
+      known = { network: verified.network, checkpoint: verified.after };
+      yield verified;
+    } catch (error) {
       if (error instanceof Discrepancy || error instanceof BadInput) error.message = `${file}: ${error.message}`;
       throw error;
-    });
-    known = { network: verified.network, checkpoint: verified.after };
-    yield verified;
+    }
   }
+}
+
+/** Host records come after the entries that need them, so this is a pass of its own. Rules 1 keep only 4 bytes. */
+async function readBriefHashes(file: string): Promise<Map<string, Uint8Array>> {
+  const briefHashes = new Map<string, Uint8Array>();
+  for await (const item of readItems(file)) {
+    if (item.case !== "host" || !item.value.claim) continue;
+    const { briefHash, check } = item.value.claim;
+    briefHashes.set(hex(item.value.key), briefHash.length === HASH_BYTES ? briefHash : u32(check));
+  }
+  return briefHashes;
 }
 
 /** Verifies one export. It throws a Discrepancy at the first thing that does not follow. */
 export async function verifyExport(reader: Reader, known: Known): Promise<Verified> {
   const network = await reader.one("network");
-  if (network.version !== 1) throw new BadInput(`it has format version ${network.version}, not 1`);
+  checkVersion("it", network.version);
   demand(!known.network || same(networkId(known.network), networkId(network)), "it is of another network");
   const before = await reader.one("before");
-  if (before.version !== 1) throw new BadInput(`its checkpoint has format version ${before.version}, not 1`);
+  checkVersion("its checkpoint", before.version);
   const linked = checkLink(network, before, known.checkpoint);
 
   const books = within("the first checkpoint", () => new Books(network, before));
-  const replay = within("the first checkpoint", () => new Replay(books));
+  const replay = within("the first checkpoint", () => new Replay(books, known.briefHashes));
   for await (const entry of reader.all("entry")) within(`entry ${entry.index}`, () => replay.apply(entry));
   const summary = await reader.one("epoch");
 
@@ -56,6 +76,7 @@ export async function verifyExport(reader: Reader, known: Known): Promise<Verifi
   await compareAll(pb.HostRecordSchema, reader.all("host"), result.hosts, (host) => `host ${hex(host.key)}`);
   demandEqual(pb.CheckpointSchema, "the last checkpoint", await reader.one("after"), result.after);
   demandEqual(pb.EpochSchema, "the summary", summary, result.epoch);
+  demand(network.version === books.rules, `it has version ${network.version}, but settles under rules ${books.rules}`);
   await reader.end();
   return { ...result, network, linked };
 }

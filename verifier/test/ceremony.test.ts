@@ -5,7 +5,8 @@ import { Aes128Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } from "@hpke
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519, x25519 } from "@noble/curves/ed25519.js";
 import { H, at, hex, list, same, u64 } from "../src/frame.js";
-import { blsSignedBy, combine, keeperKey, lagrange, signedBy, threshold } from "../src/signatures.js";
+import { blsSignedBy, combine, keeperKey, lagrange, threshold } from "../src/bls.js";
+import { signedBy } from "../src/ed25519.js";
 import { unhex, vectors } from "./project.js";
 
 const { G2 } = bls12_381;
@@ -42,7 +43,7 @@ function readDeal(ceremony: Ceremony, text: string): Deal | undefined {
   const listed = keepers.find((keeper) => BigInt(keeper.id) === dealer);
   const entitled =
     old_commits.length === 0
-      ? listed && signedBy(unhex(listed.public).subarray(0, 32), hash, signature)
+      ? listed && signedBy(2, unhex(listed.public).subarray(0, 32), hash, signature)
       : dealer !== 0n && same(at(commits, 0), keeperKey(old_commits.map(unhex), dealer));
   return entitled && blsSignedBy(at(commits, 0), hash, possession) ? { dealer, commits, pieces } : undefined;
 }
@@ -85,6 +86,7 @@ for (const ceremony of file.ceremonies) {
       assert.ok(blsSignedBy(key, unhex(file.message), unhex(keeper.partial)));
     }
     const signers = ceremony.keepers.slice(-ceremony.commits.length);
-    assert.equal(hex(combine(new Map(signers.map((k) => [BigInt(k.id), unhex(k.partial)])))), file.signature);
+    const partials = new Map(signers.map((k) => [BigInt(k.id), unhex(k.partial)]));
+    assert.equal(hex(combine(partials) ?? assert.fail()), file.signature);
   });
 }

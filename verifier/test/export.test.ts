@@ -84,6 +84,15 @@ const planted: [string, RegExp, (items: Item[]) => unknown][] = [
   ],
   ["an altered first weight", /genesis/, (x) => first(first(only(x, "before")).accounts).weight++],
   [
+    "funds that its totals lack",
+    /first checkpoint: its totals/,
+    (x) => {
+      const start = first(only(x, "before"));
+      start.epoch = 5n;
+      first(start.accounts).balance++;
+    },
+  ],
+  [
     "params out of range",
     /first checkpoint: its max_claims/,
     (x) => {
@@ -92,11 +101,16 @@ const planted: [string, RegExp, (items: Item[]) => unknown][] = [
       (start.params ?? assert.fail()).maxClaims = 0;
     },
   ],
+  ["a wrong version", /version 1, but settles under rules 2/, (x) => (first(only(x, "network")).version = 1)],
   ["a wrong seed", /^the summary: in seal.seed/, (x) => flip(first(only(x, "epoch")).seal?.seed ?? assert.fail())],
   ["a forged vote", /\(ballot\): it is not signed/, (x) => (first(logged(x, "ballot")).choices[0] = 129n)],
   ["a forged claim", /\(claim\): it is not signed/, (x) => first(logged(x, "claim")).score++],
   ["a forged order", /\(order\): it is not signed/, (x) => (first(logged(x, "order")).holdEpoch = 99n)],
-  ["a forged share", /\(share\): it is not keeper/, (x) => flip(first(logged(x, "share")).partial)],
+  [
+    "forged shares",
+    /\(claim\): the log never made its challenge/,
+    (x) => logged(x, "share").forEach(({ partial }) => flip(partial)),
+  ],
   ["an altered output", /\(opening\): its proof/, (x) => flip(first(logged(x, "opening")).outputs)],
   [
     "right work ruled wrong",
@@ -176,7 +190,10 @@ test("bad input exits 2 with one line of reason", async () => {
   writeExport(early, items.slice(0, -9));
   for (const opening of logged(items, "opening")) opening.outputs = opening.proof = new Uint8Array();
   writeExport(pruned, items);
-  for (const path of [cut, early, pruned, empty, networkFile, folder, join(folder, "absent")]) {
+  const later = join(folder, "later");
+  first(only(items, "network")).version = 3;
+  writeExport(later, items);
+  for (const path of [cut, early, pruned, later, empty, networkFile, folder, join(folder, "absent")]) {
     const { status, stderr } = verifier(path);
     assert.equal(status, 2, path);
     assert.match(stderr, /^assay-verifier: .*\n$/);

@@ -1,11 +1,12 @@
 // The rest of the project, as the tests see it: its vectors and its commands.
 import { spawnSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { after } from "node:test";
 import { create } from "@bufbuild/protobuf";
 import { sizeDelimitedEncode } from "@bufbuild/protobuf/wire";
+import { unzipSync } from "fflate";
 import { ExportResponseSchema } from "../gen/assay/v1/api_pb.js";
 import type { Item } from "../src/export.js";
 
@@ -25,7 +26,8 @@ function run(program: string, args: string[]): { status: number | null; stdout: 
   return result;
 }
 
-export const assay = (...args: string[]) => run("go", ["run", "./cmd/assay", ...args]);
+export const go = (...args: string[]) => run("go", args);
+export const assay = (...args: string[]) => go("run", "./cmd/assay", ...args);
 export const verifier = (...args: string[]) => run(process.execPath, ["verifier/dist/src/main.js", ...args]);
 
 /** A folder that is removed after the tests of the calling file. */
@@ -33,6 +35,15 @@ export function scratch(): string {
   const folder = mkdtempSync(join(tmpdir(), "assay-verifier-"));
   after(() => rmSync(folder, { recursive: true }));
   return folder;
+}
+
+/** Unpacks one of the archives of what the first release stored. */
+export function unpackReleased(archive: string, folder: string): void {
+  const zip = readFileSync(join(ROOT, "internal/upgrade/testdata", archive));
+  for (const [name, bytes] of Object.entries(unzipSync(zip, { filter: (file) => !file.name.endsWith("/") }))) {
+    mkdirSync(dirname(join(folder, name)), { recursive: true });
+    writeFileSync(join(folder, name), bytes);
+  }
 }
 
 export function writeExport(path: string, items: readonly Item[]): void {

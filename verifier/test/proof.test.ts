@@ -4,9 +4,10 @@ import { test } from "node:test";
 import { fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { ForkSchema, ProofSchema, type Fork, type Proof } from "../gen/assay/v1/proof_pb.js";
 import { NetworkSchema, type Fact } from "../gen/assay/v1/record_pb.js";
+import { blsSignedBy } from "../src/bls.js";
+import { signedBy } from "../src/ed25519.js";
 import { H, hex, same, sha256 } from "../src/frame.js";
 import { factHash, networkId } from "../src/hashes.js";
-import { blsSignedBy, signedBy } from "../src/signatures.js";
 import { vectors } from "./project.js";
 
 type Case = { name: string; valid: boolean; message: JsonValue };
@@ -25,7 +26,7 @@ const signers = [
   ...network.keepers.map(({ id, key }) => ({
     name: `keeper-${id}`,
     keyHash: sha256(Buffer.from(`keeper-${id}\n\x01`), key),
-    signed: (text: string, signature: Uint8Array) => signedBy(key, Buffer.from(text), signature),
+    signed: (text: string, signature: Uint8Array) => signedBy(2, key, Buffer.from(text), signature),
   })),
 ];
 

@@ -1,21 +1,34 @@
-// The vectors of the hashes, the puzzle, the draw and the group's signature.
+// The vectors of the hashes, the puzzle, the draw and the signatures.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fromJson, type DescMessage, type JsonValue, type MessageShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { NO_BRIEF } from "../src/ballots.js";
+import { blsSignedBy } from "../src/bls.js";
 import { Draw, Table } from "../src/draw.js";
+import { isUsableKey, signedBy } from "../src/ed25519.js";
 import { Discrepancy } from "../src/errors.js";
 import { EMPTY, H, at, hex } from "../src/frame.js";
 import * as hashes from "../src/hashes.js";
-import { SAMPLES, briefOf, checkOf, firstWrong, jobOf, picksOf, provesRoot, unitOutput } from "../src/puzzle.js";
-import { blsSignedBy } from "../src/signatures.js";
+import {
+  SAMPLES,
+  briefOf,
+  checkOf,
+  firstWrong,
+  hashBrief,
+  jobOf,
+  picksOf,
+  provesRoot,
+  unitOutput,
+} from "../src/puzzle.js";
 import { unhex, vectors } from "./project.js";
 
 test("every hash and the brief match their vectors", () => {
   const file = vectors<{
     network: string;
     hashes: { kind: string; message: JsonValue; hash: string }[];
-    brief: { claim: number; host: string; score: number; outputs: string; brief: string; check: number };
+    brief: Record<"claim" | "score" | "check", number> &
+      Record<"host" | "outputs" | "brief" | "hash" | "briefs_hash", string>;
   }>("protocol");
   const network = unhex(file.network);
   const of =
@@ -27,6 +40,8 @@ test("every hash and the brief match their vectors", () => {
     claim: of(pb.ClaimSchema, hashes.claimHash),
     opening: of(pb.OpeningSchema, hashes.openingHash),
     ballot: of(pb.BallotSchema, hashes.ballotHash),
+    goodbye: of(pb.GoodbyeSchema, hashes.goodbyeHash),
+    "ordered-roster": of(pb.RosterSchema, hashes.orderedRosterHash),
     receipt: of(pb.ReceiptSchema, hashes.receiptHash),
     params: of(pb.ParamsSchema, (_, m) => hashes.paramsHash(m)),
     roster: of(pb.RosterSchema, (_, m) => hashes.rosterHash(m)),
@@ -43,10 +58,24 @@ test("every hash and the brief match their vectors", () => {
   assert.deepEqual(new Set(file.hashes.map(({ kind }) => kind)), new Set(Object.keys(kinds)));
   for (const { kind, message, hash } of file.hashes) assert.equal(hex(kinds[kind]?.(message) ?? EMPTY), hash, kind);
 
-  const { claim, host, score, outputs, brief, check } = file.brief;
+  const { claim, host, score, outputs, brief, check, hash, briefs_hash } = file.brief;
   assert.equal(hex(briefOf(claim, unhex(host), BigInt(score), unhex(outputs))), brief);
-  assert.equal(checkOf(unhex(brief)), check);
+  assert.equal(hex(hashBrief(unhex(brief))), hash);
+  assert.equal(checkOf(unhex(hash)), check);
+  assert.equal(hex(hashes.briefsHash([unhex(hash), NO_BRIEF])), briefs_hash);
 });
+
+type SignatureCase = Record<"name" | "key" | "message" | "signature", string> &
+  Record<"usable" | "valid" | "valid_under_rules_1", boolean>;
+
+for (const vector of vectors<{ cases: SignatureCase[] }>("signature").cases) {
+  test(`both Ed25519 rules match their vector: ${vector.name}`, () => {
+    const signed = [unhex(vector.key), unhex(vector.message), unhex(vector.signature)] as const;
+    assert.equal(isUsableKey(unhex(vector.key)), vector.usable);
+    assert.equal(signedBy(2, ...signed), vector.valid);
+    assert.equal(signedBy(1, ...signed), vector.valid_under_rules_1);
+  });
+}
 
 test("units, picks and openings match their vectors", () => {
   const file = vectors<

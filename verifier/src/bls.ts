@@ -1,18 +1,10 @@
-// Ed25519, and the keepers' threshold BLS signatures.
-import { createPublicKey, verify } from "node:crypto";
+// The keepers' threshold BLS signatures.
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 
 const bls = bls12_381.shortSignatures;
 const { G1, G2 } = bls12_381;
 const { Fr } = bls12_381.fields;
 export const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
-
-/** Whether an Ed25519 signature is valid. */
-export function signedBy(key: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
-  if (key.length !== 32) return false;
-  const jwk = { kty: "OKP", crv: "Ed25519", x: Buffer.from(key).toString("base64url") };
-  return verify(null, message, createPublicKey({ key: jwk, format: "jwk" }), signature);
-}
 
 /** Whether a BLS signature is valid. */
 export function blsSignedBy(key: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
@@ -50,9 +42,13 @@ export function lagrange(i: bigint, ids: readonly bigint[]): bigint {
   return ids.filter((j) => j !== i).reduce((product, j) => Fr.mul(product, Fr.div(j, Fr.sub(j, i))), 1n);
 }
 
-/** Joins a threshold of valid partial signatures, given by keeper. */
-export function combine(partials: ReadonlyMap<bigint, Uint8Array>): Uint8Array {
+/** Joins partial signatures, given by keeper, unless one is no point. It does not check the result. */
+export function combine(partials: ReadonlyMap<bigint, Uint8Array>): Uint8Array | undefined {
   const ids = [...partials.keys()];
-  const terms = [...partials].map(([id, partial]) => G1.Point.fromBytes(partial).multiplyUnsafe(lagrange(id, ids)));
-  return terms.reduce((sum, term) => sum.add(term)).toBytes();
+  try {
+    const terms = [...partials].map(([id, partial]) => G1.Point.fromBytes(partial).multiplyUnsafe(lagrange(id, ids)));
+    return terms.reduce((sum, term) => sum.add(term)).toBytes();
+  } catch {
+    return undefined;
+  }
 }

@@ -3,10 +3,10 @@ import { createPrivateKey, sign } from "node:crypto";
 import { create } from "@bufbuild/protobuf";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { RosterSchema, type Roster } from "../gen/assay/v1/record_pb.js";
-import { EMPTY, H, at, hex, sha256 } from "../src/frame.js";
-import { middle } from "../src/puzzle.js";
-import { SUITE, threshold } from "../src/signatures.js";
+import { RosterSchema, type Roster } from "../../gen/assay/v1/record_pb.js";
+import { EMPTY, H, at, hex, sha256 } from "../../src/frame.js";
+import { middle } from "../../src/puzzle.js";
+import { SUITE, threshold } from "../../src/bls.js";
 
 const bls = bls12_381.shortSignatures;
 const { Fr } = bls12_381.fields;
@@ -69,8 +69,12 @@ export class Group {
     this.roster = create(RosterSchema, { generation, keepers, commits });
   }
 
-  partial(keeper: bigint, message: Uint8Array): Uint8Array {
-    const share = this.coefficients.reduceRight((sum, c) => Fr.add(Fr.mul(sum, keeper), c));
+  /** Partials with one skew are on another polynomial with the same secret: none verifies, but they combine. */
+  partial(keeper: bigint, message: Uint8Array, skew = 0n): Uint8Array {
+    const share = Fr.add(
+      this.coefficients.reduceRight((sum, c) => Fr.add(Fr.mul(sum, keeper), c)),
+      skew * keeper,
+    );
     return bls.sign(bls.hash(message, SUITE), Fr.toBytes(share)).toBytes();
   }
 }

@@ -1,0 +1,41 @@
+// Random orders.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../../gen/assay/v1/record_pb.js";
+import { ORDER_EPOCHS } from "../../src/books.js";
+import { EMPTY, greatest } from "../../src/frame.js";
+import { orderHash, orderedRosterHash, paramsHash } from "../../src/hashes.js";
+import { newSigner } from "./cast.js";
+import type { Kind, Scene } from "./scene.js";
+import { inventParams } from "./start.js";
+
+export function order(scene: Scene): Kind {
+  const { dice, books, version, operator } = scene;
+  const transfers = Array.from({ length: dice.pick([0, 0, 1, 2]) }, () => ({
+    host: (dice.oneIn(10) ? newSigner(dice) : dice.pick(scene.hosts)).key,
+    name: dice.pick(["", "", "", "ann", "bob", "é"]),
+    credit: dice.pick([0n, 100n, 100n, 2500n]),
+    debit: dice.pick([0n, 0n, 60n, 150n, 2500n]),
+  }));
+  const value = create(pb.OrderSchema, {
+    id: `order-${dice.below(dice.pick([4, 999, 999]))}`,
+    epoch: greatest(1n, books.epoch - (dice.oneIn(4) ? dice.pick([1n, -1n, ORDER_EPOCHS, ORDER_EPOCHS + 1n]) : 0n)),
+    transfers,
+  });
+  if (dice.oneIn(3)) value.params = inventParams(dice, version);
+  if (dice.oneIn(2)) value.holdEpoch = dice.pick([0n, 0n, books.epoch, books.epoch + 1n]);
+  if (version > 1 && value.params) {
+    value.atOnce = dice.oneIn(2);
+    if (dice.oneIn(2)) value.replacesParams = paramsHash(dice.pick([books.params, books.nextParams, value.params]));
+  }
+  if (dice.oneIn(5)) {
+    const { roster } = scene.group(books.roster.generation + 1n);
+    const signature =
+      version === 1 ? dice.pick([EMPTY, dice.bytes()]) : operator.sign(orderedRosterHash(books.networkId, roster));
+    value.roster = { ...roster, signature };
+  }
+  return signOrder(scene, value);
+}
+
+export function signOrder({ operator, books }: Scene, value: pb.Order): Kind {
+  return { case: "order", value: { ...value, signature: operator.sign(orderHash(books.networkId, value)) } };
+}

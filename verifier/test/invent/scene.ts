@@ -1,0 +1,100 @@
+// An invented network as it stands: who is in it, and what this verifier makes of its log so far.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../../gen/assay/v1/record_pb.js";
+import { Books } from "../../src/books.js";
+import { at, hex, same } from "../../src/frame.js";
+import { checkpointHash } from "../../src/hashes.js";
+import { firstWrong, jobOf, type Opened } from "../../src/puzzle.js";
+import { Replay } from "../../src/replay.js";
+import type { Trial } from "../../src/trial.js";
+import { Dice, Group, newSigner, type Signer, type Work } from "./cast.js";
+import { inventStart } from "./start.js";
+
+export type Kind = pb.Command["kind"];
+
+const NEVER = 1e9;
+
+/** One in how many chances brings a claim, a lie, an outage and so on. They are drawn anew each epoch. */
+function drawOdds(dice: Dice) {
+  const odds = (...choices: number[]) => dice.pick(choices);
+  const always = {
+    order: odds(25, 25, 100),
+    goodbye: odds(10, 60, NEVER, NEVER),
+    ruling: odds(1, 2, 8),
+    outage: odds(30, 100, NEVER),
+    damage: odds(2, 8, NEVER),
+    flood: odds(10, NEVER, NEVER, NEVER),
+    /** A claim by the one host that posts so often that it meets the limit. */
+    eager: odds(1, NEVER),
+  };
+  // Scores become the weights only if nearly all hosts claim, open and vote honestly.
+  if (dice.oneIn(2)) return { ...always, claim: 1, padding: NEVER, opening: 1, ballot: 1, lie: NEVER };
+  const absence = { claim: odds(1, 1, 4, 60, NEVER), opening: odds(1, 1, 2, 8), ballot: odds(1, 1, 2, 6) };
+  return { ...always, ...absence, padding: 3, lie: odds(2, 8, 40, NEVER) };
+}
+
+export class Scene {
+  readonly dice: Dice;
+  readonly operator: Signer;
+  readonly hosts: Signer[];
+  /** By root in hex. */
+  readonly works = new Map<string, Work>();
+  /** This epoch's whole openings and their brief hashes, by host in hex. */
+  readonly openings = new Map<string, Opened>();
+  readonly briefHashes = new Map<string, Uint8Array>();
+  books: Books;
+  replay: Replay;
+  odds: ReturnType<typeof drawOdds>;
+  private readonly secret: bigint;
+  private readonly groups: Group[] = [];
+
+  constructor(
+    seed: number,
+    /** That of the batch being made. */
+    public version: number,
+    /** Openings are left out of its exports, so its keepers can rule falsely. */
+    readonly pruned: boolean,
+  ) {
+    const dice = (this.dice = new Dice(seed));
+    this.operator = newSigner(dice);
+    this.hosts = Array.from({ length: dice.pick([5, 9, 20]) }, () => newSigner(dice));
+    this.hosts.sort((a, b) => Buffer.compare(a.key, b.key));
+    this.secret = dice.bytes().readBigUInt64BE();
+    const { roster } = this.group(1n);
+    const start = inventStart(dice, version, this.hosts, roster);
+    const keys = {
+      groupKey: at(roster.commits, 0),
+      operatorKey: this.operator.key,
+      genesisHash: checkpointHash(start),
+    };
+    const network = create(pb.NetworkSchema, { version, name: "invented", keepers: roster.keepers, ...keys });
+    this.books = new Books(network, start);
+    this.replay = new Replay(this.books, this.briefHashes);
+    this.odds = drawOdds(dice);
+  }
+
+  openEpoch(start: pb.Checkpoint): void {
+    this.books = new Books(this.books.network, start);
+    this.replay = new Replay(this.books, this.briefHashes);
+    this.odds = drawOdds(this.dice);
+  }
+
+  group(generation: bigint): Group {
+    const { dice } = this;
+    return (this.groups[Number(generation)] ??= new Group(dice, this.secret, generation, dice.pick([1, 2, 3, 3])));
+  }
+
+  signer(key: Uint8Array): Signer {
+    const index = this.hosts.findIndex((host) => same(host.key, key));
+    return at(this.hosts, index);
+  }
+
+  /** The first wrong sample of an opened claim in the given range. */
+  rerun({ opened }: Trial, from: number, to: number) {
+    const { params, networkId, epoch } = this.books;
+    const whole = opened && this.openings.get(hex(opened.host));
+    return (
+      whole && firstWrong(params, jobOf(networkId, epoch, this.replay.summary.challenge, whole.host), whole, from, to)
+    );
+  }
+}

@@ -1,0 +1,61 @@
+// Random settings, and the checkpoint that an invented network starts from.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../../gen/assay/v1/record_pb.js";
+import { ORDER_EPOCHS } from "../../src/books.js";
+import { MAX_INT64, at } from "../../src/frame.js";
+import type { Dice, Signer } from "./cast.js";
+
+/** How far short of a limit on funds a late start is. */
+const ROOM = 3000n;
+
+/** Params that mostly measure work in the same units as each other. */
+export function inventParams(dice: Dice, version: number): pb.Params {
+  return create(pb.ParamsSchema, {
+    puzzle: "sha256-chain",
+    cost: dice.oneIn(8) ? 2 : 1,
+    minScore: dice.oneIn(30) ? 20_000n : dice.pick([3n, 9n]),
+    maxClaims: dice.pick([4, 16, 100, 100]),
+    workMs: dice.oneIn(6) ? 3000n : 2000n,
+    validationMs: dice.pick([600n, 2000n, 3000n, 3000n]),
+    escalationMs: dice.pick([600n, 2000n, 3000n]),
+    periodMs: version === 1 ? 0n : dice.pick([0n, 0n, 100n, 4000n, 12_000n]),
+    fee: 3n,
+    bondFixed: dice.pick([20n, 20n, 90n]),
+    bondPerUnit: 2n,
+    rewardPerUnit: dice.pick([7n, 7n, 7n, 11n]),
+    escalationSlots: dice.pick([0, 128, 512, 512]),
+  });
+}
+
+/** A genesis, or a late start with kept orders about to expire and little room left for credits and rewards. */
+export function inventStart(dice: Dice, version: number, hosts: Signer[], roster: pb.Roster): pb.Checkpoint {
+  const late = dice.oneIn(2);
+  const epoch = late ? 2000n : 1n;
+  const params = inventParams(dice, version);
+  const scale = dice.pick([1n, 1n, 1n, 1000n, 2n ** 53n]);
+  const accounts = hosts.slice(1).map(({ key }, i) => {
+    const weight = i > 0 && dice.oneIn(4) ? 0n : BigInt(1 + dice.below(40)) * scale;
+    const balance = dice.pick([60n, 150n, 5000n, 5000n, 5000n, 5000n]);
+    return create(pb.AccountSchema, { key, balance, weight, weightedEpoch: weight > 0n ? epoch : 0n });
+  });
+  const start = create(pb.CheckpointSchema, { version, epoch, params, roster, accounts });
+  const held = () => accounts.reduce((sum, account) => sum + account.balance + account.bond, 0n);
+  if (!late) return { ...start, totals: create(pb.TotalsSchema, { credited: held() }) };
+
+  start.orders = [0n, 1n, 2n].map((n) =>
+    create(pb.PastOrderSchema, { id: `order-${n}`, contentHash: dice.bytes(), epoch: epoch - ORDER_EPOCHS + n }),
+  );
+  for (const account of accounts.filter(({ weight }) => weight > 0n)) {
+    account.bond = dice.pick([0n, 50n, 400n]);
+    if (version > 1) account.unpaid = dice.pick([0n, 0n, 500n, MAX_INT64 - 10n]);
+  }
+  if (dice.oneIn(2)) at(accounts, 0).balance += MAX_INT64 - ROOM - held();
+  // Under rules 2 the totals are about to wrap around.
+  const credited = (version === 1 ? MAX_INT64 : 2n ** 64n) - (version === 1 ? ROOM : 150n);
+  start.totals = create(pb.TotalsSchema, { credited, debited: credited - held() });
+  if (version > 1) {
+    const origin = { params, overtimeMs: dice.pick([0n, 500n, 4000n]), carriedEpochs: dice.pick([0, 2]) };
+    start.tableOrigin = create(pb.TableOriginSchema, origin);
+  }
+  return start;
+}

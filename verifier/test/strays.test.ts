@@ -1,0 +1,121 @@
+// Commands that no honest keeper would log. The audit and this verifier must both pass over each, or both name it.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import { EMPTY, at } from "../src/frame.js";
+import * as hashes from "../src/hashes.js";
+import { newSigner } from "./invent/cast.js";
+import * as hosts from "./invent/hosts.js";
+import { Invention } from "./invent/invention.js";
+import { signOrder } from "./invent/operator.js";
+import type { Kind, Scene } from "./invent/scene.js";
+import { assay, scratch, verifier, writeExport } from "./project.js";
+
+const IDENTITY = Uint8Array.of(1, ...new Uint8Array(31));
+const folder = scratch();
+
+/** Makes a command, unless it does not fit the phase. */
+type Maker = (scene: Scene) => Kind | undefined;
+
+function order(fields: (scene: Scene) => MessageInitShape<typeof pb.OrderSchema>): Maker {
+  return (scene) =>
+    signOrder(scene, { ...create(pb.OrderSchema, fields(scene)), id: "stray", epoch: scene.books.epoch });
+}
+
+/** An order with a roster that is not the next generation, so that only its form matters. */
+function roster(signature: (scene: Scene) => Uint8Array): Maker {
+  return order((scene) => ({ roster: { ...scene.books.roster, signature: signature(scene) } }));
+}
+
+function goodbye(epochsAhead: bigint, stranger = false): Maker {
+  return ({ books, hosts, dice }) => {
+    const host = stranger ? newSigner(dice) : at(hosts, 1);
+    const value = create(pb.GoodbyeSchema, { epoch: books.epoch + epochsAhead, host: host.key });
+    return { case: "goodbye", value: { ...value, signature: host.sign(hashes.goodbyeHash(books.networkId, value)) } };
+  };
+}
+
+function ballotOfVersion(version: number): Maker {
+  return (scene) => {
+    const { stage } = scene.replay;
+    if (stage.phase !== "court") return undefined;
+    scene.version = version;
+    return hosts.ballot(scene, stage.court);
+  };
+}
+
+function share(change: (share: pb.Share) => Partial<pb.Share>): Maker {
+  return ({ books: { epoch, roster, startHash }, replay }) => {
+    if (replay.stage.phase !== "challenge") return undefined;
+    const from = { keeper: at(roster.keepers, 0).id, generation: roster.generation, partial: new Uint8Array(48) };
+    const value = create(pb.ShareSchema, { epoch, purpose: pb.Purpose.CHALLENGE, stateHash: startHash, ...from });
+    return { case: "share", value: { ...value, ...change(value) } };
+  };
+}
+
+const PASSED_OVER = 0;
+const NAMED = 1;
+const rosterSignature = ({ operator, books }: Scene) =>
+  operator.sign(hashes.orderedRosterHash(books.networkId, books.roster));
+
+const strays: [version: number, name: string, exitCode: number, make: Maker][] = [
+  [1, "a goodbye", NAMED, goodbye(0n)],
+  [1, "a ballot with a hash of its briefs", NAMED, ballotOfVersion(2)],
+  [1, "an order at once", NAMED, order(({ books }) => ({ params: books.params, atOnce: true }))],
+  [1, "an order that replaces params", NAMED, order((s) => ({ params: s.books.params, replacesParams: IDENTITY }))],
+  [1, "an order with a period", NAMED, order(({ books }) => ({ params: { ...books.params, periodMs: 100n } }))],
+  [1, "a roster with a signature", PASSED_OVER, roster(rosterSignature)],
+  [
+    1,
+    "a refused credit to the identity",
+    PASSED_OVER,
+    order(() => ({ transfers: [{ host: IDENTITY, credit: 1n, debit: 2n }] })),
+  ],
+  [
+    2,
+    "a refused credit to the identity",
+    NAMED,
+    order(() => ({ transfers: [{ host: IDENTITY, credit: 1n, debit: 2n }] })),
+  ],
+  [2, "a refused debit of the identity", PASSED_OVER, order(() => ({ transfers: [{ host: IDENTITY, debit: 2n }] }))],
+  [2, "a ballot with checks", NAMED, ballotOfVersion(1)],
+  [2, "an order at once with no params", NAMED, order(() => ({ atOnce: true }))],
+  [2, "an order that replaces params with none", PASSED_OVER, order(() => ({ replacesParams: IDENTITY }))],
+  [
+    2,
+    "an order that replaces no hash",
+    PASSED_OVER,
+    order((s) => ({ params: s.books.params, replacesParams: Uint8Array.of(1) })),
+  ],
+  [2, "an order with a period of 99 ms", NAMED, order(({ books }) => ({ params: { ...books.params, periodMs: 99n } }))],
+  [2, "a roster of the present generation", PASSED_OVER, roster(rosterSignature)],
+  [2, "a roster with no signature", NAMED, roster(() => EMPTY)],
+  [2, "a goodbye for the epoch before", PASSED_OVER, goodbye(-1n)],
+  [2, "a goodbye for the next epoch", PASSED_OVER, goodbye(1n)],
+  [2, "a stranger's goodbye", PASSED_OVER, goodbye(0n, true)],
+  [2, "a share of another state", PASSED_OVER, share(() => ({ stateHash: IDENTITY }))],
+  [2, "a share of another generation", PASSED_OVER, share(({ generation }) => ({ generation: generation + 1n }))],
+  [2, "a share of no keeper", PASSED_OVER, share(() => ({ keeper: 99n }))],
+  [2, "a share that is cut short", PASSED_OVER, share(({ partial }) => ({ partial: partial.subarray(1) }))],
+];
+
+for (const [i, [version, name, exitCode, make]] of strays.entries()) {
+  test(`in a batch of version ${version}, both ${exitCode === NAMED ? "name" : "pass over"} ${name}`, () => {
+    const invention = new Invention({ seed: 1, version });
+    let stray: { entry: pb.Entry; kind: Kind } | undefined;
+    const items = invention.nextExport((entry) => {
+      const kind = stray ? undefined : make(invention.scene);
+      if (kind) stray = { entry, kind };
+    });
+    assert.ok(stray?.entry.batch);
+    stray.entry.batch.commands.unshift(create(pb.CommandSchema, { kind: stray.kind }));
+    const file = join(folder, String(i));
+    writeExport(file, items);
+    for (const { status, stdout, stderr } of [assay("audit", file), verifier(file)]) {
+      assert.equal(status, exitCode, stdout + stderr);
+      if (exitCode === NAMED) assert.match(stdout, new RegExp(`entry ${stray.entry.index}\\b`));
+    }
+  });
+}
