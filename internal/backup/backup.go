@@ -86,12 +86,16 @@ func (b *Backup) Verify() error {
 	}
 	var damage []error
 	if whole := lastWhole(files); whole < b.Epoch {
-		damage = append(damage, &disk.CorruptError{Path: b.dir, Reason: fmt.Sprintf("it lacks files of epoch %d", whole+1)})
+		damage = append(damage, b.damaged("it lacks files of epoch %d", whole+1))
 	}
 	for _, f := range files {
 		damage = append(damage, b.archive.Verify(f))
 	}
 	return errors.Join(damage...)
+}
+
+func (b *Backup) damaged(format string, args ...any) error {
+	return &disk.CorruptError{Path: b.dir, Reason: fmt.Sprintf(format, args...)}
 }
 
 // Restore fills an empty data folder's archive, and may be run again after a

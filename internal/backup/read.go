@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 
-	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -37,7 +36,7 @@ func (b *Backup) storeWith(number uint64) (*epochs.Store, error) {
 	}
 	seal := epoch.Summary().GetSeal()
 	if !bytes.Equal(protocol.SealID(protocol.NetworkID(b.Network), seal), seal.GetId()) {
-		return nil, &disk.CorruptError{Path: b.dir, Reason: fmt.Sprintf("epoch %d does not match its network file", number)}
+		return nil, b.damaged("epoch %d does not match its network file", number)
 	}
 	return store, nil
 }

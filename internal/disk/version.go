@@ -16,8 +16,8 @@ type VersionError struct {
 }
 
 func (e *VersionError) Error() string {
-	return fmt.Sprintf("%s has format version %d, and this program reads up to version %d: run the release that wrote it",
-		e.Path, e.Found, e.Newest)
+	return fmt.Sprintf("%s has format version %d, and this program reads up to version %d: "+
+		"run the release that wrote it", e.Path, e.Found, e.Newest)
 }
 
 // magicShape is how the files of the log and of the archive start, in every version.

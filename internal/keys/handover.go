@@ -52,7 +52,8 @@ func NewHandover(roster *pb.Roster, oldCommits, deals [][]byte) (*pb.Handover, e
 // Open returns the keeper's share from a handover, checked against its roster.
 func (i *Identity) Open(h *pb.Handover) (beacon.Share, error) {
 	if h.GetVersion() != handoverVersion {
-		return beacon.Share{}, fmt.Errorf("the handover has format version %d, and this program reads version %d", h.GetVersion(), handoverVersion)
+		return beacon.Share{}, fmt.Errorf("the handover has format version %d, and this program reads version %d",
+			h.GetVersion(), handoverVersion)
 	}
 	group, share, err := Ceremony(h.GetRoster(), h.GetOldCommits()).Finish(i.ID(), CeremonyIdentity(i.Signing), h.GetDeals())
 	if err == nil && !bytes.Equal(group.Hash(), beacon.Group{Commits: h.GetRoster().GetCommits()}.Hash()) {

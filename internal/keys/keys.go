@@ -99,7 +99,7 @@ func parseKey(text []byte) (ed25519.PrivateKey, error) {
 	}
 	stated := publicLine.FindSubmatch(text)
 	if stated != nil && !strings.EqualFold(strings.TrimSpace(string(stated[1])), hex.EncodeToString(Public(key))) {
-		return nil, errors.New("it is damaged, as the key does not match the public key below it: restore it from a copy")
+		return nil, errors.New("it is damaged, as it does not match the public key below it: restore it from a copy")
 	}
 	return key, nil
 }

@@ -154,7 +154,8 @@ func (n *network) release() {
 func (n *network) vouch(id uint64) {
 	at, signer := n.client.At(id), n.operator()
 	start := get(at.GetStatus(n.ctx, new(pb.GetStatusRequest))).GetStartId()
-	get(at.Vouch(n.ctx, &pb.VouchRequest{Signature: ed25519.Sign(signer.Key, keeper.VouchHash(signer.Network, id, start))}))
+	signature := ed25519.Sign(signer.Key, keeper.VouchHash(signer.Network, id, start))
+	get(at.Vouch(n.ctx, &pb.VouchRequest{Signature: signature}))
 }
 
 func (n *network) awaitUpgrade() *pb.Epoch {

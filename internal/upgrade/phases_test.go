@@ -56,7 +56,8 @@ func upgradeAndFinish(t *testing.T, phase string, down time.Duration) {
 	n.expectAllAccepted(further)
 
 	for _, withOpenings := range []bool{true, false} {
-		options := audit.Options{Network: n.Network, Receipts: s.receipts, Proofs: s.seen, WithoutOpenings: !withOpenings}
+		options := audit.Options{Network: n.Network, Receipts: s.receipts, Proofs: s.seen}
+		options.WithoutOpenings = !withOpenings
 		var receipts, proven int
 		for _, e := range cleanAudit(t, n.saveExports(further, withOpenings), options).Epochs {
 			if (e.Rules == protocol.Version) != (e.Number >= openEpoch) || e.Upgraded != (e.Number == openEpoch) {

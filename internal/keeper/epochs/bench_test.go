@@ -21,7 +21,8 @@ func BenchmarkCheckpoints(b *testing.B) {
 			before := &pb.Checkpoint{Epoch: 1}
 			for i := range accounts {
 				key := binary.BigEndian.AppendUint64(make([]byte, 24), uint64(i))
-				before.Accounts = append(before.Accounts, &pb.Account{Key: key, Name: fmt.Sprint("host-", i), Balance: 1e9})
+				account := &pb.Account{Key: key, Name: fmt.Sprint("host-", i), Balance: 1e9}
+				before.Accounts = append(before.Accounts, account)
 			}
 			s, stored := NewStore(get(archive.Open(get(disk.OS(b.TempDir()))))), 0
 			for {

@@ -13,7 +13,9 @@ import (
 // Export sends all that is needed to recompute a stored epoch. The items are the
 // same on every keeper and in every backup. If its openings are wanted but have
 // been pruned, it sends nothing and refuses with REASON_NOT_FOUND.
-func (s *Store) Export(network *pb.Network, number uint64, withOpenings bool, send func(*pb.ExportResponse) error) error {
+func (s *Store) Export(
+	network *pb.Network, number uint64, withOpenings bool, send func(*pb.ExportResponse) error,
+) error {
 	epoch, err := s.Epoch(number)
 	if err != nil {
 		return err
