@@ -31,7 +31,8 @@ func (idleHost) Counters() *host.Counters { return new(host.Counters) }
 // keeperMetrics returns the /metrics of a cluster's first keeper.
 func keeperMetrics(c *keepertest.Cluster) string {
 	transport := &http.Transport{TLSClientConfig: get(pki.ClientConfig(c.Authority.CertPEM)), DisableKeepAlives: true}
-	response, err := (&http.Client{Transport: transport}).Get("https://" + c.Network.GetKeepers()[0].GetAddress() + "/metrics")
+	web := &http.Client{Transport: transport}
+	response, err := web.Get("https://" + c.Network.GetKeepers()[0].GetAddress() + "/metrics")
 	get(0, err)
 	defer response.Body.Close()
 	return string(get(io.ReadAll(response.Body)))

@@ -58,7 +58,7 @@ state or its disk at fault says why and exits with code 1.`,
 	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep the openings that an audit needs")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
 	flags.StringVar(&f.clockOffsetFile, "clock-offset-file", "", "move the wall clock by the duration in a `file`, for tests")
-	flags.StringVar(&f.stallDir, "stall-dir", "", "stall the disk or the apply loop as the files in a `folder` say, for tests")
+	flags.StringVar(&f.stallDir, "stall-dir", "", "stall the disk or the apply loop as a `folder` says, for tests")
 	configFlag(cmd)
 	cmd.AddCommand(keeperInitCommand(), keeperBackupCommand(f.network), keeperRestoreCommand(f.network))
 	cobra.CheckErr(errors.Join(flags.MarkHidden("clock-offset-file"), flags.MarkHidden("stall-dir")))

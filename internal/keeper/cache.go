@@ -34,7 +34,8 @@ func (k *Keeper) forNetwork(next http.Handler) http.Handler {
 		w.Header().Set(cacheControl, changeable)
 		named := r.URL.Query().Get(networkParameter)
 		if named != "" && named != own {
-			k.writeRefusal(w, r, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this keeper serves network %s, not %.64q", own, named))
+			refusal := pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this keeper serves network %s, not %.64q", own, named)
+			k.writeRefusal(w, r, refusal)
 			return
 		}
 		if named == own && r.Method != http.MethodPost {

@@ -57,10 +57,10 @@ func (k *Keeper) routeDownloads(mux *http.ServeMux) {
 }
 
 func (d download) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	ctx := r.Context()
-	epoch, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
+	ctx, text := r.Context(), r.PathValue("epoch")
+	epoch, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		d.writeRefusal(w, r, pb.Refuse(pb.Reason_REASON_MALFORMED, "%.40q is not an epoch's number", r.PathValue("epoch")))
+		d.writeRefusal(w, r, pb.Refuse(pb.Reason_REASON_MALFORMED, "%.40q is not an epoch's number", text))
 		return
 	}
 	file, err := unlessLagging(d.Keeper, func() (measure, error) { return d.measure(ctx, epoch) })

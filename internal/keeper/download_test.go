@@ -49,12 +49,18 @@ func TestADownloadHasEveryHostAcrossPages(t *testing.T) {
 	}
 }
 
-// getAll returns an answer with its whole body.
-func getAll(client *http.Client, url string) (*http.Response, []byte) {
+// answer is an HTTP response less its body.
+type answer struct {
+	code   int
+	length int64
+	header http.Header
+}
+
+func getAll(client *http.Client, url string) (_ answer, body []byte) {
 	response, err := client.Get(url)
 	get(0, err)
 	defer response.Body.Close()
-	return response, get(io.ReadAll(response.Body))
+	return answer{response.StatusCode, response.ContentLength, response.Header}, get(io.ReadAll(response.Body))
 }
 
 func TestAnswersStateTheirLengthAndDownloadsTheirDigest(t *testing.T) {
@@ -69,19 +75,19 @@ func TestAnswersStateTheirLengthAndDownloadsTheirDigest(t *testing.T) {
 		lookupPath(api.RecordServiceListHostsProcedure, `{"epoch":1,"page_size":1000}`): false,
 	} {
 		response, body := getAll(client, base+path)
-		if response.StatusCode != http.StatusOK || response.ContentLength != int64(len(body)) {
-			t.Errorf("%s: %s with %d bytes, which states %d", path, response.Status, len(body), response.ContentLength)
+		if response.code != http.StatusOK || response.length != int64(len(body)) {
+			t.Errorf("%s: %d with %d bytes, which states %d", path, response.code, len(body), response.length)
 		}
 		if !isDownload {
 			continue
 		}
 		sum := sha256.Sum256(body)
-		if got := response.Header.Get("Repr-Digest"); got != "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":" {
+		if got := response.header.Get("Repr-Digest"); got != "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":" {
 			t.Errorf("%s states the digest %q", path, got)
 		}
-		lasting, again := getAll(client, base+response.Header.Get("Content-Location"))
-		if !bytes.Equal(again, body) || !strings.Contains(lasting.Header.Get("Cache-Control"), "immutable") {
-			t.Errorf("%s: its Content-Location gives %d bytes and %v", path, len(again), lasting.Header)
+		lasting, again := getAll(client, base+response.header.Get("Content-Location"))
+		if !bytes.Equal(again, body) || !strings.Contains(lasting.header.Get("Cache-Control"), "immutable") {
+			t.Errorf("%s: its Content-Location gives %d bytes and %v", path, len(again), lasting.header)
 		}
 	}
 }
@@ -149,16 +155,16 @@ func TestOnlyFinalAnswersThatNameTheNetworkMayBeCachedAndAllFitTheirDescription(
 			if final && network == own {
 				want = "public, max-age=31536000, immutable"
 			}
-			if got := response.Header.Values("Cache-Control"); !slices.Equal(got, []string{want}) {
+			if got := response.header.Values("Cache-Control"); !slices.Equal(got, []string{want}) {
 				t.Errorf("%s: Cache-Control is %q", path+network, got)
 			}
-			if code := response.StatusCode; network == other && code != http.StatusNotFound {
+			if code := response.code; network == other && code != http.StatusNotFound {
 				t.Errorf("%s gives %d for another network", path, code)
 			} else if network != other && final && code != http.StatusOK {
 				t.Errorf("%s gives %d", path+network, code)
 			}
 			if procedure, _, isCall := strings.Cut(path, "?encoding"); isCall {
-				wantDescribed(t, description.Paths.Value(procedure).Get.Responses, response.StatusCode, body)
+				wantDescribed(t, description.Paths.Value(procedure).Get.Responses, response.code, body)
 			}
 		}
 	}

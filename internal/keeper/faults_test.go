@@ -263,7 +263,8 @@ func TestStatusSaysHowFarTheDiskReachesWithoutAQuorum(t *testing.T) {
 		s = c.Status(id)
 		return s != nil
 	})
-	if s.GetDiskIndex() < before.GetApplied() || s.GetDiskTerm() != before.GetTerm() || s.GetDiskStamp() < before.GetAppliedAt() {
+	if s.GetDiskIndex() < before.GetApplied() || s.GetDiskTerm() != before.GetTerm() ||
+		s.GetDiskStamp() < before.GetAppliedAt() {
 		t.Errorf("it had %v, and now has %v", before, s)
 	}
 }

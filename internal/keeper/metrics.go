@@ -40,7 +40,7 @@ func newMetrics(k *Keeper) *metrics {
 		func() float64 { return float64(spool.Dropped()) })
 	m := &metrics{
 		registry: registry,
-		requests: with.NewCounterVec(counter("requests_total", "Calls by method and result."), []string{"method", "result"}),
+		requests: with.NewCounterVec(counter("requests_total", "Calls by result."), []string{"method", "result"}),
 		durations: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "request_duration_seconds", Help: "Time from reading a call to answering it.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
@@ -77,7 +77,7 @@ func replicaGauges(k *Keeper) []gauge {
 		{"term", "The Raft term.", func() float64 { return float64(status().Term) }},
 		{"commit_index", "The last entry known to be committed.", func() float64 { return float64(status().Commit) }},
 		{"applied_index", "The last entry applied.", func() float64 { return float64(status().Applied) }},
-		{"live_keepers", "Keepers heard from lately, itself too.", func() float64 { return float64(len(status().Live)) }},
+		{"live_keepers", "Keepers heard from lately.", func() float64 { return float64(len(status().Live)) }},
 		{"voting_keepers", "Keepers that vote.", func() float64 { return float64(len(status().Members)) }},
 		{"record_time_seconds", "Record time.", func() float64 { return seconds(k.replica.Now()) }},
 	}
@@ -138,7 +138,8 @@ func registerCounts(k *Keeper, with promauto.Factory) {
 func registerBudgets(limits *limits, with promauto.Factory) {
 	register := func(lane string, used func() float64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "budget_used_ratio", Help: "Share of a budget that is taken.", ConstLabels: prometheus.Labels{"lane": lane},
+			Name: "budget_used_ratio", Help: "Share of a budget that is taken.",
+			ConstLabels: prometheus.Labels{"lane": lane},
 		}, used)
 	}
 	register("connections", limits.connections.Used)

@@ -17,7 +17,9 @@ type recordService struct{ *Keeper }
 
 // lookUp calls read with an epoch that shows all that was committed before the
 // call. Number 0 is the open epoch. A settled epoch needs no quorum.
-func lookUp[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error)) (none T, err error) {
+func lookUp[T any](
+	ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error),
+) (none T, err error) {
 	if number == 0 || number >= k.openEpoch() {
 		if err := k.barrier(ctx); err != nil {
 			return none, err

@@ -23,7 +23,8 @@ const (
 func (k *Keeper) routes() http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithInterceptors(interceptor{k}, connect.UnaryInterceptorFunc(k.refuseWhileLagging)),
-		connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		connect.WithCodec(binaryCodec{}),
+		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		// Hashes and signatures do not compress, and clients ask for gzip by default.
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
@@ -47,7 +48,8 @@ func (k *Keeper) routes() http.Handler {
 		http.ServeContent(w, r, "openapi.json", time.Time{}, strings.NewReader(pb.OpenAPI))
 	})
 
-	reflector := grpcreflect.NewStaticReflector(api.NodeServiceName, api.RecordServiceName, api.ProofServiceName, api.AdminServiceName, api.OperatorServiceName)
+	reflector := grpcreflect.NewStaticReflector(api.NodeServiceName, api.RecordServiceName, api.ProofServiceName,
+		api.AdminServiceName, api.OperatorServiceName)
 	small := connect.WithReadMaxBytes(int(k.limits.lookups.maxBytes))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, small))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, small))

@@ -65,7 +65,9 @@ func TestKeeperWhoseDiskHangsSendsItsHostsAwayUntilItCatchesUp(t *testing.T) {
 	claim := host.Claim(leader.GetEpoch())
 	get(c.Client.At(leader.GetKeeper()).PostClaim(ctx, claim))
 	// A host that was kept waiting here would never learn of the seal, and lose its bond.
-	watch := &pb.WatchRequest{AfterRevision: leader.GetEpoch().GetRevision(), WaitMs: 30_000, Rules: protocol.Version, Host: host.Public()}
+	watch := &pb.WatchRequest{
+		AfterRevision: leader.GetEpoch().GetRevision(), WaitMs: 30_000, Rules: protocol.Version, Host: host.Public(),
+	}
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(c.Client.At(follower).Watch(ctx, watch)))
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(c.Client.At(follower).GetEpoch(ctx, new(pb.GetEpochRequest))))
 	if c.Status(follower).GetReady() {
@@ -101,7 +103,8 @@ func TestKeeperWhoseLedgerIsStuckRefusesEvenCallsThatWaitForIt(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
 			keepers := map[uint64]*keeper.Keeper{}
-			c := keepertest.New(t, keepertest.Options{Keepers: 3, Opened: func(k *keeper.Keeper) { keepers[k.ID()] = k }})
+			note := func(k *keeper.Keeper) { keepers[k.ID()] = k }
+			c := keepertest.New(t, keepertest.Options{Keepers: 3, Opened: note})
 			c.Play()
 			leader := c.Leader()
 			stuck := (leader.GetKeeper()+offset-1)%3 + 1

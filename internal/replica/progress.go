@@ -40,7 +40,7 @@ const (
 
 // Why a keeper lags.
 const (
-	lagStuck   = "this keeper has stopped applying entries that others have applied; its disk or its link to the leader may hang"
+	lagStuck   = "this keeper has stopped applying entries; its disk or its link to the leader may hang"
 	lagBehind  = "this keeper has fallen behind the others, and is catching up"
 	lagStarved = "this keeper's process gets too little processor time"
 )

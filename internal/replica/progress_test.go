@@ -17,6 +17,8 @@ const (
 
 func forever(Entry) int64 { return math.MaxInt64 }
 
+func aSecond(Entry) int64 { return 1000 }
+
 // lagging returns the running keepers that say that they lag.
 func (c *cluster) lagging() []uint64 {
 	return slices.DeleteFunc(slices.Clone(c.ids), func(id uint64) bool {
@@ -61,7 +63,7 @@ func TestAKeeperThatGetsNothingDoneLagsAndGivesUpTheLead(t *testing.T) {
 	}{
 		{name: "a stuck Machine", reason: lagStuck, strike: func(k *member) { k.applyMs = forever }},
 		{name: "a hung disk", reason: lagStuck, strike: func(k *member) { k.stalled = true }},
-		{name: "a slow Machine", reason: lagBehind, strike: func(k *member) { k.applyMs = func(Entry) int64 { return 1000 } }},
+		{name: "a slow Machine", reason: lagBehind, strike: func(k *member) { k.applyMs = aSecond }},
 		{name: "a starved process", reason: lagStarved, strike: func(*member) {}, starves: true},
 	} {
 		for role, id := range map[string]uint64{"leader": 1, "follower": 2} {

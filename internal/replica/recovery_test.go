@@ -115,7 +115,8 @@ func TestColdStartNeedsAMajorityPlusOneAndSurvivesARollback(t *testing.T) {
 	c.start(4, 5)
 	c.expectStuck(4)
 	waiting := c.keepers[4].Status().Waiting
-	if !strings.Contains(waiting, "keepers [1 2] are not heard from") || !strings.Contains(waiting, "3 with a disk are here") ||
+	if !strings.Contains(waiting, "keepers [1 2] are not heard from") ||
+		!strings.Contains(waiting, "3 with a disk are here") ||
 		!strings.Contains(waiting, "too few of those disks are vouched for") {
 		t.Errorf("the status says %q", waiting)
 	}

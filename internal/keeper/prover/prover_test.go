@@ -284,7 +284,7 @@ func TestAReadThatWaitsHoldsUpOtherProofsForOneTurnAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := newCluster(t, 1000, inMemory).keepers[0]
 		record := &blockedRecord{Record: k.record, release: make(chan struct{})}
-		k.Config.Record = record
+		k.Record = record
 		k.restart()
 		prove := func(when string) {
 			start := time.Now()
