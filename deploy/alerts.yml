@@ -97,9 +97,19 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "Host {{ $labels.instance }} will not finish its checks in time."}
+      - alert: AssayHostOutdated
+        expr: assay_host_outdated == 1
+        labels: {severity: page}
+        annotations: {summary: "Host {{ $labels.instance }} does not know the network's rules. Upgrade it."}
+      - alert: AssayHostMiscomputes
+        expr: increase(assay_host_faults_total[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "Host {{ $labels.instance }} got two results for one computation. Test its hardware."}
   - name: assay-node
     rules:
       - alert: AssayLogDropped
-        expr: increase(assay_keeper_log_dropped_lines_total[15m]) > 0
+        expr: >-
+          increase(assay_keeper_log_dropped_lines_total[15m]) > 0
+          or increase(assay_host_log_dropped_lines_total[15m]) > 0
         labels: {severity: ticket}
         annotations: {summary: "Nothing reads the log of {{ $labels.instance }}, so it drops lines."}

@@ -113,6 +113,9 @@ tests:
       - {series: 'assay_keeper_certificate_expiry_seconds{instance="a"}', values: "86400x30"}
       - {series: 'assay_host_contact_age_seconds{instance="h"}', values: "0+60x30"}
       - {series: 'assay_host_key_elsewhere{instance="h"}', values: "1x30"}
+      - {series: 'assay_host_outdated{instance="h"}', values: "1x30"}
+      - {series: 'assay_host_faults_total{instance="h"}', values: "0 1x30"}
+      - {series: 'assay_host_log_dropped_lines_total{instance="h"}', values: "0+5x30"}
       - {series: 'assay_host_behind{instance="h"}', values: "1x30"}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -123,7 +126,7 @@ tests:
           - {labels: '{alertname="AssayWeightsCarriedOver"}', value: 1}
           - {labels: '{alertname="AssayKeeperRestarting"}', value: 1}
           - {labels: '{alertname="AssayKeeperDamagedShare"}', value: 1}
-          - {labels: '{alertname="AssayLogDropped"}', value: 1}
+          - {labels: '{alertname="AssayLogDropped"}', value: 2}
           - {labels: '{alertname="AssayKeeperHasNoShare"}', value: 1}
           - {labels: '{alertname="AssayArchiveBehind"}', value: 1}
           - {labels: '{alertname="AssayKeeperOverloaded"}', value: 1}
@@ -132,3 +135,5 @@ tests:
           - {labels: '{alertname="AssayHostCutOff"}', value: 1}
           - {labels: '{alertname="AssayHostKeyElsewhere"}', value: 1}
           - {labels: '{alertname="AssayHostBehind"}', value: 1}
+          - {labels: '{alertname="AssayHostOutdated"}', value: 1}
+          - {labels: '{alertname="AssayHostMiscomputes"}', value: 1}
