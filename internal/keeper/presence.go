@@ -54,7 +54,7 @@ func (k *Keeper) watchLeader(ctx context.Context) error {
 		}
 		tooFew := !view.Ready() && len(view.Live) < protocol.Majority(len(view.Members))
 		switch serving := k.presence.active(); {
-		case !serving && view.Ready() && !view.Lagging:
+		case !serving && view.Ready() && k.keepingUp.active():
 			k.enterService(ctx)
 		case serving && (view.Now-lastReady > leaderGrace || tooFew):
 			k.presence.end()
@@ -78,7 +78,7 @@ func (k *Keeper) enterService(ctx context.Context) {
 // ready reports whether the keeper has a leader, and keeps up with it.
 func (k *Keeper) ready() bool {
 	view := k.view()
-	return k.presence.active() && view.Ready() && !view.Lagging
+	return k.presence.active() && k.keepingUp.active() && view.Ready() && !view.Lagging
 }
 
 // waiting says what is amiss, if anything. A keeper that has been removed hears nobody, and that is no fault.
