@@ -228,48 +228,68 @@ func TestHostsThatShareSealsVerifyEachOnce(t *testing.T) {
 	})
 }
 
+// otherRules answers a host's Watch as a keeper of another release does, while differ is set.
+type otherRules struct {
+	tap
+	differ atomic.Bool
+	// toldAt is when the host first got such an answer, or zero since it got another.
+	toldAt time.Time
+}
+
+func newOtherRules(tb testing.TB, answer func(*pb.Epoch) error) *otherRules {
+	o := new(otherRules)
+	o.before = func(request proto.Message) error {
+		if _, watches := request.(*pb.WatchRequest); !watches && !o.toldAt.IsZero() && time.Now().After(o.toldAt) {
+			tb.Errorf("the host sent a %T", request)
+		}
+		return nil
+	}
+	o.after = func(_, response proto.Message) error {
+		watched, ok := response.(*pb.WatchResponse)
+		switch {
+		case !ok:
+			return nil
+		case !o.differ.Load():
+			o.toldAt = time.Time{}
+			return nil
+		case o.toldAt.IsZero():
+			o.toldAt = time.Now()
+		}
+		return answer(watched.GetEpoch())
+	}
+	return o
+}
+
 func TestHostPostsNothingWhileTheRulesAreNotItsOwn(t *testing.T) {
+	const upgrade = "this host must be upgraded"
+	refuse := func(*pb.Epoch) error { return protocol.ErrOutdatedHost }
 	for name, c := range map[string]struct {
+		from   func(*pb.Epoch) bool
 		answer func(*pb.Epoch) error
 		says   string
 	}{
-		"refused": {func(*pb.Epoch) error { return protocol.ErrOutdatedHost }, "this host must be upgraded"},
-		"newer":   {func(e *pb.Epoch) error { e.Rules++; return nil }, "this host must be upgraded"},
-		"older":   {func(e *pb.Epoch) error { e.Rules = 0; return nil }, "has upgraded the keepers"},
+		"refused at work":   {claimed, refuse, upgrade},
+		"refused at checks": {func(e *pb.Epoch) bool { return e.GetCounts().GetOpened() == 12 }, refuse, upgrade},
+		"newer":             {claimed, func(e *pb.Epoch) error { e.Rules++; return nil }, upgrade},
+		"older":             {claimed, func(e *pb.Epoch) error { e.Rules = 0; return nil }, "has upgraded the keepers"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				r := newRecord(t, equalWeights(12)...)
+				const target = 400_000
+				r, keeper := newRecord(t, equalWeights(12)...), newOtherRules(t, c.answer)
+				plan := Plan{Target: target, Work: slowWork, Vote: slowVote(4*time.Second, func(uint32) {})}
+				h := r.start(0, plan, keeper.install, oneCore)
+				r.until(claimed)
 				r.startFrom(1, honest)
-				var differ, told atomic.Bool
-				keeper := &tap{
-					before: func(request proto.Message) error {
-						if _, watches := request.(*pb.WatchRequest); !watches && told.Load() {
-							t.Errorf("the host sent a %T", request)
-						}
-						return nil
-					},
-					after: func(_, response proto.Message) error {
-						answer, watched := response.(*pb.WatchResponse)
-						if watched {
-							told.Store(differ.Load())
-						}
-						if !watched || !told.Load() {
-							return nil
-						}
-						return c.answer(answer.GetEpoch())
-					},
-				}
-				h := r.start(0, Plan{Target: 400_000, Work: slowWork}, keeper.install, oneCore)
-				time.Sleep(10 * time.Second)
-				differ.Store(true)
+				r.until(c.from)
+				keeper.differ.Store(true)
 				p := r.net.Hosts[0].In(r.settle()).GetPayout()
 				if p.GetBurnt() > 0 || !h.Status().Outdated {
 					t.Errorf("the payout is %v, and the status %+v", p, h.Status())
 				}
 				h.log.want(t, c.says)
-				differ.Store(false)
-				r.wantPaid(r.settle(), 0, 400_000)
+				keeper.differ.Store(false)
+				r.wantPaid(r.settle(), 0, target)
 			})
 		})
 	}

@@ -82,18 +82,18 @@ func (d distant) PostClaim(_ context.Context, q *pb.PostClaimRequest) (*pb.PostC
 }
 
 func TestBestClaimOfAKeyOnSeveralMachinesIsSealedAndOpened(t *testing.T) {
-	for _, machines := range []int{2, 3, 6} {
+	for _, machines := range []int{2, protocol.MaxRaises + 1} {
 		t.Run(fmt.Sprint(machines), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := timedRecord(t)
 				// The faster a machine, the later its posts arrive, so that each uses up one of the key's.
 				for i := range machines {
 					slower := time.Duration(machines - 1 - i)
-					pace := puzzle.Lanes * time.Millisecond / unitsPerMs * (10 + slower) / 10
-					far := distant{delay: func() time.Duration { return time.Duration(i) * 100 * time.Millisecond }}
+					pace := puzzle.Lanes * time.Millisecond / unitsPerMs * (100 + slower) / 100
+					far := distant{delay: func() time.Duration { return time.Duration(i) * 20 * time.Millisecond }}
 					r.start(0, Plan{Target: puzzle.MaxScore, Work: pacedWork(pace)}, oneCore, far.install)
 				}
-				if share := r.shareOfPossible(r.settle(), 0); share < 0.95 {
+				if share := r.shareOfPossible(r.settle(), 0); share < 0.98 {
 					t.Errorf("%.3f of the fastest machine's work was accepted", share)
 				}
 			})
@@ -112,6 +112,23 @@ func TestClaimThatMetTheLimitIsPostedInTheNextQuarter(t *testing.T) {
 		h := r.start(0, honest)
 		r.wantPaid(r.settle(), 0, testScore)
 		h.log.want(t, "REASON_LIMIT")
+	})
+}
+
+func TestHostThatWasCutOffDuringARaiseStillMakesItsLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := timedRecord(t)
+		sealAt := r.until(working).GetSealAt()
+		cutOff := distant{delay: func() time.Duration {
+			if left := sealAt - r.clock.now(); left < 15_000 {
+				return millis(left - 3_000)
+			}
+			return 0
+		}}
+		r.start(0, steadyPlan(), oneCore, cutOff.install)
+		if share := r.shareOfPossible(r.settle(), 0); share < 0.99 {
+			t.Errorf("%.3f of the work was accepted", share)
+		}
 	})
 }
 

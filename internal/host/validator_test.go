@@ -275,7 +275,7 @@ func TestUnopenedClaimHoldsUpNoOtherVote(t *testing.T) {
 
 func TestOnePausedCheckIsNoReasonToWarn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRecord(t, equalWeights(24)...)
+		r := newRecord(t, equalWeights(40)...)
 		r.startFrom(1, honest)
 		var checks atomic.Int32
 		firstPauses := func(_ context.Context, _ *protocol.Brief, check func() (uint64, error)) (uint64, error) {
