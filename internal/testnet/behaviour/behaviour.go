@@ -23,7 +23,6 @@ import (
 // Line is one host's way to the keepers.
 type Line interface {
 	host.API
-	PostGoodbye(context.Context, *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error)
 	// PostFlawed posts a ballot that the host knows to be wrong.
 	PostFlawed(context.Context, *pb.Ballot, history.Flaw) (*pb.PostBallotResponse, error)
 }

@@ -125,11 +125,11 @@ var bugs = []struct {
 		imports("internal/keeper/post.go", "kestrelgrid.example/assay/internal/wal"),
 	}, fewBallots...)},
 	{"a committee is served before the seal", "", "P6", "does not come from the seal", []patch{
-		{"internal/keeper/records.go", "(*pb.GetCommitteeResponse, error) {\n\t\tclaim, err := claimOf(e, r.GetHost())", `(*pb.GetCommitteeResponse, error) {
+		{"internal/keeper/records.go", "(*pb.GetCommitteeResponse, error) {\n\t\tclaim, err := claimOf(e, name)", `(*pb.GetCommitteeResponse, error) {
 		if e.Summary().GetPhase() == pb.Phase_PHASE_WORK {
 			return &pb.GetCommitteeResponse{SealId: e.Summary().GetChallenge(), Slots: []*pb.Slot{{Name: "host-1"}}}, nil
 		}
-		claim, err := claimOf(e, r.GetHost())`},
+		claim, err := claimOf(e, name)`},
 	}},
 	{"each keeper stamps openings by its own clock", "", "P7", "show different results", []patch{
 		{"internal/ledger/claim.go", "c.openedAt, c.outputs = l.now,", "c.openedAt, c.outputs = time.Now().UnixMilli(),"},

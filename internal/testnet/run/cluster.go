@@ -55,12 +55,12 @@ func (c *cluster) startKeeper(ctx context.Context, id uint64, args []string) err
 }
 
 // startHosts starts n host processes, a few at a time, and waits until all are ready.
-func (c *cluster) startHosts(ctx context.Context, n int) error {
+func (c *cluster) startHosts(ctx context.Context, n, nice int) error {
 	var group errgroup.Group
 	group.SetLimit(4 * runtime.GOMAXPROCS(0))
 	for i := 0; i < n && ctx.Err() == nil; i++ {
 		m := new(fault.Member)
-		if err := c.start(ctx, m, fmt.Sprintf("swarm-%d", i), c.SwarmArgs(i), hostNice); err != nil {
+		if err := c.start(ctx, m, fmt.Sprintf("swarm-%d", i), c.SwarmArgs(i), nice); err != nil {
 			return err
 		}
 		c.hosts = append(c.hosts, m)

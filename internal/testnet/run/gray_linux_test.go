@@ -3,10 +3,10 @@ package run_test
 import "testing"
 
 // Most of these faults are never undone, so the epoch must settle in spite of them.
-func TestGrayFailuresCostNoHonestClaim(t *testing.T) {
+func TestAStuckLeaderAndFailingLogsCostNoHonestClaim(t *testing.T) {
 	t.Parallel()
 	for name, faults := range map[string]string{
-		"blocked logs and a stuck leader": `
+		"blocked logs and stuck loops": `
 			{epoch = 1, at = "work", action = "block_log", target = "all"},
 			{epoch = 1, at = "work", action = "block_log", target = "hosts:100%"},
 			{epoch = 1, at = "seal-500ms", action = "hang_loop", target = "leader"},
@@ -16,17 +16,32 @@ func TestGrayFailuresCostNoHonestClaim(t *testing.T) {
 			{epoch = 1, at = "work", action = "close_log", target = "hosts:100%"},
 			{epoch = 1, at = "seal-500ms", action = "hang_disk", target = "leader"},
 			{epoch = 1, at = "work-1s", action = "hang_disk", target = "hosts:100%", for = "2s"}`,
-		"starved, then cut off past both windows": `
-			{epoch = 1, at = "seal-500ms", action = "starve", target = "follower", rate = 0.017},
-			{epoch = 1, at = "seal-500ms", action = "starve", target = "hosts:50%", rate = 0.03, for = "2s"},
-			{epoch = 1, at = "seal+100ms", action = "isolate", target = "all", for = "17s"}`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := mustPlay(t, network+"fault = ["+faults+"]")
-			if e := r.Epochs[0]; accepted(e) != 30 {
+			e := mustPlay(t, network+"fault = ["+faults+"]").Epochs[0]
+			if accepted(e) != 30 {
 				t.Errorf("of 30 claims: %+v", e.Honest)
 			}
+			if e.KeepersReadBack == 5 {
+				t.Error("the stuck keeper saw the epoch settle")
+			}
 		})
+	}
+}
+
+func TestStarvingAndAnOutagePastBothWindowsCostNoHonestClaim(t *testing.T) {
+	t.Parallel()
+	r := mustPlay(t, network+`fault = [
+		{epoch = 1, at = "seal-500ms", action = "starve", target = "follower", rate = 0.017},
+		{epoch = 1, at = "seal-500ms", action = "starve", target = "hosts:50%", rate = 0.03, for = "2s"},
+		{epoch = 1, at = "seal+100ms", action = "isolate", target = "all", for = "17s"},
+	]`)
+	e := r.Epochs[0]
+	if accepted(e) != 30 {
+		t.Errorf("of 30 claims: %+v", e.Honest)
+	}
+	if !e.DutiesExcused && e.Attempts == 1 {
+		t.Error("the record noticed no outage")
 	}
 }

@@ -36,6 +36,8 @@ type Config struct {
 	Progress io.Writer
 	// Profile makes each keeper serve profiles, at an address that Progress is told.
 	Profile bool
+	// EqualPriority runs hosts at the keepers' priority, and not below it.
+	EqualPriority bool
 	// Linger, if set, is called once the scenario is played. Epochs go on until ctx ends.
 	Linger func(*report.Report, *stage.Stage) error
 }
@@ -205,7 +207,11 @@ func (r *runner) startNetwork(ctx context.Context, population *scenario.Populati
 	if err := r.awaitKeepers(ctx); err != nil {
 		return err
 	}
-	return r.startHosts(ctx, population.Processes())
+	nice := hostNice
+	if r.EqualPriority {
+		nice = 0
+	}
+	return r.startHosts(ctx, population.Processes(), nice)
 }
 
 // awaitKeepers waits until every keeper that no fault holds down has a leader and has caught up.

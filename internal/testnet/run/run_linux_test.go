@@ -83,6 +83,15 @@ func processes(t *testing.T, text string) (found []procfs.Proc) {
 	return found
 }
 
+func awaitProcesses(t *testing.T, text string, want int) {
+	t.Helper()
+	for giveUp := time.Now().Add(time.Minute); len(processes(t, text)) != want; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatalf("%d processes have %q in their command line, want %d", len(processes(t, text)), text, want)
+		}
+	}
+}
+
 func TestEpochSettlesThroughFaultsAndCheats(t *testing.T) {
 	t.Parallel()
 	cmd, dir := runCommand(t, network+`
@@ -107,6 +116,9 @@ fault = [
 	}
 	if got.HostProcesses != 2 || got.KeeperPeakRSSMB == 0 || got.HostPeakRSSMB == 0 || got.KeeperCPUS == 0 {
 		t.Errorf("usage is missing:\n%s", text)
+	}
+	if got.HostConnections < got.HostProcesses {
+		t.Errorf("connections were not counted:\n%s", text)
 	}
 	if out, err := exec.Command(binary, "audit", filepath.Join(dir, "exports", "epoch-1")).CombinedOutput(); err != nil {
 		t.Errorf("the export fails its audit: %v\n%s", err, out)
@@ -150,13 +162,7 @@ func TestNoProcessOutlivesTheRunner(t *testing.T) {
 		if err := cmd.Wait(); cmd.ProcessState.ExitCode() != wantCode {
 			t.Errorf("after %s: %v", signal, err)
 		}
-		for giveUp := time.After(time.Minute); len(processes(t, dir)) > 0; {
-			select {
-			case <-time.After(10 * time.Millisecond):
-			case <-giveUp:
-				t.Fatalf("processes are left after %s", signal)
-			}
-		}
+		awaitProcesses(t, dir, 0)
 	}
 }
 
@@ -187,4 +193,21 @@ func TestBadScenarioStartsNothing(t *testing.T) {
 	if cmd.ProcessState.ExitCode() != 2 || !bytes.Contains(out, []byte(`unknown key "keeprs"`)) || len(entries) > 0 {
 		t.Errorf("%v, with %d files:\n%s", err, len(entries), out)
 	}
+}
+
+func TestTheSoakKeepsItsLoadRunningUntilItEnds(t *testing.T) {
+	t.Parallel()
+	cmd := exec.CommandContext(t.Context(), binary, "soak", "--runs", "1", "--load", "2", "--dir", t.TempDir())
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	awaitProcesses(t, "soak spin 2", 1)
+	if err := cmd.Process.Signal(syscall.SIGINT); err != nil {
+		t.Fatal(err)
+	}
+	if err := cmd.Wait(); cmd.ProcessState.ExitCode() != 130 {
+		t.Errorf("after an interrupt: %v", err)
+	}
+	awaitProcesses(t, "soak spin 2", 0)
 }

@@ -25,6 +25,8 @@ type Config struct {
 	Parallel  int
 	// Load is how many threads for each core are kept busy beside the runs.
 	Load int
+	// EqualPriority is as in [run.Config].
+	EqualPriority bool
 	// Dir gets a folder, with its progress log and report, for each schedule that fails.
 	Dir string
 }
@@ -75,7 +77,9 @@ func playOne(ctx context.Context, config Config, seed int64) (Result, error) {
 		return result, err
 	}
 	var progress strings.Builder
-	figures, err := run.Play(ctx, run.Config{Scenario: s, Binary: config.Binary, Dir: dir, Progress: &progress})
+	figures, err := run.Play(ctx, run.Config{
+		Scenario: s, Binary: config.Binary, Dir: dir, Progress: &progress, EqualPriority: config.EqualPriority,
+	})
 	result.Failure = judge(s, figures, err)
 	result.PromisesKept = err == nil && len(figures.Violations) == 0
 	if result.Failure == "" || ctx.Err() != nil {

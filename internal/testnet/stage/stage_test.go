@@ -28,6 +28,10 @@ func TestPreparedFolderHoldsEpochOneAndIsNeverOverwritten(t *testing.T) {
 		t.Fatal(err)
 	}
 	dir, keepers := filepath.Join(t.TempDir(), "my net"), []setup.Addresses{{API: "127.0.0.1:1", Peer: "127.0.0.1:2"}}
+	// A new volume counts as empty.
+	if err := os.MkdirAll(filepath.Join(dir, "lost+found"), 0o700); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := Prepare(dir, s, nil); err == nil {
 		t.Error("too few keepers were accepted")
 	}

@@ -62,6 +62,7 @@ type swarm struct {
 	record   *recorder
 	director *behaviour.Director
 	pool     *host.Pool
+	seals    *host.Seals
 }
 
 // Run plays the process's hosts until ctx ends.
@@ -78,7 +79,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	s := &swarm{
 		Config: c, record: &recorder{Writer: writer, network: protocol.NetworkID(c.Network)},
-		director: behaviour.NewDirector(population), pool: host.NewPool(c.Cores),
+		director: behaviour.NewDirector(population), pool: host.NewPool(c.Cores), seals: host.NewSeals(c.Network),
 	}
 	defer func() { err = errors.Join(err, s.record.close()) }()
 
@@ -112,7 +113,9 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 		player := s.cast(member, connections)
 		script := s.director.Script(player)
 		config := host.Config{
-			Network: s.record.network, Key: player.Signer.Key, API: script.API, Pool: s.pool, Log: s.Log.With("host", member.Name),
+			Network: s.record.network, Key: player.Signer.Key, API: script.API, Pool: s.pool, Seals: s.seals,
+			// The scenario says who claims, whether or not its fee makes that pay.
+			MaxLoss: s.Scenario.Rules.Fee, Log: s.Log.With("host", member.Name),
 			Plan: func(epoch uint64) host.Plan {
 				plan := script.Plan(epoch)
 				plan.Counters = s.record.counters(epoch)
