@@ -14,14 +14,14 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// The pause after every keeper has failed. It stays short because an election
-// ends within a second and hosts' deadlines do not move.
+// The pause after every keeper has failed.
 const (
-	firstPause   = 40 * time.Millisecond
+	firstPause = 40 * time.Millisecond
+	// longestPause is short because an election ends within a second and hosts' deadlines do not move.
 	longestPause = 400 * time.Millisecond
+	// longestRedialPause takes its place while no keeper is connected, since each try is then a dial.
+	longestRedialPause = 3 * time.Second
 )
-
-var errUnresponsive = errors.New("it does not answer, or has no quorum")
 
 // Retryable reports whether the same request may succeed later.
 func Retryable(err error) bool {
@@ -32,10 +32,8 @@ func Retryable(err error) bool {
 // Pause waits for half to all of d, so that clients which failed together do
 // not return together, and on top of that for as long as refusal asks.
 func Pause(ctx context.Context, d time.Duration, refusal error) error {
-	d = d/2 + rand.N(d/2+1)
 	asked := retryAfter(refusal)
-	d += asked + rand.N(asked/2+1)
-	timer := time.NewTimer(d)
+	timer := time.NewTimer(jitter(d) + asked + rand.N(asked/2+1))
 	defer timer.Stop()
 	select {
 	case <-ctx.Done():
@@ -45,6 +43,9 @@ func Pause(ctx context.Context, d time.Duration, refusal error) error {
 	}
 }
 
+// jitter returns half to all of d.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2+1) }
+
 func retryAfter(err error) time.Duration {
 	refusal, _ := errors.AsType[*pb.Refusal](err)
 	return time.Duration(min(max(refusal.GetRetryAfterMs(), 0), attemptLimit.Milliseconds())) * time.Millisecond
@@ -52,7 +53,10 @@ func retryAfter(err error) time.Duration {
 
 // nextPause doubles a pause. While overload lasts it grows to several times
 // what the keeper asks, or refused requests would use up what capacity there is.
-func nextPause(pause time.Duration, err error) time.Duration {
+func nextPause(pause time.Duration, err error, connected bool) time.Duration {
+	if !connected {
+		return min(2*pause, longestRedialPause)
+	}
 	if pb.ReasonOf(err) != pb.Reason_REASON_OVERLOADED {
 		return min(2*pause, longestPause)
 	}
@@ -72,29 +76,48 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		return err
 	}
 	var giveUp time.Time
-	var err error
-	for pause := firstPause; ; pause = nextPause(pause, err) {
-		afresh := pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE
-		for _, e := range c.cluster.members.Load().route(c.options.Spread, afresh) {
-			var progress bool
-			if progress, err = try(e); !Retryable(err) {
-				return err
-			}
-			if progress || giveUp.IsZero() {
-				giveUp, pause = time.Now().Add(c.options.Patience), firstPause
-			}
-			// All keepers feed one log, so another would be no less overloaded.
-			if pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED {
-				break
-			}
+	pause := firstPause
+	timed := func(e *endpoint) error {
+		progress, err := try(e)
+		if progress || giveUp.IsZero() {
+			giveUp, pause = time.Now().Add(c.options.Patience), firstPause
 		}
-		if time.Now().After(giveUp) {
+		return err
+	}
+	for afresh := false; ; {
+		err := c.round(timed, afresh)
+		if !Retryable(err) || time.Now().After(giveUp) {
 			return err
 		}
 		if err := Pause(ctx, pause, err); err != nil {
 			return err
 		}
+		pause = nextPause(pause, err, c.connected())
+		afresh = pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE
 	}
+}
+
+// round tries keepers, each at most once, until one gives a final answer or it is time to pause.
+func (c *Client) round(try func(*endpoint) error, afresh bool) (err error) {
+	var tried []*endpoint
+	for e := c.choose(nil, afresh); e != nil; e = c.choose(tried, afresh) {
+		established := e.state().established()
+		err = try(e)
+		if !Retryable(err) {
+			break
+		}
+		// A broken connection says little of its keeper, and a dial will show at once if that is down.
+		if established && !e.state().established() {
+			continue
+		}
+		tried = append(tried, e)
+		// All keepers feed one log, so if two are overloaded the rest probably are. Each
+		// further try then waits its full time, and keepers see no more calls than if it had stayed.
+		if pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED && !c.grades.avoid(e.id) {
+			break
+		}
+	}
+	return err
 }
 
 // call sends a request that a keeper may hold for waitMs before it is late.
@@ -103,16 +126,19 @@ func call[R proto.Message](ctx context.Context, c *Client, request proto.Message
 	wait := time.Duration(max(waitMs, 0)) * time.Millisecond
 	var answer R
 	err := c.failover(ctx, func(e *endpoint) (bool, error) {
-		guarded, release := e.guard(ctx, wait)
-		defer release()
-		limited, cancel := context.WithTimeout(guarded, wait+attemptLimit)
+		g := c.guard(ctx, e, wait, false)
+		defer g.release()
+		limited, cancel := context.WithTimeout(g.ctx, wait+attemptLimit)
 		defer cancel()
-		start := time.Now()
 		response, err := send(limited, e)
-		if err = e.judge(ctx, guarded, err); err == nil {
+		err = g.judge(ctx, err)
+		if err == nil {
 			answer = response
 		}
-		c.observe(Attempt{Keeper: e.id, Request: request, Response: response, Err: err, Start: start})
+		if err == nil || errors.Is(context.Cause(g.ctx), errLate) {
+			c.grades.note(e.id, g.lateness())
+		}
+		c.observe(Attempt{Keeper: e.id, Request: request, Response: response, Err: err, Start: g.start})
 		return false, err
 	})
 	return answer, err
@@ -129,22 +155,25 @@ func (c *Client) observe(a Attempt) {
 }
 
 // judge turns an attempt's error into a refusal and notes the keeper's health.
-func (e *endpoint) judge(caller, guarded context.Context, err error) error {
+func (g *guard) judge(caller context.Context, err error) error {
+	e := g.keeper
 	switch {
 	case err == nil:
 		e.mark(well)
 		return nil
 	case caller.Err() != nil:
 		return caller.Err()
-	case errors.Is(context.Cause(guarded), errUnresponsive):
-		return e.unavailable(errUnresponsive) // the probe has noted how it failed
+	case g.ctx.Err() != nil:
+		return e.unavailable(context.Cause(g.ctx)) // the guard has noted its health
 	}
 	refusal := refusalOf(err)
 	if refusal.GetReason() != pb.Reason_REASON_UNAVAILABLE {
 		e.mark(well)
 		return refusal
 	}
-	e.mark(failing)
+	if !g.wasEstablished || e.state().established() {
+		e.mark(failing)
+	}
 	return e.unavailable(refusal)
 }
 
@@ -175,6 +204,11 @@ func refusalOf(err error) *pb.Refusal {
 		}
 	case connect.CodeResourceExhausted:
 		reason = pb.Reason_REASON_LIMIT
+	case connect.CodeUnimplemented:
+		return &pb.Refusal{
+			Reason:  pb.Reason_REASON_MALFORMED,
+			Message: fmt.Sprintf("the keeper does not know this call, so it runs another version of Assay: %v", err),
+		}
 	}
 	return &pb.Refusal{Reason: reason, Message: strings.TrimPrefix(err.Error(), "unavailable: ")}
 }

@@ -1,7 +1,7 @@
 // Package client calls an Assay network.
 //
-// A [Client] moves to another keeper when one is down, paused or cut off, and
-// waits when one is overloaded. Every error is a *assayv1.Refusal, or the
+// A [Client] moves to another keeper when one is down, paused, cut off, slow or
+// overloaded. It uses the proxy that HTTPS_PROXY names. Every error is a *assayv1.Refusal, or the
 // context's error; assayv1.ReasonOf tells refusals apart.
 package client
 
@@ -10,12 +10,12 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
-	"os"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/textfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -51,6 +51,7 @@ type Attempt struct {
 type Client struct {
 	cluster *cluster
 	options Options
+	grades  *grades
 	// only is the one keeper that is asked, once, or 0 for any.
 	only uint64
 }
@@ -66,7 +67,7 @@ func Open(path string, options Options) (*Client, error) {
 
 // ReadNetwork reads a network file.
 func ReadNetwork(path string) (*pb.Network, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the network file: %w", err)
 	}
@@ -78,47 +79,52 @@ func ReadNetwork(path string) (*pb.Network, error) {
 }
 
 // New returns a client with connections of its own, which it opens when it
-// first needs them. It trusts only the network's certificate authority.
+// first needs them. It trusts only the network's certificate authority, and
+// only for the keeper that it is calling. The machine's date plays no part.
 func New(network *pb.Network, options Options) (*Client, error) {
 	if err := protocol.CheckKeepers(network.GetKeepers()); err != nil {
 		return nil, err
 	}
-	secure, err := pki.ClientConfig([]byte(network.GetCaPem()))
+	trust, err := pki.NewTrust([]byte(network.GetCaPem()))
 	if err != nil {
 		return nil, fmt.Errorf("the network file's ca_pem: %w", err)
 	}
-	base := Client{cluster: newCluster(network, secure, options.Dial)}
-	return base.Share(options), nil
+	return newCluster(network, trust, options.Dial).client(options), nil
 }
 
 // Share returns a client with other options that uses c's connections, so
 // options.Dial has no effect. It costs next to nothing.
 func (c *Client) Share(options Options) *Client {
+	c.cluster.shares.Add(1)
+	return c.cluster.client(options)
+}
+
+func (c *cluster) client(options Options) *Client {
 	if len(options.Spread) == 0 {
 		options.Spread = []byte(rand.Text())
 	}
 	if options.Patience <= 0 {
 		options.Patience = DefaultPatience
 	}
-	return &Client{cluster: c.cluster, options: options}
+	return &Client{cluster: c, options: options, grades: &grades{byKeeper: map[uint64]grade{}}}
 }
 
 // At returns a client that shares c's connections and makes each call once,
 // to the given keeper alone.
 func (c *Client) At(keeper uint64) *Client {
-	return &Client{cluster: c.cluster, options: c.options, only: keeper}
+	return &Client{cluster: c.cluster, options: c.options, grades: c.grades, only: keeper}
 }
 
 // Network returns the network that the client was made for.
 func (c *Client) Network() *pb.Network { return c.cluster.network }
 
-// Keepers returns the newest list of keepers that Watch or GetStatus has
-// shown, and until then the network file's.
+// Keepers returns the keepers of the newest signed roster that the client
+// has been shown, and until then the network file's, at the addresses that it dials.
 func (c *Client) Keepers() []*pb.Keeper { return c.cluster.members.Load().keepers }
 
 // Close drops the idle connections of c and of all that share them.
 func (c *Client) Close() {
 	for _, e := range c.cluster.members.Load().endpoints {
-		e.transport.Load().CloseIdleConnections()
+		e.transport.CloseIdleConnections()
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -23,7 +22,7 @@ func claim(t *testing.T, c *Client) error {
 
 func TestCallLeavesAKeeperThatIsLostAndStaysAway(t *testing.T) {
 	for name, lose := range map[string]func(*mock){
-		"dead":    func(m *mock) { m.server.CloseClientConnections(); m.server.Close() },
+		"dead":    (*mock).stop,
 		"paused":  func(m *mock) { m.paused.Store(true) },
 		"cut off": func(m *mock) { m.cutOff.Store(true) },
 		"behind and holding the call": func(m *mock) {
@@ -36,104 +35,91 @@ func TestCallLeavesAKeeperThatIsLostAndStaysAway(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			network, mocks := startMocks(t, 3)
-			var tried []uint64
-			c, preferred := newClient(t, network, mocks, Options{Observe: func(a Attempt) { tried = append(tried, a.Keeper) }})
-			lose(preferred[0])
-			err := errors.Join(claim(t, c), claim(t, c))
-			if want := []uint64{preferred[0].id, preferred[1].id, preferred[1].id}; err != nil || !slices.Equal(tried, want) {
-				t.Errorf("tried keepers %v, want %v: %v", tried, want, err)
-			}
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, 3)
+				var tried []uint64
+				c, preferred := newClient(t, network, mocks, Options{Observe: func(a Attempt) { tried = append(tried, a.Keeper) }})
+				lose(preferred[0])
+				err := errors.Join(claim(t, c), claim(t, c))
+				if want := []uint64{preferred[0].id, preferred[1].id, preferred[1].id}; err != nil || !slices.Equal(tried, want) {
+					t.Errorf("tried keepers %v, want %v: %v", tried, want, err)
+				}
+			})
 		})
 	}
 }
 
-func TestCallStaysWithAKeeperThatIsOnlySlow(t *testing.T) {
-	network, mocks := startMocks(t, 2)
-	c, preferred := newClient(t, network, mocks, Options{})
-	preferred[0].onClaim = func(context.Context) error { time.Sleep(overdue + probeLimit + overdue/2); return nil }
-	if err := claim(t, c); err != nil || preferred[0].claims.Load() != 1 || preferred[1].claims.Load() != 0 {
-		t.Errorf("the claim was sent %d and %d times: %v", preferred[0].claims.Load(), preferred[1].claims.Load(), err)
-	}
-}
-
 func TestClientGoesBackToAKeeperThatIsWellAgain(t *testing.T) {
-	network, mocks := startMocks(t, 2)
-	c, preferred := newClient(t, network, mocks, Options{})
-	preferred[0].cutOff.Store(true)
-	for limit := time.Now().Add(time.Minute); preferred[0].claims.Load() < 2; preferred[0].cutOff.Store(false) {
-		if err := claim(t, c); err != nil || time.Now().After(limit) {
-			t.Fatalf("still away: %v", err)
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].cutOff.Store(true)
+		for limit := time.Now().Add(time.Minute); preferred[0].claims.Load() < 2; preferred[0].cutOff.Store(false) {
+			if err := claim(t, c); err != nil || time.Now().After(limit) {
+				t.Fatalf("still away: %v", err)
+			}
+			time.Sleep(100 * time.Millisecond)
 		}
-	}
+	})
 }
 
 func TestClientsSpreadEvenlyOverTheKeepersThatAreUp(t *testing.T) {
-	network, mocks := startMocks(t, 5)
-	c, _ := newClient(t, network, mocks, Options{})
-	members := c.cluster.members.Load()
-	mocks[0].paused.Store(true)
-	members.find(1).mark(silent)
-	load := map[uint64]int{}
-	for i := range 4000 {
-		load[members.route(fmt.Append(nil, i), i%2 == 0)[0].id]++
-	}
-	for id := uint64(2); id <= 5; id++ {
-		if load[id] < 900 || load[id] > 1100 {
-			t.Errorf("clients by keeper: %v", load)
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, _ := newClient(t, network, mocks, Options{})
+		mocks[0].paused.Store(true)
+		c.cluster.members.Load().find(1).mark(silent)
+		load := map[uint64]int{}
+		for i := range 4000 {
+			load[c.Share(Options{Spread: fmt.Append(nil, i)}).choose(nil, i%2 == 0).id]++
 		}
-	}
+		for id := uint64(2); id <= 5; id++ {
+			if load[id] < 900 || load[id] > 1100 {
+				t.Errorf("clients by keeper: %v", load)
+			}
+		}
+	})
 }
 
 func TestFinalRefusalIsTypedAndNotRepeated(t *testing.T) {
-	network, mocks := startMocks(t, 2)
-	c, preferred := newClient(t, network, mocks, Options{})
-	preferred[0].onClaim = func(context.Context) error {
-		return refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNFUNDED, Message: "no funds"})
-	}
-	err := claim(t, c)
-	if pb.ReasonOf(err) != pb.Reason_REASON_UNFUNDED || err.Error() != "no funds" || Retryable(err) || preferred[1].claims.Load() > 0 {
-		t.Errorf("got %v", err)
-	}
-}
-
-func TestOverloadIsWaitedOutAtTheSameKeeper(t *testing.T) {
-	network, mocks := startMocks(t, 2)
-	var attempts []Attempt
-	c, preferred := newClient(t, network, mocks, Options{Observe: func(a Attempt) { attempts = append(attempts, a) }})
-	preferred[0].onClaim = func(context.Context) error {
-		if preferred[0].claims.Load() > 1 {
-			return nil
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].onClaim = func(context.Context) error {
+			return refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNFUNDED, Message: "no funds"})
 		}
-		return refuse(&pb.Refusal{Reason: pb.Reason_REASON_OVERLOADED, RetryAfterMs: 300})
-	}
-	err := claim(t, c)
-	if err != nil || len(attempts) != 2 || attempts[1].Keeper != attempts[0].Keeper || attempts[1].Start.Sub(attempts[0].End) < 300*time.Millisecond {
-		t.Errorf("attempts %v: %v", attempts, err)
-	}
+		err := claim(t, c)
+		if pb.ReasonOf(err) != pb.Reason_REASON_UNFUNDED || err.Error() != "no funds" || Retryable(err) || preferred[1].claims.Load() > 0 {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestNetworkWithoutAQuorumIsUnavailableOncePatienceEnds(t *testing.T) {
-	network, mocks := startMocks(t, 2)
-	c, _ := newClient(t, network, mocks, Options{Patience: 100 * time.Millisecond})
-	mocks[0].cutOff.Store(true)
-	mocks[1].server.Close()
-	if err := claim(t, c); pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || mocks[0].claims.Load() == 0 {
-		t.Errorf("got %v", err)
-	}
-	before := mocks[0].claims.Load()
-	if err := claim(t, c.At(1)); !Retryable(err) || mocks[0].claims.Load() != before+1 {
-		t.Errorf("a client of one keeper made %d attempts: %v", mocks[0].claims.Load()-before, err)
-	}
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, _ := newClient(t, network, mocks, Options{Patience: 100 * time.Millisecond})
+		mocks[0].cutOff.Store(true)
+		mocks[1].stop()
+		if err := claim(t, c); pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || mocks[0].claims.Load() == 0 {
+			t.Errorf("got %v", err)
+		}
+		before := mocks[0].claims.Load()
+		if err := claim(t, c.At(1)); !Retryable(err) || mocks[0].claims.Load() != before+1 {
+			t.Errorf("a client of one keeper made %d attempts: %v", mocks[0].claims.Load()-before, err)
+		}
+	})
 }
 
 func TestKeeperOfAnotherAuthorityGetsNoRequest(t *testing.T) {
-	network, mocks := startMocks(t, 1)
-	network.CaPem = string(must[*pki.Authority](t)(pki.NewAuthority("other")).CertPEM)
-	c, _ := newClient(t, network, mocks, Options{})
-	if err := claim(t, c.At(1)); err == nil || mocks[0].claims.Load() > 0 {
-		t.Errorf("got %v", err)
-	}
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		network.CaPem = string(must[*pki.Authority](t)(pki.NewAuthority("other")).CertPEM)
+		c, _ := newClient(t, network, mocks, Options{})
+		if err := claim(t, c.At(1)); err == nil || mocks[0].claims.Load() > 0 {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestReceiptThatProvesNothingIsNotReturned(t *testing.T) {
@@ -144,198 +130,179 @@ func TestReceiptThatProvesNothingIsNotReturned(t *testing.T) {
 		"no fates":       func(m *mock, r *pb.Receipt) { r.Fates = nil; m.signer.Receipt(m.id, r) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			network, mocks := startMocks(t, 2)
-			c, preferred := newClient(t, network, mocks, Options{})
-			preferred[0].onReceipt = func(r *pb.Receipt) { spoil(preferred[0], r) }
-			response, err := c.PostBallot(t.Context(), &pb.PostBallotRequest{Ballot: &pb.Ballot{Claims: []uint64{4}}})
-			if err != nil || response.GetReceipt().GetKeeper() != preferred[1].id {
-				t.Errorf("got %v, %v", response, err)
-			}
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, 2)
+				c, preferred := newClient(t, network, mocks, Options{})
+				preferred[0].onReceipt = func(r *pb.Receipt) { spoil(preferred[0], r) }
+				response, err := c.PostBallot(t.Context(), &pb.PostBallotRequest{Ballot: &pb.Ballot{Claims: []uint64{4}}})
+				if err != nil || response.GetReceipt().GetKeeper() != preferred[1].id {
+					t.Errorf("got %v, %v", response, err)
+				}
+			})
 		})
-	}
-}
-
-func TestClientFollowsTheRosterToANewKeeper(t *testing.T) {
-	network, mocks := startMocks(t, 2)
-	mocks[0].roster = &pb.Roster{Generation: 2, Keepers: network.GetKeepers()[1:]}
-	network.Keepers = network.GetKeepers()[:1]
-	c, _ := newClient(t, network, mocks, Options{})
-	_, err := c.GetStatus(t.Context(), new(pb.GetStatusRequest))
-	if err = errors.Join(err, claim(t, c)); err != nil || mocks[1].claims.Load() != 1 {
-		t.Errorf("the keepers are %v: %v", c.Keepers(), err)
 	}
 }
 
 func TestFactsResumeInTheMiddleOf14000WithNoGap(t *testing.T) {
-	network, mocks := startMocks(t, 3)
-	c, preferred := newClient(t, network, mocks, Options{})
-	preferred[1].cutOff.Store(true)
-	next := uint64(7)
-	for fact, err := range c.Facts(t.Context(), next) {
-		if err != nil || fact.GetSeq() != next {
-			t.Fatalf("want fact %d, got %v, %v", next, fact, err)
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[1].cutOff.Store(true)
+		next := uint64(7)
+		for fact, err := range c.Facts(t.Context(), next) {
+			if err != nil || fact.GetSeq() != next {
+				t.Fatalf("want fact %d, got %v, %v", next, fact, err)
+			}
+			if next++; next == mockFacts {
+				return
+			}
 		}
-		if next++; next == mockFacts {
-			return
-		}
-	}
-	t.Errorf("the stream ended at %d", next)
+		t.Errorf("the stream ended at %d", next)
+	})
 }
 
 func TestExportGoesOnFromAnotherKeeper(t *testing.T) {
-	network, mocks := startMocks(t, 2)
-	c, preferred := newClient(t, network, mocks, Options{})
-	preferred[0].cutOff.Store(true)
-	var got []uint64
-	for item, err := range c.Export(t.Context(), 1) {
-		if err != nil {
-			t.Fatal(err)
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].cutOff.Store(true)
+		var got []uint64
+		for item, err := range c.Export(t.Context(), 1) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			got = append(got, item.GetEntry().GetIndex())
 		}
-		got = append(got, item.GetEntry().GetIndex())
-	}
-	if !slices.Equal(got, []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}) {
-		t.Errorf("got entries %v", got)
-	}
+		if !slices.Equal(got, []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}) {
+			t.Errorf("got entries %v", got)
+		}
+	})
 }
 
 func TestHostsYieldsEveryPage(t *testing.T) {
-	network, mocks := startMocks(t, 1)
-	c, _ := newClient(t, network, mocks, Options{})
-	var names []string
-	for record, err := range c.Hosts(t.Context(), 1) {
-		if err != nil {
-			t.Fatal(err)
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		c, _ := newClient(t, network, mocks, Options{})
+		var names []string
+		for record, err := range c.Hosts(t.Context(), 1) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			names = append(names, record.GetName())
 		}
-		names = append(names, record.GetName())
-	}
-	if !slices.Equal(names, []string{"", "b", "c"}) {
-		t.Errorf("got %q", names)
-	}
+		if !slices.Equal(names, []string{"", "b", "c"}) {
+			t.Errorf("got %q", names)
+		}
+	})
 }
 
 func TestHostsOfTheOpenEpochAreAllOfOneEpoch(t *testing.T) {
-	network, mocks := startMocks(t, 1)
-	c, _ := newClient(t, network, mocks, Options{})
-	var epochs []uint64
-	for record, err := range c.Hosts(t.Context(), 0) {
-		epochs = append(epochs, must[*pb.HostRecord](t)(record, err).GetEpoch())
-	}
-	if !slices.Equal(epochs, []uint64{1, 1, 1}) {
-		t.Errorf("the pages are of epochs %v", epochs)
-	}
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		c, _ := newClient(t, network, mocks, Options{})
+		var epochs []uint64
+		for record, err := range c.Hosts(t.Context(), 0) {
+			epochs = append(epochs, must[*pb.HostRecord](t)(record, err).GetEpoch())
+		}
+		if !slices.Equal(epochs, []uint64{1, 1, 1}) {
+			t.Errorf("the pages are of epochs %v", epochs)
+		}
+	})
 }
 
 func TestCallThatWaitedOutAnElectionGoesToItsOwnKeeper(t *testing.T) {
-	network, mocks := startMocks(t, 2)
-	var c *Client
-	var preferred []*mock
-	var last Attempt
-	c, preferred = newClient(t, network, mocks, Options{Observe: func(a Attempt) {
-		if last = a; a.Err != nil && a.Keeper == preferred[1].id {
-			mocks[0].cutOff.Store(false)
-			mocks[1].cutOff.Store(false)
-			c.cluster.members.Load().find(a.Keeper).mark(well) // as another client's call would
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		var c *Client
+		var preferred []*mock
+		var last Attempt
+		c, preferred = newClient(t, network, mocks, Options{Observe: func(a Attempt) {
+			if last = a; a.Err != nil && a.Keeper == preferred[1].id {
+				mocks[0].cutOff.Store(false)
+				mocks[1].cutOff.Store(false)
+				c.cluster.members.Load().find(a.Keeper).mark(well) // as another client's call would
+			}
+		}})
+		mocks[0].cutOff.Store(true)
+		mocks[1].cutOff.Store(true)
+		if err := claim(t, c); err != nil || last.Keeper != preferred[0].id {
+			t.Errorf("keeper %d took the claim: %v", last.Keeper, err)
 		}
-	}})
-	mocks[0].cutOff.Store(true)
-	mocks[1].cutOff.Store(true)
-	if err := claim(t, c); err != nil || last.Keeper != preferred[0].id {
-		t.Errorf("keeper %d took the claim: %v", last.Keeper, err)
-	}
+	})
 }
 
 func TestManyCallsShareFewConnections(t *testing.T) {
 	const calls = 600 // a mock allows 250 a connection
-	network, mocks := startMocks(t, 1)
-	var dials atomic.Int32
-	c, _ := newClient(t, network, mocks, Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		dials.Add(1)
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}})
-	var arrived, group sync.WaitGroup
-	arrived.Add(calls)
-	var once atomic.Int32
-	mocks[0].onClaim = func(context.Context) error {
-		if once.Add(1) <= calls {
-			arrived.Done()
-		}
-		arrived.Wait()
-		return nil
-	}
-	for range calls {
-		group.Go(func() {
-			if err := claim(t, c.Share(Options{})); err != nil {
-				t.Error(err)
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		c, _ := newClient(t, network, mocks, Options{})
+		var arrived, group sync.WaitGroup
+		arrived.Add(calls)
+		var once atomic.Int32
+		mocks[0].onClaim = func(context.Context) error {
+			if once.Add(1) <= calls {
+				arrived.Done()
 			}
-		})
-	}
-	if group.Wait(); dials.Load() > calls/10 {
-		t.Errorf("%d calls at once made %d connections", calls, dials.Load())
-	}
-	t.Log(dials.Load(), "connections")
-}
-
-// blackHole is a connection that loses all that is written once it is cut.
-type blackHole struct {
-	net.Conn
-	cut *atomic.Bool
-}
-
-func (b blackHole) Write(p []byte) (int, error) {
-	if b.cut.Load() {
-		return len(p), nil
-	}
-	return b.Conn.Write(p)
-}
-
-// cuttableClient returns a client of one keeper. Its first connection is a blackHole.
-func cuttableClient(t *testing.T) (c *Client, cut *atomic.Bool, dials *atomic.Int32) {
-	network, mocks := startMocks(t, 1)
-	cut, dials = new(atomic.Bool), new(atomic.Int32)
-	c, _ = newClient(t, network, mocks, Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		if err == nil && dials.Add(1) == 1 {
-			conn = blackHole{conn, cut}
+			arrived.Wait()
+			return nil
 		}
-		return conn, err
-	}})
-	return c, cut, dials
+		for range calls {
+			group.Go(func() {
+				if err := claim(t, c.Share(Options{})); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if group.Wait(); mocks[0].dials.Load() > calls/10 {
+			t.Errorf("%d calls at once made %d connections", calls, mocks[0].dials.Load())
+		}
+	})
 }
 
-func TestConnectionThatLosesEverythingIsReplaced(t *testing.T) {
-	c, cut, dials := cuttableClient(t)
-	err := claim(t, c)
-	cut.Store(true)
-	if err = errors.Join(err, claim(t, c)); err != nil || dials.Load() < 2 {
-		t.Errorf("%d connections: %v", dials.Load(), err)
-	}
+func TestUnknownCallIsAFinalError(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		attempts := 0
+		c, _ := newClient(t, network, mocks, Options{Observe: func(Attempt) { attempts++ }})
+		_, err := c.GetEpoch(t.Context(), new(pb.GetEpochRequest))
+		if pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED || attempts != 1 {
+			t.Errorf("after %d attempts: %v", attempts, err)
+		}
+	})
 }
 
-func TestLongPollLeavesAConnectionThatAnotherCallHasReplaced(t *testing.T) {
-	c, cut, _ := cuttableClient(t)
-	if err := claim(t, c); err != nil {
-		t.Fatal(err)
+func TestExportFindsTheKeeperThatHoldsTheOpenings(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 4)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].pruned, preferred[2].pruned = true, true
+		preferred[1].stop()
+		if items, err := countExport(t, c); items != 10 || err != nil {
+			t.Errorf("got %d items: %v", items, err)
+		}
+		preferred[3].pruned = true
+		_, err := countExport(t, c)
+		if pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND || !strings.Contains(err.Error(), preferred[1].address()) {
+			t.Errorf("with the openings on no keeper that is up: %v", err)
+		}
+	})
+}
+
+func countExport(t *testing.T, c *Client) (items int, _ error) {
+	for _, err := range c.Export(t.Context(), 1) {
+		if err != nil {
+			return items, err
+		}
+		items++
 	}
-	cut.Store(true)
-	polled := make(chan error, 1)
-	go func() {
-		_, err := c.At(1).Watch(t.Context(), &pb.WatchRequest{WaitMs: (overdue + probeLimit + overdue).Milliseconds()})
-		polled <- err
-	}()
-	if err := claim(t, c); err != nil {
-		t.Fatal(err)
-	}
-	// The keeper now answers on a new connection, which says nothing of the poll's.
-	if err := <-polled; !Retryable(err) || !strings.Contains(err.Error(), errUnresponsive.Error()) {
-		t.Errorf("the poll ended with: %v", err)
-	}
+	return items, nil
 }
 
 func TestPauseGrowsFurtherUnderOverloadThanInAnElection(t *testing.T) {
 	for reason, want := range map[pb.Reason]time.Duration{pb.Reason_REASON_OVERLOADED: 4 * time.Second, pb.Reason_REASON_UNAVAILABLE: longestPause} {
 		pause := firstPause
 		for range 5 {
-			pause = nextPause(pause, &pb.Refusal{Reason: reason, RetryAfterMs: 1000})
+			pause = nextPause(pause, &pb.Refusal{Reason: reason, RetryAfterMs: 1000}, true)
 		}
 		if pause != want {
 			t.Errorf("after five refusals as %v the pause is %v, want %v", reason, pause, want)

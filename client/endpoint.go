@@ -2,9 +2,10 @@ package client
 
 import (
 	"context"
-	"net/http"
+	"crypto/tls"
+	"errors"
+	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,12 +16,8 @@ import (
 )
 
 const (
-	// overdue is how late an answer is before the keeper is asked whether it is alive.
-	overdue = time.Second
-	// probeLimit is how long it has to say so.
-	probeLimit = 2 * time.Second
-	// attemptLimit is how long a keeper that is alive may take over one answer.
-	attemptLimit = 30 * time.Second
+	// silenceLimit is how long a keeper that is probed has to send anything at all.
+	silenceLimit = 2 * time.Second
 	// A keeper that failed is probed after firstReview, then ever more rarely.
 	firstReview = 100 * time.Millisecond
 	lastReview  = 10 * time.Second
@@ -41,25 +38,25 @@ const (
 
 // endpoint is one keeper's API and its health.
 type endpoint struct {
-	id        uint64
-	address   string
-	transport atomic.Pointer[http.Transport]
-	node      func() assayv1connect.NodeServiceClient
-	record    func() assayv1connect.RecordServiceClient
-	probes    singleflight.Group
+	*link
+	id      uint64
+	address string
+	node    func() assayv1connect.NodeServiceClient
+	record  func() assayv1connect.RecordServiceClient
+	probes  singleflight.Group
 
 	mu       sync.Mutex
 	health   health
-	heardAt  time.Time
 	reviewAt time.Time
 	backoff  time.Duration
 }
 
-func newEndpoint(keeper *pb.Keeper, transport *http.Transport) *endpoint {
+func newEndpoint(keeper *pb.Keeper, secure *tls.Config, dial dialFunc) *endpoint {
 	e := &endpoint{id: keeper.GetId(), address: keeper.GetAddress()}
-	e.transport.Store(transport)
+	e.link = newLink(secure, dial, func() { e.mark(well) })
 	url := "https://" + keeper.GetAddress()
-	options := connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxAnswer))
+	options := connect.WithClientOptions(
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxAnswer))
 	// Most clients use one service of one keeper, and a swarm has thousands of clients.
 	e.node = sync.OnceValue(func() assayv1connect.NodeServiceClient {
 		return assayv1connect.NewNodeServiceClient(e, url, options)
@@ -70,86 +67,71 @@ func newEndpoint(keeper *pb.Keeper, transport *http.Transport) *endpoint {
 	return e
 }
 
-// Do sends a request over the current transport.
-func (e *endpoint) Do(r *http.Request) (*http.Response, error) {
-	return e.transport.Load().RoundTrip(r)
-}
-
 func (e *endpoint) mark(h health) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if h == well {
-		e.heardAt = time.Now()
-	} else if e.health == well {
-		e.backoff, e.reviewAt = firstReview, time.Now().Add(firstReview)
+	if e.health == well && h != well {
+		e.backoff = firstReview
+		e.reviewAt = time.Now().Add(firstReview)
 	}
 	e.health = h
 }
 
-// review returns the keeper's health. If that is bad and has not been tested
-// lately it starts a probe, so that no call has to find out.
-func (e *endpoint) review() health {
+// condition returns the keeper's health, and if that is bad, when to review it.
+func (e *endpoint) condition() (health, time.Time) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.health != well && time.Now().After(e.reviewAt) {
-		e.backoff = min(2*e.backoff, lastReview)
-		e.reviewAt = time.Now().Add(e.backoff)
-		go e.probe()
-	}
-	return e.health
+	return e.health, e.reviewAt
 }
 
-// probe asks the keeper for its status, which it gives without the log.
-func (e *endpoint) probe() health {
-	found, _, _ := e.probes.Do("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), probeLimit)
+// review probes a keeper in the background if that is due, so that no call has to find out how it is.
+func (e *endpoint) review() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if time.Now().Before(e.reviewAt) {
+		return
+	}
+	e.backoff = min(2*e.backoff, lastReview)
+	e.reviewAt = time.Now().Add(jitter(e.backoff))
+	e.probe()
+}
+
+// probe asks the keeper for its status, which it gives without the log, and
+// notes its health however late the answer comes. The channel yields once it has.
+func (e *endpoint) probe() <-chan singleflight.Result {
+	return e.probes.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
 		defer cancel()
 		status, err := e.record().GetStatus(ctx, new(pb.GetStatusRequest))
-		h := well
 		switch {
-		case connect.CodeOf(err) == connect.CodeDeadlineExceeded:
-			h = silent
-			// The fault may be in the connection, as when a router has forgotten it.
-			e.transport.Swap(e.transport.Load().Clone()).CloseIdleConnections()
-		case connect.CodeOf(err) == connect.CodeResourceExhausted:
-		case !status.GetReady():
-			h = failing
-		}
-		e.mark(h)
-		return h, nil
-	})
-	return found.(health)
-}
-
-// alive tells a busy keeper from one that is paused or cut off.
-func (e *endpoint) alive() bool {
-	e.mu.Lock()
-	heard := e.health == well && time.Since(e.heardAt) < overdue
-	e.mu.Unlock()
-	return heard || e.probe() == well
-}
-
-// guard returns a context that ends with errUnresponsive if, from wait on,
-// the keeper shows no sign of life. A plain timeout would either be slow to
-// leave a paused keeper, or make the clients of a busy one send all again.
-func (e *endpoint) guard(ctx context.Context, wait time.Duration) (context.Context, func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	transport := e.transport.Load()
-	var timer atomic.Pointer[time.Timer]
-	var watch func()
-	watch = func() {
-		switch {
-		case ctx.Err() != nil:
-		// An answer on a newer connection says nothing for the one that this call is on.
-		case e.alive() && e.transport.Load() == transport:
-			timer.Store(time.AfterFunc(overdue, watch))
+		case status.GetReady() || connect.CodeOf(err) == connect.CodeResourceExhausted:
+			e.mark(well)
+		case isTimeout(err):
+			e.mark(silent)
 		default:
-			cancel(errUnresponsive)
+			e.mark(failing)
+		}
+		return nil, nil
+	})
+}
+
+// alive tells a busy keeper from one that is paused or cut off. On a slow link
+// the probe waits behind other answers, so any byte is a sign of life.
+func (e *endpoint) alive() bool {
+	before := e.received.Load()
+	select {
+	case <-e.probe():
+	case <-time.After(silenceLimit):
+		if e.received.Load() == before {
+			e.mark(silent)
 		}
 	}
-	timer.Store(time.AfterFunc(wait+overdue, watch))
-	return ctx, func() {
-		cancel(nil)
-		timer.Load().Stop()
-	}
+	h, _ := e.condition()
+	return h == well
+}
+
+// isTimeout reports whether a call, or the dial for it, got no answer at all.
+func isTimeout(err error) bool {
+	timeout, ok := errors.AsType[net.Error](err)
+	return ok && timeout.Timeout()
 }

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"fmt"
+	"io"
+	"log"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -23,9 +26,13 @@ type mock struct {
 	assayv1connect.UnimplementedRecordServiceHandler
 	id     uint64
 	signer protocol.Signer
-	server *httptest.Server
+	server *http.Server
+	*wire
 
 	paused, cutOff, behind atomic.Bool
+	// pruned keepers hold no openings, and padding is the size of each item of an export.
+	pruned  bool
+	padding int
 	// onClaim, onReceipt and roster are set before the first call.
 	onClaim   func(context.Context) error
 	onReceipt func(*pb.Receipt)
@@ -44,48 +51,91 @@ func must[T any](t *testing.T) func(T, error) T {
 	}
 }
 
-// startMocks returns a network of n mock keepers on loopback.
+var operatorKey = ed25519.NewKeyFromSeed([]byte("the operator of the mock network"))
+
+// signedRoster returns a roster as the operator orders it.
+func signedRoster(network *pb.Network, generation uint64, keepers ...*pb.Keeper) *pb.Roster {
+	operator := protocol.Signer{Network: protocol.NetworkID(network), Key: operatorKey}
+	return operator.Order(&pb.Order{Roster: &pb.Roster{Generation: generation, Keepers: keepers}}).GetRoster()
+}
+
+// startMocks returns a network of n mock keepers.
 func startMocks(t *testing.T, n int) (*pb.Network, []*mock) {
-	t.Parallel()
 	authority := must[*pki.Authority](t)(pki.NewAuthority("test"))
-	network := &pb.Network{Name: "test", CaPem: string(authority.CertPEM)}
+	network := &pb.Network{Name: "test", CaPem: string(authority.CertPEM), OperatorKey: protocol.Signer{Key: operatorKey}.Public()}
 	mocks := make([]*mock, n)
 	for i := range mocks {
-		m := &mock{id: uint64(i + 1)}
+		m := &mock{id: uint64(i + 1), wire: newWire()}
 		m.signer = protocol.Signer{Network: protocol.NetworkID(network), Key: ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(i)))}
-		cert, key, err := authority.Issue(m.id, []string{"127.0.0.1"})
+		cert, key, err := authority.Issue(m.id, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
 		mux := http.NewServeMux()
 		mux.Handle(assayv1connect.NewNodeServiceHandler(m))
 		mux.Handle(assayv1connect.NewRecordServiceHandler(m))
-		m.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if m.paused.Load() {
-				<-t.Context().Done()
-			}
-			mux.ServeHTTP(w, r)
-		}))
-		m.server.EnableHTTP2, m.server.TLS = true, must[*pki.Identity](t)(pki.LoadIdentity(authority.CertPEM, cert, key)).APIConfig()
-		m.server.StartTLS()
-		t.Cleanup(m.server.Close)
-		address := m.server.Listener.Addr().String()
+		m.server = &http.Server{
+			TLSConfig: must[*pki.Identity](t)(pki.LoadIdentity(authority.CertPEM, cert, key)).APIConfig(),
+			ErrorLog:  log.New(io.Discard, "", 0),
+			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if m.paused.Load() {
+					<-t.Context().Done()
+				}
+				mux.ServeHTTP(w, r)
+			}),
+		}
+		go func() { _ = m.server.ServeTLS(m.wire, "", "") }()
+		t.Cleanup(m.stop)
 		mocks[i] = m
-		network.Keepers = append(network.Keepers, &pb.Keeper{Id: m.id, Address: address, PeerAddress: address, Key: m.signer.Public()})
+		network.Keepers = append(network.Keepers, &pb.Keeper{Id: m.id, Address: m.address(), PeerAddress: m.address(), Key: m.signer.Public()})
 	}
 	return network, mocks
+}
+
+func (m *mock) address() string { return fmt.Sprintf("keeper%d.invalid:7400", m.id) }
+
+func (m *mock) stop() {
+	m.close()
+	_ = m.server.Close()
+}
+
+// dialMocks returns a dialer that reaches the mocks at their addresses, and nothing else.
+func dialMocks(mocks []*mock) dialFunc {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		for _, m := range mocks {
+			if m.address() == address {
+				return m.dial(ctx)
+			}
+		}
+		return nil, fmt.Errorf("no route to %s", address)
+	}
 }
 
 // newClient also returns the mocks in the order in which the client prefers them.
 func newClient(t *testing.T, network *pb.Network, mocks []*mock, options Options) (c *Client, preferred []*mock) {
 	options.Spread = []byte("test")
+	if options.Dial == nil {
+		options.Dial = dialMocks(mocks)
+	}
 	c = must[*Client](t)(New(network, options))
 	t.Cleanup(c.Close)
-	for _, e := range c.cluster.members.Load().route(options.Spread, false) {
-		preferred = append(preferred, mocks[e.id-1])
+	for _, k := range c.candidates() {
+		preferred = append(preferred, mocks[k.id-1])
 	}
 	return c, preferred
 }
+
+// total adds up one count of all mocks.
+func total(mocks []*mock, count func(*mock) *atomic.Int32) (sum int32) {
+	for _, m := range mocks {
+		sum += count(m).Load()
+	}
+	return sum
+}
+
+func claimsOf(m *mock) *atomic.Int32      { return &m.claims }
+func dialsOf(m *mock) *atomic.Int32       { return &m.dials }
+func connectionsOf(m *mock) *atomic.Int32 { return &m.connections }
 
 func refuse(refusal *pb.Refusal) error {
 	err := connect.NewError(connect.CodeFailedPrecondition, refusal)
@@ -110,6 +160,11 @@ func (m *mock) PostClaim(ctx context.Context, _ *pb.PostClaimRequest) (*pb.PostC
 		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: "no quorum"})
 	}
 	return new(pb.PostClaimResponse), nil
+}
+
+// Watch answers at once, as if there were news.
+func (m *mock) Watch(context.Context, *pb.WatchRequest) (*pb.WatchResponse, error) {
+	return new(pb.WatchResponse), nil
 }
 
 func (m *mock) PostBallot(_ context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
@@ -144,11 +199,17 @@ func (m *mock) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, stream
 
 // Export sends entries 0 to 9, or if the keeper is cut off, fails halfway.
 func (m *mock) Export(_ context.Context, _ *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
+	if m.pruned {
+		return refuse(&pb.Refusal{Reason: pb.Reason_REASON_NOT_FOUND, Message: "pruned"})
+	}
+	opening := &pb.Command{Kind: &pb.Command_Opening{Opening: &pb.Opening{Outputs: make([]byte, m.padding)}}}
+	batch := &pb.Batch{Commands: []*pb.Command{opening}}
 	for index := range uint64(10) {
 		if index == 5 && m.cutOff.Load() {
 			panic(http.ErrAbortHandler)
 		}
-		if err := stream.Send(&pb.ExportResponse{Item: &pb.ExportResponse_Entry{Entry: &pb.Entry{Index: index}}}); err != nil {
+		entry := &pb.Entry{Index: index, Batch: batch}
+		if err := stream.Send(&pb.ExportResponse{Item: &pb.ExportResponse_Entry{Entry: entry}}); err != nil {
 			return err
 		}
 	}

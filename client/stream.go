@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,8 +56,8 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 }
 
 // Export yields all that is needed to recompute a settled epoch. Every keeper
-// sends the same items, so after a failure it goes on from another. An error
-// ends it.
+// sends the same items, so after a failure it goes on from another. If one
+// no longer holds the epoch's openings, it asks the others. An error ends it.
 func (c *Client) Export(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
 	return c.export(ctx, &pb.ExportRequest{Epoch: epoch})
 }
@@ -70,23 +71,54 @@ func (c *Client) ExportWithoutOpenings(ctx context.Context, epoch uint64) iter.S
 func (c *Client) export(ctx context.Context, request *pb.ExportRequest) iter.Seq2[*pb.ExportResponse, error] {
 	return func(yield func(*pb.ExportResponse, error) bool) {
 		yielded := 0
-		err := c.failover(ctx, func(e *endpoint) (bool, error) {
+		resume := func(e *endpoint) (bool, error) {
 			before, seen := yielded, 0
-			err := receive(ctx, c, e, request, e.record().Export, func(item *pb.ExportResponse) error {
-				if seen++; seen <= before {
+			var joiner pb.ExportJoiner
+			err := receive(ctx, c, e, request, e.record().Export, func(message *pb.ExportResponse) error {
+				item := joiner.Add(message)
+				if item == nil {
 					return nil
 				}
-				if yielded++; !yield(item, nil) {
+				seen++
+				if seen <= before {
+					return nil
+				}
+				yielded++
+				if !yield(item, nil) {
 					return errStop
 				}
 				return nil
 			})
 			return yielded > before, err
-		})
+		}
+		err := c.failover(ctx, resume)
+		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND && c.only == 0 {
+			err = c.searchKeepers(resume)
+		}
 		if err != nil && !errors.Is(err, errStop) {
 			yield(nil, err)
 		}
 	}
+}
+
+// searchKeepers tries each keeper once for something that only some still hold.
+func (c *Client) searchKeepers(try func(*endpoint) (bool, error)) error {
+	var missing, unasked error
+	for _, e := range c.cluster.members.Load().endpoints {
+		_, err := try(e)
+		switch {
+		case pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND:
+			missing = err
+		case Retryable(err):
+			unasked = err
+		default:
+			return err
+		}
+	}
+	if missing == nil || unasked == nil {
+		return cmp.Or(missing, unasked)
+	}
+	return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "%v; another keeper may have them, but %v", missing, unasked)
 }
 
 // receive hands take each message of one keeper's stream.
@@ -95,13 +127,13 @@ func receive[Q proto.Message, R any, P interface {
 	proto.Message
 }](ctx context.Context, c *Client, e *endpoint, request Q,
 	open func(context.Context, Q) (*connect.ServerStreamForClient[R], error), take func(P) error) error {
-	guarded, release := e.guard(ctx, 0)
-	defer release()
+	g := c.guard(ctx, e, 0, true)
+	defer g.release()
 	attempt := Attempt{Keeper: e.id, Request: request, Start: time.Now()}
-	stream, err := open(guarded, request)
+	stream, err := open(g.ctx, request)
 	if err == nil {
 		defer stream.Close()
-		defer release() // first, or Close would wait for the keeper to finish
+		defer g.release() // first, or Close would wait for the keeper to finish
 		for err == nil && stream.Receive() {
 			e.mark(well)
 			attempt.Response = P(stream.Msg())
@@ -113,7 +145,7 @@ func receive[Q proto.Message, R any, P interface {
 		}
 		err = errors.Join(err, stream.Err())
 	}
-	if attempt.Err = e.judge(ctx, guarded, err); attempt.Err != nil {
+	if attempt.Err = g.judge(ctx, err); attempt.Err != nil {
 		c.observe(attempt)
 	}
 	return attempt.Err

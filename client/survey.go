@@ -51,7 +51,9 @@ func KeeperState(s *pb.GetStatusResponse) string {
 	switch {
 	case s.GetRecovering():
 		return "recovering"
-	case !s.GetReady() && s.GetLeader() != 0 && s.GetApplied() < s.GetCommit():
+	case !s.GetReady() && s.GetRemoved():
+		return "removed"
+	case !s.GetReady() && s.GetLeader() != 0:
 		return "catching up"
 	case !s.GetReady():
 		return "no quorum"

@@ -50,7 +50,8 @@ func (n *networkFile) readWithGenesis(path string) (*pb.Network, *pb.Checkpoint,
 
 // update makes the file list a roster's keepers.
 func (n *networkFile) update(network *pb.Network, roster *pb.Roster) error {
-	return setup.WriteNetwork(n.path, network, roster.GetKeepers())
+	next := client.WithRoster(network, roster)
+	return setup.WriteNetwork(n.path, next, next.GetKeepers())
 }
 
 // connect returns a client of the network. Its errors may be returned as they

@@ -93,11 +93,7 @@ func (x *exported) save(items iter.Seq2[*pb.ExportResponse, error]) error {
 	if info, err := os.Stat(x.File); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file; give --out a file's name, or - for standard output", x.File)
 	}
-	folder, err := disk.OS(filepath.Dir(x.File))
-	if err != nil {
-		return err
-	}
-	draft, err := disk.NewDraft(folder, filepath.Base(x.File))
+	draft, err := disk.NewDraftBeside(x.File)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func answerAfter(d time.Duration) func(context.Context) error {
+	return func(context.Context) error {
+		time.Sleep(d)
+		return nil
+	}
+}
+
+func overload(context.Context) error {
+	return refuse(&pb.Refusal{Reason: pb.Reason_REASON_OVERLOADED, RetryAfterMs: 1000})
+}
+
+func TestKeeperThatAnswersProbesAndIsSlowOnCallsIsLeft(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay time.Duration
+		calls int32
+	}{
+		"a little late each time": {1800 * time.Millisecond, 2},
+		"very late once":          {20 * time.Second, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, 3)
+				c, preferred := newClient(t, network, mocks, Options{})
+				preferred[0].onClaim = answerAfter(test.delay)
+				start := time.Now()
+				for range 10 {
+					if err := claim(t, c); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if got := preferred[0].claims.Load(); got != test.calls || time.Since(start) > 6*time.Second {
+					t.Errorf("it got %d calls, want %d, and ten took %v of virtual time", got, test.calls, time.Since(start))
+				}
+			})
+		})
+	}
+}
+
+func TestCallsAreNotPassedAroundWhenEveryKeeperIsSlow(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		for _, m := range mocks {
+			m.onClaim = answerAfter(3500 * time.Millisecond)
+		}
+		c, _ := newClient(t, network, mocks, Options{})
+		for range 10 {
+			if err := claim(t, c); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if total(mocks, claimsOf) != 11 || total(mocks, dialsOf) != 2 {
+			t.Errorf("ten calls took %d posts and %d dials", total(mocks, claimsOf), total(mocks, dialsOf))
+		}
+	})
+}
+
+func TestCallStaysWithASlowKeeperWhenThereIsNoOther(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		mocks[0].onClaim = answerAfter(20 * time.Second)
+		c, _ := newClient(t, network, mocks, Options{})
+		if err := claim(t, c); err != nil || mocks[0].claims.Load() != 1 {
+			t.Errorf("the claim was sent %d times: %v", mocks[0].claims.Load(), err)
+		}
+	})
+}
+
+func TestOverloadedKeepersAreLeftForOneThatIsFree(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].onClaim, preferred[1].onClaim = overload, overload
+		for range 3 {
+			if err := claim(t, c); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if preferred[2].claims.Load() != 3 || total(mocks, claimsOf) != 5 {
+			t.Errorf("the free keeper got %d of %d posts", preferred[2].claims.Load(), total(mocks, claimsOf))
+		}
+	})
+}
+
+func TestOverloadOfEveryKeeperIsWaitedOut(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		for _, m := range mocks {
+			m.onClaim = overload
+		}
+		var attempts []Attempt
+		c, _ := newClient(t, network, mocks, Options{Patience: 30 * time.Second, Observe: func(a Attempt) {
+			attempts = append(attempts, a)
+		}})
+		if err := claim(t, c); pb.ReasonOf(err) != pb.Reason_REASON_OVERLOADED || len(attempts) < 5 {
+			t.Fatalf("after %d attempts: %v", len(attempts), err)
+		}
+		for i := 2; i < len(attempts); i++ {
+			if gap := attempts[i].Start.Sub(attempts[i-1].End); gap < time.Second {
+				t.Errorf("attempt %d came %v after a refusal that asked for 1s", i+1, gap)
+			}
+		}
+	})
+}

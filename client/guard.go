@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// lookEvery is how often an attempt that is overdue is looked at.
+	lookEvery = time.Second
+	// attemptLimit is how long a keeper may take over one answer when there is no better one.
+	attemptLimit = 30 * time.Second
+	// flowingBytes between two looks show a link that is busy, not a keeper that is slow.
+	flowingBytes = 8 << 10
+	// lagFactor is how many waits for this process's own cores a call may need on its way out and back.
+	lagFactor = 20
+)
+
+var (
+	errUnresponsive = errors.New("it does not answer, or has no quorum")
+	errLate         = errors.New("it is slow to answer")
+)
+
+// guard watches one attempt. A plain timeout would either be slow to leave a
+// paused keeper, or make the clients of a busy one send all again.
+type guard struct {
+	// ctx ends with errUnresponsive or errLate when the attempt should be given up.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	client *Client
+	keeper *endpoint
+	start  time.Time
+	// wait is how long the keeper may hold the attempt. It has no meaning for a stream.
+	wait   time.Duration
+	stream bool
+	// wasEstablished and firstReceived describe the link at the start.
+	wasEstablished bool
+	firstReceived  int64
+
+	mu     sync.Mutex
+	timer  *time.Timer
+	lookAt time.Time
+	// moved is the link's count at the last look, and busyAt when it had last grown by flowingBytes.
+	moved  int64
+	busyAt time.Time
+	// excuse is the part of any delay that may be this process's own.
+	excuse time.Duration
+}
+
+// guard starts to watch an attempt. The caller must release it.
+func (c *Client) guard(ctx context.Context, e *endpoint, wait time.Duration, stream bool) *guard {
+	g := &guard{
+		client: c, keeper: e, start: time.Now(), wait: wait, stream: stream,
+		wasEstablished: e.state().established(), firstReceived: e.received.Load(),
+	}
+	g.ctx, g.cancel = context.WithCancelCause(ctx)
+	first := lookEvery
+	if g.wasEstablished {
+		first += wait
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.lookAt = g.start.Add(first)
+	g.timer = time.AfterFunc(first, g.look)
+	return g
+}
+
+func (g *guard) release() {
+	g.cancel(nil)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.timer.Stop()
+}
+
+func (g *guard) look() {
+	g.measure()
+	if g.ctx.Err() != nil {
+		return
+	}
+	if reason := g.reasonToLeave(); reason != nil {
+		g.cancel(reason)
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.lookAt = time.Now().Add(lookEvery)
+	g.timer.Reset(lookEvery)
+}
+
+func (g *guard) reasonToLeave() error {
+	c, e := g.client, g.keeper
+	switch {
+	case !e.state().established():
+		// Leaving costs nothing: no request has been sent, and the dial goes on.
+		if g.lateness() > dialHold {
+			e.mark(silent)
+			return errUnresponsive
+		}
+	case g.stream || c.only != 0:
+		// With no answer due, or no other keeper to compare, all that matters is that it is there.
+		if g.lateness() >= lookEvery && !e.alive() {
+			return errUnresponsive
+		}
+	case c.grades.intolerable(g.lateness()):
+		if e.received.Load() == g.firstReceived {
+			e.mark(silent)
+		}
+		if c.hasBetter(e) {
+			return errLate
+		}
+	}
+	return nil
+}
+
+// measure notes what might make an answer late through no fault of the keeper's.
+func (g *guard) measure() {
+	g.mu.Lock()
+	lookAt := g.lookAt
+	g.mu.Unlock()
+	excuse := ownDelay(lookAt)
+	moved := g.keeper.moved.Load()
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.excuse = max(g.excuse, excuse)
+	if g.moved > 0 && moved-g.moved >= flowingBytes {
+		g.busyAt = time.Now()
+	}
+	g.moved = moved
+}
+
+// lateness returns how long the keeper has kept the attempt waiting: for a connection, or else for an answer.
+func (g *guard) lateness() time.Duration {
+	link := g.keeper.state()
+	late := time.Since(g.start)
+	if link.established() {
+		late = min(late, time.Since(link.establishedAt)) - g.wait
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return max(min(late, time.Since(g.busyAt))-g.excuse, 0)
+}
+
+// ownDelay estimates how long an answer may lie unread because this process is short
+// of cores. It goes by how late a timer has fired, and how long it takes to get a core again.
+func ownDelay(timerDue time.Time) time.Duration {
+	runtime.Gosched()
+	return min(lagFactor*time.Since(timerDue), attemptLimit)
+}

@@ -1,0 +1,222 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"sync"
+	"testing"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestSlowHandshakeIsNotAbandoned(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		mocks[0].handshake = 15 * time.Second
+		c, _ := newClient(t, network, mocks, Options{})
+		if err := claim(t, c); err != nil || mocks[0].dials.Load() != 1 || mocks[0].claims.Load() != 1 {
+			t.Errorf("after %d dials and %d posts: %v", mocks[0].dials.Load(), mocks[0].claims.Load(), err)
+		}
+	})
+}
+
+func TestSlowHandshakesLeadToFewOthers(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		for _, m := range mocks {
+			m.handshake = 8 * time.Second
+		}
+		c, _ := newClient(t, network, mocks, Options{})
+		if err := claim(t, c); err != nil || total(mocks, dialsOf) > 2 {
+			t.Errorf("after %d dials: %v", total(mocks, dialsOf), err)
+		}
+	})
+}
+
+func TestKeepersThatAreElectingGetOneConnectionFromAClientThatHadLostThem(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		for _, m := range mocks {
+			m.cut.Store(true)
+			m.cutOff.Store(true)
+		}
+		c, _ := newClient(t, network, mocks, Options{Patience: time.Hour})
+		done := make(chan error)
+		go func() { done <- claim(t, c) }()
+		time.Sleep(40 * time.Second)
+		for _, m := range mocks {
+			m.cut.Store(false)
+		}
+		for total(mocks, connectionsOf) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		for _, m := range mocks {
+			m.cutOff.Store(false)
+		}
+		if err := <-done; err != nil || total(mocks, connectionsOf) > 2 {
+			t.Errorf("after %d connections: %v", total(mocks, connectionsOf), err)
+		}
+	})
+}
+
+func TestDialsBackOffWhileEveryKeeperIsDown(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		mocks[0].stop()
+		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute})
+		if err := claim(t, c); !Retryable(err) || mocks[0].dials.Load() > 50 {
+			t.Errorf("after %d dials in a minute: %v", mocks[0].dials.Load(), err)
+		}
+	})
+}
+
+// Each of a host's calls finds its own way, and long polls start dials that they do not watch.
+func TestEveryCallIsBackSoonAfterAHeal(t *testing.T) {
+	for outage := 13 * time.Second; outage < time.Minute; outage += 1700 * time.Millisecond {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, 5)
+				c, _ := newClient(t, network, mocks, Options{Patience: time.Hour})
+				if err := claim(t, c); err != nil {
+					t.Fatal(err)
+				}
+				for _, m := range mocks {
+					m.cut.Store(true)
+				}
+				var calls sync.WaitGroup
+				for _, waitMs := range []int64{0, 4000, 25_000} {
+					calls.Go(func() { must[*pb.WatchResponse](t)(c.Watch(t.Context(), &pb.WatchRequest{WaitMs: waitMs})) })
+				}
+				time.Sleep(outage)
+				for _, m := range mocks {
+					m.cut.Store(false)
+				}
+				healed := time.Now()
+				calls.Wait()
+				if took := time.Since(healed); took > 3*time.Second {
+					t.Errorf("the last call was answered %v of virtual time after the heal", took)
+				}
+			})
+		})
+	}
+}
+
+func TestConnectionThatLosesEverythingIsReplacedEvenBehindAProxy(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		mocks[0].proxied = true
+		c, _ := newClient(t, network, mocks, Options{})
+		err := claim(t, c)
+		mocks[0].cut.Store(true)
+		time.AfterFunc(time.Second, func() { mocks[0].cut.Store(false) })
+		if err = errors.Join(err, claim(t, c)); err != nil || mocks[0].dials.Load() != 2 {
+			t.Errorf("%d connections: %v", mocks[0].dials.Load(), err)
+		}
+	})
+}
+
+func TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		var conn net.Conn
+		c, preferred := newClient(t, network, mocks, Options{Dial: func(ctx context.Context, _, address string) (_ net.Conn, err error) {
+			conn, err = dialMocks(mocks)(ctx, "tcp", address)
+			return conn, err
+		}})
+		err := claim(t, c)
+		preferred[0].onClaim = answerAfter(time.Second)
+		time.AfterFunc(time.Second/2, func() { _ = conn.Close() })
+		if err = errors.Join(err, claim(t, c)); err != nil || preferred[0].dials.Load() != 2 || total(mocks, dialsOf) != 2 {
+			t.Errorf("its own keeper got %d of %d dials: %v", preferred[0].dials.Load(), total(mocks, dialsOf), err)
+		}
+	})
+}
+
+func TestClientDialsItsOwnKeeperAgainOnlyOnceAllIsCalm(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].cut.Store(true)
+		start := time.Now()
+		for preferred[0].claims.Load() == 0 && time.Since(start) < time.Hour {
+			if err := claim(t, c); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(5 * time.Second)
+			preferred[0].cut.Store(false)
+		}
+		if away := time.Since(start); away < stayFor/2 || away > 2*stayFor {
+			t.Errorf("it went back after %v of virtual time", away)
+		}
+	})
+}
+
+func TestSlowLinkThatCarriesBytesIsNotLeft(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		for _, m := range mocks {
+			m.bytesPerSecond, m.padding = 1_000_000/8, 250_000
+		}
+		c, preferred := newClient(t, network, mocks, Options{})
+		claimed := make(chan error)
+		time.AfterFunc(time.Second, func() { claimed <- claim(t, c) })
+		items, err := countExport(t, c)
+		if err = errors.Join(err, <-claimed); items != 10 || err != nil {
+			t.Errorf("got %d items: %v", items, err)
+		}
+		if preferred[0].dials.Load() != 1 || preferred[1].dials.Load() != 0 {
+			t.Errorf("the keepers were dialled %d and %d times", preferred[0].dials.Load(), preferred[1].dials.Load())
+		}
+	})
+}
+
+// tunnel answers one CONNECT request, as an HTTP proxy does.
+func tunnel(ctx context.Context, client net.Conn, dial dialFunc) {
+	defer client.Close()
+	request, err := http.ReadRequest(bufio.NewReader(client))
+	if err != nil || request.Method != http.MethodConnect {
+		return
+	}
+	keeper, err := dial(ctx, "tcp", request.Host)
+	if err != nil {
+		return
+	}
+	defer keeper.Close()
+	fmt.Fprint(client, "HTTP/1.1 200 OK\r\n\r\n")
+	go func() { _, _ = io.Copy(keeper, client) }()
+	_, _ = io.Copy(client, keeper)
+}
+
+func TestClientUsesTheProxyThatTheEnvironmentNames(t *testing.T) {
+	const proxy = "proxy.invalid:3128"
+	// Go reads the variable once for each process.
+	if os.Getenv("HTTPS_PROXY") != "http://"+proxy {
+		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		again.Env = []string{"HTTPS_PROXY=http://" + proxy}
+		if output, err := again.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	network, mocks := startMocks(t, 1)
+	c, _ := newClient(t, network, mocks, Options{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+		if address != proxy {
+			return nil, errors.New("the firewall lets only the proxy out")
+		}
+		near, far := net.Pipe()
+		go tunnel(t.Context(), far, dialMocks(mocks))
+		return near, nil
+	}})
+	if err := claim(t, c.At(1)); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// virtual runs a test in virtual time.
+func virtual(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // lets probes and dials run out
+		test(t)
+	})
+}
+
+// wire is the way to one mock. It is a listener whose connections are in memory.
+type wire struct {
+	accepted chan net.Conn
+	closed   chan struct{}
+	close    func()
+
+	// dials counts the tries to connect, and connections those that got through.
+	dials, connections atomic.Int32
+	// handshake is how long a new connection takes to carry its first bytes.
+	handshake time.Duration
+	// bytesPerSecond limits what the mock sends, unless it is 0.
+	bytesPerSecond int
+	// cut loses every packet. A connection that has lost one stays silent, as when a router forgets it,
+	// until the kernel gives it up. Behind a proxy the kernel sees no loss.
+	cut     atomic.Bool
+	proxied bool
+}
+
+func newWire() *wire {
+	w := &wire{accepted: make(chan net.Conn), closed: make(chan struct{})}
+	w.close = sync.OnceFunc(func() { close(w.closed) })
+	return w
+}
+
+func (w *wire) Accept() (net.Conn, error) {
+	select {
+	case conn := <-w.accepted:
+		return conn, nil
+	case <-w.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (w *wire) Close() error {
+	w.close()
+	return nil
+}
+
+func (w *wire) Addr() net.Addr { return new(net.TCPAddr) }
+
+// dial waits twice as long after each lost greeting, as TCP does.
+func (w *wire) dial(ctx context.Context) (net.Conn, error) {
+	w.dials.Add(1)
+	for retry := time.Second; w.cut.Load(); retry *= 2 {
+		select {
+		case <-time.After(retry):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	near, nearEnd := net.Pipe()
+	far, farEnd := net.Pipe()
+	select {
+	case w.accepted <- far:
+	case <-w.closed:
+		return nil, syscall.ECONNREFUSED
+	}
+	w.connections.Add(1)
+	go w.carry(nearEnd, farEnd, w.handshake, 0)
+	go w.carry(farEnd, nearEnd, 0, w.bytesPerSecond)
+	return near, nil
+}
+
+// carry copies one direction, with a buffer so large that no sender waits.
+func (w *wire) carry(from, to net.Conn, delay time.Duration, bytesPerSecond int) {
+	packets := make(chan []byte, 1<<12)
+	go func() {
+		defer close(packets)
+		for {
+			packet := make([]byte, 1500)
+			n, err := from.Read(packet)
+			if err != nil {
+				return
+			}
+			packets <- packet[:n]
+		}
+	}()
+	defer to.Close()
+	time.Sleep(delay)
+	lost := false
+	for packet := range packets {
+		if bytesPerSecond > 0 {
+			time.Sleep(time.Duration(len(packet)) * time.Second / time.Duration(bytesPerSecond))
+		}
+		if !lost && w.cut.Load() && !w.proxied {
+			time.AfterFunc(lossLimit, func() { _ = from.Close() })
+		}
+		lost = lost || w.cut.Load()
+		if !lost {
+			_, _ = to.Write(packet) // the other direction notices a closed end
+		}
+	}
+}
