@@ -20,7 +20,7 @@ const (
 	// maxQueuedBytes bounds the proposals that wait to enter the node.
 	maxQueuedBytes = 128 << 20
 	// frozenMs without a tick mean that the node itself hangs, as it does on a read of a hung disk.
-	frozenMs = 3000
+	frozenMs = 5000
 )
 
 // Config is what a Runner needs.
@@ -295,7 +295,7 @@ func (r *Runner) Status() Status {
 	last := r.view.Load()
 	s := last.status
 	if r.monoMs()-last.madeMs > frozenMs {
-		s.Lagging, s.Waiting = true, "this keeper's replicated log has stopped running; its disk may hang"
+		s.Lagging, s.Waiting = true, "this keeper's log has stopped running: its disk hangs, or it is overloaded"
 	}
 	s.Applied = r.applied.Load()
 	s.Commit = r.commit.Load()
