@@ -388,6 +388,31 @@ func TestAnExportEndsWithItsStatusOverGRPC(t *testing.T) {
 	}
 }
 
+func TestAnExportOf75000AccountsFitsGRPCsDefaultLimit(t *testing.T) {
+	t.Parallel()
+	const accounts, grpcLimit = 75_000, 4 << 20
+	c := keepertest.New(t, keepertest.Options{Hosts: accounts})
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+	if size := proto.Size(c.Genesis); size <= grpcLimit {
+		t.Fatalf("a checkpoint has only %d bytes", size)
+	}
+	client, url := web(t, c, true)
+	records := api.NewRecordServiceClient(client, url, connect.WithGRPC(), connect.WithReadMaxBytes(grpcLimit))
+	stream := get(records.Export(t.Context(), &pb.ExportRequest{Epoch: 1}))
+	defer stream.Close()
+	streamed := 0
+	for stream.Receive() {
+		streamed += len(stream.Msg().GetPart().GetAccounts())
+	}
+	if stream.Err() != nil || streamed != 2*accounts {
+		t.Errorf("the stream gave %d accounts, and ended with %v", streamed, stream.Err())
+	}
+	items := get(exportOf(t, c, 1, 1))
+	if !proto.Equal(items[1].GetBefore(), c.Genesis) || len(items[len(items)-1].GetAfter().GetAccounts()) != accounts {
+		t.Error("the client does not give the checkpoints whole")
+	}
+}
+
 func TestGRPCClientsAndReflectionWork(t *testing.T) {
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()

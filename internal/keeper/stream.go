@@ -98,5 +98,12 @@ func (s recordService) Export(
 	if err != nil {
 		return err
 	}
-	return s.core.Export(r.GetEpoch(), !r.GetWithoutOpenings(), stream.Send)
+	return s.core.Export(r.GetEpoch(), !r.GetWithoutOpenings(), func(item *pb.ExportResponse) error {
+		for _, message := range pb.SplitExportItem(item) {
+			if err := stream.Send(message); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
