@@ -140,6 +140,44 @@ func TestOverloadIsTypedAndSparesOtherConnections(t *testing.T) {
 	}
 }
 
+func TestCallThatGivesWayIsToldToRetry(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
+	greedy := api.NewRecordServiceClient(web(t, c, true))
+	var newest *connect.ServerStreamForClient[pb.StreamFactsResponse]
+	for {
+		stream := get(greedy.StreamFacts(ctx, new(pb.StreamFactsRequest)))
+		if !stream.Receive() {
+			break
+		}
+		newest = stream
+	}
+	other := get(api.NewRecordServiceClient(web(t, c, true)).StreamFacts(ctx, new(pb.StreamFactsRequest)))
+	if !other.Receive() {
+		t.Fatalf("another connection got %v", other.Err())
+	}
+	if newest.Receive() || connect.CodeOf(newest.Err()) != connect.CodeResourceExhausted {
+		t.Errorf("the greedy client's newest stream got %v", newest.Err())
+	}
+}
+
+func TestUnreadExportsBlockNeitherDownloadsNorOtherExports(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
+	c.Play()
+	for range 16 {
+		deaf, url := web(t, c, true)
+		deaf.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 1}
+		stream := get(api.NewRecordServiceClient(deaf, url).Export(ctx, &pb.ExportRequest{Epoch: 1}))
+		stream.ResponseHeader() // waits for the keeper to begin
+	}
+	reader, url := web(t, c, true)
+	if code, text := fetch(reader, url+"/v1/epochs/1/results.csv", ""); code != http.StatusOK {
+		t.Errorf("a download gives %d %s", code, text)
+	}
+	c.Until("an export gets through", func() bool { return failure(exportOf(t, c, 1, 1)) == nil })
+}
+
 func TestOneKeyCannotFillTheLogWithCopies(t *testing.T) {
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()

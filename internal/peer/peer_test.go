@@ -50,8 +50,11 @@ type keeper struct {
 
 // start runs a keeper whose messages go to its inbox, or to deliver if given.
 func start(t testing.TB, ca *pki.Authority, id uint64, deliver func(uint64, []byte)) *keeper {
+	return startOn(t, must(net.Listen("tcp", "127.0.0.1:0")), ca, id, deliver)
+}
+
+func startOn(t testing.TB, listener net.Listener, ca *pki.Authority, id uint64, deliver func(uint64, []byte)) *keeper {
 	ctx, cancel := context.WithCancel(t.Context())
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	k := &keeper{address: listener.Addr().String(), inbox: make(chan delivery, 4096)}
 	if deliver == nil {
 		deliver = func(from uint64, message []byte) { k.inbox <- delivery{from, message} }
