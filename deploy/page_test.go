@@ -107,15 +107,25 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 	if len(epochs) < 4 {
 		t.Fatalf("only %d epochs settled", len(epochs))
 	}
+	var left *pb.Payout
 	for _, e := range epochs {
 		if e.summary.GetAttempt() != epochs[0].summary.GetAttempt() || e.summary.GetDutiesExcused() || e.summary.GetParams().GetPuzzle() != "argon2id" {
 			t.Errorf("an epoch had an outage, or another puzzle: %v", e.summary)
 		}
+		if burnt := e.after.GetTotals().GetBurnt(); burnt > 0 || e.summary.GetTableRule() != pb.TableRule_TABLE_RULE_SCORES {
+			t.Errorf("an epoch burnt %d, or carried its table over: %v", burnt, e.summary)
+		}
+		if echo := e.payouts["echo"]; echo.GetLeft() {
+			left = echo
+		}
 		for _, name := range []string{"alpha", "bravo", "charlie", "delta"} {
-			if payout := e.payouts[name]; payout.GetReward() == 0 || payout.GetBurnt() > 0 {
+			if payout := e.payouts[name]; payout.GetReward() == 0 {
 				t.Errorf("%s missed epoch %d: %v", name, e.summary.GetNumber(), payout)
 			}
 		}
+	}
+	if left == nil || left.GetBond() > 0 || left.GetUnpaid() > 0 {
+		t.Errorf("echo did not leave with all its funds: %v", left)
 	}
 	first, last := epochs[0], epochs[len(epochs)-1]
 	if first.payouts["echo"].GetReward() == 0 || last.payouts["echo"].GetNextWeight() > 0 || last.payouts["foxtrot"].GetReward() == 0 {
