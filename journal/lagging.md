@@ -40,6 +40,10 @@ The first version compared that with the last word of the others. With all five 
 keeper is slow to report it, so each saw four calm ones. A report now counts only if it was sent after the trouble began,
 which the clock's echo shows.
 
+Overload can trip these rules. In `scenarios/storm.toml` on 2 cores, while hosts still redialled without limit (11
+connections each), three keepers left service in turn for up to 5 s. One did so because its log had not run for 3 s, so
+that limit is now 5 s. With hosts that back off (2.4 connections each), none lagged in one run.
+
 ## The lead
 
 A lagging leader hands over with Raft's transfer, which needs no write of its own. A lagging keeper still stands for
