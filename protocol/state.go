@@ -63,7 +63,7 @@ func CheckpointHash(c *pb.Checkpoint) []byte {
 	}
 	origin := c.GetTableOrigin()
 	f = f.Uint(uint64(c.GetVersion())).Uint(uint64(c.GetDueAt())).
-		Bytes(optionalParamsHash(origin.GetParams())).Uint(uint64(origin.GetOvertimeMs())).Uint(uint64(origin.GetCarriedEpochs()))
+		Bytes(optionalParamsHash(origin.GetParams())).Uint(uint64(origin.GetCarriedEpochs()))
 	for _, a := range c.GetAccounts() {
 		f = f.Uint(a.GetUnpaid())
 	}

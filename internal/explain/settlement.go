@@ -72,5 +72,7 @@ func (t *text) nextWeight(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
 			epoch.GetBackedWeight(), epoch.GetStayingWeight())
 	case rule == pb.TableRule_TABLE_RULE_STANDS || c == nil || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:
 		t.say("No host earned a weight in this epoch, so the old weights stand.")
+	case p.GetNextWeight() < c.GetScore():
+		t.say("An outage lengthened the work phase, so that weight is what it would have scored in the usual time.")
 	}
 }

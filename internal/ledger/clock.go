@@ -112,7 +112,7 @@ func (l *Ledger) noteOutage(from, to int64) {
 	switch e.Phase() {
 	case pb.Phase_PHASE_WORK:
 		e.clock.lostMs += to - from
-		e.clock.sealAt = max(e.clock.sealAt, to+e.params().GetWorkMs()/workLossDivisor, e.graceUntil)
+		e.clock.sealAt = max(e.clock.sealAt, to+e.params().GetWorkMs()/workLossDivisor)
 		l.publishSealTime()
 	case pb.Phase_PHASE_VALIDATION:
 		e.clock.lostMs += min(to, e.summary.GetDeadline()) - from

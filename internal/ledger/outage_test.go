@@ -66,7 +66,7 @@ func TestHostsGetTimeToComeBackWhateverThePhaseAndTheWindows(t *testing.T) {
 			}
 			accept(t, h.Open())
 			n.Settle()
-			equal(t, "next weight", h.In(e).GetPayout().GetNextWeight(), score)
+			equal(t, "earned", h.In(e).GetPayout().GetEarned(), full)
 		})
 	}
 }

@@ -59,16 +59,29 @@ func (l *Ledger) payReward(a *account, m *member, table *nextTable) {
 	if l.rules >= protocol.Version2 {
 		p.Earned = earned
 		if !table.paysAtOnce() {
-			due = min(due, mulDiv(table.asScore(m), rate, 1))
+			due = min(due, table.payable(m, due-earned))
 		}
 	}
 	a.unpaid -= due
+	if p.GetLeft() {
+		a.unpaid = 0 // or a key could claim and leave in every epoch, and collect it all when pay is at once
+	}
 	if p.GetSlotsOwed() > 0 {
 		due = mulDiv(due, p.GetSlotsDone(), p.GetSlotsOwed())
 	}
 	p.Reward = min(due, l.room())
 	a.balance += p.GetReward()
 	l.bank.rewarded += p.GetReward()
+}
+
+// payable returns the most that a member can be paid: what its weight would earn. Where
+// that weight is its last score, it gets as much again of what blends have left unpaid.
+func (t *nextTable) payable(m *member, unpaid uint64) uint64 {
+	served := mulDiv(t.asScore(m), t.epoch.params().GetRewardPerUnit(), 1)
+	if t.otherUnits || t.epoch.summary.GetCarriedEpochs() > 0 || unpaid <= served {
+		return served
+	}
+	return served + min(unpaid-served, served)
 }
 
 // paysAtOnce reports whether old weights are no measure of what is unpaid, as the
@@ -84,7 +97,8 @@ func (t *nextTable) paysAtOnce() bool {
 
 // asScore returns the score that a member's weight stands for.
 func (t *nextTable) asScore(m *member) uint64 {
-	weight := t.epoch.weightOf(m)
+	e := t.epoch
+	weight := mulDiv(e.weightOf(m), e.workedMs(), uint64(e.params().GetWorkMs()))
 	switch {
 	case !t.otherUnits:
 		return weight

@@ -68,6 +68,29 @@ func TestATableThatStaysInOtherUnitsPaysAtOnceOnlyOnce(t *testing.T) {
 	equal(t, "a fresh key", m.newcomer().In(e).GetPayout().GetReward(), 0)
 }
 
+func TestAKeyThatLeavesKeepsNothingUnpaid(t *testing.T) {
+	m := steadyMarket(t, 2)
+	accept(t, m.newcomer().Claim(score, score))
+	accept(t, m.newcomer().Leave())
+	p := m.newcomer().In(m.play(m.Hosts)).GetPayout()
+	equal(t, "earned, paid and unpaid", [3]uint64{p.GetEarned(), p.GetReward(), p.GetUnpaid()}, [3]uint64{full, 0, 0})
+}
+
+func TestWhatBlendsLeftUnpaidIsPaidOffOnceScoresAreWeightsAgain(t *testing.T) {
+	m := steadyMarket(t, 2)
+	present := []*ledgertest.Host{m.Hosts[0], m.newcomer()}
+	for m.play(present).Summary().GetTableRule() == byBlend {
+		continue
+	}
+	if unpaid := m.Account(m.newcomer().Name).GetUnpaid(); unpaid < 4*full {
+		t.Fatalf("the blends left only %d unpaid", unpaid)
+	}
+	for range 4 {
+		m.play(present)
+	}
+	equal(t, "unpaid", m.Account(m.newcomer().Name).GetUnpaid(), full)
+}
+
 func TestTheCapIsOnWhatIsHeld(t *testing.T) {
 	m := steadyMarket(t, 2)
 	rich := m.newcomer().Public()

@@ -79,7 +79,7 @@ func weighedRightly(e *ledger.Epoch, record *pb.HostRecord, accepted bool) bool 
 	weight, next, s := record.GetSeat().GetWeight(), record.GetPayout().GetNextWeight(), e.Summary()
 	var earned uint64
 	if accepted {
-		earned = record.GetClaim().GetScore()
+		earned = record.GetClaim().GetScore() * uint64(s.GetParams().GetWorkMs()) / uint64(s.GetSealAt()-s.GetWorkAt())
 	}
 	switch rule := s.GetTableRule(); {
 	case record.GetPayout().GetLeft():

@@ -42,6 +42,14 @@ func (e *Epoch) weightOf(m *member) uint64 {
 	return e.table.Seat(m.row).Weight
 }
 
+// workedMs returns how long the work phase was, which outages can make more than its params say.
+func (e *Epoch) workedMs() uint64 { return uint64(e.summary.GetSealAt() - e.summary.GetWorkAt()) }
+
+// pace returns what a member would have scored in a work phase of the usual length.
+func (e *Epoch) pace(m *member) uint64 {
+	return max(mulDiv(m.score(), uint64(e.params().GetWorkMs()), e.workedMs()), min(m.score(), 1))
+}
+
 // planTable chooses the rule for the next table, once offences are known.
 func (e *Epoch) planTable(rules uint32) *nextTable {
 	origin := e.before.GetTableOrigin()
@@ -51,7 +59,7 @@ func (e *Epoch) planTable(rules uint32) *nextTable {
 		if !m.stays() {
 			continue
 		}
-		weight, score := e.weightOf(m), m.score()
+		weight, score := e.weightOf(m), e.pace(m)
 		t.staying += weight
 		t.scores += score
 		validators += min(weight, 1)
@@ -60,16 +68,10 @@ func (e *Epoch) planTable(rules uint32) *nextTable {
 		}
 		t.backed += min(score, weight)
 	}
-	// Weights from a work phase that outages lengthened are more than hosts can score again.
-	usualMs := uint64(e.params().GetWorkMs())
-	measuredMs := usualMs
-	if !t.otherUnits {
-		measuredMs += uint64(origin.GetOvertimeMs())
-	}
 	switch {
 	case t.scores == 0:
 		t.rule = pb.TableRule_TABLE_RULE_STANDS
-	case rules < protocol.Version2 || mulDiv(t.backed, 10*measuredMs, backedTenths*usualMs) >= t.staying:
+	case rules < protocol.Version2 || mulDiv(t.backed, 10, backedTenths) >= t.staying:
 		t.rule = pb.TableRule_TABLE_RULE_SCORES
 	case !t.otherUnits:
 		t.rule = pb.TableRule_TABLE_RULE_BLEND
@@ -87,7 +89,7 @@ func sameUnits(a, b *pb.Params) bool {
 
 // weight returns a member's next weight.
 func (t *nextTable) weight(m *member) uint64 {
-	old, score := t.epoch.weightOf(m), m.score()
+	old, score := t.epoch.weightOf(m), t.epoch.pace(m)
 	switch {
 	case t.rule == pb.TableRule_TABLE_RULE_STANDS && (m.stays() || t.staying == 0): // the table is never empty
 		return old
@@ -113,12 +115,12 @@ func (e *Epoch) nextTableOrigin() *pb.TableOrigin {
 	carried := old.GetCarriedEpochs() + 1
 	switch s.GetTableRule() {
 	case pb.TableRule_TABLE_RULE_SCORES:
-		return &pb.TableOrigin{Params: e.params(), OvertimeMs: s.GetSealAt() - s.GetWorkAt() - e.params().GetWorkMs()}
+		return &pb.TableOrigin{Params: e.params()}
 	case pb.TableRule_TABLE_RULE_BLEND_SHARES:
 		// The weights are now in no settings' units, even if the old settings come back.
 		return &pb.TableOrigin{CarriedEpochs: carried}
 	}
-	return &pb.TableOrigin{Params: old.GetParams(), OvertimeMs: old.GetOvertimeMs(), CarriedEpochs: carried}
+	return &pb.TableOrigin{Params: old.GetParams(), CarriedEpochs: carried}
 }
 
 // mulDiv returns a * b / c, rounded down, or the largest number if that is too large.

@@ -130,11 +130,11 @@ func TestNewcomersTakeOverATableWhoseHostsNeverCome(t *testing.T) {
 	equal(t, "the newcomer's share", m.share(m.newcomer()), 1)
 }
 
-func TestWeightsFromALengthenedWorkPhaseRaiseNoFalseAlarm(t *testing.T) {
+func TestALengthenedWorkPhaseIsPaidInFullAndAddsNoWeight(t *testing.T) {
 	m := steadyMarket(t, 2)
 	m.RunTo(m.Open().Summary().GetSealAt() - 1000)
 	m.Now += 6000
-	const longer = score * 4 / 3
+	const longer = score*4/3 + 1
 	for _, h := range m.founders() {
 		accept(t, h.Claim(longer, longer))
 	}
@@ -142,7 +142,10 @@ func TestWeightsFromALengthenedWorkPhaseRaiseNoFalseAlarm(t *testing.T) {
 	for _, h := range m.founders() {
 		accept(t, h.Open())
 	}
-	equal(t, "overtime", m.Settle().After().GetTableOrigin().GetOvertimeMs(), 20_000)
+	m.Vote(m.founders(), first, valid)
+	p := m.Hosts[0].In(m.Settle()).GetPayout()
+	equal(t, "next weight after 80 s of work in place of 60", p.GetNextWeight(), score)
+	equal(t, "reward and unpaid", p.GetReward()+p.GetUnpaid(), longer*10)
 	wantTable(t, m.play(m.founders()), byScores)
 }
 

@@ -81,6 +81,11 @@ func upgradeAndFinish(t *testing.T, phase string, down time.Duration) {
 func (n *network) expectAllAccepted(number uint64) {
 	n.t.Helper()
 	accepted := 0
+	found, err := n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: number})
+	check(n.t, err)
+	// The time for hosts to come back can lengthen the work phase, and weights are for its usual length.
+	e := found.GetEpoch()
+	usualMs, workedMs := uint64(e.GetParams().GetWorkMs()), uint64(e.GetSealAt()-e.GetWorkAt())
 	for h, err := range n.client.Hosts(n.ctx, number) {
 		check(n.t, err)
 		claim, p := h.GetClaim(), h.GetPayout()
@@ -88,7 +93,7 @@ func (n *network) expectAllAccepted(number uint64) {
 			accepted++
 		}
 		if p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetReward() == 0 ||
-			p.GetSlotsDone() != p.GetSlotsOwed() || p.GetNextWeight() != claim.GetScore() {
+			p.GetSlotsDone() != p.GetSlotsOwed() || p.GetNextWeight() != claim.GetScore()*usualMs/workedMs {
 			n.t.Errorf("in epoch %d, %s claimed %d and got %v", number, h.GetName(), claim.GetScore(), p)
 		}
 	}

@@ -1263,10 +1263,8 @@ type TableOrigin struct {
 	// The settings of the last epoch whose scores became the weights. Absent if there has
 	// been none under rules 2, or shares have been blended since: the units are then unknown.
 	Params *Params `protobuf:"bytes,1,opt,name=params,proto3" json:"params,omitempty"`
-	// How much outages lengthened that epoch's work phase.
-	OvertimeMs int64 `protobuf:"varint,2,opt,name=overtime_ms,json=overtimeMs,proto3" json:"overtime_ms,omitempty"`
 	// How many settlements since then have carried old weights over.
-	CarriedEpochs uint32 `protobuf:"varint,3,opt,name=carried_epochs,json=carriedEpochs,proto3" json:"carried_epochs,omitempty"`
+	CarriedEpochs uint32 `protobuf:"varint,2,opt,name=carried_epochs,json=carriedEpochs,proto3" json:"carried_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,13 +1304,6 @@ func (x *TableOrigin) GetParams() *Params {
 		return x.Params
 	}
 	return nil
-}
-
-func (x *TableOrigin) GetOvertimeMs() int64 {
-	if x != nil {
-		return x.OvertimeMs
-	}
-	return 0
 }
 
 func (x *TableOrigin) GetCarriedEpochs() uint32 {
@@ -3948,12 +3939,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tPastOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\fR\vcontentHash\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x7f\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"^\n" +
 	"\vTableOrigin\x12(\n" +
-	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12\x1f\n" +
-	"\vovertime_ms\x18\x02 \x01(\x03R\n" +
-	"overtimeMs\x12%\n" +
-	"\x0ecarried_epochs\x18\x03 \x01(\rR\rcarriedEpochs\"\x95\x04\n" +
+	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
+	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\x95\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
