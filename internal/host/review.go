@@ -22,7 +22,7 @@ func (v *validator) review(now *view) {
 	v.change(func() {
 		needed := v.timeNeeded(v.lanes[:secondLane])
 		backlog = v.timeNeeded(v.lanes[:])
-		behind := !v.closed && v.knowsPace() && needed > max(left, 0)
+		behind := !v.closed && v.knowsPace() && left > 0 && needed > left
 		if behind && !v.behind {
 			v.log.Warn("cannot finish the checks before the deadline",
 				"needs", needed.Round(time.Millisecond), "has", left, "advice", adviceBehind)
