@@ -1,0 +1,53 @@
+# How close to the seal a host works
+
+The first host stopped 10 s before a production seal and made its last raise. Rules 2 move `seal_at`
+after an outage. Whatever time the shipped host leaves unused goes to a host that is patched to use it,
+so the aim was to leave next to none, with or without outages.
+
+## What was measured
+
+`go test ./internal/host -run 'WorksThrough|CutOff|BestClaim' -v` plays the real rules in virtual time,
+with a work phase of 60 s. Each figure is the accepted score over what the machine's pace gives from the
+challenge to the seal. The first column is the host at 8e3e889, which already read the moved `seal_at`.
+
+| case | stops before its last raise | works on, one last raise (`experiments/host/no-closing-raise.patch`) | works on, closing raise (kept) |
+| --- | --- | --- | --- |
+| no outage | 0.976 | 0.975 | 0.998 |
+| 8 s outage over an early raise | 0.979 | 0.979 | 0.998 |
+| 6 s outage from 3 s before the seal | 0.924 | 0.981 | 0.999 |
+| 6 s outage from 50 ms before it | 0.889 | 0.981 | 0.999 |
+| two such outages | 0.863 | 0.985 | 0.999 |
+
+Publishing the moved time was not enough. The old host stood idle from its last raise until it heard of
+the move, which is the whole outage. Working until the seal is seen closes that, and the closing raise
+closes the rest.
+
+## The margin that remains
+
+There are two raises at the end. The *safe* one is a sixtieth of the phase before the seal, which leaves
+time to give up on a paused keeper. The *closing* one comes
+
+    100 ms + twice the time of a post + 1 ms for every 5 claims
+
+before it. If the closing raise is lost the safe one stands, so it can be tight. The last term is there
+because all hosts post at once. At 4,000 claims the margin is about 1 s, and a patched host can gain at
+most 0.17%.
+
+Past about 24,000 claims the two raises would be one burst, so only the safe one is made, and a patched
+host can gain 1.7%. Making the burst tighter is worse than that: a burst that stalls the log counts as
+an outage, which moves the seal and calls up the next burst. The rate of 5 posts a millisecond is the
+estimate that openings use. It was not measured for claims.
+
+## Three details that tests decided
+
+- **Which post's time counts.** With the last post's (`last-post-time.patch`), a host that was cut off
+  during one raise takes that wait for the usual time, finds all its later raises in the past, and
+  claims 0.837. With the quickest post's it claims 0.998.
+- **A step of work ends late,** by up to one chunk. We first ignored that. With chunks of half a second
+  the closing raise then missed the seal in most cases, and an Argon2 chunk can take seconds. A post is
+  now made early if one more chunk would make it late.
+- **One key on several machines.** They share 8 posts a quarter. Two machines need 6 in the last, so
+  they seal 0.997 with no special rule. We expected slower machines to use up the posts, but they soon
+  fall below the score on the record and stop. Only machines of nearly equal speed compete: nine that
+  are 1% apart seal 0.970 (`twins-post-early.patch`). A host that has seen a twin now drops its early
+  posts, and they seal 0.993.
