@@ -69,8 +69,11 @@ func New(config Config) *Host {
 // nil. It outlasts any outage. Only an incomplete Config is an error.
 func (h *Host) Run(ctx context.Context) error {
 	c := h.config
-	if len(c.Network) == 0 || len(c.Key) != ed25519.PrivateKeySize || c.API == nil || c.Plan == nil {
-		return errors.New("a host needs a network, a key, an API and a plan")
+	if len(c.Network) == 0 || len(c.Key) != ed25519.PrivateKeySize || c.Seals == nil || c.API == nil || c.Plan == nil {
+		return errors.New("a host needs a network, a key, a verifier of seals, an API and a plan")
+	}
+	if c.KeepReceipts && c.Dir == nil {
+		return errors.New("a host needs a folder to keep receipts")
 	}
 	h.life = ctx
 	defer h.stop()

@@ -32,9 +32,6 @@ func (s *Seals) check(network []byte, e *pb.Epoch) error {
 	if err := matchSeal(network, e); err != nil {
 		return err
 	}
-	if s == nil {
-		return nil
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if bytes.Equal(s.verified, e.GetSeal().GetId()) {
