@@ -29,10 +29,10 @@ func timedRecord(tb testing.TB) *record {
 	return tunedRecord(tb, func(p *pb.Params) { p.Cost = 16 }, testScore)
 }
 
-// shareOfPossible returns host i's accepted score, over what its pace gives from the challenge to the seal.
-func (r *record) shareOfPossible(e *ledger.Epoch, i int) float64 {
+// shareOfPossible returns host 0's accepted score, over what its pace gives from the challenge to the seal.
+func (r *record) shareOfPossible(e *ledger.Epoch) float64 {
 	possible := unitsPerMs * (e.Summary().GetSealedAt() - e.Summary().GetWorkAt())
-	return float64(r.net.Hosts[i].In(e).GetPayout().GetNextWeight()) / float64(possible)
+	return float64(r.net.Hosts[0].In(e).GetPayout().GetNextWeight()) / float64(possible)
 }
 
 func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
@@ -54,7 +54,7 @@ func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
 					time.Sleep(time.Second)
 				}
 				e := r.settle()
-				share, moved := r.shareOfPossible(e, 0), e.Summary().GetSealAt()-first.GetSealAt()
+				share, moved := r.shareOfPossible(e), e.Summary().GetSealAt()-first.GetSealAt()
 				t.Logf("the seal moved by %d ms, and the host claimed %.4f of the time", moved, share)
 				if share < 0.99 || (moved > 0) != (len(gaps) > 0) {
 					t.Error("a host that worked on would gain")
@@ -93,7 +93,7 @@ func TestBestClaimOfAKeyOnSeveralMachinesIsSealedAndOpened(t *testing.T) {
 					far := distant{delay: func() time.Duration { return time.Duration(i) * 20 * time.Millisecond }}
 					r.start(0, Plan{Target: puzzle.MaxScore, Work: pacedWork(pace)}, oneCore, far.install)
 				}
-				if share := r.shareOfPossible(r.settle(), 0); share < 0.98 {
+				if share := r.shareOfPossible(r.settle()); share < 0.98 {
 					t.Errorf("%.3f of the fastest machine's work was accepted", share)
 				}
 			})
@@ -126,7 +126,7 @@ func TestHostThatWasCutOffDuringARaiseStillMakesItsLast(t *testing.T) {
 			return 0
 		}}
 		r.start(0, steadyPlan(), oneCore, cutOff.install)
-		if share := r.shareOfPossible(r.settle(), 0); share < 0.99 {
+		if share := r.shareOfPossible(r.settle()); share < 0.99 {
 			t.Errorf("%.3f of the work was accepted", share)
 		}
 	})
@@ -143,7 +143,7 @@ func TestClosingRaiseThatMissesTheSealIsNoWarning(t *testing.T) {
 			return 0
 		}}
 		h := r.start(0, steadyPlan(), oneCore, slow.install)
-		if share := r.shareOfPossible(r.settle(), 0); share < 0.96 {
+		if share := r.shareOfPossible(r.settle()); share < 0.96 {
 			t.Errorf("%.3f of the work was accepted", share)
 		}
 		h.log.want(t, "a raise came after the seal")
