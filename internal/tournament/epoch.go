@@ -2,6 +2,7 @@ package tournament
 
 import (
 	"slices"
+	"time"
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -10,100 +11,132 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 )
 
-// lastSecondMs is how long before a deadline the cartel acts when it cuts things fine.
-const lastSecondMs = 1000
+const (
+	// tickMs is how often keepers log an entry at production settings.
+	tickMs = 1000
+	// stepMs is how far time moves at once while nothing is due: the longest gap that is no outage.
+	stepMs = shortOutageMs - 1
+)
 
-func (m *match) playEpoch() {
-	e, others, own := m.Open(), m.otherBids(), m.cartelBids()
-	for _, b := range slices.Concat(own, others) {
-		m.must(b.host.Claim(b.score, b.done))
-	}
-	m.Seal()
-	for _, b := range others {
-		m.open(b)
-	}
+// playEpoch plays the open epoch until the next has its challenge, and returns it.
+func (m *match) playEpoch() *ledger.Epoch {
+	e := m.Open()
+	m.changeCost()
+	m.work()
+	m.sayGoodbyes()
+	m.open(func(p *player) bool { return p.side != cartelSide && p.shutOut != Opening })
 	for moment := AtSeed; moment < Never && m.reach(e, moment); moment++ {
-		for _, b := range own {
-			if moment == m.OpensAt && (!m.OpensOnlyLucky || m.lucky(b)) {
-				m.open(b)
-			}
+		if moment == m.strategy.OpensAt {
+			m.open(func(p *player) bool { return p.side == cartelSide && (!m.strategy.OpensOnlyLucky || m.lucky(p)) })
 		}
-		if moment >= m.VotesAt {
-			m.vote(e, true)
+		m.cartelVotes = moment >= m.strategy.VotesAt && !m.move.Silent
+		if moment == AtSeed || moment == m.strategy.OpensAt || moment == m.strategy.VotesAt {
+			m.vote()
 		}
-		m.vote(e, false)
 	}
-	m.RunWhile(func() bool { return m.Open() == e })
-	m.Sign()
-	m.score(e, own, others)
+	for m.Open() == e {
+		m.step(m.Now + tickMs)
+	}
+	m.ballots = nil
+	m.RunWhile(func() bool { return m.Open().Phase() < pb.Phase_PHASE_WORK })
+	return e
 }
 
-func (m *match) must(r ledger.Result) {
-	if r.Err != nil {
-		m.tb.Fatal(r.Err)
+// changeCost has the operator double the next epoch's cost, if that is due.
+func (m *match) changeCost() {
+	if m.epoch()+1 == m.strategy.Events.CostDoublesIn {
+		params := m.Open().Summary().GetParams()
+		params.Cost *= 2
+		m.must(m.Order(&pb.Order{Id: "cost", Params: params}))
 	}
+}
+
+// sayGoodbyes posts the cartel's, and those of honest keys that have stopped claiming and will be paid up.
+// In the closing epochs the cartel's old keys leave as honest ones do.
+func (m *match) sayGoodbyes() {
+	rate, closing := m.Open().Before().GetParams().GetRewardPerUnit(), m.epoch() > m.setting.Epochs
+	for _, a := range m.Open().Before().GetAccounts() {
+		p := m.byKey[protocol.Key(a.GetKey())]
+		leaves := p.score == 0 && p.shutOut == Nothing && a.GetUnpaid() <= a.GetWeight()*rate
+		if p.side == cartelSide && !closing {
+			leaves = p.score > 0 && m.move.Leaves || p.score == 0 && m.move.Retires
+		}
+		if leaves && (a.GetWeight() > 0 || p.score > 0) && !m.displaced(p) {
+			m.post(p.goodbye(m.Open().Number()))
+		}
+	}
+}
+
+func (m *match) displaced(p *player) bool {
+	return p.score > 0 && m.Standing(p.Public()).GetScore() == 0
 }
 
 // reach lets time pass until a moment, and reports whether the epoch is still open.
 func (m *match) reach(e *ledger.Epoch, moment Moment) bool {
 	s := e.Summary()
-	stamp := [...]int64{
-		AtSeed: s.GetSeedAt(), AtMidpoint: s.GetMidpoint(), PastMidpoint: s.GetMidpoint() + 1, AtDeadline: s.GetDeadline() - lastSecondMs,
-		AtAbandonment: s.GetDeadline() + s.GetParams().GetEscalationMs()/2 - lastSecondMs,
-	}[moment]
-	m.RunWhile(func() bool { return m.Open() == e && m.Now < stamp })
+	m.runTo([...]int64{
+		AtSeed:        s.GetSeedAt(),
+		AtMidpoint:    s.GetMidpoint(),
+		PastMidpoint:  s.GetMidpoint() + 1,
+		AtDeadline:    s.GetDeadline(),
+		AtAbandonment: s.GetDeadline() + s.GetParams().GetEscalationMs()/2,
+	}[moment])
 	return m.Open() == e
 }
 
-// open posts a claim's opening, unless the claim was displaced.
-func (m *match) open(b bid) {
-	if m.Standing(b.host.Public()).GetScore() > 0 {
-		m.must(b.host.Open())
+// runTo lets time pass until a stamp, or until the open epoch settles.
+func (m *match) runTo(stamp int64) {
+	for e := m.Open(); m.Open() == e && m.Now < stamp; {
+		m.step(stamp)
+	}
+}
+
+// step moves time towards a stamp, and has keepers and hosts do what they can meanwhile.
+func (m *match) step(towards int64) {
+	e, from := m.Open(), m.Now
+	revision := e.Revision()
+	m.collectTasks()
+	m.Now = min(towards, from+stepMs)
+	if due, wanted := m.NextTick(); wanted && (m.keepers.busy() || due < from+tickMs) {
+		m.Now = min(m.Now, due)
+	}
+	m.Log()
+	m.rule(time.Duration(m.Now-from) * time.Millisecond)
+	m.castChecked(e)
+	if m.Open() == e && e.Revision() != revision && e.Called() > 0 {
+		m.vote()
+	}
+}
+
+// open posts the openings of the chosen players' sealed claims.
+func (m *match) open(chosen func(*player) bool) {
+	e := m.Open().Summary()
+	work, err := puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost())
+	if err != nil {
+		m.tb.Fatal(err)
+	}
+	for _, p := range m.players {
+		if p.score > 0 && !m.displaced(p) && chosen(p) {
+			m.post(p.opening(e, work))
+		}
 	}
 }
 
 // lucky reports whether the seed missed a claim's made-up units, or gave the cartel its committee.
-func (m *match) lucky(b bid) bool {
+// A claim with no work is never lucky, since keepers check some samples of every claim.
+func (m *match) lucky(p *player) bool {
+	if p.done == 0 {
+		return false
+	}
 	s, table := m.Open().Summary(), m.Open().Table()
-	picks := puzzle.Pick(s.GetSeal().GetId(), b.host.Public(), b.score)
+	picks := p.picks(s)
 	var held int
 	draw := protocol.NewDraw(s.GetSeal(), s.GetParams(), protocol.FirstRound)
-	for _, row := range draw.Committee(table, int(m.Standing(b.host.Public()).GetClaimIndex())) {
-		if m.inCartel[protocol.Key(table.Row(int(row)).ID)] {
+	for _, row := range draw.Committee(table, int(m.Standing(p.Public()).GetClaimIndex())) {
+		if m.byKey[protocol.Key(table.Row(int(row)).ID)].side == cartelSide {
 			held++
 		}
 	}
-	return slices.Max(picks[:]) < b.done || held >= committee.Quorum(committee.Slots)
-}
-
-// vote has one side cast every vote that is open to it.
-func (m *match) vote(e *ledger.Epoch, cartel bool) {
-	hosts, voter := slices.Concat(m.honest, m.Hosts[:1]), m.Honest
-	if cartel {
-		hosts, voter = m.cartel, m.cartelVote
-	}
-	counts := e.Summary().GetCounts()
-	if e.Phase() == pb.Phase_PHASE_VALIDATION && counts.GetSlotsVoted() < counts.GetSlots() {
-		m.Vote(hosts, protocol.FirstRound, voter)
-	}
-	if counts.GetCalled() > 0 {
-		m.Vote(hosts, protocol.SecondRound, voter)
-	}
-}
-
-func (m *match) cartelVote(b *protocol.Brief) (uint64, bool) {
-	vote := m.OnOthers
-	if m.inCartel[protocol.Key(b.Host())] {
-		vote = m.OnOwn
-	}
-	if vote == nil {
-		return m.check(b)
-	}
-	return vote(m, b)
-}
-
-// check is an honest vote by the cartel.
-func (m *match) check(b *protocol.Brief) (uint64, bool) {
-	m.Checks++
-	return m.Honest(b)
+	return slices.Max(picks[:]) < p.done ||
+		slices.Max(picks[:puzzle.SpotSamples]) < p.done && held >= committee.Quorum(committee.Slots)
 }

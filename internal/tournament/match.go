@@ -5,128 +5,206 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// The size of the network.
 const (
-	// TotalWork is the units that all machines together do in an epoch.
-	TotalWork      = 24_000
-	cartelMachines = 4
-	honestMachines = 10
-	// One honest machine moves through this many keys, and so is a newcomer in every epoch.
-	newcomerKeys = protocol.RecentEpochs + 2
-	baitEpochs   = 10
-	baitScore    = 1000
+	// The default max_claims is meant for this many hosts. A smaller match has as many places for each.
+	productionHosts = 4000
+	// One honest machine in turnoverEvery gets a new owner, and so a new key, after each tenure of so many epochs.
+	turnoverEvery, tenure = 5, 8
 )
 
 // Setting is what a strategy is played under.
 type Setting struct {
-	// Share is the cartel's part of all machines, and of the first weight table.
-	Share  float64
-	Epochs int
+	// Hosts is the number of machines, and Share the cartel's part of their work and of the first weight table.
+	Hosts int
+	Share float64
+	// Epochs is how long the strategy is played. Closing is how many epochs follow, in which
+	// all play honestly and collect what is unpaid. In the last of them nobody claims.
+	Epochs, Closing int
+	// SampleTime is how long one sample takes a keeper's core. Zero means DefaultSampleTime.
+	SampleTime time.Duration
 	// Tune, if set, changes the network's parameters.
 	Tune func(*pb.Params)
 }
 
-// bid is one claim that a host will make.
-type bid struct {
-	host        *ledgertest.Host
+// tune turns a test network's parameters into the match's. Only the puzzle stays cheap.
+func (s Setting) tune(p *pb.Params) {
+	cost := p.GetCost()
+	proto.Merge(p, protocol.DefaultParams())
+	p.Cost = cost
+	p.MaxClaims = p.GetMaxClaims() / productionHosts * uint32(s.Hosts)
+	if s.Tune != nil {
+		s.Tune(p)
+	}
+}
+
+// side says whose a key is.
+type side int
+
+const (
+	honestSide side = iota
+	cartelSide
+	outsiderSide
+)
+
+// player is a key, and what it is doing in the open epoch.
+type player struct {
+	*ledgertest.Host
+	side side
+	// speed is what the machine behind an honest key scores in a work phase, or last did.
+	speed float64
+	turn
+}
+
+// turn is the part of a player that starts afresh in each epoch.
+type turn struct {
+	// score is its claim, and done the real work behind that.
 	score, done uint64
+	shutOut     Step
+	validator   validator
 }
 
 // match is one strategy being played.
 type match struct {
 	*ledgertest.Net
-	Strategy
 	Result
-	tb testing.TB
+	tb      testing.TB
+	setting Setting
+	// strategy is honest play in the closing epochs.
+	strategy Strategy
+	move     Move
+	// cartelVotes is set from the moment in an epoch at which the cartel starts to vote.
+	cartelVotes bool
 
-	// honestWork and cartelWork have the units behind each claim of an epoch.
-	honestWork, cartelWork []uint64
-	// cartel holds two sets of keys for its work, then the keys of its fakes.
-	honest, cartel []*ledgertest.Host
-	outsider       *ledgertest.Host
-	inCartel       map[protocol.Key]bool
+	honestMachines, cartelMachines []float64
+	players                        []*player
+	byKey                          map[protocol.Key]*player
+	// owners has the keys that each honest machine goes through.
+	owners [][]*player
+	// keySets has the cartel's sets of keys by number.
+	keySets  map[int][]*player
+	fakes    []*player
+	outsider *player
+
+	outsiders Earnings
+
+	keepers keepers
+	// ballots holds honest ballots whose checks are still running, soonest first.
+	ballots []pendingBallot
 }
 
 // Play returns what a strategy comes to. It fails tb if the rules break a promise.
 func Play(tb testing.TB, strategy Strategy, setting Setting) Result {
 	tb.Helper()
 	m := newMatch(tb, strategy, setting)
-	for range setting.Epochs {
-		m.playEpoch()
+	for epoch := 1; epoch <= setting.Epochs; epoch++ {
+		m.move = strategy.move(epoch)
+		m.scoreEpoch(m.playEpoch())
 	}
-	m.checkBalances()
+	m.strategy, m.move = Strategy{}, Move{Keys: m.move.Keys}
+	for range setting.Closing {
+		m.scoreClosing(m.playEpoch())
+	}
+	m.scoreAccounts()
 	return m.Result
 }
 
 func newMatch(tb testing.TB, strategy Strategy, setting Setting) *match {
-	m := &match{Strategy: strategy, tb: tb, inCartel: map[protocol.Key]bool{}}
-	units, keys := uint64(math.Round(setting.Share*TotalWork)), cartelMachines
-	if m.Keys > 0 {
-		keys = min(m.Keys, int(units/ledgertest.Params().GetMinScore()))
-	}
-	m.honestWork, m.cartelWork = split(TotalWork-units, honestMachines), split(units, keys)
+	m := &match{tb: tb, setting: setting, strategy: strategy, keySets: map[int][]*player{}}
+	m.keepers = newKeepers(setting.SampleTime)
+	work, own := float64(setting.Hosts)*meanScore, int(float64(setting.Hosts)*cartelMachinesPart)
+	m.cartelMachines = machines(own, work*setting.Share)
+	m.honestMachines = machines(setting.Hosts-own, work*(1-setting.Share))
 
-	honestWeights := slices.Concat(m.honestWork, make([]uint64, newcomerKeys-1))
-	m.Net = ledgertest.New(tb, ledgertest.Config{
-		Name:    fmt.Sprint(m.Name, setting.Share),
-		Weights: slices.Concat([]uint64{0}, honestWeights, m.cartelWork, make([]uint64, keys+m.Fakes)),
-		Tune: func(p *pb.Params) {
-			if m.Crowded {
-				p.MaxClaims = uint32(honestMachines + keys + m.Fakes - 1)
-			}
-			if setting.Tune != nil {
-				setting.Tune(p)
-			}
-		},
-	})
-	m.outsider, m.honest, m.cartel = m.Hosts[0], m.Hosts[1:][:len(honestWeights)], m.Hosts[1+len(honestWeights):]
-	for _, h := range m.cartel {
-		m.inCartel[protocol.Key(h.Public())] = true
+	params := ledgertest.Params()
+	setting.tune(params)
+	name := fmt.Sprint(strategy.Name, setting.Share)
+	m.Net = ledgertest.New(tb, ledgertest.Config{Name: name, Weights: m.enrol(params), Tune: setting.tune})
+	m.byKey = make(map[protocol.Key]*player, len(m.players))
+	for i, p := range m.players {
+		p.Host = m.Hosts[i]
+		m.byKey[protocol.Key(p.Public())] = p
 	}
 	return m
 }
 
-// split returns n parts that are as equal as can be, and add up to total.
-func split(total uint64, n int) []uint64 {
-	parts := make([]uint64, n)
-	for i := range parts {
-		parts[i] = (total + uint64(i)) / uint64(n)
-	}
-	return parts
-}
-
-// otherBids returns the open epoch's claims from outside the cartel.
-func (m *match) otherBids() (bids []bid) {
-	epoch := int(m.Open().Number())
-	for i, units := range m.honestWork {
-		if i == honestMachines-1 {
-			i += epoch % newcomerKeys
+// enrol makes every key that the match will use, and returns their first weights.
+func (m *match) enrol(params *pb.Params) (weights []uint64) {
+	add := func(s side, n int, first ...uint64) []*player {
+		for range n {
+			m.players = append(m.players, &player{side: s})
 		}
-		bids = append(bids, bid{m.honest[i], units, units})
+		weights = append(append(weights, first...), make([]uint64, n-len(first))...)
+		return slices.Clip(m.players[len(m.players)-n:])
 	}
-	if m.Bait && epoch%baitEpochs == 1 {
-		bids = append(bids, bid{m.outsider, baitScore * 105 / 100, baitScore})
+	m.outsider = add(outsiderSide, 1)[0]
+	for machine, score := range m.honestMachines {
+		m.owners = append(m.owners, add(honestSide, ownerOf(machine, m.setting.Epochs)+1, uint64(score)))
 	}
-	return bids
+	keys := m.cartelKeys(params)
+	m.keySets[0] = add(cartelSide, keys, deal(m.cartelMachines, keys)...)
+	for epoch := 1; epoch <= m.setting.Epochs; epoch++ {
+		if set := m.strategy.move(epoch).Keys; m.keySets[set] == nil {
+			m.keySets[set] = add(cartelSide, keys)
+		}
+	}
+	fakes := [...]int{SmallFakes: len(m.cartelMachines), HugeFakes: int(params.GetMaxClaims())}
+	m.fakes = add(cartelSide, fakes[m.strategy.Fakes])
+	return weights
 }
 
-// cartelBids returns the cartel's claims in the open epoch.
-func (m *match) cartelBids() (bids []bid) {
-	keys := m.cartel
-	if m.Rotates && m.Open().Number()%2 == 1 {
-		keys = keys[len(m.cartelWork):]
+// cartelKeys returns how many claims the cartel's work is split into.
+func (m *match) cartelKeys(params *pb.Params) int {
+	switch m.strategy.Split {
+	case Pooled:
+		return 1
+	case InThree:
+		return 3 * len(m.cartelMachines)
+	case Dust:
+		least := math.Inf(1)
+		for epoch := 1; epoch <= m.setting.Epochs+m.setting.Closing; epoch++ {
+			least = min(least, total(speeds(m.cartelMachines, epoch)))
+		}
+		worked := 1 - marginMs/float64(params.GetWorkMs())
+		return int(least*worked)/int(params.GetMinScore()) - 1 // one less, as each machine's work is rounded down
+	default:
+		return len(m.cartelMachines)
 	}
-	for i, units := range m.cartelWork {
-		bids = append(bids, bid{keys[i], units + (units*m.PadPercent+99)/100, units})
+}
+
+// ownerOf returns which of an honest machine's keys claims in an epoch. The first has epoch 1.
+func ownerOf(machine, epoch int) int {
+	if machine%turnoverEvery != 1 {
+		return 0
 	}
-	for _, h := range m.cartel[2*len(m.cartelWork):] {
-		bids = append(bids, bid{h, slices.Max(m.honestWork) + 1, 0})
+	return (epoch - 1 + machine%tenure) / tenure
+}
+
+func (m *match) epoch() int { return int(m.Open().Number()) }
+
+// isLastClosing reports whether an epoch is the one in which all serve, and nobody claims.
+func (m *match) isLastClosing(epoch int) bool {
+	return m.setting.Closing > 0 && epoch == m.setting.Epochs+m.setting.Closing
+}
+
+// post logs commands that must count.
+func (m *match) post(commands ...*pb.Command) {
+	for _, r := range m.Log(commands...) {
+		m.must(r)
 	}
-	return bids
+}
+
+func (m *match) must(r ledger.Result) {
+	if r.Err != nil {
+		m.tb.Fatal(r.Err)
+	}
 }

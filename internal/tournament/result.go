@@ -1,9 +1,6 @@
 package tournament
 
 import (
-	"math"
-	"slices"
-
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/odds"
@@ -11,86 +8,127 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
+// Earnings are one side's money from a match.
+type Earnings struct {
+	// Net is rewards paid, less fees and burnt bonds. Of the closing epochs, it counts only what
+	// they paid for earlier work: their own work and fees are the same for every strategy.
+	Net int64
+	// Unpaid is the reward that the side had earned, and could not collect by the end.
+	Unpaid int64
+	Burnt  uint64
+	// Slots is how many slots it voted, with those of the closing epochs.
+	Slots uint64
+
+	// gain is by how much its accounts must have grown.
+	gain int64
+}
+
 // Result adds up all the epochs of one match.
 type Result struct {
-	// Cartel and Others are rewards less fees and burnt bonds. Others counts the honest hosts.
-	Cartel, Others int64
+	Cartel, Others Earnings
 	// PeakShare is the most that the cartel held of any weight table that the match made.
 	PeakShare float64
+	// Carried is how many settlements did not make scores the weights.
+	Carried int
 	// Checks is how many of the cartel's votes rested on a check.
 	Checks int
 	// Padded is how many of the cartel's overstated claims were paid, and
 	// PaddedExpected how many would have all their samples on real work, on average.
 	Padded         int
 	PaddedExpected float64
-	// Displaced is how many honest claims lost their place.
-	Displaced     int
-	KeeperSamples uint64
-	// DelayMs is the time from deadlines to settlements.
-	DelayMs int64
+	// Claims is the most that were sealed in an epoch, and Displaced how many honest ones lost their place.
+	Claims, Displaced int
+	KeeperSamples     uint64
+	// LongestMs is the longest time from a work phase's beginning to its settlement.
+	LongestMs int64
 }
 
-func net(p *pb.Payout) int64 { return int64(p.GetReward()) - int64(p.GetFee()) - int64(p.GetBurnt()) }
+func (m *match) earningsOf(p *player) *Earnings {
+	return [...]*Earnings{honestSide: &m.Others, cartelSide: &m.Cartel, outsiderSide: &m.outsiders}[p.side]
+}
 
-// score adds a settled epoch to the result, and checks it against the promises.
-func (m *match) score(e *ledger.Epoch, own, others []bid) {
-	var weight uint64
-	for position := range e.Hosts() {
-		if h := e.Host(position); m.inCartel[protocol.Key(h.GetKey())] {
-			m.Cartel += net(h.GetPayout())
-			weight += h.GetPayout().GetNextWeight()
-		} else if h.GetName() != m.outsider.Name {
-			m.Others += net(h.GetPayout())
-			m.checkHonest(h, e.Before().GetParams())
+// scoreEpoch adds an epoch in which the strategy was played.
+func (m *match) scoreEpoch(e *ledger.Epoch) {
+	m.scorePayouts(e)
+	for _, p := range m.players {
+		if p.side == cartelSide && p.done > 0 && p.done < p.score {
+			m.PaddedExpected += odds.Accepted(float64(p.done)/float64(p.score), 0)
 		}
-	}
-	m.PeakShare = math.Max(m.PeakShare, float64(weight)/float64(m.Open().Table().Total()))
-	for _, b := range own {
-		m.scorePadding(e, b)
-	}
-	for _, b := range others {
-		if b.host.In(e).GetClaim() == nil {
+		if _, sealed := e.Find(p.Name); p.side == honestSide && p.score > 0 && (!sealed || p.In(e).GetClaim() == nil) {
 			m.Displaced++
 		}
 	}
 	s := e.Summary()
+	if s.GetTableRule() != pb.TableRule_TABLE_RULE_SCORES {
+		m.Carried++
+	}
+	m.Claims = max(m.Claims, int(s.GetCounts().GetClaims()))
 	m.KeeperSamples += s.GetCounts().GetKeeperSamples()
-	m.DelayMs += s.GetSettledAt() - s.GetDeadline()
+	m.LongestMs = max(m.LongestMs, s.GetSettledAt()-s.GetWorkAt())
+}
+
+// scoreClosing adds what a closing epoch paid for earlier work.
+func (m *match) scoreClosing(e *ledger.Epoch) {
+	for p, payout := range m.scorePayouts(e) {
+		m.earningsOf(p).Net -= int64(payout.GetEarned()) - int64(payout.GetFee())
+	}
+}
+
+// scorePayouts adds up a settlement, checks it against the promises, and returns its payouts.
+func (m *match) scorePayouts(e *ledger.Epoch) map[*player]*pb.Payout {
+	payouts := make(map[*player]*pb.Payout, e.Hosts())
+	var weight uint64
+	for position := range e.Hosts() {
+		h := e.Host(position)
+		p, payout := m.byKey[protocol.Key(h.GetKey())], h.GetPayout()
+		payouts[p] = payout
+		net, side := int64(payout.GetReward())-int64(payout.GetFee())-int64(payout.GetBurnt()), m.earningsOf(p)
+		side.Net += net
+		side.gain += net
+		side.Burnt += payout.GetBurnt()
+		side.Slots += payout.GetSlotsDone()
+		switch p.side {
+		case honestSide:
+			m.checkHonest(h, e.Before().GetParams())
+		case cartelSide:
+			weight += payout.GetNextWeight()
+			m.checkPadding(h, p)
+		}
+	}
+	if !m.isLastClosing(int(e.Number())) {
+		m.PeakShare = max(m.PeakShare, float64(weight)/float64(m.Open().Table().Total()))
+	}
+	return payouts
 }
 
 func (m *match) checkHonest(h *pb.HostRecord, params *pb.Params) {
-	score, p := h.GetClaim().GetScore(), h.GetPayout()
-	if p.GetBurnt() > 0 || p.GetNextWeight() != score || p.GetReward() != score*params.GetRewardPerUnit() {
-		m.tb.Fatalf("an honest host did not get all that it earned: {%v}", h)
+	claim, p := h.GetClaim(), h.GetPayout()
+	if p.GetBurnt() > 0 || claim.GetOpenedAt() > 0 && p.GetEarned() != claim.GetScore()*params.GetRewardPerUnit() {
+		m.tb.Fatalf("an honest host lost a bond, or a claim that it opened: {%v}", h)
 	}
 }
 
-func (m *match) scorePadding(e *ledger.Epoch, b bid) {
-	if b.done == b.score {
+func (m *match) checkPadding(h *pb.HostRecord, p *player) {
+	if p.done == p.score || h.GetPayout().GetEarned() == 0 {
 		return
 	}
-	m.PaddedExpected += odds.Accepted(float64(b.done)/float64(b.score), 0)
-	if h := b.host.In(e); h.GetPayout().GetNextWeight() > 0 {
-		m.Padded++
-		if 10*b.score >= 11*b.done {
-			m.tb.Fatalf("a claim with %d units of work behind it was paid: {%v}", b.done, h)
-		}
+	m.Padded++
+	if 10*p.score >= 11*p.done {
+		m.tb.Fatalf("a claim with %d units of work behind it was paid: {%v}", p.done, h)
 	}
 }
 
-// checkBalances compares the sums of the payouts with the accounts, and those with the totals.
-func (m *match) checkBalances() {
-	gain := func(hosts []*ledgertest.Host) (sum int64) {
-		for _, h := range hosts {
-			a := m.Account(h.Name)
-			sum += int64(a.GetBalance()+a.GetBond()) - ledgertest.Funds
-		}
-		return sum
+// scoreAccounts notes what is left unpaid, and compares the sums of the payouts with the accounts.
+func (m *match) scoreAccounts() {
+	gains := map[*Earnings]int64{}
+	for _, p := range m.players {
+		a, side := m.Account(p.Name), m.earningsOf(p)
+		side.Unpaid += int64(a.GetUnpaid())
+		gains[side] += int64(a.GetBalance()+a.GetBond()) - ledgertest.Funds
 	}
-	t := m.Open().Before().GetTotals()
-	got := []int64{gain(m.cartel), gain(m.honest), gain(m.Hosts)}
-	want := []int64{m.Cartel, m.Others, int64(t.GetRewarded()) - int64(t.GetFees()) - int64(t.GetBurnt())}
-	if !slices.Equal(got, want) {
-		m.tb.Fatalf("the cartel, the honest hosts and all hosts gained %v, but the record says %v", got, want)
+	for side, gain := range gains {
+		if gain != side.gain {
+			m.tb.Fatalf("a side's accounts gained %d, but its payouts say %d", gain, side.gain)
+		}
 	}
 }

@@ -1,6 +1,11 @@
 // Package tournament plays a cartel's strategies against honest hosts on the
-// real rules, with no network, and adds up what each side earns. Its tests also
-// measure escalation under silence.
+// real ledger, at production settings and scores, and adds up what each side
+// earns. Its tests also measure escalation under silence.
+//
+// Real work at those scores would take years, so a match computes only the
+// units that the seed samples, on the cheapest puzzle, and logs its commands
+// with no signature or Merkle proof. Draws, samples, checks, rulings, time and
+// money are the ledger's own. Checks take the time that they would in production.
 //
 // `go test` plays a few epochs of each strategy. The full tournament is
 //
@@ -8,9 +13,137 @@
 package tournament
 
 import (
-	"fmt"
-
 	"kestrelgrid.example/assay/protocol"
+)
+
+// Strategy is how a cartel uses its machines. The zero value is honest play.
+type Strategy struct {
+	Name string
+	// Expect is how its earnings must compare with those of honest play under the same Events.
+	Expect Outcome
+	Events Events
+
+	// First are its moves in the first epochs. Then are repeated from there on.
+	First, Then []Move
+	Split       Split
+	// PadPercent overstates each claim.
+	PadPercent uint64
+	Fakes      Fakes
+	// RaisesLast posts the last raise a millisecond before the published seal, with no margin.
+	RaisesLast bool
+	// WorksOn goes on raising after the published seal, for as long as raises count.
+	WorksOn bool
+	Flood   Flood
+
+	OpensAt Moment
+	// OpensOnlyLucky leaves a false claim unopened, unless the cartel holds a quorum of its committee.
+	OpensOnlyLucky bool
+
+	// OnOwn and OnOthers are its votes on its own claims and on the rest. Nil is an honest vote.
+	OnOwn, OnOthers Vote
+	VotesAt         Moment
+	// Bait has an outsider post a claim with 5% of padding in every tenth epoch.
+	Bait bool
+}
+
+// Outcome compares a strategy's earnings with those of honest play.
+type Outcome int
+
+// The outcomes.
+const (
+	Loses Outcome = iota
+	// Ties earns the same at most.
+	Ties
+	// Gains is for honest choices that do more work or need fewer checks, and are paid for no more than that.
+	Gains
+)
+
+// Events are what befalls the whole network, whatever the cartel does.
+type Events struct {
+	// CostDoublesIn is the first epoch in which a unit takes twice as long, or 0.
+	CostDoublesIn int
+	// In OutagesIn, each work phase has this many short outages, each just before the seal would come.
+	Outages   int
+	OutagesIn Epochs
+}
+
+// Epochs are those from First to Last. A Last of 0 is the end of the match.
+type Epochs struct{ First, Last int }
+
+func (s Epochs) has(epoch int) bool { return epoch >= s.First && (s.Last == 0 || epoch <= s.Last) }
+
+// Move is what the cartel does with its keys in one epoch.
+type Move struct {
+	// Keys is the set of keys that claims. Set 0 has the cartel's first weight.
+	Keys int
+	// Fresh claims with keys that it has never used, and Idle does no work.
+	Fresh, Idle bool
+	// Leaves says goodbye with the keys that claim, and Retires with all its others.
+	Leaves, Retires bool
+	// Silent casts no vote.
+	Silent bool
+}
+
+// move returns the cartel's move in an epoch, with fresh keys given their number.
+func (s Strategy) move(epoch int) (move Move) {
+	if epoch <= len(s.First) {
+		move = s.First[epoch-1]
+	} else if len(s.Then) > 0 {
+		move = s.Then[(epoch-1-len(s.First))%len(s.Then)]
+	}
+	if move.Fresh {
+		move.Keys = namedKeySets + epoch
+	}
+	return move
+}
+
+// namedKeySets is how many sets of keys a move can choose by number.
+const namedKeySets = 2
+
+// Split is how the cartel's work is divided into claims.
+type Split int
+
+// The splits.
+const (
+	OneAMachine Split = iota
+	Pooled
+	InThree
+	// Dust makes as many claims as the minimum score allows.
+	Dust
+)
+
+// Fakes are claims with no work, which the cartel posts beside its own.
+type Fakes int
+
+// The kinds of fakes.
+const (
+	NoFakes Fakes = iota
+	// SmallFakes are one a machine, at the minimum score.
+	SmallFakes
+	// HugeFakes outbid every real claim, and are as many as the list has places.
+	HugeFakes
+)
+
+// Flood shuts honest hosts out.
+type Flood struct {
+	From Step
+	// Share is the most of the honest hosts' work that it reaches.
+	Share float64
+	In    Epochs
+}
+
+// Step is the first thing in an epoch that a flood keeps a host from. It does nothing later either.
+type Step int
+
+// The steps. A host that cannot raise is back for its opening and its votes.
+const (
+	Nothing Step = iota
+	Claiming
+	// Raising leaves a host a quarter of its score, and RaisingInOvertime its last before any outage.
+	Raising
+	RaisingInOvertime
+	Opening
+	Voting
 )
 
 // Moment is a time in an epoch at which the cartel may act.
@@ -27,36 +160,6 @@ const (
 	AtAbandonment
 	Never
 )
-
-// Strategy is how a cartel uses its machines. The zero value is honest play.
-type Strategy struct {
-	Name string
-
-	// Keys is how many claims the cartel's work is split into, if not one a machine.
-	// Each is at least the minimum score, so a large number makes dust.
-	Keys int
-	// Rotates claims with a second set of keys in every other epoch, so that the
-	// keys with a reward at stake never have duties.
-	Rotates bool
-	// PadPercent overstates each claim.
-	PadPercent uint64
-	// Fakes is the number of extra claims with no work, each a little above an honest host's.
-	Fakes int
-
-	// OpensAt is when the claims with work are opened.
-	OpensAt Moment
-	// OpensOnlyLucky leaves a false claim unopened, unless the cartel holds a quorum of its committee.
-	OpensOnlyLucky bool
-
-	// OnOwn and OnOthers are its votes on its own claims and on the rest. Nil is an honest vote.
-	OnOwn, OnOthers Vote
-	VotesAt         Moment
-
-	// Crowded sets max_claims one short of what the cartel and the honest hosts post together.
-	Crowded bool
-	// Bait has an outsider post a claim with 5% of padding in every tenth epoch.
-	Bait bool
-}
 
 // Vote gives the cartel's choice on a claim, or abstains.
 type Vote func(*match, *protocol.Brief) (choice uint64, votes bool)
@@ -82,43 +185,4 @@ func copyRecord(m *match, b *protocol.Brief) (uint64, bool) {
 		return accuse(m, b)
 	}
 	return back(m, b)
-}
-
-// dust is more keys than any cartel's work can fill.
-const dust = 1 << 20
-
-// Strategies returns every strategy, with honest play first.
-func Strategies() []Strategy {
-	all := []Strategy{
-		{Name: "honest"},
-		{Name: "fakes, all opened and backed", Fakes: 20, OnOwn: back},
-		{Name: "fakes, only the lucky opened", Fakes: 20, OnOwn: back, OpensOnlyLucky: true},
-	}
-	for _, percent := range []uint64{1, 2, 5, 10, 25, 50, 100} {
-		all = append(all, Strategy{Name: fmt.Sprintf("padding %d%%", percent), PadPercent: percent})
-	}
-	return append(all, []Strategy{
-		{Name: "padding 1%, backed", PadPercent: 1, OnOwn: back},
-		{Name: "padding 1%, only the lucky opened", PadPercent: 1, OnOwn: back, OpensOnlyLucky: true},
-		{Name: "padding 1%, opened late", PadPercent: 1, OnOwn: back, OpensAt: PastMidpoint},
-		{Name: "padding 1%, as dust", PadPercent: 1, Keys: dust},
-		{Name: "keys split in 3", Keys: 3 * cartelMachines},
-		{Name: "dust claims", Keys: dust},
-		{Name: "opening at the midpoint", OpensAt: AtMidpoint},
-		{Name: "opening late", OpensAt: PastMidpoint},
-		{Name: "stalling settlement", OpensAt: AtAbandonment},
-		{Name: "accusing all others", OnOthers: accuse},
-		{Name: "accusing all others at the deadline", OnOthers: accuse, VotesAt: AtDeadline},
-		{Name: "accusing one in 8", OnOthers: onEvery(8, accuse)},
-		{Name: "abstaining on all others", OnOthers: abstain},
-		{Name: "abstaining on one in 8", OnOthers: onEvery(8, abstain)},
-		{Name: "voting at the deadline", VotesAt: AtDeadline},
-		{Name: "lazy", OnOwn: back, OnOthers: back},
-		{Name: "lazy, with bait", OnOwn: back, OnOthers: back, Bait: true},
-		{Name: "copying the record, with bait", OnOwn: back, OnOthers: copyRecord, VotesAt: AtDeadline, Bait: true},
-		{Name: "rotating keys, silent", Rotates: true, OnOwn: abstain, OnOthers: abstain},
-		{Name: "rotating keys, accusing", Rotates: true, OnOthers: accuse},
-		{Name: "displacing newcomers with dust", Keys: dust, Crowded: true},
-		{Name: "displacing newcomers with fakes", Fakes: 4, OpensOnlyLucky: true, Crowded: true},
-	}...)
 }

@@ -4,12 +4,12 @@ import (
 	"flag"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/tournament"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 var full = flag.Bool("full", false, "play at full size")
@@ -22,7 +22,9 @@ func sized[T any](quick, whole T) T {
 	return quick
 }
 
-var shares = []float64{0.33, 0.45, 0.499}
+const half = 0.499
+
+var shares = []float64{0.33, 0.45, half}
 
 // table collects one row from each parallel subtest, and logs them in order once all are done.
 func table(t *testing.T, header string, n int) []string {
@@ -31,7 +33,9 @@ func table(t *testing.T, header string, n int) []string {
 	return rows
 }
 
-func percent(part, whole int64) float64 { return 100 * float64(part) / float64(whole) }
+func percent[T int | int64 | uint64](part, whole T) float64 {
+	return 100 * float64(part) / float64(whole)
+}
 
 // wantCount fails unless a count of rare events is within four standard deviations of its mean.
 func wantCount(t *testing.T, what string, got int, mean float64) {
@@ -41,76 +45,90 @@ func wantCount(t *testing.T, what string, got int, mean float64) {
 	}
 }
 
+func strategies() (all []tournament.Strategy) {
+	for _, group := range tournament.Groups() {
+		all = append(all, group.Strategies...)
+	}
+	return all
+}
+
 func strategy(t *testing.T, name string) tournament.Strategy {
 	t.Helper()
-	all := tournament.Strategies()
-	i := slices.IndexFunc(all, func(s tournament.Strategy) bool { return s.Name == name })
-	if i < 0 {
-		t.Fatalf("no strategy is named %q", name)
+	for _, s := range strategies() {
+		if s.Name == name {
+			return s
+		}
 	}
-	return all[i]
+	t.Fatalf("no strategy is named %q", name)
+	return tournament.Strategy{}
+}
+
+// small is a hundredth of the production network, or in the quick form less.
+func small(share float64) tournament.Setting {
+	return tournament.Setting{Hosts: sized(16, 40), Share: share, Epochs: sized(10, 100), Closing: sized(8, 24)}
+}
+
+// baselines plays honestly once under each kind of events.
+type baselines struct {
+	setting tournament.Setting
+	results sync.Map
+}
+
+func (b *baselines) under(t *testing.T, events tournament.Events) tournament.Result {
+	if r, ok := b.results.Load(events); ok {
+		return r.(tournament.Result)
+	}
+	r := tournament.Play(t, tournament.Strategy{Events: events}, b.setting)
+	b.results.Store(events, r)
+	return r
 }
 
 func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
-	for _, share := range shares {
+	const header = "| strategy | earns % | left unpaid % | others earn % | left unpaid % | peak weight % | carried | " +
+		"slots voted % | checks % | padded paid | expected | displaced | keepers' samples % |"
+	for _, share := range sized([]float64{half}, []float64{0.33, half}) {
 		t.Run(fmt.Sprint(share), func(t *testing.T) {
-			setting, all := tournament.Setting{Share: share, Epochs: sized(4, 1000)}, tournament.Strategies()
-			honest := tournament.Play(t, all[0], setting)
-			rows := table(t, "| strategy | earns % | others earn % | peak weight % | checks % | padded paid | expected | displaced | keepers' samples % | delay % of escalation |", len(all))
+			all, honestPlay := strategies(), &baselines{setting: small(share)}
+			rows := table(t, header, len(all))
 			for i, s := range all {
 				t.Run(s.Name, func(t *testing.T) {
 					t.Parallel()
-					r := tournament.Play(t, s, setting)
-					if r.Cartel > honest.Cartel {
-						t.Errorf("it earns %d, and honest play %d", r.Cartel, honest.Cartel)
-					}
-					if r.Displaced > 0 && !s.Crowded {
-						t.Errorf("%d honest claims were displaced", r.Displaced)
-					}
-					if r.Padded > 0 && s.OnOwn == nil {
-						wantCount(t, "padded claims paid", r.Padded, r.PaddedExpected)
-					}
-					rows[i] = fmt.Sprintf("| %s | %.1f | %.1f | %.1f | %.0f | %d | %.1f | %d | %.0f | %.0f |", s.Name,
-						percent(r.Cartel, honest.Cartel), percent(r.Others, honest.Others), 100*r.PeakShare, percent(int64(r.Checks), int64(honest.Checks)),
-						r.Padded, r.PaddedExpected, r.Displaced, percent(int64(r.KeeperSamples), int64(honest.KeeperSamples)), percent(r.DelayMs, int64(setting.Epochs)*60_000))
+					r, honest := tournament.Play(t, s, small(share)), honestPlay.under(t, s.Events)
+					checkEarnings(t, s, r, honest)
+					rows[i] = fmt.Sprintf("| %s | %.2f | %.2f | %.2f | %.2f | %.1f | %d | %.0f | %.0f | %d | %.1f | %d | %.0f |",
+						s.Name, percent(r.Cartel.Net, honest.Cartel.Net), percent(r.Cartel.Unpaid, honest.Cartel.Net),
+						percent(r.Others.Net, honest.Others.Net), percent(r.Others.Unpaid, honest.Others.Net),
+						100*r.PeakShare, r.Carried, percent(r.Cartel.Slots, honest.Cartel.Slots),
+						percent(r.Checks, honest.Checks), r.Padded, r.PaddedExpected, r.Displaced,
+						percent(r.KeeperSamples, honest.KeeperSamples))
 				})
 			}
 		})
 	}
 }
 
-func TestACartelThatAbstainsGainsNoWeightShareOver50Epochs(t *testing.T) {
-	for _, share := range shares {
-		r := tournament.Play(t, strategy(t, "abstaining on all others"), tournament.Setting{Share: share, Epochs: 50})
-		if math.Abs(r.PeakShare-share) > 1e-9 {
-			t.Errorf("from %v of the weight it reached %v", share, r.PeakShare)
-		}
+func checkEarnings(t *testing.T, s tournament.Strategy, r, honest tournament.Result) {
+	t.Helper()
+	if unpaid := honest.Cartel.Unpaid + honest.Others.Unpaid; unpaid > 0 {
+		t.Errorf("honest play leaves %d unpaid, so it is too easy to beat", unpaid)
 	}
-}
-
-// The strategies that only a fee or a bond makes worse than honest play, or than doing nothing.
-func TestWhatEachFeeAndBondDeters(t *testing.T) {
-	names := []string{"honest", "dust claims", "displacing newcomers with dust", "displacing newcomers with fakes", "fakes, all opened and backed", "padding 1%", "lazy, with bait", "rotating keys, accusing"}
-	type stakes struct{ fee, fixed, perUnit uint64 }
-	none := stakes{0, 1, 0}
-	tried := sized([]stakes{none}, []stakes{none, {100, 10_000, 20}, {1500, 10_000, 20}, {2500, 10_000, 20}, {1500, 1, 20}, {1500, 100_000, 20}, {1500, 10_000, 0}, {1500, 10_000, 10}, {1500, 10_000, 40}})
-	rows := table(t, "| fee | bond_fixed | bond_per_unit | "+strings.Join(names, " | ")+" |", len(tried))
-	for i, s := range tried {
-		t.Run(fmt.Sprint(s), func(t *testing.T) {
-			t.Parallel()
-			setting := tournament.Setting{Share: 0.499, Epochs: sized(4, 100), Tune: func(p *pb.Params) { p.Fee, p.BondFixed, p.BondPerUnit = s.fee, s.fixed, s.perUnit }}
-			rows[i] = fmt.Sprintf("| %d | %d | %d |", s.fee, s.fixed, s.perUnit)
-			var honest int64
-			for _, name := range names {
-				earned := tournament.Play(t, strategy(t, name), setting).Cartel
-				if name == "honest" {
-					honest = earned
-				}
-				if earned > honest {
-					t.Errorf("%s earns %d, and honest play %d", name, earned, honest)
-				}
-				rows[i] += fmt.Sprintf(" %.1f |", percent(earned, honest))
-			}
-		})
+	most := honest.Cartel.Net
+	switch {
+	case s.Expect == tournament.Loses:
+		most--
+	case s.Expect == tournament.Gains && s.RaisesLast:
+		most += most / 58 // the last 10 s of 600, on 590 s of work less fees
+	case s.Expect == tournament.Gains:
+		setting := small(half)
+		most += int64(protocol.DefaultParams().GetFee()) * int64(setting.Epochs*(setting.Hosts/2-1))
+	}
+	if r.Cartel.Net > most {
+		t.Errorf("it earns %d, and honest play %d", r.Cartel.Net, honest.Cartel.Net)
+	}
+	if r.Displaced > 0 && s.Fakes != tournament.HugeFakes {
+		t.Errorf("%d honest claims were displaced", r.Displaced)
+	}
+	if s.PadPercent > 0 && s.OnOwn == nil {
+		wantCount(t, "padded claims paid", r.Padded, r.PaddedExpected)
 	}
 }

@@ -1,0 +1,140 @@
+package tournament
+
+import (
+	"slices"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// A host has a claim in by this part of the work phase, and raises last this long before the seal.
+	firstClaimDivisor, marginMs = 4, 10_000
+	// shortOutageMs is the shortest gap in the log that is an outage.
+	shortOutageMs = 5001
+	// hugeScore is 34,000 mean scores.
+	hugeScore = 1 << 35
+
+	baitEpochs, baitPercent = 10, 5
+)
+
+// work plays the work phase, until the seed exists.
+func (m *match) work() {
+	start := m.Open().Summary()
+	workMs := start.GetParams().GetWorkMs()
+	m.beginTurns()
+	m.runTo(start.GetWorkAt() + workMs/firstClaimDivisor)
+	m.claimHonestly(Nothing, Raising, RaisingInOvertime, Opening, Voting)
+	m.runTo(start.GetSealAt() - marginMs)
+	m.claimHonestly(Nothing, RaisingInOvertime, Opening, Voting)
+	m.claimForCartel()
+	m.claimWithoutWork()
+
+	if events := m.strategy.Events; events.Outages > 0 && events.OutagesIn.has(m.epoch()) {
+		m.sufferOutages(events.Outages, start)
+	}
+	published := m.Open().Summary().GetSealAt()
+	if m.Now < published-marginMs {
+		m.runTo(published - marginMs)
+		m.claimHonestly(Nothing, Opening, Voting)
+		m.claimForCartel()
+	}
+	if m.strategy.RaisesLast {
+		m.runTo(published - 1)
+		m.claimForCartel()
+	}
+	for m.runTo(published); m.Open().Phase() == pb.Phase_PHASE_WORK; m.runTo(m.Now + 2*marginMs) {
+		if m.strategy.WorksOn {
+			m.claimForCartel()
+		}
+	}
+	m.Seal()
+}
+
+// sufferOutages stops the record just before the seal, which puts that off by a quarter of the work phase.
+func (m *match) sufferOutages(outages int, start *pb.Epoch) {
+	sealAt := start.GetSealAt()
+	for range outages {
+		m.runTo(sealAt - 1)
+		m.Now += shortOutageMs
+		m.Log()
+		sealAt = m.Now + start.GetParams().GetWorkMs()/4
+	}
+}
+
+// beginTurns forgets the last epoch, and shuts out the honest hosts that the flood reaches, largest first.
+func (m *match) beginTurns() {
+	for _, p := range m.players {
+		p.turn = turn{}
+	}
+	flood := m.strategy.Flood
+	if !flood.In.has(m.epoch()) {
+		return
+	}
+	// The 1 makes up for rounding, so that a share of 1 reaches all.
+	reach := flood.Share*total(m.honestMachines) + 1
+	for machine, score := range slices.Backward(m.honestMachines) {
+		if score > reach {
+			continue
+		}
+		reach -= score
+		for _, p := range m.owners[machine] {
+			p.shutOut = flood.From
+		}
+	}
+}
+
+// workSoFar returns the units that some machines have done in the open epoch.
+func (m *match) workSoFar(machines []float64) []float64 {
+	e, work := m.Open().Summary(), speeds(machines, m.epoch())
+	if m.isLastClosing(m.epoch()) {
+		return make([]float64, len(machines))
+	}
+	for i := range work {
+		work[i] *= float64(m.Now-e.GetWorkAt()) / float64(e.GetParams().GetWorkMs()) / float64(e.GetParams().GetCost())
+	}
+	return work
+}
+
+// claimHonestly posts the work so far of the honest hosts that are shut out from one of the steps.
+func (m *match) claimHonestly(steps ...Step) {
+	e := m.Open().Summary()
+	for machine, units := range m.workSoFar(m.honestMachines) {
+		p := m.owners[machine][ownerOf(machine, min(m.epoch(), m.setting.Epochs))]
+		p.speed = m.honestMachines[machine] / float64(e.GetParams().GetCost())
+		if slices.Contains(steps, p.shutOut) {
+			m.claim(e, p, uint64(units), uint64(units))
+		}
+	}
+}
+
+func (m *match) claimForCartel() {
+	if m.move.Idle {
+		return
+	}
+	e, keys := m.Open().Summary(), m.keySets[m.move.Keys]
+	for i, units := range deal(m.workSoFar(m.cartelMachines), len(keys)) {
+		m.claim(e, keys[i], padded(units, m.strategy.PadPercent), units)
+	}
+}
+
+// claimWithoutWork posts the cartel's fakes, and the outsider's bait.
+func (m *match) claimWithoutWork() {
+	e := m.Open().Summary()
+	scores := [...]uint64{SmallFakes: e.GetParams().GetMinScore(), HugeFakes: hugeScore}
+	for _, p := range m.fakes {
+		m.claim(e, p, scores[m.strategy.Fakes], 0)
+	}
+	if m.strategy.Bait && m.epoch()%baitEpochs == 2 {
+		m.claim(e, m.outsider, padded(meanScore, baitPercent), meanScore)
+	}
+}
+
+func padded(units, percent uint64) uint64 { return units + (units*percent+99)/100 }
+
+// claim posts a score, unless that is under the minimum.
+func (m *match) claim(e *pb.Epoch, p *player, score, done uint64) {
+	if score >= e.GetParams().GetMinScore() {
+		p.score, p.done = score, done
+		m.post(p.claim(e))
+	}
+}
