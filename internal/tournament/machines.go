@@ -13,8 +13,6 @@ const (
 	skew = 1.5
 	// A machine's speed differs from one epoch to the next by up to this part.
 	noise = 0.02
-	// The cartel has this part of the machines, whatever its share of the work.
-	cartelMachinesPart = 0.5
 )
 
 // machines returns the scores of n machines that do some work between them, lowest first.

@@ -24,7 +24,7 @@ const (
 
 // Setting is what a strategy is played under.
 type Setting struct {
-	// Hosts is the number of machines, and Share the cartel's part of their work and of the first weight table.
+	// Hosts is the number of machines, and Share the cartel's part of them, of their work and of the first table.
 	Hosts int
 	Share float64
 	// Epochs is how long the strategy is played. Closing is how many epochs follow, in which
@@ -121,7 +121,7 @@ func Play(tb testing.TB, strategy Strategy, setting Setting) Result {
 func newMatch(tb testing.TB, strategy Strategy, setting Setting) *match {
 	m := &match{tb: tb, setting: setting, strategy: strategy, keySets: map[int][]*player{}}
 	m.keepers = newKeepers(setting.SampleTime)
-	work, own := float64(setting.Hosts)*meanScore, int(float64(setting.Hosts)*cartelMachinesPart)
+	work, own := float64(setting.Hosts)*meanScore, int(math.Ceil(float64(setting.Hosts)*setting.Share))
 	m.cartelMachines = machines(own, work*setting.Share)
 	m.honestMachines = machines(setting.Hosts-own, work*(1-setting.Share))
 
@@ -157,7 +157,8 @@ func (m *match) enrol(params *pb.Params) (weights []uint64) {
 			m.keySets[set] = add(cartelSide, keys)
 		}
 	}
-	fakes := [...]int{SmallFakes: len(m.cartelMachines), HugeFakes: int(params.GetMaxClaims())}
+	places := int(params.GetMaxClaims())
+	fakes := [...]int{SmallFakes: len(m.cartelMachines), ManyFakes: places, HugeFakes: places}
 	m.fakes = add(cartelSide, fakes[m.strategy.Fakes])
 	return weights
 }

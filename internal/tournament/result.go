@@ -39,7 +39,7 @@ type Result struct {
 	// Claims is the most that were sealed in an epoch, and Displaced how many honest ones lost their place.
 	Claims, Displaced int
 	KeeperSamples     uint64
-	// LongestMs is the longest time from a work phase's beginning to its settlement.
+	// LongestMs is the longest time from a work phase's beginning to its settlement, less any overtime.
 	LongestMs int64
 }
 
@@ -64,7 +64,7 @@ func (m *match) scoreEpoch(e *ledger.Epoch) {
 	}
 	m.Claims = max(m.Claims, int(s.GetCounts().GetClaims()))
 	m.KeeperSamples += s.GetCounts().GetKeeperSamples()
-	m.LongestMs = max(m.LongestMs, s.GetSettledAt()-s.GetWorkAt())
+	m.LongestMs = max(m.LongestMs, s.GetParams().GetWorkMs()+s.GetSettledAt()-s.GetSealAt())
 }
 
 // scoreClosing adds what a closing epoch paid for earlier work.

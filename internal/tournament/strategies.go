@@ -5,22 +5,9 @@ import (
 	"slices"
 )
 
-// Group is strategies of one kind.
-type Group struct {
-	Name       string
-	Strategies []Strategy
-}
-
-// Groups returns every strategy.
-func Groups() []Group {
-	return []Group{
-		{"claims", falseClaims()},
-		{"dust and delay", dustAndDelay()},
-		{"votes", votes()},
-		{"keys", keyChanges()},
-		{"floods", floods()},
-		{"outages", outages()},
-	}
+// Strategies returns every strategy but honest play.
+func Strategies() []Strategy {
+	return slices.Concat(falseClaims(), dustAndDelay(), votes(), keyChanges(), floods(), outages())
 }
 
 // eventEpoch is when a single flood, outage or change of cost comes. Weights are scores by then.
@@ -60,6 +47,7 @@ func dustAndDelay() []Strategy {
 		{Name: "dust, opened at the midpoint, abstaining", Split: Dust, OpensAt: AtMidpoint, Then: []Move{{Silent: true}}},
 		{Name: "dust, opened at the deadline", Split: Dust, OpensAt: AtDeadline},
 		{Name: "dust, opened at the last moment", Split: Dust, OpensAt: AtAbandonment},
+		{Name: "dust and fakes, opened at the last moment", Split: Dust, Fakes: ManyFakes, OpensAt: AtAbandonment},
 		{Name: "opening at the midpoint", OpensAt: AtMidpoint, Expect: Ties},
 		{Name: "opening at the deadline", OpensAt: AtDeadline, Expect: Ties},
 		{Name: "opening at the last moment", OpensAt: AtAbandonment, Expect: Ties},

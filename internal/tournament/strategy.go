@@ -120,7 +120,8 @@ const (
 	NoFakes Fakes = iota
 	// SmallFakes are one a machine, at the minimum score.
 	SmallFakes
-	// HugeFakes outbid every real claim, and are as many as the list has places.
+	// ManyFakes are as many as the list has places. HugeFakes are too, and outbid every real claim.
+	ManyFakes
 	HugeFakes
 )
 

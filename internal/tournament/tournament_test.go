@@ -45,16 +45,9 @@ func wantCount(t *testing.T, what string, got int, mean float64) {
 	}
 }
 
-func strategies() (all []tournament.Strategy) {
-	for _, group := range tournament.Groups() {
-		all = append(all, group.Strategies...)
-	}
-	return all
-}
-
 func strategy(t *testing.T, name string) tournament.Strategy {
 	t.Helper()
-	for _, s := range strategies() {
+	for _, s := range tournament.Strategies() {
 		if s.Name == name {
 			return s
 		}
@@ -88,13 +81,13 @@ func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 		"slots voted % | checks % | padded paid | expected | displaced | keepers' samples % |"
 	for _, share := range sized([]float64{half}, []float64{0.33, half}) {
 		t.Run(fmt.Sprint(share), func(t *testing.T) {
-			all, honestPlay := strategies(), &baselines{setting: small(share)}
+			all, honestPlay := tournament.Strategies(), &baselines{setting: small(share)}
 			rows := table(t, header, len(all))
 			for i, s := range all {
 				t.Run(s.Name, func(t *testing.T) {
 					t.Parallel()
 					r, honest := tournament.Play(t, s, small(share)), honestPlay.under(t, s.Events)
-					checkEarnings(t, s, r, honest)
+					checkEarnings(t, s, small(share), r, honest)
 					rows[i] = fmt.Sprintf("| %s | %.2f | %.2f | %.2f | %.2f | %.1f | %d | %.0f | %.0f | %d | %.1f | %d | %.0f |",
 						s.Name, percent(r.Cartel.Net, honest.Cartel.Net), percent(r.Cartel.Unpaid, honest.Cartel.Net),
 						percent(r.Others.Net, honest.Others.Net), percent(r.Others.Unpaid, honest.Others.Net),
@@ -107,7 +100,7 @@ func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 	}
 }
 
-func checkEarnings(t *testing.T, s tournament.Strategy, r, honest tournament.Result) {
+func checkEarnings(t *testing.T, s tournament.Strategy, setting tournament.Setting, r, honest tournament.Result) {
 	t.Helper()
 	if unpaid := honest.Cartel.Unpaid + honest.Others.Unpaid; unpaid > 0 {
 		t.Errorf("honest play leaves %d unpaid, so it is too easy to beat", unpaid)
@@ -119,8 +112,8 @@ func checkEarnings(t *testing.T, s tournament.Strategy, r, honest tournament.Res
 	case s.Expect == tournament.Gains && s.RaisesLast:
 		most += most / 58 // the last 10 s of 600, on 590 s of work less fees
 	case s.Expect == tournament.Gains:
-		setting := small(half)
-		most += int64(protocol.DefaultParams().GetFee()) * int64(setting.Epochs*(setting.Hosts/2-1))
+		savedFees := setting.Epochs * int(float64(setting.Hosts)*setting.Share)
+		most += int64(savedFees) * int64(protocol.DefaultParams().GetFee())
 	}
 	if r.Cartel.Net > most {
 		t.Errorf("it earns %d, and honest play %d", r.Cartel.Net, honest.Cartel.Net)
@@ -128,7 +121,60 @@ func checkEarnings(t *testing.T, s tournament.Strategy, r, honest tournament.Res
 	if r.Displaced > 0 && s.Fakes != tournament.HugeFakes {
 		t.Errorf("%d honest claims were displaced", r.Displaced)
 	}
+	if s.Flood == (tournament.Flood{}) && r.Displaced == 0 && r.Carried == 0 && r.Others.Net != honest.Others.Net {
+		t.Errorf("honest hosts earn %d beside it, and %d beside honest play", r.Others.Net, honest.Others.Net)
+	}
 	if s.PadPercent > 0 && s.OnOwn == nil {
 		wantCount(t, "padded claims paid", r.Padded, r.PaddedExpected)
+	}
+}
+
+// Blends hold back a newcomer's pay. Those that stay must get it once scores are the weights again.
+func TestHonestHostsArePaidInFullAfterBlends(t *testing.T) {
+	t.Parallel()
+	setting := tournament.Setting{Hosts: 16, Share: half, Epochs: 7, Closing: 16}
+	r := tournament.Play(t, strategy(t, "two sets of keys, serving"), setting)
+	honest := tournament.Play(t, tournament.Strategy{}, setting)
+	if r.Carried < setting.Epochs-1 || r.Others.Net != honest.Others.Net {
+		t.Errorf("after %d blends they earned %d, and with none %d", r.Carried, r.Others.Net, honest.Others.Net)
+	}
+}
+
+func TestACartelThatAbstainsGainsNoWeightShareOver50Epochs(t *testing.T) {
+	t.Parallel()
+	for _, share := range shares {
+		setting := tournament.Setting{Hosts: 8, Share: share, Epochs: 50}
+		r := tournament.Play(t, strategy(t, "abstaining on all others"), setting)
+		if honest := tournament.Play(t, tournament.Strategy{}, setting); r.PeakShare != honest.PeakShare {
+			t.Errorf("it reached %v of the weight, and by honest play %v", r.PeakShare, honest.PeakShare)
+		}
+	}
+}
+
+// A blend leaves those who are shut out four fifths of their weight. Speeds vary a little besides.
+func TestOneFloodMovesTheTableAFifthOfTheWay(t *testing.T) {
+	const kept, slack = 0.8, 1.03
+	var floods []tournament.Strategy
+	for _, s := range tournament.Strategies() {
+		// In other units, nothing shows that an accepted score is too low. docs/security.md lists that risk.
+		otherUnits := s.Flood.In.First == 1 || s.Events.CostDoublesIn > 0
+		if in := s.Flood.In; in.First > 0 && in.First == in.Last && (s.Flood.From != tournament.Raising || !otherUnits) {
+			floods = append(floods, s)
+		}
+	}
+	rows := table(t, "| flood | peak weight % from 1% | from 49.9% |", len(floods))
+	for i, s := range floods {
+		t.Run(s.Name, func(t *testing.T) {
+			t.Parallel()
+			rows[i] = "| " + s.Name + " |"
+			for _, share := range []float64{0.01, half} {
+				setting := tournament.Setting{Hosts: sized(16, 400), Share: share, Epochs: s.Flood.In.Last + 1}
+				peak := tournament.Play(t, s, setting).PeakShare
+				if most := slack * share / (share + kept*(1-share)); peak > most {
+					t.Errorf("from %v of the weight it reached %v", share, peak)
+				}
+				rows[i] += fmt.Sprintf(" %.2f |", 100*peak)
+			}
+		})
 	}
 }

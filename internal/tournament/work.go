@@ -120,7 +120,8 @@ func (m *match) claimForCartel() {
 // claimWithoutWork posts the cartel's fakes, and the outsider's bait.
 func (m *match) claimWithoutWork() {
 	e := m.Open().Summary()
-	scores := [...]uint64{SmallFakes: e.GetParams().GetMinScore(), HugeFakes: hugeScore}
+	least := e.GetParams().GetMinScore()
+	scores := [...]uint64{SmallFakes: least, ManyFakes: least, HugeFakes: hugeScore}
 	for _, p := range m.fakes {
 		m.claim(e, p, scores[m.strategy.Fakes], 0)
 	}
