@@ -88,6 +88,9 @@ func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 					t.Parallel()
 					r, honest := tournament.Play(t, s, small(share)), honestPlay.under(t, s.Events)
 					checkEarnings(t, s, small(share), r, honest)
+					if s.Flood.From == tournament.Nothing && s.Fakes != tournament.HugeFakes {
+						checkHarm(t, r, honest)
+					}
 					rows[i] = fmt.Sprintf("| %s | %.2f | %.2f | %.2f | %.2f | %.1f | %d | %.0f | %.0f | %d | %.1f | %d | %.0f |",
 						s.Name, percent(r.Cartel.Net, honest.Cartel.Net), percent(r.Cartel.Unpaid, honest.Cartel.Net),
 						percent(r.Others.Net, honest.Others.Net), percent(r.Others.Unpaid, honest.Others.Net),
@@ -118,14 +121,23 @@ func checkEarnings(t *testing.T, s tournament.Strategy, setting tournament.Setti
 	if r.Cartel.Net > most {
 		t.Errorf("it earns %d, and honest play %d", r.Cartel.Net, honest.Cartel.Net)
 	}
-	if r.Displaced > 0 && s.Fakes != tournament.HugeFakes {
-		t.Errorf("%d honest claims were displaced", r.Displaced)
-	}
-	if s.Flood == (tournament.Flood{}) && r.Displaced == 0 && r.Carried == 0 && r.Others.Net != honest.Others.Net {
-		t.Errorf("honest hosts earn %d beside it, and %d beside honest play", r.Others.Net, honest.Others.Net)
-	}
 	if s.PadPercent > 0 && s.OnOwn == nil {
 		wantCount(t, "padded claims paid", r.Padded, r.PaddedExpected)
+	}
+}
+
+// checkHarm checks what a strategy that keeps nobody out does to honest hosts.
+func checkHarm(t *testing.T, r, honest tournament.Result) {
+	t.Helper()
+	if r.Displaced > 0 {
+		t.Errorf("%d honest claims were displaced", r.Displaced)
+	}
+	if r.Others.Net+r.Others.Unpaid != honest.Others.Net || r.Carried == 0 && r.Others.Unpaid > 0 {
+		t.Errorf("honest hosts get %+v beside it, and %+v beside honest play", r.Others, honest.Others)
+	}
+	// In a blend, an honest machine's new owner starts with a fifth of its weight.
+	if r.PeakShare > 1.1*honest.PeakShare {
+		t.Errorf("it reaches %v of the weight, and honest play %v", r.PeakShare, honest.PeakShare)
 	}
 }
 

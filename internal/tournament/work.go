@@ -11,8 +11,8 @@ const (
 	firstClaimDivisor, marginMs = 4, 10_000
 	// shortOutageMs is the shortest gap in the log that is an outage.
 	shortOutageMs = 5001
-	// hugeScore is 34,000 mean scores.
-	hugeScore = 1 << 35
+	// hugeScore is 17,000 mean scores, and about the most that a key's funds can bond.
+	hugeScore = 1 << 34
 
 	baitEpochs, baitPercent = 10, 5
 )
