@@ -113,7 +113,7 @@ func checkEarnings(t *testing.T, s tournament.Strategy, setting tournament.Setti
 	case s.Expect == tournament.Loses:
 		most--
 	case s.Expect == tournament.Gains && s.RaisesLast:
-		most += most / 58 // the last 10 s of 600, on 590 s of work less fees
+		most += most / 590 // one more second of work after 599, and no more fees
 	case s.Expect == tournament.Gains:
 		savedFees := setting.Epochs * int(float64(setting.Hosts)*setting.Share)
 		most += int64(savedFees) * int64(protocol.DefaultParams().GetFee())

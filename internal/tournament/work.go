@@ -8,7 +8,9 @@ import (
 
 const (
 	// A host has a claim in by this part of the work phase, and raises last this long before the seal.
-	firstClaimDivisor, marginMs = 4, 10_000
+	firstClaimDivisor, marginMs = 4, 1000
+	// raiseEveryMs keeps a host within the limit on posts.
+	raiseEveryMs = 20_000
 	// shortOutageMs is the shortest gap in the log that is an outage.
 	shortOutageMs = 5001
 	// hugeScore is 17,000 mean scores, and about the most that a key's funds can bond.
@@ -42,7 +44,7 @@ func (m *match) work() {
 		m.runTo(published - 1)
 		m.claimForCartel()
 	}
-	for m.runTo(published); m.Open().Phase() == pb.Phase_PHASE_WORK; m.runTo(m.Now + 2*marginMs) {
+	for m.runTo(published); m.Open().Phase() == pb.Phase_PHASE_WORK; m.runTo(m.Now + raiseEveryMs) {
 		if m.strategy.WorksOn {
 			m.claimForCartel()
 		}
