@@ -35,7 +35,9 @@ func newLottery(t *testing.T, share float64) *lottery {
 	weights := append(slices.Repeat([]uint64{1}, validators), make([]uint64, fakesAnEpoch)...)
 	l := &lottery{t: t, tree: puzzle.NewTree(make([]byte, ledgertest.Params().GetMinScore()*puzzle.OutputSize))}
 	l.Net = ledgertest.New(t, ledgertest.Config{Weights: weights})
-	rows := slices.SortedFunc(slices.Values(l.Hosts[:validators]), func(a, b *ledgertest.Host) int { return bytes.Compare(a.Public(), b.Public()) })
+	rows := slices.SortedFunc(slices.Values(l.Hosts[:validators]), func(a, b *ledgertest.Host) int {
+		return bytes.Compare(a.Public(), b.Public())
+	})
 	for pair := range slices.Chunk(rows, 2) {
 		l.cartel = append(l.cartel, pair[0])
 	}
@@ -58,7 +60,8 @@ func (l *lottery) play(name string) (opened, paid int) {
 	// Signing millions of claims would take most of the time, and the rules never read a signature.
 	claims, challenge, root := make([]*pb.Command, len(l.fakes)), e.Summary().GetChallenge(), l.tree.Root()
 	for i, h := range l.fakes {
-		claims[i] = &pb.Command{Kind: &pb.Command_Claim{Claim: &pb.Claim{Epoch: 1, Challenge: challenge, Host: h.Public(), Score: l.tree.Score(), Root: root}}}
+		claim := &pb.Claim{Epoch: 1, Challenge: challenge, Host: h.Public(), Score: l.tree.Score(), Root: root}
+		claims[i] = &pb.Command{Kind: &pb.Command_Claim{Claim: claim}}
 	}
 	l.Log(claims...)
 	l.Seal()
@@ -75,7 +78,9 @@ func (l *lottery) play(name string) (opened, paid int) {
 	}
 	l.Settle()
 	for _, h := range lucky {
-		if record := h.In(e); record.GetClaim().GetVerdict().GetOutcome() == pb.Outcome_OUTCOME_PASSED || record.GetPayout().GetReward() > 0 {
+		record := h.In(e)
+		passed := record.GetClaim().GetVerdict().GetOutcome() == pb.Outcome_OUTCOME_PASSED
+		if passed || record.GetPayout().GetEarned() > 0 {
 			paid++
 		}
 	}
@@ -94,7 +99,8 @@ func (l *lottery) lucky() (hosts []*ledgertest.Host) {
 		if slots >= committee.Quorum(committee.Slots) {
 			position, _ := l.Open().Claimant(uint32(claim))
 			name := l.Open().Host(position).GetName()
-			hosts = append(hosts, l.fakes[slices.IndexFunc(l.fakes, func(h *ledgertest.Host) bool { return h.Name == name })])
+			fake := slices.IndexFunc(l.fakes, func(h *ledgertest.Host) bool { return h.Name == name })
+			hosts = append(hosts, l.fakes[fake])
 		}
 	}
 	return hosts

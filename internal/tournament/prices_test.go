@@ -63,13 +63,15 @@ func TestALowerMinimumScoreLetsDustOverrunThePeriod(t *testing.T) {
 			for _, setting.SampleTime = range sampleTimes {
 				longest = append(longest, seconds(tournament.Play(t, strategy(t, lateDust), setting).LongestMs))
 			}
-			if overruns := longest[0] > seconds(protocol.PeriodMs(defaults)); overruns != (minScore < defaults.GetMinScore()) {
+			overruns := longest[0] > seconds(protocol.PeriodMs(defaults))
+			if overruns != (minScore < defaults.GetMinScore()) {
 				t.Errorf("an epoch took %d s", longest[0])
 			}
 			if minScore >= defaults.GetMinScore() && r.Others.Net != honest.Others.Net {
 				t.Errorf("honest hosts earn %d beside dust, and %d without", r.Others.Net, honest.Others.Net)
 			}
-			rows[i] = fmt.Sprintf("| %d | %d | %d | %.1f |", minScore, r.Claims, longest, percent(r.Others.Net, honest.Others.Net))
+			others := percent(r.Others.Net, honest.Others.Net)
+			rows[i] = fmt.Sprintf("| %d | %d | %d | %.1f |", minScore, r.Claims, longest, others)
 		})
 	}
 }

@@ -11,13 +11,12 @@ import (
 	"kestrelgrid.example/assay/internal/tournament"
 )
 
-// allMoves returns each thing that a cartel with two sets of keys can do in an epoch, if it votes.
+// allMoves returns each thing that a cartel with two sets of keys can do in an epoch.
 func allMoves() (moves []tournament.Move) {
-	for _, retires := range []bool{false, true} {
-		moves = append(moves, tournament.Move{Idle: true, Retires: retires})
-		for keys := range 2 {
-			for _, leaves := range []bool{false, true} {
-				moves = append(moves, tournament.Move{Keys: keys, Leaves: leaves, Retires: retires})
+	for _, move := range []tournament.Move{{}, {Leaves: true}, {Keys: 1}, {Keys: 1, Leaves: true}, {Idle: true}} {
+		for _, move.Retires = range []bool{false, true} {
+			for _, move.Silent = range []bool{false, true} {
+				moves = append(moves, move)
 			}
 		}
 	}
@@ -38,7 +37,8 @@ func cycles(moves []tournament.Move, n int) [][]tournament.Move {
 	return all
 }
 
-// describe spells moves as A or B for the keys that claim and - for none, then l for Leaves, r for Retires, s for Silent.
+// describe spells each move as A or B for the keys that claim, or - for none,
+// and then l for Leaves, r for Retires and s for Silent.
 func describe(moves []tournament.Move) string {
 	mark := func(set bool, letter string) string { return map[bool]string{true: letter}[set] }
 	var words []string
@@ -55,10 +55,6 @@ func TestNoCycleOfMovesEarnsAsMuchForFewerDuties(t *testing.T) {
 	t.Parallel()
 	setting := tournament.Setting{Hosts: 4, Share: half, Epochs: sized(12, 24), Closing: sized(4, 16)}
 	moves := allMoves()
-	for _, move := range moves[:len(moves):len(moves)] {
-		move.Silent = true
-		moves = append(moves, move)
-	}
 	all := sized(cycles(moves, 1), slices.Concat(cycles(moves, 2), cycles(moves, 3)))
 	honestPlay := &baselines{setting: setting}
 	for _, events := range []tournament.Events{{}, {CostDoublesIn: setting.Epochs - 1}} {
@@ -88,14 +84,15 @@ type ties struct {
 }
 
 func (s *ties) check(t *testing.T, cycle []tournament.Move, r, honest tournament.Earnings) {
-	// A newcomer has no duties in its first epoch, and the draw gives a side a few slots more or less.
+	// Blends and the draw give a side a few slots more or less.
 	const leastSlotsPercent = 90
 	if r.Net < honest.Net {
 		return
 	}
 	slots := percent(r.Slots, honest.Slots)
 	if r.Net > honest.Net || slots < leastSlotsPercent {
-		t.Errorf("%s earns %.2f%% of honest play, for %.0f%% of its votes", describe(cycle), percent(r.Net, honest.Net), slots)
+		earns := percent(r.Net, honest.Net)
+		t.Errorf("%s earns %.2f%% of honest play, for %.0f%% of its votes", describe(cycle), earns, slots)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -25,14 +25,16 @@ type quiet struct {
 	checks [2]int
 }
 
-// newQuiet makes hosts with log-normal first weights, and silences as near a share of those as it can without passing it.
+// newQuiet makes hosts with log-normal first weights, and silences
+// as near a share of those as it can without passing it.
 func newQuiet(t *testing.T, hosts int, sigma, silent float64, slots uint32) *quiet {
 	rng, weights, total := rand.New(rand.NewPCG(1, 2)), make([]uint64, hosts), uint64(0)
 	for i := range weights {
 		weights[i] = uint64(10_000*math.Exp(sigma*rng.NormFloat64())) + 1
 		total += weights[i]
 	}
-	q := &quiet{t: t, Net: ledgertest.New(t, ledgertest.Config{Weights: weights, Tune: func(p *pb.Params) { p.EscalationSlots = slots }})}
+	config := ledgertest.Config{Weights: weights, Tune: func(p *pb.Params) { p.EscalationSlots = slots }}
+	q := &quiet{t: t, Net: ledgertest.New(t, config)}
 	room := uint64(silent*float64(total) + 0.5)
 	for i, h := range q.Hosts {
 		if weights[i] <= room {
@@ -73,7 +75,10 @@ func (q *quiet) vote(round uint32) {
 			checked = h.Duties(protocol.FirstRound)
 		}
 		q.Vote(q.voters[i:i+1], round, func(b *protocol.Brief) (uint64, bool) {
-			if _, again := slices.BinarySearchFunc(checked, b.Claim(), func(d committee.Duty, claim uint32) int { return int(d.Claim) - int(claim) }); !again {
+			_, again := slices.BinarySearchFunc(checked, b.Claim(), func(d committee.Duty, claim uint32) int {
+				return int(d.Claim) - int(claim)
+			})
+			if !again {
 				q.checks[round-1]++
 			}
 			return q.Honest(b)
@@ -95,8 +100,10 @@ func TestAt30PercentSilentTheSecondCommitteeResolvesOver90Percent(t *testing.T) 
 	const hosts = 4000
 	e := newQuiet(t, hosts, 0, 0.3, protocol.DefaultParams().GetEscalationSlots()).playEpoch()
 	undecided, chance := int64(e.Summary().GetCounts().GetUndecided()), odds.Undecided(committee.Slots, 0.3)
-	deviations, resolved := (float64(undecided)-hosts*chance)/math.Sqrt(hosts*chance*(1-chance)), percent(bySecondCommittee(e), undecided)
-	t.Logf("%d undecided, %.1f standard deviations from the binomial figure; the second committee resolved %.1f%%", undecided, deviations, resolved)
+	deviations := (float64(undecided) - hosts*chance) / math.Sqrt(hosts*chance*(1-chance))
+	resolved := percent(bySecondCommittee(e), undecided)
+	t.Logf("%d undecided, %.1f standard deviations from the binomial figure; the second committee resolved %.1f%%",
+		undecided, deviations, resolved)
 	if math.Abs(deviations) > 4 || resolved <= 90 {
 		t.Fail()
 	}
@@ -142,7 +149,8 @@ func TestALargerSecondCommitteeTradesValidatorsChecksForKeepersSamples(t *testin
 	for _, hosts := range sized([]int{300}, []int{4000, 100_000}) {
 		t.Run(fmt.Sprint(hosts, " hosts"), func(t *testing.T) {
 			sizes := sized([]uint32{0, 512}, []uint32{0, 128, 256, 512, 1024})
-			rows := table(t, "| slots | undecided | resolved by committee % | first checks | second checks | keepers' samples |", len(sizes))
+			header := "| slots | undecided | resolved by committee % | first checks | second checks | keepers' samples |"
+			rows := table(t, header, len(sizes))
 			samples := make([]uint64, len(sizes))
 			t.Cleanup(func() {
 				if slices.Max(samples[1:]) >= samples[0] {

@@ -16,6 +16,7 @@ const eventEpoch = 4
 var (
 	once       = Epochs{eventEpoch, eventEpoch}
 	costChange = Events{CostDoublesIn: eventEpoch}
+	silence    = []Move{{Silent: true}}
 )
 
 func falseClaims() (all []Strategy) {
@@ -44,7 +45,7 @@ func dustAndDelay() []Strategy {
 		{Name: "three keys a machine", Split: InThree},
 		{Name: "dust", Split: Dust},
 		{Name: "dust, opened at the midpoint", Split: Dust, OpensAt: AtMidpoint},
-		{Name: "dust, opened at the midpoint, abstaining", Split: Dust, OpensAt: AtMidpoint, Then: []Move{{Silent: true}}},
+		{Name: "dust, opened at the midpoint, abstaining", Split: Dust, OpensAt: AtMidpoint, Then: silence},
 		{Name: "dust, opened at the deadline", Split: Dust, OpensAt: AtDeadline},
 		{Name: "dust, opened at the last moment", Split: Dust, OpensAt: AtAbandonment},
 		{Name: "dust and fakes, opened at the last moment", Split: Dust, Fakes: ManyFakes, OpensAt: AtAbandonment},
@@ -58,7 +59,7 @@ func votes() []Strategy {
 	return []Strategy{
 		{Name: "accusing all others", OnOthers: accuse},
 		{Name: "accusing one in 8 at the deadline", OnOthers: onEvery(8, accuse), VotesAt: AtDeadline},
-		{Name: "abstaining", Then: []Move{{Silent: true}}},
+		{Name: "abstaining", Then: silence},
 		{Name: "abstaining on all others", OnOthers: abstain},
 		{Name: "abstaining on one in 8", OnOthers: onEvery(8, abstain)},
 		{Name: "voting at the deadline", VotesAt: AtDeadline, Expect: Ties},
@@ -73,12 +74,11 @@ func votes() []Strategy {
 
 func keyChanges() []Strategy {
 	// With a goodbye in every epoch, keys claim and never get weight or duties.
-	hoard := Move{Keys: 1, Leaves: true, Silent: true}
-	hoardThenStay := func(epochs int) []Move { return slices.Repeat([]Move{hoard}, epochs) }
-	stay := []Move{{Keys: 1, Retires: true}}
+	hoard := func(epochs int) []Move { return slices.Repeat([]Move{{Keys: 1, Leaves: true, Silent: true}}, epochs) }
+	first, second := Move{Retires: true}, Move{Keys: 1, Retires: true}
 	return []Strategy{
 		{Name: "two sets of keys, serving", Then: []Move{{}, {Keys: 1}}, Expect: Ties},
-		{Name: "two sets, serving, with goodbyes", Then: []Move{{Retires: true}, {Keys: 1, Retires: true}}, Expect: Ties},
+		{Name: "two sets, serving, with goodbyes", Then: []Move{first, second}, Expect: Ties},
 		{Name: "two sets, abstaining", Then: []Move{{Silent: true}, {Keys: 1, Silent: true}}},
 		{
 			Name: "two sets, abstaining, with goodbyes",
@@ -88,21 +88,21 @@ func keyChanges() []Strategy {
 		{Name: "fresh keys, serving", First: []Move{{}}, Then: []Move{{Fresh: true}}, Expect: Ties},
 		{Name: "fresh keys, abstaining", First: []Move{{}}, Then: []Move{{Fresh: true, Silent: true}}},
 		{Name: "fresh keys from epoch 1, abstaining", Then: []Move{{Fresh: true, Silent: true}}},
-		{Name: "flipping the table's rule, serving", Then: []Move{{Retires: true}, {Keys: 1}, stay[0], {}}, Expect: Ties},
+		{Name: "flipping the table's rule, serving", Then: []Move{first, {Keys: 1}, second, {}}, Expect: Ties},
 		{
 			Name: "flipping the table's rule, abstaining in blends",
-			Then: []Move{{Retires: true}, {Keys: 1, Silent: true}, stay[0], {Silent: true}},
+			Then: []Move{first, {Keys: 1, Silent: true}, second, {Silent: true}},
 		},
 		{Name: "working every other epoch", Then: []Move{{}, {Idle: true}}},
 		{Name: "goodbye in every epoch", Then: []Move{{Leaves: true}}},
 		{
 			Name: "goodbye in every epoch, then one blend", First: []Move{{Leaves: true}},
-			Then: slices.Concat(hoardThenStay(5), []Move{{Keys: 1}, {}, {Keys: 1, Retires: true, Leaves: true}}),
+			Then: slices.Concat(hoard(5), []Move{{Keys: 1}, {}, {Keys: 1, Retires: true, Leaves: true}}),
 		},
-		{Name: "goodbye in every epoch, while the table is in other units", First: hoardThenStay(7), Then: stay},
+		{Name: "goodbye in every epoch, while the table is in other units", First: hoard(7), Then: []Move{second}},
 		{
 			Name: "goodbye in every epoch, until the cost changes", Events: Events{CostDoublesIn: 8},
-			First: slices.Concat([]Move{{Leaves: true}}, hoardThenStay(6)), Then: stay,
+			First: slices.Concat([]Move{{Leaves: true}}, hoard(6)), Then: []Move{second},
 		},
 	}
 }
@@ -112,6 +112,11 @@ func floods() []Strategy {
 	flood := func(name string, from Step, share float64, in Epochs, events Events) Strategy {
 		return Strategy{Name: name, Flood: Flood{from, share, in}, Events: events, Expect: Ties}
 	}
+	// The old keys seem shut out too, while their machines claim under new ones.
+	withNewKeys := func(s Strategy) Strategy {
+		s.First, s.Then = make([]Move, s.Flood.In.First-1), []Move{{Keys: 1}}
+		return s
+	}
 	return []Strategy{
 		flood("all kept from claiming, once", Claiming, 1, once, Events{}),
 		flood("all kept from claiming, in epoch 1", Claiming, 1, Epochs{1, 1}, Events{}),
@@ -120,6 +125,8 @@ func floods() []Strategy {
 		flood("all kept from claiming, always", Claiming, 1, Epochs{}, Events{}),
 		flood("half kept from claiming, once", Claiming, 0.5, once, Events{}),
 		flood("a fifth kept from claiming, once", Claiming, justUnderABlend, once, Events{}),
+		withNewKeys(flood("counted twice: new keys, all kept from claiming, once", Claiming, 1, once, Events{})),
+		withNewKeys(flood("counted twice: the same, in epoch 1", Claiming, 1, Epochs{1, 1}, Events{})),
 		flood("all kept from opening, once", Opening, 1, once, Events{}),
 		flood("all kept from opening, in epoch 1", Opening, 1, Epochs{1, 1}, Events{}),
 		flood("all kept from opening, at a change of cost", Opening, 1, once, costChange),
@@ -133,6 +140,7 @@ func floods() []Strategy {
 func outages() []Strategy {
 	// A work phase can have this many short outages without starting again.
 	const most = 29
+	longest := Events{Outages: most, OutagesIn: once}
 	after, twice := Epochs{eventEpoch + 1, eventEpoch + 1}, Epochs{eventEpoch, eventEpoch + 1}
 	flood := func(name string, from Step, in Epochs, outages int, outagesIn Epochs) Strategy {
 		events := Events{Outages: outages, OutagesIn: outagesIn}
@@ -141,7 +149,7 @@ func outages() []Strategy {
 	return []Strategy{
 		{Name: "raising with no margin", RaisesLast: true, Expect: Gains},
 		{Name: "working through 1 outage", WorksOn: true, Events: Events{Outages: 1}, Expect: Ties},
-		{Name: "working through 29 outages", WorksOn: true, Events: Events{Outages: most, OutagesIn: once}, Expect: Ties},
+		{Name: "working through 29 outages", WorksOn: true, Events: longest, Expect: Ties},
 		flood("all kept from claiming, after 4 outages", Claiming, after, 4, once),
 		flood("all kept from claiming, during 4 outages", Claiming, once, 4, once),
 		flood("all kept from claiming, during 29 outages", Claiming, once, most, once),

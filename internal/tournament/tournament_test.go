@@ -91,16 +91,19 @@ func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 					if s.Flood.From == tournament.Nothing && s.Fakes != tournament.HugeFakes {
 						checkHarm(t, r, honest)
 					}
-					rows[i] = fmt.Sprintf("| %s | %.2f | %.2f | %.2f | %.2f | %.1f | %d | %.0f | %.0f | %d | %.1f | %d | %.0f |",
-						s.Name, percent(r.Cartel.Net, honest.Cartel.Net), percent(r.Cartel.Unpaid, honest.Cartel.Net),
-						percent(r.Others.Net, honest.Others.Net), percent(r.Others.Unpaid, honest.Others.Net),
-						100*r.PeakShare, r.Carried, percent(r.Cartel.Slots, honest.Cartel.Slots),
-						percent(r.Checks, honest.Checks), r.Padded, r.PaddedExpected, r.Displaced,
-						percent(r.KeeperSamples, honest.KeeperSamples))
+					rows[i] = row(s, r, honest)
 				})
 			}
 		})
 	}
+}
+
+func row(s tournament.Strategy, r, honest tournament.Result) string {
+	return fmt.Sprintf("| %s | %.2f | %.2f | %.2f | %.2f | %.1f | %d | %.0f | %.0f | %d | %.1f | %d | %.0f |",
+		s.Name, percent(r.Cartel.Net, honest.Cartel.Net), percent(r.Cartel.Unpaid, honest.Cartel.Net),
+		percent(r.Others.Net, honest.Others.Net), percent(r.Others.Unpaid, honest.Others.Net),
+		100*r.PeakShare, r.Carried, percent(r.Cartel.Slots, honest.Cartel.Slots), percent(r.Checks, honest.Checks),
+		r.Padded, r.PaddedExpected, r.Displaced, percent(r.KeeperSamples, honest.KeeperSamples))
 }
 
 func checkEarnings(t *testing.T, s tournament.Strategy, setting tournament.Setting, r, honest tournament.Result) {
@@ -132,6 +135,7 @@ func checkHarm(t *testing.T, r, honest tournament.Result) {
 	if r.Displaced > 0 {
 		t.Errorf("%d honest claims were displaced", r.Displaced)
 	}
+	// Only a host that leaves before scores are the weights again is left with pay that it cannot collect.
 	if r.Others.Net+r.Others.Unpaid != honest.Others.Net || r.Carried == 0 && r.Others.Unpaid > 0 {
 		t.Errorf("honest hosts get %+v beside it, and %+v beside honest play", r.Others, honest.Others)
 	}
@@ -170,7 +174,8 @@ func TestOneFloodMovesTheTableAFifthOfTheWay(t *testing.T) {
 	for _, s := range tournament.Strategies() {
 		// In other units, nothing shows that an accepted score is too low. docs/security.md lists that risk.
 		otherUnits := s.Flood.In.First == 1 || s.Events.CostDoublesIn > 0
-		if in := s.Flood.In; in.First > 0 && in.First == in.Last && (s.Flood.From != tournament.Raising || !otherUnits) {
+		single := s.Flood.In.First > 0 && s.Flood.In.First == s.Flood.In.Last
+		if single && (s.Flood.From != tournament.Raising || !otherUnits) {
 			floods = append(floods, s)
 		}
 	}
