@@ -149,7 +149,8 @@ func TestALargerSecondCommitteeTradesValidatorsChecksForKeepersSamples(t *testin
 	for _, hosts := range sized([]int{300}, []int{4000, 100_000}) {
 		t.Run(fmt.Sprint(hosts, " hosts"), func(t *testing.T) {
 			sizes := sized([]uint32{0, 512}, []uint32{0, 128, 256, 512, 1024})
-			header := "| slots | undecided | resolved by committee % | first checks | second checks | keepers' samples |"
+			header := "| slots | undecided | resolved by committee % | first checks | second checks | " +
+				"keepers' samples |"
 			rows := table(t, header, len(sizes))
 			samples := make([]uint64, len(sizes))
 			t.Cleanup(func() {

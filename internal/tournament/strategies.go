@@ -148,7 +148,8 @@ func outages() []Strategy {
 	}
 	return []Strategy{
 		{Name: "raising with no margin", RaisesLast: true, Expect: Gains},
-		{Name: "working through 1 outage", WorksOn: true, Events: Events{Outages: 1}, Expect: Ties},
+		{Name: "working through an outage in every epoch", WorksOn: true, Events: Events{Outages: 1}, Expect: Ties},
+		{Name: "working through 1 outage", WorksOn: true, Events: Events{Outages: 1, OutagesIn: once}, Expect: Ties},
 		{Name: "working through 29 outages", WorksOn: true, Events: longest, Expect: Ties},
 		flood("all kept from claiming, after 4 outages", Claiming, after, 4, once),
 		flood("all kept from claiming, during 4 outages", Claiming, once, 4, once),
