@@ -60,12 +60,13 @@ func TestProxyInTheNetworkFileOutlastsAChangeOfKeepers(t *testing.T) {
 		network, mocks := startMocks(t, 2)
 		mocks[0].roster = signedRoster(network, 2, proto.CloneOf(network.GetKeepers()[0]))
 		network.Keepers[0].Address = proxy
-		c, _ := newClient(t, network, mocks, Options{Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 			if address != proxy {
 				t.Errorf("the client dialled %s", address)
 			}
 			return mocks[0].dial(ctx)
-		}})
+		}
+		c, _ := newClient(t, network, mocks, Options{Dial: dial})
 		must[*pb.GetStatusResponse](t)(c.At(1).GetStatus(t.Context(), new(pb.GetStatusRequest)))
 		if err := claim(t, c); err != nil || len(c.Keepers()) != 1 {
 			t.Errorf("the keepers are %v: %v", c.Keepers(), err)

@@ -46,6 +46,19 @@ func TestKeeperThatAnswersProbesAndIsSlowOnCallsIsLeft(t *testing.T) {
 	}
 }
 
+func TestSlowHandshakeDoesNotTieAClientToAKeeperThatRefuses(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].handshake = 1800 * time.Millisecond
+		preferred[0].cutOff.Store(true)
+		start := time.Now()
+		if err := claim(t, c); err != nil || time.Since(start) > 6*time.Second {
+			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
+		}
+	})
+}
+
 func TestCallsAreNotPassedAroundWhenEveryKeeperIsSlow(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)

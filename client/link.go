@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -26,16 +27,6 @@ const (
 	pingAfter = 15 * time.Second
 	pingLimit = 15 * time.Second
 	idleLimit = time.Minute
-
-	// dialHold is how long a dial that is under way keeps the client from dialling other keepers.
-	dialHold = 2500 * time.Millisecond
-	// A finished handshake does so for up to holdFactor times as long as it took, within longestHold.
-	// A slow handshake shows that keepers are short of time, and that more would only add to it.
-	holdFactor  = 16
-	longestHold = 20 * time.Second
-	// redialHold is added for a keeper that has been lost. If it was not alone, it needs
-	// a moment to find the others, and until then they would all refuse alike.
-	redialHold = 3 * time.Second
 )
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -61,8 +52,12 @@ type linkState struct {
 	connections int
 	// dialledAt and establishedAt are when the link last went from none to one, and finished that handshake.
 	dialledAt, establishedAt time.Time
-	// holdUntil is set by a finished handshake.
-	holdUntil time.Time
+	// handshake is how long the newest one took.
+	handshake time.Duration
+	// regained is set if a connection had ended before it, or a dial had failed.
+	regained bool
+	// spread is a random factor for waits that follow from it, from a half to one.
+	spread float64
 }
 
 // open means that a call would cause no dial.
@@ -154,11 +149,9 @@ func (l *link) dialBriefly(ctx context.Context, network, address string) (net.Co
 func (l *link) noteHandshake() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	hold := min(holdFactor*time.Since(l.handshakeAt), longestHold)
-	if l.lost {
-		hold += redialHold
-	}
-	l.now.holdUntil = time.Now().Add(jitter(hold))
+	l.now.handshake = time.Since(l.handshakeAt)
+	l.now.regained = l.lost
+	l.now.spread = (1 + rand.Float64()) / 2
 	if !l.now.established() {
 		l.now.establishedAt = time.Now()
 	}

@@ -128,14 +128,16 @@ func TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
 		var conn net.Conn
-		c, preferred := newClient(t, network, mocks, Options{Dial: func(ctx context.Context, _, address string) (_ net.Conn, err error) {
+		dial := func(ctx context.Context, _, address string) (_ net.Conn, err error) {
 			conn, err = dialMocks(mocks)(ctx, "tcp", address)
 			return conn, err
-		}})
+		}
+		c, preferred := newClient(t, network, mocks, Options{Dial: dial})
 		err := claim(t, c)
 		preferred[0].onClaim = answerAfter(time.Second)
 		time.AfterFunc(time.Second/2, func() { _ = conn.Close() })
-		if err = errors.Join(err, claim(t, c)); err != nil || preferred[0].dials.Load() != 2 || total(mocks, dialsOf) != 2 {
+		err = errors.Join(err, claim(t, c))
+		if err != nil || preferred[0].dials.Load() != 2 || total(mocks, dialsOf) != 2 {
 			t.Errorf("its own keeper got %d of %d dials: %v", preferred[0].dials.Load(), total(mocks, dialsOf), err)
 		}
 	})

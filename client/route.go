@@ -8,10 +8,6 @@ import (
 	"time"
 )
 
-// stayFor is how long a client uses a new connection before it opens another only to go back to
-// the keeper that it prefers. By then the trouble that moved it, and perhaps all others, is over.
-const stayFor = 2 * time.Minute
-
 // candidate is a keeper as one client sees it at one moment.
 type candidate struct {
 	*endpoint
@@ -45,25 +41,6 @@ func (c *Client) candidates() []candidate {
 	return slices.DeleteFunc(all, func(k candidate) bool { return !k.open() })
 }
 
-// mayDial reports whether the client's last dials lie far enough back for one to a further
-// keeper. Each handshake that is still unanswered triples the wait after the newest.
-func mayDial(candidates []candidate) bool {
-	var newest time.Time
-	var wait time.Duration
-	for _, k := range candidates {
-		if time.Now().Before(k.holdUntil) {
-			return false
-		}
-		if k.open() && !k.established() {
-			wait = max(dialHold, 3*wait)
-			if k.dialledAt.After(newest) {
-				newest = k.dialledAt
-			}
-		}
-	}
-	return time.Since(newest) >= min(wait, longestHold)
-}
-
 // choose returns the best keeper that has not been tried, or nil if none is worth trying.
 //
 // After an election, the first keeper to answer would get the calls of all
@@ -94,8 +71,7 @@ func (c *Client) reviewPreferred(candidates []candidate) {
 		// Calls try the failing ones themselves.
 		preferred = slices.DeleteFunc(slices.Clone(candidates), func(k candidate) bool { return k.health != silent })
 	case firstWell > 0:
-		current := candidates[firstWell]
-		settled := current.established() && time.Since(current.establishedAt) > jitter(stayFor)
+		settled := candidates[firstWell].settled()
 		preferred = slices.DeleteFunc(slices.Clone(candidates[:firstWell]), func(k candidate) bool {
 			return !k.open() && !settled && !c.cluster.shared()
 		})

@@ -81,7 +81,8 @@ func (k *Keeper) receiveBody(v *visit, l *lane, r *http.Request) (body net.Buffe
 			return body, size, nil
 		}
 		if size <= longest && err != nil {
-			return nil, 0, v.explain(pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the request did not arrive whole: %v", err))
+			refusal := pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the request did not arrive whole: %v", err)
+			return nil, 0, v.explain(refusal)
 		}
 	}
 	return nil, 0, l.tooLarge()

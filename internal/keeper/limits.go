@@ -148,7 +148,9 @@ func newLimits(readLedger func(func(*ledger.Ledger))) *limits {
 		name: "downloads", capacity: 256 * mib, maxBytes: 2 * kib, overhead: 16 * mib, retryAfter: muchLater,
 		longAnswers: true,
 	})
-	l.reflection = l.add(&lane{name: "reflections", capacity: 8 * mib, maxBytes: 4 * kib, retryAfter: later, dialogue: true})
+	l.reflection = l.add(&lane{
+		name: "reflections", capacity: 8 * mib, maxBytes: 4 * kib, retryAfter: later, dialogue: true,
+	})
 	l.lookups = l.add(&lane{name: "look-ups", capacity: 64 * mib, maxBytes: 4 * kib, retryAfter: soon})
 	l.arrivals = l.add(&lane{name: "arriving requests", capacity: 256 * mib, retryAfter: soon})
 	l.newcomers = l.add(&lane{name: "newcomers' posts", capacity: 96 * mib, retryAfter: later})
