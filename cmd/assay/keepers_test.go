@@ -1,8 +1,11 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keys"
@@ -25,4 +28,40 @@ func TestRenewalNeedsNoQuorum(t *testing.T) {
 	if out != "Renewed the certificates of keepers [1].\n" || certificate() == old {
 		t.Errorf("keeper 1 has no new certificate, and the command says %q", out)
 	}
+}
+
+func TestRenewalMendsANetworkWhoseCertificatesHaveAllExpired(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	identity := func(id uint64) *keys.Identity {
+		identity, err := c.Layout.Keys(id).Identity(c.Network)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return identity
+	}
+	for id := uint64(1); id <= 3; id++ {
+		c.Stop(id)
+		// The clock in a bubble starts in the year 2000.
+		synctest.Test(t, func(t *testing.T) {
+			expired, err := c.Authority.Renew(identity(id).CertPEM(), id)
+			if err := errors.Join(err, c.Layout.Keys(id).SaveCertificate(expired)); err != nil {
+				t.Fatal(err)
+			}
+		})
+		if expiry := identity(id).Expires(); expiry.After(time.Now()) {
+			t.Fatalf("keeper %d's certificate lasts until %v", id, expiry)
+		}
+	}
+	for id := uint64(1); id <= 3; id++ {
+		c.Start(id)
+	}
+	c.Leader()
+	expectOn(t, c, keepersCommand(), 0, "keepers [1 2 3]", "renew")
+	for id := uint64(1); id <= 3; id++ {
+		if expiry := identity(id).Expires(); expiry.Before(time.Now()) {
+			t.Errorf("keeper %d's certificate ended on %v", id, expiry)
+		}
+	}
+	c.Play()
 }
