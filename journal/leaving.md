@@ -9,6 +9,9 @@ needs more than one. A single rule covers all three: say goodbye in the first ep
 leaves nothing unpaid. While a claim can still be raised that is unknown, so the goodbye then waits
 for the seal.
 
+With a quarter of the weight absent, a newcomer that leaves after one claim collects 3,700 of its 5,120
+over six epochs, until scores are weights again and it has none. One epoch would have paid a fifth.
+
 ## How the command reaches a running host
 
 | way | why not |

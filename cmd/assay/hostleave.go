@@ -199,7 +199,7 @@ func (l leaver) printDeparture(d host.Departure) {
 	fmt.Fprintf(l.out, "The key leaves when epoch %d settles, %s. Its locked funds, now %d, are free then.\n",
 		d.Epoch, when, d.Locked)
 	if d.Unpaid > 0 {
-		fmt.Fprintf(l.out, "A reward of %d stays unpaid.\n", d.Unpaid)
+		fmt.Fprintf(l.out, "It gives up about %d of unpaid reward.\n", d.Unpaid)
 	}
 }
 

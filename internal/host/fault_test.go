@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -293,4 +294,22 @@ func TestHostPostsNothingWhileTheRulesAreNotItsOwn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOtherRefusalOfAWatchIsNoCallToUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, refusals := newRecord(t, testScore), 3
+		proxy := &tap{after: func(_, response proto.Message) error {
+			if _, watched := response.(*pb.WatchResponse); !watched || refusals == 0 {
+				return nil
+			}
+			refusals--
+			return pb.Refuse(pb.Reason_REASON_MALFORMED, "HTTP status 404 Not Found")
+		}}
+		h := r.start(0, honest, proxy.install)
+		r.wantPaid(r.settle(), 0, testScore)
+		if strings.Contains(h.log.String(), "upgraded") {
+			t.Errorf("a false alarm:\n%s", &h.log)
+		}
+	})
 }

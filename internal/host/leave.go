@@ -105,7 +105,7 @@ func (t *term) leaveIfDue(v *view) {
 	if !v.leaving || t.saidGoodbye || v.standing.GetLeaving() || scoreMayRise || !onRecord {
 		return
 	}
-	if gainsByStaying(v.epoch.GetParams(), v.standing) {
+	if gainsByStaying(v.epoch, v.standing) {
 		return
 	}
 	t.saidGoodbye = true
@@ -123,19 +123,24 @@ func (t *term) sayGoodbye() {
 	}
 }
 
-// unpaidAfter returns what the open epoch leaves unpaid if the key's claim is accepted.
-func unpaidAfter(p *pb.Params, s *pb.Standing) uint64 {
-	rate := p.GetRewardPerUnit()
-	owed := s.GetAccount().GetUnpaid() + s.GetScore()*rate
-	if weight := s.GetAccount().GetWeight(); rate == 0 || weight <= owed/rate {
-		return owed - weight*rate
+// unpaidAfter returns what an ordinary settlement of the open epoch leaves unpaid,
+// if the key's claim is accepted. A longer work phase or a change of units pays more.
+func unpaidAfter(e *pb.Epoch, s *pb.Standing) uint64 {
+	rate, unpaid, weight := e.GetParams().GetRewardPerUnit(), s.GetAccount().GetUnpaid(), s.GetAccount().GetWeight()
+	total := unpaid + s.GetScore()*rate
+	if rate > 0 && weight > total/rate {
+		return 0
 	}
-	return 0
+	due := weight * rate
+	if e.GetCarriedEpochs() == 0 && unpaid > due {
+		due += min(unpaid-due, due) // arrears
+	}
+	return total - due
 }
 
 // gainsByStaying reports whether weight in the next epoch would collect pay.
-func gainsByStaying(p *pb.Params, s *pb.Standing) bool {
-	return p.GetRewardPerUnit() > 0 && unpaidAfter(p, s) > 0
+func gainsByStaying(e *pb.Epoch, s *pb.Standing) bool {
+	return e.GetParams().GetRewardPerUnit() > 0 && unpaidAfter(e, s) > 0
 }
 
 // holdsNothing reports whether an account has no weight, claim or bond.
@@ -151,7 +156,7 @@ type Departure struct {
 	Held  bool
 	// Locked is the funds that are not free yet.
 	Locked uint64
-	// Unpaid is the reward that an early goodbye leaves uncollected.
+	// Unpaid is the reward that an early goodbye gives up.
 	Unpaid uint64
 	// Done is set if the key has no weight, no claim and no bond.
 	Done bool
@@ -166,9 +171,9 @@ func ForecastDeparture(now *pb.WatchResponse, atOnce bool) Departure {
 	deadline := expectedDeadline(e, now.GetNow())
 	switch {
 	case atOnce || s.GetLeaving():
-		d.Unpaid = unpaidAfter(p, s)
+		d.Unpaid = unpaidAfter(e, s)
 	// Without a claim the key has no weight in the next epoch.
-	case s.GetScore() > 0 && gainsByStaying(p, s):
+	case s.GetScore() > 0 && gainsByStaying(e, s):
 		d.Epoch++
 		deadline = nextWorkAt(e, now.GetNow()) + p.GetWorkMs() + p.GetValidationMs()
 	}

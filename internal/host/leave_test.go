@@ -18,9 +18,10 @@ func leave(tb testing.TB, dir disk.FS) {
 	}
 }
 
-func (r *record) departure(i int, atOnce bool) (d Departure) {
+// departure returns the forecast for host 0.
+func (r *record) departure(atOnce bool) (d Departure) {
 	r.read(func() {
-		standing := r.net.Standing(r.net.Hosts[i].Public())
+		standing := r.net.Standing(r.net.Hosts[0].Public())
 		now := &pb.WatchResponse{Epoch: r.net.Open().Summary(), Standing: standing, Now: r.clock.now()}
 		d = ForecastDeparture(now, atOnce)
 	})
@@ -65,7 +66,7 @@ func TestLeavingCollectsAllPayAndFreesTheBondsWhenItSays(t *testing.T) {
 				if c.restart {
 					h = r.start(0, honest, onDisk(dir))
 				}
-				forecast, from := r.departure(0, false), time.Now()
+				forecast, from := r.departure(false), time.Now()
 				last := r.settle()
 				if last.Number() < c.lastEpoch {
 					last = r.settle()
@@ -77,7 +78,7 @@ func TestLeavingCollectsAllPayAndFreesTheBondsWhenItSays(t *testing.T) {
 				}
 				r.settle()
 				want := ledgertest.Funds + c.claims*(testScore*params.GetRewardPerUnit()-params.GetFee())
-				if a := r.account(0); a.GetBalance() != want || !r.departure(0, false).Done || !h.Status().Gone {
+				if a := r.account(0); a.GetBalance() != want || !r.departure(false).Done || !h.Status().Gone {
 					t.Errorf("the account is %v, want a balance of %d; the status is %+v", a, want, h.Status())
 				}
 				h.log.wantCalm(t)
@@ -101,6 +102,29 @@ func TestHostWithNothingUnpaidLeavesInTheEpochOfItsLastClaim(t *testing.T) {
 		}
 		if rule := e.Summary().GetTableRule(); rule != pb.TableRule_TABLE_RULE_SCORES {
 			t.Errorf("half the weight left in good order, and the table was made by %v", rule)
+		}
+	})
+}
+
+// While much weight is absent, a newcomer's weight is a fraction of its score, and pays it slowly.
+func TestLeaverStaysForAsLongAsBlendedWeightPaysIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := newRecord(t, append([]uint64{0}, equalWeights(4)...)...), memdisk.New()
+		founders := r.startFrom(1, honest)
+		r.settle()
+		founders[0].stop()
+		r.start(0, honest, onDisk(dir))
+		r.until(sealed)
+		leave(t, dir)
+		var paid, paidEpochs uint64
+		for !r.departure(false).Done {
+			if reward := r.net.Hosts[0].In(r.settle()).GetPayout().GetReward(); reward > 0 {
+				paid += reward
+				paidEpochs++
+			}
+		}
+		if earned := testScore * ledgertest.Params().GetRewardPerUnit(); paid < earned/2 {
+			t.Errorf("the host collected %d of %d, in %d epochs", paid, earned, paidEpochs)
 		}
 	})
 }
@@ -143,7 +167,7 @@ func TestLeavingAtOnceSaysWhatStaysUnpaid(t *testing.T) {
 		r := joinLate(t)
 		r.start(0, honest)
 		e := r.until(sealed)
-		if d := r.departure(0, true); d.Epoch != 2 || d.Unpaid != testScore*e.GetParams().GetRewardPerUnit() {
+		if d := r.departure(true); d.Epoch != 2 || d.Unpaid != testScore*e.GetParams().GetRewardPerUnit() {
 			t.Errorf("the forecast is %+v", d)
 		}
 	})

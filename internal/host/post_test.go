@@ -32,7 +32,8 @@ func timedRecord(tb testing.TB) *record {
 // shareOfPossible returns host 0's accepted score, over what its pace gives from the challenge to the seal.
 func (r *record) shareOfPossible(e *ledger.Epoch) float64 {
 	possible := unitsPerMs * (e.Summary().GetSealedAt() - e.Summary().GetWorkAt())
-	return float64(r.net.Hosts[0].In(e).GetPayout().GetNextWeight()) / float64(possible)
+	rate := e.Summary().GetParams().GetRewardPerUnit()
+	return float64(r.net.Hosts[0].In(e).GetPayout().GetEarned()/rate) / float64(possible)
 }
 
 func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
