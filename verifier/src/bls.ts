@@ -8,21 +8,24 @@ export const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 
 /** Whether a BLS signature is valid. */
 export function blsSignedBy(key: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
-  if (key.length !== 96 || signature.length !== 48) return false;
-  try {
-    const [signer, point] = [G2.Point.fromBytes(key), G1.Point.fromBytes(signature)];
-    return !signer.is0() && !point.is0() && bls.verify(point, bls.hash(message, SUITE), signer);
-  } catch {
-    // The library throws on bytes that are no point of the subgroup.
-    return false;
-  }
+  return isBlsKey(key) && isBlsSignature(signature) && bls.verify(signature, bls.hash(message, SUITE), key);
 }
 
 /** Whether the bytes are a BLS public key. */
 export function isBlsKey(key: Uint8Array): boolean {
+  return key.length === 96 && isPoint(G2, key);
+}
+
+/** Whether the bytes have the form of a BLS signature. */
+export function isBlsSignature(signature: Uint8Array): boolean {
+  return signature.length === 48 && isPoint(G1, signature);
+}
+
+function isPoint(group: typeof G1 | typeof G2, bytes: Uint8Array): boolean {
   try {
-    return key.length === 96 && !G2.Point.fromBytes(key).is0();
+    return !group.Point.fromBytes(bytes).is0();
   } catch {
+    // The library throws on bytes that are no point of the subgroup.
     return false;
   }
 }
@@ -42,13 +45,9 @@ export function lagrange(i: bigint, ids: readonly bigint[]): bigint {
   return ids.filter((j) => j !== i).reduce((product, j) => Fr.mul(product, Fr.div(j, Fr.sub(j, i))), 1n);
 }
 
-/** Joins partial signatures, given by keeper, unless one is no point. It does not check the result. */
-export function combine(partials: ReadonlyMap<bigint, Uint8Array>): Uint8Array | undefined {
+/** Joins a threshold of well-formed partial signatures, given by keeper. It does not check the result. */
+export function combine(partials: ReadonlyMap<bigint, Uint8Array>): Uint8Array {
   const ids = [...partials.keys()];
-  try {
-    const terms = [...partials].map(([id, partial]) => G1.Point.fromBytes(partial).multiplyUnsafe(lagrange(id, ids)));
-    return terms.reduce((sum, term) => sum.add(term)).toBytes();
-  } catch {
-    return undefined;
-  }
+  const terms = [...partials].map(([id, partial]) => G1.Point.fromBytes(partial).multiplyUnsafe(lagrange(id, ids)));
+  return terms.reduce((sum, term) => sum.add(term)).toBytes();
 }

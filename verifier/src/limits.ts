@@ -32,14 +32,15 @@ export function checkParams(version: number, p: Params): void {
   for (const [name, value, min, max] of ranges) demand(min <= value && value <= max, `its ${name} is out of range`);
 }
 
-export function checkOrder(version: number, { id, transfers, params, replacesParams, atOnce }: Order): void {
+export function checkOrder(version: number, { id, transfers, params, roster, replacesParams, atOnce }: Order): void {
   demand(id !== "" && isText(id), "its ID is malformed");
   demand(transfers.length <= MAX_TRANSFERS, `it has ${transfers.length} transfers`);
   for (const { host, name, credit } of transfers) {
     demand(host.length === 32 && isText(name) && !/^[0-9a-f]{64}$/i.test(name), "it has a malformed key or name");
     demand(version === 1 || credit === 0n || isUsableKey(host), "it credits a key that is not usable");
   }
-  demand(version > 1 || (replacesParams.length === 0 && !atOnce), "it has a field that version 1 lacks");
+  const usesVersion2 = replacesParams.length > 0 || atOnce || roster?.signature.length;
+  demand(version > 1 || !usesVersion2, "it has a field that version 1 lacks");
   demand(params || !atOnce, "it is at once, but has no params");
   if (params) checkParams(version, params);
 }

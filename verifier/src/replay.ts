@@ -224,13 +224,13 @@ export class Replay {
       const hash = hashes.orderedRosterHash(networkId, roster);
       within("its roster", () => this.demandSignature(network.operatorKey, hash, roster.signature));
     }
-    const wasOnHold = books.onHold;
     if (!carryOut(books, order)) return;
     if (order.atOnce) this.applyAtOnce(books.nextParams);
     if (roster) this.shares.clear();
     if (roster && this.stage.phase === "court") changeKeepers(this.stage.court);
-    if (this.stage.phase !== "waiting") return;
-    if (wasOnHold && !books.onHold && timetable.dueAt < books.now) timetable.dueAt = 0n;
+    if (this.stage.phase !== "waiting" || books.onHold) return;
+    // Only a hold keeps an epoch waiting past its time, so this order has ended one.
+    if (timetable.dueAt < books.now) timetable.dueAt = 0n;
     this.beginIfDue();
   }
 
@@ -249,32 +249,39 @@ export class Replay {
 
   private share(share: pb.Share): void {
     const { books, stage, summary } = this;
-    if (stage.phase === "challenge") {
-      const challenge = this.gather(share, pb.Purpose.CHALLENGE, books.startHash);
-      if (!challenge) return;
-      this.challenges.add(hex(challenge));
-      summary.challenge = challenge;
-      summary.workAt = books.now;
-      summary.sealAt = greatest(books.now + books.params.workMs, books.timetable.graceEnd);
-      books.timetable.beginWork(books.now);
-      this.stage = { phase: "work", lost: 0n, sealAt: summary.sealAt };
-    } else if (stage.phase === "sealed") {
-      const { seal } = stage;
-      const seed = this.gather(share, pb.Purpose.SEED, hashes.snapshotHash(books.networkId, seal));
-      if (!seed) return;
-      seal.seed = seed;
-      seal.id = hashes.sealId(books.networkId, seal);
-      this.stage = { phase: "court", court: new Court(books, this.table, seal, stage) };
+    demand(share.purpose === pb.Purpose.CHALLENGE || share.purpose === pb.Purpose.SEED, "it has no purpose");
+    if (this.isPast(share)) return;
+    if (!this.isExpected(share)) return this.shares.addDissent(share);
+    const signature = this.shares.add(share);
+    if (!signature) return;
+    this.shares.clear();
+    if (stage.phase === "sealed") {
+      stage.seal.seed = signature;
+      stage.seal.id = hashes.sealId(books.networkId, stage.seal);
+      this.stage = { phase: "court", court: new Court(books, this.table, stage.seal, stage) };
+      return;
     }
+    this.challenges.add(hex(signature));
+    summary.challenge = signature;
+    summary.workAt = books.now;
+    summary.sealAt = greatest(books.now + books.params.workMs, books.timetable.graceEnd);
+    books.timetable.beginWork(books.now);
+    this.stage = { phase: "work", lost: 0n, sealAt: summary.sealAt };
   }
 
-  /** Counts a share if it is of the message expected, and returns the group's signature once there is one. */
-  private gather(share: pb.Share, purpose: pb.Purpose, stateHash: Uint8Array): Uint8Array | undefined {
-    const current = share.epoch === this.books.epoch && share.attempt === this.summary.attempt;
-    if (!current || share.purpose !== purpose || !same(share.stateHash, stateHash)) return undefined;
-    const signature = this.shares.add(share);
-    if (signature) this.shares.clear();
-    return signature;
+  /** Whether a share is for a signature that is no longer needed. */
+  private isPast({ epoch, attempt, purpose }: pb.Share): boolean {
+    const { phase } = this.stage;
+    if (epoch !== this.books.epoch) return epoch < this.books.epoch;
+    if (attempt !== this.summary.attempt) return attempt < this.summary.attempt;
+    return purpose === pb.Purpose.SEED ? phase === "court" : phase !== "waiting" && phase !== "challenge";
+  }
+
+  private isExpected({ epoch, attempt, purpose, stateHash }: pb.Share): boolean {
+    const { books, stage } = this;
+    if (epoch !== books.epoch || attempt !== this.summary.attempt) return false;
+    if (purpose === pb.Purpose.CHALLENGE) return stage.phase === "challenge" && same(stateHash, books.startHash);
+    return stage.phase === "sealed" && same(stateHash, hashes.snapshotHash(books.networkId, stage.seal));
   }
 
   private finish(court: Court): void {

@@ -87,6 +87,6 @@ for (const ceremony of file.ceremonies) {
     }
     const signers = ceremony.keepers.slice(-ceremony.commits.length);
     const partials = new Map(signers.map((k) => [BigInt(k.id), unhex(k.partial)]));
-    assert.equal(hex(combine(partials) ?? assert.fail()), file.signature);
+    assert.equal(hex(combine(partials)), file.signature);
   });
 }

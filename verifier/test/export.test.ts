@@ -130,7 +130,7 @@ const planted: [string, RegExp, (items: Item[]) => unknown][] = [
   ["a stamp that goes back", /stamp goes back/, (x) => (at(only(x, "entry"), 9).stamp = 1n)],
   [
     "a dropped claim",
-    /has no seed yet/,
+    /\(share\): a majority of keepers attest state/,
     (x) => {
       const { host } = first(logged(x, "claim"));
       drop(x, (kind) => kind.case === "claim" && hex(kind.value.host) === hex(host));

@@ -16,8 +16,8 @@ import { assay, scratch, verifier, writeExport } from "./project.js";
 const IDENTITY = Uint8Array.of(1, ...new Uint8Array(31));
 const folder = scratch();
 
-/** Makes a command, unless it does not fit the phase. */
-type Maker = (scene: Scene) => Kind | undefined;
+/** Makes commands, unless they do not fit the phase. */
+type Maker = (scene: Scene) => Kind | Kind[] | undefined;
 
 function order(fields: (scene: Scene) => MessageInitShape<typeof pb.OrderSchema>): Maker {
   return (scene) =>
@@ -46,12 +46,16 @@ function ballotOfVersion(version: number): Maker {
   };
 }
 
-function share(change: (share: pb.Share) => Partial<pb.Share>): Maker {
+/** Changed shares of the challenge, from one keeper or from all. */
+function shares(keepers: "one" | "all", change: (share: pb.Share) => Partial<pb.Share>): Maker {
   return ({ books: { epoch, roster, startHash }, replay }) => {
     if (replay.stage.phase !== "challenge") return undefined;
-    const from = { keeper: at(roster.keepers, 0).id, generation: roster.generation, partial: new Uint8Array(48) };
-    const value = create(pb.ShareSchema, { epoch, purpose: pb.Purpose.CHALLENGE, stateHash: startHash, ...from });
-    return { case: "share", value: { ...value, ...change(value) } };
+    assert.ok(roster.keepers.length > 1, "one keeper would be a majority");
+    return roster.keepers.slice(0, keepers === "one" ? 1 : undefined).map(({ id }) => {
+      const from = { keeper: id, generation: roster.generation, partial: new Uint8Array(48) };
+      const value = create(pb.ShareSchema, { epoch, purpose: pb.Purpose.CHALLENGE, stateHash: startHash, ...from });
+      return { case: "share", value: { ...value, ...change(value) } };
+    });
   };
 }
 
@@ -66,7 +70,7 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
   [1, "an order at once", NAMED, order(({ books }) => ({ params: books.params, atOnce: true }))],
   [1, "an order that replaces params", NAMED, order((s) => ({ params: s.books.params, replacesParams: IDENTITY }))],
   [1, "an order with a period", NAMED, order(({ books }) => ({ params: { ...books.params, periodMs: 100n } }))],
-  [1, "a roster with a signature", PASSED_OVER, roster(rosterSignature)],
+  [1, "a roster with a signature", NAMED, roster(rosterSignature)],
   [
     1,
     "a refused credit to the identity",
@@ -95,22 +99,26 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
   [2, "a goodbye for the epoch before", PASSED_OVER, goodbye(-1n)],
   [2, "a goodbye for the next epoch", PASSED_OVER, goodbye(1n)],
   [2, "a stranger's goodbye", PASSED_OVER, goodbye(0n, true)],
-  [2, "a share of another state", PASSED_OVER, share(() => ({ stateHash: IDENTITY }))],
-  [2, "a share of another generation", PASSED_OVER, share(({ generation }) => ({ generation: generation + 1n }))],
-  [2, "a share of no keeper", PASSED_OVER, share(() => ({ keeper: 99n }))],
-  [2, "a share that is cut short", PASSED_OVER, share(({ partial }) => ({ partial: partial.subarray(1) }))],
+  [2, "one keeper's share of another state", PASSED_OVER, shares("one", () => ({ stateHash: IDENTITY }))],
+  [2, "a majority's shares of another state", NAMED, shares("all", () => ({ stateHash: IDENTITY }))],
+  [2, "a majority's shares of a seed, too early", NAMED, shares("all", () => ({ purpose: pb.Purpose.SEED }))],
+  [2, "a majority's shares of the next attempt", NAMED, shares("all", () => ({ attempt: 1 }))],
+  [2, "a majority's shares of the epoch before", PASSED_OVER, shares("all", ({ epoch }) => ({ epoch: epoch - 1n }))],
+  [2, "shares of another generation", PASSED_OVER, shares("all", (s) => ({ generation: s.generation + 1n }))],
+  [2, "shares of no keeper", PASSED_OVER, shares("all", ({ keeper }) => ({ keeper: keeper + 99n }))],
+  [2, "a share of no purpose", NAMED, shares("one", () => ({ purpose: pb.Purpose.UNSPECIFIED }))],
 ];
 
 for (const [i, [version, name, exitCode, make]] of strays.entries()) {
   test(`in a batch of version ${version}, both ${exitCode === NAMED ? "name" : "pass over"} ${name}`, () => {
     const invention = new Invention({ seed: 1, version });
-    let stray: { entry: pb.Entry; kind: Kind } | undefined;
+    let stray: { entry: pb.Entry; kinds: Kind[] } | undefined;
     const items = invention.nextExport((entry) => {
-      const kind = stray ? undefined : make(invention.scene);
-      if (kind) stray = { entry, kind };
+      const made = stray ? undefined : make(invention.scene);
+      if (made) stray = { entry, kinds: [made].flat() };
     });
     assert.ok(stray?.entry.batch);
-    stray.entry.batch.commands.unshift(create(pb.CommandSchema, { kind: stray.kind }));
+    stray.entry.batch.commands.unshift(...stray.kinds.map((kind) => create(pb.CommandSchema, { kind })));
     const file = join(folder, String(i));
     writeExport(file, items);
     for (const { status, stdout, stderr } of [assay("audit", file), verifier(file)]) {

@@ -6,6 +6,7 @@ import type { Court } from "../../src/court.js";
 import { EMPTY, at, hex } from "../../src/frame.js";
 import * as hashes from "../../src/hashes.js";
 import { SAMPLES, briefOf, checkOf, hashBrief, jobOf, picksOf, unitOutput } from "../../src/puzzle.js";
+import type { Trial } from "../../src/trial.js";
 import { Work, type Signer } from "./cast.js";
 import type { Kind, Scene } from "./scene.js";
 
@@ -44,6 +45,15 @@ export function opening(scene: Scene, { trials, seal }: Court): Kind | undefined
   return { case: "opening", value: scene.pruned ? { ...value, outputs: EMPTY, proof: EMPTY } : value };
 }
 
+const honestChoices = new WeakMap<Trial, number>();
+
+function honestChoice(scene: Scene, trial: Trial): number {
+  if (!trial.opened) return 0;
+  const choice = honestChoices.get(trial) ?? (scene.rerun(trial, 0, SAMPLES)?.sample ?? -1) + 1;
+  honestChoices.set(trial, choice);
+  return choice;
+}
+
 export function ballot(scene: Scene, court: Court): Kind {
   const { dice, books, odds } = scene;
   const { key, offset, weight } = dice.pick(court.table.rows);
@@ -56,8 +66,7 @@ export function ballot(scene: Scene, court: Court): Kind {
   };
   for (let votes = 1 + dice.below(2 * court.trials.length); votes > 0; votes--) {
     const trial = dice.pick(court.trials);
-    const honest = (scene.rerun(trial, 0, SAMPLES)?.sample ?? -1) + 1;
-    vote(trial.index, dice.oneIn(odds.lie) ? dice.pick([0, 1, 1, 1, 2, 20, 128, 129]) : honest);
+    vote(trial.index, dice.oneIn(odds.lie) ? dice.pick([0, 1, 1, 1, 2, 20, 128, 129]) : honestChoice(scene, trial));
   }
   if (dice.oneIn(odds.flood)) while (value.claims.length < FLOOD_VOTES) vote(court.trials.length, 0);
 

@@ -7,9 +7,11 @@ import { at, greatest } from "../../src/frame.js";
 import { snapshotHash } from "../../src/hashes.js";
 import * as hosts from "./hosts.js";
 import * as keepers from "./keepers.js";
-import { order } from "./operator.js";
+import { order, orderAtOnce, release } from "./operator.js";
 import { PHASES, Reach, phaseOf, type Phase } from "./reach.js";
 import { Scene, type Kind } from "./scene.js";
+
+const FIRST_STAMP = 1_800_000_000_000n;
 
 /** One in how many entries of a phase is the upgrade, so that it can fall anywhere in the longer ones. */
 const UPGRADE_ODDS: Record<Phase, number> = {
@@ -98,6 +100,7 @@ export class Invention {
   /** Mostly multiples of 50 ms, so that stamps often fall exactly on a deadline. */
   private stamp(): bigint {
     const { dice, books, odds, replay } = this.scene;
+    if (books.now === 0n) return FIRST_STAMP;
     const { dueAt, outageMs } = books.timetable;
     const gap = () => (dice.oneIn(25) ? 31_000n : dice.pick([outageMs, outageMs + 1n, 300n, 400n, 500n, 2500n]));
     if (replay.stage.phase === "waiting" && dice.oneIn(3)) {
@@ -126,8 +129,13 @@ export class Invention {
     // whose damaged shares rules 1 keep.
     const brief = stage.phase !== "work" && stage.phase !== "court";
     if (dice.oneIn(brief ? 2 : odds.order)) fresh.push(order(scene));
+    const sealed = stage.phase === "sealed" || stage.phase === "court";
+    if (scene.version > 1 && sealed && dice.oneIn(odds.haste)) fresh.push(orderAtOnce(scene));
     if (scene.version > 1 && dice.oneIn(odds.goodbye)) fresh.push(hosts.goodbye(scene));
-    if (stage.phase === "challenge") fresh.push(keepers.share(scene, pb.Purpose.CHALLENGE, books.startHash));
+    const released = stage.phase === "waiting" && books.timetable.dueAt <= books.now && dice.oneIn(4);
+    if (released) fresh.push(release(scene));
+    if (released || stage.phase === "challenge")
+      fresh.push(keepers.share(scene, pb.Purpose.CHALLENGE, books.startHash));
     if (stage.phase === "sealed") {
       fresh.push(keepers.share(scene, pb.Purpose.SEED, snapshotHash(books.networkId, stage.seal)));
     }

@@ -29,11 +29,24 @@ export function order(scene: Scene): Kind {
   }
   if (dice.oneIn(5)) {
     const { roster } = scene.group(books.roster.generation + 1n);
-    const signature =
-      version === 1 ? dice.pick([EMPTY, dice.bytes()]) : operator.sign(orderedRosterHash(books.networkId, roster));
+    const signature = version === 1 ? EMPTY : operator.sign(orderedRosterHash(books.networkId, roster));
     value.roster = { ...roster, signature };
   }
   return signOrder(scene, value);
+}
+
+export function orderAtOnce(scene: Scene): Kind {
+  const { dice, books, version } = scene;
+  const params = inventParams(dice, version);
+  return signOrder(
+    scene,
+    create(pb.OrderSchema, { id: `at-${books.index}`, epoch: books.epoch, params, atOnce: true }),
+  );
+}
+
+export function release(scene: Scene): Kind {
+  const { index, epoch } = scene.books;
+  return signOrder(scene, create(pb.OrderSchema, { id: `release-${index}`, epoch, holdEpoch: 0n }));
 }
 
 export function signOrder({ operator, books }: Scene, value: pb.Order): Kind {

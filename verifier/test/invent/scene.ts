@@ -19,6 +19,8 @@ function drawOdds(dice: Dice) {
   const odds = (...choices: number[]) => dice.pick(choices);
   const always = {
     order: odds(25, 25, 100),
+    /** An order at once, after the seal. */
+    haste: odds(20, NEVER),
     goodbye: odds(10, 60, NEVER, NEVER),
     ruling: odds(1, 2, 8),
     outage: odds(30, 100, NEVER),

@@ -13,7 +13,7 @@ export function inventParams(dice: Dice, version: number): pb.Params {
   return create(pb.ParamsSchema, {
     puzzle: "sha256-chain",
     cost: dice.oneIn(8) ? 2 : 1,
-    minScore: dice.oneIn(30) ? 20_000n : dice.pick([3n, 9n]),
+    minScore: dice.oneIn(20) ? 20_000n : dice.pick([3n, 9n]),
     maxClaims: dice.pick([4, 16, 100, 100]),
     workMs: dice.oneIn(6) ? 3000n : 2000n,
     validationMs: dice.pick([600n, 2000n, 3000n, 3000n]),
@@ -34,7 +34,7 @@ export function inventStart(dice: Dice, version: number, hosts: Signer[], roster
   const params = inventParams(dice, version);
   const scale = dice.pick([1n, 1n, 1n, 1000n, 2n ** 53n]);
   const accounts = hosts.slice(1).map(({ key }, i) => {
-    const weight = i > 0 && dice.oneIn(4) ? 0n : BigInt(1 + dice.below(40)) * scale;
+    const weight = i > 0 && dice.oneIn(4) ? 0n : BigInt(1 + dice.below(dice.pick([10, 150]))) * scale;
     const balance = dice.pick([60n, 150n, 5000n, 5000n, 5000n, 5000n]);
     return create(pb.AccountSchema, { key, balance, weight, weightedEpoch: weight > 0n ? epoch : 0n });
   });
