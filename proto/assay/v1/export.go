@@ -1,16 +1,23 @@
 package assayv1
 
-import "slices"
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// largestMessage is what gRPC clients take by default.
+const largestMessage = 4 << 20
 
 // partItems is the most accounts, or past orders, that one message of an export's stream holds.
-// With the longest names that is about a quarter of the 4 MB that gRPC clients take by default.
+// With the longest names that is about a quarter of largestMessage.
 const partItems = 4096
 
 // SplitExportItem returns the messages that carry an item in an export's stream.
-// Only a checkpoint grows with the network, so any other item is its own message.
+// Only a checkpoint that would not fit one is split.
 func SplitExportItem(item *ExportResponse) (messages []*ExportResponse) {
 	whole := item.checkpoint()
-	if len(whole.GetAccounts())+len(whole.GetOrders()) <= partItems {
+	if whole == nil || proto.Size(item) <= largestMessage {
 		return []*ExportResponse{item}
 	}
 	add := func(part *CheckpointPart) {

@@ -30,6 +30,9 @@ func TestCheckpointsOfAnySizeFitGRPCAndAreJoinedAgain(t *testing.T) {
 		var joined []*ExportResponse
 		for _, item := range items {
 			for _, message := range SplitExportItem(item) {
+				if message != item && proto.Size(item) <= grpcLimit {
+					t.Errorf("with %d accounts, an item that fits one message is split", size)
+				}
 				if proto.Size(message) > grpcLimit {
 					t.Errorf("with %d accounts, a message has %d bytes", size, proto.Size(message))
 				}
