@@ -53,13 +53,19 @@ func checkHonestWeights(r *run, rec *record, result *Result) {
 		}
 		var score uint64
 		if history.Accepted(h.GetClaim()) {
-			score = h.GetClaim().GetScore()
+			score = pace(rec.summary, h.GetClaim().GetScore())
 		}
 		if weight := h.GetSeat().GetWeight(); !weightIsDue(rule, weight, score, payout.GetNextWeight()) {
 			result.broken(rec.Number, "honest %s was punished: %v made weight %d from weight %d and score %d",
 				role.GetName(), rule, payout.GetNextWeight(), weight, score)
 		}
 	}
+}
+
+// pace scales a score from a work phase that outages lengthened to one of the usual length.
+func pace(e *pb.Epoch, score uint64) uint64 {
+	workedMs := max(e.GetSealAt()-e.GetWorkAt(), e.GetParams().GetWorkMs())
+	return max(score*uint64(e.GetParams().GetWorkMs())/uint64(workedMs), 1)
 }
 
 // weightIsDue reports whether a table rule gives a blameless host the next weight.

@@ -222,6 +222,9 @@ func TestP8CatchesWrongOutcomes(t *testing.T) {
 			p.summary.TableRule, p.hosts[2].Payout.NextWeight = pb.TableRule_TABLE_RULE_BLEND, 0
 			p.claim(2).Verdict = nil
 		}},
+		{"overtime counts as weight", "from weight 1000 and score 500", func(p patient) {
+			p.summary.WorkAt = p.summary.GetSealAt() - 2*p.summary.GetParams().GetWorkMs()
+		}},
 		{"a share is cut", "made weight 799", func(p patient) {
 			p.summary.TableRule, p.hosts[2].Payout.NextWeight = pb.TableRule_TABLE_RULE_BLEND_SHARES, 799
 		}},
