@@ -27,7 +27,7 @@ closes the rest.
 There are two raises at the end. The *safe* one is a sixtieth of the phase before the seal, which leaves
 time to give up on a paused keeper. The *closing* one comes
 
-    100 ms + twice the time of a post + 1 ms for every 5 claims
+    100 ms + 1.5 times the time of a post + 1 ms for every 5 claims
 
 before it. If the closing raise is lost the safe one stands, so it can be tight. The last term is there
 because all hosts post at once. At 4,000 claims the margin is about 1 s, and a patched host can gain at
@@ -38,7 +38,7 @@ host can gain 1.7%. Making the burst tighter is worse than that: a burst that st
 an outage, which moves the seal and calls up the next burst. The rate of 5 posts a millisecond is the
 estimate that openings use. It was not measured for claims.
 
-## Three details that tests decided
+## Details that tests decided
 
 - **Which post's time counts.** With the last post's (`last-post-time.patch`), a host that was cut off
   during one raise takes that wait for the usual time, finds all its later raises in the past, and
@@ -46,6 +46,10 @@ estimate that openings use. It was not measured for claims.
 - **A step of work ends late,** by up to one chunk. We first ignored that. With chunks of half a second
   the closing raise then missed the seal in most cases, and an Argon2 chunk can take seconds. A post is
   now made early if one more chunk would make it late.
+- **When there is room for a closing raise.** At first it had to fall in the second half of the safe
+  margin, and allowed twice a post's time. A host whose posts took over 0.65 s then made none, and a run
+  on a loaded machine, behind a slow link, sealed 96%. Now it is made whenever the safe raise has time to
+  finish first. With posts of 0.8 s, the share rose from 0.948 to 0.978.
 - **One key on several machines.** They share 8 posts a quarter. Two machines need 6 in the last, so
   they seal 0.997 with no special rule. We expected slower machines to use up the posts, but they soon
   fall below the score on the record and stop. Only machines of nearly equal speed compete: nine that

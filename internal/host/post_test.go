@@ -133,6 +133,16 @@ func TestHostThatWasCutOffDuringARaiseStillMakesItsLast(t *testing.T) {
 	})
 }
 
+func TestHostOnASlowLinkStillMakesItsClosingRaise(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := timedRecord(t)
+		r.start(0, steadyPlan(), oneCore, distant{delay: func() time.Duration { return 800 * time.Millisecond }}.install)
+		if share := r.shareOfPossible(r.settle()); share < 0.975 {
+			t.Errorf("%.3f of the work was accepted", share)
+		}
+	})
+}
+
 func TestClosingRaiseThatMissesTheSealIsNoWarning(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := timedRecord(t)
@@ -170,10 +180,10 @@ func TestPostsLeaveRoomForAllHostsBeforeTheSeal(t *testing.T) {
 		takes         time.Duration
 		safe, closing int64
 	}{
-		{600_000, 4_000, 50 * time.Millisecond, 10_100, 1_000},
+		{600_000, 4_000, 50 * time.Millisecond, 10_100, 975},
 		{600_000, 100_000, 50 * time.Millisecond, 10_100, 10_100},
 		{600_000, 4_000, time.Hour, 150_000, 150_000},
-		{4_000, 5, 10 * time.Millisecond, 1_000, 121},
+		{4_000, 5, 10 * time.Millisecond, 1_000, 116},
 	} {
 		e := &pb.Epoch{Params: &pb.Params{WorkMs: c.workMs}, Counts: &pb.Counts{Claims: c.claims}}
 		if safe, closing := (postPlan{epoch: e, takes: c.takes}).margins(); safe != c.safe || closing != c.closing {

@@ -23,13 +23,15 @@ type postPlan struct {
 }
 
 // margins returns how long before the seal the safe and the closing post are
-// made. They are equal if a burst of all hosts' posts leaves no room for two.
+// made. They are equal if there is no room for two, as in a large epoch.
 func (p postPlan) margins() (safeMs, closingMs int64) {
 	const changeKeeperMs, safeParts, longestParts, slackMs = 1500, 60, 4, 100
-	length, twice := p.epoch.GetParams().GetWorkMs(), 2*p.takes.Milliseconds()
-	safeMs = min(max(length/safeParts, changeKeeperMs)+twice, length/longestParts)
-	closingMs = slackMs + twice + int64(p.epoch.GetCounts().GetClaims())/postsPerMs
-	if closingMs > safeMs/2 {
+	length, takesMs := p.epoch.GetParams().GetWorkMs(), p.takes.Milliseconds()
+	// All hosts post at once, so keepers need burstMs for each of the two.
+	burstMs := int64(p.epoch.GetCounts().GetClaims()) / postsPerMs
+	safeMs = min(max(length/safeParts, changeKeeperMs)+2*takesMs, length/longestParts)
+	closingMs = slackMs + takesMs + takesMs/2 + burstMs
+	if closingMs+takesMs+burstMs >= safeMs {
 		return safeMs, safeMs
 	}
 	return safeMs, closingMs
@@ -41,7 +43,10 @@ func (p postPlan) next(after int64) int64 {
 	safeMs, closingMs := p.margins()
 	sealAt := p.epoch.GetSealAt()
 	// The margins shift a little with each post, which must not make it due again.
-	gapMs := min(closingMs, safeMs/2)
+	gapMs := safeMs / 2
+	if closingMs < safeMs {
+		gapMs = min(closingMs, (safeMs-closingMs)/2)
+	}
 	if early := p.nextEarly(after); early < sealAt-safeMs-gapMs && !p.skipEarly {
 		return early
 	}
