@@ -70,8 +70,8 @@ export function rosterHash(r: pb.Roster): Bytes {
 
 export function checkpointHash(c: pb.Checkpoint): Bytes {
   const totals = c.totals ?? create(pb.TotalsSchema);
-  const { params, overtimeMs, carriedEpochs } = c.tableOrigin ?? create(pb.TableOriginSchema);
-  const origin = [params ? paramsHash(params) : EMPTY, overtimeMs, carriedEpochs];
+  const { params, carriedEpochs } = c.tableOrigin ?? create(pb.TableOriginSchema);
+  const origin = [params ? paramsHash(params) : EMPTY, carriedEpochs];
   return H(
     "checkpoint",
     [c.previousHash, c.epoch, c.index, c.stamp],

@@ -106,7 +106,7 @@ export class Replay {
     if (stage.phase === "court") stage.court.chargeOutage(since);
     if (stage.phase !== "work") return;
     stage.lost += now - since;
-    stage.sealAt = greatest(stage.sealAt, greatest(now + books.params.workMs / 4n, timetable.graceEnd));
+    stage.sealAt = greatest(stage.sealAt, now + books.params.workMs / 4n);
     if (books.rules > 1) this.summary.sealAt = stage.sealAt;
   }
 
@@ -118,16 +118,21 @@ export class Replay {
     else if (stage.phase === "court") stage.court.advance();
   }
 
+  private enter(stage: Stage): void {
+    this.stage = stage;
+    this.shares.clear();
+  }
+
   private beginIfDue(): void {
     const { onHold, now, timetable } = this.books;
-    if (!onHold && now >= timetable.dueAt) this.stage = { phase: "challenge" };
+    if (!onHold && now >= timetable.dueAt) this.enter({ phase: "challenge" });
   }
 
   private restartWork(): void {
     this.pool.refundAll();
     this.summary.attempt++;
     this.summary.workAt = 0n;
-    this.stage = { phase: "challenge" };
+    this.enter({ phase: "challenge" });
   }
 
   private freeze(): void {
@@ -146,7 +151,7 @@ export class Replay {
       knownClaims: selection.known,
     });
     summary.sealedAt = books.now;
-    this.stage = { phase: "sealed", seal, selection, excused: false };
+    this.enter({ phase: "sealed", seal, selection, excused: false });
   }
 
   private run(kind: pb.Command["kind"]): void {
@@ -254,11 +259,10 @@ export class Replay {
     if (!this.isExpected(share)) return this.shares.addDissent(share);
     const signature = this.shares.add(share);
     if (!signature) return;
-    this.shares.clear();
     if (stage.phase === "sealed") {
       stage.seal.seed = signature;
       stage.seal.id = hashes.sealId(books.networkId, stage.seal);
-      this.stage = { phase: "court", court: new Court(books, this.table, stage.seal, stage) };
+      this.enter({ phase: "court", court: new Court(books, this.table, stage.seal, stage) });
       return;
     }
     this.challenges.add(hex(signature));
@@ -266,7 +270,7 @@ export class Replay {
     summary.workAt = books.now;
     summary.sealAt = greatest(books.now + books.params.workMs, books.timetable.graceEnd);
     books.timetable.beginWork(books.now);
-    this.stage = { phase: "work", lost: 0n, sealAt: summary.sealAt };
+    this.enter({ phase: "work", lost: 0n, sealAt: summary.sealAt });
   }
 
   /** Whether a share is for a signature that is no longer needed. */
@@ -286,8 +290,9 @@ export class Replay {
 
   private finish(court: Court): void {
     const { books, summary } = this;
-    const { hosts, table } = settle(court);
-    books.origin = table.origin(summary.sealAt - summary.workAt - books.params.workMs);
+    // Under rules 1 `seal_at` never moves, so every pace is the score.
+    const { hosts, table } = settle(court, summary.sealAt - summary.workAt);
+    books.origin = table.origin();
     const epoch: pb.Epoch = {
       ...summary,
       phase: pb.Phase.SETTLED,

@@ -27,7 +27,7 @@ interface Party extends Standing {
 }
 
 /** Pays every claimant and validator, and records the settlement. Their records are in order of key. */
-export function settle(court: Court): { hosts: pb.HostRecord[]; table: NextTable } {
+export function settle(court: Court, workedMs: bigint): { hosts: pb.HostRecord[]; table: NextTable } {
   const { books } = court;
   const conduct = conductByRow(court);
   const keys = [...new Set([...court.claimants.keys(), ...court.validators.keys()])].sort();
@@ -43,7 +43,7 @@ export function settle(court: Court): { hosts: pb.HostRecord[]; table: NextTable
     return { account, trial, validator, payout, weight: account.weight, score, stays: innocent && !payout.left };
   });
 
-  const table = new NextTable(books, parties);
+  const table = new NextTable(books, workedMs, parties);
   for (const party of parties) {
     party.payout.nextWeight = party.account.weight = table.weightOf(party);
     settleStake(books, table, party);
@@ -104,14 +104,13 @@ function payReward(books: Books, table: NextTable, party: Party): void {
     account.unpaid = 0n;
     return;
   }
-  const { rewardPerUnit } = books.params;
-  const earned = party.score * rewardPerUnit;
+  const earned = party.score * books.params.rewardPerUnit;
   const total = least(account.unpaid + earned, MAX_INT64);
-  const due = table.paysAtOnce ? total : least(total, table.serving(party) * rewardPerUnit);
+  const due = table.dueOf(party, total, earned);
   const reward = payout.slotsOwed === 0n ? due : (due * payout.slotsDone) / payout.slotsOwed;
   payout.reward = least(reward, books.room);
   payout.earned = books.rules === 1 ? 0n : earned;
-  payout.unpaid = account.unpaid = total - due;
+  payout.unpaid = account.unpaid = payout.left ? 0n : total - due;
   account.balance += payout.reward;
   books.totals.rewarded += payout.reward;
 }

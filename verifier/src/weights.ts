@@ -12,6 +12,7 @@ const BLEND_STEPS = 5n;
 const MEAN_SCALED_WEIGHT = 1024n;
 /** In a blend of shares, all scores together are worth at least one of this many parts of the weight. */
 const WORTH_PARTS = 128n;
+const MAX_UINT64 = 2n ** 64n - 1n;
 
 /** A claimant or validator, as the table sees it. */
 export interface Standing {
@@ -26,8 +27,6 @@ export class NextTable {
   readonly rule: TableRule;
   readonly stayingWeight: bigint;
   readonly backedWeight: bigint;
-  /** Whether all that a key has earned is due now, however little its weight serves. */
-  readonly paysAtOnce: boolean;
   private readonly otherUnits: boolean;
   private readonly scores: bigint;
   private readonly factor: bigint;
@@ -35,6 +34,8 @@ export class NextTable {
 
   constructor(
     private readonly books: Books,
+    /** How long the work phase lasted, which outages can make longer than its window. */
+    private readonly workedMs: bigint,
     standings: readonly Standing[],
   ) {
     const { params, origin } = books;
@@ -42,53 +43,73 @@ export class NextTable {
     const sum = (part: (standing: Standing) => bigint) => staying.reduce((total, one) => total + part(one), 0n);
     const old = origin.params;
     this.otherUnits = old?.puzzle !== params.puzzle || old.cost !== params.cost || old.workMs !== params.workMs;
-    this.scores = sum(({ score }) => score);
+    this.scores = sum(({ score }) => this.paceOf(score));
     this.stayingWeight = sum(({ weight }) => weight);
-    this.backedWeight = sum(({ weight, score }) => (this.otherUnits && score > 0n ? weight : least(weight, score)));
+    this.backedWeight = sum(({ weight, score }) =>
+      this.otherUnits && score > 0n ? weight : least(weight, this.paceOf(score)),
+    );
 
     const scaledTotal = sum(({ weight }) => (weight > 0n ? MEAN_SCALED_WEIGHT : 0n));
     this.factor = this.stayingWeight === 0n ? 0n : (scaledTotal + this.stayingWeight - 1n) / this.stayingWeight;
     this.worth = greatest(this.backedWeight * this.factor, (this.stayingWeight * this.factor) / WORTH_PARTS);
 
     this.rule = this.chooseRule();
-    this.paysAtOnce =
-      this.rule === TableRule.SCORES
-        ? this.otherUnits || old?.rewardPerUnit !== params.rewardPerUnit
-        : this.otherUnits && origin.carriedEpochs === 0;
   }
 
   weightOf({ weight, score, stays }: Standing): bigint {
     if (this.rule === TableRule.STANDS) return stays || this.stayingWeight === 0n ? weight : 0n;
     if (!stays) return 0n;
-    if (this.rule === TableRule.SCORES) return score;
+    const pace = this.paceOf(score);
+    if (this.rule === TableRule.SCORES) return pace;
     const [from, to] =
-      this.rule === TableRule.BLEND ? [weight, score] : [weight * this.factor, (score * this.worth) / this.scores];
+      this.rule === TableRule.BLEND ? [weight, pace] : [weight * this.factor, (pace * this.worth) / this.scores];
     const blended = ((BLEND_STEPS - 1n) * from + to) / BLEND_STEPS;
     return score > 0n ? greatest(blended, 1n) : blended;
   }
 
-  /** The units of work that a key's weight served in this epoch. */
-  serving({ weight, score }: Standing): bigint {
-    if (this.rule === TableRule.BLEND_SHARES) return (weight * this.factor * this.scores) / this.worth;
-    return this.rule === TableRule.STANDS && this.otherUnits ? score : weight;
+  /** The part of a key's unpaid total, of which `earned` is new, that is due now. */
+  dueOf(standing: Standing, total: bigint, earned: bigint): bigint {
+    if (this.paysAtOnce) return total;
+    const { params, origin } = this.books;
+    const served = this.serving(standing) * params.rewardPerUnit;
+    const clearsArrears = !this.otherUnits && origin.carriedEpochs === 0;
+    const arrears = clearsArrears ? least(greatest(total - earned - served, 0n), served) : 0n;
+    return least(total, served + arrears);
   }
 
-  /** Where the next weights come from, given by how much outages lengthened this work phase. */
-  origin(overtimeMs: bigint): TableOrigin {
+  /** Where the next weights come from. */
+  origin(): TableOrigin {
     const { params, origin } = this.books;
-    if (this.rule === TableRule.SCORES) return create(TableOriginSchema, { params, overtimeMs });
+    if (this.rule === TableRule.SCORES) return create(TableOriginSchema, { params });
     const carriedEpochs = origin.carriedEpochs + 1;
     if (this.rule === TableRule.BLEND_SHARES) return create(TableOriginSchema, { carriedEpochs });
     return { ...origin, carriedEpochs };
   }
 
-  // Rules 1 keep no origin, so their weights are always in other units and pay is always at once.
+  /** The score that a work phase of the usual length would have given. */
+  private paceOf(score: bigint): bigint {
+    return score === 0n ? 0n : greatest((score * this.books.params.workMs) / this.workedMs, 1n);
+  }
+
   private chooseRule(): TableRule {
-    const { params, origin, rules } = this.books;
     if (this.scores === 0n) return TableRule.STANDS;
-    const measuredMs = params.workMs + (this.otherUnits ? 0n : origin.overtimeMs);
-    const backed = this.backedWeight * 10n * measuredMs >= this.stayingWeight * BACKED_TENTHS * params.workMs;
-    if (backed || rules === 1) return TableRule.SCORES;
+    if (this.books.rules === 1 || this.backedWeight * 10n >= this.stayingWeight * BACKED_TENTHS)
+      return TableRule.SCORES;
     return this.otherUnits ? TableRule.BLEND_SHARES : TableRule.BLEND;
+  }
+
+  // Rules 1 keep no origin, so their weights are always in other units and pay is always at once.
+  private get paysAtOnce(): boolean {
+    const { params, origin } = this.books;
+    if (this.rule !== TableRule.SCORES) return this.otherUnits && origin.carriedEpochs === 0;
+    return this.otherUnits || origin.params?.rewardPerUnit !== params.rewardPerUnit;
+  }
+
+  /** The units of work that a key's weight served in this epoch. */
+  private serving({ weight, score }: Standing): bigint {
+    if (this.rule === TableRule.STANDS && this.otherUnits) return score;
+    const units = least((weight * this.workedMs) / this.books.params.workMs, MAX_UINT64);
+    if (this.rule !== TableRule.BLEND_SHARES) return units;
+    return (least(units * this.factor, MAX_UINT64) * this.scores) / this.worth;
   }
 }

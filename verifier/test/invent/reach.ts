@@ -62,7 +62,7 @@ const IN_AN_ENTRY: Record<string, (step: Step) => unknown> = {
 };
 
 const origin = (start: pb.Checkpoint) => start.tableOrigin?.params;
-const sameUnits = ({ epoch: { params } }: Recount, start: pb.Checkpoint) =>
+const sameUnits = ({ epoch: { params } }: Pick<Recount, "epoch">, start: pb.Checkpoint) =>
   origin(start)?.cost === params?.cost && origin(start)?.workMs === params?.workMs;
 const table = (rule: pb.TableRule, same: boolean) => (result: Recount, start: pb.Checkpoint) =>
   result.epoch.tableRule === rule && sameUnits(result, start) === same;
@@ -75,9 +75,16 @@ const IN_A_SETTLEMENT: Record<string, (result: Recount, start: pb.Checkpoint) =>
   "stands, in other units": table(pb.TableRule.STANDS, false),
   blend: table(pb.TableRule.BLEND, true),
   "blend shares": table(pb.TableRule.BLEND_SHARES, false),
-  "scores thanks to overtime": ({ epoch }) =>
-    epoch.tableRule === pb.TableRule.SCORES && epoch.backedWeight * 10n < epoch.stayingWeight * 9n,
-  "new overtime": ({ epoch, after }) => epoch.tableRule === pb.TableRule.SCORES && after.tableOrigin?.overtimeMs,
+  "a pace below the score": ({ epoch, hosts }) =>
+    epoch.tableRule === pb.TableRule.SCORES &&
+    hosts.some(({ claim, payout }) => claim && payout?.nextWeight && payout.nextWeight < claim.score),
+  "arrears paid off": ({ epoch, hosts }, start) =>
+    epoch.sealAt - epoch.workAt === epoch.params?.workMs &&
+    hosts.some(
+      ({ seat, payout }) =>
+        seat && payout?.unpaid && payout.reward > seat.weight * (origin(start)?.rewardPerUnit ?? 0n),
+    ) &&
+    sameUnits({ epoch }, start),
   "reward left unpaid": anyHost(({ payout }) => payout?.earned && payout.unpaid),
   "unpaid reward paid": anyHost(({ payout }) => payout && payout.reward > payout.earned),
   "a goodbye": anyHost(({ payout }) => payout?.left),

@@ -47,14 +47,14 @@ export function inventStart(dice: Dice, version: number, hosts: Signer[], roster
   );
   for (const account of accounts.filter(({ weight }) => weight > 0n)) {
     account.bond = dice.pick([0n, 50n, 400n]);
-    if (version > 1) account.unpaid = dice.pick([0n, 0n, 500n, MAX_INT64 - 10n]);
+    if (version > 1) account.unpaid = dice.pick([0n, 0n, 500n, 5000n, MAX_INT64 - 10n]);
   }
   if (dice.oneIn(2)) at(accounts, 0).balance += MAX_INT64 - ROOM - held();
   // Under rules 2 the totals are about to wrap around.
   const credited = (version === 1 ? MAX_INT64 : 2n ** 64n) - (version === 1 ? ROOM : 150n);
   start.totals = create(pb.TotalsSchema, { credited, debited: credited - held() });
   if (version > 1) {
-    const origin = { params, overtimeMs: dice.pick([0n, 500n, 4000n]), carriedEpochs: dice.pick([0, 2]) };
+    const origin = { params, carriedEpochs: dice.pick([0, 2]) };
     start.tableOrigin = create(pb.TableOriginSchema, origin);
   }
   return start;
