@@ -18,6 +18,7 @@ type cluster struct {
 	networkID []byte
 	trust     *pki.Trust
 	dial      dialFunc
+	own       ownDelay
 
 	members  atomic.Pointer[members]
 	changing sync.Mutex

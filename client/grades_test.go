@@ -59,6 +59,22 @@ func TestSlowHandshakeDoesNotTieAClientToAKeeperThatRefuses(t *testing.T) {
 	})
 }
 
+func TestClientThatIsShortOfCoresBlamesNoKeeperUntilThatIsOver(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].onClaim = answerAfter(5 * time.Second)
+		c.cluster.own.measure(time.Now().Add(-time.Second / 2))
+		if err := claim(t, c); err != nil || preferred[1].dials.Load() != 0 {
+			t.Errorf("with its own timers late, it dialled another keeper: %v", err)
+		}
+		time.Sleep(time.Minute)
+		if err := claim(t, c); err != nil || preferred[1].claims.Load() != 1 {
+			t.Errorf("a minute later it stayed with the slow keeper: %v", err)
+		}
+	})
+}
+
 func TestCallsAreNotPassedAroundWhenEveryKeeperIsSlow(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)

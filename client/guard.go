@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -15,8 +14,6 @@ const (
 	attemptLimit = 30 * time.Second
 	// flowingBytes between two looks show a link that is busy, not a keeper that is slow.
 	flowingBytes = 8 << 10
-	// lagFactor is how many waits for this process's own cores a call may need on its way out and back.
-	lagFactor = 20
 )
 
 var (
@@ -46,8 +43,6 @@ type guard struct {
 	// moved is the link's count at the last look, and busyAt when it had last grown by flowingBytes.
 	moved  int64
 	busyAt time.Time
-	// excuse is the part of any delay that may be this process's own.
-	excuse time.Duration
 }
 
 // guard starts to watch an attempt. The caller must release it.
@@ -120,12 +115,11 @@ func (g *guard) measure() {
 	g.mu.Lock()
 	lookAt := g.lookAt
 	g.mu.Unlock()
-	excuse := ownDelay(lookAt)
+	g.client.cluster.own.measure(lookAt)
 	moved := g.keeper.moved.Load()
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.excuse = max(g.excuse, excuse)
 	if g.moved > 0 && moved-g.moved >= flowingBytes {
 		g.busyAt = time.Now()
 	}
@@ -141,12 +135,5 @@ func (g *guard) lateness() time.Duration {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return max(min(late, time.Since(g.busyAt))-g.excuse, 0)
-}
-
-// ownDelay estimates how long an answer may lie unread because this process is short
-// of cores. It goes by how late a timer has fired, and how long it takes to get a core again.
-func ownDelay(timerDue time.Time) time.Duration {
-	runtime.Gosched()
-	return min(lagFactor*time.Since(timerDue), attemptLimit)
+	return max(min(late, time.Since(g.busyAt))-g.client.cluster.own.delay(), 0)
 }

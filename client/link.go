@@ -128,7 +128,7 @@ func (l *link) dialBriefly(ctx context.Context, network, address string) (net.Co
 	defer cancel(nil)
 	due := time.Now().Add(connectLimit)
 	timer := time.AfterFunc(connectLimit, func() {
-		time.Sleep(ownDelay(due))
+		time.Sleep(delayShownBy(due))
 		cancel(os.ErrDeadlineExceeded)
 	})
 	defer timer.Stop()
