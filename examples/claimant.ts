@@ -1,0 +1,109 @@
+// Works, claims, and opens the claim that was sealed.
+import { setImmediate as letOthersRun } from "node:timers/promises";
+import { create } from "@bufbuild/protobuf";
+import { NodeService } from "../verifier/gen/assay/v1/api_pb.js";
+import { ClaimSchema, OpeningSchema, Phase } from "../verifier/gen/assay/v1/record_pb.js";
+import { at, least } from "../verifier/src/frame.js";
+import { claimHash, openingHash } from "../verifier/src/hashes.js";
+import { SAMPLES, firstWrong, jobOf, picksOf, unitOutput } from "../verifier/src/puzzle.js";
+import { Work } from "../verifier/test/invent/cast.js";
+import { awaitTurn, type Attempt } from "./attempt.js";
+import { Refused } from "./refusal.js";
+
+/** How long work may keep the host's other tasks waiting. */
+const SLICE_MS = 20;
+/** The last post leaves this long before the seal to change keepers. */
+const LAST_POST_MS = 10_000;
+
+export class Claimant {
+  private readonly job: Uint8Array;
+  private readonly outputs: Uint8Array[] = [];
+
+  constructor(private readonly attempt: Attempt) {
+    this.job = jobOf(attempt.keepers.networkId, attempt.epoch, attempt.challenge, attempt.key.public);
+  }
+
+  /** Works towards maxScore until the seal, and raises the claim on the way. */
+  async claim(maxScore: bigint): Promise<void> {
+    const { watcher, params, signal } = this.attempt;
+    let posted = Number(watcher.standing.score);
+    let postedAt = watcher.now();
+    while (watcher.epoch.phase === Phase.WORK) {
+      const goal = Number(this.affordable(maxScore));
+      const score = Math.min(this.outputs.length, goal);
+      const due = score === goal || watcher.now() >= this.nextPostAt(postedAt);
+      if (due && score > posted && score >= params.minScore) {
+        posted = score;
+        postedAt = watcher.now();
+        await this.post(score);
+      } else if (score < goal) {
+        await this.work(goal);
+      } else {
+        await watcher.next(signal);
+      }
+    }
+  }
+
+  /** Opens the sealed claim, which need not be the last one sent. */
+  async open(): Promise<void> {
+    const { keepers, key, watcher, epoch, params, signal } = this.attempt;
+    const seal = await watcher.seal(signal);
+    const { score, root, opened, claimIndex } = watcher.standing;
+    if (score === 0n || opened) return;
+    // After a restart, the outputs have to be computed again.
+    while (this.outputs.length < score) await this.work(Number(score));
+
+    const work = new Work(this.outputs.slice(0, Number(score)));
+    const picks = picksOf(seal.id, key.public, score);
+    const opening = create(OpeningSchema, { epoch, sealId: seal.id, host: key.public, score, root });
+    opening.outputs = Buffer.concat(picks.map((unit) => at(work.outputs, unit)));
+    opening.proof = work.prove(picks);
+    if (firstWrong(params, this.job, opening, 0, SAMPLES)) {
+      throw new Error("this machine has computed wrongly, so the claim stays unopened to keep its bond");
+    }
+    opening.signature = key.sign(openingHash(keepers.networkId, opening));
+    await awaitTurn(this.attempt, seal, claimIndex);
+    await keepers.call(NodeService.method.postOpening, { opening }, { signal });
+    console.log(`epoch ${epoch}: opened a score of ${score}`);
+  }
+
+  /** The highest score, up to a limit, whose fee and bond the account covers. */
+  private affordable(limit: bigint): bigint {
+    const { fee, bondFixed, bondPerUnit } = this.attempt.params;
+    const { balance = 0n, staked = 0n } = this.attempt.watcher.standing.account ?? {};
+    const spare = balance + staked - fee - bondFixed;
+    if (spare < 0n) return 0n;
+    return bondPerUnit === 0n ? limit : least(limit, spare / bondPerUnit);
+  }
+
+  /** One post in each quarter of the phase, and a last one before the seal, which an outage may move. */
+  private nextPostAt(postedAt: number): number {
+    const quarterMs = Number(this.attempt.params.workMs) / 4;
+    const lastAt = Number(this.attempt.watcher.epoch.sealAt) - Math.min(LAST_POST_MS, quarterMs);
+    return postedAt < lastAt ? Math.min(postedAt + quarterMs, lastAt) : Infinity;
+  }
+
+  private async work(goal: number): Promise<void> {
+    const { params, signal } = this.attempt;
+    const end = performance.now() + SLICE_MS;
+    while (this.outputs.length < goal && performance.now() < end) {
+      this.outputs.push(unitOutput(params, this.job, this.outputs.length));
+    }
+    await letOthersRun(undefined, { signal });
+  }
+
+  private async post(score: number): Promise<void> {
+    const { keepers, key, epoch, challenge, signal } = this.attempt;
+    const { root } = new Work(this.outputs.slice(0, score));
+    const claim = create(ClaimSchema, { epoch, challenge, host: key.public, score: BigInt(score), root });
+    claim.signature = key.sign(claimHash(keepers.networkId, claim));
+    try {
+      await keepers.call(NodeService.method.postClaim, { claim }, { signal });
+      console.log(`epoch ${epoch}: claimed a score of ${score}`);
+    } catch (error) {
+      // An earlier post still stands, and has to be opened.
+      if (!(error instanceof Refused)) throw error;
+      console.error(`epoch ${epoch}: ${error.message}`);
+    }
+  }
+}

@@ -1,0 +1,284 @@
+//go:build external
+
+package examples_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/buildtest"
+	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+const (
+	goHosts = 3
+	// score is over a third of all weight, so no committee reaches a quorum without the example's votes.
+	// It is odd, so that the tree is not a full one.
+	score  = 4*keepertest.Score + 3
+	credit = 1_000_000
+)
+
+// market is a network with Go hosts, in which the example programs take part.
+type market struct {
+	*keepertest.Cluster
+	t *testing.T
+	// assay is the program, dir the example host's folder, and key its key in hex.
+	assay, dir, key string
+}
+
+func TestTheExamplesTakePartWhileKeepersAreReplaced(t *testing.T) {
+	m := newMarket(t)
+	m.creditOnce()
+	facts := m.start(m.example("facts", "--last-epoch", "1"))
+	example := m.start(m.example("host", "--dir", m.dir, "--max-score", fmt.Sprint(score), "--last-epoch", "2"))
+
+	m.awaitClaims(1, goHosts+1)
+	m.replace(1, 4)
+	m.RunTo(1, pb.Phase_PHASE_VALIDATION)
+	m.awaitVotes(goHosts + 1)
+
+	m.RunTo(2, pb.Phase_PHASE_WORK)
+	m.checkFacts(facts())
+	m.replace(2, 5)
+	m.playWithCheats()
+
+	// No keeper of the network file is left, so the host has to have followed the rosters.
+	m.RunTo(3, pb.Phase_PHASE_WORK)
+	m.Stop(3)
+	m.awaitClaims(3, goHosts)
+	e := m.RunTo(3, pb.Phase_PHASE_VALIDATION)
+	m.Until("all claims are opened", func() bool { return m.Epoch().GetCounts().GetOpened() == goHosts })
+	m.Vote(e, m.Hosts[goHosts]) // its late claim has given it weight
+	m.awaitVotes(goHosts)
+	m.Until("the example has said goodbye", func() bool {
+		watch := &pb.WatchRequest{Host: m.account().GetKey(), Rules: protocol.Version}
+		return get(m.Client.Watch(t.Context(), watch)).GetStanding().GetLeaving()
+	})
+	m.RunTo(4, pb.Phase_PHASE_WORK)
+	if output, want := example(), fmt.Sprintln("left with a balance of", m.checkPay()); !strings.HasSuffix(output, want) {
+		t.Errorf("the host printed %q, want it to end with %q", output, want)
+	}
+	m.Start(3)
+	m.auditReceipts()
+}
+
+func newMarket(t *testing.T) *market {
+	m := &market{t: t, assay: get(buildtest.Program(t.TempDir())), dir: t.TempDir()}
+	m.run(exec.Command("../verifier/node_modules/.bin/tsc", "-p", "."))
+	m.run(exec.Command("../verifier/node_modules/.bin/prettier", "--check", "."))
+	m.key = strings.TrimSpace(m.run(exec.Command(m.assay, "host", "init", "--dir", m.dir)))
+	m.Cluster = keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: goHosts, Newcomers: 3})
+
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, h := range m.Hosts[:goHosts] {
+		api := get(client.New(m.Network, client.Options{}))
+		goHost := host.New(host.Config{
+			Network: h.Network, Seals: host.NewSeals(m.Network), Key: h.Key, API: api,
+			Plan: func(uint64) host.Plan { return host.Plan{Target: keepertest.Score} },
+		})
+		running.Go(func() {
+			defer api.Close()
+			get(0, goHost.Run(t.Context()))
+		})
+	}
+	return m
+}
+
+func (m *market) example(name string, args ...string) *exec.Cmd {
+	program := []string{"../verifier/dist/examples/" + name + ".js", "--network", m.Layout.Network()}
+	return exec.CommandContext(m.t.Context(), "node", append(program, args...)...)
+}
+
+// start returns a function that waits for the command to succeed, and gives its standard output.
+func (m *market) start(cmd *exec.Cmd) (wait func() string) {
+	var output strings.Builder
+	cmd.Stdout, cmd.Stderr = &output, m.t.Output()
+	get(0, cmd.Start())
+	ended := sync.OnceValue(cmd.Wait)
+	m.t.Cleanup(func() { _ = ended() })
+	return func() string {
+		if err := ended(); err != nil {
+			m.t.Fatalf("%v: %v\n%s", cmd, err, &output)
+		}
+		return output.String()
+	}
+}
+
+func (m *market) run(cmd *exec.Cmd) string { return m.start(cmd)() }
+
+func (m *market) account() *pb.Account {
+	return get(m.Client.GetAccount(m.t.Context(), &pb.GetAccountRequest{Host: m.key})).GetAccount()
+}
+
+func (m *market) record(epoch uint64, name string) *pb.HostRecord {
+	return get(m.Client.GetHost(m.t.Context(), &pb.GetHostRequest{Epoch: epoch, Host: name})).GetHost()
+}
+
+// creditOnce sends one credit several times at once, and then others that must fail.
+func (m *market) creditOnce() {
+	tool := func(keyFile, id, amount string) *exec.Cmd {
+		return m.example("credit", "--operator-key", keyFile, "--id", id, m.key, amount)
+	}
+	operator := m.Layout.OperatorKey()
+	var waits []func() string
+	for range 3 {
+		waits = append(waits, m.start(tool(operator, "invoice-1", fmt.Sprint(credit))))
+	}
+	outputs := []string{waits[0](), waits[1](), waits[2]()}
+	slices.Sort(outputs)
+	if !slices.Equal(outputs, []string{"already credited\n", "already credited\n", "credited\n"}) {
+		m.t.Errorf("the same credit three times printed %q", outputs)
+	}
+
+	damaged := filepath.Join(m.t.TempDir(), "operator.key")
+	text := strings.Replace(string(get(os.ReadFile(operator))), "Public key: ", "Public key: 0", 1)
+	get(0, os.WriteFile(damaged, []byte(text), 0o600))
+	for want, cmd := range map[string]*exec.Cmd{
+		"CONFLICT":       tool(operator, "invoice-1", "1"),
+		"BAD_SIGNATURE":  tool(filepath.Join(m.dir, "host.key"), "invoice-2", "1"),
+		"is damaged":     tool(damaged, "invoice-2", "1"),
+		"decimal digits": tool(operator, "invoice-2", "0x10"),
+	} {
+		if output, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(output), want) {
+			m.t.Errorf("%v gave %v and %q, want %q", cmd, err, output, want)
+		}
+	}
+	if balance := m.account().GetBalance(); balance != credit {
+		m.t.Fatalf("the balance is %d, want %d", balance, credit)
+	}
+}
+
+// replace puts a new keeper in the place of one that is then stopped.
+func (m *market) replace(leave, join uint64) {
+	m.Change(leave, join)
+	m.Start(join)
+	m.Until("the new keeper votes in place of the old one", func() bool {
+		// The client learns the roster from keeper 3, which stays.
+		members := m.Status(3).GetMembers()
+		return slices.Contains(members, join) && !slices.Contains(members, leave) && m.Status(join).GetHoldsShare()
+	})
+	m.Stop(leave)
+}
+
+// awaitClaims waits for a number of claims in the open epoch, and for the example's whole score if it is to claim.
+func (m *market) awaitClaims(epoch uint64, claims uint32) {
+	const lastEpoch = 2
+	m.Until(fmt.Sprint("all have claimed in epoch ", epoch), func() bool {
+		e := m.Epoch()
+		staked := epoch > lastEpoch || m.account().GetStaked() == protocol.Stake(e.GetParams(), score)
+		return e.GetCounts().GetClaims() == claims && staked
+	})
+}
+
+// awaitVotes waits until a number of claims have a verdict and the votes of all their slots.
+func (m *market) awaitVotes(claims uint32) {
+	m.Until("every slot has voted", func() bool {
+		counts := m.Epoch().GetCounts()
+		return counts.GetPassed()+counts.GetFailed() == claims && counts.GetSlotsVoted() == counts.GetSlots()
+	})
+}
+
+// playWithCheats plays epoch 2 with two false claims, and a true one that needs a second committee.
+func (m *market) playWithCheats() {
+	e, late := m.Epoch(), m.Hosts[goHosts]
+	// A brief shows a wrong first byte. A wrong last one is found only in the outputs.
+	cheats := map[*keepertest.Host]int{m.Hosts[goHosts+1]: 0, m.Hosts[goHosts+2]: puzzle.OutputSize - 1}
+	var openings []func(*pb.Seal)
+	for h, wrongByte := range cheats {
+		openings = append(openings, m.claimFalsely(e, h, wrongByte))
+	}
+	get(m.Client.PostClaim(m.t.Context(), late.Claim(e)))
+	m.awaitClaims(2, goHosts+4)
+	e = m.RunTo(2, pb.Phase_PHASE_VALIDATION)
+	for _, open := range openings {
+		open(e.GetSeal())
+	}
+	m.awaitVotes(goHosts + 3)
+	for h := range cheats {
+		if claim := m.record(2, h.Name).GetClaim(); claim.GetVerdict().GetOutcome() != pb.Outcome_OUTCOME_FAILED {
+			m.t.Errorf("a false claim has the record %v", claim)
+		}
+	}
+	m.RunTo(2, pb.Phase_PHASE_ESCALATION)
+	m.Open(e, late)
+	m.Until("a second committee upholds the late claim", func() bool {
+		return m.record(2, late.Name).GetClaim().GetResolution().GetBasis() == pb.Basis_BASIS_SECOND_COMMITTEE
+	})
+}
+
+// claimFalsely claims work with one byte of every output wrong, and returns a function that opens it.
+func (m *market) claimFalsely(e *pb.Epoch, h *keepertest.Host, wrongByte int) func(*pb.Seal) {
+	ctx := m.t.Context()
+	outputs := make([]byte, keepertest.Score*puzzle.OutputSize)
+	work := get(puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost()))
+	puzzle.Work(work, puzzle.NewJob(h.Network, e.GetNumber(), e.GetChallenge(), h.Public()), 0, outputs)
+	for output := range slices.Chunk(outputs, puzzle.OutputSize) {
+		output[wrongByte]++
+	}
+	tree := puzzle.NewTree(outputs)
+	claim := &pb.Claim{Epoch: e.GetNumber(), Challenge: e.GetChallenge(), Score: tree.Score(), Root: tree.Root()}
+	get(m.Client.PostClaim(ctx, &pb.PostClaimRequest{Claim: h.Signer.Claim(claim)}))
+	return func(seal *pb.Seal) {
+		opening := &pb.Opening{Epoch: e.GetNumber(), SealId: seal.GetId(), Score: tree.Score(), Root: tree.Root()}
+		opening.Outputs, opening.Proof = tree.Open(puzzle.Pick(seal.GetId(), h.Public(), tree.Score()))
+		get(m.Client.PostOpening(ctx, &pb.PostOpeningRequest{Opening: h.Signer.Opening(opening)}))
+	}
+}
+
+// checkFacts wants the facts of epoch 1, each once and in order.
+func (m *market) checkFacts(output string) {
+	var outcomes []pb.Outcome
+	for line := range strings.Lines(output) {
+		fact := new(pb.Fact)
+		get(0, protojson.Unmarshal([]byte(line), fact))
+		if fact.GetSeq() != uint64(len(outcomes)) {
+			m.t.Errorf("line %d is %v", len(outcomes), fact)
+		}
+		outcomes = append(outcomes, fact.GetOutcome())
+	}
+	want := append(slices.Repeat([]pb.Outcome{pb.Outcome_OUTCOME_PASSED}, goHosts+1), pb.Outcome_OUTCOME_SETTLED)
+	if !slices.Equal(outcomes, want) {
+		m.t.Errorf("the stream has %v, want %v", outcomes, want)
+	}
+}
+
+// checkPay wants two claims paid in full, every duty done and no bond left. It returns the balance.
+func (m *market) checkPay() uint64 {
+	for epoch := uint64(1); epoch <= 3; epoch++ {
+		record := m.record(epoch, m.key)
+		payout := record.GetPayout()
+		passed := record.GetClaim().GetVerdict().GetOutcome() == pb.Outcome_OUTCOME_PASSED
+		served := payout.GetSlotsOwed() > 0 && payout.GetSlotsDone() == payout.GetSlotsOwed()
+		last := epoch == 3
+		if passed == last || served != (epoch > 1) || payout.GetLeft() != last || len(record.GetRefusedVotes()) > 0 {
+			m.t.Errorf("epoch %d has the record %v", epoch, record)
+		}
+	}
+	params := m.Epoch().GetParams()
+	want := credit + 2*(score*params.GetRewardPerUnit()-params.GetFee())
+	if a := m.account(); a.GetBalance() != want || a.GetBond()+a.GetWeight()+a.GetUnpaid() > 0 {
+		m.t.Errorf("the account is %v, want only a balance of %d", a, want)
+	}
+	return want
+}
+
+func (m *market) auditReceipts() {
+	export, network := filepath.Join(m.t.TempDir(), "epoch-3"), m.Layout.Network()
+	receipts := filepath.Join(m.dir, "receipts", fmt.Sprintf("%.8x", m.Operator.Network), "epoch-3.jsonl")
+	m.run(exec.Command(m.assay, "export", "--network", network, "--epoch", "3", "--out", export))
+	m.t.Log(m.run(exec.Command(m.assay, "audit", export, "--network", network, "--receipt", receipts)))
+}

@@ -1,0 +1,218 @@
+package examples_test
+
+import (
+	"crypto/ed25519"
+	"math"
+	"net/http"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// farAhead is an epoch, or a fact, that the test does not reach.
+const farAhead = 1 << 20
+
+// with returns a changed copy of a request. Its signature no longer fits, which a keeper checks last.
+func with[M proto.Message](request M, change func(M)) M {
+	changed := proto.CloneOf(request)
+	change(changed)
+	return changed
+}
+
+// refusals brings about each case on the page, as a cluster goes through its epochs.
+type refusals struct {
+	*page
+	c *keepertest.Cluster
+	// Only member has weight and a claim. The stranger has no account.
+	member, stranger *keepertest.Host
+}
+
+func TestKeepersRefuseAsThePageSays(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{
+		Keepers: 3, Hosts: 1, Newcomers: 1,
+		Configure: func(_ uint64, config *keeper.Config) { config.KeepOpenings = 1 },
+	})
+	r := refusals{readPage(newWire(t, c)), c, c.Hosts[0], c.NewHost("stranger")}
+	r.ofOrders()
+	r.ofKeeperCare()
+	r.ofMalformedLookUps()
+	claim := r.inWork()
+	opening, ballot := r.afterSeal(claim)
+	r.afterSettlement(claim, opening, ballot)
+	r.ofAnyCall()
+	r.checkAllSeen()
+}
+
+func (r refusals) order(o *pb.Order) *pb.PostOrderRequest {
+	if o.GetId() == "" {
+		o.Id = "refused"
+	}
+	return &pb.PostOrderRequest{Order: r.c.Operator.Order(o)}
+}
+
+func (r refusals) ofOrders() {
+	transfer := func(t *pb.Transfer) *pb.PostOrderRequest { return r.order(&pb.Order{Transfers: []*pb.Transfer{t}}) }
+	key := r.member.Public()
+	get(r.c.Client.PostOrder(r.t.Context(), r.order(&pb.Order{Id: "used"})))
+	r.expect("MALFORMED", r.order(&pb.Order{AtOnce: true}), transfer(&pb.Transfer{Host: make([]byte, 32), Credit: 1}))
+	r.expect("LIMIT", transfer(&pb.Transfer{Host: key, Credit: math.MaxInt64}))
+	r.expect("UNFUNDED", transfer(&pb.Transfer{Host: key, Debit: math.MaxInt64}))
+	r.expect("CONFLICT", r.order(&pb.Order{Id: "used", HoldEpoch: new(uint64(farAhead))}),
+		transfer(&pb.Transfer{Host: key, Name: "other"}), r.order(&pb.Order{ReplacesParams: key}))
+	r.expect("TOO_EARLY", r.order(&pb.Order{Epoch: farAhead}))
+	r.expect("BAD_SIGNATURE", &pb.PostOrderRequest{Order: r.stranger.Order(&pb.Order{Id: "forged"})})
+}
+
+func (r refusals) ofKeeperCare() {
+	network := r.c.Operator.Network
+	proposals := func(roster *pb.Roster) []proto.Message {
+		signature := ed25519.Sign(r.c.Operator.Key, protocol.ProposalHash(network, roster))
+		return []proto.Message{
+			&pb.ReshareRequest{Roster: roster, Signature: signature},
+			&pb.PrepareRequest{Handover: &pb.Handover{Roster: roster}, Signature: signature},
+		}
+	}
+	r.expect("BAD_SIGNATURE", new(pb.VouchRequest), new(pb.ReshareRequest), new(pb.PrepareRequest), new(pb.RenewRequest))
+	r.expect("MALFORMED", proposals(&pb.Roster{Generation: 2})...)
+	r.expect("CONFLICT", proposals(&pb.Roster{Generation: farAhead, Keepers: r.c.Network.GetKeepers()})...)
+	r.expect("MALFORMED", &pb.RenewRequest{Signature: ed25519.Sign(r.c.Operator.Key, protocol.RenewalHash(network, ""))})
+}
+
+func (r refusals) ofMalformedLookUps() {
+	r.expect("MALFORMED", &pb.WatchRequest{Host: []byte("short"), Rules: protocol.Version},
+		&pb.WatchRequest{Host: r.member.Public()},
+		new(pb.GetAccountRequest), new(pb.GetAccountsRequest), new(pb.GetVerdictRequest), new(pb.GetHostRequest),
+		&pb.GetCommitteeRequest{Host: r.member.Name, Round: 3}, new(pb.ListHistoryRequest),
+		&pb.ListHostsRequest{PageToken: "?"}, &pb.ListHostsRequest{Claims: []uint32{0}, PageSize: 1},
+		&pb.ListHistoryRequest{Host: r.member.Name, PageToken: "?"}, &pb.ListAccountsRequest{PageToken: "?"},
+		new(pb.GetProofRequest), new(pb.GetPrefixRequest))
+	r.check(refusalCase{"results.csv", "MALFORMED"}, r.send(http.MethodGet, "/v1/epochs/one/results.csv", "", nil))
+}
+
+// inEpoch returns the requests that must name the open epoch.
+func (r refusals) inEpoch(epoch uint64, claim *pb.Claim, opening *pb.Opening, ballot *pb.Ballot) []proto.Message {
+	return []proto.Message{
+		&pb.PostOpeningRequest{Opening: with(opening, func(o *pb.Opening) { o.Epoch = epoch })},
+		&pb.PostBallotRequest{Ballot: with(ballot, func(b *pb.Ballot) { b.Epoch = epoch })},
+		&pb.GetBriefsRequest{Epoch: epoch}, &pb.GetOutputsRequest{Epoch: epoch}, &pb.GetProgressRequest{Epoch: epoch},
+		&pb.PostClaimRequest{Claim: with(claim, func(c *pb.Claim) { c.Epoch = epoch })},
+		&pb.PostGoodbyeRequest{Goodbye: r.member.Goodbye(&pb.Goodbye{Epoch: epoch})},
+	}
+}
+
+func (r refusals) inWork() *pb.Claim {
+	e := r.c.Epoch()
+	claim := r.member.Claim(e).GetClaim()
+	changed := func(change func(*pb.Claim)) proto.Message { return &pb.PostClaimRequest{Claim: with(claim, change)} }
+	get(r.c.Client.PostClaim(r.t.Context(), &pb.PostClaimRequest{Claim: claim}))
+	r.expect("MALFORMED", changed(func(c *pb.Claim) { c.Root = nil }), new(pb.PostGoodbyeRequest))
+	r.expect("DRIFTED", changed(func(c *pb.Claim) { c.Challenge = nil }))
+	r.expect("LIMIT", changed(func(c *pb.Claim) { c.Score-- }))
+	r.expect("CONFLICT", changed(func(c *pb.Claim) { c.Root[0]++ }))
+	r.expect("UNFUNDED", r.stranger.Claim(e))
+	r.expect("BAD_SIGNATURE", changed(func(c *pb.Claim) { c.Score++ }),
+		&pb.PostGoodbyeRequest{Goodbye: &pb.Goodbye{Epoch: 1, Host: r.member.Public()}})
+
+	name, early := r.member.Name, protocol.SetVotes(&pb.Ballot{Epoch: 1, Round: 1}, protocol.Vote{})
+	r.expect("NOT_SEALED", &pb.GetEpochRequest{Epoch: farAhead}, &pb.GetVerdictRequest{Host: name},
+		&pb.GetHostRequest{Host: name}, &pb.GetCommitteeRequest{Host: name}, new(pb.ListHostsRequest),
+		r.member.Opening(e), new(pb.GetBriefsRequest), new(pb.GetOutputsRequest),
+		&pb.PostBallotRequest{Ballot: r.member.Signer.Ballot(early)})
+	r.expect("TOO_EARLY", &pb.StreamFactsRequest{Cursor: farAhead}, &pb.ExportRequest{Epoch: 1}, new(pb.ExportRequest))
+	r.check(refusalCase{"results.csv", "TOO_EARLY"}, r.send(http.MethodGet, "/v1/epochs/1/results.csv", "", nil))
+	return claim
+}
+
+func (r refusals) afterSeal(claim *pb.Claim) (*pb.Opening, *pb.Ballot) {
+	e := r.c.RunTo(1, pb.Phase_PHASE_VALIDATION)
+	r.expect("TOO_LATE", &pb.PostClaimRequest{Claim: claim})
+	nobody := r.stranger.Name
+	r.expect("NOT_FOUND", new(pb.GetOutputsRequest), r.stranger.Opening(e),
+		&pb.GetAccountRequest{Host: nobody}, &pb.GetAccountsRequest{Hosts: []string{nobody}},
+		&pb.GetVerdictRequest{Host: nobody}, &pb.GetHostRequest{Host: nobody}, &pb.GetCommitteeRequest{Host: nobody},
+		&pb.ListHostsRequest{Claims: []uint32{farAhead}},
+		&pb.GetProofRequest{Facts: []uint64{farAhead}}, &pb.GetPrefixRequest{Size: 1, TreeSize: farAhead})
+
+	opening := r.member.Opening(e).GetOpening()
+	changed := func(change func(*pb.Opening)) proto.Message {
+		return &pb.PostOpeningRequest{Opening: with(opening, change)}
+	}
+	r.expect("MALFORMED", changed(func(o *pb.Opening) { o.Outputs = nil }))
+	r.expect("DRIFTED", changed(func(o *pb.Opening) { o.SealId[0]++ }))
+	r.expect("CONFLICT", changed(func(o *pb.Opening) { o.Score++ }))
+	r.expect("BAD_SIGNATURE", changed(func(o *pb.Opening) { o.Signature[0]++ }))
+	r.expect("BAD_PROOF", changed(func(o *pb.Opening) { o.Outputs[0]++ }))
+	r.c.Open(e, r.member)
+	ballot := r.member.Ballot(e).GetBallot()
+	r.ofVotes(ballot)
+	r.expect("TOO_EARLY", r.inEpoch(farAhead, claim, opening, ballot)...)
+	return opening, ballot
+}
+
+func (r refusals) ofVotes(ballot *pb.Ballot) {
+	const tooMany = protocol.MaxVotes + 1
+	key, stranger := r.member.Public(), r.stranger.Public()
+	changed := func(change func(*pb.Ballot)) proto.Message {
+		return &pb.PostBallotRequest{Ballot: with(ballot, change)}
+	}
+	r.expect("MALFORMED", changed(func(b *pb.Ballot) { b.Round = 3 }), changed(func(b *pb.Ballot) { b.Choices = nil }),
+		changed(func(b *pb.Ballot) { b.Checks = []uint32{1} }), &pb.GetBriefsRequest{Round: 3, Validator: key},
+		&pb.GetBriefsRequest{Round: 1, Validator: key, Claims: []uint32{farAhead}})
+	r.expect("LIMIT", changed(func(b *pb.Ballot) { b.Claims = make([]uint64, tooMany) }),
+		&pb.GetBriefsRequest{Claims: make([]uint32, tooMany)})
+	r.expect("NOT_FOUND", changed(func(b *pb.Ballot) { b.Validator = stranger }),
+		&pb.GetBriefsRequest{Round: 1, Validator: stranger})
+	r.expect("DRIFTED", changed(func(b *pb.Ballot) { b.Seat.Weight++ }), changed(func(b *pb.Ballot) { b.SealId[0]++ }))
+	r.expect("BAD_SIGNATURE", changed(func(b *pb.Ballot) { b.Signature[0]++ }))
+}
+
+func (r refusals) afterSettlement(claim *pb.Claim, opening *pb.Opening, ballot *pb.Ballot) {
+	r.c.RunTo(4, pb.Phase_PHASE_WORK)
+	r.expect("TOO_LATE", r.inEpoch(1, claim, opening, ballot)...)
+	export := &pb.ExportRequest{Epoch: 1}
+	r.c.Until("the first openings are pruned", func() bool { return r.call(connectJSON, export).failure().Code != "" })
+	r.expect("NOT_FOUND", export)
+}
+
+func (r refusals) ofAnyCall() {
+	lookUp := pathOf(new(pb.GetEpochRequest))
+	post := func(path, body string) reply { return r.send(http.MethodPost, path, plainJSON, []byte(body)) }
+	r.check(refusalCase{anyCall, "LIMIT"}, post(lookUp, "{}"+strings.Repeat(" ", 1<<13)))
+	r.check(refusalCase{anyCall, "NOT_FOUND"}, post(lookUp+"?network=00", "{}"))
+	for _, body := range []string{"", "{", `{"epok": 1}`} {
+		answer := post(lookUp, body)
+		if failure := answer.failure(); failure.Code != "invalid_argument" || failure.refusal() != nil {
+			r.t.Errorf("the body %q got %s, want invalid_argument with no refusal", body, answer.body)
+		}
+	}
+	r.ofAFullLane()
+	r.c.Stop(2)
+	r.c.Stop(3)
+	r.c.Until("the last keeper has no quorum", func() bool { return !r.c.Status(1).GetReady() })
+	r.check(refusalCase{anyCall, "UNAVAILABLE"}, post(lookUp, "{}"))
+}
+
+// ofAFullLane opens streams of facts until the keeper has no room for another.
+func (r refusals) ofAFullLane() {
+	path := pathOf(new(pb.StreamFactsRequest))
+	for flags := byte(0); flags != endOfStream; {
+		stream := r.open(http.MethodPost, path, connectJSON, frame([]byte("{}")))
+		defer stream.Body.Close()
+		var err error
+		flags, _, err = readFrame(stream.Body)
+		get(0, err)
+	}
+	// A full lane refuses a request before its form is looked at, so this gets the answer of a plain call.
+	answer := r.send(http.MethodPost, path, plainJSON, frame([]byte("{}")))
+	r.check(refusalCase{anyCall, "OVERLOADED"}, answer)
+	if answer.header.Get("Retry-After") == "" || answer.failure().refusal().GetRetryAfterMs() <= 0 {
+		r.t.Errorf("%s with the headers %v does not say how long to wait", answer.body, answer.header)
+	}
+}
