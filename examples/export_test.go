@@ -2,6 +2,7 @@ package examples_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -10,14 +11,26 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
-// manyAccounts is more than one message of an export holds.
-const manyAccounts = 4200
+// openManyAccounts makes the next checkpoint too large for one message.
+func openManyAccounts(t *testing.T, c *keepertest.Cluster) {
+	const orders, transfers = 3, 9000
+	for i := range orders {
+		order := &pb.Order{Id: fmt.Sprint(i), Epoch: 1}
+		for j := range transfers {
+			h := c.NewHost(fmt.Sprintf("host %0*d", protocol.MaxNameSize-len("host "), i*transfers+j))
+			order.Transfers = append(order.Transfers, &pb.Transfer{Host: h.Public(), Name: h.Name, Credit: 1})
+		}
+		get(c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)}))
+	}
+}
 
 func TestRawFramesOfAnExportMakeItsFile(t *testing.T) {
 	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{Newcomers: manyAccounts})
+	c := keepertest.New(t, keepertest.Options{})
+	openManyAccounts(t, c)
 	c.RunTo(2, pb.Phase_PHASE_WORK)
 	var want []byte
 	for item, err := range c.Client.Export(t.Context(), 1) {

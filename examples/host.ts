@@ -43,7 +43,10 @@ function begin(attempt: Attempt, { folder, maxScore, lastEpoch }: Settings): voi
   if (epoch > lastEpoch) start(() => sayGoodbye(attempt));
 }
 
-async function sayGoodbye({ keepers, key, epoch, signal }: Attempt): Promise<void> {
+/** A goodbye gives up what stays unpaid, so it waits for an epoch in which the key's weight earns all of that. */
+async function sayGoodbye({ keepers, key, watcher, epoch, params, signal }: Attempt): Promise<void> {
+  const { unpaid = 0n, weight = 0n } = watcher.standing.account ?? {};
+  if (params.rewardPerUnit > 0n && unpaid > weight * params.rewardPerUnit) return;
   const goodbye = create(GoodbyeSchema, { epoch, host: key.public });
   goodbye.signature = key.sign(goodbyeHash(keepers.networkId, goodbye));
   await keepers.call(NodeService.method.postGoodbye, { goodbye }, { signal });

@@ -49,7 +49,8 @@ export class Keepers {
     if (!roster || roster.generation <= this.generation) return;
     if (!signedBy(RULES, this.network.operatorKey, orderedRosterHash(this.networkId, roster), roster.signature)) return;
     this.generation = roster.generation;
-    this.members = roster.keepers;
+    // A keeper never moves, and the address that the network file gives it may be a proxy's.
+    this.members = roster.keepers.map((keeper) => this.members.find(({ id }) => id === keeper.id) ?? keeper);
   }
 
   /** Makes a call that has one answer. A final refusal is thrown as Refused. */
@@ -80,10 +81,10 @@ export class Keepers {
       } catch (error) {
         signal?.throwIfAborted();
         const refusal = error instanceof Refused ? error.refusal : undefined;
-        if (refusal?.reason === Reason.OVERLOADED) waitMs += Number(refusal.retryAfterMs);
-        else if (refusal && refusal.reason !== Reason.UNAVAILABLE) throw error;
+        if (refusal && refusal.reason !== Reason.UNAVAILABLE && refusal.reason !== Reason.OVERLOADED) throw error;
+        waitMs += Number(refusal?.retryAfterMs ?? 0);
         // Several calls may fail on one keeper, and must together move on by only one.
-        else if (this.turn === turn) this.turn++;
+        if (this.turn === turn) this.turn++;
         console.error(`keeper ${keeper.id}: ${reason(error)}`);
       }
       await sleep(waitMs + randomInt(waitMs), undefined, { signal });
