@@ -62,7 +62,8 @@ func (p *page) expect(reason string, requests ...proto.Message) {
 
 		trailer := p.call(grpc, request).trailer
 		details := get(base64.RawStdEncoding.DecodeString(trailer.Get("Grpc-Status-Details-Bin")))
-		if trailer.Get("Grpc-Status") != p.statuses[reason].grpc || !bytes.Contains(details, []byte("assay.v1.Refusal")) {
+		hasRefusal := bytes.Contains(details, []byte("assay.v1.Refusal"))
+		if trailer.Get("Grpc-Status") != p.statuses[reason].grpc || !hasRefusal {
 			p.t.Errorf("%s over gRPC has the trailers %v, want those of %s", method, trailer, reason)
 		}
 	}

@@ -68,7 +68,8 @@ func TestTheExamplesTakePartWhileKeepersAreReplaced(t *testing.T) {
 		return get(m.Client.Watch(t.Context(), watch)).GetStanding().GetLeaving()
 	})
 	m.RunTo(4, pb.Phase_PHASE_WORK)
-	if output, want := example(), fmt.Sprintln("left with a balance of", m.checkPay()); !strings.HasSuffix(output, want) {
+	want := fmt.Sprintln("left with a balance of", m.checkPay())
+	if output := example(); !strings.HasSuffix(output, want) {
 		t.Errorf("the host printed %q, want it to end with %q", output, want)
 	}
 	m.Start(3)

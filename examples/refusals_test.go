@@ -79,10 +79,12 @@ func (r refusals) ofKeeperCare() {
 			&pb.PrepareRequest{Handover: &pb.Handover{Roster: roster}, Signature: signature},
 		}
 	}
-	r.expect("BAD_SIGNATURE", new(pb.VouchRequest), new(pb.ReshareRequest), new(pb.PrepareRequest), new(pb.RenewRequest))
+	r.expect("BAD_SIGNATURE",
+		new(pb.VouchRequest), new(pb.ReshareRequest), new(pb.PrepareRequest), new(pb.RenewRequest))
 	r.expect("MALFORMED", proposals(&pb.Roster{Generation: 2})...)
 	r.expect("CONFLICT", proposals(&pb.Roster{Generation: farAhead, Keepers: r.c.Network.GetKeepers()})...)
-	r.expect("MALFORMED", &pb.RenewRequest{Signature: ed25519.Sign(r.c.Operator.Key, protocol.RenewalHash(network, ""))})
+	noCertificate := protocol.RenewalHash(network, "")
+	r.expect("MALFORMED", &pb.RenewRequest{Signature: ed25519.Sign(r.c.Operator.Key, noCertificate)})
 }
 
 func (r refusals) ofMalformedLookUps() {
