@@ -88,8 +88,8 @@ func (r refusals) ofKeeperCare() {
 }
 
 func (r refusals) ofMalformedLookUps() {
+	r.expect("OUTDATED", &pb.WatchRequest{Host: r.member.Public()})
 	r.expect("MALFORMED", &pb.WatchRequest{Host: []byte("short"), Rules: protocol.Version},
-		&pb.WatchRequest{Host: r.member.Public()},
 		new(pb.GetAccountRequest), new(pb.GetAccountsRequest), new(pb.GetVerdictRequest), new(pb.GetHostRequest),
 		&pb.GetCommitteeRequest{Host: r.member.Name, Round: 3}, new(pb.ListHistoryRequest),
 		&pb.ListHostsRequest{PageToken: "?"}, &pb.ListHostsRequest{Claims: []uint32{0}, PageSize: 1},
@@ -165,8 +165,9 @@ func (r refusals) ofVotes(ballot *pb.Ballot) {
 		return &pb.PostBallotRequest{Ballot: with(ballot, change)}
 	}
 	r.expect("MALFORMED", changed(func(b *pb.Ballot) { b.Round = 3 }), changed(func(b *pb.Ballot) { b.Choices = nil }),
-		changed(func(b *pb.Ballot) { b.Checks = []uint32{1} }), &pb.GetBriefsRequest{Round: 3, Validator: key},
+		&pb.GetBriefsRequest{Round: 3, Validator: key},
 		&pb.GetBriefsRequest{Round: 1, Validator: key, Claims: []uint32{farAhead}})
+	r.expect("OUTDATED", changed(func(b *pb.Ballot) { b.Checks = []uint32{1} }))
 	r.expect("LIMIT", changed(func(b *pb.Ballot) { b.Claims = make([]uint64, tooMany) }),
 		&pb.GetBriefsRequest{Claims: make([]uint32, tooMany)})
 	r.expect("NOT_FOUND", changed(func(b *pb.Ballot) { b.Validator = stranger }),

@@ -17,7 +17,7 @@ const (
 )
 
 // ErrOutdatedHost is a keeper's answer to a host that follows older rules.
-var ErrOutdatedHost = pb.Refuse(pb.Reason_REASON_MALFORMED,
+var ErrOutdatedHost = pb.Refuse(pb.Reason_REASON_OUTDATED,
 	"this network follows rules %d, and this host's program does not: upgrade assay, and start it again on the same folder", Version)
 
 // CheckVersion refuses stored data that this program cannot read. what names the data.

@@ -34,6 +34,7 @@ var refusalAdvice = map[pb.Reason]string{
 	pb.Reason_REASON_TOO_EARLY: adviceWait,
 	pb.Reason_REASON_TOO_LATE: "Whatever was accepted earlier stands. " +
 		"If this recurs, check the machine's load and its link to the keepers.",
+	pb.Reason_REASON_OUTDATED:    adviceUpgrade,
 	pb.Reason_REASON_NOT_SEALED:  adviceWait,
 	pb.Reason_REASON_DRIFTED:     adviceRefetch,
 	pb.Reason_REASON_NOT_FOUND:   "The record lacks what the request names. The host goes on with the next epoch.",

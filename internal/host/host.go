@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -113,7 +112,7 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 		AfterRevision: afterRevision, WaitMs: waitMs, KnownGeneration: h.view.Load().generation,
 		Host: h.signer.Public(), Rules: protocol.Version,
 	})
-	if refusedAsOutdated(err) {
+	if pb.ReasonOf(err) == pb.Reason_REASON_OUTDATED {
 		err = fmt.Errorf("%w: %w", errNewerRules, err)
 	} else if err == nil {
 		err = checkRules(response.GetEpoch())
@@ -140,12 +139,6 @@ var (
 	errNewerRules   = errors.New("this program is too old for the network")
 	errOlderRules   = errors.New("the keepers' program is older than this one")
 )
-
-// refusedAsOutdated reports whether err is a later release's protocol.ErrOutdatedHost.
-// The reason alone does not tell, since a misconfigured proxy gives the same.
-func refusedAsOutdated(err error) bool {
-	return pb.ReasonOf(err) == pb.Reason_REASON_MALFORMED && strings.Contains(err.Error(), "this network follows rules")
-}
 
 // checkRules refuses an epoch under other rules than this program's. Any post could then cost the bond.
 func checkRules(e *pb.Epoch) error {

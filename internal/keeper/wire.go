@@ -28,6 +28,7 @@ var codes = map[pb.Reason]connect.Code{
 	pb.Reason_REASON_CONFLICT:      connect.CodeAlreadyExists,
 	pb.Reason_REASON_LIMIT:         connect.CodeOutOfRange,
 	pb.Reason_REASON_OVERLOADED:    connect.CodeResourceExhausted,
+	pb.Reason_REASON_OUTDATED:      connect.CodeFailedPrecondition,
 	pb.Reason_REASON_UNAVAILABLE:   connect.CodeUnavailable,
 }
 

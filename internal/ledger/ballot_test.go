@@ -151,7 +151,7 @@ func TestAMisshapenBallotIsRefusedWhole(t *testing.T) {
 		"empty":        {func(b *pb.Ballot) { b.Claims, b.Choices = nil, nil }, pb.Reason_REASON_MALFORMED},
 		"extra choice": {func(b *pb.Ballot) { b.Choices = append(b.Choices, 0) }, pb.Reason_REASON_MALFORMED},
 		"no hash":      {func(b *pb.Ballot) { b.BriefsHash = nil }, pb.Reason_REASON_MALFORMED},
-		"of rules 1":   {func(b *pb.Ballot) { b.Checks = []uint32{0} }, pb.Reason_REASON_MALFORMED},
+		"of rules 1":   {func(b *pb.Ballot) { b.Checks = []uint32{0} }, pb.Reason_REASON_OUTDATED},
 		"round 3":      {func(b *pb.Ballot) { b.Round = 3 }, pb.Reason_REASON_MALFORMED},
 		"too long":     {func(b *pb.Ballot) { b.Claims = make([]uint64, protocol.MaxVotes+1) }, pb.Reason_REASON_LIMIT},
 		"next epoch":   {func(b *pb.Ballot) { b.Epoch++ }, pb.Reason_REASON_TOO_EARLY},

@@ -59,7 +59,8 @@ func (l *Ledger) payReward(a *account, m *member, table *nextTable) {
 	if l.rules >= protocol.Version2 {
 		p.Earned = earned
 		if !table.paysAtOnce() {
-			due = min(due, table.payable(m, due-earned))
+			unpaid := due - earned
+			due = min(due-table.keptBack(m, unpaid), table.payable(m, unpaid))
 		}
 	}
 	a.unpaid -= due
@@ -82,6 +83,15 @@ func (t *nextTable) payable(m *member, unpaid uint64) uint64 {
 		return served
 	}
 	return served + min(unpaid-served, served)
+}
+
+// keptBack returns how much of what was unpaid must stay so. Behind a weight that is carried
+// over it runs down no faster than the weight, which could otherwise abstain for free.
+func (t *nextTable) keptBack(m *member, unpaid uint64) uint64 {
+	if t.rule == pb.TableRule_TABLE_RULE_SCORES || !m.stays() {
+		return 0
+	}
+	return min(blend(unpaid, 0), mulDiv(t.weight(m), t.epoch.params().GetRewardPerUnit(), 1))
 }
 
 // paysAtOnce reports whether old weights are no measure of what is unpaid, as the

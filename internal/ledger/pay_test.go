@@ -36,7 +36,8 @@ func TestAKeyThatSkipsItsWeightsDutiesLosesTheirPay(t *testing.T) {
 	m := steadyMarket(t, 2)
 	m.play(m.Hosts)
 	p := m.newcomer().In(m.play(m.founders())).GetPayout()
-	if p.GetSlotsOwed() == 0 || p.GetReward() != 0 || p.GetUnpaid() != 0 || p.GetBurnt() != 0 {
+	// The blend leaves it four fifths of its weight, and as much of what it has at stake.
+	if p.GetSlotsOwed() == 0 || p.GetReward() != 0 || p.GetUnpaid() != p.GetNextWeight()*10 || p.GetBurnt() != 0 {
 		t.Errorf("its payout is {%v}", p)
 	}
 }

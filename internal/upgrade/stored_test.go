@@ -73,7 +73,7 @@ func TestAnOutdatedHostIsToldToUpgrade(t *testing.T) {
 	n.awaitUpgrade()
 	key := get(n.client.GetAccount(n.ctx, &pb.GetAccountRequest{Host: "alice"})).GetAccount().GetKey()
 	_, err := n.client.Watch(n.ctx, &pb.WatchRequest{Host: key, AfterRevision: 1, WaitMs: 1000, KnownGeneration: 2})
-	if pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED || !strings.Contains(err.Error(), "upgrade assay") {
+	if pb.ReasonOf(err) != pb.Reason_REASON_OUTDATED || !strings.Contains(err.Error(), "upgrade assay") {
 		t.Errorf("a watch that names no rules gets %v", err)
 	}
 }

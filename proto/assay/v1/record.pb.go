@@ -546,6 +546,8 @@ const (
 	Reason_REASON_OVERLOADED Reason = 12
 	// This keeper cannot reach a quorum. Try another.
 	Reason_REASON_UNAVAILABLE Reason = 13
+	// The host follows older rules than the network. Upgrade it.
+	Reason_REASON_OUTDATED Reason = 14
 )
 
 // Enum value maps for Reason.
@@ -565,6 +567,7 @@ var (
 		11: "REASON_LIMIT",
 		12: "REASON_OVERLOADED",
 		13: "REASON_UNAVAILABLE",
+		14: "REASON_OUTDATED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -581,6 +584,7 @@ var (
 		"REASON_LIMIT":         11,
 		"REASON_OVERLOADED":    12,
 		"REASON_UNAVAILABLE":   13,
+		"REASON_OUTDATED":      14,
 	}
 )
 
@@ -4263,7 +4267,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x11TABLE_RULE_SCORES\x10\x01\x12\x14\n" +
 	"\x10TABLE_RULE_BLEND\x10\x02\x12\x1b\n" +
 	"\x17TABLE_RULE_BLEND_SHARES\x10\x03\x12\x15\n" +
-	"\x11TABLE_RULE_STANDS\x10\x04*\xbd\x02\n" +
+	"\x11TABLE_RULE_STANDS\x10\x04*\xd2\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -4279,7 +4283,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x12\x10\n" +
 	"\fREASON_LIMIT\x10\v\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\f\x12\x16\n" +
-	"\x12REASON_UNAVAILABLE\x10\rB2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
+	"\x12REASON_UNAVAILABLE\x10\r\x12\x13\n" +
+	"\x0fREASON_OUTDATED\x10\x0eB2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
 
 var (
 	file_assay_v1_record_proto_rawDescOnce sync.Once
