@@ -120,6 +120,23 @@ func TestOverloadedKeepersAreLeftForOneThatIsFree(t *testing.T) {
 	})
 }
 
+func TestOverloadOfTheOnlyKeeperIsWaitedOutFromTheFirstRefusal(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		mocks[0].onClaim = func(ctx context.Context) error {
+			if mocks[0].claims.Load() > 1 {
+				return nil
+			}
+			return overload(ctx)
+		}
+		c, _ := newClient(t, network, mocks, Options{})
+		start := time.Now()
+		if err := claim(t, c); err != nil || mocks[0].claims.Load() != 2 || time.Since(start) < time.Second {
+			t.Errorf("%d posts in %v of virtual time: %v", mocks[0].claims.Load(), time.Since(start), err)
+		}
+	})
+}
+
 func TestOverloadOfEveryKeeperIsWaitedOut(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)

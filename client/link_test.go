@@ -124,6 +124,26 @@ func TestConnectionThatLosesEverythingIsReplacedEvenBehindAProxy(t *testing.T) {
 	})
 }
 
+func TestLongPollLeavesADeadConnectionBehindAProxyOnceAPingIsLost(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		const limit = pingAfter + pingLimit + time.Second
+		network, mocks := startMocks(t, 1)
+		mocks[0].proxied = true
+		c, _ := newClient(t, network, mocks, Options{})
+		err := claim(t, c)
+		mocks[0].cut.Store(true)
+		time.AfterFunc(time.Second, func() { mocks[0].cut.Store(false) })
+		start, polled := time.Now(), make(chan error)
+		go func() {
+			_, err := c.Watch(t.Context(), &pb.WatchRequest{WaitMs: 25_000})
+			polled <- err
+		}()
+		if err = errors.Join(err, claim(t, c), <-polled); err != nil || time.Since(start) > limit {
+			t.Errorf("the poll was answered after %v of virtual time: %v", time.Since(start), err)
+		}
+	})
+}
+
 func TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/odds"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 func TestPagesTellWhatTheRecordHolds(t *testing.T) {
@@ -52,6 +53,30 @@ func TestPagesTellWhatTheRecordHolds(t *testing.T) {
 			}
 		}
 		s.expect(fmt.Sprintf("/epochs/1/hosts?q=%.8x", h.Public()), http.StatusOK, fmt.Sprintf("256 256 %d of %d 1 to 1 of 1", voted, slots))
+	}
+}
+
+func TestOnlyAHostThatLostItsBondIsShownAsBurnt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, keepertest.Options{})
+	fake, absent, honest := s.Hosts[0], s.Hosts[1], s.Hosts[2:]
+	tree, working := puzzle.NewTree(make([]byte, keepertest.Score*puzzle.OutputSize)), s.Epoch()
+	claim := &pb.Claim{Epoch: 1, Challenge: working.GetChallenge(), Score: tree.Score(), Root: tree.Root()}
+	s.must(s.Client.PostClaim(t.Context(), &pb.PostClaimRequest{Claim: fake.Signer.Claim(claim)}))
+	e := s.Seal(s.Hosts[1:]...)
+	opening := &pb.Opening{Epoch: 1, SealId: e.GetSeal().GetId(), Score: tree.Score(), Root: tree.Root()}
+	opening.Outputs, opening.Proof = tree.Open(puzzle.Pick(opening.GetSealId(), fake.Public(), tree.Score()))
+	s.must(s.Client.PostOpening(t.Context(), &pb.PostOpeningRequest{Opening: fake.Signer.Opening(opening)}))
+	s.Open(e, honest...)
+	s.RunTo(2, pb.Phase_PHASE_WORK)
+
+	s.expect("/escalations", http.StatusOK, "host-0 bond burnt ? undecided", "host-1 ? undecided – abandoned")
+	s.expect("/epochs/1/hosts?show=punished", http.StatusOK, "host-0 bond burnt", "1 to 1 of 1")
+	for path, phrase := range map[string]string{"/hosts/": "bad claim", "/epochs/1/hosts/": "bond burnt"} {
+		s.expect(path+fake.Name, http.StatusOK, phrase)
+		if page := s.expect(path+absent.Name, http.StatusOK, "abandoned"); strings.Contains(page, phrase) {
+			t.Errorf("%s says %q", path+absent.Name, phrase)
+		}
 	}
 }
 

@@ -20,6 +20,9 @@ func onDisk(dir disk.FS) func(*Config) { return func(c *Config) { c.Dir = dir } 
 
 func claimed(e *pb.Epoch) bool { return e.GetCounts().GetClaims() > 0 }
 
+// postsAnEpoch is how many claims a host posts if it never reaches its target.
+const postsAnEpoch = 6
+
 func TestHostPostsEarlyAndRaisesUntilJustBeforeTheSeal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, testScore)
@@ -36,11 +39,11 @@ func TestHostPostsEarlyAndRaisesUntilJustBeforeTheSeal(t *testing.T) {
 		r.until(sealed)
 		synctest.Wait()
 		posts, units := len(times), h.Status().Units
-		if posts != 6 || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()/4 {
+		if posts != postsAnEpoch || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()/4 {
 			t.Fatalf("posted at %v in a phase from %d", times, e.GetWorkAt())
 		}
 		safe, closing := e.GetSealAt()-times[posts-2], e.GetSealAt()-times[posts-1]
-		if safe < 1000 || safe > 2000 || closing > 200 || score < units*99/100 {
+		if safe < 1000 || safe > 2000 || closing > 200 || score < units*995/1000 {
 			t.Errorf("the last raises were %d and %d ms before the seal, for %d of %d units", safe, closing, score, units)
 		}
 		want := score

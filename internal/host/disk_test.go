@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -113,16 +115,22 @@ func TestFullDiskHoldsNoClaimBackAndTheSaveIsRetried(t *testing.T) {
 func TestEachClaimsOutputsSurviveAPowerCutSoonAfter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := newRecord(t, testScore), memdisk.New()
-		h := r.start(0, Plan{Target: puzzle.MaxScore, Work: slowWork}, onDisk(dir), oneCore)
-		e := r.until(working)
-		job := puzzle.NewJob(r.net.Operator.Network, e.GetNumber(), e.GetChallenge(), r.net.Hosts[0].Public())
-		for at := e.GetWorkAt() + 10_000; at < e.GetSealAt(); at += 15_000 {
-			r.sleepUntil(at)
+		posted := make(chan *pb.Claim, protocol.MaxRaises)
+		spy := &tap{after: func(request, _ proto.Message) error {
+			if q, ok := request.(*pb.PostClaimRequest); ok {
+				posted <- q.GetClaim()
+			}
+			return nil
+		}}
+		r.start(0, Plan{Target: puzzle.MaxScore, Work: slowWork}, onDisk(dir), oneCore, spy.install)
+		for range postsAnEpoch {
+			c := <-posted
 			synctest.Wait()
 			dir.Crash(nil)
+			job := puzzle.NewJob(r.net.Operator.Network, c.GetEpoch(), c.GetChallenge(), c.GetHost())
 			outputs, err := loadOutputs(dir, job)
-			if score := h.Status().Score; score == 0 || uint64(len(outputs)) < score*puzzle.OutputSize {
-				t.Errorf("a power cut at a claim of %d left %d bytes, %v", score, len(outputs), err)
+			if err != nil || len(outputs) == 0 || !bytes.Equal(puzzle.NewTree(outputs).Root(), c.GetRoot()) {
+				t.Errorf("a power cut at a claim of %d left %d bytes, %v", c.GetScore(), len(outputs), err)
 			}
 		}
 	})

@@ -64,21 +64,23 @@ func TestFloodOfForgeriesFromTheSameAddressKeepsNoHostOut(t *testing.T) {
 	postAllOnce(t, c, e)
 }
 
-// declare sends a post that declares a body and sends none, and returns its answer's status, or 0.
-func declare(ctx context.Context, web *http.Client, url string, length int64) int {
-	body, writer := io.Pipe()
+// stall sends a post that declares a body and sends only its start.
+// It reports whether the keeper refused it as overload, with a time to retry.
+func stall(ctx context.Context, web *http.Client, url string, start []byte, length int64) bool {
+	rest, writer := io.Pipe()
 	defer writer.Close()
 	defer context.AfterFunc(ctx, func() { _ = writer.Close() })()
+	body := io.MultiReader(bytes.NewReader(start), rest)
 	request := get(http.NewRequestWithContext(ctx, http.MethodPost, url, body))
 	request.ContentLength = length
 	request.Header.Set("Content-Type", "application/proto")
 	response, err := web.Do(request)
 	if err != nil {
-		return 0
+		return false
 	}
 	_ = writer.Close()
 	_ = response.Body.Close()
-	return response.StatusCode
+	return response.StatusCode == http.StatusTooManyRequests && response.Header.Get("Retry-After") != ""
 }
 
 func TestRequestsThatSendNoBodyTakeNoRoomFromHosts(t *testing.T) {
@@ -97,7 +99,7 @@ func TestRequestsThatSendNoBodyTakeNoRoomFromHosts(t *testing.T) {
 		for range perLane {
 			for _, path := range []string{api.NodeServicePostBallotProcedure, api.NodeServicePostOpeningProcedure} {
 				senders.Go(func() {
-					if declare(ctx, noisy, url+path, declared) == http.StatusTooManyRequests {
+					if stall(ctx, noisy, url+path, nil, declared) {
 						refused.Store(true)
 					}
 				})
@@ -112,6 +114,29 @@ func TestRequestsThatSendNoBodyTakeNoRoomFromHosts(t *testing.T) {
 			t.Errorf("requests without a body hold room among the %s", lane)
 		}
 	}
+	postAllOnce(t, c, e)
+}
+
+func TestClientThatFillsAllRoomWithUnfinishedBodiesKeepsNoHostOut(t *testing.T) {
+	const posts, sent, declared = 1024, 128 << 10, 256 << 10
+	c := keepertest.New(t, keepertest.Options{})
+	e := c.Seal(c.Hosts...)
+	ctx, stop := context.WithCancel(t.Context())
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer stop()
+	noisy, url := web(t, c, true)
+	fetch(noisy, url+"/livez", "")
+	start := make([]byte, sent)
+	var refused atomic.Bool
+	for range posts {
+		senders.Go(func() {
+			if stall(ctx, noisy, url+api.NodeServicePostOpeningProcedure, start, declared) {
+				refused.Store(true)
+			}
+		})
+	}
+	c.Until("the keeper has refused one", refused.Load)
 	postAllOnce(t, c, e)
 }
 

@@ -55,6 +55,29 @@ func TestLapsedKeysCannotOutbidValidatorsForTheirPlaces(t *testing.T) {
 	equal(t, "validators", n.Open().Table().Len(), len(validators))
 }
 
+// Keys that fall silent keep part of their weight, and so stay known.
+func TestSilentKeysCannotOutbidValidatorsForTheirPlaces(t *testing.T) {
+	const places = 4
+	config := ledgertest.Config{Weights: slices.Repeat([]uint64{score}, 7)}
+	config.Tune = func(p *pb.Params) { p.MaxClaims = places }
+	n := ledgertest.New(t, config)
+	validators, silent := n.Hosts[:places], n.Hosts[places:]
+	playHonestly(t, n, validators)
+	n.Settle()
+
+	for _, h := range silent {
+		accept(t, h.Claim(score+1, 0))
+	}
+	for _, h := range validators {
+		accept(t, h.Claim(score, score))
+	}
+	n.Seal()
+	equal(t, "keys with weight", n.Open().Table().Len(), len(n.Hosts))
+	for _, h := range validators {
+		accept(t, h.Open())
+	}
+}
+
 func TestDustCannotShutOutALargerNewcomer(t *testing.T) {
 	const places = 16
 	n := ledgertest.New(t, ledgertest.Config{Weights: append(slices.Repeat([]uint64{score}, places), 0), Tune: func(p *pb.Params) { p.MaxClaims = places }})
