@@ -225,6 +225,24 @@ func TestP8CatchesWrongOutcomes(t *testing.T) {
 		{"overtime counts as weight", "from weight 1000 and score 500", func(p patient) {
 			p.summary.WorkAt = p.summary.GetSealAt() - 2*p.summary.GetParams().GetWorkMs()
 		}},
+		{"a calm epoch is blended", "where TABLE_RULE_SCORES was due", func(p patient) {
+			p.summary.TableRule = pb.TableRule_TABLE_RULE_BLEND
+		}},
+		{"few take the first table", "where TABLE_RULE_BLEND_SHARES was due", func(p patient) {
+			for i := range 5 {
+				p.claim(i).Verdict = nil
+			}
+		}},
+		{"few take a later table", "where TABLE_RULE_BLEND was due", func(p patient) {
+			_, hosts := p.Epochs[1].Settled()
+			for _, h := range hosts[:5] {
+				h.Claim.Verdict = nil
+			}
+		}},
+		{"a host is made to leave", "said to have left", func(p patient) { p.hosts[2].Payout.Left = true }},
+		{"a host that left keeps its weight", "still has weight", func(p patient) {
+			p.Roles[2].Behaviour, p.hosts[2].Payout.Left = "leave", true
+		}},
 		{"a share is cut", "made weight 799", func(p patient) {
 			p.summary.TableRule, p.hosts[2].Payout.NextWeight = pb.TableRule_TABLE_RULE_BLEND_SHARES, 799
 		}},
@@ -243,9 +261,9 @@ func TestP8PassesWithNoClaimsOnlyIfNoneWasMeant(t *testing.T) {
 		}
 		for _, e := range h.Epochs {
 			summary, hosts := e.Settled()
-			summary.Seal.Claims = 0
+			summary.Seal.Claims, summary.TableRule = 0, pb.TableRule_TABLE_RULE_STANDS
 			for _, host := range hosts {
-				host.Claim, host.Payout = nil, nil
+				host.Claim, host.Payout = nil, &pb.Payout{NextWeight: host.GetSeat().GetWeight()}
 			}
 		}
 		if result := promise.Check(h)[7]; result.Violations != unproven || result.Unproven != unproven {

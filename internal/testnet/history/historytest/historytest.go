@@ -140,7 +140,8 @@ func (w *writer) seal(epoch uint64) {
 		Number: epoch, Phase: pb.Phase_PHASE_SETTLED, Params: protocol.DefaultParams(), Challenge: []byte{byte(epoch)},
 		WorkAt: sealedAt - 1000, SealAt: sealedAt, SealedAt: sealedAt, SeedAt: sealedAt + 10, Deadline: sealedAt + DeadlineMs,
 		SecondDeadline: sealedAt + 2*DeadlineMs, SettledAt: sealedAt + 2*DeadlineMs, FirstFact: w.facts,
-		Counts: &pb.Counts{SlotsVoted: 1, KeeperSamples: 8}, TableRule: pb.TableRule_TABLE_RULE_SCORES,
+		Counts: &pb.Counts{SlotsVoted: 1, KeeperSamples: 8},
+		Rules:  protocol.Version, TableRule: pb.TableRule_TABLE_RULE_SCORES,
 	}
 	w.hosts = nil
 	var claims []*pb.Claim
