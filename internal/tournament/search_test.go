@@ -11,14 +11,23 @@ import (
 	"kestrelgrid.example/assay/internal/tournament"
 )
 
-// allMoves returns each thing that a cartel with two sets of keys can do in an epoch.
+// allMoves returns each thing that a cartel with two sets of keys can do
+// in an epoch. Here Keys is 1 for a change to the other set, and 0 for none.
 func allMoves() (moves []tournament.Move) {
 	for _, move := range []tournament.Move{{}, {Leaves: true}, {Keys: 1}, {Keys: 1, Leaves: true}, {Idle: true}} {
 		for _, move.Retires = range []bool{false, true} {
-			for _, move.Silent = range []bool{false, true} {
-				moves = append(moves, move)
-			}
+			moves = append(moves, move)
 		}
+	}
+	return moves
+}
+
+// numberKeys turns a cycle's changes of keys into the sets that claim. That repeats after two rounds.
+func numberKeys(cycle []tournament.Move) []tournament.Move {
+	moves, set := slices.Repeat(cycle, 2), 0
+	for i := range moves {
+		set ^= moves[i].Keys
+		moves[i].Keys = set
 	}
 	return moves
 }
@@ -37,37 +46,39 @@ func cycles(moves []tournament.Move, n int) [][]tournament.Move {
 	return all
 }
 
-// describe spells each move as A or B for the keys that claim, or - for none,
-// and then l for Leaves, r for Retires and s for Silent.
+// describe spells each move as A or B for the keys that claim, or - for none, then l for Leaves and r for Retires.
 func describe(moves []tournament.Move) string {
 	mark := func(set bool, letter string) string { return map[bool]string{true: letter}[set] }
 	var words []string
 	for _, m := range moves {
 		keys := cmp.Or(mark(m.Idle, "-"), string(rune('A'+m.Keys)))
-		words = append(words, keys+mark(m.Leaves, "l")+mark(m.Retires, "r")+mark(m.Silent, "s"))
+		words = append(words, keys+mark(m.Leaves, "l")+mark(m.Retires, "r"))
 	}
 	return strings.Join(words, " ")
 }
 
-// The listed strategies are the ones that somebody thought of. This tries every short
-// cycle of keys, goodbyes and silences, with and without a change of cost near the end.
+// The listed strategies are the ones that somebody thought of. This tries every short cycle
+// of keys and goodbyes, with and without a change of cost in the last epoch. Keys vote only when
+// they have pay to lose, which is the least that a cartel can vote and still hope to tie.
 func TestNoCycleOfMovesEarnsAsMuchForFewerDuties(t *testing.T) {
 	t.Parallel()
-	setting := tournament.Setting{Hosts: 4, Share: half, Epochs: sized(12, 24), Closing: sized(4, 16)}
+	setting := tournament.Setting{Hosts: 4, Share: half, Epochs: sized(10, 20), Closing: sized(3, 12)}
 	moves := allMoves()
-	all := sized(cycles(moves, 1), slices.Concat(cycles(moves, 2), cycles(moves, 3)))
-	honestPlay := &baselines{setting: setting}
-	for _, events := range []tournament.Events{{}, {CostDoublesIn: setting.Epochs - 1}} {
+	all := sized(cycles(moves, 2), slices.Concat(cycles(moves, 3), cycles(moves, 4)))
+	// Epoch 1 pays at once, which leaves its keys nothing to lose. A change of keys comes first, to end that.
+	first := []tournament.Move{{Leaves: true}, {Keys: 1}, {Retires: true}}
+	allEvents := []tournament.Events{{}, {CostDoublesIn: setting.Epochs}}
+	for _, events := range sized(allEvents[:1], allEvents) {
 		t.Run(fmt.Sprint("cost doubles in ", events.CostDoublesIn), func(t *testing.T) {
-			honest := honestPlay.under(t, events).Cartel
+			honest := tournament.Play(t, tournament.Strategy{First: first, Events: events}, setting).Cartel
 			var ties ties
 			t.Cleanup(func() { t.Logf("%d cycles; %s", len(all), &ties) })
 			for part := range slices.Chunk(all, len(all)/16+1) {
 				t.Run("", func(t *testing.T) {
 					t.Parallel()
 					for _, cycle := range part {
-						r := tournament.Play(t, tournament.Strategy{Then: cycle, Events: events}, setting).Cartel
-						ties.check(t, cycle, r, honest)
+						s := tournament.Strategy{First: first, Then: numberKeys(cycle), Shirks: true, Events: events}
+						ties.check(t, s.Then, tournament.Play(t, s, setting).Cartel, honest)
 					}
 				})
 			}

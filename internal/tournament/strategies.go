@@ -90,6 +90,11 @@ func keyChanges() []Strategy {
 		{Name: "fresh keys from epoch 1, abstaining", Then: []Move{{Fresh: true, Silent: true}}},
 		{Name: "flipping the table's rule, serving", Then: []Move{first, {Keys: 1}, second, {}}, Expect: Ties},
 		{
+			Name: "flipping the table's rule, shirking when paid up", Shirks: true, Expect: Ties,
+			First: []Move{{Leaves: true}, second}, Then: []Move{{}, first, {Keys: 1}, second},
+		},
+		{Name: "new keys once, the paid-up old ones shirking", Shirks: true, Expect: Ties, Then: []Move{{Keys: 1}}},
+		{
 			Name: "flipping the table's rule, abstaining in blends",
 			Then: []Move{first, {Keys: 1, Silent: true}, second, {Silent: true}},
 		},

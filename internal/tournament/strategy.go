@@ -42,6 +42,8 @@ type Strategy struct {
 	// OnOwn and OnOthers are its votes on its own claims and on the rest. Nil is an honest vote.
 	OnOwn, OnOthers Vote
 	VotesAt         Moment
+	// Shirks casts no vote with a key that has no claim and nothing unpaid, and so no pay to lose.
+	Shirks bool
 	// Bait has an outsider post a claim with 5% of padding in every tenth epoch.
 	Bait bool
 }

@@ -35,7 +35,7 @@ func (m *match) vote() {
 		}
 		for row := 0; row < e.Table().Len() && m.Open() == e; row++ {
 			switch p := m.byKey[protocol.Key(e.Table().Row(row).ID)]; {
-			case p.side == cartelSide && m.cartelVotes:
+			case p.side == cartelSide && m.cartelVotes && !m.shirks(p):
 				m.voteForCartel(p, round)
 			case p.side == honestSide && !slices.Contains([]Step{Claiming, Opening, Voting}, p.shutOut):
 				m.startChecks(p, round)
@@ -43,6 +43,10 @@ func (m *match) vote() {
 		}
 	}
 	slices.SortStableFunc(m.ballots, func(a, b pendingBallot) int { return cmp.Compare(a.readyAt, b.readyAt) })
+}
+
+func (m *match) shirks(p *player) bool {
+	return m.strategy.Shirks && p.score == 0 && m.Account(p.Name).GetUnpaid() == 0
 }
 
 // votingIn reports whether a vote in a round can count.
