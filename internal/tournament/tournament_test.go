@@ -79,7 +79,7 @@ func (b *baselines) under(t *testing.T, events tournament.Events) tournament.Res
 func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 	const header = "| strategy | earns % | left unpaid % | others earn % | left unpaid % | peak weight % | carried | " +
 		"slots voted % | checks % | padded paid | expected | displaced | keepers' samples % |"
-	for _, share := range sized([]float64{half}, []float64{0.33, half}) {
+	for _, share := range shares {
 		t.Run(fmt.Sprint(share), func(t *testing.T) {
 			all, honestPlay := tournament.Strategies(), &baselines{setting: small(share)}
 			rows := table(t, header, len(all))
