@@ -119,9 +119,11 @@ func (e *endpoint) probe() <-chan singleflight.Result {
 // the probe waits behind other answers, so any byte is a sign of life.
 func (e *endpoint) alive() bool {
 	before := e.received.Load()
+	ctx, cancel := patientTimeout(context.Background(), silenceLimit)
+	defer cancel()
 	select {
 	case <-e.probe():
-	case <-time.After(silenceLimit):
+	case <-ctx.Done():
 		if e.received.Load() == before {
 			e.mark(silent)
 		}

@@ -60,6 +60,13 @@ func (g *grades) avoidedUntil(keeper uint64) time.Time {
 	return time.Time{}
 }
 
+// untroubled reports whether the client avoids no keeper.
+func (g *grades) untroubled() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.tolerance() == firstTolerance
+}
+
 // intolerable reports whether a call is so late that it is worth sending again elsewhere.
 func (g *grades) intolerable(lateness time.Duration) bool {
 	g.mu.Lock()

@@ -61,16 +61,54 @@ func TestSlowHandshakeDoesNotTieAClientToAKeeperThatRefuses(t *testing.T) {
 
 func TestClientThatIsShortOfCoresBlamesNoKeeperUntilThatIsOver(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		network, mocks := startMocks(t, 2)
-		c, preferred := newClient(t, network, mocks, Options{})
-		preferred[0].onClaim = answerAfter(5 * time.Second)
-		c.cluster.own.measure(time.Now().Add(-time.Second / 2))
-		if err := claim(t, c); err != nil || preferred[1].dials.Load() != 0 {
-			t.Errorf("with its own timers late, it dialled another keeper: %v", err)
+		network, mocks := startMocks(t, 1)
+		c, _ := newClient(t, network, mocks, Options{})
+		g := c.guard(t.Context(), c.choose(nil, false), 0, false)
+		g.release()
+		time.Sleep(5 * time.Second)
+		for _, step := range []struct{ timerLate, want time.Duration }{
+			{400 * time.Millisecond, 0},
+			{50 * time.Millisecond, time.Second},
+			{0, 5 * time.Second},
+		} {
+			c.cluster.own.measure(time.Now().Add(-step.timerLate))
+			if got := g.lateness(); got != step.want {
+				t.Errorf("after a timer %v late, the keeper is blamed for %v of 5s, want %v", step.timerLate, got, step.want)
+			}
 		}
-		time.Sleep(time.Minute)
-		if err := claim(t, c); err != nil || preferred[1].claims.Load() != 1 {
-			t.Errorf("a minute later it stayed with the slow keeper: %v", err)
+	})
+}
+
+func TestEachPausedKeeperIsLeftAsSoonAsTheFirst(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, preferred := newClient(t, network, mocks, Options{})
+		for _, m := range preferred[:3] {
+			if err := claim(t, c); err != nil || m.claims.Load() == 0 {
+				t.Fatalf("keeper %d got no claim: %v", m.id, err)
+			}
+			m.paused.Store(true)
+			start := time.Now()
+			if err := claim(t, c); err != nil || time.Since(start) > 3*time.Second {
+				t.Errorf("it left keeper %d after %v of virtual time: %v", m.id, time.Since(start), err)
+			}
+		}
+	})
+}
+
+func TestLongPollDoesNotWaitOutASecondKeeperThatIsGone(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		const wait = 5 * time.Second
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		for _, m := range preferred[:2] {
+			must[*pb.GetStatusResponse](t)(c.At(m.id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
+			m.paused.Store(true)
+		}
+		start := time.Now()
+		_, err := c.Watch(t.Context(), &pb.WatchRequest{WaitMs: wait.Milliseconds()})
+		if err != nil || time.Since(start) > wait+6*time.Second {
+			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
 		}
 	})
 }

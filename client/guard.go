@@ -12,6 +12,9 @@ const (
 	lookEvery = time.Second
 	// attemptLimit is how long a keeper may take over one answer when there is no better one.
 	attemptLimit = 30 * time.Second
+	// An attempt is probed for when it is firstProbe late, and again whenever it is probeGrowth times later.
+	firstProbe  = lookEvery / 2
+	probeGrowth = 3
 	// flowingBytes between two looks show a link that is busy, not a keeper that is slow.
 	flowingBytes = 8 << 10
 )
@@ -36,6 +39,8 @@ type guard struct {
 	// wasEstablished and firstReceived describe the link at the start.
 	wasEstablished bool
 	firstReceived  int64
+	// probeAfter is the lateness at which the keeper is next probed. Only look uses it.
+	probeAfter time.Duration
 
 	mu     sync.Mutex
 	timer  *time.Timer
@@ -53,8 +58,10 @@ func (c *Client) guard(ctx context.Context, e *endpoint, wait time.Duration, str
 	}
 	g.ctx, g.cancel = context.WithCancelCause(ctx)
 	first := lookEvery
-	if g.wasEstablished {
+	// A client in trouble does not sit out a long poll to learn that this keeper is gone too.
+	if g.wasEstablished && c.grades.untroubled() {
 		first += wait
+		g.probeAfter = firstProbe
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -86,25 +93,29 @@ func (g *guard) look() {
 }
 
 func (g *guard) reasonToLeave() error {
-	c, e := g.client, g.keeper
+	c, e, lateness := g.client, g.keeper, g.lateness()
 	switch {
 	case !e.state().established():
 		// Leaving costs nothing: no request has been sent, and the dial goes on.
-		if g.lateness() > dialHold {
+		if lateness > dialHold {
 			e.mark(silent)
 			return errUnresponsive
 		}
 	case g.stream || c.only != 0:
 		// With no answer due, or no other keeper to compare, all that matters is that it is there.
-		if g.lateness() >= lookEvery && !e.alive() {
+		if lateness > 0 && !e.alive() {
 			return errUnresponsive
 		}
-	case c.grades.intolerable(g.lateness()):
+	case c.grades.intolerable(lateness) && c.hasBetter(e):
 		if e.received.Load() == g.firstReceived {
 			e.mark(silent)
 		}
-		if c.hasBetter(e) {
-			return errLate
+		return errLate
+	case lateness >= g.probeAfter && (!c.grades.untroubled() || !c.hasBetter(e)):
+		// A client that would put up with a slow keeper still does not wait for one that is gone.
+		g.probeAfter = max(probeGrowth*lateness, firstProbe)
+		if !e.alive() && c.hasOther(e) {
+			return errUnresponsive
 		}
 	}
 	return nil

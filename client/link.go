@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -124,14 +123,8 @@ func (l *link) connect(ctx context.Context, network, address string) (net.Conn, 
 }
 
 func (l *link) dialBriefly(ctx context.Context, network, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	due := time.Now().Add(connectLimit)
-	timer := time.AfterFunc(connectLimit, func() {
-		time.Sleep(delayShownBy(due))
-		cancel(os.ErrDeadlineExceeded)
-	})
-	defer timer.Stop()
+	ctx, cancel := patientTimeout(ctx, connectLimit)
+	defer cancel()
 	conn, err := l.dial(ctx, network, address)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)

@@ -81,11 +81,17 @@ func (c *Client) reviewPreferred(candidates []candidate) {
 	}
 }
 
-// hasBetter reports whether another keeper is no less healthy than e, and has not been found slow.
+// hasBetter reports whether another keeper is well, and has not been found slow.
 func (c *Client) hasBetter(e *endpoint) bool {
-	own, _ := e.condition()
 	return slices.ContainsFunc(c.candidates(), func(k candidate) bool {
-		return k.endpoint != e && k.health <= own && k.avoidedUntil.IsZero()
+		return k.endpoint != e && k.health == well && k.avoidedUntil.IsZero()
+	})
+}
+
+// hasOther reports whether leaving a keeper leads to one that is not silent, or to a fresh dial.
+func (c *Client) hasOther(e *endpoint) bool {
+	return slices.ContainsFunc(c.candidates(), func(k candidate) bool {
+		return k.endpoint != e && (k.health != silent || !k.open())
 	})
 }
 
