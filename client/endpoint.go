@@ -49,10 +49,14 @@ type endpoint struct {
 	health   health
 	reviewAt time.Time
 	backoff  time.Duration
+	// heard ends when the keeper is next found silent.
+	heard      context.Context
+	fallSilent context.CancelFunc
 }
 
 func newEndpoint(keeper *pb.Keeper, secure *tls.Config, dial dialFunc) *endpoint {
 	e := &endpoint{id: keeper.GetId(), address: keeper.GetAddress()}
+	e.heard, e.fallSilent = context.WithCancel(context.Background())
 	e.link = newLink(secure, dial, func() { e.mark(well) })
 	url := "https://" + keeper.GetAddress()
 	options := connect.WithClientOptions(
@@ -74,7 +78,18 @@ func (e *endpoint) mark(h health) {
 		e.backoff = firstReview
 		e.reviewAt = time.Now().Add(firstReview)
 	}
+	if e.health != silent && h == silent {
+		e.fallSilent()
+		e.heard, e.fallSilent = context.WithCancel(context.Background())
+	}
 	e.health = h
+}
+
+// onSilence runs f on a goroutine of its own if the keeper is found silent before stop is called.
+func (e *endpoint) onSilence(f func()) (stop func() bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return context.AfterFunc(e.heard, f)
 }
 
 // condition returns the keeper's health, and if that is bad, when to review it.

@@ -113,6 +113,21 @@ func TestLongPollDoesNotWaitOutASecondKeeperThatIsGone(t *testing.T) {
 	})
 }
 
+func TestLongPollLeavesAKeeperThatAnotherCallHasFoundSilent(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest)))
+		preferred[0].paused.Store(true)
+		go func() { _ = claim(t, c) }()
+		start := time.Now()
+		_, err := c.Watch(t.Context(), &pb.WatchRequest{WaitMs: 25_000})
+		if err != nil || time.Since(start) > 3*time.Second {
+			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
+		}
+	})
+}
+
 func TestCallsAreNotPassedAroundWhenEveryKeeperIsSlow(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)

@@ -30,9 +30,11 @@ type guard struct {
 	// ctx ends with errUnresponsive or errLate when the attempt should be given up.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	client *Client
-	keeper *endpoint
-	start  time.Time
+	// unsubscribe stops listening for the keeper's silence.
+	unsubscribe func() bool
+	client      *Client
+	keeper      *endpoint
+	start       time.Time
 	// wait is how long the keeper may hold the attempt. It has no meaning for a stream.
 	wait   time.Duration
 	stream bool
@@ -57,6 +59,12 @@ func (c *Client) guard(ctx context.Context, e *endpoint, wait time.Duration, str
 		wasEstablished: e.state().established(), firstReceived: e.received.Load(),
 	}
 	g.ctx, g.cancel = context.WithCancelCause(ctx)
+	// What one call finds out spares a long poll the rest of its wait.
+	g.unsubscribe = e.onSilence(func() {
+		if wait > 0 && c.only == 0 && c.hasBetter(e) {
+			g.cancel(errUnresponsive)
+		}
+	})
 	first := lookEvery
 	// A client in trouble does not sit out a long poll to learn that this keeper is gone too.
 	if g.wasEstablished && c.grades.untroubled() {
@@ -71,6 +79,7 @@ func (c *Client) guard(ctx context.Context, e *endpoint, wait time.Duration, str
 }
 
 func (g *guard) release() {
+	g.unsubscribe()
 	g.cancel(nil)
 	g.mu.Lock()
 	defer g.mu.Unlock()
