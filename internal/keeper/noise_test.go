@@ -128,15 +128,17 @@ func TestClientThatFillsAllRoomWithUnfinishedBodiesKeepsNoHostOut(t *testing.T) 
 	noisy, url := web(t, c, true)
 	fetch(noisy, url+"/livez", "")
 	start := make([]byte, sent)
-	var refused atomic.Bool
+	post := func() bool { return stall(ctx, noisy, url+api.NodeServicePostOpeningProcedure, start, declared) }
+	var oldestRefused atomic.Bool
+	senders.Go(func() { oldestRefused.Store(post()) })
+	c.Until("the first post holds room", func() bool {
+		_, metrics := fetch(noisy, url+"/metrics", "")
+		return strings.Contains(metrics, `budget_used_ratio{lane="arriving requests"} 0.0`)
+	})
 	for range posts {
-		senders.Go(func() {
-			if stall(ctx, noisy, url+api.NodeServicePostOpeningProcedure, start, declared) {
-				refused.Store(true)
-			}
-		})
+		senders.Go(func() { post() })
 	}
-	c.Until("the keeper has refused one", refused.Load)
+	c.Until("the first post has given way", oldestRefused.Load)
 	postAllOnce(t, c, e)
 }
 
