@@ -1,0 +1,241 @@
+"""Which faults come when. A delay of 1 to 5 s into validation meets votes in flight."""
+
+import signal
+import time
+from collections.abc import Callable
+from contextlib import AbstractContextManager, ExitStack
+from pathlib import Path
+from time import sleep
+
+from faults import copy_disk, disk_full, disk_hung, disk_replaced, power_cut
+from faults import dropped, killed, log_blocked, paused, throttled
+from rig import HOST_MACHINES, KEEPERS, Command, Node, Rig, run
+
+Plan = Callable[[Rig, Path], None]
+
+
+def keepers(rig: Rig, count: int) -> list[Node]:
+    """Returns the leader and some others."""
+    return [rig.keepers[k] for k in rig.leader_first()[:count]]
+
+
+def some_hosts(rig: Rig) -> list[Node]:
+    return rig.draw.sample(rig.hosts, len(rig.hosts) // 2)
+
+
+def calm(rig: Rig, _: Path) -> None:
+    for _epoch in range(2):
+        rig.reach("escalation", 0)
+
+
+def processes(rig: Rig, _: Path) -> None:
+    rig.reach("validation", 2)
+    with killed(rig, keepers(rig, 1)):
+        sleep(2)
+    with paused(rig, keepers(rig, 1)):
+        sleep(4)
+    rig.reach("work", 8.5)
+    with killed(rig, keepers(rig, 2)):
+        sleep(4)
+    rig.reach("validation", 2)
+    with power_cut(rig, KEEPERS), rig.without_quorum():
+        sleep(3)
+    rig.reach("validation", 1)
+    with paused(rig, keepers(rig, 3)), rig.without_quorum():
+        sleep(6)
+    with log_blocked(rig, keepers(rig, 5) + rig.hosts):
+        rig.reach("validation", 1)
+        with throttled(rig, keepers(rig, 1)):
+            sleep(12)
+    rig.reach("work", 9.5)
+    with killed(rig, some_hosts(rig)):
+        sleep(2)
+    sleep(2)
+    with killed(rig, rig.hosts):
+        sleep(1)
+    rig.reach("work", 9.5)
+    with paused(rig, some_hosts(rig)):
+        rig.reach("work", 1)
+
+
+def network(rig: Rig, _: Path) -> None:
+    rig.reach("validation", 1)
+    with dropped(rig, [rig.leader], KEEPERS):
+        sleep(8)
+    rig.reach("validation", 1)
+    with dropped(rig, [rig.leader], KEEPERS, both_ways=False):
+        sleep(4)
+    with dropped(rig, KEEPERS, [rig.leader], both_ways=False):
+        sleep(4)
+    rig.reach("validation", 2)
+    a, b, c, d, e = rig.leader_first()
+    with dropped(rig, [a, b], [c, d, e]), dropped(rig, [c, d], [e]), rig.without_quorum():
+        sleep(8)
+    rig.reach("work", 8)
+    a, b, c, d, e = rig.leader_first()
+    with dropped(rig, [a, b], [d, e]):  # c alone hears both sides
+        sleep(10)
+    rig.reach("work", 9)
+    with dropped(rig, KEEPERS, KEEPERS + HOST_MACHINES, percent=20):
+        sleep(12)
+    rig.reach("work", 9.5)
+    with dropped(rig, HOST_MACHINES, KEEPERS):
+        rig.reach("work", 1)
+    rig.reach("escalation", 3)
+
+
+def forgetful_majority(rig: Rig, old_copy: bool) -> None:
+    """Three keepers commit alone and die. One returns without those entries, to the two that never had them."""
+    a, b, c, d, e = rig.leader_first()
+    copy = copy_disk(rig, c) if old_copy else None
+    rig.reach("validation", 0.5)
+    with ExitStack() as down:
+        with dropped(rig, [d, e], [a, b, c]):
+            sleep(5)
+            down.enter_context(killed(rig, [rig.keepers[a], rig.keepers[b]]))
+            with disk_replaced(rig, c, copy):
+                pass
+        with rig.without_quorum():
+            sleep(10)
+    rig.await_health()
+
+
+def disks(rig: Rig, _: Path) -> None:
+    rig.reach("validation", 2)
+    with disk_full(rig, rig.leader):
+        sleep(5)
+    rig.await_health()
+    leader = rig.leader
+    copy = copy_disk(rig, leader)
+    rig.reach("validation", 3)
+    with disk_replaced(rig, leader, copy):
+        pass
+    rig.await_health()
+    rig.reach("validation", 2)
+    a, b = rig.leader_first()[:2]
+    with disk_replaced(rig, a, None), disk_replaced(rig, b, None):
+        sleep(1)
+    rig.await_health()
+    rig.reach("validation", 1)
+    with disk_hung(rig, rig.leader):
+        sleep(12)
+    rig.await_health()
+    forgetful_majority(rig, old_copy=True)
+    forgetful_majority(rig, old_copy=False)
+
+
+def repairs(rig: Rig, build: Path) -> None:
+    """What the docs tell an operator to do, and hosts that lose or damage their outputs."""
+    assay = build / "assay"
+
+    def settings(keeper: int) -> Command:
+        return ["--config", rig.folder / f"keeper-{keeper}" / "keeper.toml", "--data", rig.disks[keeper].data]
+
+    rig.reach("validation", 2)
+    a, b, c, d, e = rig.leader_first()
+    with power_cut(rig, [a, b]):
+        with power_cut(rig, [c, d, e]):
+            pass
+        with rig.without_quorum():
+            sleep(6)
+        for k in (c, d, e):
+            run(assay, "vouch", *rig.network, "--keeper", str(k))
+        rig.reach("work", 1)
+    rig.await_health()
+    run(assay, "keeper", "backup", *settings(a), rig.folder / "backup")
+    rig.reach("validation", 0.5)
+    for k in KEEPERS:
+        with killed(rig, [rig.keepers[k]], signal.SIGTERM):
+            pass
+        rig.await_health()
+    rig.reach("validation", 2)
+    with disk_replaced(rig, leader := rig.leader, None):
+        run(assay, "keeper", "restore", *settings(leader), rig.folder / "backup")
+    rig.await_health()
+    rig.reach("work", 9.5)
+    with killed(rig, rig.hosts):
+        rig.note("delete or damage the hosts' outputs")
+        for i, outputs in enumerate(rig.folder.glob("hosts/*/outputs")):
+            if i % 2:
+                outputs.unlink()
+            else:
+                outputs.write_bytes(outputs.read_bytes()[:-1024] + bytes(1024))
+        sleep(1)
+    rig.reach("work", 1)
+
+
+def outages(rig: Rig, _: Path) -> None:
+    """Only the whole record fails, so no running honest host may lose its place in the table."""
+    rig.note("only outages follow", keeps_places=1)
+    for phase, delay, length in (("work", 9.5, 8), ("validation", 0, 35), ("escalation", 1, 8)):
+        rig.reach(phase, delay)
+        with dropped(rig, KEEPERS, KEEPERS + HOST_MACHINES), rig.without_quorum():
+            sleep(length)
+    for phase, delay, length in (("work", 9, 1), ("validation", 0, 12)):
+        rig.reach(phase, delay)
+        with power_cut(rig, KEEPERS), rig.without_quorum():
+            sleep(length)
+    rig.reach("validation", 0)
+    with paused(rig, keepers(rig, 5)), rig.without_quorum():
+        sleep(25)
+
+
+def mixed(rig: Rig, _: Path) -> None:
+    """Rounds of four overlapping faults, drawn from the seed. At most one disk is old or empty at a time."""
+    end, draw = time.time() + 200, rig.draw
+    while time.time() < end:
+        a, b, c, d, e = rig.leader_first()
+        x, y, z = draw.sample([a, b, c], 3)
+        copy = copy_disk(rig, x)
+        sleep(draw.uniform(1, 8))
+        hosts, slowed = some_hosts(rig), [rig.keepers[y]]
+        choices: list[list[AbstractContextManager[None]]] = [
+            [disk_replaced(rig, x, copy), disk_replaced(rig, x, None), disk_full(rig, x), disk_hung(rig, x)],
+            [power_cut(rig, [y]), power_cut(rig, [y, z]), paused(rig, slowed), throttled(rig, slowed)],
+            [dropped(rig, [a, d], [b, c, e]), dropped(rig, [d], KEEPERS, both_ways=False),
+             dropped(rig, [e], HOST_MACHINES), dropped(rig, KEEPERS, KEEPERS, percent=15)],
+            [killed(rig, hosts), paused(rig, hosts), throttled(rig, hosts), log_blocked(rig, hosts)],
+        ]
+        with ExitStack() as faults:
+            for kind in draw.sample(choices, len(choices)):
+                faults.enter_context(draw.choice(kind))
+                faults.callback(sleep, draw.uniform(0, 1))
+                sleep(draw.uniform(0, 3))
+        rig.await_health()
+        run("rm", "-rf", copy)
+
+
+def upgrade(phase: str, delay: float, stop: signal.Signals) -> Plan:
+    """The first release plays one epoch and part of another. Half the host processes are upgraded an epoch late."""
+
+    def plan(rig: Rig, new: Path) -> None:
+        rig.reach("escalation", 0)
+        rig.reach(phase, delay)
+        rig.note(f"upgrade, with {stop.name}")
+        prompt, tardy = rig.hosts[::2], rig.hosts[1::2]
+        rig.stop(keepers(rig, 5) + prompt, stop)
+        rig.build = new
+        for node in keepers(rig, 5) + prompt:
+            node.start(new)
+        sleep(4)
+        with power_cut(rig, [rig.leader]):
+            sleep(1)
+        rig.await_health()
+        with disk_replaced(rig, rig.leader, None):
+            pass
+        rig.reach("work", 1)
+        with killed(rig, tardy):
+            pass
+        rig.reach("validation", 2)
+        with power_cut(rig, KEEPERS):
+            sleep(1)
+        rig.reach("work", 1)
+
+    return plan
+
+
+PLANS: dict[str, Plan] = {plan.__name__: plan for plan in (calm, processes, network, disks, repairs, outages, mixed)}
+PLANS["upgrade-in-work"] = upgrade("work", 8, signal.SIGKILL)
+PLANS["upgrade-at-seal"] = upgrade("validation", 0, signal.SIGKILL)
+PLANS["upgrade-in-votes"] = upgrade("validation", 4.5, signal.SIGKILL)
+PLANS["upgrade-in-escalation"] = upgrade("escalation", 2, signal.SIGTERM)

@@ -1,0 +1,77 @@
+package record
+
+import (
+	"encoding/csv"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// Role is how a host behaves. It is the start of its name, as in silent-7.
+type Role string
+
+// The roles. Real and Leaver hosts are `assay host` processes, and a crowd plays the others.
+const (
+	Honest  Role = "honest"
+	Real    Role = "real"
+	Leaver  Role = "leaver"
+	Silent  Role = "silent"  // never votes
+	Vanish  Role = "vanish"  // never opens its claim
+	Late    Role = "late"    // votes after the deadline
+	Rogue   Role = "rogue"   // follows each ballot with a contradicting one, and one on other claims
+	Fake    Role = "fake"    // does none of its work
+	Inflate Role = "inflate" // does nine tenths of it
+	Lazy    Role = "lazy"    // votes valid unchecked
+	Accuser Role = "accuser" // accuses every claim
+)
+
+// RoleOf returns the role of the named host.
+func RoleOf(name string) Role {
+	role, _, _ := strings.Cut(name, "-")
+	return Role(role)
+}
+
+// Pads reports whether the role's claims are false.
+func (r Role) Pads() bool { return r == Fake || r == Inflate }
+
+// MayLoseBond reports whether the role makes false claims or votes.
+func (r Role) MayLoseBond() bool { return r.Pads() || r == Lazy || r == Accuser }
+
+// Host is a row of a run's hosts.csv.
+type Host struct {
+	Name  string
+	Score uint64
+}
+
+// Hosts reads a run's hosts.
+func Hosts(dir string) ([]Host, error) {
+	file, err := os.Open(filepath.Join(dir, "hosts.csv"))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	rows, err := csv.NewReader(file).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	var hosts []Host
+	for _, row := range rows[1:] {
+		score, err := strconv.ParseUint(row[1], 10, 64)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, Host{row[0], score})
+	}
+	return hosts, nil
+}
+
+// Every order that is meant to succeed moves 1 from the account Source to the account Counter.
+const (
+	Source  = "till-source"
+	Counter = "till-counter"
+	// TillFunds is what the two hold together.
+	TillFunds = 1_000_000_000
+	// OpenTills is the ID of the order that funds them.
+	OpenTills = "open-tills"
+)

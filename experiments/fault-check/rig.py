@@ -1,0 +1,209 @@
+"""Five keepers and their hosts on one machine, each keeper with a network namespace and a disk of its own."""
+
+import contextlib
+import fcntl
+import json
+import os
+import random
+import signal
+import struct
+import subprocess
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+KEEPERS = [1, 2, 3, 4, 5]
+# Machines are numbered too. These two hold the hosts. The operator and the readers sit on the bridge.
+HOST_MACHINES = [11, 12]
+CROWDS = 4
+MIN_SCORE = 256
+WINDOWS = ["--work", "10s", "--validation", "20s", "--escalation", "10s"]
+# For each thousand hosts. The rest are honest.
+ROLES = {"real": 24, "leaver": 6, "silent": 30, "vanish": 5, "late": 3, "rogue": 10}
+ROLES |= {"fake": 20, "inflate": 20, "lazy": 5, "accuser": 3}
+EXT4_IOC_SHUTDOWN, DROP_UNSYNCED = 0x8004587D, 2
+# The longest wait for a phase, or for the keepers to be well, before a run counts as stalled.
+PATIENCE_S = 180
+
+Command = list[str | Path]
+
+
+def run(*command: str | Path, text: str | None = None) -> None:
+    subprocess.run(command, input=text, text=True, check=True, stdout=subprocess.DEVNULL)
+
+
+def address(machine: int) -> str:
+    return f"10.77.0.{machine}"
+
+
+def on(machine: int) -> Command:
+    """Returns what to put before a command. `ip netns exec` would copy the mounts, and so keep disks from a remount."""
+    return ["nsenter", f"--net=/run/netns/m{machine}"]
+
+
+def found(folder: Path, assay: Path, hosts: int, seed: int, keepers: list[str]) -> dict[str, int]:
+    """Writes a network's folder, and returns each host's score. One honest host has a quarter of the weight."""
+    draw = random.Random(seed)
+    roles = [role for role, share in ROLES.items() for _ in range(max(1, share * hosts // 1000))]
+    roles += ["honest"] * (hosts - len(roles) - 1)
+    scores = {f"{role}-{i}": int(MIN_SCORE * min(draw.paretovariate(1.5), 50)) for i, role in enumerate(roles)}
+    scores["honest-whale"] = sum(scores.values()) // 3
+    for part in ("calls", "copies", "logs"):
+        (folder / part).mkdir(parents=True)
+    rows = "".join(f"{name},{score},1000000000\n" for name, score in scores.items())
+    (folder / "hosts.csv").write_text("name,weight,balance\n" + rows)
+    knows_period = "--period" in subprocess.check_output([assay, "init", "--help"], text=True)
+    settings = [*WINDOWS, "--cost", "4", "--min-score", str(MIN_SCORE), *(["--period", "1s"] if knows_period else [])]
+    run(assay, "init", "--deal", "--dir", folder, "--hosts", folder / "hosts.csv", *settings, *keepers)
+    return scores
+
+
+class Node:
+    """A process whose standard error goes through a pipe, so that its log can be blocked."""
+
+    def __init__(self, folder: Path, name: str, machine: int, program: str, arguments: Command) -> None:
+        self.name, self.machine, self.program, self.arguments = name, machine, program, arguments
+        self.process: subprocess.Popen[bytes] | None = None
+        self.build: Path | None = None
+        source, self.log = os.pipe()
+        with open(folder / "logs" / f"{name}.log", "ab") as log:
+            self.log_reader = subprocess.Popen(["cat"], stdin=source, stdout=log)
+        os.close(source)
+
+    def start(self, build: Path) -> None:
+        self.build = build
+        command: Command = [*on(self.machine), build / self.program, *self.arguments]
+        self.process = subprocess.Popen(command, stdout=self.log, stderr=self.log, env=os.environ | {"GOMAXPROCS": "3"})
+
+    def send(self, number: signal.Signals) -> None:
+        if self.process:
+            self.process.send_signal(number)
+
+    def exit_code(self) -> int | None:
+        return self.process.poll() if self.process else None
+
+    def reap(self) -> None:
+        process, self.process = self.process, None
+        if process:
+            process.wait(PATIENCE_S)
+
+
+class Disk:
+    """An ext4 file system in a file."""
+
+    def __init__(self, image: Path, path: Path) -> None:
+        self.image, self.path, self.data = image, path, path / "data"
+        path.mkdir()
+        run("mkfs.ext4", "-q", "-m", "0", image, "2G")
+        run("mount", "-o", "loop", image, path)
+
+    def own(self) -> Path:
+        """Returns the mount point, and never a folder of the machine's own file system."""
+        if not self.path.is_mount():
+            raise RuntimeError(f"{self.path} is not mounted")
+        return self.path
+
+    def cut_power(self) -> None:
+        """Drops all that is not synced. Every later write fails."""
+        folder = os.open(self.own(), os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", DROP_UNSYNCED))
+        os.close(folder)
+
+    def remount(self) -> None:
+        run("umount", self.own())
+        run("mount", "-o", "loop", self.image, self.path)
+
+
+class Rig:
+    """It must be made inside new network and mount namespaces, which take all of it with them when they end."""
+
+    def __init__(self, folder: Path, build: Path, hosts: int, seed: int) -> None:
+        self.folder, self.build, self.draw = folder, build, random.Random(seed)
+        self.epoch, self.phase, self.leader = 0, "", 1
+        self.began = time.time()
+        scores = found(folder, build / "assay", hosts, seed, [f"{address(k)}:7400" for k in KEEPERS])
+        self.network: Command = ["--network", folder / "network.json"]
+        self.wire()
+        self.images = folder / "images"
+        self.images.mkdir()
+        run("mount", "-t", "tmpfs", "images", self.images)
+        self.disks = {k: Disk(self.images / f"{k}.ext4", folder / f"disk-{k}") for k in KEEPERS}
+        self.keepers: dict[int, Node] = {}
+        for k, disk in self.disks.items():
+            home = folder / f"keeper-{k}"
+            run("mv", home / "data", disk.data)
+            arguments: Command = ["keeper", "--config", home / "keeper.toml", "--data", disk.data]
+            self.keepers[k] = Node(folder, f"keeper-{k}", k, "assay", arguments)
+            run("sync", "-f", disk.data)
+        self.hosts: list[Node] = []
+        for part in range(CROWDS):
+            arguments = ["--dir", folder, "--part", str(part), "--parts", str(CROWDS)]
+            self.hosts.append(Node(folder, f"crowd-{part}", HOST_MACHINES[part % 2], "crowd", arguments))
+        for i, (name, score) in enumerate(scores.items()):
+            if name.startswith(("real-", "leaver-")):
+                arguments = ["host", *self.network, "--dir", folder / "hosts" / name, "--cores", "1"]
+                arguments += ["--max-score", str(score)]
+                self.hosts.append(Node(folder, name, HOST_MACHINES[i % 2], "assay", arguments))
+
+    def wire(self) -> None:
+        Path("/run/netns").mkdir(exist_ok=True)
+        run("mount", "-t", "tmpfs", "netns", "/run/netns")
+        script = ["link set lo up", "link add hub type bridge", "link set hub up"]
+        script += [f"addr add {address(100)}/24 dev hub"]
+        for m in KEEPERS + HOST_MACHINES:
+            script += [f"netns add m{m}", f"link add v{m} type veth peer name eth0 netns m{m}"]
+            script += [f"link set v{m} master hub up"]
+        run("ip", "-batch", "-", text="\n".join(script))
+        for m in KEEPERS + HOST_MACHINES:
+            script = ["link set lo up", f"addr add {address(m)}/24 dev eth0", "link set eth0 up"]
+            run(*on(m), "ip", "-batch", "-", text="\n".join(script))
+
+    def note(self, what: str, **facts: int) -> None:
+        """Adds a line to faults.jsonl, which the judge reads."""
+        print(f"{time.time() - self.began:6.1f} epoch {self.epoch} {self.phase}: {what}", flush=True)
+        with open(self.folder / "faults.jsonl", "a") as out:
+            print(json.dumps({"at": time.time_ns(), "epoch": self.epoch, "what": what} | facts), file=out)
+
+    def follow(self, lines: Iterable[str]) -> None:
+        """Keeps up with what the watch command prints."""
+
+        def read() -> None:
+            for line in lines:
+                epoch, self.phase, leader = line.split()
+                self.epoch, self.leader = int(epoch), int(leader) or self.leader
+
+        threading.Thread(target=read, daemon=True).start()
+
+    def reach(self, phase: str, delay: float) -> None:
+        """Waits for a phase to begin anew, and then for a delay."""
+        give_up = time.time() + PATIENCE_S
+        for wanted in (False, True):
+            while (self.phase == phase) != wanted:
+                if time.time() > give_up:
+                    raise TimeoutError(f"no {phase} phase began in {PATIENCE_S} s")
+                time.sleep(0.01)
+        time.sleep(delay)
+
+    def await_health(self) -> None:
+        run(self.build / "assay", "status", *self.network, "--wait", f"{PATIENCE_S}s")
+
+    def leader_first(self) -> list[int]:
+        leader = self.leader
+        return [leader, *self.draw.sample([k for k in KEEPERS if k != leader], len(KEEPERS) - 1)]
+
+    def stop(self, nodes: list[Node], number: signal.Signals = signal.SIGKILL) -> None:
+        """Ends nodes at the same moment. None may have ended by itself."""
+        for node in nodes:
+            if (code := node.exit_code()) is not None:
+                self.note(f"{node.name} had exited with code {code}", broken=1)
+            node.send(number)
+        for node in nodes:
+            node.reap()
+
+    @contextlib.contextmanager
+    def without_quorum(self) -> Iterator[None]:
+        """Tells the judge that nothing may be confirmed for this long."""
+        since = time.time_ns()
+        yield
+        self.note("a quorum may return", since=since)
