@@ -3,8 +3,9 @@
 import signal
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager, ExitStack
+from contextlib import AbstractContextManager, ExitStack, suppress
 from pathlib import Path
+from subprocess import CalledProcessError
 from time import sleep
 
 from faults import copy_disk, disk_full, disk_hung, disk_replaced, power_cut
@@ -12,6 +13,7 @@ from faults import dropped, killed, log_blocked, paused, throttled
 from rig import HOST_MACHINES, KEEPERS, Command, Node, Rig, run
 
 Plan = Callable[[Rig, Path], None]
+VOUCH_TRIES = 3
 
 
 def keepers(rig: Rig, count: int) -> list[Node]:
@@ -124,6 +126,15 @@ def disks(rig: Rig, _: Path) -> None:
     forgetful_majority(rig, old_copy=False)
 
 
+def vouch(rig: Rig, keeper: int) -> None:
+    """Repeats the command if it fails, as its error advises, and notes each failure."""
+    for _ in range(VOUCH_TRIES):
+        with suppress(CalledProcessError):
+            return run(rig.build / "assay", "vouch", *rig.network, "--keeper", str(keeper))
+        rig.note(f"the vouch for keeper-{keeper} failed")
+    raise TimeoutError(f"keeper-{keeper} takes no vouch")
+
+
 def repairs(rig: Rig, build: Path) -> None:
     """What the docs tell an operator to do, and hosts that lose or damage their outputs."""
     assay = build / "assay"
@@ -139,7 +150,7 @@ def repairs(rig: Rig, build: Path) -> None:
         with rig.without_quorum():
             sleep(6)
         for k in (c, d, e):
-            run(assay, "vouch", *rig.network, "--keeper", str(k))
+            vouch(rig, k)
         rig.reach("work", 1)
     rig.await_health()
     run(assay, "keeper", "backup", *settings(a), rig.folder / "backup")
@@ -178,6 +189,7 @@ def outages(rig: Rig, _: Path) -> None:
     rig.reach("validation", 0)
     with paused(rig, keepers(rig, 5)), rig.without_quorum():
         sleep(25)
+    rig.reach("work", 1)  # an epoch that committees can decide
 
 
 def mixed(rig: Rig, _: Path) -> None:

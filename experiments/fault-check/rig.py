@@ -196,7 +196,9 @@ class Rig:
         """Ends nodes at the same moment. None may have ended by itself."""
         for node in nodes:
             if (code := node.exit_code()) is not None:
-                self.note(f"{node.name} had exited with code {code}", broken=1)
+                # While a host is down, `assay host leave` takes its folder over, and the host cannot start.
+                locked_out = node.name.startswith("leaver-") and code == 2
+                self.note(f"{node.name} had exited with code {code}", broken=int(not locked_out))
             node.send(number)
         for node in nodes:
             node.reap()
