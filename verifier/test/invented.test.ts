@@ -8,7 +8,7 @@ import { RULES } from "./invent/reach.js";
 import { assay, scratch, verifier, writeExport } from "./project.js";
 
 const EPOCHS = 6;
-const NETWORKS = Math.max(24, Number(process.env.NETWORKS ?? 0));
+const NETWORKS = Math.max(30, Number(process.env.NETWORKS ?? 0));
 const folder = scratch();
 const reached = new Set<string>();
 

@@ -102,7 +102,10 @@ export class Invention {
     const { dice, books, odds, replay } = this.scene;
     if (books.now === 0n) return FIRST_STAMP;
     const { dueAt, outageMs } = books.timetable;
-    const gap = () => (dice.oneIn(25) ? 31_000n : dice.pick([outageMs, outageMs + 1n, 300n, 400n, 500n, 2500n]));
+    const gap = () =>
+      dice.oneIn(replay.stage.phase === "challenge" ? 8 : 25)
+        ? 31_000n
+        : dice.pick([outageMs, outageMs + 1n, 300n, 400n, 500n, 2500n]);
     if (replay.stage.phase === "waiting" && dice.oneIn(3)) {
       return greatest(books.now + 1n, dueAt + dice.pick([-1n, 0n, gap()]));
     }

@@ -32,12 +32,13 @@ export function inventStart(dice: Dice, version: number, hosts: Signer[], roster
   const late = dice.oneIn(2);
   const epoch = late ? 2000n : 1n;
   const params = inventParams(dice, version);
-  const scale = dice.pick([1n, 1n, 1n, 1000n, 2n ** 53n]);
+  const scale = dice.pick([1n, 1n, 1n, 1000n, 2n ** 50n]);
   const accounts = hosts.slice(1).map(({ key }, i) => {
     const weight = i > 0 && dice.oneIn(4) ? 0n : BigInt(1 + dice.below(dice.pick([10, 150]))) * scale;
     const balance = dice.pick([60n, 150n, 5000n, 5000n, 5000n, 5000n]);
     return create(pb.AccountSchema, { key, balance, weight, weightedEpoch: weight > 0n ? epoch : 0n });
   });
+  if (dice.oneIn(5)) at(accounts, 0).weight = 2n ** 62n;
   const start = create(pb.CheckpointSchema, { version, epoch, params, roster, accounts });
   const held = () => accounts.reduce((sum, account) => sum + account.balance + account.bond, 0n);
   if (!late) return { ...start, totals: create(pb.TotalsSchema, { credited: held() }) };
