@@ -74,7 +74,10 @@ export class NextTable {
     const served = this.serving(standing) * params.rewardPerUnit;
     const clearsArrears = !this.otherUnits && origin.carriedEpochs === 0;
     const arrears = clearsArrears ? least(greatest(total - earned - served, 0n), served) : 0n;
-    return least(total, served + arrears);
+    const carriedOver = this.rule !== TableRule.SCORES && standing.stays;
+    const atStake = carriedOver ? this.weightOf(standing) * params.rewardPerUnit : 0n;
+    const kept = least(((BLEND_STEPS - 1n) * (total - earned)) / BLEND_STEPS, atStake);
+    return least(total - kept, served + arrears);
   }
 
   /** Where the next weights come from. */
