@@ -72,6 +72,8 @@ type Epoch struct {
 	Pruned bool `json:"pruned"`
 
 	settlementProven bool
+	// unsignedReceipts counts the auditor's receipts that are damaged, or of another network.
+	unsignedReceipts int
 }
 
 // Discrepancy is something in an export that does not follow from the rest.
@@ -110,6 +112,7 @@ func run(ctx context.Context, exports []export, options Options) (*Report, error
 	if err := options.checkEvidence(exports); err != nil {
 		return nil, err
 	}
+	unsigned := 0
 	for _, x := range exports {
 		epoch, err := auditEpoch(ctx, x, options, report.find(x.epoch-1))
 		if d, found := errors.AsType[*Discrepancy](err); found {
@@ -119,6 +122,10 @@ func run(ctx context.Context, exports []export, options Options) (*Report, error
 			return nil, fmt.Errorf("%s: %w", x.name, err)
 		}
 		report.Epochs = append(report.Epochs, *epoch)
+		unsigned += epoch.unsignedReceipts
+	}
+	if unsigned > 0 && unsigned == len(options.Receipts) {
+		return nil, errors.New("the receipts are not signed by a keeper of this network")
 	}
 	report.listGaps()
 	return report, nil
@@ -186,6 +193,10 @@ func (r *Report) listGaps() {
 		}
 		if r.find(e.Number+1) == nil && !e.settlementProven {
 			r.unchecked("That the keepers stand behind this ending of epoch %d: that takes epoch %d, or a proof of its settlement.", e.Number, e.Number+1)
+		}
+		if e.unsignedReceipts > 0 {
+			r.unchecked("%d receipts for epoch %d that no keeper of this network signed: "+
+				"they are damaged, or another network's.", e.unsignedReceipts, e.Number)
 		}
 		if e.Pruned {
 			pruned = append(pruned, e.Number)

@@ -121,8 +121,10 @@ func (r *replay) checkReceipts() error {
 		if receipt.GetEpoch() != r.export.epoch {
 			continue
 		}
-		if !slices.ContainsFunc(r.keepers, func(k *pb.Keeper) bool { return protocol.CheckReceipt(r.id, []*pb.Keeper{k}, receipt) == nil }) {
-			return fmt.Errorf("the receipt for ballot %.32x is not signed by a keeper of this network", receipt.GetBallotHash())
+		signs := func(k *pb.Keeper) bool { return protocol.CheckReceipt(r.id, []*pb.Keeper{k}, receipt) == nil }
+		if !slices.ContainsFunc(r.keepers, signs) {
+			r.tally.unsignedReceipts++
+			continue
 		}
 		logged := r.logged[string(receipt.GetBallotHash())]
 		signed := fmt.Sprintf("keeper %d signed a receipt for ballot %.32x at entry %d", receipt.GetKeeper(), receipt.GetBallotHash(), receipt.GetIndex())

@@ -1,0 +1,29 @@
+package audit
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// The first release kept all networks' receipts for one epoch in one file.
+func TestReceiptsAreCheckedAmongDamagedOnesAndAnotherNetworks(t *testing.T) {
+	w := newWorld(t, ledger.CombineBLS)
+	files := []*file{w.play()}
+	sound, damaged := w.receipts["host-1"], proto.CloneOf(w.receipts["host-1"])
+	damaged.Index ^= 1
+	elsewhere := protocol.Signer{Network: []byte("another network"), Key: ledgertest.Key("keeper-2")}
+	foreign := elsewhere.Receipt(2, proto.CloneOf(sound))
+
+	report := expect(t, Options{Network: w.Network, Receipts: []*pb.Receipt{foreign, damaged, sound}}, files)
+	gaps := strings.Join(report.Unchecked, "\n")
+	if report.Epochs[0].Receipts != 1 || !strings.Contains(gaps, "2 receipts for epoch 1 that no keeper") {
+		t.Errorf("%d receipts were borne out, and the gaps are: %s", report.Epochs[0].Receipts, gaps)
+	}
+}
