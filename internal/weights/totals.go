@@ -27,6 +27,11 @@ type tally struct {
 	mentions []figure
 	// last is the last row, if it has no key.
 	last *figure
+	// subtotals are the keyless rows that each add up two or more rows, back to the
+	// subtotal before. The rows since the last of them are the open group.
+	subtotals []figure
+	openRows  int
+	openSum   uint64
 }
 
 // A figure is the weight or amount of a row that has no key.
@@ -48,6 +53,12 @@ func (t *tally) add(line int, name string, key []byte, value uint64) {
 			t.mentions = append(t.mentions, *t.last)
 		}
 	}
+	if t.last != nil && t.openRows > 1 && value == t.openSum {
+		t.subtotals, t.openRows, t.openSum = append(t.subtotals, *t.last), 0, 0
+	} else {
+		t.openRows++
+		t.openSum += value
+	}
 	t.earlier[t.sum] = true
 	t.sum += value
 	t.rows++
@@ -66,13 +77,20 @@ func (t *tally) checkLabelled() error {
 	return nil
 }
 
-// checkAll also refuses a last row of any name that is the sum of two or more above it.
+// checkAll also refuses, under any name, a last row that is the sum of two or more above
+// it, and the subtotals of a sheet in which every group has one. A lone row further
+// up that equals the sum of others is as likely to be a host.
 func (t *tally) checkAll() error {
 	if err := t.checkLabelled(); err != nil {
 		return err
 	}
 	if t.last != nil && t.rows > 2 && t.sumsAllOthers(*t.last) {
 		return t.last.refuse()
+	}
+	// A grand total is a third of a sheet that also holds the hosts and their subtotals.
+	endsInGrandTotal := t.last != nil && t.openRows == 1 && t.sum-t.openSum == 2*t.openSum
+	if len(t.subtotals) > 1 && (t.openRows == 0 || endsInGrandTotal) {
+		return t.subtotals[0].refuse()
 	}
 	return nil
 }
