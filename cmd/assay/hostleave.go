@@ -164,7 +164,7 @@ func (l leaver) standIn(ctx context.Context) error {
 
 // awaitFunds follows the record, and says when the funds will be free each time that changes.
 func (l leaver) awaitFunds(ctx context.Context, now *pb.WatchResponse) error {
-	first, told := now.GetEpoch().GetNumber(), uint64(0)
+	first, told := now.GetEpoch().GetNumber(), host.Departure{}
 	for {
 		departure := host.ForecastDeparture(now, false)
 		// The last validator of a network keeps its weight, but not its bond.
@@ -172,8 +172,9 @@ func (l leaver) awaitFunds(ctx context.Context, now *pb.WatchResponse) error {
 			l.printGone(now)
 			return nil
 		}
-		if departure.Epoch != told {
-			told = departure.Epoch
+		losesMore := departure.Unpaid > told.Unpaid || departure.Uncollected > told.Uncollected
+		if departure.Epoch != told.Epoch || losesMore {
+			told = departure
 			l.printDeparture(departure)
 		}
 		if leaving, err := host.Leaving(l.dir); err == nil && !leaving {
@@ -201,10 +202,18 @@ func (l leaver) printDeparture(d host.Departure) {
 	if d.Unpaid > 0 {
 		fmt.Fprintf(l.out, "It gives up about %d of unpaid reward.\n", d.Unpaid)
 	}
+	if d.Uncollected > 0 {
+		fmt.Fprintf(l.out, "About %d of its reward will still be unpaid. If much weight is absent, it stays longer "+
+			"and collects more. To collect all, run `assay host join`, and leave in a later epoch.\n", d.Uncollected)
+	}
 }
 
 func (l leaver) printGone(now *pb.WatchResponse) {
-	balance := now.GetStanding().GetAccount().GetBalance()
-	fmt.Fprintf(l.out, "The key has left, and its balance of %d is free. The host can be stopped.\n", balance)
+	account := now.GetStanding().GetAccount()
+	fmt.Fprintf(l.out, "The key has left, and its balance of %d is free. The host can be stopped.\n",
+		account.GetBalance())
+	if unpaid := account.GetUnpaid(); unpaid > 0 {
+		fmt.Fprintf(l.out, "%d of its reward is unpaid, and is paid only if it takes part again.\n", unpaid)
+	}
 	fmt.Fprint(l.out, joinAgain)
 }

@@ -158,6 +158,8 @@ type Departure struct {
 	Locked uint64
 	// Unpaid is the reward that an early goodbye gives up.
 	Unpaid uint64
+	// Uncollected is the reward that stays on the account if the key has no weight after Epoch.
+	Uncollected uint64
 	// Done is set if the key has no weight, no claim and no bond.
 	Done bool
 }
@@ -170,10 +172,12 @@ func ForecastDeparture(now *pb.WatchResponse, atOnce bool) Departure {
 	d := Departure{Epoch: e.GetNumber(), Locked: account.GetBond() + account.GetStaked(), Done: holdsNothing(account)}
 	deadline := expectedDeadline(e, now.GetNow())
 	switch {
-	case atOnce || s.GetLeaving():
+	case atOnce || s.GetLeaving() || !gainsByStaying(e, s):
 		d.Unpaid = unpaidAfter(e, s)
-	// Without a claim the key has no weight in the next epoch.
-	case s.GetScore() > 0 && gainsByStaying(e, s):
+	// Without a claim the key has no weight in the next epoch, unless the table is carried over.
+	case s.GetScore() == 0:
+		d.Uncollected = unpaidAfter(e, s)
+	default:
 		d.Epoch++
 		deadline = nextWorkAt(e, now.GetNow()) + p.GetWorkMs() + p.GetValidationMs()
 	}
