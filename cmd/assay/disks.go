@@ -27,26 +27,39 @@ func compareDisks(a, b *pb.GetStatusResponse) int {
 	return cmp.Or(cmp.Compare(a.GetDiskTerm(), b.GetDiskTerm()), cmp.Compare(a.GetDiskIndex(), b.GetDiskIndex()))
 }
 
-// diskNotes warns of disks that may be old copies, while the record waits for
-// keepers that have restarted. Only the operator can know that a disk is not
-// one, so it names none to vouch for.
-func diskNotes(status *pb.NetworkStatus) (notes []string) {
-	var disks []*pb.GetStatusResponse
+// disksOf returns the statuses of the keepers that answered and have a log.
+func disksOf(status *pb.NetworkStatus) (disks []*pb.GetStatusResponse) {
 	for _, report := range status.GetKeepers() {
 		if report.GetStatus().GetDiskIndex() > 0 {
 			disks = append(disks, report.GetStatus())
 		}
 	}
+	return disks
+}
+
+// diskLag returns how long before the furthest of the disks one of them ends, and a sentence that says so.
+// The sentence is empty if none reaches further.
+func diskLag(s *pb.GetStatusResponse, disks []*pb.GetStatusResponse) (time.Duration, string) {
+	furthest := slices.MaxFunc(disks, compareDisks)
+	if compareDisks(s, furthest) >= 0 {
+		return 0, ""
+	}
+	gap := time.Duration(max(furthest.GetDiskStamp()-s.GetDiskStamp(), 0)) * time.Millisecond
+	return gap, fmt.Sprintf("keeper %d's disk ends %v before keeper %d's. "+
+		"Unless it stopped that much earlier, it is an old copy", s.GetKeeper(), gap, furthest.GetKeeper())
+}
+
+// diskNotes warns of disks that may be old copies, while the record waits for
+// keepers that have restarted. Only the operator can know that a disk is not
+// one, so it names none to vouch for.
+func diskNotes(status *pb.NetworkStatus) (notes []string) {
+	disks := disksOf(status)
 	if status.GetReady() || !slices.ContainsFunc(disks, (*pb.GetStatusResponse).GetRecovering) {
 		return nil
 	}
-	furthest := slices.MaxFunc(disks, compareDisks)
 	for _, s := range disks {
-		if s.GetRecovering() && compareDisks(s, furthest) < 0 {
-			gap := time.Duration(max(furthest.GetDiskStamp()-s.GetDiskStamp(), 0)) * time.Millisecond
-			notes = append(notes, fmt.Sprintf("Warning: keeper %d's disk ends %v before keeper %d's. "+
-				"Unless it stopped that much earlier, it is an old copy: do not vouch for it.",
-				s.GetKeeper(), gap, furthest.GetKeeper()))
+		if _, lag := diskLag(s, disks); s.GetRecovering() && lag != "" {
+			notes = append(notes, "Warning: "+lag+": do not vouch for it.")
 		}
 	}
 	if len(disks) >= protocol.Majority(len(status.GetKeepers())) && len(disks) < len(status.GetKeepers()) {

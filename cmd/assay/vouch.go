@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,9 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
+
+// soundLag is how far a sound disk may end before another, when both stop at once.
+const soundLag = 10 * time.Second
 
 func init() { root.AddCommand(vouchCommand()) }
 
@@ -24,11 +28,14 @@ func vouchCommand() *cobra.Command {
 Use it only when "assay status" says that the record waits for it and the missing
 keepers cannot be brought back. If the folder is an older copy, such as a disk
 snapshot, acknowledged votes and verdicts can be lost. So check first that its disk
-reaches the time at which the keeper stopped. The word holds until it restarts.`,
+reaches the time at which the keeper stopped. The word holds until it restarts.
+
+Without --force, a disk that ends over 10 s before another keeper's is refused.`,
 		Args: cobra.NoArgs,
 	}
 	f := operatorFlags(cmd)
 	cmd.Flags().Uint64Var(&id, "keeper", 0, "the keeper's `ID`")
+	force := cmd.Flags().Bool("force", false, "vouch for a disk that ends early, since its keeper stopped early")
 	cobra.CheckErr(cmd.MarkFlagRequired("keeper"))
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, _ []string) error {
 		if id == 0 {
@@ -42,6 +49,10 @@ reaches the time at which the keeper stopped. The word holds until it restarts.`
 		if !status.GetRecovering() {
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Keeper %d has caught up, and needs no vouching.\n", id)
 			return err
+		}
+		disks := append(disksOf(c.Survey(cmd.Context(), statusTimeout)), status)
+		if gap, lag := diskLag(status, disks); gap > soundLag && status.GetDiskIndex() > 0 && !*force {
+			return fmt.Errorf("%s. If it did stop then, add --force", lag)
 		}
 		signature := ed25519.Sign(o.Signer.Key, keeper.VouchHash(o.Signer.Network, id, status.GetStartId()))
 		if _, err := c.At(id).Vouch(cmd.Context(), &pb.VouchRequest{Signature: signature}); err != nil {
