@@ -118,7 +118,7 @@ func (f *hostFlags) run(ctx context.Context, metrics string, log *slog.Logger) e
 		return err
 	}
 	defer m.client.Close()
-	lock, err := disk.Lock(f.dir)
+	lock, err := disk.LockContext(ctx, f.dir)
 	if errors.Is(err, disk.ErrLocked) {
 		return fmt.Errorf("%w: this host is already running, or `assay host leave` is, so stop that first", err)
 	} else if err != nil {

@@ -74,7 +74,7 @@ func (f *keeperFlags) run(cmd *cobra.Command) error {
 	if err := serveProfiler(cmd.Context(), f.pprof); err != nil {
 		return err
 	}
-	lock, err := disk.Lock(f.data)
+	lock, err := disk.LockContext(cmd.Context(), f.data)
 	if err != nil {
 		return err
 	}

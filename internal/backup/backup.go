@@ -108,7 +108,7 @@ func (b *Backup) Restore(ctx context.Context, data string, network *pb.Network) 
 	if err := checkHasNoLog(data); err != nil {
 		return err
 	}
-	lock, err := disk.Lock(data)
+	lock, err := disk.LockContext(ctx, data)
 	if err != nil {
 		return err
 	}

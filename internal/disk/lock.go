@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,11 +22,14 @@ const (
 var ErrLocked = errors.New("in use by another process")
 
 // Lock is TryLock, but waits up to 10 seconds for another holder to let go.
-func Lock(path string) (io.Closer, error) {
+func Lock(path string) (io.Closer, error) { return LockContext(context.Background(), path) }
+
+// LockContext is Lock, but also gives up when ctx ends.
+func LockContext(ctx context.Context, path string) (io.Closer, error) {
 	giveUp := time.Now().Add(lockPatience)
 	for {
 		lock, err := TryLock(path)
-		if !errors.Is(err, ErrLocked) || time.Now().After(giveUp) {
+		if !errors.Is(err, ErrLocked) || time.Now().After(giveUp) || ctx.Err() != nil {
 			return lock, err
 		}
 		time.Sleep(lockRetry)
