@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -34,8 +33,7 @@ func (b *Backup) storeWith(number uint64) (*epochs.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	seal := epoch.Summary().GetSeal()
-	if !bytes.Equal(protocol.SealID(protocol.NetworkID(b.Network), seal), seal.GetId()) {
+	if !epochs.SealedBy(protocol.NetworkID(b.Network), epoch) {
 		return nil, b.damaged("epoch %d does not match its network file", number)
 	}
 	return store, nil

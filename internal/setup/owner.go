@@ -58,8 +58,8 @@ func claim(dir disk.FS, network *pb.Network, id uint64) error {
 	case err != nil:
 		return err
 	case found.keeper != id || !found.isOf(network):
-		return fmt.Errorf("this is another keeper's data folder: %s says %.120q, not %q",
-			dir.Path(ownerFile), found, ours)
+		return fmt.Errorf("this is another keeper's data folder, or the network file is damaged: "+
+			"%s says %.120q, not %q", dir.Path(ownerFile), found, ours)
 	case found.format < dataFormat:
 		return disk.WriteFile(dir, ownerFile, []byte(ours.String()))
 	}

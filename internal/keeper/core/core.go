@@ -141,8 +141,13 @@ func (c *Core) Restore(index uint64, snapshot []byte) error {
 	if checkpoint.GetIndex() != index {
 		return fmt.Errorf("the snapshot at entry %d holds the state after entry %d", index, checkpoint.GetIndex())
 	}
-	if _, err := c.store.Epoch(checkpoint.GetEpoch() - 1); err != nil {
+	last, err := c.store.Epoch(checkpoint.GetEpoch() - 1)
+	if err != nil {
 		return err
+	}
+	if !epochs.SealedBy(c.network, last) {
+		return errors.New("the network file is not that of the settled epochs, so it is damaged: " +
+			"copy it from another keeper, and start with an empty data folder")
 	}
 	restored, err := ledger.New(c.config.Network, checkpoint, c.config.Combine)
 	if err != nil {

@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -41,6 +42,12 @@ func NewStore(a *archive.Archive) *Store { return &Store{archive: a} }
 func (s *Store) Epoch(number uint64) (Epoch, error) {
 	e := stored{store: s, number: number, summary: new(pb.Epoch)}
 	return e, e.read(index.readSummary)
+}
+
+// SealedBy reports whether a sealed epoch belongs to the network with the given ID.
+func SealedBy(network []byte, epoch Epoch) bool {
+	seal := epoch.Summary().GetSeal()
+	return bytes.Equal(protocol.SealID(network, seal), seal.GetId())
 }
 
 // readSummary fills in the summary, whose key names the layout of the index.
