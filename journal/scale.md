@@ -194,7 +194,7 @@ which needs more than 20,000 connections a keeper.
 | 75,000 | | 54.9 | 39.2 | **3,609** | 262,077 |
 | 75,000 | a trial build that never redials after a probe | 39.2 | 13.0 | 2,779 | 109,662 |
 
-**The storm of redials is real, and is not fixed.** When a probe takes 2 s, the client drops its transport and dials again
+**The storm of redials is real** ([redial.md](redial.md) has its fix). When a probe takes 2 s, the client drops its transport and dials again
 (`probe` in `client/endpoint.go`). The handshakes load the keeper, so more probes run late. At 75,000 hosts the keepers'
 machines accepted about 5.1 million connections. That comes from the kernel's counter, read before and after a span that also held two
 runs on shared connections, so we do not know when the storm began. Keepers used 2,593 core-seconds, the leader lost its place at
