@@ -26,8 +26,9 @@ type Earnings struct {
 // Result adds up all the epochs of one match.
 type Result struct {
 	Cartel, Others Earnings
-	// PeakShare is the most that the cartel held of any weight table that the match made.
-	PeakShare float64
+	// PeakWeight is the most that the cartel held in any weight table that the match made, and PeakShare of any.
+	PeakWeight uint64
+	PeakShare  float64
 	// Carried is how many settlements did not make scores the weights.
 	Carried int
 	// Checks is how many of the cartel's votes rested on a check.
@@ -96,6 +97,7 @@ func (m *match) scorePayouts(e *ledger.Epoch) map[*player]*pb.Payout {
 		}
 	}
 	if !m.isLastClosing(int(e.Number())) {
+		m.PeakWeight = max(m.PeakWeight, weight)
 		m.PeakShare = max(m.PeakShare, float64(weight)/float64(m.Open().Table().Total()))
 	}
 	return payouts

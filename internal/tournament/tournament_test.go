@@ -139,9 +139,9 @@ func checkHarm(t *testing.T, r, honest tournament.Result) {
 	if r.Others.Net+r.Others.Unpaid != honest.Others.Net || r.Carried == 0 && r.Others.Unpaid > 0 {
 		t.Errorf("honest hosts get %+v beside it, and %+v beside honest play", r.Others, honest.Others)
 	}
-	// In a blend, an honest machine's new owner starts with a fifth of its weight.
-	if r.PeakShare > 1.1*honest.PeakShare {
-		t.Errorf("it reaches %v of the weight, and honest play %v", r.PeakShare, honest.PeakShare)
+	// No machine counts twice. The 1% allows for padding that gets through, and for weights of the first table.
+	if percent(r.PeakWeight, honest.PeakWeight) > 101 {
+		t.Errorf("it reaches a weight of %d, and honest play %d", r.PeakWeight, honest.PeakWeight)
 	}
 }
 
