@@ -67,14 +67,6 @@ func nextPause(pause time.Duration, err error, connected bool) time.Duration {
 // failover runs try on one keeper after another until it gives a final answer
 // or patience runs out. Progress, as in a stream, renews the patience.
 func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress bool, err error)) error {
-	if c.only != 0 {
-		e := c.cluster.members.Load().find(c.only)
-		if e == nil {
-			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the network has no keeper %d", c.only)
-		}
-		_, err := try(e)
-		return err
-	}
 	var giveUp time.Time
 	pause := firstPause
 	timed := func(e *endpoint) error {
@@ -86,7 +78,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 	}
 	for afresh := false; ; {
 		err := c.round(timed, afresh)
-		if !Retryable(err) || time.Now().After(giveUp) {
+		if !Retryable(err) || c.only != 0 && !c.patient || time.Now().After(giveUp) {
 			return err
 		}
 		if err := Pause(ctx, pause, err); err != nil {
@@ -99,6 +91,13 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 
 // round tries keepers, each at most once, until one gives a final answer or it is time to pause.
 func (c *Client) round(try func(*endpoint) error, afresh bool) (err error) {
+	if c.only != 0 {
+		e := c.cluster.members.Load().find(c.only)
+		if e == nil {
+			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the network has no keeper %d", c.only)
+		}
+		return try(e)
+	}
 	var tried []*endpoint
 	for e := c.choose(nil, afresh); e != nil; e = c.choose(tried, afresh) {
 		established := e.state().established()

@@ -52,8 +52,9 @@ type Client struct {
 	cluster *cluster
 	options Options
 	grades  *grades
-	// only is the one keeper that is asked, once, or 0 for any.
-	only uint64
+	// only is the one keeper that is asked, or 0 for any. It is asked once, unless patient is set.
+	only    uint64
+	patient bool
 }
 
 // Open returns a client for the network file at path.
@@ -113,6 +114,13 @@ func (c *cluster) client(options Options) *Client {
 // to the given keeper alone.
 func (c *Client) At(keeper uint64) *Client {
 	return &Client{cluster: c.cluster, options: c.options, grades: c.grades, only: keeper}
+}
+
+// PatientlyAt is At, but tries that keeper again for as long as Options.Patience says.
+func (c *Client) PatientlyAt(keeper uint64) *Client {
+	at := c.At(keeper)
+	at.patient = true
+	return at
 }
 
 // Network returns the network that the client was made for.

@@ -17,6 +17,20 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+func TestOnlyAPatientCallToOneKeeperOutlastsASlowHandshake(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		mocks[0].handshake = 9 * time.Second
+		c, _ := newClient(t, network, mocks, Options{})
+		if err := claim(t, c.At(1)); !Retryable(err) {
+			t.Errorf("one try gave %v", err)
+		}
+		if err := claim(t, c.PatientlyAt(1)); err != nil || mocks[0].claims.Load() != 1 || mocks[1].dials.Load() != 0 {
+			t.Errorf("after %d posts, and %d dials of another keeper: %v", mocks[0].claims.Load(), mocks[1].dials.Load(), err)
+		}
+	})
+}
+
 func TestSlowHandshakeIsNotAbandoned(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 1)

@@ -42,7 +42,9 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 			return errors.New("keeper IDs start at 1")
 		}
 		c := o.Client
-		status, err := c.At(id).GetStatus(cmd.Context(), new(pb.GetStatusRequest))
+		// After a power cut every host is dialling the few keepers that are up, so a handshake can be slow.
+		target := c.PatientlyAt(id)
+		status, err := target.GetStatus(cmd.Context(), new(pb.GetStatusRequest))
 		if err != nil {
 			return err
 		}
@@ -55,7 +57,7 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 			return fmt.Errorf("%s. If it did stop then, add --force", lag)
 		}
 		signature := ed25519.Sign(o.Signer.Key, keeper.VouchHash(o.Signer.Network, id, status.GetStartId()))
-		if _, err := c.At(id).Vouch(cmd.Context(), &pb.VouchRequest{Signature: signature}); err != nil {
+		if _, err := target.Vouch(cmd.Context(), &pb.VouchRequest{Signature: signature}); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Keeper %d now counts in quorums.\n", id)
