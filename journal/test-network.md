@@ -96,9 +96,8 @@ that passed 200 on 32 cores. 97 passed. The other three kept P1 to P9, but not t
 | 26 | 61 claims abandoned, and 43 blameless hosts' bonds burnt | The record was back 7 s before the time of abandonment. 716 openings came in 3 s, and then a trickle. The refused ones were in one swarm. |
 
 All three fell within 70 s of each other. We put them down to swarms at nice 10 getting no CPU, with phases of 5 s.
-That is inferred: no scheduler trace was kept. Seed 26 does show a limit of the rules. Abandonment is judged in the
-record's uptime, so a host that is too slow to open loses its bond, and nothing puts an opening ahead of
-second-committee ballots. At production timing a host has 15 minutes.
+That was inferred then, and [overload](overload.md) has since shown it. Seed 26 also showed a limit of rules 1: a host that was
+too slow to open lost its bond. Under rules 2 it loses only its fee and that epoch's reward.
 
 Seed 28's logs held a real bug. 45 hosts said that their key was running elsewhere. Their clock ran behind by as long
 as the news of the seal had been delayed, so they took claims opened too late for votes sent by a twin. A host now reads

@@ -1,0 +1,61 @@
+# The soak on an overloaded machine
+
+## The problem
+
+Three schedules once failed at a load average above 200 on 32 cores, and one of them burnt 43 honest bonds
+([test network](test-network.md)). The load came from other jobs, so it could not be repeated, and the cause was a guess.
+
+## Making the load
+
+`assay soak --load 7` keeps 7 threads for each core spinning, in a process of their own. Inside the soak's process they would
+have starved its proxies and its fault timer through Go's scheduler, which is not what happened then. The load is CPU only,
+and it never lets up, whereas the original passed 200 for about a minute.
+
+All runs below are on 8-core virtual machines (AMD EPYC), ten seeds to a machine and one schedule at a time. That is
+`--parallel 4` on 32 cores. Load averages were 66 to 84, which stands for 264 to 336 there. Speeds differ between such machines.
+
+| build | load | hosts at | kept P1 to P10 | honest bonds burnt | passed the whole bar |
+| --- | --- | --- | --- | --- | --- |
+| 98b3a84 | 7 | nice 10 | 100 of 100 | 0 | 49 |
+| 98b3a84 | 7 | nice 0 | 100 | 0 | 94 |
+| 1d6bcd1 | 7 | nice 10 | 100 | 0 | **32** |
+| 1d6bcd1 | 7 | nice 0 | 100 | 0 | 100 |
+| 1d6bcd1 | none | nice 10 | 100 | 0 | 100 |
+
+## Why honest hosts miss the seal
+
+The runner puts hosts at nice 10, so that they yield to the keepers. They then yield to every other job too. The kernel weighs
+such a thread 110 against 1,024, so beside 7 busy threads it gets 1.5% of a core. A work phase of 5 s is then 75 ms a thread.
+
+Two things show that this is the cause.
+
+- **The kernel says so.** The report now sums each thread's time in the run queue. In the 68 failures at 1d6bcd1, hosts waited 53
+  times as long as they ran at least, and 67 times at the median. Keepers waited 11 times. The weights predict 65 for hosts.
+- **It goes away with the priority.** The same build, seeds and load pass 100 of 100 with `--equal-priority`.
+
+In those 68, hosts missed a seal 7,223 times, and 405 claims were abandoned. None cost a bond.
+
+Equal priority is not the default. On a small machine with no other load, it lets hosts starve the keepers
+(test-network.md has the figures), and it would also hide the case that P10 is for: hosts that get no CPU.
+
+We do not know why fewer passed at nice 10 in the later build. Its client probes more, which starved hosts can least afford,
+but the machines were also different ones.
+
+## What the control found
+
+We expected the control to pass, since it had passed 20 of 20 before the client was rewritten. Six schedules failed (seeds 28, 29,
+67, 73, 77 and 99), and the nice 10 runs had hidden them among their own. In each, hosts stayed with a keeper that was isolated, stuck
+or starved, beside healthy ones. Two causes then repeated without the load, with 100 hosts:
+
+| what happens first | why the host then stays | before | with a probe |
+| --- | --- | --- | --- |
+| another keeper is paused | Its tolerance of slow answers had grown to 8 s, and applied to total silence too. | p99 9.5 s | 5.2 s |
+| the host is starved | One late timer excused the keeper for the rest of the call. | 23 paid short | none |
+
+The probe that was measured is `experiments/overload/probe-when-unheard.patch`. The client got a wider fix in 963c615 and 1d6bcd1,
+which also covers long polls, and the six seeds then passed.
+
+## A fault of the runner's own
+
+One schedule of an earlier trial ended with "address already in use". Keepers' ports were chosen below 32,768, where Linux's
+outgoing ports usually begin. On those machines they begin at 16,384, and keepers' ports now lie below that.
