@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/tournament"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -143,6 +144,52 @@ func checkHarm(t *testing.T, r, honest tournament.Result) {
 	if percent(r.PeakWeight, honest.PeakWeight) > 101 {
 		t.Errorf("it reaches a weight of %d, and honest play %d", r.PeakWeight, honest.PeakWeight)
 	}
+	// Only a blend, which holds back honest newcomers, may raise its share.
+	if r.Carried == 0 && r.PeakShare > 1.01*honest.PeakShare {
+		t.Errorf("it reaches %v of the weight, and honest play %v", r.PeakShare, honest.PeakShare)
+	}
+}
+
+// These lie between the listed strategies, and have no rows of their own.
+func TestNoVariantOfAStrategyEarnsMoreThanHonestPlay(t *testing.T) {
+	t.Parallel()
+	timed := func(name string, at tournament.Moment) tournament.Strategy {
+		s := strategy(t, name)
+		s.VotesAt = at
+		return s
+	}
+	setting := small(half)
+	honest := tournament.Play(t, tournament.Strategy{}, setting)
+	for name, s := range map[string]tournament.Strategy{
+		"padding 2%":                   {PadPercent: 2},
+		"padding 25%":                  {PadPercent: 25},
+		"padding 50%":                  {PadPercent: 50},
+		"padding 1%, as dust":          {PadPercent: 1, Split: tournament.Dust},
+		"opening past the midpoint":    {OpensAt: tournament.PastMidpoint, Expect: tournament.Ties},
+		"accusing all at the deadline": timed("accusing all others", tournament.AtDeadline),
+		"accusing one in 8 at once":    timed("accusing one in 8 at the deadline", tournament.AtSeed),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := tournament.Play(t, s, setting)
+			checkEarnings(t, s, setting, r, honest)
+			checkHarm(t, r, honest)
+		})
+	}
+}
+
+func TestDustThatOverfillsTheListDisplacesNoHonestHost(t *testing.T) {
+	t.Parallel()
+	dust, setting := strategy(t, "dust"), small(half)
+	honest := tournament.Play(t, tournament.Strategy{}, setting)
+	// Speeds vary, so a fifth fewer places than the fullest epoch needs is too few in every epoch.
+	places := tournament.Play(t, dust, setting).Claims * 4 / 5
+	setting.Tune = func(p *pb.Params) { p.MaxClaims = uint32(places) }
+	r := tournament.Play(t, dust, setting)
+	if r.Claims != places || r.Displaced > 0 {
+		t.Errorf("%d claims filled %d places, and %d honest ones were displaced", r.Claims, places, r.Displaced)
+	}
+	checkEarnings(t, dust, setting, r, honest)
 }
 
 // Blends hold back a newcomer's pay. Those that stay must get it once scores are the weights again.
