@@ -14,6 +14,7 @@ from rig import HOST_MACHINES, KEEPERS, Command, Node, Rig, run
 
 Plan = Callable[[Rig, Path], None]
 VOUCH_TRIES = 3
+ELECTION_LIMIT_S = 30
 
 
 def keepers(rig: Rig, count: int) -> list[Node]:
@@ -58,6 +59,21 @@ def processes(rig: Rig, _: Path) -> None:
     rig.reach("work", 9.5)
     with paused(rig, some_hosts(rig)):
         rig.reach("work", 1)
+
+
+def elections(rig: Rig, _: Path) -> None:
+    """The leader is paused just as the last one restarts, so all three keepers that have caught up must agree."""
+    for _epoch in range(5):
+        rig.reach("validation", 1)
+        for _again in range(2):
+            with killed(rig, keepers(rig, 1)):
+                sleep(2)
+            leader, began = rig.leader, time.time()
+            with paused(rig, [rig.keepers[leader]]):
+                while rig.leader == leader and time.time() < began + ELECTION_LIMIT_S:
+                    sleep(0.01)
+                rig.note(f"the election took {time.time() - began:.1f} s", broken=int(rig.leader == leader))
+            rig.await_health()
 
 
 def network(rig: Rig, _: Path) -> None:
@@ -246,7 +262,9 @@ def upgrade(phase: str, delay: float, stop: signal.Signals) -> Plan:
     return plan
 
 
-PLANS: dict[str, Plan] = {plan.__name__: plan for plan in (calm, processes, network, disks, repairs, outages, mixed)}
+PLANS: dict[str, Plan] = {
+    plan.__name__: plan for plan in (calm, processes, elections, network, disks, repairs, outages, mixed)
+}
 PLANS["upgrade-in-work"] = upgrade("work", 8, signal.SIGKILL)
 PLANS["upgrade-at-seal"] = upgrade("validation", 0, signal.SIGKILL)
 PLANS["upgrade-in-votes"] = upgrade("validation", 4.5, signal.SIGKILL)
