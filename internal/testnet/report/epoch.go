@@ -2,7 +2,6 @@ package report
 
 import (
 	"slices"
-	"strings"
 
 	"kestrelgrid.example/assay/internal/testnet/history"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
@@ -84,7 +83,7 @@ func (s settled) sumUp() Epoch {
 		AcceptedWeightShare: s.share(func(h *pb.HostRecord) bool { return history.Accepted(h.GetClaim()) }),
 		Ballots:             len(s.events.Ballots), Fates: s.fates(), Times: s.times(),
 		KeepersReadBack: s.events.KeepersReadBack(),
-		DutiesExcused:   s.summary.GetDutiesExcused(), TableRule: ruleWord(s.summary.GetTableRule()),
+		DutiesExcused:   s.summary.GetDutiesExcused(), TableRule: pb.Word(s.summary.GetTableRule()),
 	}
 	s.countClaims(&e)
 	for _, h := range s.hosts {
@@ -95,8 +94,6 @@ func (s settled) sumUp() Epoch {
 	}
 	return e
 }
-
-func ruleWord(rule pb.TableRule) string { return strings.TrimPrefix(pb.Word(rule), "rule_") }
 
 // dutiesUndone are the honest behaviours with which the scenario itself leaves duties undone.
 var dutiesUndone = []scenario.Behaviour{

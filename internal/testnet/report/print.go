@@ -23,7 +23,7 @@ func Print(w io.Writer, r *Report) {
 		if share := e.AttackerWeightShare; share.Before > 0 {
 			fmt.Fprintf(w, "  colluders      %.1f%% of the weight before, %.1f%% after\n", 100*share.Before, 100*share.After)
 		}
-		if share := e.AcceptedWeightShare; e.TableRule != "" && e.TableRule != ruleWord(pb.TableRule_TABLE_RULE_SCORES) {
+		if share := e.AcceptedWeightShare; e.TableRule != "" && e.TableRule != pb.Word(pb.TableRule_TABLE_RULE_SCORES) {
 			fmt.Fprintf(w, "  next table     %s: accepted hosts hold %.1f%% of the weight before, %.1f%% after\n",
 				strings.ReplaceAll(e.TableRule, "_", " "), 100*share.Before, 100*share.After)
 		}
