@@ -1,5 +1,7 @@
 # Admission: who waits when a keeper is busy
 
+> **Later:** The rule that shares memory by what is free was replaced by [budgets that evict](budgets.md). The fair turns stand.
+
 ## The problem
 
 Anyone may call a keeper, and one noisy client must not crowd out ballots or openings. The usual answer
@@ -16,7 +18,7 @@ from the honest hosts' own address.
 `experiments/admission` runs a lone keeper with `GOMAXPROCS=2`. A noisy client keeps 4,000 forged claims
 in flight over 8 connections and ignores retry times. Honest claims come one at a time on a ninth
 connection from the same address, for 3 s. Each losing option is a patch in that folder, against
-the commit that added it.
+the commit that it names.
 
     go build -o assay ./cmd/assay
     GOMAXPROCS=10 go run ./experiments/admission -connections 8 -streams 4000 -for 3s ./assay

@@ -1,5 +1,7 @@
 # Settled epochs on disk
 
+> **Later:** The 47 GB a year below is the indexes alone. [A stored epoch's size](stored-checkpoints.md#what-a-year-takes) has the whole.
+
 A year is 17,500 epochs and 70 million verdicts. The targets are a look-up under 10 ms at p99, a restart under 5 s, and memory as with none. Three facts shaped the choice: a settled epoch never changes, every look-up names its epoch, and a keeper with an empty disk must get the history from another.
 
 Figures are from a 32-core AMD EPYC virtual machine with ext4 on a virtual disk, Go 1.26.8, shared with other work.

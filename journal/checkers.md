@@ -1,5 +1,7 @@
 # Checking the promises from the outside
 
+> **Later:** There is now a tenth promise, with [its own checker and planted bugs](checking-bonds.md), and ballots have [one hash](signatures.md#the-briefs) in place of check values.
+
 ## The problem
 
 A keeper's own logs and counts cannot show that it kept a promise: the bug that loses a vote also

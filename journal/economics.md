@@ -2,7 +2,7 @@
 
 **Decision.** A unit earns 10. A claim must score 65,536, pays a fee of 16,000, and locks 10,000 plus 20 a unit. When claims outnumber places, 15/16 of the places go to known hosts by weight, and the rest to anyone by score.
 
-`docs/security.md` has the results for every strategy, and the command behind all figures here. `weight-table.md` and `pay.md` have the rules that the tournament changed.
+[docs/security.md](../docs/security.md) has the results for every strategy, and the command behind all figures here. [weight-table.md](weight-table.md) and [pay.md](pay.md) have the rules that the tournament changed.
 
 ## The problem
 
@@ -76,7 +76,7 @@ The second rule was our fix for the first, and only the tournament's column for 
 
 - **Delay:** opening at the midpoint, the deadline or the last moment, and voting at the deadline. None pushes settlement past the period.
 - **Floods,** and working on through outages. A reward depends only on the host's own score.
-- **Changing keys while serving,** and one such change without: see `pay.md`.
+- **Changing keys while serving,** and one such change without: see [pay.md](pay.md).
 - **Lazy voting, and copying the record.** If checks are counted as a cost, these are ahead. A mean host checks 16,384 samples an epoch, which is 1.6% of a score of a million. Only a vote that proves its check can end them. Hiding rulings and tallies until the deadline would end copying, but also verdicts that are written the moment they are certain.
 
 Bait does work on plain lazy voting: one padded claim in ten epochs cuts it to 44.5%. An operator can post such claims without any change to the rules.

@@ -1,5 +1,7 @@
 # Escalation
 
+> **Later:** The cartel's earnings below are from rules 1. [The tournament](economics.md) has played abstention again under rules 2.
+
 **Decision.** A claim that is short of votes at the midpoint goes to a second committee of 512 slots, unless over a third of duties are undone. A quarter of a window later, keepers re-run whatever is still short.
 
 ## The problem
@@ -12,7 +14,7 @@ One epoch on the real rules, with log-normal weights (sigma 1.5) and 30% of the 
 
     go test ./internal/tournament -full -v -run LargerSecondCommittee
 
-Counts are measured. Every voter answers every call, so the second round's checks are an upper bound; a claim that a validator checked in the first round is not counted again. Seconds are computed: re-runs times 698 ms, or 105 ms with AVX-512 (`puzzle.md`), over the 40 cores of five keepers.
+Counts are measured. Every voter answers every call, so the second round's checks are an upper bound; a claim that a validator checked in the first round is not counted again. Seconds are computed: re-runs times 698 ms, or 105 ms with AVX-512 ([puzzle.md](puzzle.md)), over the 40 cores of five keepers.
 
 4,000 hosts, with about 327,000 checks in the first round:
 

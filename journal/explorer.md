@@ -1,5 +1,7 @@
 # The explorer: many viewers, no stale "no verdict", and no cost to voting
 
+> **Later:** The cost to voting was measured again [on a quiet machine](speed.md#final-figures).
+
 The three demands pull against each other. Many viewers call for a cache, a cache shows "no verdict" after there is
 one, and a quorum read for each viewer lets viewers load the keepers.
 

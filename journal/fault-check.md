@@ -1,6 +1,8 @@
 # A second look at the promises
 
-The checkers, the simulation and the keeper had each been tested by whoever wrote them. This check started from the
+> **Later:** This check was of rules 1. [A second one](fault-check-2.md) covers rules 2, money, orders and the upgrade, and lost bonds are now [a promise of their own](checking-bonds.md).
+
+The checkers, the simulation and the keeper had each been tested only as they were written. This check started from the
 other end: list what the design and the docs promise, ask what would fail if each were broken, and then break things.
 
 ## What is promised, and what tests it
@@ -39,7 +41,7 @@ The history does not show that balances add up (the ledger checks that itself at
 
 None of them lost data or gave a wrong verdict.
 
-## Tests that their authors had changed
+## Tests that had been changed
 
 Each was judged by breaking the code that it guards.
 

@@ -1,5 +1,7 @@
 # Founding, changing the keepers, and restoring
 
+> **Later:** An expired certificate no longer needs the founding exchange, since [nodes check no dates](certificates.md).
+
 Only the chosen designs were built. The others were set aside by argument, and have no figures.
 
 ## Founding

@@ -36,7 +36,7 @@ Two things show that this is the cause.
 In those 68, hosts missed a seal 7,223 times, and 405 claims were abandoned. None cost a bond.
 
 Equal priority is not the default. On a small machine with no other load, it lets hosts starve the keepers
-(test-network.md has the figures), and it would also hide the case that P10 is for: hosts that get no CPU.
+([test-network.md](test-network.md) has the figures), and it would also hide the case that P10 is for: hosts that get no CPU.
 
 We do not know why fewer passed at nice 10 in the later build. Its client probes more, which starved hosts can least afford,
 but the machines were also different ones.

@@ -1,8 +1,10 @@
 # The peers
 
+> **Later:** Both systems were timed again in [the final figures](speed.md#final-figures), at a ratio of 2.8 to 2.9.
+
 ## The problem
 
-The target is a p99 five times lower than on CometBFT. That figure means something only if the chain is built as well as a determined user would build it. `bench/README.md` describes the result. This page says how it got there.
+The target is a p99 five times lower than on CometBFT. That figure means something only if the chain is built as well as a determined user would build it. [bench/README.md](../bench/README.md) describes the result. This page says how it got there.
 
 ## Result: three times, not five
 

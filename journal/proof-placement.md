@@ -25,7 +25,7 @@ turns. Every run kept all promises.
 | inside | 0.305, 0.434 | 0.873, 0.966 | 12.3, 12.3 |
 | beside | 0.300, 0.313, 0.445 | 0.896, 0.847, 1.009 | 12.2, 11.9, 12.1 |
 
-A third run of "inside" was the first on a fresh machine and took 2.0 s; speed.md says why it is left out.
+A third run of "inside" was the first on a fresh machine and took 2.0 s; [speed.md](speed.md) says why it is left out.
 
 ```sh
 git checkout 6c7836b

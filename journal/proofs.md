@@ -1,5 +1,7 @@
 # Proofs and the audit
 
+> **Later:** [A full hash](signatures.md#the-briefs) replaced the votes' check value, [rosters are now signed](certificates.md), and a quiet machine showed that [proofs do slow voting](speed.md#final-figures).
+
 All figures are from a 32-core AMD EPYC that other work kept at a load of 30 to 220. Only one design was built; the options that lost did so on paper, and have no numbers.
 
 ## The problem

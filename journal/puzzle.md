@@ -1,5 +1,7 @@
 # The puzzle and its opening
 
+> **Later:** The production minimum score was 16,384 here. It is [now 65,536](economics.md#choosing-the-minimum-score).
+
 Three costs hang on this package: validators' CPU (128 samples for each of 512,000 slots), bytes in the log (one proof a claim), and bytes to validators (one download a duty). Each had a trade-off to measure.
 
 All times are on one core of a 32-core AMD EPYC with SHA-NI and AVX-512, Go 1.26.8, from single 200 ms runs at a load average below 3. A repeat at load 5 moved times by up to 35%, so read small differences as ties. Byte counts are exact for one fixed draw.

@@ -1,5 +1,7 @@
 # From 4,000 hosts to 100,000
 
+> **Later:** The client that redialled after a late probe is gone, and the fix planned below was not the one that worked: see [the storm of redials](redial.md).
+
 **Problem.** The first run of `growth.toml` collapsed: 16,350 claims were opened by the midpoint, amid
 refusals and a change of leader. Hosts then took turns to open, at a guessed 5,000 a second. Nobody knew
 whether that was enough.

@@ -1,5 +1,7 @@
 # The seed
 
+> **Later:** Keepers now also sign [heads of the tree of facts](proofs.md#who-signs-a-head) with their shares, on request, so they sign more often than this page assumes.
+
 The seed picks every sample and every committee. Whoever knows it before the seal, or can choose between two seeds, can try keys until a committee is captured. So it must not exist until a majority of keepers has applied the seal, it must have one possible value, and anyone must be able to check it years later.
 
 | source | why not, or why |

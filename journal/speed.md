@@ -1,7 +1,9 @@
 # From seal to final on one machine
 
+> **Later:** These times are from rules 1. A host now [checks its own opening, and runs an accused sample twice](flipped-bits.md#the-cost).
+
 The number is the p99 of seal-to-final time for honest claims. This page follows `kestrel.toml` from the
-`baseline` commit down, and says which targets were missed.
+first working version, the *baseline*, down, and says which targets were missed.
 
 **Method.** Times come from an otherwise idle virtual machine with 32 AMD EPYC threads (family 25: SHA-NI,
 no AVX-512) and Go 1.26.8. Its host has other tenants, which matters below. Every timed run passed all
@@ -114,7 +116,7 @@ and 6.01 s on CometBFT.
 
 ## Final figures
 
-The `baseline` tag is commit `428c9cca6883c4bdc879e48f1abf73f303244c98`. It and `c1288be` played `kestrel.toml` in turns
+The baseline is commit `428c9cca6883c4bdc879e48f1abf73f303244c98`. It and `c1288be` played `kestrel.toml` in turns
 on one quiet machine, after a warm-up, and kept all promises.
 
 | | final p99, s | ack p99, ms | keepers' core-s | largest keeper, MB |

@@ -1,5 +1,7 @@
 # The test network: what the runner must not distort
 
+> **Later:** The cause of the three failed schedules, a guess here, was shown in [the soak on an overloaded machine](overload.md).
+
 `assay run` puts five keepers, thousands of hosts and the fault machinery on one machine, and its
 figures are the project's headline. So each part of the runner was judged by how much it changes what
 it measures.

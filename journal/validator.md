@@ -1,5 +1,7 @@
 # The host as a validator
 
+> **Later:** The way to leave a keeper, by a probe and a new transport, caused [a storm of redials](redial.md) and was replaced.
+
 A host has about 115 duties. A check takes 14 µs at cost 4 and 0.1 to 0.7 s at production cost, and
 every request costs more than a cheap check. The product's number is the time from the seal to the
 slowest verdicts. So one design has to batch at one end of that range and stream at the other.

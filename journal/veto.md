@@ -4,7 +4,7 @@
 
 ## The problem
 
-With votes alone, 49% of the weight and 10,000 fakes capture a committee in 22% of epochs. The control in `internal/tournament` shows it on the real rules, with keepers that always rule clean; `economics.md` has its figures. A committee large enough to be safe triples the checking of every epoch (`committee-size.md`).
+With votes alone, 49% of the weight and 10,000 fakes capture a committee in 22% of epochs. The control in `internal/tournament` shows it on the real rules, with keepers that always rule clean; [economics.md](economics.md) has its figures. A committee large enough to be safe triples the checking of every epoch ([committee-size.md](committee-size.md)).
 
 ## What rulings cost
 
@@ -31,7 +31,7 @@ The rules had a test for each fault that we knew of, and all passed. We then rea
 | Of two keepers, one finds a sample wrong and the other says right. The first ruling is dropped so that it can be run again, but with no accuser nothing waits for that. | A false claim that a keeper had caught passes. | reading | The dispute remembers the finding, and waits until two keepers agree. |
 | A ballot is logged if any one vote counts. | Each duty can carry 4,095 junk votes, which hold 16 KB of a keeper's memory for the epoch. | reading | Refused votes may outnumber a validator's counted ones by 4,096. After that only clean ballots are logged. |
 
-`economics.md` has two more, about places in a full list of claims.
+[economics.md](economics.md) has two more, about places in a full list of claims.
 
 Before the fixes, 205 of 1,000 seeds failed: 84 never settled, and the rest punished an honest host or ruled a true claim false. After them all 1,000 pass, over 21,796 claims. Changing the roster far more often than any operator would is what made these common.
 

@@ -2,7 +2,7 @@
 
 **Decision.** Scores become the weights only if they back 90% of the weight that stays. Otherwise every key moves a fifth of the way. In other units, those who got through share out only a fifth of their own weight. A score counts by its pace, so that overtime adds no weight.
 
-Each design that lost is a patch under `experiments/rules/`, which names its commit. `experiments/rules/play PATCH` plays the tournament on it, and the tests that fail show why it lost. Figures are the cartel's peak share of the weight. Unless they say otherwise, it has 49.9% of the work, in 40 machines over 100 epochs; figures from 1% are for 400 machines. `docs/security.md` says what the tournament stands in for.
+Each design that lost is a patch under `experiments/rules/`, which names its commit. `experiments/rules/play PATCH` plays the tournament on it, and the tests that fail show why it lost. Figures are the cartel's peak share of the weight. Unless they say otherwise, it has 49.9% of the work, in 40 machines over 100 epochs; figures from 1% are for 400 machines. [docs/security.md](../docs/security.md) says what the tournament stands in for.
 
 ## The problem
 
@@ -51,7 +51,7 @@ An outage just before the seal adds a quarter to the work phase, and 29 of them 
 | in the second of two epochs with 4 outages | 55.4% | **100%** | 55.4% |
 | all kept from raising, during 29 | 89.4% | 89.4% | 54.7% |
 
-With no allowance, the long scores become weights that nobody can back, and each blend is a false alert. The allowance lowered the next epoch's threshold by the same ratio. It was in the rules until the tournament played it: if the next epoch is long too, half the weight meets the lowered threshold alone. Dividing by that epoch's length as well mends that one row, and leaves the others. Pace mends all of them and stores nothing. `period-and-grace.md` has what it costs.
+With no allowance, the long scores become weights that nobody can back, and each blend is a false alert. The allowance lowered the next epoch's threshold by the same ratio. It was in the rules until the tournament played it: if the next epoch is long too, half the weight meets the lowered threshold alone. Dividing by that epoch's length as well mends that one row, and leaves the others. Pace mends all of them and stores nothing. [period-and-grace.md](period-and-grace.md) has what it costs.
 
 The seal must also be published. With `unpublished-seal.patch`, as under rules 1, a cartel that works on through one outage in every epoch earns 124.4% of honest play.
 
