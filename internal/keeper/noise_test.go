@@ -119,6 +119,9 @@ func TestRequestsThatSendNoBodyTakeNoRoomFromHosts(t *testing.T) {
 
 func TestClientThatFillsAllRoomWithUnfinishedBodiesKeepsNoHostOut(t *testing.T) {
 	const posts, sent, declared = 1024, 128 << 10, 256 << 10
+	// One connection carries these posts so slowly under the race detector that
+	// the keeper's read timeout can end the first before the room is full.
+	const connections = 16
 	c := keepertest.New(t, keepertest.Options{})
 	e := c.Seal(c.Hosts...)
 	ctx, stop := context.WithCancel(t.Context())
@@ -128,15 +131,21 @@ func TestClientThatFillsAllRoomWithUnfinishedBodiesKeepsNoHostOut(t *testing.T) 
 	noisy, url := web(t, c, true)
 	fetch(noisy, url+"/livez", "")
 	start := make([]byte, sent)
-	post := func() bool { return stall(ctx, noisy, url+api.NodeServicePostOpeningProcedure, start, declared) }
+	post := func(client *http.Client) bool {
+		return stall(ctx, client, url+api.NodeServicePostOpeningProcedure, start, declared)
+	}
 	var oldestRefused atomic.Bool
-	senders.Go(func() { oldestRefused.Store(post()) })
+	senders.Go(func() { oldestRefused.Store(post(noisy)) })
 	c.Until("the first post holds room", func() bool {
 		_, metrics := fetch(noisy, url+"/metrics", "")
 		return strings.Contains(metrics, `budget_used_ratio{lane="arriving requests"} 0.0`)
 	})
-	for range posts {
-		senders.Go(func() { post() })
+	for range connections {
+		client, _ := web(t, c, true)
+		fetch(client, url+"/livez", "")
+		for range posts / connections {
+			senders.Go(func() { post(client) })
+		}
 	}
 	c.Until("the first post has given way", oldestRefused.Load)
 	postAllOnce(t, c, e)
