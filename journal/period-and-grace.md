@@ -28,7 +28,7 @@ Holding back the settlement looks needless, since no claim is open by then. It i
 
 ## Overtime
 
-Publishing a moved seal means that everyone works longer: one 5 s outage near the end makes all scores 1.25 times the usual. In the next epoch they back only 80% of those weights, which reads as mass absence: a blend and a false alert for four epochs. Our first idea was to call a lengthened epoch a change of units. But in other units any accepted claim backs its host's whole weight, so an attacker who causes an outage and then blocks the later raises would turn honest hosts' early claims, an eighth of their score, into the table. Our second, which we shipped to the tournament, recorded the overtime with the table and allowed for that ratio in the next epoch's test for absence. It forgot that the next epoch can be lengthened too. With four 5 s outages in each of two epochs, a 49.9% cartel that shut everyone out of the second took **100%** of the table. Even one long epoch gave it 60% with 4 outages and 76% with 29, since its long score was blended with others' short weights.
+Publishing a moved seal means that everyone works longer: one 5 s outage near the end makes all scores 1.25 times the usual. In the next epoch they back only 80% of those weights, which reads as mass absence: a blend and a false alert for four epochs. Our first idea was to call a lengthened epoch a change of units. But in other units any accepted claim backs its host's whole weight, so an attacker who causes an outage and then blocks the later raises would turn honest hosts' early claims, an eighth of their score, into the table. Our second, which the tournament then played, recorded the overtime with the table and allowed for that ratio in the next epoch's test for absence. It forgot that the next epoch can be lengthened too. With four 5 s outages in each of two epochs, a 49.9% cartel that shut everyone out of the second took **100%** of the table. Even one long epoch gave it 60% with 4 outages and 76% with 29, since its long score was blended with others' short weights.
 
 So the table uses each score's *pace*: what it would have been in the usual time. All those cases then end at 55.6% or less, and nothing is stored. Pay still follows the whole score. The cost falls on a host with a fixed score, such as one held by `--max-score`: its pace drops in a lengthened epoch, and if over a tenth of the weight is like that, the epoch blends and raises the alert.
 

@@ -51,6 +51,16 @@ had landed on some other keeper, evenly spread, and then all returned to their o
 for the next. At step 4, which had the milder form of both, 6 of 100 schedules lost claims. Step 7 gives up half a connection a host to mend that.
 In four short scenarios cut from those schedules, no host is short of reward any more; one of them had had 23 of 100.
 
+**On an idle machine.** Three runs of each build in turn, on two threads of an EPYC without AVX-512:
+
+| build | claims accepted of 6,000 | honest bonds burnt | p99, s | connections a host |
+| --- | --- | --- | --- | --- |
+| 47fe53b | 1,977; 2,505; 2,654 | 4,023; 3,495; 3,346 | none | not counted |
+| 3a83c0d | 6,000 each time | 0 | 49.9; 50.8; 55.3 | 2.66; 2.54; 2.56 |
+
+In the first and third runs 564 and 472 claims were opened after the midpoint, and were upheld by keepers. On all 32 threads `kestrel.toml` had a p99 of
+1.45, 0.77 and 0.79 s before, and 0.77, 0.81 and 1.00 s after, so any cost in a calm epoch is within the noise.
+
 **Fuller batches did not help.** Keepers use 70% of the two cores after the restart, more of it for the log than for handshakes (9%).
 With 15 ms between batches, in place of 2, one run passed 47 claims by vote.
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-47fe53b is released. An audit replays an epoch and compares every byte of the result, so changing any rule, or adding one field to a payout, made every stored epoch fail. Three things were asked for at once: stored epochs replay as they ran, an upgrade needs no command, and the epoch that is open during it burns no honest bond. The last two pull against each other, since rules 1 burn the bond of each claim that is not opened, and an upgrade stops every host.
+47fe53b is released. An audit replays an epoch and compares every byte of the result, so changing any rule, or adding one field to a payout, made every stored epoch fail. Three things were needed at once: stored epochs replay as they ran, an upgrade needs no command, and the epoch that is open during it burns no honest bond. The last two pull against each other, since rules 1 burn the bond of each claim that is not opened, and an upgrade stops every host.
 
 ## When the rules change
 
