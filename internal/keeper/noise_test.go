@@ -140,9 +140,12 @@ func TestClientThatFillsAllRoomWithUnfinishedBodiesKeepsNoHostOut(t *testing.T) 
 		_, metrics := fetch(noisy, url+"/metrics", "")
 		return strings.Contains(metrics, `budget_used_ratio{lane="arriving requests"} 0.0`)
 	})
-	for range connections {
-		client, _ := web(t, c, true)
-		fetch(client, url+"/livez", "")
+	for i := range connections {
+		client := noisy // the first post's refusal must get through a busy connection
+		if i < connections-1 {
+			client, _ = web(t, c, true)
+			fetch(client, url+"/livez", "")
+		}
 		for range posts / connections {
 			senders.Go(func() { post(client) })
 		}

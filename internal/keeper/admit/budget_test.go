@@ -122,3 +122,18 @@ func TestBudgetCountsEveryHoldAndForgetsClientsThatHoldNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionGivesUpItsOwnOldestIdleHold(t *testing.T) {
+	b, from := NewBudget(2), Source{Address: "a", Connection: 1}
+	var evicted []int
+	for i := range 3 {
+		hold := b.Take(from, 1, func() { evicted = append(evicted, i) })
+		if hold == nil {
+			t.Fatalf("hold %d was refused", i)
+		}
+		hold.SetIdle(true)
+	}
+	if len(evicted) != 1 || evicted[0] != 0 {
+		t.Errorf("holds %v gave way", evicted)
+	}
+}
