@@ -97,7 +97,7 @@ echo name,weight,balance >hosts.csv
 for name in "${!scores[@]}"; do echo "$name,${scores[$name]},1000000" >>hosts.csv; done
 echo absent,200,1000000 >>hosts.csv
 "$assay" init --dir net --name fixture --deal --hosts hosts.csv --cost 16 --min-score 200 \
-	--work 6s --validation 8s --escalation 8s 127.0.0.1:{$port,$((port + 2)),$((port + 4)),$((port + 6))} >/dev/null
+	--work 6s --validation 8s --escalation 8s 127.0.0.1:{"$port",$((port + 2)),$((port + 4)),$((port + 6))} >/dev/null
 start_keepers 1 2 3 4
 start_hosts
 "$assay" hold --epoch 3 >/dev/null
