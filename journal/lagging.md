@@ -44,6 +44,61 @@ Overload can trip these rules. In `scenarios/storm.toml` on 2 cores, while hosts
 connections each), three keepers left service in turn for up to 5 s. One did so because its log had not run for 3 s, so
 that limit is now 5 s. With hosts that back off (2.4 connections each), none lagged in one run.
 
+## An overload of all keepers
+
+`scenarios/growth.toml` on one 8-core machine overloads everything. One run abandoned 24,337 claims with five changes of
+leader, where one of 47fe53b abandoned 5,089 with none. We suspected that the lagging rules, or clients that leave slow
+keepers ([redial.md](redial.md)), make load feed itself.
+
+Each run below had a virtual machine with 8 AMD EPYC cores and 32 GiB. Such machines differ in speed by up to a factor of 2.
+The named builds are patches on d944db1, in `experiments/lagging`, where `growth.csv` lists every run.
+
+| batch | build | runs | thousands opened by the midpoint: median (range) | elections | thousands abandoned, in each run that settled | out of memory before that |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 47fe53b | 7 | 64 (59 to 74) | 0 to 1 | 9, 10, 17, 18, 18, 23, 25 | 0 |
+| 1 | d944db1 | 7 | 42 (36 to 56) | 3 to 8 | 3, 21, 21, 25, 29 | 2 |
+| 1 | `no-lagging` | 7 | 46 (34 to 100) | 1 to 3 | 0, 17, 28, 30, 41 | 2 |
+| 1 | `clients-stay` | 7 | 42 (32 to 53) | 3 to 11 | 19, 27, 30, 31, 31 | 2 |
+| 4 | d944db1 | 10 | 49 (41 to 61) | 3 to 10 | 15, 15, 20, 21, 22, 23, 24, 27, 29, 31 | 0 |
+| 4 | `busy-is-not-starved` | 14 | 44 (37 to 60) | 0 to 8 | 10, 17, 23, 27, 30, 31, 35, 39, 41 | 5 |
+| 5 | d944db1 | 12 | 45 (38 to 77) | 2 to 7 | 1, 21, 22, 25, 27, 27, 28, 30, 39 | 3 |
+| 5 | `all-off` | 12 | 47 (39 to 98) | 0 to 2 | 0, 13, 46, 47, 47, 49 | 3, and 3 were stopped unsettled |
+
+Every abandoned claim cost its bond at 47fe53b, and none did since. Hosts and keepers together hold about 30 GB, so the
+late figures also measure a shortage of memory.
+
+**The rules do cause the elections.** In batch 1, 56 of the 75 lags for lost time were the leader's. We take it that the
+lead makes a keeper the busiest, so its ticks come late, and then those of its heir.
+
+**Stopping them did not help.** `busy-is-not-starved` does not count a late tick if the process used a quarter of a core
+meanwhile. No keeper then lagged for lost time, and the median number of elections fell from 6 to 2. `gray.toml` and
+`storm.toml` passed twice each. But the median run abandoned 30,000 claims in place of 23,000, and more runs ran out of
+memory. Perhaps a leader that sends its hosts away has more time for the log. We dropped the patch, and kept the rules.
+
+**Neither suspect explains the loss.** Without them the median run opens a few thousand more by the midpoint, which is within
+the spread, and most runs that settled abandoned no fewer. Yet the only two runs that opened nearly all had lagging off, so the
+rules may cost a run that is on the edge.
+
+**d944db1 is slower than 47fe53b here, and we did not find out why.** Batches 2 and 3 cut the work phase to 65 s, stopped at the
+midpoint, and took out one change at a time. Two runs of d944db1 in batch 2 began while the run before was ending.
+
+| build | batch 2: median thousands opened (runs) | batch 3 |
+| --- | --- | --- |
+| 47fe53b | 61 (6) | 60 (7) |
+| d944db1 | 44 (5) | 40 (7) |
+| calls get no goroutine of their own | 46 (6) | |
+| hosts do not check their own openings | 43 (5) | |
+| the client of 47fe53b | 44 (5) | |
+| no request gives way in a full lane | | 43 (7) |
+| `all-off` | | 49 (7) |
+
+The keepers' profiles show no single new cost. Two leads remain:
+
+- In the 40 s after the seed, keepers turned away 65,000 openings against 23,000 at 47fe53b, and refused 17,000 more that they
+  had let in. A keeper now reads a whole body before it refuses it.
+- In batch 1 the kernel ended up to 25 connections a run for a timeout, and none at 47fe53b. So load probably can set off the
+  client's `TCP_USER_TIMEOUT`, when a keeper reads nothing for 6 s.
+
 ## The lead
 
 A lagging leader hands over with Raft's transfer, which needs no write of its own. A lagging keeper still stands for
