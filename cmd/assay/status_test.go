@@ -28,8 +28,9 @@ func TestStatusShowsAnEpochThatIsNotDueAndATableCarriedOver(t *testing.T) {
 	}
 }
 
-func TestStatusWarnsOfADiskThatIsAnOldCopy(t *testing.T) {
-	t.Parallel()
+// stoppedWithAnOldDisk returns a network whose keepers 1 and 2 wait for a quorum, the first with an old copy of its disk.
+func stoppedWithAnOldDisk(t *testing.T) *keepertest.Cluster {
+	t.Helper()
 	restored := map[uint64]*memdisk.Disk{}
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
 		if restored[id] != nil {
@@ -51,6 +52,12 @@ func TestStatusWarnsOfADiskThatIsAnOldCopy(t *testing.T) {
 		return strings.Contains(c.Status(1).GetWaiting(), "not heard from") &&
 			strings.Contains(c.Status(2).GetWaiting(), "not heard from")
 	})
+	return c
+}
+
+func TestStatusWarnsOfADiskThatIsAnOldCopy(t *testing.T) {
+	t.Parallel()
+	c := stoppedWithAnOldDisk(t)
 	out := expectOn(t, c, statusCommand(), exitUnavailable, "Warning: keeper 1's disk ends")
 	if strings.Contains(out, "keeper 2's disk ends") || strings.Contains(out, "vouch for the disks") {
 		t.Errorf("it doubts the newest disk, or advises vouching:\n%s", out)

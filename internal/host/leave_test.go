@@ -106,16 +106,22 @@ func TestHostWithNothingUnpaidLeavesInTheEpochOfItsLastClaim(t *testing.T) {
 	})
 }
 
+// leaveDuringBlends returns a record in which host 0, a newcomer, leaves while a quarter of the weight is absent.
+func leaveDuringBlends(t *testing.T) *record {
+	r, dir := newRecord(t, append([]uint64{0}, equalWeights(4)...)...), memdisk.New()
+	founders := r.startFrom(1, honest)
+	r.settle()
+	founders[0].stop()
+	r.start(0, honest, onDisk(dir))
+	r.until(sealed)
+	leave(t, dir)
+	return r
+}
+
 // While much weight is absent, a newcomer's weight is a fraction of its score, and pays it slowly.
 func TestLeaverStaysForAsLongAsBlendedWeightPaysIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, dir := newRecord(t, append([]uint64{0}, equalWeights(4)...)...), memdisk.New()
-		founders := r.startFrom(1, honest)
-		r.settle()
-		founders[0].stop()
-		r.start(0, honest, onDisk(dir))
-		r.until(sealed)
-		leave(t, dir)
+		r := leaveDuringBlends(t)
 		var paid, paidEpochs uint64
 		for !r.departure(false).Done {
 			if reward := r.net.Hosts[0].In(r.settle()).GetPayout().GetReward(); reward > 0 {
@@ -202,4 +208,18 @@ func TestHostThatIsStoppedAtAnyPhaseBurnsNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLeaverIsToldBeforehandWhatABlendedWeightWillNotCollect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := leaveDuringBlends(t)
+		var told, unpaid uint64
+		for d := r.departure(false); !d.Done; d = r.departure(false) {
+			told = d.Uncollected
+			unpaid = r.net.Hosts[0].In(r.settle()).GetPayout().GetUnpaid()
+		}
+		if unpaid == 0 || told != unpaid {
+			t.Errorf("it was told of %d in its last epoch, and left with %d unpaid", told, unpaid)
+		}
+	})
 }
