@@ -20,7 +20,7 @@ const (
 	// handshakeLimit outlasts a keeper's queue of handshakes, so that none is computed in vain.
 	handshakeLimit = 30 * time.Second
 	// lossLimit ends a connection on which the keeper's machine acknowledges nothing.
-	// It does that however busy the keeper is, so load never ends one this way.
+	// A busy keeper still does, unless it reads nothing for so long that its buffer stays full.
 	lossLimit = 6 * time.Second
 	// Behind a proxy only a ping shows that a connection is dead. One is sent after pingAfter of silence.
 	pingAfter = 15 * time.Second

@@ -79,7 +79,7 @@ memory. Perhaps a leader that sends its hosts away has more time for the log. We
 the spread, and most runs that settled abandoned no fewer. Yet the only two runs that opened nearly all had lagging off, so the
 rules may cost a run that is on the edge.
 
-**d944db1 is slower than 47fe53b here, and we did not find out why.** Batches 2 and 3 cut the work phase to 65 s, stopped at the
+**d944db1 is slower than 47fe53b here, and no one change accounts for it.** Batches 2 and 3 cut the work phase to 65 s, stopped at the
 midpoint, and took out one change at a time. Two runs of d944db1 in batch 2 began while the run before was ending.
 
 | build | batch 2: median thousands opened (runs) | batch 3 |
@@ -98,6 +98,19 @@ The keepers' profiles show no single new cost. Two leads remain:
   had let in. A keeper now reads a whole body before it refuses it.
 - In batch 1 the kernel ended up to 25 connections a run for a timeout, and none at 47fe53b. So load probably can set off the
   client's `TCP_USER_TIMEOUT`, when a keeper reads nothing for 6 s.
+
+The first lead was wrong. Refusing a request unread when its lane is full (`refuse-unread.patch`) gave a median of 40 thousand, against 42 without it
+and 63 at 47fe53b, in eight runs each. So we ran 24 commits of the history once each, and then four of them six times. The loss comes in steps:
+
+| commit | what it adds | thousands opened, each run |
+| --- | --- | --- |
+| ff83bb7 | rules 2, the lagging rules and the log's spool | 58, 60, 61, 64, 70; one run ended early, and we kept no log of it |
+| 3fd1c7b | calls under way are sent away from a keeper that lags (0e4d044) | 51, 53, 54, 57, 62, 64 |
+| 1b75e55 | budgets that evict, and bodies that are read first (bd1816b); the new host (7e50f99) | 41, 42, 43, 46, 47, 51 |
+| 37580e8 | the new client (72b9e27) | 30, 37, 42, 59, 71, 100 |
+
+The single runs put the largest step at bd1816b, before the new host. That is the place to look next, with a profile of the admission of one opening.
+The new client mostly widens the spread.
 
 ## The lead
 

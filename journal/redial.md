@@ -42,7 +42,7 @@ An ordinary call is now judged by its own lateness. Each keeper that a client le
 so a general overload moves a client once or twice, and one slow keeper still loses its hosts within a few calls.
 
 **No timeout in the program tells a lost link from a busy keeper.** The kernel can, since a busy keeper's machine still acknowledges
-packets. `TCP_USER_TIMEOUT` and keep-alives end a lost connection in 6 s, and load cannot set them off. Pings remain for proxies, at 30 s.
+packets. `TCP_USER_TIMEOUT` and keep-alives end a lost connection in 6 s, and load can set them off only by leaving a full buffer unread for that long ([lagging.md](lagging.md) probably saw that). Pings remain for proxies, at 30 s.
 
 **Going back was half of the extra dials.** Even the control opened a third connection for each host. After the restart most hosts
 had landed on some other keeper, evenly spread, and then all returned to their own.

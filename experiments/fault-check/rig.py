@@ -34,7 +34,7 @@ def run(*command: str | Path, text: str | None = None) -> None:
 
 
 def address(machine: int) -> str:
-    return f"10.77.0.{machine}"
+    return f"10.211.0.{machine}"
 
 
 def on(machine: int) -> Command:
