@@ -145,3 +145,6 @@ block an exit either. Commands whose output is their result keep the usual SIGPI
 The units used to leave a keeper down after exit code 1, a halt on damage. They now restart it, since a restarted keeper
 is not trusted until it has caught up, and a disk that was full may have room again. The price is that a keeper with a
 damaged archive file comes back, and halts at each read of it. `AssayKeeperRestarting` shows that.
+
+Where the machine is large enough the loss does not show. On 32 idle cores, in one run each, `growth.toml` passed all 100,000 claims
+with a p99 of 31.9 s at 5fcad80 and 30.9 s at 47fe53b.
