@@ -42,12 +42,12 @@ func (s *shuffle) positions(out []uint64, claim, slot uint64) {
 	}
 }
 
-// claim returns the claim that a position serves.
-func (s *shuffle) claim(position uint64) uint32 {
+// place returns the claim and slot that a position serves.
+func (s *shuffle) place(position uint64) Place {
 	line, column := position/s.claims, position%s.claims
 	column = wrap(column+s.claims-uint64(s.last[line]), s.claims)
 	slot := wrap(line+s.slots-s.columnTurn(column), s.slots)
-	return uint32(wrap(column+s.claims-uint64(s.first[slot]), s.claims))
+	return Place{Claim: uint32(wrap(column+s.claims-uint64(s.first[slot]), s.claims)), Slot: uint16(slot)}
 }
 
 // columnTurn returns how far a column rotates, by hashing with SplitMix64's

@@ -31,6 +31,13 @@ func (c chain) alone(ctx context.Context, job Job, i uint64) Output {
 	return Output(link[:OutputSize])
 }
 
+// oneByOne computes units without the processor's help.
+func (c chain) oneByOne(ctx context.Context, units []Unit, outputs []Output) {
+	for i, unit := range units {
+		outputs[i] = c.alone(ctx, unit.Job, unit.Index)
+	}
+}
+
 // stepsAfterCall returns how many steps remain after one call, or 0 if ctx has ended.
 func stepsAfterCall(ctx context.Context, left uint32) uint32 {
 	if left <= stepsPerCall || ctx.Err() != nil {

@@ -15,28 +15,42 @@ import (
 var (
 	haveWide  = cpu.X86.HasAVX512F
 	havePairs = cpuid.CPU.Has(cpuid.SHA)
-	haveLanes = haveWide || havePairs
 )
 
 // block is one padded SHA-256 block for each lane, indexed by word, then lane.
 type block [16][Lanes]uint32
 
-// sideBySide computes up to Lanes units at once. The steps of one chain are
-// serial, but different units share nothing.
-func (c chain) sideBySide(ctx context.Context, job Job, units []uint64, outputs *[Lanes]Output) {
-	if !haveWide || havePairs && len(units) <= len(pair{}) {
-		c.inPairs(ctx, job, units, outputs)
-		return
+func chainWidth() int {
+	switch {
+	case haveWide:
+		return Lanes
+	case havePairs:
+		return len(pair{})
+	default:
+		return 1
 	}
+}
+
+// compute computes up to Lanes units. The steps of one chain are serial, but
+// different units share nothing.
+func (c chain) compute(ctx context.Context, units []Unit, outputs []Output) {
+	switch {
+	case havePairs && (!haveWide || len(units) <= len(pair{})):
+		c.inPairs(ctx, units, outputs)
+	case haveWide:
+		c.sideBySide(ctx, units, outputs)
+	default:
+		c.oneByOne(ctx, units, outputs)
+	}
+}
+
+func (c chain) sideBySide(ctx context.Context, units []Unit, outputs []Output) {
 	var b block
-	for w := range len(job) / 4 {
-		word := binary.BigEndian.Uint32(job[4*w:])
-		for lane := range Lanes {
-			b[w][lane] = word
-		}
-	}
 	for lane, unit := range units {
-		b[8][lane], b[9][lane] = uint32(unit>>32), uint32(unit)
+		for w := range len(unit.Job) / 4 {
+			b[w][lane] = binary.BigEndian.Uint32(unit.Job[4*w:])
+		}
+		b[8][lane], b[9][lane] = uint32(unit.Index>>32), uint32(unit.Index)
 		b[10][lane], b[15][lane] = 1<<31, 40*8 // SHA-256's padding of 40 bytes
 	}
 	for left := c.steps; left > 0; left = stepsAfterCall(ctx, left) {

@@ -4,8 +4,8 @@ package puzzle
 
 import "context"
 
-const haveLanes = false
+func chainWidth() int { return 1 }
 
-func (chain) sideBySide(context.Context, Job, []uint64, *[Lanes]Output) {
-	panic("puzzle: this processor cannot run chains side by side")
+func (c chain) compute(ctx context.Context, units []Unit, outputs []Output) {
+	c.oneByOne(ctx, units, outputs)
 }

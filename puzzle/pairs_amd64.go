@@ -11,17 +11,17 @@ import (
 type pair [2][16]uint32
 
 // inPairs computes up to Lanes units, two at a time.
-func (c chain) inPairs(ctx context.Context, job Job, units []uint64, outputs *[Lanes]Output) {
+func (c chain) inPairs(ctx context.Context, units []Unit, outputs []Output) {
 	first := [16]uint32{10: 1 << 31, 15: 40 * 8} // SHA-256's padding of 40 bytes
-	for w := range len(job) / 4 {
-		first[w] = binary.BigEndian.Uint32(job[4*w:])
-	}
 	// Every pair is filled before any is hashed, so that no load waits for a store.
 	var pairs [Lanes / 2]pair
 	for i, unit := range units {
 		b := &pairs[i/2][i%2]
 		*b = first
-		b[8], b[9] = uint32(unit>>32), uint32(unit)
+		for w := range len(unit.Job) / 4 {
+			b[w] = binary.BigEndian.Uint32(unit.Job[4*w:])
+		}
+		b[8], b[9] = uint32(unit.Index>>32), uint32(unit.Index)
 	}
 	for i := range (len(units) + 1) / 2 {
 		for left := c.steps; left > 0; left = stepsAfterCall(ctx, left) {

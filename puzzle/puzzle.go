@@ -2,8 +2,8 @@
 //
 // A host computes units 0 to score-1 of its [Job] and commits to their outputs
 // with a [Tree]. Once the seed exists, [Pick] chooses the samples, the host
-// opens them, keepers [Verify] the opening against the root, and validators
-// recompute the samples with [FirstWrong].
+// opens them, keepers check the opening against the root with [Layout.Verify],
+// and validators [Compute] the samples again.
 package puzzle
 
 import (
@@ -16,10 +16,11 @@ import (
 const (
 	// Samples is the number of a claim's units that are opened and checked.
 	Samples = 128
-	// SpotSamples is how many of the first samples a keeper's spot check covers.
-	SpotSamples = 8
 	// OutputSize is the size in bytes of one unit's output.
 	OutputSize = 16
+	// ShortSize is how many of an output's first bytes the [Compact] layout
+	// commits to and opens.
+	ShortSize = 4
 	// MaxScore is the largest number of units in a claim.
 	MaxScore = 1 << 40
 )

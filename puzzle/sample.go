@@ -1,7 +1,6 @@
 package puzzle
 
 import (
-	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
@@ -21,10 +20,7 @@ var streams = sync.Pool{New: func() any { return new([8 * Samples]byte) }}
 // Pick draws the samples of a host's claim from the seal. The draws are
 // independent, and no unit's chance differs from 1/score by more than 2^-64.
 func Pick(sealID, host []byte, score uint64) Picks {
-	block, err := aes.NewCipher(canon.New("picks").Bytes(sealID).Bytes(host).Uint(score).Sum())
-	if err != nil {
-		panic(err) // a SHA-256 digest is always a valid AES key
-	}
+	block := picksCipher(sealID, host, score)
 	var iv [aes.BlockSize]byte
 	stream := streams.Get().(*[8 * Samples]byte)
 	defer streams.Put(stream)
@@ -38,31 +34,19 @@ func Pick(sealID, host []byte, score uint64) Picks {
 	return picks
 }
 
-// FirstWrong is [FirstWrongContext] for a caller that never cancels.
-func FirstWrong(p Puzzle, job Job, picks Picks, outputs []byte, from, to int) (sample int, right Output, found bool) {
-	sample, right, found, _ = FirstWrongContext(context.Background(), p, job, picks, outputs, from, to)
-	return sample, right, found
+// PickSome sets units[i] to what [Pick] draws for samples[i]. It costs less
+// than Pick for a few samples.
+func PickSome(sealID, host []byte, score uint64, samples []int, units []uint64) {
+	picks := Pick(sealID, host, score)
+	for i, sample := range samples {
+		units[i] = picks[sample]
+	}
 }
 
-// FirstWrongContext recomputes samples from to to-1 in order and stops at the
-// first whose opened output is wrong. It returns that sample and its right
-// output. If ctx ends first it returns ctx's error, which says nothing of the claim.
-//
-// It panics if outputs ends before sample to-1: a caller's mistake must never
-// pass for a wrong sample.
-func FirstWrongContext(
-	ctx context.Context, p Puzzle, job Job, picks Picks, outputs []byte, from, to int,
-) (sample int, right Output, found bool, err error) {
-	err = RecomputeContext(ctx, p, job, picks[from:to], func(i int, computed Output) bool {
-		if computed != outputAt(outputs, uint64(from+i)) {
-			sample, right, found = from+i, computed, true
-		}
-		return !found
-	})
-	return sample, right, found, err
-}
-
-// outputAt returns the i-th of a run of outputs.
-func outputAt(outputs []byte, i uint64) Output {
-	return Output(outputs[i*OutputSize:])
+func picksCipher(sealID, host []byte, score uint64) cipher.Block {
+	block, err := aes.NewCipher(canon.New("picks").Bytes(sealID).Bytes(host).Uint(score).Sum())
+	if err != nil {
+		panic(err) // a SHA-256 digest is always a valid AES key
+	}
+	return block
 }

@@ -6,94 +6,70 @@ import (
 	"fmt"
 )
 
-// MaxProofSize is the size in bytes of the largest valid proof. At MaxScore a
-// leaf is 39 levels down, and 128 paths fill the top 7 levels between them.
-const MaxProofSize = Samples * ((leafUnits-1)*OutputSize + (39-7)*nodeSize)
-
 // Verify checks that outputs are the picked units of the tree that root
-// commits to. It does not check that they are right: [FirstWrong] does. An
+// commits to. It does not check that they are right: that takes [Compute]. An
 // opening has exactly one valid encoding.
-func Verify(root []byte, score uint64, picks Picks, outputs, proof []byte) error {
+func (l Layout) Verify(salt Salt, root []byte, score uint64, picks Picks, outputs, proof []byte) error {
 	if score == 0 || score > MaxScore {
 		return fmt.Errorf("score %d is not between 1 and %d", score, uint64(MaxScore))
 	}
-	if len(outputs) != Samples*OutputSize {
-		return fmt.Errorf("opening has %d bytes of outputs, want %d", len(outputs), Samples*OutputSize)
+	if want := Samples * l.OutputSize(); len(outputs) != want {
+		return fmt.Errorf("opening has %d bytes of outputs, want %d", len(outputs), want)
 	}
 	draws, ok := sortDraws(&picks, score)
 	if !ok {
 		return fmt.Errorf("a pick is not below the score of %d", score)
 	}
-	v := verifier{outputs: outputs, proof: proof}
-	top := v.node(span{0, score}, draws[:])
-	switch {
-	case v.err != nil:
-		return v.err
-	case len(v.proof) > 0:
-		return fmt.Errorf("proof has %d bytes too many", len(v.proof))
-	case !bytes.Equal(hashRoot(score, top), root):
+	err := checkRepeats(draws[:], outputs)
+	if err != nil {
+		return err
+	}
+	var rebuilt []byte
+	if l == Wide {
+		rebuilt, err = wideRoot(score, draws[:], outputs, proof)
+	} else {
+		rebuilt, err = compactRoot(salt, score, draws[:], outputs, proof)
+	}
+	if err == nil && !bytes.Equal(rebuilt, root) {
 		return errors.New("opening does not match the claim's root")
+	}
+	return err
+}
+
+// checkRepeats compares the samples that picked the same unit. Only one of
+// them is hashed, so a claimant could otherwise put unproven bytes in the rest.
+func checkRepeats(draws []draw, outputs []byte) error {
+	size := uint64(len(outputs)) / Samples
+	for i, d := range draws[1:] {
+		before := draws[i]
+		if d.unit() == before.unit() && !bytes.Equal(outputs[d.sample()*size:][:size], outputs[before.sample()*size:][:size]) {
+			return fmt.Errorf("samples %d and %d are one unit but have different outputs", before.sample(), d.sample())
+		}
 	}
 	return nil
 }
 
-var errShortProof = errors.New("proof is too short")
-
-// verifier rebuilds the top node, reading the proof in the order in which
-// Tree.appendProof wrote it.
-type verifier struct {
-	outputs []byte
-	proof   []byte // what is still unread
-	err     error
+// proofReader reads a proof from the start. It may be read past its end, which
+// finish reports.
+type proofReader struct {
+	bytes []byte
+	used  int
 }
 
-func (v *verifier) node(s span, draws []draw) (n node) {
+func (r *proofReader) read(into []byte) {
+	copy(into, r.bytes[min(r.used, len(r.bytes)):])
+	r.used += len(into)
+}
+
+// finish returns an error unless exactly the whole proof was read.
+func (r *proofReader) finish() error { return checkProofSize(len(r.bytes), r.used) }
+
+func checkProofSize(size, want int) error {
 	switch {
-	case v.err != nil:
-		return n
-	case len(draws) == 0:
-		v.read(n[:])
-		return n
-	case s.isLeaf():
-		return v.leaf(s, draws)
-	default:
-		left, right := s.split()
-		below, rest := cut(draws, right.lo)
-		return hashInner(v.node(left, below), v.node(right, rest))
+	case size < want:
+		return errors.New("proof is too short")
+	case size > want:
+		return fmt.Errorf("proof has %d bytes too many", size-want)
 	}
-}
-
-func (v *verifier) leaf(s span, draws []draw) node {
-	leaf := make([]byte, 0, leafUnits*OutputSize)
-	for unit := s.lo; unit < s.hi; unit++ {
-		var here []draw
-		here, draws = cut(draws, unit+1)
-		output := v.output(here)
-		leaf = append(leaf, output[:]...)
-	}
-	return hashLeaf(leaf)
-}
-
-// output returns the output of a unit, given the draws that picked it. Every
-// copy is compared, or a claimant could put unproven bytes in a repeated sample.
-func (v *verifier) output(draws []draw) (output Output) {
-	if len(draws) == 0 {
-		v.read(output[:])
-		return output
-	}
-	output = outputAt(v.outputs, draws[0].sample())
-	for _, d := range draws[1:] {
-		if outputAt(v.outputs, d.sample()) != output {
-			v.err = fmt.Errorf("samples %d and %d are one unit but have different outputs", draws[0].sample(), d.sample())
-		}
-	}
-	return output
-}
-
-func (v *verifier) read(into []byte) {
-	n := copy(into, v.proof)
-	v.proof = v.proof[n:]
-	if n < len(into) {
-		v.err = errShortProof
-	}
+	return nil
 }

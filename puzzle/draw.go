@@ -1,0 +1,22 @@
+package puzzle
+
+import "slices"
+
+// draw packs a picked unit above its sample number, so that plain integer
+// order is the order of the tree.
+type draw uint64
+
+func (d draw) unit() uint64   { return uint64(d) / Samples }
+func (d draw) sample() uint64 { return uint64(d) % Samples }
+
+// sortDraws orders picks by unit. It reports false if one is not below score.
+func sortDraws(picks *Picks, score uint64) (draws [Samples]draw, ok bool) {
+	for s, unit := range picks {
+		if unit >= score {
+			return draws, false
+		}
+		draws[s] = draw(unit*Samples + uint64(s))
+	}
+	slices.Sort(draws[:])
+	return draws, true
+}
