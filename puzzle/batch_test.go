@@ -12,26 +12,37 @@ import (
 )
 
 // drawChain favours short chains, and reaches past two calls into assembly.
-func drawChain(t *rapid.T) (Puzzle, Job) {
+func drawChain(t *rapid.T) (chain, Job) {
 	steps := rapid.OneOf(rapid.Uint32Range(1, 600), rapid.SampledFrom([]uint32{255, 256, 257, 512, 513}))
 	return chain{steps.Draw(t, "steps")}, Job(rapid.SliceOfN(rapid.Byte(), 32, 32).Draw(t, "job"))
 }
 
-func TestRecomputeEqualsOneUnitAtATime(t *testing.T) {
-	t.Logf("chains run side by side: %v", haveLanes)
+func drawUnits(t *rapid.T, least, most int) []Unit {
+	units := make([]Unit, rapid.IntRange(least, most).Draw(t, "units"))
+	for i := range units {
+		units[i] = Unit{Job: NewJob(network, rapid.Uint64().Draw(t, "epoch"), challenge, host), Index: rapid.Uint64().Draw(t, "index")}
+	}
+	return units
+}
+
+func wantOutputs(t *rapid.T, p Puzzle, units []Unit, outputs []Output) {
+	for i, unit := range units {
+		if outputs[i] != p.Unit(unit.Job, unit.Index) {
+			t.Fatalf("output %d is wrong", i)
+		}
+	}
+}
+
+func TestComputeEqualsOneUnitAtATime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		p, job := drawChain(t)
-		n := rapid.IntRange(0, 3*Lanes+2).Draw(t, "n")
-		units, next := rapid.SliceOfN(rapid.Uint64(), n, n).Draw(t, "units"), 0
-		for i, output := range Recompute(p, job, units) {
-			if i != next || output != p.Unit(job, units[i]) {
-				t.Fatalf("result %d is wrong", next)
-			}
-			next++
+		c, _ := drawChain(t)
+		p := rapid.SampledFrom([]Puzzle{c, argon{minArgonKiB}}).Draw(t, "puzzle")
+		units := drawUnits(t, 0, 3*Lanes+2)
+		outputs := make([]Output, len(units))
+		if err := Compute(t.Context(), p, units, outputs); err != nil {
+			t.Fatal(err)
 		}
-		if next != n {
-			t.Fatalf("got %d results, want %d", next, n)
-		}
+		wantOutputs(t, p, units, outputs)
 	})
 }
 
@@ -41,7 +52,9 @@ func TestWorkEqualsOneUnitAtATime(t *testing.T) {
 		first := rapid.OneOf(rapid.Uint64Max(MaxScore), rapid.Uint64Range(1<<32-Lanes, 1<<32)).Draw(t, "first")
 		n := rapid.Uint64Max(3*Lanes+2).Draw(t, "n")
 		outputs := make([]byte, n*OutputSize)
-		Work(p, job, first, outputs)
+		if err := Work(t.Context(), p, job, first, outputs); err != nil {
+			t.Fatal(err)
+		}
 		for i := range n {
 			if outputAt(outputs, i) != p.Unit(job, first+i) {
 				t.Fatalf("output %d is wrong", i)
@@ -50,19 +63,24 @@ func TestWorkEqualsOneUnitAtATime(t *testing.T) {
 	})
 }
 
-// counting counts the units that are asked of it.
-type counting struct{ units int }
+// cancelling ends a context during its first unit, and counts its units.
+type cancelling struct {
+	cancel func()
+	units  int
+}
 
-func (c *counting) Unit(Job, uint64) Output {
+func (c *cancelling) Unit(Job, uint64) Output {
 	c.units++
+	c.cancel()
 	return Output{1}
 }
 
-func TestClaimWithNoWorkCostsOneSample(t *testing.T) {
-	var p counting
-	FirstWrong(&p, job, Picks{}, make([]byte, Samples*OutputSize), 0, Samples)
-	if p.units != 1 {
-		t.Fatalf("computed %d units", p.units)
+func TestOtherPuzzlesStopAfterOneUnit(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	p := &cancelling{cancel: cancel}
+	err := Compute(ctx, p, make([]Unit, Lanes), make([]Output, Lanes))
+	if p.units != 1 || !errors.Is(err, context.Canceled) {
+		t.Fatalf("computed %d units, and gave %v", p.units, err)
 	}
 }
 
@@ -72,7 +90,7 @@ func TestWorkAtTheHighestCostCanBeCancelled(t *testing.T) {
 	for _, units := range []int{1, 2, Lanes} {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		outputs := make([]byte, units*OutputSize)
-		err := WorkContext(ctx, p, job, 0, outputs)
+		err := Work(ctx, p, job, 0, outputs)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || outputAt(outputs, 0) != (Output{}) {
 			t.Errorf("%d units gave %x, %v", units, outputs, err)
@@ -80,24 +98,16 @@ func TestWorkAtTheHighestCostCanBeCancelled(t *testing.T) {
 	}
 }
 
-func TestCancelledCheckFindsNeitherRightNorWrong(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-	defer cancel()
-	p := newPuzzle(t, KindChain, math.MaxUint32)
-	_, _, found, err := FirstWrongContext(ctx, p, job, Picks{}, make([]byte, Samples*OutputSize), 0, Samples)
-	if found || !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("found: %t, error: %v", found, err)
-	}
-}
-
-func BenchmarkWork(b *testing.B) {
-	for _, cost := range []uint32{1, 4, 64, 65536} {
+func BenchmarkCompute(b *testing.B) {
+	for _, cost := range []uint32{1, 1024, 65536} {
 		b.Run(fmt.Sprintf("cost=%d", cost), func(b *testing.B) {
-			p, outputs := newPuzzle(b, KindChain, cost), make([]byte, Samples*OutputSize)
+			p, units, outputs := newPuzzle(b, KindChain, cost), make([]Unit, Lanes), make([]Output, Lanes)
 			for b.Loop() {
-				Work(p, job, 0, outputs)
+				if err := Compute(b.Context(), p, units, outputs); err != nil {
+					b.Fatal(err)
+				}
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*Samples), "ns/unit")
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*Lanes)/float64(cost), "ns/hash")
 		})
 	}
 }

@@ -14,14 +14,9 @@ func TestPairsEqualOneUnitAtATime(t *testing.T) {
 		t.Skip("this processor has no SHA extensions")
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		p, job := drawChain(t)
-		units := rapid.SliceOfN(rapid.Uint64(), 1, Lanes).Draw(t, "units")
-		var outputs [Lanes]Output
-		p.(chain).inPairs(t.Context(), job, units, &outputs)
-		for i, unit := range units {
-			if outputs[i] != p.Unit(job, unit) {
-				t.Fatalf("output %d is wrong", i)
-			}
-		}
+		p, _ := drawChain(t)
+		units, outputs := drawUnits(t, 1, Lanes), make([]Output, Lanes)
+		p.inPairs(t.Context(), units, outputs)
+		wantOutputs(t, p, units, outputs)
 	})
 }

@@ -7,12 +7,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 )
 
 var (
 	network, challenge = []byte("network"), []byte("challenge")
 	seal, host         = []byte("seal"), []byte("host")
 	job                = NewJob(network, 7, challenge, host)
+	salt               = NewSalt(network, 7, host)
 	kinds              = []string{KindChain, KindArgon2id}
 )
 
@@ -41,16 +44,30 @@ func work(p Puzzle, job Job, score uint64) (outputs []byte) {
 	return outputs
 }
 
+func outputAt(outputs []byte, i uint64) Output { return Output(outputs[i*OutputSize:]) }
+
 // opened commits to all, opens it for seal and verifies the opening.
 func opened(t *testing.T, all []byte) (Picks, []byte) {
 	t.Helper()
-	tree := NewTree(all)
+	tree := Compact.NewTree(salt, all)
 	picks := Pick(seal, host, tree.Score())
 	outputs, proof := tree.Open(picks)
-	if err := Verify(tree.Root(), tree.Score(), picks, outputs, proof); err != nil {
+	if err := Compact.Verify(salt, tree.Root(), tree.Score(), picks, outputs, proof); err != nil {
 		t.Fatal(err)
 	}
 	return picks, outputs
+}
+
+// firstWrong returns the first sample whose opened output is wrong, or -1.
+func firstWrong(p Puzzle, job Job, picks Picks, outputs []byte) int {
+	size := len(outputs) / Samples
+	for sample, unit := range picks {
+		right := p.Unit(job, unit)
+		if !bytes.Equal(right[:size], outputs[sample*size:][:size]) {
+			return sample
+		}
+	}
+	return -1
 }
 
 func TestNewRefusesBadParameters(t *testing.T) {
@@ -66,7 +83,7 @@ func TestHonestWorkPasses(t *testing.T) {
 	for _, kind := range kinds {
 		p := newPuzzle(t, kind, 3)
 		picks, outputs := opened(t, work(p, job, 300))
-		if sample, _, found := FirstWrong(p, job, picks, outputs, 0, Samples); found {
+		if sample := firstWrong(p, job, picks, outputs); sample >= 0 {
 			t.Errorf("%s: sample %d is wrong", kind, sample)
 		}
 	}
@@ -85,24 +102,8 @@ func TestRepeatedOrBorrowedWorkFailsAtTheFirstSample(t *testing.T) {
 			"a lower cost":                work(newPuzzle(t, KindChain, 7), job, score),
 		} {
 			picks, outputs := opened(t, all)
-			sample, right, found := FirstWrong(p, job, picks, outputs, 0, Samples)
-			if !found || sample != 0 || right != p.Unit(job, picks[0]) {
-				t.Errorf("%s, %s: got sample %d, found %v", kind, name, sample, found)
-			}
-		}
-	}
-}
-
-func TestFirstWrongFindsAnySampleInItsRangeOnly(t *testing.T) {
-	p := newPuzzle(t, KindChain, 2)
-	picks, good := opened(t, work(p, job, 1000))
-	for bad := range Samples {
-		outputs := slices.Clone(good)
-		outputs[bad*OutputSize+bad%OutputSize] ^= 1
-		for _, r := range [][2]int{{0, Samples}, {0, SpotSamples}, {bad, bad + 1}, {0, bad}, {bad + 1, Samples}} {
-			sample, right, found := FirstWrong(p, job, picks, outputs, r[0], r[1])
-			if found != (r[0] <= bad && bad < r[1]) || found && (sample != bad || right != outputAt(good, uint64(bad))) {
-				t.Fatalf("sample %d wrong, range %v: got %d, %v", bad, r, sample, found)
+			if sample := firstWrong(p, job, picks, outputs); sample != 0 {
+				t.Errorf("%s, %s: the first wrong sample is %d", kind, name, sample)
 			}
 		}
 	}
@@ -114,12 +115,18 @@ func panics(f func()) (panicked bool) {
 	return false
 }
 
-func TestMissingOutputsAreNeverAWrongSample(t *testing.T) {
-	p := newPuzzle(t, KindChain, 1)
-	picks, outputs := opened(t, work(p, job, 300))
-	if !panics(func() { FirstWrong(p, job, picks, outputs[:len(outputs)-1], 0, Samples) }) {
-		t.Fatal("short outputs gave an answer")
-	}
+func TestPickSomeEqualsPick(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		score, key := rapid.Uint64Range(1, MaxScore).Draw(t, "score"), rapid.SliceOf(rapid.Byte()).Draw(t, "host")
+		samples := rapid.SliceOfN(rapid.IntRange(0, Samples-1), 0, 2*Samples).Draw(t, "samples")
+		picks, units := Pick(seal, key, score), make([]uint64, len(samples))
+		PickSome(seal, key, score, samples, units)
+		for i, sample := range samples {
+			if units[i] != picks[sample] {
+				t.Fatalf("sample %d is unit %d, want %d", sample, units[i], picks[sample])
+			}
+		}
+	})
 }
 
 func TestFieldsCannotRunTogether(t *testing.T) {
@@ -187,29 +194,17 @@ func BenchmarkUnit(b *testing.B) {
 	}
 }
 
-func BenchmarkCheck(b *testing.B) {
-	for _, cost := range []uint32{1, 4, 64, 65536} {
-		p, picks := newPuzzle(b, KindChain, cost), Pick(seal, host, 16384)
-		var honest []byte
-		for _, unit := range picks {
-			output := p.Unit(job, unit)
-			honest = append(honest, output[:]...)
-		}
-		run := func(name string, outputs []byte, to int) {
-			b.Run(fmt.Sprintf("%s/cost=%d", name, cost), func(b *testing.B) {
-				for b.Loop() {
-					FirstWrong(p, job, picks, outputs, 0, to)
-				}
-			})
-		}
-		run("honest", honest, Samples)
-		run("spot", honest, SpotSamples)
-		run("fake", make([]byte, len(honest)), Samples)
-	}
-}
-
 func BenchmarkPick(b *testing.B) {
-	for b.Loop() {
-		Pick(seal, host, 16384)
-	}
+	sealID, key := make([]byte, 32), make([]byte, 32)
+	b.Run("all", func(b *testing.B) {
+		for b.Loop() {
+			Pick(sealID, key, 16384)
+		}
+	})
+	b.Run("nine", func(b *testing.B) {
+		samples, units := []int{3, 4, 5, 6, 7, 8, 9, 10, 11}, make([]uint64, 9)
+		for b.Loop() {
+			PickSome(sealID, key, 16384, samples, units)
+		}
+	})
 }

@@ -21,18 +21,22 @@ type vectorFile struct {
 		Score uint64
 		Picks Picks
 	}
-	Openings []struct {
-		Name                 string
-		Score                uint64
-		Valid                bool
-		FirstWrong           int `json:"first_wrong"`
-		Root, Outputs, Proof vectors.Hex
-	}
+	Openings        []vectorOpening
+	Salt            vectors.Hex
+	CompactOpenings []vectorOpening `json:"compact_openings"`
+}
+
+type vectorOpening struct {
+	Name                 string
+	Score                uint64
+	Valid                bool
+	FirstWrong           int `json:"first_wrong"`
+	Root, Outputs, Proof vectors.Hex
 }
 
 func loadVectors(t *testing.T) (v vectorFile) {
 	t.Helper()
-	if err := vectors.Load("puzzle.json", &v); err != nil || len(v.Units)*len(v.Picks)*len(v.Openings) == 0 {
+	if err := vectors.Load("puzzle.json", &v); err != nil || len(v.Units)*len(v.Picks)*len(v.Openings)*len(v.CompactOpenings) == 0 {
 		t.Fatalf("no vectors: %v", err)
 	}
 	return v
@@ -46,7 +50,9 @@ func TestUnitsAndPicksMatchVectors(t *testing.T) {
 	}
 	for _, u := range v.Units {
 		p, batch := newPuzzle(t, u.Kind, u.Cost), make([]byte, Lanes*OutputSize)
-		Work(p, job, u.Unit, batch)
+		if err := Work(t.Context(), p, job, u.Unit, batch); err != nil {
+			t.Fatal(err)
+		}
 		if got := p.Unit(job, u.Unit); got != Output(u.Output) || got != Output(batch) {
 			t.Errorf("%s at cost %d: unit %d is %x alone and %x in a batch", u.Kind, u.Cost, u.Unit, got, Output(batch))
 		}
@@ -59,24 +65,32 @@ func TestUnitsAndPicksMatchVectors(t *testing.T) {
 }
 
 func TestOpeningsMatchVectors(t *testing.T) {
-	v, p := loadVectors(t), newPuzzle(t, KindChain, 1)
-	for _, o := range v.Openings {
+	v := loadVectors(t)
+	if got := NewSalt(v.Network, v.Epoch, v.Host); got != Salt(v.Salt) {
+		t.Fatalf("salt is %x", got)
+	}
+	t.Run("wide", func(t *testing.T) { v.checkOpenings(t, Wide, v.Openings) })
+	t.Run("compact", func(t *testing.T) { v.checkOpenings(t, Compact, v.CompactOpenings) })
+}
+
+func (v vectorFile) checkOpenings(t *testing.T, layout Layout, openings []vectorOpening) {
+	p := newPuzzle(t, KindChain, 1)
+	for _, o := range openings {
 		t.Run(o.Name, func(t *testing.T) {
 			picks := Pick(v.SealID, v.Host, o.Score)
-			if err := Verify(o.Root, o.Score, picks, o.Outputs, o.Proof); (err == nil) != o.Valid {
+			if err := layout.Verify(Salt(v.Salt), o.Root, o.Score, picks, o.Outputs, o.Proof); (err == nil) != o.Valid {
 				t.Fatalf("Verify gave %v", err)
 			}
 			if !o.Valid {
 				return
 			}
-			sample, _, found := FirstWrong(p, Job(v.Job), picks, o.Outputs, 0, Samples)
-			if found != (o.FirstWrong >= 0) || found && sample != o.FirstWrong {
-				t.Fatalf("FirstWrong gave %d, %v", sample, found)
+			if sample := firstWrong(p, Job(v.Job), picks, o.Outputs); sample != o.FirstWrong {
+				t.Fatalf("the first wrong sample is %d", sample)
 			}
-			if found {
+			if o.FirstWrong >= 0 {
 				return
 			}
-			tree := NewTree(work(p, Job(v.Job), o.Score))
+			tree := layout.NewTree(Salt(v.Salt), work(p, Job(v.Job), o.Score))
 			outputs, proof := tree.Open(picks)
 			if !bytes.Equal(tree.Root(), o.Root) || !bytes.Equal(outputs, o.Outputs) || !bytes.Equal(proof, o.Proof) {
 				t.Fatal("our opening differs")
