@@ -34,7 +34,7 @@ const (
 	MaxNameSize = 128
 	// OrderEpochs is how long a signed order stays valid and its ID remembered.
 	OrderEpochs = 1440
-	// RecentEpochs is how long after it last had weight a host counts as known.
+	// RecentEpochs is how long after its last accepted claim a host counts as known.
 	RecentEpochs = 4
 
 	minPhase = 100 * time.Millisecond
@@ -101,31 +101,37 @@ func CheckParams(p *pb.Params) error {
 	return nil
 }
 
-// Bond returns what a claim of the given score locks.
-func Bond(p *pb.Params, score uint64) uint64 {
-	return p.GetBondFixed() + p.GetBondPerUnit()*min(score, puzzle.MaxScore)
-}
-
-// Stake returns the balance that a claim of the given score needs: fee and bond.
-func Stake(p *pb.Params, score uint64) uint64 { return p.GetFee() + Bond(p, score) }
-
 // The rounds of voting.
 const (
 	FirstRound  = 1
 	SecondRound = 2
 )
 
-// NewDraw returns the draw of one round of a sealed epoch. The second round
-// has none when p.EscalationSlots is 0, and NewDraw then returns nil.
-func NewDraw(seal *pb.Seal, p *pb.Params, round uint32) *committee.Draw {
-	slots := committee.Slots
-	if round == SecondRound {
-		slots = int(p.GetEscalationSlots())
-	}
+// NewDraw returns the draw of one round of a sealed epoch, or nil if it has no such round.
+func NewDraw(e *pb.Epoch, round uint32) *committee.Draw {
+	slots := CommitteeSize(e, round)
 	if slots == 0 {
 		return nil
 	}
+	seal := e.GetSeal()
 	return committee.NewDraw(seal.GetId(), round, int(seal.GetClaims()), slots, seal.GetTotalWeight())
+}
+
+// CommitteeSize returns how many slots an epoch's committees have in a round.
+func CommitteeSize(e *pb.Epoch, round uint32) int {
+	ordered := int(e.GetParams().GetEscalationSlots())
+	switch {
+	case round == FirstRound:
+		return committee.Slots
+	case ordered == 0 || RulesOf(e) < Version3 || e.GetInheritedVotes():
+		return ordered
+	}
+	return committee.SecondSlots
+}
+
+// Known reports whether a host had a claim accepted in one of the RecentEpochs before an epoch.
+func Known(weightedEpoch, epoch uint64) bool {
+	return weightedEpoch > 0 && epoch-weightedEpoch < RecentEpochs
 }
 
 // Key is a host's public key, in a form that can index a map.

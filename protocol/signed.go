@@ -23,9 +23,21 @@ func OpeningHash(network []byte, o *pb.Opening) []byte {
 
 // BallotHash returns what a validator signs, which also names the ballot in its receipt.
 func BallotHash(network []byte, b *pb.Ballot) []byte {
-	f := canon.New("ballot").Bytes(network).Uint(b.GetEpoch()).Uint(uint64(b.GetRound())).Bytes(b.GetSealId()).
+	if len(b.GetVotes()) == 0 {
+		return storedBallotHash(network, b)
+	}
+	sum := ballotHeader(canon.New("votes"), network, b).Bytes(b.GetBriefsHash()).SumAfter(b.GetVotes())
+	return sum[:]
+}
+
+func ballotHeader(f canon.Frame, network []byte, b *pb.Ballot) canon.Frame {
+	return f.Bytes(network).Uint(b.GetEpoch()).Uint(uint64(b.GetRound())).Bytes(b.GetSealId()).
 		Bytes(b.GetValidator()).Uint(b.GetSeat().GetOffset()).Uint(b.GetSeat().GetWeight())
-	f = slices.Grow(f, 3*8*(1+len(b.GetClaims())))
+}
+
+// storedBallotHash is the hash of a ballot of rules 1 or 2.
+func storedBallotHash(network []byte, b *pb.Ballot) []byte {
+	f := slices.Grow(ballotHeader(canon.New("ballot"), network, b), 3*8*(1+len(b.GetClaims())))
 	f = list(list(list(f, b.GetClaims()), b.GetChoices()), b.GetChecks())
 	if len(b.GetBriefsHash()) > 0 {
 		f = f.Bytes(b.GetBriefsHash())
@@ -43,7 +55,7 @@ func GoodbyeHash(network []byte, g *pb.Goodbye) []byte {
 func ReceiptHash(network []byte, r *pb.Receipt) []byte {
 	f := canon.New("receipt").Bytes(network).Uint(r.GetEpoch()).Bytes(r.GetBallotHash()).
 		Uint(r.GetIndex()).Uint(uint64(r.GetStamp()))
-	return list(f, r.GetFates()).Sum()
+	return list(slices.Grow(f, 8*(1+len(r.GetFates()))), r.GetFates()).Sum()
 }
 
 // OrderContentHash identifies what an order does, whenever it was signed.

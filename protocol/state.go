@@ -131,18 +131,45 @@ func ChainPayout(chain, host []byte, p *pb.Payout) []byte {
 	f := canon.New("payout").Bytes(chain).Bytes(host).Uint(p.GetFee()).Uint(p.GetReward()).Uint(p.GetBurnt()).Uint(p.GetNextWeight()).
 		Uint(p.GetSlotsOwed()).Uint(p.GetSlotsDone()).Uint(uint64(p.GetOffence())).Uint(uint64(p.GetOffenceClaim())).
 		Uint(p.GetBalance()).Uint(p.GetBond())
-	switch {
-	case p.GetLeft():
-		f = f.Uint(p.GetEarned()).Uint(p.GetUnpaid()).Uint(1)
-	case p.GetEarned() > 0 || p.GetUnpaid() > 0:
-		f = f.Uint(p.GetEarned()).Uint(p.GetUnpaid()).Uint(0)
+	var left uint64
+	if p.GetLeft() {
+		left = 1
+	}
+	rules3 := p.GetPace()|p.GetWeight()|p.GetBackPay() != 0
+	if rules3 || left|p.GetEarned()|p.GetUnpaid() != 0 {
+		f = f.Uint(p.GetEarned()).Uint(p.GetUnpaid()).Uint(left)
+	}
+	if rules3 {
+		f = f.Uint(p.GetPace()).Uint(p.GetWeight()).Uint(p.GetBackPay())
 	}
 	return f.Sum()
 }
 
-// Accepted reports whether an outcome gives a claim its weight.
+// Accepted reports whether an outcome says that a claim is accepted.
 func Accepted(o pb.Outcome) bool {
-	return o == pb.Outcome_OUTCOME_PASSED || o == pb.Outcome_OUTCOME_UPHELD
+	return o == pb.Outcome_OUTCOME_PASSED || o == pb.Outcome_OUTCOME_UPHELD || o == pb.Outcome_OUTCOME_ACCEPTED
+}
+
+// Final reports whether an outcome says for good whether a claim is accepted.
+func Final(o pb.Outcome) bool {
+	return Accepted(o) || o == pb.Outcome_OUTCOME_FAILED || o == pb.Outcome_OUTCOME_REJECTED || o == pb.Outcome_OUTCOME_ABANDONED
+}
+
+// ClaimFacts is a message with the facts of one claim, such as a ClaimRecord.
+type ClaimFacts interface {
+	GetAcceptance() *pb.Fact
+	GetVerdict() *pb.Fact
+	GetResolution() *pb.Fact
+}
+
+// FinalFact returns the first fact that made a claim final, or nil if it is not final yet.
+func FinalFact(c ClaimFacts) *pb.Fact {
+	for _, f := range []*pb.Fact{c.GetAcceptance(), c.GetVerdict(), c.GetResolution()} {
+		if Final(f.GetOutcome()) {
+			return f
+		}
+	}
+	return nil
 }
 
 // IsVerdict reports whether an outcome is a verdict, not a resolution or settlement.

@@ -5,15 +5,17 @@ import (
 	"fmt"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // One version number covers both the rules and the formats that store what they decide.
 const (
-	// Version1 is only read and replayed.
+	// Version1 and Version2 are only read and replayed.
 	Version1 = 1
 	Version2 = 2
+	Version3 = 3
 	// Version is the one that this program writes and runs under.
-	Version = Version2
+	Version = Version3
 )
 
 // ErrOutdatedHost is a keeper's answer to a host that follows older rules.
@@ -30,3 +32,11 @@ func CheckVersion(what string, version uint32) error {
 
 // RulesOf returns the version of the rules that an epoch runs and settles under.
 func RulesOf(e *pb.Epoch) uint32 { return cmp.Or(e.GetRules(), Version1) }
+
+// Layout returns the form of the trees and openings of an epoch's claims.
+func Layout(e *pb.Epoch) puzzle.Layout {
+	if e.GetWideOpenings() || RulesOf(e) < Version3 {
+		return puzzle.Wide
+	}
+	return puzzle.Compact
+}

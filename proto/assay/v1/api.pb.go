@@ -688,15 +688,13 @@ func (x *PostOrderResponse) GetRepeated() bool {
 }
 
 type GetBriefsRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Round     uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Validator []byte                 `protobuf:"bytes,3,opt,name=validator,proto3" json:"validator,omitempty"`
-	Claims    []uint32               `protobuf:"varint,4,rep,packed,name=claims,proto3" json:"claims,omitempty"`
-	// If some claims cannot be answered yet, wait linger_ms for more openings, and then
-	// up to wait_ms in all for one answer. The lingering ends once the whole epoch is opened or, if only
-	// known hosts' claims are asked for, those are; the smallest requests then wait on for their verdicts.
-	LingerMs      int64 `protobuf:"varint,5,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// If set, the claims on which this validator has cast all its votes are answered as done.
+	Validator []byte   `protobuf:"bytes,3,opt,name=validator,proto3" json:"validator,omitempty"`
+	Claims    []uint32 `protobuf:"varint,4,rep,packed,name=claims,proto3" json:"claims,omitempty"`
+	// How long to wait, if none of the claims can be answered yet.
 	WaitMs        int64 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -760,13 +758,6 @@ func (x *GetBriefsRequest) GetClaims() []uint32 {
 	return nil
 }
 
-func (x *GetBriefsRequest) GetLingerMs() int64 {
-	if x != nil {
-		return x.LingerMs
-	}
-	return 0
-}
-
 func (x *GetBriefsRequest) GetWaitMs() int64 {
 	if x != nil {
 		return x.WaitMs
@@ -774,12 +765,16 @@ func (x *GetBriefsRequest) GetWaitMs() int64 {
 	return 0
 }
 
+// A claim that is neither briefed nor done cannot be checked yet. Ask for it again.
 type GetBriefsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 204 bytes a claim. Claims that are not opened yet are left out.
+	// 44 bytes a claim in round 1, and 60 in round 2. They are in the order asked for.
 	Briefs []byte `protobuf:"bytes,1,opt,name=briefs,proto3" json:"briefs,omitempty"`
-	// Claims that need nothing from this validator in this round: it has voted, or they were opened too late.
-	Done          []uint32 `protobuf:"varint,2,rep,packed,name=done,proto3" json:"done,omitempty"`
+	// Claims that need no vote in this round.
+	Done []uint32 `protobuf:"varint,2,rep,packed,name=done,proto3" json:"done,omitempty"`
+	// Of the briefed claims, those that are false, and those that are not opened yet.
+	Findings      []*Finding `protobuf:"bytes,3,rep,name=findings,proto3" json:"findings,omitempty"`
+	Unopened      []uint32   `protobuf:"varint,4,rep,packed,name=unopened,proto3" json:"unopened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,98 +823,16 @@ func (x *GetBriefsResponse) GetDone() []uint32 {
 	return nil
 }
 
-type GetOutputsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Claim         uint32                 `protobuf:"varint,2,opt,name=claim,proto3" json:"claim,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetOutputsRequest) Reset() {
-	*x = GetOutputsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetOutputsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetOutputsRequest) ProtoMessage() {}
-
-func (x *GetOutputsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[15]
+func (x *GetBriefsResponse) GetFindings() []*Finding {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Findings
 	}
-	return mi.MessageOf(x)
+	return nil
 }
 
-// Deprecated: Use GetOutputsRequest.ProtoReflect.Descriptor instead.
-func (*GetOutputsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *GetOutputsRequest) GetEpoch() uint64 {
+func (x *GetBriefsResponse) GetUnopened() []uint32 {
 	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *GetOutputsRequest) GetClaim() uint32 {
-	if x != nil {
-		return x.Claim
-	}
-	return 0
-}
-
-type GetOutputsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outputs       []byte                 `protobuf:"bytes,1,opt,name=outputs,proto3" json:"outputs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetOutputsResponse) Reset() {
-	*x = GetOutputsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetOutputsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetOutputsResponse) ProtoMessage() {}
-
-func (x *GetOutputsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetOutputsResponse.ProtoReflect.Descriptor instead.
-func (*GetOutputsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *GetOutputsResponse) GetOutputs() []byte {
-	if x != nil {
-		return x.Outputs
+		return x.Unopened
 	}
 	return nil
 }
@@ -933,7 +846,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[17]
+	mi := &file_assay_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +858,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[17]
+	mi := &file_assay_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +871,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetProgressRequest) GetEpoch() uint64 {
@@ -971,9 +884,9 @@ func (x *GetProgressRequest) GetEpoch() uint64 {
 // Claim i is bit i % 8, from the lowest, of byte i / 8.
 type GetProgressResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Claims with a verdict. A vote on one still counts as duty done.
+	// Claims with a verdict. A vote on one is still paid.
 	Decided []byte `protobuf:"bytes,1,opt,name=decided,proto3" json:"decided,omitempty"`
-	// Claims that need votes from their second committee.
+	// Claims that are before their second committee, and are not false.
 	Called        []byte `protobuf:"bytes,2,opt,name=called,proto3" json:"called,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -981,7 +894,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[18]
+	mi := &file_assay_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +906,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[18]
+	mi := &file_assay_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +919,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetProgressResponse) GetDecided() []byte {
@@ -1031,7 +944,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +956,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +969,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 type GetStatusResponse struct {
@@ -1100,7 +1013,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1025,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1038,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStatusResponse) GetKeeper() uint64 {
@@ -1291,7 +1204,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1216,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1229,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NetworkStatus) GetName() string {
@@ -1364,7 +1277,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1289,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1302,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VouchRequest) GetSignature() []byte {
@@ -1407,7 +1320,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1332,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1345,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 type GetEpochRequest struct {
@@ -1444,7 +1357,7 @@ type GetEpochRequest struct {
 
 func (x *GetEpochRequest) Reset() {
 	*x = GetEpochRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1369,7 @@ func (x *GetEpochRequest) String() string {
 func (*GetEpochRequest) ProtoMessage() {}
 
 func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1382,7 @@ func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetEpochRequest) GetEpoch() uint64 {
@@ -1488,7 +1401,7 @@ type GetEpochResponse struct {
 
 func (x *GetEpochResponse) Reset() {
 	*x = GetEpochResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1413,7 @@ func (x *GetEpochResponse) String() string {
 func (*GetEpochResponse) ProtoMessage() {}
 
 func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1426,7 @@ func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetEpochResponse) GetEpoch() *Epoch {
@@ -1532,7 +1445,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1457,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1470,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetAccountRequest) GetHost() string {
@@ -1576,7 +1489,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1501,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1514,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetAccountResponse) GetAccount() *Account {
@@ -1621,7 +1534,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1546,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1559,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetAccountsRequest) GetHosts() []string {
@@ -1666,7 +1579,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1591,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1604,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetAccountsResponse) GetAccounts() []*Account {
@@ -1711,7 +1624,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1636,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1649,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetVerdictRequest) GetEpoch() uint64 {
@@ -1754,16 +1667,18 @@ func (x *GetVerdictRequest) GetHost() string {
 }
 
 type GetVerdictResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verdict       *Fact                  `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Resolution    *Fact                  `protobuf:"bytes,2,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Verdict    *Fact                  `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Resolution *Fact                  `protobuf:"bytes,2,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	// Present if the claim was accepted before it passed or was upheld.
+	Acceptance    *Fact `protobuf:"bytes,3,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1690,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1703,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetVerdictResponse) GetVerdict() *Fact {
@@ -1805,6 +1720,13 @@ func (x *GetVerdictResponse) GetResolution() *Fact {
 	return nil
 }
 
+func (x *GetVerdictResponse) GetAcceptance() *Fact {
+	if x != nil {
+		return x.Acceptance
+	}
+	return nil
+}
+
 type GetCommitteeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1817,7 +1739,7 @@ type GetCommitteeRequest struct {
 
 func (x *GetCommitteeRequest) Reset() {
 	*x = GetCommitteeRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1751,7 @@ func (x *GetCommitteeRequest) String() string {
 func (*GetCommitteeRequest) ProtoMessage() {}
 
 func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1764,7 @@ func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetCommitteeRequest) GetEpoch() uint64 {
@@ -1879,7 +1801,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1813,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1826,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Slot) GetKey() []byte {
@@ -1938,7 +1860,7 @@ type GetCommitteeResponse struct {
 
 func (x *GetCommitteeResponse) Reset() {
 	*x = GetCommitteeResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +1872,7 @@ func (x *GetCommitteeResponse) String() string {
 func (*GetCommitteeResponse) ProtoMessage() {}
 
 func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +1885,7 @@ func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetCommitteeResponse) GetSealId() []byte {
@@ -1990,7 +1912,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +1924,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +1937,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetHostRequest) GetEpoch() uint64 {
@@ -2041,7 +1963,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +1975,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +1988,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetHostResponse) GetHost() *HostRecord {
@@ -2089,7 +2011,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2023,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2036,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListHostsRequest) GetEpoch() uint64 {
@@ -2155,7 +2077,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2089,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2102,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostRecord {
@@ -2208,7 +2130,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2142,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2155,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListHistoryRequest) GetHost() string {
@@ -2267,7 +2189,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2201,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2214,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListHistoryResponse) GetHosts() []*HostRecord {
@@ -2319,7 +2241,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2253,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2266,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -2363,7 +2285,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2297,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2310,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -2401,7 +2323,7 @@ func (x *StreamFactsResponse) GetFacts() []*Fact {
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Leaves out the outputs and proofs of openings, which keepers hold only for recent epochs.
+	// Leaves out the proofs of openings, which keepers hold only for recent epochs, and under rules 1 and 2 their outputs.
 	WithoutOpenings bool `protobuf:"varint,2,opt,name=without_openings,json=withoutOpenings,proto3" json:"without_openings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2409,7 +2331,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2343,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2356,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -2462,7 +2384,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2396,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2409,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckpointPart) GetAccounts() []*Account {
@@ -2525,7 +2447,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[45]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2459,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[45]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2472,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -2700,7 +2622,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[46]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2634,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[46]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2647,7 @@ func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus_Report.ProtoReflect.Descriptor instead.
 func (*NetworkStatus_Report) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{21, 0}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *NetworkStatus_Report) GetKeeper() uint64 {
@@ -2797,22 +2719,18 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x10PostOrderRequest\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.assay.v1.OrderR\x05order\"/\n" +
 	"\x11PostOrderResponse\x12\x1a\n" +
-	"\brepeated\x18\x01 \x01(\bR\brepeated\"\xaa\x01\n" +
+	"\brepeated\x18\x01 \x01(\bR\brepeated\"\x9e\x01\n" +
 	"\x10GetBriefsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1c\n" +
 	"\tvalidator\x18\x03 \x01(\fR\tvalidator\x12\x16\n" +
-	"\x06claims\x18\x04 \x03(\rR\x06claims\x12\x1b\n" +
-	"\tlinger_ms\x18\x05 \x01(\x03R\blingerMs\x12\x17\n" +
-	"\await_ms\x18\x06 \x01(\x03R\x06waitMs\"?\n" +
+	"\x06claims\x18\x04 \x03(\rR\x06claims\x12\x17\n" +
+	"\await_ms\x18\x06 \x01(\x03R\x06waitMsJ\x04\b\x05\x10\x06R\tlinger_ms\"\x8a\x01\n" +
 	"\x11GetBriefsResponse\x12\x16\n" +
 	"\x06briefs\x18\x01 \x01(\fR\x06briefs\x12\x12\n" +
-	"\x04done\x18\x02 \x03(\rR\x04done\"?\n" +
-	"\x11GetOutputsRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05claim\x18\x02 \x01(\rR\x05claim\".\n" +
-	"\x12GetOutputsResponse\x12\x18\n" +
-	"\aoutputs\x18\x01 \x01(\fR\aoutputs\"*\n" +
+	"\x04done\x18\x02 \x03(\rR\x04done\x12-\n" +
+	"\bfindings\x18\x03 \x03(\v2\x11.assay.v1.FindingR\bfindings\x12\x1a\n" +
+	"\bunopened\x18\x04 \x03(\rR\bunopened\"*\n" +
 	"\x12GetProgressRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"G\n" +
 	"\x13GetProgressResponse\x12\x18\n" +
@@ -2877,12 +2795,15 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\"=\n" +
 	"\x11GetVerdictRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04host\x18\x02 \x01(\tR\x04host\"n\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\"\x9e\x01\n" +
 	"\x12GetVerdictResponse\x12(\n" +
 	"\averdict\x18\x01 \x01(\v2\x0e.assay.v1.FactR\averdict\x12.\n" +
 	"\n" +
 	"resolution\x18\x02 \x01(\v2\x0e.assay.v1.FactR\n" +
-	"resolution\"U\n" +
+	"resolution\x12.\n" +
+	"\n" +
+	"acceptance\x18\x03 \x01(\v2\x0e.assay.v1.FactR\n" +
+	"acceptance\"U\n" +
 	"\x13GetCommitteeRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
@@ -2935,7 +2856,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x04host\x18\x06 \x01(\v2\x14.assay.v1.HostRecordH\x00R\x04host\x12,\n" +
 	"\x05after\x18\a \x01(\v2\x14.assay.v1.CheckpointH\x00R\x05after\x12.\n" +
 	"\x04part\x18\b \x01(\v2\x18.assay.v1.CheckpointPartH\x00R\x04partB\x06\n" +
-	"\x04item2\x8f\x05\n" +
+	"\x04item2\xc6\x04\n" +
 	"\vNodeService\x128\n" +
 	"\x05Watch\x12\x16.assay.v1.WatchRequest\x1a\x17.assay.v1.WatchResponse\x12D\n" +
 	"\tPostClaim\x12\x1a.assay.v1.PostClaimRequest\x1a\x1b.assay.v1.PostClaimResponse\x12J\n" +
@@ -2944,9 +2865,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"PostBallot\x12\x1b.assay.v1.PostBallotRequest\x1a\x1c.assay.v1.PostBallotResponse\x12J\n" +
 	"\vPostGoodbye\x12\x1c.assay.v1.PostGoodbyeRequest\x1a\x1d.assay.v1.PostGoodbyeResponse\x12D\n" +
 	"\tPostOrder\x12\x1a.assay.v1.PostOrderRequest\x1a\x1b.assay.v1.PostOrderResponse\x12D\n" +
-	"\tGetBriefs\x12\x1a.assay.v1.GetBriefsRequest\x1a\x1b.assay.v1.GetBriefsResponse\x12G\n" +
-	"\n" +
-	"GetOutputs\x12\x1b.assay.v1.GetOutputsRequest\x1a\x1c.assay.v1.GetOutputsResponse\x12J\n" +
+	"\tGetBriefs\x12\x1a.assay.v1.GetBriefsRequest\x1a\x1b.assay.v1.GetBriefsResponse\x12J\n" +
 	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\xd1\x06\n" +
 	"\rRecordService\x12I\n" +
 	"\tGetStatus\x12\x1a.assay.v1.GetStatusRequest\x1a\x1b.assay.v1.GetStatusResponse\"\x03\x90\x02\x01\x12F\n" +
@@ -2977,7 +2896,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),         // 0: assay.v1.WatchRequest
 	(*Standing)(nil),             // 1: assay.v1.Standing
@@ -2994,139 +2913,138 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*PostOrderResponse)(nil),    // 12: assay.v1.PostOrderResponse
 	(*GetBriefsRequest)(nil),     // 13: assay.v1.GetBriefsRequest
 	(*GetBriefsResponse)(nil),    // 14: assay.v1.GetBriefsResponse
-	(*GetOutputsRequest)(nil),    // 15: assay.v1.GetOutputsRequest
-	(*GetOutputsResponse)(nil),   // 16: assay.v1.GetOutputsResponse
-	(*GetProgressRequest)(nil),   // 17: assay.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),  // 18: assay.v1.GetProgressResponse
-	(*GetStatusRequest)(nil),     // 19: assay.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 20: assay.v1.GetStatusResponse
-	(*NetworkStatus)(nil),        // 21: assay.v1.NetworkStatus
-	(*VouchRequest)(nil),         // 22: assay.v1.VouchRequest
-	(*VouchResponse)(nil),        // 23: assay.v1.VouchResponse
-	(*GetEpochRequest)(nil),      // 24: assay.v1.GetEpochRequest
-	(*GetEpochResponse)(nil),     // 25: assay.v1.GetEpochResponse
-	(*GetAccountRequest)(nil),    // 26: assay.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),   // 27: assay.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),   // 28: assay.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),  // 29: assay.v1.GetAccountsResponse
-	(*GetVerdictRequest)(nil),    // 30: assay.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),   // 31: assay.v1.GetVerdictResponse
-	(*GetCommitteeRequest)(nil),  // 32: assay.v1.GetCommitteeRequest
-	(*Slot)(nil),                 // 33: assay.v1.Slot
-	(*GetCommitteeResponse)(nil), // 34: assay.v1.GetCommitteeResponse
-	(*GetHostRequest)(nil),       // 35: assay.v1.GetHostRequest
-	(*GetHostResponse)(nil),      // 36: assay.v1.GetHostResponse
-	(*ListHostsRequest)(nil),     // 37: assay.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),    // 38: assay.v1.ListHostsResponse
-	(*ListHistoryRequest)(nil),   // 39: assay.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),  // 40: assay.v1.ListHistoryResponse
-	(*StreamFactsRequest)(nil),   // 41: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),  // 42: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),        // 43: assay.v1.ExportRequest
-	(*CheckpointPart)(nil),       // 44: assay.v1.CheckpointPart
-	(*ExportResponse)(nil),       // 45: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil), // 46: assay.v1.NetworkStatus.Report
-	(*Account)(nil),              // 47: assay.v1.Account
-	(*Seat)(nil),                 // 48: assay.v1.Seat
-	(*Epoch)(nil),                // 49: assay.v1.Epoch
-	(*Roster)(nil),               // 50: assay.v1.Roster
-	(*Claim)(nil),                // 51: assay.v1.Claim
-	(*Opening)(nil),              // 52: assay.v1.Opening
-	(*Ballot)(nil),               // 53: assay.v1.Ballot
-	(*Receipt)(nil),              // 54: assay.v1.Receipt
-	(*Goodbye)(nil),              // 55: assay.v1.Goodbye
-	(*Order)(nil),                // 56: assay.v1.Order
-	(*Fact)(nil),                 // 57: assay.v1.Fact
-	(*HostRecord)(nil),           // 58: assay.v1.HostRecord
-	(*PastOrder)(nil),            // 59: assay.v1.PastOrder
-	(*Network)(nil),              // 60: assay.v1.Network
-	(*Checkpoint)(nil),           // 61: assay.v1.Checkpoint
-	(*Entry)(nil),                // 62: assay.v1.Entry
+	(*GetProgressRequest)(nil),   // 15: assay.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),  // 16: assay.v1.GetProgressResponse
+	(*GetStatusRequest)(nil),     // 17: assay.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),    // 18: assay.v1.GetStatusResponse
+	(*NetworkStatus)(nil),        // 19: assay.v1.NetworkStatus
+	(*VouchRequest)(nil),         // 20: assay.v1.VouchRequest
+	(*VouchResponse)(nil),        // 21: assay.v1.VouchResponse
+	(*GetEpochRequest)(nil),      // 22: assay.v1.GetEpochRequest
+	(*GetEpochResponse)(nil),     // 23: assay.v1.GetEpochResponse
+	(*GetAccountRequest)(nil),    // 24: assay.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),   // 25: assay.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),   // 26: assay.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),  // 27: assay.v1.GetAccountsResponse
+	(*GetVerdictRequest)(nil),    // 28: assay.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),   // 29: assay.v1.GetVerdictResponse
+	(*GetCommitteeRequest)(nil),  // 30: assay.v1.GetCommitteeRequest
+	(*Slot)(nil),                 // 31: assay.v1.Slot
+	(*GetCommitteeResponse)(nil), // 32: assay.v1.GetCommitteeResponse
+	(*GetHostRequest)(nil),       // 33: assay.v1.GetHostRequest
+	(*GetHostResponse)(nil),      // 34: assay.v1.GetHostResponse
+	(*ListHostsRequest)(nil),     // 35: assay.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),    // 36: assay.v1.ListHostsResponse
+	(*ListHistoryRequest)(nil),   // 37: assay.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),  // 38: assay.v1.ListHistoryResponse
+	(*StreamFactsRequest)(nil),   // 39: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),  // 40: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),        // 41: assay.v1.ExportRequest
+	(*CheckpointPart)(nil),       // 42: assay.v1.CheckpointPart
+	(*ExportResponse)(nil),       // 43: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil), // 44: assay.v1.NetworkStatus.Report
+	(*Account)(nil),              // 45: assay.v1.Account
+	(*Seat)(nil),                 // 46: assay.v1.Seat
+	(*Epoch)(nil),                // 47: assay.v1.Epoch
+	(*Roster)(nil),               // 48: assay.v1.Roster
+	(*Claim)(nil),                // 49: assay.v1.Claim
+	(*Opening)(nil),              // 50: assay.v1.Opening
+	(*Ballot)(nil),               // 51: assay.v1.Ballot
+	(*Receipt)(nil),              // 52: assay.v1.Receipt
+	(*Goodbye)(nil),              // 53: assay.v1.Goodbye
+	(*Order)(nil),                // 54: assay.v1.Order
+	(*Finding)(nil),              // 55: assay.v1.Finding
+	(*Fact)(nil),                 // 56: assay.v1.Fact
+	(*HostRecord)(nil),           // 57: assay.v1.HostRecord
+	(*PastOrder)(nil),            // 58: assay.v1.PastOrder
+	(*Network)(nil),              // 59: assay.v1.Network
+	(*Checkpoint)(nil),           // 60: assay.v1.Checkpoint
+	(*Entry)(nil),                // 61: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	47, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	48, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	49, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	45, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	46, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	47, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	50, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	51, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	52, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	53, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	54, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	55, // 9: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	56, // 10: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	49, // 11: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	50, // 12: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	49, // 13: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	46, // 14: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	49, // 15: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	47, // 16: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	47, // 17: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	57, // 18: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	57, // 19: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	33, // 20: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	58, // 21: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	58, // 22: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	58, // 23: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	57, // 24: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	47, // 25: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	59, // 26: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	60, // 27: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	61, // 28: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	62, // 29: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	49, // 30: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	57, // 31: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	58, // 32: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	61, // 33: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	44, // 34: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	20, // 35: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 36: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 37: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 38: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 39: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 40: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	11, // 41: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13, // 42: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	15, // 43: assay.v1.NodeService.GetOutputs:input_type -> assay.v1.GetOutputsRequest
-	17, // 44: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	19, // 45: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	24, // 46: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	26, // 47: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	28, // 48: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	30, // 49: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	32, // 50: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	35, // 51: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	37, // 52: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	39, // 53: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	41, // 54: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	43, // 55: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	22, // 56: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 57: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 58: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 59: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 60: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 61: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	12, // 62: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14, // 63: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	16, // 64: assay.v1.NodeService.GetOutputs:output_type -> assay.v1.GetOutputsResponse
-	18, // 65: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	20, // 66: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	25, // 67: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	27, // 68: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	29, // 69: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	31, // 70: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	34, // 71: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	36, // 72: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	38, // 73: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	40, // 74: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	42, // 75: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	45, // 76: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	23, // 77: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	57, // [57:78] is the sub-list for method output_type
-	36, // [36:57] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	48, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	49, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	50, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	51, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	52, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	53, // 9: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	54, // 10: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	55, // 11: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	47, // 12: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	48, // 13: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	47, // 14: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	44, // 15: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	47, // 16: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	45, // 17: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	45, // 18: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	56, // 19: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	56, // 20: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	56, // 21: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	31, // 22: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	57, // 23: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	57, // 24: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	57, // 25: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	56, // 26: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	45, // 27: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	58, // 28: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	59, // 29: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	60, // 30: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	61, // 31: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	47, // 32: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	56, // 33: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	57, // 34: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	60, // 35: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	42, // 36: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	18, // 37: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 38: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 39: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 40: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 41: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 42: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	11, // 43: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13, // 44: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	15, // 45: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	17, // 46: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	22, // 47: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	24, // 48: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	26, // 49: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	28, // 50: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	30, // 51: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	33, // 52: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	35, // 53: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	37, // 54: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	39, // 55: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	41, // 56: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 57: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 58: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 59: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 60: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 61: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 62: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	12, // 63: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14, // 64: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	16, // 65: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 66: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 67: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 68: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 69: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	29, // 70: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	32, // 71: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	34, // 72: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	36, // 73: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	38, // 74: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	40, // 75: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	43, // 76: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 77: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	58, // [58:78] is the sub-list for method output_type
+	38, // [38:58] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -3135,7 +3053,7 @@ func file_assay_v1_api_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_init()
-	file_assay_v1_api_proto_msgTypes[45].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[43].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -3151,7 +3069,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -30,15 +30,16 @@ type Fate int32
 const (
 	Fate_FATE_UNSPECIFIED Fate = 0
 	Fate_FATE_COUNTED     Fate = 1
-	// The validator had already voted on this claim in this round.
+	// The slot had already voted.
 	Fate_FATE_DUPLICATE        Fate = 2
 	Fate_FATE_NOT_IN_COMMITTEE Fate = 3
 	Fate_FATE_LATE             Fate = 4
 	Fate_FATE_NO_SUCH_CLAIM    Fate = 5
-	Fate_FATE_NO_SUCH_SAMPLE   Fate = 6
-	// The claim is unopened, or is not before this round's committee.
+	// Only under rules 1 and 2.
+	Fate_FATE_NO_SUCH_SAMPLE Fate = 6
+	// The claim is not before this round's committee, and cannot come before its first.
 	Fate_FATE_NOT_CALLED Fate = 7
-	// One of the ballot's briefs differs from the record's. The validator should fetch them again.
+	// The vote has the zero tag, and the claim is not false. Under rules 1 and 2, a brief differed from the record's.
 	Fate_FATE_DAMAGED_BRIEF Fate = 8
 )
 
@@ -95,7 +96,7 @@ func (Fate) EnumDescriptor() ([]byte, []int) {
 	return file_assay_v1_record_proto_rawDescGZIP(), []int{0}
 }
 
-// What a keeper re-ran.
+// What a keeper re-ran, under rules 1 and 2.
 type Scope int32
 
 const (
@@ -214,6 +215,8 @@ const (
 	Outcome_OUTCOME_ABANDONED   Outcome = 6
 	// The epoch is settled. This is its last fact.
 	Outcome_OUTCOME_SETTLED Outcome = 7
+	// Every sample is covered, and the verdict is still to come. The claim will pass or be upheld.
+	Outcome_OUTCOME_ACCEPTED Outcome = 8
 )
 
 // Enum value maps for Outcome.
@@ -227,6 +230,7 @@ var (
 		5: "OUTCOME_REJECTED",
 		6: "OUTCOME_ABANDONED",
 		7: "OUTCOME_SETTLED",
+		8: "OUTCOME_ACCEPTED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED": 0,
@@ -237,6 +241,7 @@ var (
 		"OUTCOME_REJECTED":    5,
 		"OUTCOME_ABANDONED":   6,
 		"OUTCOME_SETTLED":     7,
+		"OUTCOME_ACCEPTED":    8,
 	}
 )
 
@@ -279,9 +284,10 @@ const (
 	// Keepers ruled a sample wrong.
 	Basis_BASIS_RULING           Basis = 4
 	Basis_BASIS_SECOND_COMMITTEE Basis = 5
-	// A keeper re-ran all samples.
+	// Keepers ran the samples that the first committee had not covered.
 	Basis_BASIS_RERUN    Basis = 6
 	Basis_BASIS_UNOPENED Basis = 7
+	Basis_BASIS_COVERED  Basis = 8
 )
 
 // Enum value maps for Basis.
@@ -295,6 +301,7 @@ var (
 		5: "BASIS_SECOND_COMMITTEE",
 		6: "BASIS_RERUN",
 		7: "BASIS_UNOPENED",
+		8: "BASIS_COVERED",
 	}
 	Basis_value = map[string]int32{
 		"BASIS_UNSPECIFIED":      0,
@@ -305,6 +312,7 @@ var (
 		"BASIS_SECOND_COMMITTEE": 5,
 		"BASIS_RERUN":            6,
 		"BASIS_UNOPENED":         7,
+		"BASIS_COVERED":          8,
 	}
 )
 
@@ -342,10 +350,12 @@ const (
 	Offence_OFFENCE_UNSPECIFIED Offence = 0
 	// Its claim failed or was rejected. Under rules 1, also if it was abandoned.
 	Offence_OFFENCE_BAD_CLAIM Offence = 1
-	// Its claim passed, and was then ruled false.
-	Offence_OFFENCE_FORFEIT            Offence = 2
+	// Only under rules 1 and 2: its claim passed, and was then ruled false.
+	Offence_OFFENCE_FORFEIT Offence = 2
+	// It voted valid over the wrong sample of a false claim.
 	Offence_OFFENCE_BACKED_FALSE_CLAIM Offence = 3
-	Offence_OFFENCE_FALSE_ACCUSATION   Offence = 4
+	// Only under rules 1 and 2.
+	Offence_OFFENCE_FALSE_ACCUSATION Offence = 4
 )
 
 // Enum value maps for Offence.
@@ -466,13 +476,13 @@ type TableRule int32
 
 const (
 	TableRule_TABLE_RULE_UNSPECIFIED TableRule = 0
-	// Accepted scores became the weights.
+	// Only under rules 1 and 2: accepted scores became the weights.
 	TableRule_TABLE_RULE_SCORES TableRule = 1
-	// Much of the weight was absent, so weights moved a fifth of the way to the scores.
+	// Weights moved a fifth of the way to the scores.
 	TableRule_TABLE_RULE_BLEND TableRule = 2
-	// The same with shares of the total, as weights and scores were in different units.
+	// The same, after weights in unknown units had been scaled to the scores.
 	TableRule_TABLE_RULE_BLEND_SHARES TableRule = 3
-	// No host that stays had an accepted claim, so the old weights stand.
+	// The old weights stand, for lack of any score.
 	TableRule_TABLE_RULE_STANDS TableRule = 4
 )
 
@@ -888,7 +898,8 @@ type Params struct {
 	BondFixed     uint64                 `protobuf:"varint,9,opt,name=bond_fixed,json=bondFixed,proto3" json:"bond_fixed,omitempty"`
 	BondPerUnit   uint64                 `protobuf:"varint,10,opt,name=bond_per_unit,json=bondPerUnit,proto3" json:"bond_per_unit,omitempty"`
 	RewardPerUnit uint64                 `protobuf:"varint,11,opt,name=reward_per_unit,json=rewardPerUnit,proto3" json:"reward_per_unit,omitempty"`
-	// Slots of the second committee. With 0, keepers re-run every undecided claim.
+	// With 0, there are no second committees. Any other value gives them 512 slots.
+	// Under rules 1 and 2 it was their size.
 	EscalationSlots uint32 `protobuf:"varint,12,opt,name=escalation_slots,json=escalationSlots,proto3" json:"escalation_slots,omitempty"`
 	// The time from one epoch's beginning to the next one's. 0 is the sum of the three windows.
 	PeriodMs      int64 `protobuf:"varint,13,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
@@ -1027,11 +1038,12 @@ type Account struct {
 	// Locked behind the weight.
 	Bond   uint64 `protobuf:"varint,4,opt,name=bond,proto3" json:"bond,omitempty"`
 	Weight uint64 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
-	// The last epoch in which the host had weight.
+	// The epoch after its last accepted claim, or 1 for a weight of the genesis.
+	// Under rules 1 and 2, the last epoch in which it had weight.
 	WeightedEpoch uint64 `protobuf:"varint,6,opt,name=weighted_epoch,json=weightedEpoch,proto3" json:"weighted_epoch,omitempty"`
 	// The fee and bond of a claim in the open epoch. Always 0 in a checkpoint.
 	Staked uint64 `protobuf:"varint,7,opt,name=staked,proto3" json:"staked,omitempty"`
-	// Reward that its scores have earned, and that is paid as its weight serves.
+	// Only under rules 2: reward that was earned and not yet paid.
 	Unpaid        uint64 `protobuf:"varint,8,opt,name=unpaid,proto3" json:"unpaid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1264,10 +1276,10 @@ func (x *PastOrder) GetEpoch() uint64 {
 // Where the weights of a table come from.
 type TableOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The settings of the last epoch whose scores became the weights. Absent if there has
-	// been none under rules 2, or shares have been blended since: the units are then unknown.
+	// The settings in whose units the weights are. Absent if the units are unknown, as at genesis.
 	Params *Params `protobuf:"bytes,1,opt,name=params,proto3" json:"params,omitempty"`
-	// How many settlements since then have carried old weights over.
+	// For how many settlements the table has stood only because it would have been empty.
+	// Under rules 2, how many had carried any old weights over.
 	CarriedEpochs uint32 `protobuf:"varint,2,opt,name=carried_epochs,json=carriedEpochs,proto3" json:"carried_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1569,15 +1581,18 @@ func (x *Claim) GetSignature() []byte {
 
 // The sampled outputs of a claim, with their proof.
 type Opening struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	SealId        []byte                 `protobuf:"bytes,2,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
-	Host          []byte                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	Score         uint64                 `protobuf:"varint,4,opt,name=score,proto3" json:"score,omitempty"`
-	Root          []byte                 `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
-	Outputs       []byte                 `protobuf:"bytes,6,opt,name=outputs,proto3" json:"outputs,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	SealId  []byte                 `protobuf:"bytes,2,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
+	Host    []byte                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	Score   uint64                 `protobuf:"varint,4,opt,name=score,proto3" json:"score,omitempty"`
+	Root    []byte                 `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	Outputs []byte                 `protobuf:"bytes,6,opt,name=outputs,proto3" json:"outputs,omitempty"`
+	// In a post and in an export. The log holds only its digest.
+	Proof     []byte `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
+	Signature []byte `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The SHA-256 of the proof. Keepers fill it in. Absent under rules 1 and 2.
+	ProofDigest   []byte `protobuf:"bytes,9,opt,name=proof_digest,json=proofDigest,proto3" json:"proof_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1668,6 +1683,13 @@ func (x *Opening) GetSignature() []byte {
 	return nil
 }
 
+func (x *Opening) GetProofDigest() []byte {
+	if x != nil {
+		return x.ProofDigest
+	}
+	return nil
+}
+
 // A validator's range on the weight line of a sealed table.
 type Seat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1721,7 +1743,7 @@ func (x *Seat) GetWeight() uint64 {
 	return 0
 }
 
-// Many votes under one signature. claims and choices have one item a vote.
+// Many votes under one signature.
 type Ballot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1730,9 +1752,10 @@ type Ballot struct {
 	SealId    []byte `protobuf:"bytes,3,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
 	Validator []byte `protobuf:"bytes,4,opt,name=validator,proto3" json:"validator,omitempty"`
 	Seat      *Seat  `protobuf:"bytes,5,opt,name=seat,proto3" json:"seat,omitempty"`
-	// Indexes into the sealed claim list.
-	Claims []uint64 `protobuf:"varint,6,rep,packed,name=claims,proto3" json:"claims,omitempty"`
-	// 0 votes valid. n from 1 to 128 votes invalid and accuses sample n - 1.
+	// 12 bytes a vote: claim index * committee size + slot, as 4 big-endian bytes, then the 8-byte tag.
+	Votes []byte `protobuf:"bytes,11,opt,name=votes,proto3" json:"votes,omitempty"`
+	// Only in ballots stored under rules 1 and 2: each vote's claim, and its choice.
+	Claims  []uint64 `protobuf:"varint,6,rep,packed,name=claims,proto3" json:"claims,omitempty"`
 	Choices []uint64 `protobuf:"varint,7,rep,packed,name=choices,proto3" json:"choices,omitempty"`
 	// Only in ballots stored under rules 1: the check value of each vote's brief.
 	Checks    []uint32 `protobuf:"fixed32,8,rep,packed,name=checks,proto3" json:"checks,omitempty"`
@@ -1804,6 +1827,13 @@ func (x *Ballot) GetValidator() []byte {
 func (x *Ballot) GetSeat() *Seat {
 	if x != nil {
 		return x.Seat
+	}
+	return nil
+}
+
+func (x *Ballot) GetVotes() []byte {
+	if x != nil {
+		return x.Votes
 	}
 	return nil
 }
@@ -2004,11 +2034,13 @@ type Ruling struct {
 	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Claim  uint32                 `protobuf:"varint,2,opt,name=claim,proto3" json:"claim,omitempty"`
 	Keeper uint64                 `protobuf:"varint,3,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	Scope  Scope                  `protobuf:"varint,4,opt,name=scope,proto3,enum=assay.v1.Scope" json:"scope,omitempty"`
-	Wrong  bool                   `protobuf:"varint,5,opt,name=wrong,proto3" json:"wrong,omitempty"`
-	// The first wrong sample, or the one sample of SCOPE_SAMPLE.
+	// The samples that it found right, as 16 bytes. Sample i is bit i % 8, from the lowest, of byte i / 8.
+	Clean []byte `protobuf:"bytes,9,opt,name=clean,proto3" json:"clean,omitempty"`
+	// It found `sample` wrong.
+	Wrong  bool   `protobuf:"varint,5,opt,name=wrong,proto3" json:"wrong,omitempty"`
 	Sample uint32 `protobuf:"varint,6,opt,name=sample,proto3" json:"sample,omitempty"`
-	// For a wrong sample, the right output and the one that was opened.
+	// Only under rules 1 and 2. The outputs are those of a wrong sample.
+	Scope         Scope  `protobuf:"varint,4,opt,name=scope,proto3,enum=assay.v1.Scope" json:"scope,omitempty"`
 	RightOutput   []byte `protobuf:"bytes,7,opt,name=right_output,json=rightOutput,proto3" json:"right_output,omitempty"`
 	OpenedOutput  []byte `protobuf:"bytes,8,opt,name=opened_output,json=openedOutput,proto3" json:"opened_output,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2066,11 +2098,11 @@ func (x *Ruling) GetKeeper() uint64 {
 	return 0
 }
 
-func (x *Ruling) GetScope() Scope {
+func (x *Ruling) GetClean() []byte {
 	if x != nil {
-		return x.Scope
+		return x.Clean
 	}
-	return Scope_SCOPE_UNSPECIFIED
+	return nil
 }
 
 func (x *Ruling) GetWrong() bool {
@@ -2087,6 +2119,13 @@ func (x *Ruling) GetSample() uint32 {
 	return 0
 }
 
+func (x *Ruling) GetScope() Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return Scope_SCOPE_UNSPECIFIED
+}
+
 func (x *Ruling) GetRightOutput() []byte {
 	if x != nil {
 		return x.RightOutput
@@ -2095,6 +2134,129 @@ func (x *Ruling) GetRightOutput() []byte {
 }
 
 func (x *Ruling) GetOpenedOutput() []byte {
+	if x != nil {
+		return x.OpenedOutput
+	}
+	return nil
+}
+
+// A keeper's request that second committees cover samples for which it has no time.
+type Call struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Keeper        uint64                 `protobuf:"varint,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Claims        []uint32               `protobuf:"varint,3,rep,packed,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+	mi := &file_assay_v1_record_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Call.ProtoReflect.Descriptor instead.
+func (*Call) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Call) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Call) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *Call) GetClaims() []uint32 {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// The sample that makes a claim false.
+type Finding struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Claim  uint32                 `protobuf:"varint,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Sample uint32                 `protobuf:"varint,2,opt,name=sample,proto3" json:"sample,omitempty"`
+	// What the claimant opened, which is not the sample's output.
+	OpenedOutput  []byte `protobuf:"bytes,3,opt,name=opened_output,json=openedOutput,proto3" json:"opened_output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_assay_v1_record_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Finding) GetClaim() uint32 {
+	if x != nil {
+		return x.Claim
+	}
+	return 0
+}
+
+func (x *Finding) GetSample() uint32 {
+	if x != nil {
+		return x.Sample
+	}
+	return 0
+}
+
+func (x *Finding) GetOpenedOutput() []byte {
 	if x != nil {
 		return x.OpenedOutput
 	}
@@ -2118,7 +2280,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2292,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2305,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -2209,7 +2371,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2383,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2396,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -2289,7 +2451,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2463,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2476,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Order) GetId() string {
@@ -2392,6 +2554,7 @@ type Command struct {
 	//	*Command_Share
 	//	*Command_Order
 	//	*Command_Goodbye
+	//	*Command_Call
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2399,7 +2562,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2574,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2587,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2497,6 +2660,15 @@ func (x *Command) GetGoodbye() *Goodbye {
 	return nil
 }
 
+func (x *Command) GetCall() *Call {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Call); ok {
+			return x.Call
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -2529,6 +2701,10 @@ type Command_Goodbye struct {
 	Goodbye *Goodbye `protobuf:"bytes,7,opt,name=goodbye,proto3,oneof"`
 }
 
+type Command_Call struct {
+	Call *Call `protobuf:"bytes,8,opt,name=call,proto3,oneof"`
+}
+
 func (*Command_Claim) isCommand_Kind() {}
 
 func (*Command_Opening) isCommand_Kind() {}
@@ -2542,6 +2718,8 @@ func (*Command_Share) isCommand_Kind() {}
 func (*Command_Order) isCommand_Kind() {}
 
 func (*Command_Goodbye) isCommand_Kind() {}
+
+func (*Command_Call) isCommand_Kind() {}
 
 // The data of one log entry. With no commands it is a tick, which only shows that the record is up.
 type Batch struct {
@@ -2558,7 +2736,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2748,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2761,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -2626,7 +2804,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2816,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2829,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -2687,7 +2865,7 @@ type Seal struct {
 	TotalWeight    uint64                 `protobuf:"varint,7,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
 	ClaimsHash     []byte                 `protobuf:"bytes,8,opt,name=claims_hash,json=claimsHash,proto3" json:"claims_hash,omitempty"`
 	Claims         uint32                 `protobuf:"varint,9,opt,name=claims,proto3" json:"claims,omitempty"`
-	// Claims below this index are by hosts that recently held weight.
+	// Claims below this index are by known hosts.
 	KnownClaims   uint32 `protobuf:"varint,10,opt,name=known_claims,json=knownClaims,proto3" json:"known_claims,omitempty"`
 	Seed          []byte `protobuf:"bytes,11,opt,name=seed,proto3" json:"seed,omitempty"`
 	Id            []byte `protobuf:"bytes,12,opt,name=id,proto3" json:"id,omitempty"`
@@ -2697,7 +2875,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2887,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2900,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -2809,7 +2987,7 @@ func (x *Seal) GetId() []byte {
 	return nil
 }
 
-// A verdict, resolution or settlement. It never changes.
+// An acceptance, verdict, resolution or settlement. It never changes.
 type Fact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its position among all facts of the network, from 0.
@@ -2821,7 +2999,7 @@ type Fact struct {
 	Host    []byte  `protobuf:"bytes,6,opt,name=host,proto3" json:"host,omitempty"`
 	Claim   uint32  `protobuf:"varint,7,opt,name=claim,proto3" json:"claim,omitempty"`
 	Score   uint64  `protobuf:"varint,8,opt,name=score,proto3" json:"score,omitempty"`
-	// The tally at that moment: of the first committee for a verdict, of the second for a resolution.
+	// The tally at that moment: of the second committee for a resolution, and otherwise of the first.
 	ValidSlots   uint32 `protobuf:"varint,9,opt,name=valid_slots,json=validSlots,proto3" json:"valid_slots,omitempty"`
 	InvalidSlots uint32 `protobuf:"varint,10,opt,name=invalid_slots,json=invalidSlots,proto3" json:"invalid_slots,omitempty"`
 	// The seal's ID, or for a settlement the hash of its payouts.
@@ -2832,7 +3010,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +3022,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +3035,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -2944,7 +3122,7 @@ type Payout struct {
 	Reward     uint64                 `protobuf:"varint,2,opt,name=reward,proto3" json:"reward,omitempty"`
 	Burnt      uint64                 `protobuf:"varint,3,opt,name=burnt,proto3" json:"burnt,omitempty"`
 	NextWeight uint64                 `protobuf:"varint,4,opt,name=next_weight,json=nextWeight,proto3" json:"next_weight,omitempty"`
-	// First-committee slots that it had to vote, and those that it did.
+	// The slots that it had to vote, and those of them that voted valid.
 	SlotsOwed uint64  `protobuf:"varint,5,opt,name=slots_owed,json=slotsOwed,proto3" json:"slots_owed,omitempty"`
 	SlotsDone uint64  `protobuf:"varint,6,opt,name=slots_done,json=slotsDone,proto3" json:"slots_done,omitempty"`
 	Offence   Offence `protobuf:"varint,7,opt,name=offence,proto3,enum=assay.v1.Offence" json:"offence,omitempty"`
@@ -2953,18 +3131,24 @@ type Payout struct {
 	// Its account afterwards.
 	Balance uint64 `protobuf:"varint,9,opt,name=balance,proto3" json:"balance,omitempty"`
 	Bond    uint64 `protobuf:"varint,10,opt,name=bond,proto3" json:"bond,omitempty"`
-	// The reward of its score in this epoch, which was added to its unpaid total, and that total afterwards.
+	// The reward of its pace in full. Absent under rules 1.
 	Earned uint64 `protobuf:"varint,11,opt,name=earned,proto3" json:"earned,omitempty"`
+	// Only under rules 2: reward that was earned and not yet paid.
 	Unpaid uint64 `protobuf:"varint,12,opt,name=unpaid,proto3" json:"unpaid,omitempty"`
 	// It said goodbye.
-	Left          bool `protobuf:"varint,13,opt,name=left,proto3" json:"left,omitempty"`
+	Left bool `protobuf:"varint,13,opt,name=left,proto3" json:"left,omitempty"`
+	// What it would have scored in a work phase of the usual length, and its weight in the same units.
+	Pace   uint64 `protobuf:"varint,14,opt,name=pace,proto3" json:"pace,omitempty"`
+	Weight uint64 `protobuf:"varint,15,opt,name=weight,proto3" json:"weight,omitempty"`
+	// What rules 2 had left unpaid. It was paid when the epoch was upgraded, and is not part of reward.
+	BackPay       uint64 `protobuf:"varint,16,opt,name=back_pay,json=backPay,proto3" json:"back_pay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3160,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3173,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -3083,6 +3267,27 @@ func (x *Payout) GetLeft() bool {
 	return false
 }
 
+func (x *Payout) GetPace() uint64 {
+	if x != nil {
+		return x.Pace
+	}
+	return 0
+}
+
+func (x *Payout) GetWeight() uint64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Payout) GetBackPay() uint64 {
+	if x != nil {
+		return x.BackPay
+	}
+	return 0
+}
+
 // A sealed claim and all that happened to it.
 type ClaimRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3094,15 +3299,20 @@ type ClaimRecord struct {
 	OpenedAt int64 `protobuf:"varint,5,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	// When it went before the second committee, or 0.
 	CalledAt int64 `protobuf:"varint,6,opt,name=called_at,json=calledAt,proto3" json:"called_at,omitempty"`
-	// One byte a slot: 0 no vote, 255 valid, n from 1 to 128 an accusation of sample n - 1.
-	// Empty if that committee never sat.
+	// One byte a slot: 0 no vote, 255 valid, 254 invalid, 253 a vote that was not marked for lack of an opening.
+	// Under rules 1 and 2, n from 1 to 128 accused sample n - 1. Empty if there is neither a committee nor a vote.
 	FirstVotes  []byte    `protobuf:"bytes,7,opt,name=first_votes,json=firstVotes,proto3" json:"first_votes,omitempty"`
 	SecondVotes []byte    `protobuf:"bytes,8,opt,name=second_votes,json=secondVotes,proto3" json:"second_votes,omitempty"`
 	Rulings     []*Ruling `protobuf:"bytes,9,rep,name=rulings,proto3" json:"rulings,omitempty"`
 	RuledFalse  bool      `protobuf:"varint,10,opt,name=ruled_false,json=ruledFalse,proto3" json:"ruled_false,omitempty"`
 	Verdict     *Fact     `protobuf:"bytes,11,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Resolution  *Fact     `protobuf:"bytes,12,opt,name=resolution,proto3" json:"resolution,omitempty"`
-	// The hash of its brief, by which votes can be recounted once the opening is pruned.
+	// Present if it was accepted before it passed or was upheld.
+	Acceptance *Fact `protobuf:"bytes,15,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	// The samples for which it was called, in the form of Ruling.clean.
+	Listed  []byte   `protobuf:"bytes,16,opt,name=listed,proto3" json:"listed,omitempty"`
+	Finding *Finding `protobuf:"bytes,17,opt,name=finding,proto3" json:"finding,omitempty"`
+	// Only for votes cast under rules 2: the hash of its brief, by which they can be recounted once the opening is pruned.
 	BriefHash []byte `protobuf:"bytes,14,opt,name=brief_hash,json=briefHash,proto3" json:"brief_hash,omitempty"`
 	// In its place under rules 1: the first 4 bytes of that hash.
 	Check         uint32 `protobuf:"fixed32,13,opt,name=check,proto3" json:"check,omitempty"`
@@ -3112,7 +3322,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3334,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3347,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -3224,6 +3434,27 @@ func (x *ClaimRecord) GetResolution() *Fact {
 	return nil
 }
 
+func (x *ClaimRecord) GetAcceptance() *Fact {
+	if x != nil {
+		return x.Acceptance
+	}
+	return nil
+}
+
+func (x *ClaimRecord) GetListed() []byte {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *ClaimRecord) GetFinding() *Finding {
+	if x != nil {
+		return x.Finding
+	}
+	return nil
+}
+
 func (x *ClaimRecord) GetBriefHash() []byte {
 	if x != nil {
 		return x.BriefHash
@@ -3250,7 +3481,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3493,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3506,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -3318,7 +3549,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3561,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3574,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -3418,13 +3649,15 @@ type Counts struct {
 	Displaced uint32 `protobuf:"varint,14,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// Verdicts on claims below Seal.known_claims.
 	KnownVerdicts uint32 `protobuf:"varint,15,opt,name=known_verdicts,json=knownVerdicts,proto3" json:"known_verdicts,omitempty"`
+	// Claims whose samples are all covered, with or without a verdict. Absent under rules 1 and 2.
+	Accepted      uint32 `protobuf:"varint,16,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3669,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3682,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -3557,6 +3790,13 @@ func (x *Counts) GetKnownVerdicts() uint32 {
 	return 0
 }
 
+func (x *Counts) GetAccepted() uint32 {
+	if x != nil {
+		return x.Accepted
+	}
+	return 0
+}
+
 // An epoch's phase, times and counts. A time is 0 until it is known.
 type Epoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3595,20 +3835,26 @@ type Epoch struct {
 	UpgradedAt int64 `protobuf:"varint,21,opt,name=upgraded_at,json=upgradedAt,proto3" json:"upgraded_at,omitempty"`
 	// Its place in the fixed period: when it is to begin, or was to.
 	DueAt int64 `protobuf:"varint,22,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
-	// How many settlements in a row have carried old weights into its table. Above 0, much weight was absent.
+	// TableOrigin.carried_epochs of the checkpoint that it started from.
 	CarriedEpochs uint32 `protobuf:"varint,23,opt,name=carried_epochs,json=carriedEpochs,proto3" json:"carried_epochs,omitempty"`
 	// Set at settlement: how the next table was made, the weight that neither left nor
 	// lost a bond, and the part of that which accepted claims backed.
 	TableRule     TableRule `protobuf:"varint,24,opt,name=table_rule,json=tableRule,proto3,enum=assay.v1.TableRule" json:"table_rule,omitempty"`
 	StayingWeight uint64    `protobuf:"varint,25,opt,name=staying_weight,json=stayingWeight,proto3" json:"staying_weight,omitempty"`
 	BackedWeight  uint64    `protobuf:"varint,26,opt,name=backed_weight,json=backedWeight,proto3" json:"backed_weight,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set at settlement: the sum of all pace. It and the fields below are absent under rules 1 and 2.
+	TotalPace uint64 `protobuf:"varint,27,opt,name=total_pace,json=totalPace,proto3" json:"total_pace,omitempty"`
+	// Its claims were made before an upgrade from rules 1 or 2, and are opened in the wide layout.
+	WideOpenings bool `protobuf:"varint,28,opt,name=wide_openings,json=wideOpenings,proto3" json:"wide_openings,omitempty"`
+	// Its voting began before such an upgrade. No later vote counts, and keepers cover every sample.
+	InheritedVotes bool `protobuf:"varint,29,opt,name=inherited_votes,json=inheritedVotes,proto3" json:"inherited_votes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3866,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3879,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -3818,6 +4064,27 @@ func (x *Epoch) GetBackedWeight() uint64 {
 	return 0
 }
 
+func (x *Epoch) GetTotalPace() uint64 {
+	if x != nil {
+		return x.TotalPace
+	}
+	return 0
+}
+
+func (x *Epoch) GetWideOpenings() bool {
+	if x != nil {
+		return x.WideOpenings
+	}
+	return false
+}
+
+func (x *Epoch) GetInheritedVotes() bool {
+	if x != nil {
+		return x.InheritedVotes
+	}
+	return false
+}
+
 // The detail of every API error.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3830,7 +4097,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +4109,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +4122,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -3974,7 +4241,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\fR\x04host\x12\x14\n" +
 	"\x05score\x18\x04 \x01(\x04R\x05score\x12\x12\n" +
 	"\x04root\x18\x05 \x01(\fR\x04root\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"\xc4\x01\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"\xe7\x01\n" +
 	"\aOpening\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\aseal_id\x18\x02 \x01(\fR\x06sealId\x12\x12\n" +
@@ -3983,16 +4250,18 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04root\x18\x05 \x01(\fR\x04root\x12\x18\n" +
 	"\aoutputs\x18\x06 \x01(\fR\aoutputs\x12\x14\n" +
 	"\x05proof\x18\a \x01(\fR\x05proof\x12\x1c\n" +
-	"\tsignature\x18\b \x01(\fR\tsignature\"6\n" +
+	"\tsignature\x18\b \x01(\fR\tsignature\x12!\n" +
+	"\fproof_digest\x18\t \x01(\fR\vproofDigest\"6\n" +
 	"\x04Seat\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x04R\x06weight\"\x98\x02\n" +
+	"\x06weight\x18\x02 \x01(\x04R\x06weight\"\xae\x02\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x17\n" +
 	"\aseal_id\x18\x03 \x01(\fR\x06sealId\x12\x1c\n" +
 	"\tvalidator\x18\x04 \x01(\fR\tvalidator\x12\"\n" +
-	"\x04seat\x18\x05 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12\x16\n" +
+	"\x04seat\x18\x05 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12\x14\n" +
+	"\x05votes\x18\v \x01(\fR\x05votes\x12\x16\n" +
 	"\x06claims\x18\x06 \x03(\x04R\x06claims\x12\x18\n" +
 	"\achoices\x18\a \x03(\x04R\achoices\x12\x16\n" +
 	"\x06checks\x18\b \x03(\aR\x06checks\x12\x1c\n" +
@@ -4012,16 +4281,25 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12$\n" +
 	"\x05fates\x18\x05 \x03(\x0e2\x0e.assay.v1.FateR\x05fates\x12\x16\n" +
 	"\x06keeper\x18\x06 \x01(\x04R\x06keeper\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"\xe9\x01\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"\xff\x01\n" +
 	"\x06Ruling\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05claim\x18\x02 \x01(\rR\x05claim\x12\x16\n" +
-	"\x06keeper\x18\x03 \x01(\x04R\x06keeper\x12%\n" +
-	"\x05scope\x18\x04 \x01(\x0e2\x0f.assay.v1.ScopeR\x05scope\x12\x14\n" +
+	"\x06keeper\x18\x03 \x01(\x04R\x06keeper\x12\x14\n" +
+	"\x05clean\x18\t \x01(\fR\x05clean\x12\x14\n" +
 	"\x05wrong\x18\x05 \x01(\bR\x05wrong\x12\x16\n" +
-	"\x06sample\x18\x06 \x01(\rR\x06sample\x12!\n" +
+	"\x06sample\x18\x06 \x01(\rR\x06sample\x12%\n" +
+	"\x05scope\x18\x04 \x01(\x0e2\x0f.assay.v1.ScopeR\x05scope\x12!\n" +
 	"\fright_output\x18\a \x01(\fR\vrightOutput\x12#\n" +
-	"\ropened_output\x18\b \x01(\fR\fopenedOutput\"\xd5\x01\n" +
+	"\ropened_output\x18\b \x01(\fR\fopenedOutput\"L\n" +
+	"\x04Call\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x16\n" +
+	"\x06claims\x18\x03 \x03(\rR\x06claims\"\\\n" +
+	"\aFinding\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\rR\x05claim\x12\x16\n" +
+	"\x06sample\x18\x02 \x01(\rR\x06sample\x12#\n" +
+	"\ropened_output\x18\x03 \x01(\fR\fopenedOutput\"\xd5\x01\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12+\n" +
@@ -4049,7 +4327,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tsignature\x18\a \x01(\fR\tsignature\x12'\n" +
 	"\x0freplaces_params\x18\b \x01(\fR\x0ereplacesParams\x12\x17\n" +
 	"\aat_once\x18\t \x01(\bR\x06atOnceB\r\n" +
-	"\v_hold_epoch\"\xc2\x02\n" +
+	"\v_hold_epoch\"\xe8\x02\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
@@ -4057,7 +4335,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06ruling\x18\x04 \x01(\v2\x10.assay.v1.RulingH\x00R\x06ruling\x12'\n" +
 	"\x05share\x18\x05 \x01(\v2\x0f.assay.v1.ShareH\x00R\x05share\x12'\n" +
 	"\x05order\x18\x06 \x01(\v2\x0f.assay.v1.OrderH\x00R\x05order\x12-\n" +
-	"\agoodbye\x18\a \x01(\v2\x11.assay.v1.GoodbyeH\x00R\agoodbyeB\x06\n" +
+	"\agoodbye\x18\a \x01(\v2\x11.assay.v1.GoodbyeH\x00R\agoodbye\x12$\n" +
+	"\x04call\x18\b \x01(\v2\x0e.assay.v1.CallH\x00R\x04callB\x06\n" +
 	"\x04kind\"~\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
@@ -4098,7 +4377,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"validSlots\x12#\n" +
 	"\rinvalid_slots\x18\n" +
 	" \x01(\rR\finvalidSlots\x12\x16\n" +
-	"\x06digest\x18\v \x01(\fR\x06digest\"\xeb\x02\n" +
+	"\x06digest\x18\v \x01(\fR\x06digest\"\xb2\x03\n" +
 	"\x06Payout\x12\x10\n" +
 	"\x03fee\x18\x01 \x01(\x04R\x03fee\x12\x16\n" +
 	"\x06reward\x18\x02 \x01(\x04R\x06reward\x12\x14\n" +
@@ -4116,7 +4395,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	" \x01(\x04R\x04bond\x12\x16\n" +
 	"\x06earned\x18\v \x01(\x04R\x06earned\x12\x16\n" +
 	"\x06unpaid\x18\f \x01(\x04R\x06unpaid\x12\x12\n" +
-	"\x04left\x18\r \x01(\bR\x04left\"\xbb\x03\n" +
+	"\x04left\x18\r \x01(\bR\x04left\x12\x12\n" +
+	"\x04pace\x18\x0e \x01(\x04R\x04pace\x12\x16\n" +
+	"\x06weight\x18\x0f \x01(\x04R\x06weight\x12\x19\n" +
+	"\bback_pay\x18\x10 \x01(\x04R\abackPay\"\xb0\x04\n" +
 	"\vClaimRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -4134,7 +4416,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\averdict\x18\v \x01(\v2\x0e.assay.v1.FactR\averdict\x12.\n" +
 	"\n" +
 	"resolution\x18\f \x01(\v2\x0e.assay.v1.FactR\n" +
-	"resolution\x12\x1d\n" +
+	"resolution\x12.\n" +
+	"\n" +
+	"acceptance\x18\x0f \x01(\v2\x0e.assay.v1.FactR\n" +
+	"acceptance\x12\x16\n" +
+	"\x06listed\x18\x10 \x01(\fR\x06listed\x12+\n" +
+	"\afinding\x18\x11 \x01(\v2\x11.assay.v1.FindingR\afinding\x12\x1d\n" +
 	"\n" +
 	"brief_hash\x18\x0e \x01(\fR\tbriefHash\x12\x14\n" +
 	"\x05check\x18\r \x01(\aR\x05check\"]\n" +
@@ -4150,7 +4437,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04seat\x18\x04 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12+\n" +
 	"\x05claim\x18\x05 \x01(\v2\x15.assay.v1.ClaimRecordR\x05claim\x12(\n" +
 	"\x06payout\x18\x06 \x01(\v2\x10.assay.v1.PayoutR\x06payout\x12:\n" +
-	"\rrefused_votes\x18\a \x03(\v2\x15.assay.v1.RefusedVoteR\frefusedVotes\"\xb3\x03\n" +
+	"\rrefused_votes\x18\a \x03(\v2\x15.assay.v1.RefusedVoteR\frefusedVotes\"\xcf\x03\n" +
 	"\x06Counts\x12\x16\n" +
 	"\x06claims\x18\x01 \x01(\rR\x06claims\x12\x16\n" +
 	"\x06opened\x18\x02 \x01(\rR\x06opened\x12\x16\n" +
@@ -4170,7 +4457,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"validators\x12%\n" +
 	"\x0ekeeper_samples\x18\r \x01(\x04R\rkeeperSamples\x12\x1c\n" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
-	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\"\xd4\x06\n" +
+	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
+	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xc1\a\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -4203,7 +4491,11 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"table_rule\x18\x18 \x01(\x0e2\x13.assay.v1.TableRuleR\ttableRule\x12%\n" +
 	"\x0estaying_weight\x18\x19 \x01(\x04R\rstayingWeight\x12#\n" +
-	"\rbacked_weight\x18\x1a \x01(\x04R\fbackedWeight\"s\n" +
+	"\rbacked_weight\x18\x1a \x01(\x04R\fbackedWeight\x12\x1d\n" +
+	"\n" +
+	"total_pace\x18\x1b \x01(\x04R\ttotalPace\x12#\n" +
+	"\rwide_openings\x18\x1c \x01(\bR\fwideOpenings\x12'\n" +
+	"\x0finherited_votes\x18\x1d \x01(\bR\x0einheritedVotes\"s\n" +
 	"\aRefusal\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.assay.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -4227,7 +4519,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PURPOSE_CHALLENGE\x10\x01\x12\x10\n" +
-	"\fPURPOSE_SEED\x10\x02*\xb7\x01\n" +
+	"\fPURPOSE_SEED\x10\x02*\xcd\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOUTCOME_PASSED\x10\x01\x12\x12\n" +
@@ -4236,7 +4528,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0eOUTCOME_UPHELD\x10\x04\x12\x14\n" +
 	"\x10OUTCOME_REJECTED\x10\x05\x12\x15\n" +
 	"\x11OUTCOME_ABANDONED\x10\x06\x12\x13\n" +
-	"\x0fOUTCOME_SETTLED\x10\a*\xae\x01\n" +
+	"\x0fOUTCOME_SETTLED\x10\a\x12\x14\n" +
+	"\x10OUTCOME_ACCEPTED\x10\b*\xc1\x01\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBASIS_COMMITTEE\x10\x01\x12\x12\n" +
@@ -4245,7 +4538,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\fBASIS_RULING\x10\x04\x12\x1a\n" +
 	"\x16BASIS_SECOND_COMMITTEE\x10\x05\x12\x0f\n" +
 	"\vBASIS_RERUN\x10\x06\x12\x12\n" +
-	"\x0eBASIS_UNOPENED\x10\a*\x8c\x01\n" +
+	"\x0eBASIS_UNOPENED\x10\a\x12\x11\n" +
+	"\rBASIS_COVERED\x10\b*\x8c\x01\n" +
 	"\aOffence\x12\x17\n" +
 	"\x13OFFENCE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OFFENCE_BAD_CLAIM\x10\x01\x12\x13\n" +
@@ -4299,7 +4593,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),           // 0: assay.v1.Fate
 	(Scope)(0),          // 1: assay.v1.Scope
@@ -4326,21 +4620,23 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Goodbye)(nil),     // 22: assay.v1.Goodbye
 	(*Receipt)(nil),     // 23: assay.v1.Receipt
 	(*Ruling)(nil),      // 24: assay.v1.Ruling
-	(*Share)(nil),       // 25: assay.v1.Share
-	(*Transfer)(nil),    // 26: assay.v1.Transfer
-	(*Order)(nil),       // 27: assay.v1.Order
-	(*Command)(nil),     // 28: assay.v1.Command
-	(*Batch)(nil),       // 29: assay.v1.Batch
-	(*Entry)(nil),       // 30: assay.v1.Entry
-	(*Seal)(nil),        // 31: assay.v1.Seal
-	(*Fact)(nil),        // 32: assay.v1.Fact
-	(*Payout)(nil),      // 33: assay.v1.Payout
-	(*ClaimRecord)(nil), // 34: assay.v1.ClaimRecord
-	(*RefusedVote)(nil), // 35: assay.v1.RefusedVote
-	(*HostRecord)(nil),  // 36: assay.v1.HostRecord
-	(*Counts)(nil),      // 37: assay.v1.Counts
-	(*Epoch)(nil),       // 38: assay.v1.Epoch
-	(*Refusal)(nil),     // 39: assay.v1.Refusal
+	(*Call)(nil),        // 25: assay.v1.Call
+	(*Finding)(nil),     // 26: assay.v1.Finding
+	(*Share)(nil),       // 27: assay.v1.Share
+	(*Transfer)(nil),    // 28: assay.v1.Transfer
+	(*Order)(nil),       // 29: assay.v1.Order
+	(*Command)(nil),     // 30: assay.v1.Command
+	(*Batch)(nil),       // 31: assay.v1.Batch
+	(*Entry)(nil),       // 32: assay.v1.Entry
+	(*Seal)(nil),        // 33: assay.v1.Seal
+	(*Fact)(nil),        // 34: assay.v1.Fact
+	(*Payout)(nil),      // 35: assay.v1.Payout
+	(*ClaimRecord)(nil), // 36: assay.v1.ClaimRecord
+	(*RefusedVote)(nil), // 37: assay.v1.RefusedVote
+	(*HostRecord)(nil),  // 38: assay.v1.HostRecord
+	(*Counts)(nil),      // 39: assay.v1.Counts
+	(*Epoch)(nil),       // 40: assay.v1.Epoch
+	(*Refusal)(nil),     // 41: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	10, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -4356,40 +4652,43 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	0,  // 10: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
 	1,  // 11: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
 	2,  // 12: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	26, // 13: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	28, // 13: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
 	12, // 14: assay.v1.Order.params:type_name -> assay.v1.Params
 	11, // 15: assay.v1.Order.roster:type_name -> assay.v1.Roster
 	18, // 16: assay.v1.Command.claim:type_name -> assay.v1.Claim
 	19, // 17: assay.v1.Command.opening:type_name -> assay.v1.Opening
 	21, // 18: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
 	24, // 19: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	25, // 20: assay.v1.Command.share:type_name -> assay.v1.Share
-	27, // 21: assay.v1.Command.order:type_name -> assay.v1.Order
+	27, // 20: assay.v1.Command.share:type_name -> assay.v1.Share
+	29, // 21: assay.v1.Command.order:type_name -> assay.v1.Order
 	22, // 22: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	28, // 23: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	29, // 24: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 25: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 26: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 27: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	24, // 28: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	32, // 29: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	32, // 30: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	0,  // 31: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	20, // 32: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	34, // 33: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	33, // 34: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	35, // 35: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 36: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	12, // 37: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	31, // 38: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	37, // 39: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 40: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	8,  // 41: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	25, // 23: assay.v1.Command.call:type_name -> assay.v1.Call
+	30, // 24: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	31, // 25: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	3,  // 26: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	4,  // 27: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	5,  // 28: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	24, // 29: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	34, // 30: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	34, // 31: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	34, // 32: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	26, // 33: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 34: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	20, // 35: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	36, // 36: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	35, // 37: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	37, // 38: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	6,  // 39: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	12, // 40: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	33, // 41: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	39, // 42: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	7,  // 43: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	8,  // 44: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -4397,8 +4696,8 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[18].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[19].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[20].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[21].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -4406,6 +4705,7 @@ func file_assay_v1_record_proto_init() {
 		(*Command_Share)(nil),
 		(*Command_Order)(nil),
 		(*Command_Goodbye)(nil),
+		(*Command_Call)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4413,7 +4713,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

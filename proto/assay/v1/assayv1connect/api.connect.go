@@ -54,8 +54,6 @@ const (
 	NodeServicePostOrderProcedure = "/assay.v1.NodeService/PostOrder"
 	// NodeServiceGetBriefsProcedure is the fully-qualified name of the NodeService's GetBriefs RPC.
 	NodeServiceGetBriefsProcedure = "/assay.v1.NodeService/GetBriefs"
-	// NodeServiceGetOutputsProcedure is the fully-qualified name of the NodeService's GetOutputs RPC.
-	NodeServiceGetOutputsProcedure = "/assay.v1.NodeService/GetOutputs"
 	// NodeServiceGetProgressProcedure is the fully-qualified name of the NodeService's GetProgress RPC.
 	NodeServiceGetProgressProcedure = "/assay.v1.NodeService/GetProgress"
 	// RecordServiceGetStatusProcedure is the fully-qualified name of the RecordService's GetStatus RPC.
@@ -102,8 +100,6 @@ type NodeServiceClient interface {
 	PostOrder(context.Context, *v1.PostOrderRequest) (*v1.PostOrderResponse, error)
 	// Returns what a validator needs to check claims.
 	GetBriefs(context.Context, *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error)
-	// Returns the 128 opened outputs of a claim in the open epoch.
-	GetOutputs(context.Context, *v1.GetOutputsRequest) (*v1.GetOutputsResponse, error)
 	// Says which claims of the open epoch still need votes.
 	GetProgress(context.Context, *v1.GetProgressRequest) (*v1.GetProgressResponse, error)
 }
@@ -161,12 +157,6 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("GetBriefs")),
 			connect.WithClientOptions(opts...),
 		),
-		getOutputs: connect.NewClient[v1.GetOutputsRequest, v1.GetOutputsResponse](
-			httpClient,
-			baseURL+NodeServiceGetOutputsProcedure,
-			connect.WithSchema(nodeServiceMethods.ByName("GetOutputs")),
-			connect.WithClientOptions(opts...),
-		),
 		getProgress: connect.NewClient[v1.GetProgressRequest, v1.GetProgressResponse](
 			httpClient,
 			baseURL+NodeServiceGetProgressProcedure,
@@ -185,7 +175,6 @@ type nodeServiceClient struct {
 	postGoodbye *connect.Client[v1.PostGoodbyeRequest, v1.PostGoodbyeResponse]
 	postOrder   *connect.Client[v1.PostOrderRequest, v1.PostOrderResponse]
 	getBriefs   *connect.Client[v1.GetBriefsRequest, v1.GetBriefsResponse]
-	getOutputs  *connect.Client[v1.GetOutputsRequest, v1.GetOutputsResponse]
 	getProgress *connect.Client[v1.GetProgressRequest, v1.GetProgressResponse]
 }
 
@@ -252,15 +241,6 @@ func (c *nodeServiceClient) GetBriefs(ctx context.Context, req *v1.GetBriefsRequ
 	return nil, err
 }
 
-// GetOutputs calls assay.v1.NodeService.GetOutputs.
-func (c *nodeServiceClient) GetOutputs(ctx context.Context, req *v1.GetOutputsRequest) (*v1.GetOutputsResponse, error) {
-	response, err := c.getOutputs.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // GetProgress calls assay.v1.NodeService.GetProgress.
 func (c *nodeServiceClient) GetProgress(ctx context.Context, req *v1.GetProgressRequest) (*v1.GetProgressResponse, error) {
 	response, err := c.getProgress.CallUnary(ctx, connect.NewRequest(req))
@@ -282,8 +262,6 @@ type NodeServiceHandler interface {
 	PostOrder(context.Context, *v1.PostOrderRequest) (*v1.PostOrderResponse, error)
 	// Returns what a validator needs to check claims.
 	GetBriefs(context.Context, *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error)
-	// Returns the 128 opened outputs of a claim in the open epoch.
-	GetOutputs(context.Context, *v1.GetOutputsRequest) (*v1.GetOutputsResponse, error)
 	// Says which claims of the open epoch still need votes.
 	GetProgress(context.Context, *v1.GetProgressRequest) (*v1.GetProgressResponse, error)
 }
@@ -337,12 +315,6 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("GetBriefs")),
 		connect.WithHandlerOptions(opts...),
 	)
-	nodeServiceGetOutputsHandler := connect.NewUnaryHandlerSimple(
-		NodeServiceGetOutputsProcedure,
-		svc.GetOutputs,
-		connect.WithSchema(nodeServiceMethods.ByName("GetOutputs")),
-		connect.WithHandlerOptions(opts...),
-	)
 	nodeServiceGetProgressHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceGetProgressProcedure,
 		svc.GetProgress,
@@ -365,8 +337,6 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServicePostOrderHandler.ServeHTTP(w, r)
 		case NodeServiceGetBriefsProcedure:
 			nodeServiceGetBriefsHandler.ServeHTTP(w, r)
-		case NodeServiceGetOutputsProcedure:
-			nodeServiceGetOutputsHandler.ServeHTTP(w, r)
 		case NodeServiceGetProgressProcedure:
 			nodeServiceGetProgressHandler.ServeHTTP(w, r)
 		default:
@@ -404,10 +374,6 @@ func (UnimplementedNodeServiceHandler) PostOrder(context.Context, *v1.PostOrderR
 
 func (UnimplementedNodeServiceHandler) GetBriefs(context.Context, *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.NodeService.GetBriefs is not implemented"))
-}
-
-func (UnimplementedNodeServiceHandler) GetOutputs(context.Context, *v1.GetOutputsRequest) (*v1.GetOutputsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.NodeService.GetOutputs is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetProgress(context.Context, *v1.GetProgressRequest) (*v1.GetProgressResponse, error) {

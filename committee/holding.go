@@ -1,0 +1,22 @@
+package committee
+
+// Holding is the run of positions that one seat holds in a draw.
+type Holding struct {
+	shuffle    *shuffle
+	first, end uint64
+}
+
+// Holding returns the positions of a seat, which must fit on the weight line.
+func (d *Draw) Holding(seat Seat) Holding {
+	if d.strata == 0 {
+		return Holding{shuffle: &d.shuffle}
+	}
+	return Holding{&d.shuffle, d.firstPosition(seat.Offset), d.firstPosition(seat.Offset + seat.Weight)}
+}
+
+// Has reports whether the seat holds a place, whose claim and slot must be in the draw.
+func (h Holding) Has(p Place) bool {
+	var position [1]uint64
+	h.shuffle.positions(position[:], uint64(p.Claim), uint64(p.Slot))
+	return h.first <= position[0] && position[0] < h.end
+}

@@ -1,0 +1,58 @@
+package protocol
+
+import (
+	"math"
+	"math/bits"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+const (
+	// A weight moves one part in this many towards the pace, and the same part of all pay is for checking.
+	parts = 5
+	// An unopened claim costs at least this part of what its score would earn.
+	unopenedFeeDivisor = 10
+)
+
+// Bond returns the bond of a score or a weight.
+func Bond(p *pb.Params, score uint64) uint64 {
+	return p.GetBondFixed() + p.GetBondPerUnit()*min(score, puzzle.MaxScore)
+}
+
+// UnopenedFee returns the fee of a claim that is sealed and never opened. It grows
+// with the score, so that huge claims with no work are a costly way to take up places.
+func UnopenedFee(p *pb.Params, score uint64) uint64 {
+	return max(p.GetFee(), p.GetRewardPerUnit()*min(score, puzzle.MaxScore)/unopenedFeeDivisor)
+}
+
+// Stake returns the free balance that a claim locks until settlement: its bond, and the highest fee that it can cost.
+func Stake(p *pb.Params, score uint64) uint64 { return UnopenedFee(p, score) + Bond(p, score) }
+
+// Pace returns what a score comes to in a work phase of the usual length. Outages can make one longer.
+func Pace(e *pb.Epoch, score uint64) uint64 {
+	workedMs := uint64(e.GetSealAt() - e.GetWorkAt())
+	return max(MulDiv(score, uint64(e.GetParams().GetWorkMs()), workedMs), min(score, 1))
+}
+
+// NextWeight returns (4 * weight + pace) / 5, for numbers up to puzzle.MaxScore.
+func NextWeight(weight, pace uint64) uint64 { return ((parts-1)*weight + pace) / parts }
+
+// Reward returns rate * (4 * pace + min(weight, pace) * slotsDone / slotsOwed) / 5.
+// A host that owes no slot has done them all.
+func Reward(rate, pace, weight, slotsDone, slotsOwed uint64) uint64 {
+	if slotsOwed == 0 {
+		slotsDone, slotsOwed = 1, 1
+	}
+	return ((parts-1)*rate*pace + MulDiv(rate*min(weight, pace), slotsDone, slotsOwed)) / parts
+}
+
+// MulDiv returns a * b / c, rounded down, or the largest number if that is too large.
+func MulDiv(a, b, c uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	if high >= c {
+		return math.MaxUint64
+	}
+	quotient, _ := bits.Div64(high, low, c)
+	return quotient
+}

@@ -1,0 +1,72 @@
+package vote
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Brief is all that a validator needs to check one claim. It holds no output.
+type Brief struct {
+	Claim uint32
+	Host  protocol.Key
+	Score uint64
+	// Listed is the samples that the committee is asked for: All in the first round.
+	Listed Samples
+}
+
+// BriefSize returns the length of an encoded brief in a round.
+func BriefSize(round uint32) int {
+	const first = 4 + len(protocol.Key{}) + 8
+	if round == protocol.FirstRound {
+		return first
+	}
+	return first + SamplesSize
+}
+
+// Append adds the brief's encoding to a slice.
+func (b *Brief) Append(to []byte, round uint32) []byte {
+	to = binary.BigEndian.AppendUint32(to, b.Claim)
+	to = binary.BigEndian.AppendUint64(append(to, b.Host[:]...), b.Score)
+	if round == protocol.FirstRound {
+		return to
+	}
+	return b.Listed.Append(to)
+}
+
+// ParseBriefs reads briefs that lie end to end.
+func ParseBriefs(encoded []byte, round uint32) ([]Brief, error) {
+	size := BriefSize(round)
+	if len(encoded)%size != 0 {
+		return nil, fmt.Errorf("%d bytes are no whole number of briefs of %d bytes", len(encoded), size)
+	}
+	briefs := make([]Brief, len(encoded)/size)
+	for i := range briefs {
+		from := encoded[i*size:][:size]
+		b := Brief{Claim: binary.BigEndian.Uint32(from), Host: protocol.Key(from[4:]), Listed: All()}
+		b.Score = binary.BigEndian.Uint64(from[4+len(b.Host):])
+		if round != protocol.FirstRound {
+			b.Listed = ParseSamples(from[size-SamplesSize:])
+		}
+		briefs[i] = b
+	}
+	return briefs, nil
+}
+
+// BriefsHash commits to the briefs behind a ballot's votes: one for each run of votes on the same claim.
+func (r *Round) BriefsHash(votes []byte, briefOf func(claim uint32) Brief) []byte {
+	count := len(votes) / Size
+	joined := make([]byte, 0, count*BriefSize(r.Number))
+	for i, last := 0, uint32(0); i < count; i++ {
+		claim := r.At(votes, i).Claim
+		if i == 0 || claim != last {
+			brief := briefOf(claim)
+			joined = brief.Append(joined, r.Number)
+		}
+		last = claim
+	}
+	sum := canon.New("briefs").SumAfter(joined)
+	return sum[:]
+}

@@ -1,0 +1,92 @@
+package vote
+
+import (
+	"context"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// Checker computes the right outputs of the samples of a sealed epoch's claims. It is safe for concurrent use.
+type Checker struct {
+	network []byte
+	seal    *pb.Seal
+	puzzle  puzzle.Puzzle
+}
+
+// NewChecker returns the checker of a sealed epoch.
+func NewChecker(network []byte, e *pb.Epoch) (*Checker, error) {
+	p, err := puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost())
+	if err != nil {
+		return nil, err
+	}
+	return &Checker{network: network, seal: e.GetSeal(), puzzle: p}, nil
+}
+
+// Width returns how many samples cost no more together than one does alone.
+func (c *Checker) Width() int { return puzzle.Width(c.puzzle) }
+
+// Check is some samples of one claim, and where their outputs go.
+type Check struct {
+	Host    protocol.Key
+	Score   uint64
+	Samples Samples
+	Into    *Outputs
+}
+
+// Run computes the samples of several claims side by side, so that the
+// processor's lanes stay full. If ctx ends, it returns that error and sets no output.
+func (c *Checker) Run(ctx context.Context, checks []Check) error {
+	total := 0
+	for i := range checks {
+		total += checks[i].Samples.Len()
+	}
+	units := make([]puzzle.Unit, 0, total)
+	var samples [puzzle.Samples]int
+	var picks [puzzle.Samples]uint64
+	for i := range checks {
+		check, count := &checks[i], 0
+		for sample := range check.Samples.Each() {
+			samples[count] = sample
+			count++
+		}
+		puzzle.PickSome(c.seal.GetId(), check.Host[:], check.Score, samples[:count], picks[:count])
+		job := puzzle.NewJob(c.network, c.seal.GetEpoch(), c.seal.GetChallenge(), check.Host[:])
+		for _, pick := range picks[:count] {
+			units = append(units, puzzle.Unit{Job: job, Index: pick})
+		}
+	}
+	outputs := make([]puzzle.Output, total)
+	if err := puzzle.Compute(ctx, c.puzzle, units, outputs); err != nil {
+		return err
+	}
+	for i := range checks {
+		for sample := range checks[i].Samples.Each() {
+			checks[i].Into.Set(sample, outputs[0][:])
+			outputs = outputs[1:]
+		}
+	}
+	return nil
+}
+
+// Differ returns those of some samples whose outputs are not the same in a and b.
+func Differ(a, b *Outputs, samples Samples) (different Samples) {
+	for sample := range samples.Each() {
+		if string(a.At(sample)) != string(b.At(sample)) {
+			different = different.Union(Only(sample))
+		}
+	}
+	return different
+}
+
+// Rule fills in a keeper's ruling on some samples, given their right outputs and the opened ones.
+func Rule(r *pb.Ruling, samples Samples, right, opened *Outputs) *pb.Ruling {
+	wrong := Differ(right, opened, samples)
+	r.Clean = samples.Without(wrong).Append(nil)
+	for sample := range wrong.Each() {
+		r.Wrong, r.Sample = true, uint32(sample)
+		break
+	}
+	return r
+}

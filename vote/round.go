@@ -1,0 +1,130 @@
+// Package vote says what each slot of a committee checks, how its vote proves
+// that, and when votes cover a sample. Hosts, keepers and audits all use it.
+//
+// A claim's 128 samples lie on a ring. Each slot has a position, and checks a
+// window of samples that starts there. Its vote is a tag: a hash that cannot be
+// made without the outputs of those samples.
+package vote
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/canon"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// journal/cover.md has the windows that were tried.
+const (
+	// Window is how many samples a slot of a first committee checks, and so how many slots check each sample.
+	Window = 9
+	// Need is how many of those slots must vote valid to cover the sample.
+	Need = 7
+
+	// SecondWindow is how many samples lie in the window of a slot of a second committee.
+	SecondWindow = 16
+	// SecondNeed is how many of a sample's 64 slots in a second committee cover it.
+	SecondNeed = 40
+
+	// secondSlotsASample is how many slots of a second committee have the same window.
+	secondSlotsASample = committee.SecondSlots / puzzle.Samples
+	spotSamples        = 2
+)
+
+// Round is one round of voting in a sealed epoch. It is immutable.
+type Round struct {
+	*committee.Draw
+	Number uint32
+	sealID []byte
+	// positions has each slot's place in the shuffled order. Without the shuffle, a
+	// small epoch's draw would give one owner's slots the same few samples.
+	positions []uint16
+	windows   []Samples
+}
+
+// NewRound returns a round of a sealed epoch, or nil if it has no such round.
+func NewRound(e *pb.Epoch, number uint32) *Round {
+	size := protocol.CommitteeSize(e, number)
+	if size == 0 || number == protocol.SecondRound && e.GetInheritedVotes() {
+		return nil
+	}
+	r := &Round{
+		Draw: protocol.NewDraw(e, number), Number: number, sealID: e.GetSeal().GetId(),
+		positions: make([]uint16, size), windows: make([]Samples, size),
+	}
+	type lot struct {
+		slot int
+		hash [32]byte
+	}
+	lots := make([]lot, size)
+	for slot := range lots {
+		lots[slot] = lot{slot, canon.New("position").Uint(uint64(number)).Uint(uint64(slot)).SumAfter(r.sealID)}
+	}
+	slices.SortFunc(lots, func(a, b lot) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	for position, l := range lots {
+		r.positions[l.slot], r.windows[l.slot] = uint16(position), run(position, Window)
+		if number == protocol.SecondRound {
+			r.windows[l.slot] = run(position/secondSlotsASample, SecondWindow)
+		}
+	}
+	return r
+}
+
+// Size returns how many slots a committee has.
+func (r *Round) Size() int { return len(r.positions) }
+
+// Position returns a slot's place in the shuffled order.
+func (r *Round) Position(slot uint16) int { return int(r.positions[slot]) }
+
+// Checks returns the samples that a slot checks: those of its window that are
+// listed. A first committee's list is All. A slot with none has no vote.
+func (r *Round) Checks(slot uint16, listed Samples) Samples { return r.windows[slot].Within(listed) }
+
+// CoveredBy is Covered for a committee's votes as the record keeps them.
+func (r *Round) CoveredBy(votes []byte, listed Samples) Samples {
+	valid := make([]uint64, r.Size()/64)
+	for slot, v := range votes {
+		if v == protocol.SlotValid {
+			valid[r.positions[slot]/64] |= 1 << (r.positions[slot] % 64)
+		}
+	}
+	return Covered(valid, listed)
+}
+
+// Covered returns the listed samples that a committee covers. Valid has a bit for
+// each of its positions, which is set if the slot there has voted valid.
+func Covered(valid []uint64, listed Samples) Samples {
+	listed = listed.Without(Spot())
+	if len(valid)*64 == committee.Slots {
+		return coveredByFirst(Samples{valid[0], valid[1]}).Within(listed)
+	}
+	var covered Samples
+	for sample := range listed.Each() {
+		from := (sample + puzzle.Samples - SecondWindow + 1) % puzzle.Samples * secondSlotsASample
+		word, shift := from/64, from%64
+		if bits.OnesCount64(valid[word]>>shift|valid[(word+1)%len(valid)]<<(64-shift)) >= SecondNeed {
+			covered = covered.Union(Only(sample))
+		}
+	}
+	return covered
+}
+
+// coveredByFirst counts, for all samples at once, the slots that have not voted valid.
+func coveredByFirst(valid Samples) Samples {
+	const spare = Window - Need
+	// lacking[n] holds the samples that lack more than n slots so far.
+	var lacking [spare + 1]Samples
+	missing := valid.Complement()
+	for range Window {
+		for n := spare; n > 0; n-- {
+			lacking[n] = lacking[n].Union(lacking[n-1].Within(missing))
+		}
+		lacking[0] = lacking[0].Union(missing)
+		missing = missing.rotate(1)
+	}
+	return lacking[spare].Complement()
+}

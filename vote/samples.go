@@ -1,0 +1,83 @@
+package vote
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// SamplesSize is the length of an encoded set of samples.
+const SamplesSize = puzzle.Samples / 8
+
+// Samples is a set of a claim's samples.
+type Samples struct{ low, high uint64 }
+
+// All returns the set of every sample.
+func All() Samples { return Samples{}.Complement() }
+
+// Only returns the set of one sample.
+func Only(sample int) Samples { return Samples{low: 1}.rotate(sample) }
+
+// Spot returns the samples that only a keeper can cover, so that a claim with no work is never accepted.
+func Spot() Samples { return run(0, spotSamples) }
+
+// run returns count samples, fewer than 64, from first on round the ring.
+func run(first, count int) Samples { return Samples{low: 1<<count - 1}.rotate(first) }
+
+// rotate moves each sample up by n, round the ring.
+func (s Samples) rotate(n int) Samples {
+	if n&64 != 0 {
+		s.low, s.high = s.high, s.low
+	}
+	n &= 63
+	return Samples{s.low<<n | s.high>>(64-n), s.high<<n | s.low>>(64-n)}
+}
+
+// ParseSamples reads a set from SamplesSize bytes. Sample i is bit i % 8 of byte i / 8. Any other length is the empty set.
+func ParseSamples(encoded []byte) Samples {
+	if len(encoded) != SamplesSize {
+		return Samples{}
+	}
+	return Samples{binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[8:])}
+}
+
+// Append adds the set's encoding to a slice.
+func (s Samples) Append(to []byte) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(to, s.low), s.high)
+}
+
+// Union returns the samples that are in either set.
+func (s Samples) Union(t Samples) Samples { return Samples{s.low | t.low, s.high | t.high} }
+
+// Within returns the samples that are in both sets.
+func (s Samples) Within(t Samples) Samples { return Samples{s.low & t.low, s.high & t.high} }
+
+// Without returns the samples that are not in t.
+func (s Samples) Without(t Samples) Samples { return s.Within(t.Complement()) }
+
+// Complement returns all other samples.
+func (s Samples) Complement() Samples { return Samples{^s.low, ^s.high} }
+
+// Has reports whether a sample is in the set.
+func (s Samples) Has(sample int) bool { return !s.Within(Only(sample)).Empty() }
+
+// Empty reports whether the set has no sample.
+func (s Samples) Empty() bool { return s.low|s.high == 0 }
+
+// Len returns how many samples are in the set.
+func (s Samples) Len() int { return bits.OnesCount64(s.low) + bits.OnesCount64(s.high) }
+
+// Each yields the samples in rising order.
+func (s Samples) Each() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for half, word := range [...]uint64{s.low, s.high} {
+			for ; word != 0; word &= word - 1 {
+				if !yield(64*half + bits.TrailingZeros64(word)) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package vote
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// Size is the length of one vote in a ballot.
+const Size = 4 + len(Tag{})
+
+// Tag is a slot's proof that it has the outputs of its samples. The zero tag says that the claim is false.
+type Tag [8]byte
+
+// Key makes tags one validator's own, in one round. It is no secret. Its
+// length lets a first committee's tag be made from one block of SHA-256.
+type Key [15]byte
+
+// Outputs holds the short output of each of a claim's samples. A validator fills in only those that it checks.
+type Outputs [puzzle.Samples * puzzle.ShortSize]byte
+
+// At returns a sample's output.
+func (o *Outputs) At(sample int) []byte { return o[sample*puzzle.ShortSize:][:puzzle.ShortSize] }
+
+// Set keeps the start of a unit's output as a sample's.
+func (o *Outputs) Set(sample int, output []byte) { copy(o.At(sample), output) }
+
+// SetOpened takes every sample's output from an opening of any layout.
+func (o *Outputs) SetOpened(opened []byte) {
+	size := len(opened) / puzzle.Samples
+	if size == puzzle.ShortSize {
+		copy(o[:], opened)
+		return
+	}
+	for sample := range puzzle.Samples {
+		o.Set(sample, opened[sample*size:])
+	}
+}
+
+// appendTo adds the outputs of some samples in rising order, one run of neighbours at a time.
+func (o *Outputs) appendTo(to []byte, samples Samples) []byte {
+	for half, word := range [...]uint64{samples.low, samples.high} {
+		for word != 0 {
+			skipped := bits.TrailingZeros64(word)
+			first, count := 64*half+skipped, bits.TrailingZeros64(^(word >> skipped))
+			to = append(to, o[first*puzzle.ShortSize:(first+count)*puzzle.ShortSize]...)
+			word &^= (1<<count - 1) << skipped
+		}
+	}
+	return to
+}
+
+// Vote is one slot's tag.
+type Vote struct {
+	committee.Place
+	Tag Tag
+}
+
+// Key returns a validator's key for the round's tags.
+func (r *Round) Key(validator []byte) Key {
+	sum := canon.New("vote-key").Bytes(r.sealID).Uint(uint64(r.Number)).SumAfter(validator)
+	return Key(sum[:])
+}
+
+func (r *Round) appendPlace(to []byte, p committee.Place) []byte {
+	return binary.BigEndian.AppendUint32(to, p.Claim*uint32(r.Size())+uint32(p.Slot))
+}
+
+// Append adds a vote to the votes of a ballot.
+func (r *Round) Append(votes []byte, v Vote) []byte {
+	return append(r.appendPlace(votes, v.Place), v.Tag[:]...)
+}
+
+// At returns the i-th of a ballot's votes. Its claim may not exist.
+func (r *Round) At(votes []byte, i int) Vote {
+	encoded := votes[i*Size:][:Size]
+	place, size := binary.BigEndian.Uint32(encoded), uint32(r.Size())
+	// Both sizes are powers of two.
+	return Vote{committee.Place{Claim: place >> bits.TrailingZeros32(size), Slot: uint16(place & (size - 1))}, Tag(encoded[4:])}
+}
+
+// blockMessage is the longest message that fits one block of SHA-256.
+const blockMessage = 55
+
+// Tagger makes many tags side by side. Its zero value is ready, and it may be used again after Tags.
+type Tagger struct {
+	tags []Tag
+	// The messages that fill one block wait here, with the place of each one's tag.
+	blocks [][blockMessage]byte
+	waits  []int
+	sums   [][16]byte
+	taken  bool
+}
+
+// Add asks for the tag of a slot, from the outputs of the samples that it checks.
+func (t *Tagger) Add(r *Round, key *Key, p committee.Place, listed Samples, outputs *Outputs) {
+	if t.taken {
+		t.tags, t.taken = t.tags[:0], false
+	}
+	var buffer [len(key) + 4 + SecondWindow*puzzle.ShortSize]byte
+	message := outputs.appendTo(r.appendPlace(append(buffer[:0], key[:]...), p), r.Checks(p.Slot, listed))
+	if len(message) == blockMessage {
+		t.blocks, t.waits = append(t.blocks, [blockMessage]byte(message)), append(t.waits, len(t.tags))
+		t.tags = append(t.tags, Tag{})
+		return
+	}
+	sum := sha256.Sum256(message)
+	t.tags = append(t.tags, tagOf(sum[:]))
+}
+
+// Tags returns the tags asked for since the last call, in order. They last until the next Add.
+func (t *Tagger) Tags() []Tag {
+	if t.taken {
+		return nil
+	}
+	t.sums = append(t.sums[:0], make([][16]byte, len(t.blocks))...)
+	puzzle.HashBlocks(t.blocks, t.sums)
+	for i, place := range t.waits {
+		t.tags[place] = tagOf(t.sums[i][:])
+	}
+	t.blocks, t.waits, t.taken = t.blocks[:0], t.waits[:0], true
+	return t.tags
+}
+
+// tagOf sets the last bit, so that no hash is the zero tag.
+func tagOf(sum []byte) Tag {
+	tag := Tag(sum)
+	tag[len(tag)-1] |= 1
+	return tag
+}
