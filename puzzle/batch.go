@@ -26,12 +26,13 @@ func Width(p Puzzle) int {
 // If ctx ends, it returns ctx's error and the outputs are void. A chain of any
 // cost stops within a millisecond, and any other puzzle after its unit.
 func Compute(ctx context.Context, p Puzzle, units []Unit, outputs []Output) error {
+	outputs = outputs[:len(units):len(outputs)]
 	c, isChain := p.(chain)
 	for done := 0; done < len(units); {
 		end := done + 1
 		if isChain {
 			end = min(done+Lanes, len(units))
-			c.compute(ctx, units[done:end], outputs[done:])
+			c.compute(ctx, units[done:end], outputs[done:end])
 		} else {
 			outputs[done] = p.Unit(units[done].Job, units[done].Index)
 		}

@@ -6,15 +6,14 @@ import (
 	"testing"
 )
 
-func checkHashBlocks(t *testing.T, hash func([][55]byte, [][16]byte)) {
-	t.Helper()
+func TestHashBlocksEqualsSHA256(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	for n := range 3*Lanes + 2 {
 		messages, sums := make([][55]byte, n), make([][16]byte, n+1)
 		for i := range messages {
 			_, _ = random.Read(messages[i][:]) // it never fails
 		}
-		hash(messages, sums)
+		HashBlocks(messages, sums)
 		for i := range messages {
 			if want := sha256.Sum256(messages[i][:]); sums[i] != [16]byte(want[:]) {
 				t.Fatalf("sum %d of %d is wrong", i, n)
@@ -26,7 +25,17 @@ func checkHashBlocks(t *testing.T, hash func([][55]byte, [][16]byte)) {
 	}
 }
 
-func TestHashBlocksEqualsSHA256(t *testing.T) { checkHashBlocks(t, HashBlocks) }
+func TestPartlyFilledLanesDoNotAllocate(t *testing.T) {
+	const n = Lanes + Lanes/2
+	p, units, messages, sums := newPuzzle(t, KindChain, 1), make([]Unit, n), make([]message, n), make([]Output, n)
+	allocations := testing.AllocsPerRun(10, func() {
+		HashBlocks(messages, sums)
+		_ = Compute(t.Context(), p, units, sums) // only an ended context is an error
+	})
+	if allocations > 0 {
+		t.Fatalf("%v allocations", allocations)
+	}
+}
 
 func BenchmarkHashBlocks(b *testing.B) {
 	messages, sums := make([][55]byte, Samples), make([][16]byte, Samples)

@@ -4,7 +4,6 @@ package puzzle
 
 import (
 	"context"
-	"encoding/binary"
 	"math"
 	"math/big"
 
@@ -13,8 +12,18 @@ import (
 )
 
 var (
-	haveWide  = cpu.X86.HasAVX512F
+	haveLanes  = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 	havePairs = cpuid.CPU.Has(cpuid.SHA)
+)
+
+const (
+	// mostForPairs is the most hashes for which pairs beat lanes, which take
+	// as long however few of them are in use.
+	mostForPairs = 4
+
+	// SHA-256's padding ends with the length of the message in bits.
+	unitBits    = 8 * uint32(len(Job{})+8)
+	messageBits = 8 * uint32(len(message{}))
 )
 
 // block is one padded SHA-256 block for each lane, indexed by word, then lane.
@@ -22,7 +31,7 @@ type block [16][Lanes]uint32
 
 func chainWidth() int {
 	switch {
-	case haveWide:
+	case haveLanes:
 		return Lanes
 	case havePairs:
 		return len(pair{})
@@ -31,36 +40,57 @@ func chainWidth() int {
 	}
 }
 
+func usePairs(hashes int) bool { return havePairs && (!haveLanes || hashes <= mostForPairs) }
+
 // compute computes up to Lanes units. The steps of one chain are serial, but
 // different units share nothing.
 func (c chain) compute(ctx context.Context, units []Unit, outputs []Output) {
 	switch {
-	case havePairs && (!haveWide || len(units) <= len(pair{})):
+	case usePairs(len(units)):
 		c.inPairs(ctx, units, outputs)
-	case haveWide:
-		c.sideBySide(ctx, units, outputs)
+	case haveLanes:
+		var b block
+		b.loadUnits(fillLanes(units))
+		for left := c.steps; left > 0; left = stepsAfterCall(ctx, left) {
+			b.advance(min(left, stepsPerCall))
+		}
+		b.store(outputs)
 	default:
 		c.oneByOne(ctx, units, outputs)
 	}
 }
 
-func (c chain) sideBySide(ctx context.Context, units []Unit, outputs []Output) {
-	var b block
-	for lane, unit := range units {
-		for w := range len(unit.Job) / 4 {
-			b[w][lane] = binary.BigEndian.Uint32(unit.Job[4*w:])
-		}
-		b[8][lane], b[9][lane] = uint32(unit.Index>>32), uint32(unit.Index)
-		b[10][lane], b[15][lane] = 1<<31, 40*8 // SHA-256's padding of 40 bytes
+// hashSome hashes up to Lanes messages.
+func hashSome(messages []message, sums []Output) {
+	switch {
+	case usePairs(len(messages)):
+		hashInPairs(messages, sums)
+	case haveLanes:
+		var b block
+		b.loadMessages(fillLanes(messages))
+		b.advance(1)
+		b.store(sums)
+	default:
+		hashOneByOne(messages, sums)
 	}
-	for left := c.steps; left > 0; left = stepsAfterCall(ctx, left) {
-		b.advance(min(left, stepsPerCall))
+}
+
+// fillLanes returns records, or a copy with zeros added if there are too few.
+// It is inlined, which keeps the copy on the stack.
+func fillLanes[Record any](records []Record) *[Lanes]Record {
+	if len(records) == Lanes {
+		return (*[Lanes]Record)(records)
 	}
-	for lane := range units {
-		for w := range OutputSize / 4 {
-			binary.BigEndian.PutUint32(outputs[lane][4*w:], b[w][lane])
-		}
-	}
+	var padded [Lanes]Record
+	copy(padded[:], records)
+	return &padded
+}
+
+// store writes as many of the hashes as sums has room for.
+func (b *block) store(sums []Output) {
+	var all [Lanes]Output
+	storeSums(&all, b, &bigEndian)
+	copy(sums, all[:])
 }
 
 // advance is not inlined because its prologue is where the scheduler gets in.

@@ -26,43 +26,48 @@
 	VPTERNLOGD table, z, y, Z8; \
 	VPADDD Z8, sum, sum
 
-// ROUND leaves the new e in d and the new a in h, so the next round renames
+// ROUND leaves the new e in h and the new a in d, so the next round renames
 // the registers instead of moving them. DX points at the round constants.
-#define ROUND(i, w, a, b, c, d, e, f, g, h) \
+//
+// Each round waits for the e of the last. So d is added early, and taken off
+// again for a: one more instruction, and one fewer between one e and the next.
+//
+// The extend steps turn word t of the schedule into word t+16. They lie between
+// the others to give the processor something to do while it waits.
+#define ROUND(i, extend, w, w1, w9, w14, a, b, c, d, e, f, g, h) \
 	VPADDD.BCST (4*i)(DX), w, Z8; \
 	VPADDD Z8, h, h; \
+	VPADDD d, h, h; \
+	extend(ADD(w9, w)); \
 	ADD_LOGIC(CHOOSE, e, f, g, h); \
 	ADD_SIGMA(e, 6, 11, VPRORD, 25, h); \
-	VPADDD h, d, d; \
-	ADD_LOGIC(MAJORITY, a, b, c, h); \
-	ADD_SIGMA(a, 2, 13, VPRORD, 22, h)
+	extend(ADD_SIGMA(w1, 7, 18, VPSRLD, 3, w)); \
+	VPSUBD d, h, d; \
+	ADD_LOGIC(MAJORITY, a, b, c, d); \
+	ADD_SIGMA(a, 2, 13, VPRORD, 22, d); \
+	extend(ADD_SIGMA(w14, 17, 19, VPSRLD, 10, w))
 
-// EXTEND turns word t of the schedule into word t+16.
-#define EXTEND(w, w1, w9, w14) \
-	VPADDD w9, w, w; \
-	ADD_SIGMA(w1, 7, 18, VPSRLD, 3, w); \
-	ADD_SIGMA(w14, 17, 19, VPSRLD, 10, w)
+#define SIXTEEN_ROUNDS(extend) \
+	ROUND(0, extend, Z16, Z17, Z25, Z30, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); \
+	ROUND(1, extend, Z17, Z18, Z26, Z31, Z3, Z0, Z1, Z2, Z7, Z4, Z5, Z6); \
+	ROUND(2, extend, Z18, Z19, Z27, Z16, Z2, Z3, Z0, Z1, Z6, Z7, Z4, Z5); \
+	ROUND(3, extend, Z19, Z20, Z28, Z17, Z1, Z2, Z3, Z0, Z5, Z6, Z7, Z4); \
+	ROUND(4, extend, Z20, Z21, Z29, Z18, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); \
+	ROUND(5, extend, Z21, Z22, Z30, Z19, Z3, Z0, Z1, Z2, Z7, Z4, Z5, Z6); \
+	ROUND(6, extend, Z22, Z23, Z31, Z20, Z2, Z3, Z0, Z1, Z6, Z7, Z4, Z5); \
+	ROUND(7, extend, Z23, Z24, Z16, Z21, Z1, Z2, Z3, Z0, Z5, Z6, Z7, Z4); \
+	ROUND(8, extend, Z24, Z25, Z17, Z22, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); \
+	ROUND(9, extend, Z25, Z26, Z18, Z23, Z3, Z0, Z1, Z2, Z7, Z4, Z5, Z6); \
+	ROUND(10, extend, Z26, Z27, Z19, Z24, Z2, Z3, Z0, Z1, Z6, Z7, Z4, Z5); \
+	ROUND(11, extend, Z27, Z28, Z20, Z25, Z1, Z2, Z3, Z0, Z5, Z6, Z7, Z4); \
+	ROUND(12, extend, Z28, Z29, Z21, Z26, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); \
+	ROUND(13, extend, Z29, Z30, Z22, Z27, Z3, Z0, Z1, Z2, Z7, Z4, Z5, Z6); \
+	ROUND(14, extend, Z30, Z31, Z23, Z28, Z2, Z3, Z0, Z1, Z6, Z7, Z4, Z5); \
+	ROUND(15, extend, Z31, Z16, Z24, Z29, Z1, Z2, Z3, Z0, Z5, Z6, Z7, Z4)
 
-// SIXTEEN_ROUNDS applies then to each word once its round has used it.
-#define SIXTEEN_ROUNDS(then) \
-	ROUND(0, Z16, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); then(Z16, Z17, Z25, Z30); \
-	ROUND(1, Z17, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6); then(Z17, Z18, Z26, Z31); \
-	ROUND(2, Z18, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5); then(Z18, Z19, Z27, Z16); \
-	ROUND(3, Z19, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4); then(Z19, Z20, Z28, Z17); \
-	ROUND(4, Z20, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3); then(Z20, Z21, Z29, Z18); \
-	ROUND(5, Z21, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2); then(Z21, Z22, Z30, Z19); \
-	ROUND(6, Z22, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1); then(Z22, Z23, Z31, Z20); \
-	ROUND(7, Z23, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0); then(Z23, Z24, Z16, Z21); \
-	ROUND(8, Z24, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); then(Z24, Z25, Z17, Z22); \
-	ROUND(9, Z25, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6); then(Z25, Z26, Z18, Z23); \
-	ROUND(10, Z26, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5); then(Z26, Z27, Z19, Z24); \
-	ROUND(11, Z27, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4); then(Z27, Z28, Z20, Z25); \
-	ROUND(12, Z28, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3); then(Z28, Z29, Z21, Z26); \
-	ROUND(13, Z29, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2); then(Z29, Z30, Z22, Z27); \
-	ROUND(14, Z30, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1); then(Z30, Z31, Z23, Z28); \
-	ROUND(15, Z31, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0); then(Z31, Z16, Z24, Z29)
-
-#define NOTHING(w, w1, w9, w14)
+#define ADD(x, sum) VPADDD x, sum, sum
+#define DO(step) step
+#define SKIP(step)
 
 // EACH_WORD applies do to the number and register of each word of the block.
 #define EACH_WORD(do) \
@@ -94,11 +99,11 @@ step:
 	MOVL $3, BX
 
 rounds:
-	SIXTEEN_ROUNDS(EXTEND)
+	SIXTEEN_ROUNDS(DO)
 	ADDQ $64, DX
 	DECL BX
 	JNZ  rounds
-	SIXTEEN_ROUNDS(NOTHING)
+	SIXTEEN_ROUNDS(SKIP)
 
 	// The next block is the hash, a one bit, zeros, and the length in bits.
 	EACH_VARIABLE(FINISH)

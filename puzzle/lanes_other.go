@@ -9,3 +9,5 @@ func chainWidth() int { return 1 }
 func (c chain) compute(ctx context.Context, units []Unit, outputs []Output) {
 	c.oneByOne(ctx, units, outputs)
 }
+
+func hashSome(messages []message, sums []Output) { hashOneByOne(messages, sums) }

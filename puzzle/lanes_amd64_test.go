@@ -1,0 +1,19 @@
+//go:build !purego
+
+package puzzle
+
+import "testing"
+
+// The other tests run only the fastest path that this processor has.
+func TestSlowerProcessorsGiveTheSameResults(t *testing.T) {
+	lanes, pairs := haveLanes, havePairs
+	t.Cleanup(func() { haveLanes, havePairs = lanes, pairs })
+	for name, has := range map[string][2]bool{"lanes alone": {lanes, false}, "pairs alone": {false, pairs}, "neither": {}} {
+		haveLanes, havePairs = has[0], has[1]
+		t.Run(name, func(t *testing.T) {
+			TestComputeEqualsOneUnitAtATime(t)
+			TestHashBlocksEqualsSHA256(t)
+			TestWorkAtTheHighestCostCanBeCancelled(t)
+		})
+	}
+}
