@@ -4,7 +4,7 @@
 // position, held by the host whose seat lies under a random point in it, and a
 // keyed shuffle deals the positions out to claims. The shuffle runs both ways:
 // keepers go from a claim to its committee, and a host goes from its own seat
-// to its duties without the table.
+// to its places without the table.
 //
 // Whatever the table, one committee's slots are independent and a set of hosts
 // expects exactly its share of them. So it exceeds that share by a slot or more
@@ -43,9 +43,9 @@ type Draw struct {
 
 // NewDraw returns the draw of slots validators for each of claims claims, from
 // a table of this total weight. Its cost depends on slots alone. It panics
-// unless claims is in [0, 2^31) and slots is in [1, 2^31).
+// unless claims is in [0, 2^31) and slots is in [1, 2^16].
 func NewDraw(sealID []byte, round uint32, claims, slots int, total uint64) *Draw {
-	if claims < 0 || claims > math.MaxInt32 || slots < 1 || slots > math.MaxInt32 {
+	if claims < 0 || claims > math.MaxInt32 || slots < 1 || slots > math.MaxUint16+1 {
 		panic(fmt.Sprintf("committee: cannot draw %d slots for %d claims", slots, claims))
 	}
 	key := canon.New("draw").Bytes(sealID).Uint(uint64(round)).
@@ -100,7 +100,7 @@ func (d *Draw) holders(t *Table, positions []uint64, rows []uint32) {
 		if start := position * step; ends[rows[i]] <= start+reach {
 			row := holder(ends, start, rows[i])
 			if ends[row] <= start+reach {
-				row = holder(t.ends, d.point(position), row)
+				row = holder(t.ends, d.point(position, new([aes.BlockSize]byte)), row)
 			}
 			rows[i] = row
 		}
@@ -108,9 +108,10 @@ func (d *Draw) holders(t *Table, positions []uint64, rows []uint32) {
 }
 
 // point returns the random point of the weight line in a position's stratum.
-func (d *Draw) point(position uint64) uint64 {
+// It overwrites block, which the cipher would move from the stack to the heap.
+func (d *Draw) point(position uint64, block *[aes.BlockSize]byte) uint64 {
 	// The leading 1 keeps these blocks apart from the shuffle's key stream.
-	block := [aes.BlockSize]byte{7: 1}
+	*block = [aes.BlockSize]byte{7: 1}
 	binary.BigEndian.PutUint64(block[8:], position)
 	d.block.Encrypt(block[:], block[:])
 	jitter := scale(binary.BigEndian.Uint64(block[:]), d.total)

@@ -83,28 +83,43 @@ func TestCommitteeEqualsNaiveTwin(t *testing.T) {
 	}
 }
 
-// invert collects every row's duties from the committees.
-func invert(table *Table, draw *Draw, claims int) [][]Duty {
-	duties := make([][]Duty, table.Len())
+// invert collects every row's places from the committees.
+func invert(table *Table, draw *Draw, claims int) [][]Place {
+	places := make([][]Place, table.Len())
 	for claim := range claims {
-		held := map[uint32]uint32{}
-		for _, row := range draw.Committee(table, claim) {
-			held[row]++
-		}
-		for row, slots := range held {
-			duties[row] = append(duties[row], Duty{Claim: uint32(claim), Slots: slots})
+		for slot, row := range draw.Committee(table, claim) {
+			places[row] = append(places[row], Place{Claim: uint32(claim), Slot: uint16(slot)})
 		}
 	}
-	return duties
+	return places
 }
 
-func TestDutiesAreTheInverseOfCommittees(t *testing.T) {
+func TestPlacesAreTheInverseOfCommittees(t *testing.T) {
 	for i, s := range shapes() {
 		table := mustTable(t, s.rows)
 		draw := NewDraw(seal(i), 1, s.claims, s.slots, table.Total())
 		for row, want := range invert(table, draw, s.claims) {
-			if got := draw.Duties(table.Seat(row)); !slices.Equal(got, want) {
-				t.Fatalf("shape %d, row %d: duties are %v, committees say %v", i, row, got, want)
+			if got := draw.Places(table.Seat(row), nil); !slices.Equal(got, want) {
+				t.Fatalf("shape %d, row %d: places are %v, committees say %v", i, row, got, want)
+			}
+		}
+	}
+}
+
+// A seat's places can crowd into few claims, or fill every slot of many.
+func TestPlacesOfAnySizeAreSortedAndAppended(t *testing.T) {
+	for _, claims := range []int{1, 3, 100, 5000} {
+		table := mustTable(t, rowsOf(1, 10, 30, 100, 300, 1000, 3000, 10_000, 100_000))
+		draw := NewDraw(seal(claims), 1, claims, Slots, table.Total())
+		for row, want := range invert(table, draw, claims) {
+			before := Place{Claim: math.MaxUint32}
+			got := draw.Places(table.Seat(row), []Place{before})
+			if got[0] != before || !slices.Equal(got[1:], want) {
+				t.Fatalf("%d claims, row %d: the places differ from the committees'", claims, row)
+			}
+			exact := make([]Place, 0, len(want))
+			if got = draw.Places(table.Seat(row), exact); len(got) > 0 && &got[0] != &exact[:1][0] {
+				t.Fatalf("%d claims, row %d: the places moved out of a slice with room", claims, row)
 			}
 		}
 	}
@@ -115,10 +130,7 @@ func TestLoadIsWithinTwoSlotsOfFairShare(t *testing.T) {
 		table := mustTable(t, s.rows)
 		draw := NewDraw(seal(i), 1, s.claims, s.slots, table.Total())
 		for row := range table.Len() {
-			load := 0.0
-			for _, duty := range draw.Duties(table.Seat(row)) {
-				load += float64(duty.Slots)
-			}
+			load := float64(len(draw.Places(table.Seat(row), nil)))
 			fair := float64(s.claims*s.slots) * float64(table.Row(row).Weight) / float64(table.Total())
 			if math.Abs(load-fair) >= 2 {
 				t.Fatalf("shape %d, row %d holds %v slots for a share of %v", i, row, load, fair)
@@ -169,14 +181,14 @@ func TestEveryInputGivesAnUnrelatedCommittee(t *testing.T) {
 	}
 }
 
-func TestNoClaimsOrNoSeatMeansNoDuties(t *testing.T) {
-	if duties := NewDraw(seal(0), 1, 0, Slots, 10).Duties(Seat{0, 10}); len(duties) != 0 {
-		t.Errorf("a draw with no claims gave %v", duties)
+func TestNoClaimsOrNoSeatMeansNoPlaces(t *testing.T) {
+	if places := NewDraw(seal(0), 1, 0, Slots, 10).Places(Seat{0, 10}, nil); len(places) != 0 {
+		t.Errorf("a draw with no claims gave %v", places)
 	}
 	draw := NewDraw(seal(0), 1, 5, Slots, 10)
 	for _, seat := range []Seat{{3, 0}, {10, 1}, {0, 11}, {math.MaxUint64, 2}, {2, math.MaxUint64}} {
-		if duties := draw.Duties(seat); len(duties) != 0 {
-			t.Errorf("seat %v on a line of 10 gave %v", seat, duties)
+		if places := draw.Places(seat, nil); len(places) != 0 {
+			t.Errorf("seat %v on a line of 10 gave %v", seat, places)
 		}
 	}
 }
@@ -220,6 +232,20 @@ func skewed(hosts int) []uint64 {
 	}
 	weights[hosts/3] = (total - weights[hosts/3]) * 3 / 7
 	return weights
+}
+
+func BenchmarkPlaces(b *testing.B) {
+	const claims, total = 100_000, 100_000 * Slots
+	draw := NewDraw(seal(0), 1, claims, Slots, total)
+	for _, held := range []uint64{30, 128, 500, 5000, 50_000, total/scanOneIn - 2, total / scanOneIn, total * 3 / 10} {
+		b.Run(fmt.Sprint(held), func(b *testing.B) {
+			places := make([]Place, 0, held)
+			for i := uint64(0); b.Loop(); i++ {
+				draw.Places(Seat{Offset: i * 7919 % (total - held), Weight: held}, places)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(held), "ns/place")
+		})
+	}
 }
 
 func BenchmarkCommittee(b *testing.B) {

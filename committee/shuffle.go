@@ -42,12 +42,20 @@ func (s *shuffle) positions(out []uint64, claim, slot uint64) {
 	}
 }
 
-// place returns the claim and slot that a position serves.
-func (s *shuffle) place(position uint64) Place {
-	line, column := position/s.claims, position%s.claims
-	column = wrap(column+s.claims-uint64(s.last[line]), s.claims)
-	slot := wrap(line+s.slots-s.columnTurn(column), s.slots)
-	return Place{Claim: uint32(wrap(column+s.claims-uint64(s.first[slot]), s.claims)), Slot: uint16(slot)}
+// places fills out with the claim and slot that each position serves, starting
+// at position. The slot is in the low slotBits bits.
+func (s *shuffle) places(out []uint64, position uint64, slotBits int) {
+	claims, slots := s.claims, s.slots
+	for line, start := position/claims, position%claims; len(out) > 0; line, start = line+1, 0 {
+		onLine := out[:min(uint64(len(out)), claims-start)]
+		start = wrap(start+claims-uint64(s.last[line]), claims)
+		for i := range onLine {
+			column := wrap(start+uint64(i), claims)
+			slot := wrap(line+slots-s.columnTurn(column), slots)
+			onLine[i] = wrap(column+claims-uint64(s.first[slot]), claims)<<(slotBits&63) | slot
+		}
+		out = out[len(onLine):]
+	}
 }
 
 // columnTurn returns how far a column rotates, by hashing with SplitMix64's

@@ -37,8 +37,21 @@ type vectorDraw struct {
 	Seats []struct {
 		ID             vectors.Hex
 		Offset, Weight uint64 `json:",string"`
-		Duties         []Duty
+		Duties         []duty
 	}
+}
+
+// duty counts the slots that a seat holds in one claim's committee.
+type duty struct{ Claim, Slots uint32 }
+
+func dutiesOf(places []Place) (duties []duty) {
+	for i, place := range places {
+		if i == 0 || place.Claim != places[i-1].Claim {
+			duties = append(duties, duty{Claim: place.Claim})
+		}
+		duties[len(duties)-1].Slots++
+	}
+	return duties
 }
 
 func (v vectorDraw) check(t *testing.T) {
@@ -58,7 +71,7 @@ func (v vectorDraw) check(t *testing.T) {
 	for _, want := range v.Seats {
 		row, _ := table.Find(want.ID)
 		seat := table.Seat(row)
-		if got := draw.Duties(seat); seat != (Seat{want.Offset, want.Weight}) || !slices.Equal(got, want.Duties) {
+		if got := dutiesOf(draw.Places(seat, nil)); seat != (Seat{want.Offset, want.Weight}) || !slices.Equal(got, want.Duties) {
 			t.Errorf("row %d has the seat %v and the duties %v", row, seat, got)
 		}
 	}

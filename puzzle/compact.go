@@ -2,6 +2,7 @@ package puzzle
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"kestrelgrid.example/assay/internal/canon"
 )
@@ -20,6 +21,7 @@ const (
 )
 
 type (
+	short       = [ShortSize]byte
 	compactNode = [compactNodeSize]byte
 	// content is what a node commits to: a leaf's outputs, or two children.
 	content = [2 * compactNodeSize]byte
@@ -31,6 +33,25 @@ type (
 func address(m *message, height int, position uint64) *content {
 	binary.BigEndian.PutUint64(m[len(Salt{}):], (uint64(height)<<heightShift|position)<<8)
 	return (*content)(m[contentOffset:])
+}
+
+// shortAt returns the place of a unit's output in its leaf.
+func shortAt(c *content, unit uint64) *short { return (*short)(c[unit%compactLeafUnits*ShortSize:]) }
+
+// childAt returns the place of a node in its parent.
+func childAt(c *content, position uint64) *compactNode {
+	return (*compactNode)(c[position%2*compactNodeSize:])
+}
+
+// firstLeaf returns the leaf of the first draw, and how many of the draws are in
+// it. Unpicked has a bit for each of its other units that is below the score.
+func firstLeaf(draws []draw, score uint64) (leaf uint64, picks int, unpicked uint8) {
+	leaf = draws[0].unit() / compactLeafUnits
+	unpicked = 1<<min(score-leaf*compactLeafUnits, compactLeafUnits) - 1
+	for ; picks < len(draws) && draws[picks].unit()/compactLeafUnits == leaf; picks++ {
+		unpicked &^= 1 << (draws[picks].unit() % compactLeafUnits)
+	}
+	return leaf, picks, unpicked
 }
 
 // saltMessages puts the salt at the start of each message.
@@ -81,13 +102,13 @@ func (t *compactTree) fill(m *message, height, position int) {
 	if height == 0 {
 		outputs := t.outputs[position*compactLeafUnits*OutputSize:]
 		for i := range min(compactLeafUnits, len(outputs)/OutputSize) {
-			*(*[ShortSize]byte)(c[i*ShortSize:]) = [ShortSize]byte(outputs[i*OutputSize:])
+			*shortAt(c, uint64(i)) = short(outputs[i*OutputSize:])
 		}
 		return
 	}
 	children := t.levels[height-1][2*position:]
 	for i := range min(2, len(children)) {
-		*(*compactNode)(c[i*compactNodeSize:]) = children[i]
+		*childAt(c, uint64(i)) = children[i]
 	}
 }
 
@@ -102,15 +123,13 @@ func (t *compactTree) root() []byte {
 func (t *compactTree) prove(proof []byte, draws []draw) []byte {
 	known := make([]uint64, 0, Samples)
 	for len(draws) > 0 {
-		leaf := draws[0].unit() / compactLeafUnits
-		known = append(known, leaf)
-		for unit := leaf * compactLeafUnits; unit < min((leaf+1)*compactLeafUnits, t.score()); unit++ {
-			var here []draw
-			here, draws = cut(draws, unit+1)
-			if len(here) == 0 {
-				proof = append(proof, t.outputs[unit*OutputSize:][:ShortSize]...)
-			}
+		leaf, picks, unpicked := firstLeaf(draws, t.score())
+		for ; unpicked != 0; unpicked &= unpicked - 1 {
+			unit := leaf*compactLeafUnits + uint64(bits.TrailingZeros8(unpicked))
+			proof = append(proof, t.outputs[unit*OutputSize:][:ShortSize]...)
 		}
+		known = append(known, leaf)
+		draws = draws[picks:]
 	}
 	for _, level := range t.levels {
 		above := known[:0]

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	haveLanes  = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+	haveLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 	havePairs = cpuid.CPU.Has(cpuid.SHA)
 )
 

@@ -37,9 +37,12 @@ func Pick(sealID, host []byte, score uint64) Picks {
 // PickSome sets units[i] to what [Pick] draws for samples[i]. It costs less
 // than Pick for a few samples.
 func PickSome(sealID, host []byte, score uint64, samples []int, units []uint64) {
-	picks := Pick(sealID, host, score)
+	block := picksCipher(sealID, host, score)
+	var text [aes.BlockSize]byte
 	for i, sample := range samples {
-		units[i] = picks[sample]
+		text = [aes.BlockSize]byte{15: byte(sample / 2)}
+		block.Encrypt(text[:], text[:])
+		units[i], _ = bits.Mul64(binary.BigEndian.Uint64(text[sample%2*8:]), score)
 	}
 }
 

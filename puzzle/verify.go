@@ -49,27 +49,31 @@ func checkRepeats(draws []draw, outputs []byte) error {
 	return nil
 }
 
-// proofReader reads a proof from the start. It may be read past its end, which
-// finish reports.
+// proofReader reads a proof from the start. Past its end it gives zeros, and
+// finish reports that.
 type proofReader struct {
 	bytes []byte
 	used  int
 }
 
-func (r *proofReader) read(into []byte) {
-	copy(into, r.bytes[min(r.used, len(r.bytes)):])
-	r.used += len(into)
+// zeros is as long as the longest part of a proof that is read at once.
+var zeros content
+
+func (r *proofReader) next(size int) []byte {
+	r.used += size
+	if r.used > len(r.bytes) {
+		return zeros[:size]
+	}
+	return r.bytes[r.used-size : r.used]
 }
 
 // finish returns an error unless exactly the whole proof was read.
-func (r *proofReader) finish() error { return checkProofSize(len(r.bytes), r.used) }
-
-func checkProofSize(size, want int) error {
-	switch {
-	case size < want:
+func (r *proofReader) finish() error {
+	switch extra := len(r.bytes) - r.used; {
+	case extra < 0:
 		return errors.New("proof is too short")
-	case size > want:
-		return fmt.Errorf("proof has %d bytes too many", size-want)
+	case extra > 0:
+		return fmt.Errorf("proof has %d bytes too many", extra)
 	}
 	return nil
 }

@@ -14,11 +14,10 @@ type wideVerifier struct {
 	proof   proofReader
 }
 
-func (v *wideVerifier) node(s span, draws []draw) (n node) {
+func (v *wideVerifier) node(s span, draws []draw) node {
 	switch {
 	case len(draws) == 0:
-		v.proof.read(n[:])
-		return n
+		return node(v.proof.next(wideNodeSize))
 	case s.isLeaf():
 		return v.leaf(s, draws)
 	default:
@@ -35,7 +34,7 @@ func (v *wideVerifier) leaf(s span, draws []draw) node {
 		here, draws = cut(draws, unit+1)
 		var output Output
 		if len(here) == 0 {
-			v.proof.read(output[:])
+			output = Output(v.proof.next(OutputSize))
 		} else {
 			output = Output(v.outputs[here[0].sample()*OutputSize:])
 		}
