@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 )
 
-// stepsPerCall is how many steps of a chain run without a break: about 40 µs.
+// stepsPerCall is how many steps of a chain run without a break: 50 to 120 µs.
 // Go cannot preempt assembly, so a whole chain in one call would hold up
 // garbage collection for the process. Each break also looks for cancellation.
 const stepsPerCall = 256

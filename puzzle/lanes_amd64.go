@@ -16,93 +16,66 @@ var (
 	havePairs = cpuid.CPU.Has(cpuid.SHA)
 )
 
-const (
-	// mostForPairs is the most hashes for which pairs beat lanes, which take
-	// as long however few of them are in use.
-	mostForPairs = 4
-
-	// SHA-256's padding ends with the length of the message in bits.
-	unitBits    = 8 * uint32(len(Job{})+8)
-	messageBits = 8 * uint32(len(message{}))
-)
-
-// block is one padded SHA-256 block for each lane, indexed by word, then lane.
-type block [16][Lanes]uint32
+// mostForPairs is the most hashes for which pairs beat lanes, which take as
+// long however few of them are in use.
+const mostForPairs = 4
 
 func chainWidth() int {
 	switch {
 	case haveLanes:
 		return Lanes
 	case havePairs:
-		return len(pair{})
+		return 2
 	default:
 		return 1
 	}
 }
 
-func usePairs(hashes int) bool { return havePairs && (!haveLanes || hashes <= mostForPairs) }
-
 // compute computes up to Lanes units. The steps of one chain are serial, but
 // different units share nothing.
 func (c chain) compute(ctx context.Context, units []Unit, outputs []Output) {
-	switch {
-	case usePairs(len(units)):
-		c.inPairs(ctx, units, outputs)
-	case haveLanes:
-		var b block
-		b.loadUnits(fillLanes(units))
-		for left := c.steps; left > 0; left = stepsAfterCall(ctx, left) {
-			b.advance(min(left, stepsPerCall))
-		}
-		b.store(outputs)
-	default:
+	if !haveLanes && !havePairs {
 		c.oneByOne(ctx, units, outputs)
+		return
 	}
+	var h hashes
+	records, f := &fillLanes(units)[0].Job[0], &unitFormat
+	for left := c.steps; left > 0; left = stepsAfterCall(ctx, left) {
+		h.hash(records, f, len(units), min(left, stepsPerCall))
+		records, f = &h.first[0][0], &hashesFormat
+	}
+	copy(outputs, h.first[:])
 }
 
 // hashSome hashes up to Lanes messages.
 func hashSome(messages []message, sums []Output) {
-	switch {
-	case usePairs(len(messages)):
-		hashInPairs(messages, sums)
-	case haveLanes:
-		var b block
-		b.loadMessages(fillLanes(messages))
-		b.advance(1)
-		b.store(sums)
-	default:
+	if !haveLanes && !havePairs {
 		hashOneByOne(messages, sums)
+		return
 	}
+	var h hashes
+	h.hash(&fillLanes(messages)[0][0], &messageFormat, len(messages), 1)
+	copy(sums, h.first[:])
 }
 
-// fillLanes returns records, or a copy with zeros added if there are too few.
-// It is inlined, which keeps the copy on the stack.
-func fillLanes[Record any](records []Record) *[Lanes]Record {
-	if len(records) == Lanes {
-		return (*[Lanes]Record)(records)
-	}
-	var padded [Lanes]Record
-	copy(padded[:], records)
-	return &padded
-}
-
-// store writes as many of the hashes as sums has room for.
-func (b *block) store(sums []Output) {
-	var all [Lanes]Output
-	storeSums(&all, b, &bigEndian)
-	copy(sums, all[:])
-}
-
-// advance is not inlined because its prologue is where the scheduler gets in.
+// hash hashes each of the first count records, then that hash, and so on, steps
+// times in all. There must be Lanes records, and count and steps are at least 1.
+// It is not inlined because its prologue is where the scheduler gets in.
 //
 //go:noinline
-func (b *block) advance(steps uint32) { hashLanes(b, sha256Constants, steps) }
+func (h *hashes) hash(records *byte, f *format, count int, steps uint32) {
+	if havePairs && (!haveLanes || count <= mostForPairs) {
+		hashPairs(h, records, f, sha256Constants, steps, count)
+	} else {
+		hashLanes(h, records, f, sha256Constants, steps)
+	}
+}
 
-// hashLanes replaces each lane's block by the padded block of its own hash,
-// steps times. Steps is at least 1.
-//
 //go:noescape
-func hashLanes(b *block, c *constants, steps uint32)
+func hashLanes(h *hashes, records *byte, f *format, c *constants, steps uint32)
+
+//go:noescape
+func hashPairs(h *hashes, records *byte, f *format, c *constants, steps uint32, count int)
 
 // constants are those of FIPS 180-4, sections 4.2.2 and 5.3.3: the leading
 // bits of the fractions of the cube and square roots of the first primes.

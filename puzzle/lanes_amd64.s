@@ -40,12 +40,12 @@
 	VPADDD d, h, h; \
 	extend(ADD(w9, w)); \
 	ADD_LOGIC(CHOOSE, e, f, g, h); \
-	ADD_SIGMA(e, 6, 11, VPRORD, 25, h); \
 	extend(ADD_SIGMA(w1, 7, 18, VPSRLD, 3, w)); \
+	ADD_SIGMA(e, 6, 11, VPRORD, 25, h); \
 	VPSUBD d, h, d; \
 	ADD_LOGIC(MAJORITY, a, b, c, d); \
-	ADD_SIGMA(a, 2, 13, VPRORD, 22, d); \
-	extend(ADD_SIGMA(w14, 17, 19, VPSRLD, 10, w))
+	extend(ADD_SIGMA(w14, 17, 19, VPSRLD, 10, w)); \
+	ADD_SIGMA(a, 2, 13, VPRORD, 22, d)
 
 #define SIXTEEN_ROUNDS(extend) \
 	ROUND(0, extend, Z16, Z17, Z25, Z30, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); \
@@ -69,29 +69,69 @@
 #define DO(step) step
 #define SKIP(step)
 
-// EACH_WORD applies do to the number and register of each word of the block.
-#define EACH_WORD(do) \
-	do(0, Z16); do(1, Z17); do(2, Z18); do(3, Z19); \
-	do(4, Z20); do(5, Z21); do(6, Z22); do(7, Z23); \
-	do(8, Z24); do(9, Z25); do(10, Z26); do(11, Z27); \
-	do(12, Z28); do(13, Z29); do(14, Z30); do(15, Z31)
+// TRANSPOSE transposes a 4 by 4 matrix of words in each quarter of four
+// registers. Between records and words it puts record 4j+k in lane 4k+j, and
+// back again, which needs no shuffle across quarters.
+#define TRANSPOSE(p, q, r, s) \
+	VPUNPCKLDQ q, p, Z0; \
+	VPUNPCKHDQ q, p, Z1; \
+	VPUNPCKLDQ s, r, Z2; \
+	VPUNPCKHDQ s, r, Z3; \
+	VPUNPCKLQDQ Z2, Z0, p; \
+	VPUNPCKHQDQ Z2, Z0, q; \
+	VPUNPCKLQDQ Z3, Z1, r; \
+	VPUNPCKHQDQ Z3, Z1, s
 
-// EACH_VARIABLE does so for each working variable and the word that it feeds.
+// LOAD_FOUR reads 16 bytes from each of the four records at BX, orders them by
+// Z8, and sets the bits of Z9. R10 is the size of a record, and R11 three times that.
+#define LOAD_FOUR(w) \
+	VBROADCASTI32X4 (BX), w; \
+	VINSERTI32X4 $1, (BX)(R10*1), w, w; \
+	VINSERTI32X4 $2, (BX)(R10*2), w, w; \
+	VINSERTI32X4 $3, (BX)(R11*1), w, w; \
+	LEAQ (BX)(R10*4), BX; \
+	VPSHUFB Z8, w, w; \
+	VPORD Z9, w, w
+
+// LOAD_QUARTER reads four words of every block as the quarter at R9 says, and
+// moves R9 to the next quarter. R8 points at the records.
+#define LOAD_QUARTER(p, q, r, s) \
+	MOVQ quarter_offset(R9), BX; \
+	ADDQ R8, BX; \
+	VBROADCASTI32X4 quarter_order(R9), Z8; \
+	VBROADCASTI32X4 quarter_padding(R9), Z9; \
+	ADDQ $quarter__size, R9; \
+	LOAD_FOUR(p); LOAD_FOUR(q); LOAD_FOUR(r); LOAD_FOUR(s); \
+	TRANSPOSE(p, q, r, s)
+
+// STORE_HALF writes four words of every hash, ordering their bytes by Z8.
+#define STORE_FOUR(w, offset) VPSHUFB Z8, w, w; VMOVDQU32 w, (offset)(DI)
+#define STORE_HALF(half, p, q, r, s) \
+	TRANSPOSE(p, q, r, s); \
+	STORE_FOUR(p, half); STORE_FOUR(q, half+64); STORE_FOUR(r, half+128); STORE_FOUR(s, half+192)
+
+// EACH_VARIABLE applies do to each working variable and the word that it feeds.
 #define EACH_VARIABLE(do) \
 	do(0, Z0, Z16); do(1, Z1, Z17); do(2, Z2, Z18); do(3, Z3, Z19); \
 	do(4, Z4, Z20); do(5, Z5, Z21); do(6, Z6, Z22); do(7, Z7, Z23)
 
-#define LOAD(i, w) VMOVDQU32 (64*i)(DI), w
-#define STORE(i, w) VMOVDQU32 w, (64*i)(DI)
 #define START(i, v, w) VPBROADCASTD (constants_initial+4*i)(SI), v
 #define FINISH(i, v, w) VPADDD.BCST (constants_initial+4*i)(SI), v, w
 
-// func hashLanes(b *block, c *constants, steps uint32)
-TEXT ·hashLanes(SB), NOSPLIT, $0-20
-	MOVQ b+0(FP), DI
-	MOVQ c+8(FP), SI
-	MOVL steps+16(FP), CX
-	EACH_WORD(LOAD)
+// func hashLanes(h *hashes, records *byte, f *format, c *constants, steps uint32)
+TEXT ·hashLanes(SB), NOSPLIT, $0-36
+	MOVQ h+0(FP), DI
+	MOVQ records+8(FP), R8
+	MOVQ f+16(FP), R9
+	MOVQ c+24(FP), SI
+	MOVL steps+32(FP), CX
+	MOVQ format_size(R9), R10
+	LEAQ (R10)(R10*2), R11
+	ADDQ $format_quarters, R9
+	LOAD_QUARTER(Z16, Z17, Z18, Z19)
+	LOAD_QUARTER(Z20, Z21, Z22, Z23)
+	LOAD_QUARTER(Z24, Z25, Z26, Z27)
+	LOAD_QUARTER(Z28, Z29, Z30, Z31)
 
 step:
 	EACH_VARIABLE(START)
@@ -120,6 +160,8 @@ rounds:
 	DECL         CX
 	JNZ          step
 
-	EACH_WORD(STORE)
+	VBROADCASTI32X4 ·bigEndian(SB), Z8
+	STORE_HALF(hashes_first, Z16, Z17, Z18, Z19)
+	STORE_HALF(hashes_second, Z20, Z21, Z22, Z23)
 	VZEROUPPER
 	RET

@@ -6,8 +6,10 @@ import "testing"
 
 // The other tests run only the fastest path that this processor has.
 func TestSlowerProcessorsGiveTheSameResults(t *testing.T) {
-	lanes, pairs := haveLanes, havePairs
-	t.Cleanup(func() { haveLanes, havePairs = lanes, pairs })
+	lanes, pairs, aes := haveLanes, havePairs, haveAES
+	t.Cleanup(func() { haveLanes, havePairs, haveAES = lanes, pairs, aes })
+	haveAES = false
+	t.Run("no AES", TestPicksMatchNaiveTwin)
 	for name, has := range map[string][2]bool{"lanes alone": {lanes, false}, "pairs alone": {false, pairs}, "neither": {}} {
 		haveLanes, havePairs = has[0], has[1]
 		t.Run(name, func(t *testing.T) {

@@ -51,19 +51,39 @@
 	MOVOU constants_padding(SI), w8; \
 	MOVOU (constants_padding+16)(SI), w12
 
-#define EACH_REGISTER(do) \
-	do(0, X3); do(1, X4); do(2, X5); do(3, X6); \
-	do(4, X9); do(5, X10); do(6, X11); do(7, X12)
+// LOAD_QUARTER reads four words of both blocks as quarter i of the format at R9
+// says. R8 points at the first record, and R10 is its size.
+#define QUARTER(i, field) (format_quarters+i*quarter__size+field)(R9)
+#define LOAD_QUARTER(i, a, b) \
+	MOVQ QUARTER(i, quarter_offset), AX; \
+	ADDQ R8, AX; \
+	MOVOU QUARTER(i, quarter_order), X13; \
+	MOVOU QUARTER(i, quarter_padding), X14; \
+	MOVOU (AX), a; \
+	MOVOU (AX)(R10*1), b; \
+	PSHUFB X13, a; \
+	PSHUFB X13, b; \
+	POR X14, a; \
+	POR X14, b
 
-#define LOAD(i, w) MOVOU (16*i)(DI), w
-#define STORE(i, w) MOVOU w, (16*i)(DI)
+// STORE writes half of a hash, ordering its bytes by X13.
+#define STORE(w, offset) PSHUFB X13, w; MOVOU w, (offset)(DI)
 
-// func hashPair(p *pair, c *constants, steps uint32)
-TEXT ·hashPair(SB), NOSPLIT, $0-20
-	MOVQ  p+0(FP), DI
-	MOVQ  c+8(FP), SI
-	MOVL  steps+16(FP), CX
-	EACH_REGISTER(LOAD)
+// func hashPairs(h *hashes, records *byte, f *format, c *constants, steps uint32, count int)
+TEXT ·hashPairs(SB), NOSPLIT, $0-48
+	MOVQ h+0(FP), DI
+	MOVQ records+8(FP), R8
+	MOVQ f+16(FP), R9
+	MOVQ c+24(FP), SI
+	MOVQ count+40(FP), BX
+	MOVQ format_size(R9), R10
+
+pair:
+	MOVL  steps+32(FP), CX
+	LOAD_QUARTER(0, X3, X9)
+	LOAD_QUARTER(1, X4, X10)
+	LOAD_QUARTER(2, X5, X11)
+	LOAD_QUARTER(3, X6, X12)
 	MOVOU constants_packed(SI), X13
 	MOVOU (constants_packed+16)(SI), X14
 
@@ -84,5 +104,13 @@ step:
 	DECL  CX
 	JNZ   step
 
-	EACH_REGISTER(STORE)
+	MOVOU ·bigEndian(SB), X13
+	STORE(X3, hashes_first)
+	STORE(X4, hashes_second)
+	STORE(X9, hashes_first+16)
+	STORE(X10, hashes_second+16)
+	ADDQ  $32, DI
+	LEAQ  (R8)(R10*2), R8
+	SUBQ  $2, BX
+	JG    pair
 	RET

@@ -2,13 +2,19 @@ package puzzle
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"kestrelgrid.example/assay/internal/canon"
 )
 
 var (
@@ -115,11 +121,28 @@ func panics(f func()) (panicked bool) {
 	return false
 }
 
-func TestPickSomeEqualsPick(t *testing.T) {
+// naivePick follows the protocol page, with the library's counter mode.
+func naivePick(t *rapid.T, key []byte, score uint64) (picks Picks) {
+	block, err := aes.NewCipher(canon.New("picks").Bytes(seal).Bytes(key).Uint(score).Sum())
+	if err != nil {
+		t.Fatal(err)
+	}
+	stream := make([]byte, 8*Samples)
+	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(stream, stream)
+	for s := range picks {
+		picks[s], _ = bits.Mul64(binary.BigEndian.Uint64(stream[8*s:]), score)
+	}
+	return picks
+}
+
+func TestPicksMatchNaiveTwin(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		score, key := rapid.Uint64Range(1, MaxScore).Draw(t, "score"), rapid.SliceOf(rapid.Byte()).Draw(t, "host")
 		samples := rapid.SliceOfN(rapid.IntRange(0, Samples-1), 0, 2*Samples).Draw(t, "samples")
-		picks, units := Pick(seal, key, score), make([]uint64, len(samples))
+		picks, units := naivePick(t, key, score), make([]uint64, len(samples))
+		if Pick(seal, key, score) != picks {
+			t.Fatal("the picks differ")
+		}
 		PickSome(seal, key, score, samples, units)
 		for i, sample := range samples {
 			if units[i] != picks[sample] {

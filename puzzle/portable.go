@@ -11,3 +11,5 @@ func (c chain) compute(ctx context.Context, units []Unit, outputs []Output) {
 }
 
 func hashSome(messages []message, sums []Output) { hashOneByOne(messages, sums) }
+
+func encrypt(key *[32]byte, blocks [][16]byte) { encryptByLibrary(key, blocks) }
