@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"sync"
 
 	"kestrelgrid.example/assay/internal/canon"
 )
@@ -100,16 +101,20 @@ func (d *Draw) holders(t *Table, positions []uint64, rows []uint32) {
 		if start := position * step; ends[rows[i]] <= start+reach {
 			row := holder(ends, start, rows[i])
 			if ends[row] <= start+reach {
-				row = holder(t.ends, d.point(position, new([aes.BlockSize]byte)), row)
+				row = holder(t.ends, d.point(position), row)
 			}
 			rows[i] = row
 		}
 	}
 }
 
+// blocks saves an allocation for each point: what a cipher is given moves to the heap.
+var blocks = sync.Pool{New: func() any { return new([aes.BlockSize]byte) }}
+
 // point returns the random point of the weight line in a position's stratum.
-// It overwrites block, which the cipher would move from the stack to the heap.
-func (d *Draw) point(position uint64, block *[aes.BlockSize]byte) uint64 {
+func (d *Draw) point(position uint64) uint64 {
+	block := blocks.Get().(*[aes.BlockSize]byte)
+	defer blocks.Put(block)
 	// The leading 1 keeps these blocks apart from the shuffle's key stream.
 	*block = [aes.BlockSize]byte{7: 1}
 	binary.BigEndian.PutUint64(block[8:], position)

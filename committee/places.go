@@ -1,7 +1,6 @@
 package committee
 
 import (
-	"crypto/aes"
 	"math/bits"
 	"slices"
 	"sync"
@@ -19,9 +18,8 @@ type Place struct {
 // looking at every slot of every claim, in order, than by sorting.
 const scanOneIn = 6
 
-// scratch is the working memory of one call of Places.
+// scratch is the working memory of sortPlaces.
 type scratch struct {
-	block        [aes.BlockSize]byte
 	keys, sorted []uint64
 	buckets      []uint32
 }
@@ -36,9 +34,7 @@ func (d *Draw) Places(seat Seat, into []Place) []Place {
 	if d.strata == 0 || seat.Weight == 0 || seat.Weight > d.total || seat.Offset > d.total-seat.Weight {
 		return into
 	}
-	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
-	first, end := d.firstPosition(seat.Offset, &s.block), d.firstPosition(seat.Offset+seat.Weight, &s.block)
+	first, end := d.firstPosition(seat.Offset), d.firstPosition(seat.Offset+seat.Weight)
 	held := int(end - first)
 	into = slices.Grow(into, held)
 	places := into[len(into):][:held]
@@ -47,16 +43,16 @@ func (d *Draw) Places(seat Seat, into []Place) []Place {
 	case end-first >= d.strata/scanOneIn:
 		d.scanPlaces(places, first)
 	default:
-		d.sortPlaces(places, first, s)
+		d.sortPlaces(places, first)
 	}
 	return into[:len(into)+held]
 }
 
 // firstPosition returns the number of positions whose points lie before offset.
 // Points rise with position, so only the stratum around offset is in doubt.
-func (d *Draw) firstPosition(offset uint64, block *[aes.BlockSize]byte) uint64 {
+func (d *Draw) firstPosition(offset uint64) uint64 {
 	position := mulAddDiv(offset, d.strata, 0, d.total)
-	if position < d.strata && d.point(position, block) < offset {
+	if position < d.strata && d.point(position) < offset {
 		position++
 	}
 	return position
@@ -84,7 +80,9 @@ func (d *Draw) scanPlaces(places []Place, first uint64) {
 }
 
 // sortPlaces fills places with those of the positions from first on.
-func (d *Draw) sortPlaces(places []Place, first uint64, s *scratch) {
+func (d *Draw) sortPlaces(places []Place, first uint64) {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
 	s.keys, s.sorted = resize(s.keys, len(places)), resize(s.sorted, len(places))
 	s.buckets = resize(s.buckets, bucketsort.BucketsPerKey*len(places))
 	slotBits := bits.Len64(d.shuffle.slots-1) & 63
