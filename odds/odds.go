@@ -1,5 +1,5 @@
-// Package odds gives the chances that a committee is captured or undecided,
-// and that a padded claim is accepted.
+// Package odds gives the chances that a padded claim is accepted and that a
+// verdict is undecided, and how many samples silence leaves to the keepers.
 //
 // The figures are binomial: each slot falls to a group of hosts with
 // probability equal to its share of the weight. For an event that needs at
@@ -12,7 +12,6 @@ import (
 	"math"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/puzzle"
 )
 
 // AtLeast returns the chance that a share of the weight holds k or more of n slots.
@@ -21,11 +20,13 @@ func AtLeast(k, n int, share float64) float64 {
 }
 
 // Capture returns the chance that an attacker holds a quorum of one committee.
+// That accepts no claim: see [Accepted].
 func Capture(slots int, attacker float64) float64 {
 	return AtLeast(committee.Quorum(slots), slots, attacker)
 }
 
-// Undecided returns the chance that silent hosts leave one committee short of a quorum.
+// Undecided returns the chance that silent hosts leave one committee short of a
+// quorum. An honest claim is then upheld once its samples are covered.
 func Undecided(slots int, silent float64) float64 {
 	return AtLeast(slots-committee.Quorum(slots)+1, slots, silent)
 }
@@ -43,13 +44,6 @@ func Any(chance float64, tries int) float64 {
 		return 0
 	}
 	return -math.Expm1(float64(tries) * math.Log1p(-chance))
-}
-
-// Accepted bounds the chance that a claim is accepted when only a share of its
-// work was done. Either every sample falls on real work, or the attacker
-// captures a committee, which has the given chance, and the spot check misses.
-func Accepted(done, capture float64) float64 {
-	return min(1, math.Pow(done, puzzle.Samples)+capture*math.Pow(done, puzzle.SpotSamples))
 }
 
 // between returns the chance that a share holds from low to high of n slots.

@@ -29,7 +29,11 @@ func TestPublishedFigures(t *testing.T) {
 		{"30% silent", Undecided(128, 0.3), 0.213, 0.001},
 		{"49% wins a redraw among the 70% who voted", Capture(128, 0.49/0.7), 0.79, 0.01},
 		{"second committee resolves at 30% silent", 1 - Undecided(512, 0.3), 0.95, 0.01},
-		{"1% of padding is accepted", Accepted(0.99, Capture(128, 0.5)), 0.28, 0.01},
+		{"1% of padding against 49.9%", Accepted(1/1.01, 0.499), 0.31, 0.01},
+		{"5% of padding against 49.9%", Accepted(1/1.05, 0.499), 0.0036, 1e-4},
+		{"10% of padding against 49.9%", Accepted(1/1.1, 0.499), 2.0e-5, 1e-6},
+		{"the same with a second committee, at most", AcceptedWithSecond(1/1.1, 0.499), 3.9e-5, 1e-6},
+		{"10% of padding against 71%", Accepted(1/1.1, 0.71), 4.8e-3, 1e-4},
 		{"10% of padding passes every sample", Accepted(1/1.1, 0), 5e-6, 1e-6},
 		{"no work is accepted", Accepted(0, 1), 0, 0},
 	} {
@@ -69,14 +73,5 @@ func TestAnyKeepsTinyChancesAndHandlesCertainty(t *testing.T) {
 	}
 	if Any(1, 0) != 0 || Any(1, 3) != 1 || Any(0, 3) != 0 {
 		t.Errorf("got %g, %g and %g, want 0, 1 and 0", Any(1, 0), Any(1, 3), Any(0, 3))
-	}
-}
-
-func TestCaptureOnlyAddsWhatTheSpotCheckMisses(t *testing.T) {
-	if got := Accepted(0.5, 1); math.Abs(got-1.0/256) > 1e-15 {
-		t.Errorf("half the work with a captured committee: got %g, want 1/256", got)
-	}
-	if got := Accepted(1, 1); got != 1 {
-		t.Errorf("all the work: got %g, want 1", got)
 	}
 }

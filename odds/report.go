@@ -9,17 +9,21 @@ import (
 // MaxSlots is the largest committee that Compute accepts.
 const MaxSlots = 1 << 20
 
+// roundingSlack lets two shares that are written to add up to 1 do so.
+const roundingSlack = 1e-9
+
 // Setting describes a network and the trouble that it is in.
 type Setting struct {
-	Attacker    float64 `json:"attacker"`  // share of all weight
-	Silent      float64 `json:"silent"`    // share of all weight that does not vote
-	WorkDone    float64 `json:"work_done"` // share of a padded claim's work that is real
-	Claims      int     `json:"claims"`
-	Slots       int     `json:"slots"`
-	SecondSlots int     `json:"second_slots"` // size of the escalation committee
+	Attacker float64 `json:"attacker"`  // share of all weight
+	Silent   float64 `json:"silent"`    // share of all weight that does not vote
+	WorkDone float64 `json:"work_done"` // share of a padded claim's work that is real
+	Claims   int     `json:"claims"`
+	// The sizes change only the odds of a quorum. Cover is defined for the protocol's sizes alone.
+	Slots       int `json:"slots"`
+	SecondSlots int `json:"second_slots"`
 }
 
-// Round holds the odds for committees of one size.
+// Round holds the odds of a quorum in committees of one size.
 type Round struct {
 	Quorum int `json:"quorum"`
 	// Capture is the chance that the attacker holds a quorum of one committee.
@@ -41,10 +45,17 @@ type Round struct {
 type Report struct {
 	Setting
 	Round
+	// Second bears only on rules 1 and 2, under which a second committee had a quorum.
 	Second Round `json:"second"`
-	// PaddedAccepted bounds the chance that one padded claim is accepted in
-	// either round, even if every honest validator is silent.
+	// PaddedAcceptedFirst is the chance that one padded claim is accepted with
+	// no second committee, even if every honest validator is silent.
+	PaddedAcceptedFirst float64 `json:"padded_accepted_first"`
+	// PaddedAccepted bounds the same chance with a second committee.
 	PaddedAccepted float64 `json:"padded_accepted"`
+	// KeeperSamples is how many samples of an honest claim silence leaves to the keepers.
+	KeeperSamples float64 `json:"keeper_samples"`
+	// KeeperSamplesSecond is how many a second committee still leaves.
+	KeeperSamplesSecond float64 `json:"keeper_samples_second"`
 }
 
 // Compute returns the odds for a setting, or says which value is out of range.
@@ -52,9 +63,13 @@ func Compute(s Setting) (Report, error) {
 	if err := s.check(); err != nil {
 		return Report{}, err
 	}
-	first, second := s.round(s.Slots), s.round(s.SecondSlots)
-	accepted := Accepted(s.WorkDone, min(1, first.Capture+second.Capture))
-	return Report{Setting: s, Round: first, Second: second, PaddedAccepted: accepted}, nil
+	r := Report{
+		Setting: s, Round: s.round(s.Slots), Second: s.round(s.SecondSlots),
+		PaddedAcceptedFirst: Accepted(s.WorkDone, s.Attacker),
+		PaddedAccepted:      AcceptedWithSecond(s.WorkDone, s.Attacker),
+	}
+	r.KeeperSamples, r.KeeperSamplesSecond = KeeperSamples(s.Silent)
+	return r, nil
 }
 
 func (s Setting) round(slots int) Round {
@@ -78,6 +93,8 @@ func (s Setting) check() error {
 		return fmt.Errorf(share, "attacker", s.Attacker)
 	case !isShare(s.Silent):
 		return fmt.Errorf(share, "silent", s.Silent)
+	case s.Attacker+s.Silent > 1+roundingSlack:
+		return fmt.Errorf("the attacker's %.6g%% and the silent %.6g%% add up to more than the whole weight", 100*s.Attacker, 100*s.Silent)
 	case !isShare(s.WorkDone):
 		return fmt.Errorf(share, "work done", s.WorkDone)
 	case s.Claims < 0:

@@ -17,7 +17,8 @@ func TestOddsCommandPrintsTheFieldsScriptsRelyOn(t *testing.T) {
 	report["second.undecided"] = second["undecided"]
 	for field, want := range map[string]float64{
 		"capture": 2.5e-5, "capture_any": 0.22, "undecided": 0.213, "fake_undecided": 0.9998,
-		"blocked": 1, "second.undecided": 0.053, "padded_accepted": 1.2e-5,
+		"blocked": 1, "second.undecided": 0.053, "padded_accepted": 1.04e-5,
+		"padded_accepted_first": 5.77e-6, "keeper_samples": 70, "keeper_samples_second": 7,
 	} {
 		if got, _ := report[field].(float64); math.Abs(got/want-1) > 0.05 {
 			t.Errorf("%s is %v, want about %v", field, report[field], want)
@@ -33,11 +34,19 @@ func TestOddsCommandTakesAnyCommitteeSize(t *testing.T) {
 	}
 }
 
+func TestOddsCommandFitsTheDefaultSilenceToALargeAttacker(t *testing.T) {
+	out, err := outputOf(oddsCommand(), "--attacker", "0.8")
+	if err != nil || !strings.Contains(out, "20% is silent") {
+		t.Errorf("got %q, %v", out, err)
+	}
+}
+
 func TestOddsCommandRefusesValuesOutOfRange(t *testing.T) {
 	for flag, want := range map[string]string{
 		"--attacker=49":             "attacker is 49",
 		"--attacker=NaN":            "attacker is NaN",
 		"--silent=-0.1":             "silent is -0.1",
+		"--silent=0.52":             "more than the whole weight",
 		"--work-done=1.1":           "work done is 1.1",
 		"--claims=-1":               "claims is -1",
 		"--slots=0":                 "slots is 0",

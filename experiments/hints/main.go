@@ -44,10 +44,12 @@ func main() {
 // on. It fetches the outputs when no hint is wrong and yet the digest is.
 func check(p puzzle.Puzzle, host []byte, done uint64, bits int) (samples int, fetched bool) {
 	picks := puzzle.Pick(nil, host, score)
-	for s, right := range puzzle.Recompute(p, puzzle.NewJob(nil, 1, nil, host), picks[:]) {
-		if picks[s] < done {
+	job := puzzle.NewJob(nil, 1, nil, host)
+	for s, unit := range picks {
+		if unit < done {
 			continue
 		}
+		right := p.Unit(job, unit)
 		if binary.BigEndian.Uint16(right[:])>>(16-bits) != 0 {
 			return s + 1, false
 		}

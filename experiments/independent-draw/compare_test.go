@@ -91,7 +91,7 @@ func BenchmarkOneHost(b *testing.B) {
 		})
 		b.Run(fmt.Sprint("stratified-", hosts), func(b *testing.B) {
 			for b.Loop() {
-				committee.NewDraw(sealID, 1, hosts, committee.Slots, table.Total()).Duties(seat)
+				committee.NewDraw(sealID, 1, hosts, committee.Slots, table.Total()).Places(seat, nil)
 			}
 			size := 0
 			for _, field := range []uint64{seat.Offset, seat.Weight, table.Total(), uint64(hosts)} {

@@ -71,9 +71,12 @@ func (d *Draw) Committees(claims int, visit func(claim int, rows []uint32)) {
 	}
 }
 
+// Duty says how many slots a host holds in the committee of a claim.
+type Duty struct{ Claim, Slots uint32 }
+
 // Duties returns one row's duties.
-func (d *Draw) Duties(claims int, host uint32) []committee.Duty {
-	var duties []committee.Duty
+func (d *Draw) Duties(claims int, host uint32) []Duty {
+	var duties []Duty
 	d.Committees(claims, func(claim int, rows []uint32) {
 		var held uint32
 		for _, row := range rows {
@@ -82,7 +85,7 @@ func (d *Draw) Duties(claims int, host uint32) []committee.Duty {
 			}
 		}
 		if held > 0 {
-			duties = append(duties, committee.Duty{Claim: uint32(claim), Slots: held})
+			duties = append(duties, Duty{Claim: uint32(claim), Slots: held})
 		}
 	})
 	return duties

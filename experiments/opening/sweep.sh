@@ -1,18 +1,18 @@
 #!/bin/sh
-# Benchmarks the puzzle package with other values of its three tree constants.
+# Benchmarks the puzzle package with other values of the wide layout's three constants.
 # Run it from the repository's root. It leaves the sources alone.
 set -eu
 scratch=$(mktemp -d)
 trap 'rm -r "$scratch"' EXIT
 cat >"$scratch/overlay.json" <<JSON
-{"Replace": {"puzzle/node.go": "$scratch/node.go", "puzzle/tree.go": "$scratch/tree.go"}}
+{"Replace": {"puzzle/wide.go": "$scratch/wide.go"}}
 JSON
 
 measure() { # node bytes, units a leaf, kept units, benchmarks
 	echo "# nodeSize=$1 leafUnits=$2 keptUnits=$3"
-	sed "s/nodeSize = .*/nodeSize = $1/; s/leafUnits = .*/leafUnits = $2/" puzzle/node.go >"$scratch/node.go"
-	sed "s/const keptUnits = .*/const keptUnits = $3/" puzzle/tree.go >"$scratch/tree.go"
-	go test -overlay "$scratch/overlay.json" -run '^$' -bench "Tree/$4" -benchtime 200ms -cpu 1 ./puzzle | grep ^Benchmark
+	sed "s/wideNodeSize = .*/wideNodeSize = $1/; s/wideLeafUnits = .*/wideLeafUnits = $2/; s/const keptUnits = .*/const keptUnits = $3/" \
+		puzzle/wide.go >"$scratch/wide.go"
+	go test -overlay "$scratch/overlay.json" -run '^$' -bench "Tree/wide/./$4" -benchtime 200ms -cpu 1 ./puzzle | grep ^Benchmark
 }
 
 for node in 32 24 16; do

@@ -1,0 +1,98 @@
+package odds
+
+import (
+	"math"
+	"math/bits"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+const (
+	// secondCheckers is how many slots of a second committee check each sample.
+	secondCheckers = vote.SecondWindow * committee.SecondSlots / puzzle.Samples
+	// histories counts the ways in which an attacker can hold the slots that
+	// two neighbouring samples share.
+	histories = 1 << (vote.Window - 1)
+)
+
+// Accepted returns the chance that a claim is accepted with no second
+// committee, when only a share of its work was done. Every sample must fall on
+// real work, except those that the attacker's own slots cover. It does not
+// matter whether the other validators are silent or delayed.
+func Accepted(done, attacker float64) float64 { return roundTheRing(attacker, done, done) }
+
+// AcceptedWithSecond bounds that chance if a second committee is called too.
+//
+// A sample that the first committee leaves open passes if it is real or the
+// attacker covers it in the second. Each slot there bears on SecondWindow
+// samples. So by Finner's inequality, the samples pass no more often than
+// independent ones whose chance is the power mean of that degree.
+func AcceptedWithSecond(done, attacker float64) float64 {
+	covered := AtLeast(vote.SecondNeed, secondCheckers, attacker)
+	mean := covered + (1-covered)*math.Pow(done, vote.SecondWindow)
+	return roundTheRing(attacker, done, math.Pow(mean, 1.0/vote.SecondWindow))
+}
+
+// roundTheRing returns the chance that every sample passes. One that only a
+// keeper can cover passes with chance spot, and any other with chance open
+// unless the attacker covers it.
+//
+// It walks round the ring of slots, and keeps the chance of each history: which
+// of the last few slots are the attacker's. A walk must end as it began.
+func roundTheRing(attacker, spot, open float64) float64 {
+	spotSamples := vote.Spot().Len()
+	if attacker == 0 {
+		return math.Pow(spot, float64(spotSamples)) * math.Pow(open, float64(puzzle.Samples-spotSamples))
+	}
+	spotStep, otherStep := newStep(attacker, spot, spot), newStep(attacker, 1, open)
+	total := 0.0
+	for start := range histories {
+		var chances [histories]float64
+		chances[start] = 1
+		for sample := range puzzle.Samples {
+			if sample < spotSamples {
+				chances = spotStep.from(&chances)
+			} else {
+				chances = otherStep.from(&chances)
+			}
+		}
+		total += chances[start]
+	}
+	return min(total, 1)
+}
+
+// A step adds one slot to a history, which completes one sample's slots. It is
+// indexed by which of those are the attacker's, the new slot in the lowest bit.
+// It holds the chance that the new slot falls that way and the sample passes.
+type step [2 * histories]float64
+
+func newStep(attacker, ifCovered, ifOpen float64) *step {
+	var s step
+	for held := range s {
+		passes := ifOpen
+		if bits.OnesCount(uint(held)) >= vote.Need {
+			passes = ifCovered
+		}
+		s[held] = passes * [2]float64{1 - attacker, attacker}[held%2]
+	}
+	return &s
+}
+
+func (s *step) from(before *[histories]float64) (after [histories]float64) {
+	for history := range after {
+		// The oldest slot, which the new history forgets, was held or not.
+		withOldest := history + histories
+		after[history] = before[history/2]*s[history] + before[withOldest/2]*s[withOldest]
+	}
+	return after
+}
+
+// KeeperSamples returns how many samples of an honest claim keepers expect to
+// run when a share of the weight is silent: with no second committee, and with one.
+func KeeperSamples(silent float64) (alone, withSecond float64) {
+	spot := float64(vote.Spot().Len())
+	open := (puzzle.Samples - spot) * AtLeast(vote.Window-vote.Need+1, vote.Window, silent)
+	return spot + open, spot + open*AtLeast(secondCheckers-vote.SecondNeed+1, secondCheckers, silent)
+}
