@@ -887,7 +887,9 @@ type GetProgressResponse struct {
 	// Claims with a verdict. A vote on one is still paid.
 	Decided []byte `protobuf:"bytes,1,opt,name=decided,proto3" json:"decided,omitempty"`
 	// Claims that are before their second committee, and are not false.
-	Called        []byte `protobuf:"bytes,2,opt,name=called,proto3" json:"called,omitempty"`
+	Called []byte `protobuf:"bytes,2,opt,name=called,proto3" json:"called,omitempty"`
+	// Claims that are opened.
+	Opened        []byte `protobuf:"bytes,3,opt,name=opened,proto3" json:"opened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +934,13 @@ func (x *GetProgressResponse) GetDecided() []byte {
 func (x *GetProgressResponse) GetCalled() []byte {
 	if x != nil {
 		return x.Called
+	}
+	return nil
+}
+
+func (x *GetProgressResponse) GetOpened() []byte {
+	if x != nil {
+		return x.Opened
 	}
 	return nil
 }
@@ -2732,10 +2741,11 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\bfindings\x18\x03 \x03(\v2\x11.assay.v1.FindingR\bfindings\x12\x1a\n" +
 	"\bunopened\x18\x04 \x03(\rR\bunopened\"*\n" +
 	"\x12GetProgressRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"G\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"_\n" +
 	"\x13GetProgressResponse\x12\x18\n" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
-	"\x06called\x18\x02 \x01(\fR\x06called\"\x12\n" +
+	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
+	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
 	"\x10GetStatusRequest\"\xd9\x04\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
