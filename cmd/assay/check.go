@@ -2,12 +2,10 @@ package main
 
 import (
 	"errors"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/testnet/report"
-	"kestrelgrid.example/assay/internal/testnet/scenario"
 )
 
 func init() { root.AddCommand(checkCommand()) }
@@ -18,7 +16,8 @@ func checkCommand() *cobra.Command {
 		Short: "Check a run's client history against the promises",
 		Long: `Check a run's client history against the promises, and print its report.
 DIR is a run's folder, or a folder of history files. For a run on several
-machines, copy all their history files into one folder first.
+machines, copy all their history files into one folder first. Keepers'
+logs are searched for outputs too, if they lie there as keeper-N.log.
 
 The exit code is 1 if a promise was broken, or too little was observed to tell.`,
 		Example: "  assay check run --json",
@@ -26,11 +25,7 @@ The exit code is 1 if a promise was broken, or too little was observed to tell.`
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dir := scenario.Folder(args[0]).History()
-		if _, err := os.Stat(dir); err != nil {
-			dir = args[0]
-		}
-		result, err := report.FromHistory(dir)
+		result, err := report.FromFolder(args[0])
 		if err != nil {
 			return err
 		}

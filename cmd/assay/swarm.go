@@ -33,11 +33,14 @@ scenario, so use this on test networks only.`,
 	cobra.CheckErr(errors.Join(level.Value.Set(level.DefValue), flags.MarkHidden("stall-dir")))
 	flags.IntVar(&config.Process, "process", 0, "which of the scenario's host processes this is, from 0")
 	flags.StringVar(&config.Data, "data", "", "the `folder` in which a host that has the process to itself keeps its work")
-	flags.BoolVar(&config.OwnConnections, "own-connections", false, "give each host its own connections, instead of one to each keeper for all")
+	own := flags.Bool("own-connections", false, "give each host its own connections, or with =false one to each keeper for all (default: as the scenario says)")
 	flags.StringToStringVar(&config.Routes, "route", nil, "dial a keeper's address elsewhere, as `ADDRESS=OTHER` (repeatable)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Scenario, err = scenario.Load(play.scenario); err != nil {
 			return err
+		}
+		if flags.Changed("own-connections") {
+			config.Scenario.OwnConnections = *own
 		}
 		if config.Network, err = network.read(); err != nil {
 			return err

@@ -17,10 +17,10 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/stall"
 )
 
-// Member is a keeper or a host process, as faults see it.
+// Member is a keeper, a relay or a host process, as faults see it.
 type Member struct {
 	*process.Node
-	Keeper uint64     // 0 for a host process
+	Keeper uint64     // 0 for a relay or a host process
 	Data   string     // a keeper's data folder
 	Clock  *skew.File // a keeper's, if the scenario moves it
 
@@ -34,6 +34,7 @@ type Member struct {
 type Player struct {
 	Scenario *scenario.Scenario
 	Keepers  []*Member
+	Relays   []*Member
 	Hosts    []*Member // the processes that a hosts: target chooses among
 	Crowds   []*Member // the processes that run only fakes
 	Monitor  *monitor.Monitor

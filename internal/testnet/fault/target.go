@@ -19,6 +19,8 @@ func (p *Player) choose(ctx context.Context, t scenario.Target, rng *rand.Rand) 
 		return p.Keepers[t.Keeper-1 : t.Keeper], nil
 	case scenario.HostShare:
 		return shuffled(p.Hosts, rng)[:t.Share(len(p.Hosts))], nil
+	case scenario.Relay:
+		return shuffled(p.Relays, rng)[:1], nil
 	}
 	var ranked []*Member
 	err := p.Monitor.Await(ctx, func(view monitor.View) bool {

@@ -4,6 +4,7 @@ import (
 	"kestrelgrid.example/assay/internal/canon"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/vote"
 )
 
 // EndUs returns when the event ended.
@@ -17,6 +18,17 @@ func (x *Event) OK() bool { return x.GetRefusal() == pb.Reason_REASON_UNSPECIFIE
 func (x *Event) Absent() bool {
 	r := x.GetRefusal()
 	return r == pb.Reason_REASON_NOT_SEALED || r == pb.Reason_REASON_TOO_EARLY || r == pb.Reason_REASON_NOT_FOUND
+}
+
+// Len returns how many votes the ballot has.
+func (x *Sent) Len() int { return len(x.GetVotes()) / vote.Size }
+
+// Fate returns what became of a ballot's i-th vote, or FATE_UNSPECIFIED if no receipt says.
+func (x *Answer) Fate(i int) pb.Fate {
+	if fates := x.GetFates(); i < len(fates) {
+		return pb.Fate(fates[i])
+	}
+	return pb.Fate_FATE_UNSPECIFIED
 }
 
 // BehaviourIn returns what the host does in an epoch.

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	magic      = "assay history 1\n"
+	magic      = "assay history 2\n"
 	suffix     = ".hist"
 	headerSize = 8
 )
@@ -48,7 +48,7 @@ func Decode(file []byte) ([]*Event, error) {
 		if bytes.HasPrefix([]byte(magic), file) {
 			return nil, nil
 		}
-		return nil, errors.New("not a history file of format version 1")
+		return nil, errors.New("not a history file of format version 2; check an older one with the release that wrote it")
 	}
 	var events []*Event
 	for len(rest) >= headerSize {

@@ -117,6 +117,9 @@ type Event struct {
 	//	*Event_Accounts
 	//	*Event_Connected
 	//	*Event_Goodbye
+	//	*Event_Outputs
+	//	*Event_Received
+	//	*Event_KeeperUsage
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -363,6 +366,33 @@ func (x *Event) GetGoodbye() *Goodbye {
 	return nil
 }
 
+func (x *Event) GetOutputs() *Outputs {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Outputs); ok {
+			return x.Outputs
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetReceived() *Received {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Received); ok {
+			return x.Received
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetKeeperUsage() *KeeperUsage {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_KeeperUsage); ok {
+			return x.KeeperUsage
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -439,6 +469,18 @@ type Event_Goodbye struct {
 	Goodbye *Goodbye `protobuf:"bytes,24,opt,name=goodbye,proto3,oneof"`
 }
 
+type Event_Outputs struct {
+	Outputs *Outputs `protobuf:"bytes,25,opt,name=outputs,proto3,oneof"`
+}
+
+type Event_Received struct {
+	Received *Received `protobuf:"bytes,26,opt,name=received,proto3,oneof"`
+}
+
+type Event_KeeperUsage struct {
+	KeeperUsage *KeeperUsage `protobuf:"bytes,27,opt,name=keeper_usage,json=keeperUsage,proto3,oneof"`
+}
+
 func (*Event_Sent) isEvent_Kind() {}
 
 func (*Event_Answer) isEvent_Kind() {}
@@ -474,6 +516,12 @@ func (*Event_Accounts) isEvent_Kind() {}
 func (*Event_Connected) isEvent_Kind() {}
 
 func (*Event_Goodbye) isEvent_Kind() {}
+
+func (*Event_Outputs) isEvent_Kind() {}
+
+func (*Event_Received) isEvent_Kind() {}
+
+func (*Event_KeeperUsage) isEvent_Kind() {}
 
 // The first event of a file.
 type Start struct {
@@ -816,6 +864,59 @@ func (x *Claimed) GetChallenge() []byte {
 	return nil
 }
 
+// An opening is about to be sent for the first time.
+type Outputs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Outputs       []byte                 `protobuf:"bytes,2,opt,name=outputs,proto3" json:"outputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outputs) Reset() {
+	*x = Outputs{}
+	mi := &file_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outputs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outputs) ProtoMessage() {}
+
+func (x *Outputs) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outputs.ProtoReflect.Descriptor instead.
+func (*Outputs) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Outputs) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Outputs) GetOutputs() []byte {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
 // An opening was posted.
 type Opened struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -825,7 +926,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +938,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +951,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{7}
+	return file_history_proto_rawDescGZIP(), []int{8}
 }
 
 // A host learnt its place in a seal.
@@ -864,7 +965,7 @@ type Seated struct {
 
 func (x *Seated) Reset() {
 	*x = Seated{}
-	mi := &file_history_proto_msgTypes[8]
+	mi := &file_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +977,7 @@ func (x *Seated) String() string {
 func (*Seated) ProtoMessage() {}
 
 func (x *Seated) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[8]
+	mi := &file_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +990,7 @@ func (x *Seated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seated.ProtoReflect.Descriptor instead.
 func (*Seated) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{8}
+	return file_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seated) GetSealId() []byte {
@@ -917,7 +1018,7 @@ type Effort struct {
 
 func (x *Effort) Reset() {
 	*x = Effort{}
-	mi := &file_history_proto_msgTypes[9]
+	mi := &file_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1030,7 @@ func (x *Effort) String() string {
 func (*Effort) ProtoMessage() {}
 
 func (x *Effort) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[9]
+	mi := &file_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1043,7 @@ func (x *Effort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effort.ProtoReflect.Descriptor instead.
 func (*Effort) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{9}
+	return file_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Effort) GetChecks() uint64 {
@@ -965,18 +1066,18 @@ type Sent struct {
 	// Pairs it with its answer in the same file.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The first 8 bytes of its hash.
-	Hash          uint64   `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Round         uint32   `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
-	Claims        []uint64 `protobuf:"varint,4,rep,packed,name=claims,proto3" json:"claims,omitempty"`
-	Choices       []uint64 `protobuf:"varint,5,rep,packed,name=choices,proto3" json:"choices,omitempty"`
-	Flaw          Flaw     `protobuf:"varint,6,opt,name=flaw,proto3,enum=assay.history.v1.Flaw" json:"flaw,omitempty"`
+	Hash  uint64 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Round uint32 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// As in the ballot.
+	Votes         []byte `protobuf:"bytes,4,opt,name=votes,proto3" json:"votes,omitempty"`
+	Flaw          Flaw   `protobuf:"varint,6,opt,name=flaw,proto3,enum=assay.history.v1.Flaw" json:"flaw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sent) Reset() {
 	*x = Sent{}
-	mi := &file_history_proto_msgTypes[10]
+	mi := &file_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1089,7 @@ func (x *Sent) String() string {
 func (*Sent) ProtoMessage() {}
 
 func (x *Sent) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[10]
+	mi := &file_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1102,7 @@ func (x *Sent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sent.ProtoReflect.Descriptor instead.
 func (*Sent) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{10}
+	return file_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Sent) GetId() uint64 {
@@ -1025,16 +1126,9 @@ func (x *Sent) GetRound() uint32 {
 	return 0
 }
 
-func (x *Sent) GetClaims() []uint64 {
+func (x *Sent) GetVotes() []byte {
 	if x != nil {
-		return x.Claims
-	}
-	return nil
-}
-
-func (x *Sent) GetChoices() []uint64 {
-	if x != nil {
-		return x.Choices
+		return x.Votes
 	}
 	return nil
 }
@@ -1048,18 +1142,19 @@ func (x *Sent) GetFlaw() Flaw {
 
 // The receipt of a ballot, unless the event has a refusal.
 type Answer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Stamp         int64                  `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Fates         []v1.Fate              `protobuf:"varint,4,rep,packed,name=fates,proto3,enum=assay.v1.Fate" json:"fates,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Stamp int64                  `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// One assay.v1.Fate a byte.
+	Fates         []byte `protobuf:"bytes,4,opt,name=fates,proto3" json:"fates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_history_proto_msgTypes[11]
+	mi := &file_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1166,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[11]
+	mi := &file_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1179,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{11}
+	return file_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1108,7 +1203,7 @@ func (x *Answer) GetStamp() int64 {
 	return 0
 }
 
-func (x *Answer) GetFates() []v1.Fate {
+func (x *Answer) GetFates() []byte {
 	if x != nil {
 		return x.Fates
 	}
@@ -1125,7 +1220,7 @@ type Streamed struct {
 
 func (x *Streamed) Reset() {
 	*x = Streamed{}
-	mi := &file_history_proto_msgTypes[12]
+	mi := &file_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1232,7 @@ func (x *Streamed) String() string {
 func (*Streamed) ProtoMessage() {}
 
 func (x *Streamed) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[12]
+	mi := &file_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1245,7 @@ func (x *Streamed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Streamed.ProtoReflect.Descriptor instead.
 func (*Streamed) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{12}
+	return file_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Streamed) GetFacts() []*v1.Fact {
@@ -1166,13 +1261,14 @@ type VerdictRead struct {
 	Claimant      []byte                 `protobuf:"bytes,1,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	Verdict       *v1.Fact               `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Resolution    *v1.Fact               `protobuf:"bytes,3,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	Acceptance    *v1.Fact               `protobuf:"bytes,4,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerdictRead) Reset() {
 	*x = VerdictRead{}
-	mi := &file_history_proto_msgTypes[13]
+	mi := &file_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1280,7 @@ func (x *VerdictRead) String() string {
 func (*VerdictRead) ProtoMessage() {}
 
 func (x *VerdictRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[13]
+	mi := &file_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1293,7 @@ func (x *VerdictRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictRead.ProtoReflect.Descriptor instead.
 func (*VerdictRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{13}
+	return file_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VerdictRead) GetClaimant() []byte {
@@ -1221,6 +1317,13 @@ func (x *VerdictRead) GetResolution() *v1.Fact {
 	return nil
 }
 
+func (x *VerdictRead) GetAcceptance() *v1.Fact {
+	if x != nil {
+		return x.Acceptance
+	}
+	return nil
+}
+
 // A keeper was asked for a claim's committee.
 type CommitteeRead struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1235,7 +1338,7 @@ type CommitteeRead struct {
 
 func (x *CommitteeRead) Reset() {
 	*x = CommitteeRead{}
-	mi := &file_history_proto_msgTypes[14]
+	mi := &file_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1350,7 @@ func (x *CommitteeRead) String() string {
 func (*CommitteeRead) ProtoMessage() {}
 
 func (x *CommitteeRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[14]
+	mi := &file_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1363,7 @@ func (x *CommitteeRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeRead.ProtoReflect.Descriptor instead.
 func (*CommitteeRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{14}
+	return file_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitteeRead) GetClaimant() []byte {
@@ -1303,7 +1406,7 @@ type EpochRead struct {
 
 func (x *EpochRead) Reset() {
 	*x = EpochRead{}
-	mi := &file_history_proto_msgTypes[15]
+	mi := &file_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1418,7 @@ func (x *EpochRead) String() string {
 func (*EpochRead) ProtoMessage() {}
 
 func (x *EpochRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[15]
+	mi := &file_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1431,7 @@ func (x *EpochRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRead.ProtoReflect.Descriptor instead.
 func (*EpochRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{15}
+	return file_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EpochRead) GetSummary() *v1.Epoch {
@@ -1345,7 +1448,125 @@ func (x *EpochRead) GetNow() int64 {
 	return 0
 }
 
-// Part of a settled epoch's host records. Identical results from several keepers are stored once.
+// An answer or a page that a client got before the epoch was settled, as it came.
+type Received struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call or the address.
+	Source string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// The host whose claim was asked about, if any.
+	Claimant      []byte `protobuf:"bytes,2,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	Content       []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Received) Reset() {
+	*x = Received{}
+	mi := &file_history_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Received) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Received) ProtoMessage() {}
+
+func (x *Received) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Received.ProtoReflect.Descriptor instead.
+func (*Received) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Received) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Received) GetClaimant() []byte {
+	if x != nil {
+		return x.Claimant
+	}
+	return nil
+}
+
+func (x *Received) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+// A keeper's metrics were read.
+type KeeperUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False at the seal, and true once 99% of the claims are final.
+	Final bool `protobuf:"varint,1,opt,name=final,proto3" json:"final,omitempty"`
+	// The CPU time of its process so far.
+	CpuUs         int64 `protobuf:"varint,2,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeeperUsage) Reset() {
+	*x = KeeperUsage{}
+	mi := &file_history_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeeperUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeeperUsage) ProtoMessage() {}
+
+func (x *KeeperUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeeperUsage.ProtoReflect.Descriptor instead.
+func (*KeeperUsage) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *KeeperUsage) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *KeeperUsage) GetCpuUs() int64 {
+	if x != nil {
+		return x.CpuUs
+	}
+	return 0
+}
+
+// Part of a settled epoch's host records. A part that several keepers give is stored once.
 type Results struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -1356,7 +1577,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_history_proto_msgTypes[16]
+	mi := &file_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1589,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[16]
+	mi := &file_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1602,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{16}
+	return file_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Results) GetDigest() []byte {
@@ -1402,15 +1623,15 @@ func (x *Results) GetHosts() []*v1.HostRecord {
 type Readback struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Summary *v1.Epoch              `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
-	// Names the results that came before it in the file.
-	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Names its parts, which came before it in the file.
+	Digests       [][]byte `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Readback) Reset() {
 	*x = Readback{}
-	mi := &file_history_proto_msgTypes[17]
+	mi := &file_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1643,7 @@ func (x *Readback) String() string {
 func (*Readback) ProtoMessage() {}
 
 func (x *Readback) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[17]
+	mi := &file_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1656,7 @@ func (x *Readback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readback.ProtoReflect.Descriptor instead.
 func (*Readback) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{17}
+	return file_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Readback) GetSummary() *v1.Epoch {
@@ -1445,9 +1666,9 @@ func (x *Readback) GetSummary() *v1.Epoch {
 	return nil
 }
 
-func (x *Readback) GetDigest() []byte {
+func (x *Readback) GetDigests() [][]byte {
 	if x != nil {
-		return x.Digest
+		return x.Digests
 	}
 	return nil
 }
@@ -1462,7 +1683,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_history_proto_msgTypes[18]
+	mi := &file_history_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1695,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[18]
+	mi := &file_history_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1708,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{18}
+	return file_history_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Accounts) GetAccounts() []*v1.Account {
@@ -1501,7 +1722,8 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\x10assay.history.v1\x1a\x15assay/v1/record.proto\"\x8f\t\n" +
+	"\rhistory.proto\x12\x10assay.history.v1\x1a\x15assay/v1/record.proto\"\xc4\n" +
+	"\n" +
 	"\x05Event\x12\x13\n" +
 	"\x05at_us\x18\x01 \x01(\x03R\x04atUs\x12\x17\n" +
 	"\atook_us\x18\x02 \x01(\x03R\x06tookUs\x12\x14\n" +
@@ -1528,7 +1750,10 @@ const file_history_proto_rawDesc = "" +
 	"\x03end\x18\x15 \x01(\v2\x15.assay.history.v1.EndH\x00R\x03end\x128\n" +
 	"\baccounts\x18\x16 \x01(\v2\x1a.assay.history.v1.AccountsH\x00R\baccounts\x12;\n" +
 	"\tconnected\x18\x17 \x01(\v2\x1b.assay.history.v1.ConnectedH\x00R\tconnected\x125\n" +
-	"\agoodbye\x18\x18 \x01(\v2\x19.assay.history.v1.GoodbyeH\x00R\agoodbyeB\x06\n" +
+	"\agoodbye\x18\x18 \x01(\v2\x19.assay.history.v1.GoodbyeH\x00R\agoodbye\x125\n" +
+	"\aoutputs\x18\x19 \x01(\v2\x19.assay.history.v1.OutputsH\x00R\aoutputs\x128\n" +
+	"\breceived\x18\x1a \x01(\v2\x1a.assay.history.v1.ReceivedH\x00R\breceived\x12B\n" +
+	"\fkeeper_usage\x18\x1b \x01(\v2\x1d.assay.history.v1.KeeperUsageH\x00R\vkeeperUsageB\x06\n" +
 	"\x04kind\"|\n" +
 	"\x05Start\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\tR\aprocess\x12+\n" +
@@ -1550,34 +1775,39 @@ const file_history_proto_rawDesc = "" +
 	"\aGoodbye\"=\n" +
 	"\aClaimed\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x04R\x05score\x12\x1c\n" +
-	"\tchallenge\x18\x02 \x01(\fR\tchallenge\"\b\n" +
+	"\tchallenge\x18\x02 \x01(\fR\tchallenge\"7\n" +
+	"\aOutputs\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
+	"\aoutputs\x18\x02 \x01(\fR\aoutputs\"\b\n" +
 	"\x06Opened\"E\n" +
 	"\x06Seated\x12\x17\n" +
 	"\aseal_id\x18\x01 \x01(\fR\x06sealId\x12\"\n" +
 	"\x04seat\x18\x02 \x01(\v2\x0e.assay.v1.SeatR\x04seat\":\n" +
 	"\x06Effort\x12\x16\n" +
 	"\x06checks\x18\x01 \x01(\x04R\x06checks\x12\x18\n" +
-	"\asamples\x18\x02 \x01(\x04R\asamples\"\x9e\x01\n" +
+	"\asamples\x18\x02 \x01(\x04R\asamples\"\x82\x01\n" +
 	"\x04Sent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\rR\x05round\x12\x16\n" +
-	"\x06claims\x18\x04 \x03(\x04R\x06claims\x12\x18\n" +
-	"\achoices\x18\x05 \x03(\x04R\achoices\x12*\n" +
-	"\x04flaw\x18\x06 \x01(\x0e2\x16.assay.history.v1.FlawR\x04flaw\"j\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\x12\x14\n" +
+	"\x05votes\x18\x04 \x01(\fR\x05votes\x12*\n" +
+	"\x04flaw\x18\x06 \x01(\x0e2\x16.assay.history.v1.FlawR\x04flaw\"Z\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12$\n" +
-	"\x05fates\x18\x04 \x03(\x0e2\x0e.assay.v1.FateR\x05fates\"0\n" +
+	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12\x14\n" +
+	"\x05fates\x18\x04 \x01(\fR\x05fates\"0\n" +
 	"\bStreamed\x12$\n" +
-	"\x05facts\x18\x01 \x03(\v2\x0e.assay.v1.FactR\x05facts\"\x83\x01\n" +
+	"\x05facts\x18\x01 \x03(\v2\x0e.assay.v1.FactR\x05facts\"\xb3\x01\n" +
 	"\vVerdictRead\x12\x1a\n" +
 	"\bclaimant\x18\x01 \x01(\fR\bclaimant\x12(\n" +
 	"\averdict\x18\x02 \x01(\v2\x0e.assay.v1.FactR\averdict\x12.\n" +
 	"\n" +
 	"resolution\x18\x03 \x01(\v2\x0e.assay.v1.FactR\n" +
-	"resolution\"t\n" +
+	"resolution\x12.\n" +
+	"\n" +
+	"acceptance\x18\x04 \x01(\v2\x0e.assay.v1.FactR\n" +
+	"acceptance\"t\n" +
 	"\rCommitteeRead\x12\x1a\n" +
 	"\bclaimant\x18\x01 \x01(\fR\bclaimant\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x17\n" +
@@ -1585,13 +1815,20 @@ const file_history_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x01(\fR\amembers\"H\n" +
 	"\tEpochRead\x12)\n" +
 	"\asummary\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\asummary\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"M\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"X\n" +
+	"\bReceived\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1a\n" +
+	"\bclaimant\x18\x02 \x01(\fR\bclaimant\x12\x18\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\":\n" +
+	"\vKeeperUsage\x12\x14\n" +
+	"\x05final\x18\x01 \x01(\bR\x05final\x12\x15\n" +
+	"\x06cpu_us\x18\x02 \x01(\x03R\x05cpuUs\"M\n" +
 	"\aResults\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12*\n" +
-	"\x05hosts\x18\x02 \x03(\v2\x14.assay.v1.HostRecordR\x05hosts\"M\n" +
+	"\x05hosts\x18\x02 \x03(\v2\x14.assay.v1.HostRecordR\x05hosts\"O\n" +
 	"\bReadback\x12)\n" +
-	"\asummary\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\asummary\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"9\n" +
+	"\asummary\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\asummary\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\fR\adigests\"9\n" +
 	"\bAccounts\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts*^\n" +
 	"\x04Flaw\x12\x14\n" +
@@ -1615,7 +1852,7 @@ func file_history_proto_rawDescGZIP() []byte {
 }
 
 var file_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_history_proto_goTypes = []any{
 	(Flaw)(0),             // 0: assay.history.v1.Flaw
 	(*Event)(nil),         // 1: assay.history.v1.Event
@@ -1625,63 +1862,68 @@ var file_history_proto_goTypes = []any{
 	(*Connected)(nil),     // 5: assay.history.v1.Connected
 	(*Goodbye)(nil),       // 6: assay.history.v1.Goodbye
 	(*Claimed)(nil),       // 7: assay.history.v1.Claimed
-	(*Opened)(nil),        // 8: assay.history.v1.Opened
-	(*Seated)(nil),        // 9: assay.history.v1.Seated
-	(*Effort)(nil),        // 10: assay.history.v1.Effort
-	(*Sent)(nil),          // 11: assay.history.v1.Sent
-	(*Answer)(nil),        // 12: assay.history.v1.Answer
-	(*Streamed)(nil),      // 13: assay.history.v1.Streamed
-	(*VerdictRead)(nil),   // 14: assay.history.v1.VerdictRead
-	(*CommitteeRead)(nil), // 15: assay.history.v1.CommitteeRead
-	(*EpochRead)(nil),     // 16: assay.history.v1.EpochRead
-	(*Results)(nil),       // 17: assay.history.v1.Results
-	(*Readback)(nil),      // 18: assay.history.v1.Readback
-	(*Accounts)(nil),      // 19: assay.history.v1.Accounts
-	(v1.Reason)(0),        // 20: assay.v1.Reason
-	(*v1.Network)(nil),    // 21: assay.v1.Network
-	(*v1.Seat)(nil),       // 22: assay.v1.Seat
-	(v1.Fate)(0),          // 23: assay.v1.Fate
-	(*v1.Fact)(nil),       // 24: assay.v1.Fact
-	(*v1.Epoch)(nil),      // 25: assay.v1.Epoch
-	(*v1.HostRecord)(nil), // 26: assay.v1.HostRecord
-	(*v1.Account)(nil),    // 27: assay.v1.Account
+	(*Outputs)(nil),       // 8: assay.history.v1.Outputs
+	(*Opened)(nil),        // 9: assay.history.v1.Opened
+	(*Seated)(nil),        // 10: assay.history.v1.Seated
+	(*Effort)(nil),        // 11: assay.history.v1.Effort
+	(*Sent)(nil),          // 12: assay.history.v1.Sent
+	(*Answer)(nil),        // 13: assay.history.v1.Answer
+	(*Streamed)(nil),      // 14: assay.history.v1.Streamed
+	(*VerdictRead)(nil),   // 15: assay.history.v1.VerdictRead
+	(*CommitteeRead)(nil), // 16: assay.history.v1.CommitteeRead
+	(*EpochRead)(nil),     // 17: assay.history.v1.EpochRead
+	(*Received)(nil),      // 18: assay.history.v1.Received
+	(*KeeperUsage)(nil),   // 19: assay.history.v1.KeeperUsage
+	(*Results)(nil),       // 20: assay.history.v1.Results
+	(*Readback)(nil),      // 21: assay.history.v1.Readback
+	(*Accounts)(nil),      // 22: assay.history.v1.Accounts
+	(v1.Reason)(0),        // 23: assay.v1.Reason
+	(*v1.Network)(nil),    // 24: assay.v1.Network
+	(*v1.Seat)(nil),       // 25: assay.v1.Seat
+	(*v1.Fact)(nil),       // 26: assay.v1.Fact
+	(*v1.Epoch)(nil),      // 27: assay.v1.Epoch
+	(*v1.HostRecord)(nil), // 28: assay.v1.HostRecord
+	(*v1.Account)(nil),    // 29: assay.v1.Account
 }
 var file_history_proto_depIdxs = []int32{
-	20, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
-	11, // 1: assay.history.v1.Event.sent:type_name -> assay.history.v1.Sent
-	12, // 2: assay.history.v1.Event.answer:type_name -> assay.history.v1.Answer
+	23, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
+	12, // 1: assay.history.v1.Event.sent:type_name -> assay.history.v1.Sent
+	13, // 2: assay.history.v1.Event.answer:type_name -> assay.history.v1.Answer
 	7,  // 3: assay.history.v1.Event.claimed:type_name -> assay.history.v1.Claimed
-	8,  // 4: assay.history.v1.Event.opened:type_name -> assay.history.v1.Opened
-	9,  // 5: assay.history.v1.Event.seated:type_name -> assay.history.v1.Seated
-	10, // 6: assay.history.v1.Event.effort:type_name -> assay.history.v1.Effort
+	9,  // 4: assay.history.v1.Event.opened:type_name -> assay.history.v1.Opened
+	10, // 5: assay.history.v1.Event.seated:type_name -> assay.history.v1.Seated
+	11, // 6: assay.history.v1.Event.effort:type_name -> assay.history.v1.Effort
 	4,  // 7: assay.history.v1.Event.role:type_name -> assay.history.v1.Role
-	13, // 8: assay.history.v1.Event.streamed:type_name -> assay.history.v1.Streamed
-	14, // 9: assay.history.v1.Event.verdict_read:type_name -> assay.history.v1.VerdictRead
-	15, // 10: assay.history.v1.Event.committee_read:type_name -> assay.history.v1.CommitteeRead
-	16, // 11: assay.history.v1.Event.epoch_read:type_name -> assay.history.v1.EpochRead
-	17, // 12: assay.history.v1.Event.results:type_name -> assay.history.v1.Results
-	18, // 13: assay.history.v1.Event.readback:type_name -> assay.history.v1.Readback
+	14, // 8: assay.history.v1.Event.streamed:type_name -> assay.history.v1.Streamed
+	15, // 9: assay.history.v1.Event.verdict_read:type_name -> assay.history.v1.VerdictRead
+	16, // 10: assay.history.v1.Event.committee_read:type_name -> assay.history.v1.CommitteeRead
+	17, // 11: assay.history.v1.Event.epoch_read:type_name -> assay.history.v1.EpochRead
+	20, // 12: assay.history.v1.Event.results:type_name -> assay.history.v1.Results
+	21, // 13: assay.history.v1.Event.readback:type_name -> assay.history.v1.Readback
 	2,  // 14: assay.history.v1.Event.start:type_name -> assay.history.v1.Start
 	3,  // 15: assay.history.v1.Event.end:type_name -> assay.history.v1.End
-	19, // 16: assay.history.v1.Event.accounts:type_name -> assay.history.v1.Accounts
+	22, // 16: assay.history.v1.Event.accounts:type_name -> assay.history.v1.Accounts
 	5,  // 17: assay.history.v1.Event.connected:type_name -> assay.history.v1.Connected
 	6,  // 18: assay.history.v1.Event.goodbye:type_name -> assay.history.v1.Goodbye
-	21, // 19: assay.history.v1.Start.network:type_name -> assay.v1.Network
-	22, // 20: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
-	0,  // 21: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
-	23, // 22: assay.history.v1.Answer.fates:type_name -> assay.v1.Fate
-	24, // 23: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
-	24, // 24: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
-	24, // 25: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
-	25, // 26: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
-	26, // 27: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
-	25, // 28: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
-	27, // 29: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	8,  // 19: assay.history.v1.Event.outputs:type_name -> assay.history.v1.Outputs
+	18, // 20: assay.history.v1.Event.received:type_name -> assay.history.v1.Received
+	19, // 21: assay.history.v1.Event.keeper_usage:type_name -> assay.history.v1.KeeperUsage
+	24, // 22: assay.history.v1.Start.network:type_name -> assay.v1.Network
+	25, // 23: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
+	0,  // 24: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
+	26, // 25: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
+	26, // 26: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
+	26, // 27: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
+	26, // 28: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
+	27, // 29: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
+	28, // 30: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
+	27, // 31: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
+	29, // 32: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -1708,6 +1950,9 @@ func file_history_proto_init() {
 		(*Event_Accounts)(nil),
 		(*Event_Connected)(nil),
 		(*Event_Goodbye)(nil),
+		(*Event_Outputs)(nil),
+		(*Event_Received)(nil),
+		(*Event_KeeperUsage)(nil),
 	}
 	file_history_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
@@ -1716,7 +1961,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

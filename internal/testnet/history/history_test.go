@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/history/historytest"
 	"kestrelgrid.example/assay/internal/testnet/report"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/vote"
 )
 
 func must[T any](value T, err error) T {
@@ -61,7 +62,7 @@ func TestATornTailLosesOnlyItsOwnEvent(t *testing.T) {
 
 func TestDamageIsAnErrorThatNamesTheFile(t *testing.T) {
 	sound := encode(t, historytest.Files(t)[0].Events[:10])
-	for want, at := range map[string]int{"format version 1": len("assay history "), "is damaged": 40} {
+	for want, at := range map[string]int{"format version 2": len("assay history "), "is damaged": 40} {
 		dir, file := t.TempDir(), slices.Clone(sound)
 		file[at]++
 		if err := os.WriteFile(filepath.Join(dir, "a.hist"), file, 0o600); err != nil {
@@ -77,7 +78,7 @@ func TestFilesOfOneRunMerge(t *testing.T) {
 	dir, files := t.TempDir(), historytest.Files(t)
 	// The swarm is started again, and does nothing more.
 	historytest.Save(t, dir, append(files, history.File{Events: files[0].Events[:2]}))
-	r := must(report.FromHistory(dir))
+	r := must(report.FromFolder(dir))
 	if len(r.Violations) > 0 || len(r.Epochs) != historytest.Epochs || r.HostProcesses != 1 || r.HostPeakRSSMB == 0 && runtime.GOOS == "linux" {
 		t.Errorf("got %+v", r)
 	}
@@ -151,14 +152,11 @@ func FuzzReport(f *testing.F) {
 	})
 }
 
-// BenchmarkBallot records what a swarm does for one ballot of 32 votes.
+// BenchmarkBallot records what a swarm does for one ballot of 128 votes.
 func BenchmarkBallot(b *testing.B) {
 	w := must(history.Create(b.TempDir(), new(history.Start)))
 	defer w.Close()
-	sent, answer := &history.Sent{Choices: make([]uint64, 32)}, new(history.Answer)
-	for i := range uint64(32) {
-		sent.Claims, answer.Fates = append(sent.Claims, 3000*i), append(answer.Fates, pb.Fate_FATE_COUNTED)
-	}
+	sent, answer := &history.Sent{Votes: make([]byte, 128*vote.Size)}, &history.Answer{Fates: make([]byte, 128)}
 	for b.Loop() {
 		w.Write(&history.Event{Kind: &history.Event_Sent{Sent: sent}}, &history.Event{Kind: &history.Event_Effort{Effort: new(history.Effort)}})
 		w.Finish(&history.Event{AtUs: w.Now(), Kind: &history.Event_Answer{Answer: answer}}, nil)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -32,6 +33,21 @@ func Load(dir string) (*History, error) {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	return h, nil
+}
+
+// ReadLogs adds the keepers' logs in dir, which need not exist.
+func (h *History) ReadLogs(dir string) error {
+	names, err := fs.Glob(os.DirFS(dir), "keeper-*.log")
+	if err != nil {
+		return err
+	}
+	h.Logs = map[string][]byte{}
+	for _, name := range names {
+		if h.Logs[name], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+			return fmt.Errorf("read a keeper's log: %w", err)
+		}
+	}
+	return nil
 }
 
 // File is the events of one run of one process.

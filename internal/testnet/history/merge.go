@@ -7,12 +7,15 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // Bounds on what a file can make a reader allocate.
 const (
 	maxEpochs = 1 << 20
 	maxHosts  = 1 << 24
+	// MaxVotes is the most that one ballot in a history has.
+	MaxVotes = 1 << 16
 )
 
 // History is all that a run's clients saw.
@@ -28,6 +31,8 @@ type History struct {
 	Events int
 	// Connections counts those that hosts with weight made to keepers.
 	Connections int
+	// Logs holds what keepers logged, by the name of the file, if that is at hand.
+	Logs map[string][]byte
 }
 
 // Process is one run of one process.
@@ -43,7 +48,8 @@ type Process struct {
 type Epoch struct {
 	Number                  uint64
 	Claims, Openings, Seats []*Event
-	Goodbyes                []*Event
+	Goodbyes, Outputs       []*Event
+	Received, KeeperUsages  []*Event
 	Ballots                 []*Ballot
 	Checks, Samples         uint64
 	// Observers are kept apart because their clocks cannot be compared.
@@ -64,7 +70,7 @@ type Ballot struct {
 // Observed is what one observer saw of one epoch.
 type Observed struct {
 	Streamed, VerdictReads, CommitteeReads, EpochReads, Readbacks []*Event
-	// Results holds host records by the digest in their readbacks.
+	// Results holds host records by the digests in their readbacks.
 	Results map[string][]*pb.HostRecord
 	// Accounts were read after the epoch, if it is the last.
 	Accounts []*pb.Account
@@ -138,8 +144,8 @@ type sorter struct {
 func (s sorter) add(epoch *Epoch, e *Event) error {
 	switch kind := e.GetKind().(type) {
 	case *Event_Sent:
-		if len(kind.Sent.GetClaims()) != len(kind.Sent.GetChoices()) {
-			return fmt.Errorf("ballot %d has not one choice for each claim", kind.Sent.GetId())
+		if size := len(kind.Sent.GetVotes()); size%vote.Size != 0 || size > MaxVotes*vote.Size {
+			return fmt.Errorf("ballot %d has %d bytes of votes", kind.Sent.GetId(), size)
 		}
 		b := &Ballot{Sent: kind.Sent, Host: e.GetHost()}
 		s.waiting[b.GetId()], epoch.Ballots = b, append(epoch.Ballots, b)
@@ -151,6 +157,12 @@ func (s sorter) add(epoch *Epoch, e *Event) error {
 		epoch.Openings = append(epoch.Openings, e)
 	case *Event_Goodbye:
 		epoch.Goodbyes = append(epoch.Goodbyes, e)
+	case *Event_Outputs:
+		epoch.Outputs = append(epoch.Outputs, e)
+	case *Event_Received:
+		epoch.Received = append(epoch.Received, e)
+	case *Event_KeeperUsage:
+		epoch.KeeperUsages = append(epoch.KeeperUsages, e)
 	case *Event_Seated:
 		epoch.Seats = append(epoch.Seats, e)
 	case *Event_Effort:
@@ -195,7 +207,6 @@ func (o *Observed) add(e *Event) {
 	case *Event_Accounts:
 		o.Accounts = append(o.Accounts, kind.Accounts.GetAccounts()...)
 	case *Event_Results:
-		digest := string(kind.Results.GetDigest())
-		o.Results[digest] = append(o.Results[digest], kind.Results.GetHosts()...)
+		o.Results[string(kind.Results.GetDigest())] = kind.Results.GetHosts()
 	}
 }

@@ -12,9 +12,14 @@ import (
 func (e *Epoch) Settled() (*pb.Epoch, []*pb.HostRecord) {
 	for _, o := range e.Observers {
 		for _, event := range o.Readbacks {
-			if r := event.GetReadback(); event.OK() {
-				return r.GetSummary(), o.Results[string(r.GetDigest())]
+			if !event.OK() {
+				continue
 			}
+			var hosts []*pb.HostRecord
+			for _, digest := range event.GetReadback().GetDigests() {
+				hosts = append(hosts, o.Results[string(digest)]...)
+			}
+			return event.GetReadback().GetSummary(), hosts
 		}
 	}
 	return nil, nil

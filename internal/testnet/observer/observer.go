@@ -4,6 +4,7 @@ package observer
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -35,9 +36,10 @@ type observer struct {
 	Config
 	record  *history.Writer
 	targets *targets
+	web     *web
 	// stored holds the digests of the results that the history has.
 	storing sync.Mutex
-	stored  map[string]bool
+	stored  map[[sha256.Size]byte]bool
 }
 
 // Run observes until the scenario's last epoch is settled, every epoch has been
@@ -51,7 +53,11 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, record.Close()) }()
-	o := &observer{Config: c, record: record, targets: newTargets(c.Scenario, population), stored: map[string]bool{}}
+	o := &observer{Config: c, record: record, targets: newTargets(c.Scenario, population), stored: map[[sha256.Size]byte]bool{}}
+	if o.web, err = newWeb(c.Client.Network()); err != nil {
+		return err
+	}
+	defer o.web.close()
 
 	ctx, cancel := context.WithCancel(ctx)
 	var readers sync.WaitGroup
@@ -60,12 +66,20 @@ func Run(ctx context.Context, c Config) (err error) {
 	for i := range readerCount {
 		readers.Go(func() { o.read(ctx, i) })
 	}
+	readers.Go(func() { o.probe(ctx) })
+	metered := make(chan struct{})
+	readers.Go(func() {
+		defer close(metered)
+		o.meter(ctx)
+	})
 	if c.Ready != nil {
 		c.Ready()
 	}
 	if err := o.followEpochs(ctx); err != nil {
 		return err
 	}
+	// Reading back costs keepers much, and must not count as part of the epoch.
+	<-metered
 	if c.Until != nil {
 		select {
 		case <-c.Until:

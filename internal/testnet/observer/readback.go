@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
@@ -20,9 +19,9 @@ import (
 
 const (
 	// catchUp is how long a keeper that is up has to produce a settled epoch.
-	catchUp      = 15 * time.Second
-	retryPause   = 200 * time.Millisecond
-	hostsAnEvent = 1000
+	catchUp    = 15 * time.Second
+	retryPause = 200 * time.Millisecond
+	hostsAPart = 1000
 )
 
 var errBehind = errors.New("it has not settled the epoch yet")
@@ -95,32 +94,37 @@ func (o *observer) fetch(ctx context.Context, keeper *client.Client, epoch uint6
 	if response.GetEpoch().GetPhase() != pb.Phase_PHASE_SETTLED {
 		return none, errBehind
 	}
-	var hosts []*pb.HostRecord
-	hash := sha256.New()
-	canonical := protodelim.MarshalOptions{MarshalOptions: proto.MarshalOptions{Deterministic: true}}
+	readback := &history.Readback{Summary: response.GetEpoch()}
+	var part []*pb.HostRecord
 	for host, err := range keeper.Hosts(ctx, epoch) {
-		if err == nil {
-			_, err = canonical.MarshalTo(hash, host)
-		}
 		if err != nil {
 			return none, err
 		}
-		hosts = append(hosts, host)
+		if len(part) == hostsAPart {
+			if err := o.store(readback, part); err != nil {
+				return none, err
+			}
+			part = part[:0]
+		}
+		part = append(part, host)
 	}
-	readback := &history.Readback{Summary: response.GetEpoch(), Digest: hash.Sum(nil)}
-	o.store(epoch, readback.GetDigest(), hosts)
-	return readback, nil
+	return readback, o.store(readback, part)
 }
 
-// store writes results to the history, unless it has them already.
-func (o *observer) store(epoch uint64, digest []byte, hosts []*pb.HostRecord) {
+// store adds a part to a readback, and writes it to the history unless that has it already.
+func (o *observer) store(readback *history.Readback, hosts []*pb.HostRecord) error {
+	part := &history.Results{Hosts: hosts}
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(part)
+	if err != nil {
+		return err
+	}
+	digest := sha256.Sum256(encoded)
+	part.Digest, readback.Digests = digest[:], append(readback.Digests, digest[:])
 	o.storing.Lock()
 	defer o.storing.Unlock()
-	if o.stored[string(digest)] {
-		return
+	if !o.stored[digest] {
+		o.stored[digest] = true
+		o.record.Write(&history.Event{Epoch: readback.GetSummary().GetNumber(), Kind: &history.Event_Results{Results: part}})
 	}
-	o.stored[string(digest)] = true
-	for part := range slices.Chunk(hosts, hostsAnEvent) {
-		o.record.Write(&history.Event{Epoch: epoch, Kind: &history.Event_Results{Results: &history.Results{Digest: digest, Hosts: part}}})
-	}
+	return nil
 }

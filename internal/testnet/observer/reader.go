@@ -46,7 +46,7 @@ func (o *observer) readVerdict(ctx context.Context, keeper uint64, t target) {
 	e := &history.Event{AtUs: o.record.Now(), Epoch: t.epoch, Keeper: keeper}
 	response, err := o.Client.At(keeper).GetVerdict(ctx, &pb.GetVerdictRequest{Epoch: t.epoch, Host: hex.EncodeToString(t.host)})
 	e.Kind = &history.Event_VerdictRead{VerdictRead: &history.VerdictRead{
-		Claimant: t.host, Verdict: response.GetVerdict(), Resolution: response.GetResolution(),
+		Claimant: t.host, Acceptance: response.GetAcceptance(), Verdict: response.GetVerdict(), Resolution: response.GetResolution(),
 	}}
 	o.record.Finish(e, err)
 }

@@ -18,6 +18,8 @@ const (
 type target struct {
 	epoch uint64
 	host  []byte
+	// claim is its index, if a fact has given that.
+	claim uint32
 }
 
 // targets chooses the claims on which a broken promise is likeliest to show.
@@ -54,7 +56,7 @@ func (t *targets) sawEpoch(open uint64) {
 func (t *targets) sawFact(f *pb.Fact) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.latest = target{f.GetEpoch(), f.GetHost()}
+	t.latest = target{f.GetEpoch(), f.GetHost(), f.GetClaim()}
 	if t.facts++; len(t.earlier) < keptTargets {
 		t.earlier = append(t.earlier, t.latest)
 	} else if i := t.random.IntN(t.facts); i < keptTargets {
@@ -77,7 +79,7 @@ func (t *targets) pick() target {
 	defer t.mu.Unlock()
 	switch kind := t.random.IntN(3); {
 	case kind == 0 || t.facts == 0:
-		return target{t.open, t.watched[t.random.IntN(len(t.watched))]}
+		return target{epoch: t.open, host: t.watched[t.random.IntN(len(t.watched))]}
 	case kind == 1:
 		return t.latest
 	}

@@ -3,6 +3,7 @@ package process
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os/exec"
 	"syscall"
 	"time"
@@ -53,4 +54,13 @@ func cpuWait(pid int) (sum time.Duration) {
 		sum += time.Duration(stat.WaitingNanoseconds)
 	}
 	return sum
+}
+
+// OpenFileLimit returns how many files each process that this one starts may open.
+func OpenFileLimit() int {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Max, math.MaxInt32))
 }

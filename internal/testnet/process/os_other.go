@@ -3,6 +3,7 @@
 package process
 
 import (
+	"math"
 	"os/exec"
 	"time"
 )
@@ -17,3 +18,6 @@ func awaitStop(int) {}
 func peakRSS(int) uint64 { return 0 }
 
 func cpuWait(int) time.Duration { return 0 }
+
+// OpenFileLimit is not known here.
+func OpenFileLimit() int { return math.MaxInt32 }

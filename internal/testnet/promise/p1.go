@@ -19,7 +19,6 @@ func sameCommittees(r *run, result *Result) {
 		checkSeal(r, rec, result)
 		checkWeights(r, rec, result)
 		checkSealsSeen(r, rec, result)
-		checkDuties(r, rec, result)
 		claims += len(rec.claims)
 		compared += checkCommitteesServed(r, rec, result)
 	}
@@ -92,17 +91,15 @@ func checkSealsSeen(r *run, rec *record, result *Result) {
 }
 
 // checkDuties finds votes on which a host or a keeper disagreed with the checker's draw.
-func checkDuties(r *run, rec *record, result *Result) {
-	for s := range rec.sittings() {
-		for _, m := range s.members {
-			for _, v := range m.votes {
-				result.Checked++
-				switch {
-				case m.slots == 0 && v.ballot.GetFlaw() == history.Flaw_FLAW_UNSPECIFIED:
-					result.broken(rec.Number, "%v: %s took it for a duty, but has no slot", s, r.voter(rec, m))
-				case m.slots > 0 && v.fate() == pb.Fate_FATE_NOT_IN_COMMITTEE:
-					result.broken(rec.Number, "%v: a keeper denied the slots of %s", s, r.voter(rec, m))
-				}
+func checkDuties(r *run, h *hearing, result *Result) {
+	for _, s := range h.sittings {
+		result.Checked += len(s.votes)
+		for i := range s.votes {
+			switch v := &s.votes[i]; {
+			case !v.holder && v.flaw == history.Flaw_FLAW_UNSPECIFIED:
+				result.broken(h.Number, "%v: %s took it for a duty, but does not hold slot %d", s, r.voter(v), v.Slot)
+			case v.holder && v.fate == pb.Fate_FATE_NOT_IN_COMMITTEE && !s.Checks(v.Slot, s.listed).Empty():
+				result.broken(h.Number, "%v: a keeper denied the slots of %s", s, r.voter(v))
 			}
 		}
 	}
@@ -129,12 +126,12 @@ func checkCommitteesServed(r *run, rec *record, result *Result) (compared int) {
 
 // members returns the right answer to a read, or nil if there is no such committee.
 func (rec *record) members(read *history.CommitteeRead) []byte {
-	claim, round := rec.hosts[string(read.GetClaimant())].GetClaim(), read.GetRound()-1
-	if claim == nil || int(round) >= len(rec.draws) || rec.draws[round] == nil {
+	claim, round := rec.hosts[string(read.GetClaimant())].GetClaim(), rec.round(read.GetRound())
+	if claim == nil || round == nil {
 		return nil
 	}
 	var keys [][]byte
-	for _, row := range rec.draws[round].Committee(rec.table, int(claim.GetIndex())) {
+	for _, row := range round.Committee(rec.table, int(claim.GetIndex())) {
 		keys = append(keys, rec.table.Row(int(row)).ID)
 	}
 	return history.MembersHash(keys)

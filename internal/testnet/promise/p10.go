@@ -46,8 +46,12 @@ func checkPayout(rec *record, role *history.Role, h *pb.HostRecord, before uint6
 	result.Checked++
 	p, name := h.GetPayout(), role.GetName()
 	var fee uint64
-	if h.GetClaim() != nil {
-		fee = rec.summary.GetParams().GetFee()
+	if c, params := h.GetClaim(), rec.summary.GetParams(); c != nil {
+		fee = params.GetFee()
+		if c.GetOpenedAt() == 0 {
+			const tenth = 10
+			fee = max(fee, params.GetRewardPerUnit()*c.GetScore()/tenth)
+		}
 	}
 	switch after := p.GetBalance() + p.GetBond(); {
 	case p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:

@@ -2,65 +2,82 @@ package promise
 
 import (
 	"fmt"
-	"slices"
 
+	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// twoThirdsRule checks P3: each fact's tally is the one that the receipts give
-// for its moment, and its outcome has the slots or the ruling that it needs.
+// twoThirdsRule has nothing to check but that the epochs were seen. The rest is in checkFactsEarned.
 func twoThirdsRule(r *run, result *Result) {
-	for rec := range r.settled(result) {
-		for _, h := range rec.claims {
-			c := h.GetClaim()
-			for i, fact := range []*pb.Fact{c.GetVerdict(), c.GetResolution()} {
-				if fact == nil {
-					continue
-				}
-				result.Checked++
-				if fault := rec.unearned(c, uint32(i+1), fact); fault != "" {
-					result.broken(rec.Number, "the claim of %s has %v on %v with %d slots valid and %d invalid, but %s",
-						r.label(h.GetKey()), fact.GetOutcome(), fact.GetBasis(), fact.GetValidSlots(), fact.GetInvalidSlots(), fault)
-				}
-			}
+	for range r.settled(result) {
+		result.Checked++
+	}
+}
+
+// checkFactsEarned checks P3 on one claim: each fact's tally is the one that the receipts
+// give for its moment, and its outcome has the slots, the cover or the ruling that it needs.
+func checkFactsEarned(r *run, h *hearing, result *Result) {
+	c := h.claim
+	for _, place := range []struct {
+		fact  *pb.Fact
+		round int
+		fits  bool
+	}{
+		{c.GetAcceptance(), protocol.FirstRound, c.GetAcceptance().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED},
+		{c.GetVerdict(), protocol.FirstRound, protocol.IsVerdict(c.GetVerdict().GetOutcome())},
+		{c.GetResolution(), protocol.SecondRound, kindOf(c.GetResolution()) == resolution},
+	} {
+		fact := place.fact
+		if fact == nil {
+			continue
+		}
+		result.Checked++
+		fault := "acceptance, verdict and resolution are mixed up"
+		if place.fits {
+			fault = h.unearned(place.round, fact)
+		}
+		if fault != "" {
+			result.broken(h.Number, "the claim of %s has %v on %v with %d slots valid and %d invalid, but %s",
+				r.label(h.host), fact.GetOutcome(), fact.GetBasis(), fact.GetValidSlots(), fact.GetInvalidSlots(), fault)
 		}
 	}
 }
 
-// unearned says what a verdict (round 1) or resolution (round 2) lacks, if anything.
-func (rec *record) unearned(c *pb.ClaimRecord, round uint32, fact *pb.Fact) string {
-	s := &sitting{}
-	if rec.draws[round-1] != nil {
-		s = rec.sitting(round, c)
+// unearned says what a fact lacks, if anything. It gives the tally of the round's committee.
+func (h *hearing) unearned(round int, fact *pb.Fact) string {
+	var least, most tally
+	if round <= len(h.sittings) {
+		sure, possible := h.marksAt(h.sittings[round-1], fact.GetStamp())
+		least, most = tallyOf(sure[:]), tallyOf(possible[:])
 	}
 	told := tally{valid: int(fact.GetValidSlots()), invalid: int(fact.GetInvalidSlots())}
-	if least, most := s.tallyAt(fact.GetStamp()); !least.within(told) || !told.within(most) {
+	if !least.within(told) || !told.within(most) {
 		return fmt.Sprintf("the receipts give %d to %d and %d to %d", least.valid, most.valid, least.invalid, most.invalid)
 	}
-	if protocol.IsVerdict(fact.GetOutcome()) != (round == protocol.FirstRound) {
-		return "verdict and resolution are mixed up"
-	}
-	if needs, has := requirement(c, fact, told, s.slots); !has {
+	if needs, has := h.requirement(fact, told); !has {
 		return "it needs " + needs
 	}
 	return ""
 }
 
 // requirement returns what an outcome must rest on, and whether it does.
-func requirement(c *pb.ClaimRecord, fact *pb.Fact, told tally, slots int) (needs string, has bool) {
-	outcome := fact.GetOutcome()
+func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool) {
+	c, outcome := h.claim, fact.GetOutcome()
+	overTwoThirds := func(slots int) bool { return 3*slots > 2*committee.Slots }
 	switch {
-	case outcome == pb.Outcome_OUTCOME_UPHELD && fact.GetBasis() == pb.Basis_BASIS_RERUN:
-		return "a clean re-run of every sample", slices.ContainsFunc(c.GetRulings(), func(r *pb.Ruling) bool {
-			return r.GetScope() == pb.Scope_SCOPE_ALL && !r.GetWrong()
-		})
+	case outcome == pb.Outcome_OUTCOME_PASSED && !overTwoThirds(told.valid):
+		return "over two thirds valid", false
+	case protocol.Accepted(outcome) && c.GetRuledFalse():
+		return "not to be ruled false", false
 	case protocol.Accepted(outcome):
-		return "over two thirds valid", 3*told.valid > 2*slots
+		sample, found := h.uncoveredAt(fact.GetStamp())
+		return fmt.Sprintf("every sample covered, and sample %d is not", sample), !found
 	case outcome == pb.Outcome_OUTCOME_FAILED:
-		return "over two thirds invalid and a ruling that it is false", 3*told.invalid > 2*slots && c.GetRuledFalse()
+		return "over two thirds invalid and a ruling that it is false", overTwoThirds(told.invalid) && c.GetRuledFalse()
 	case outcome == pb.Outcome_OUTCOME_UNDECIDED:
-		return "too few valid slots or a ruling that it is false", 3*told.valid <= 2*slots || c.GetRuledFalse()
+		acceptedBefore := c.GetAcceptance() != nil && c.GetAcceptance().GetSeq() < fact.GetSeq()
+		return "too few valid slots or a sample that is not covered", !overTwoThirds(told.valid) || !acceptedBefore
 	case outcome == pb.Outcome_OUTCOME_REJECTED:
 		return "a ruling that it is false", c.GetRuledFalse()
 	case outcome == pb.Outcome_OUTCOME_ABANDONED:
@@ -74,32 +91,36 @@ type tally struct{ valid, invalid int }
 
 func (t tally) within(limit tally) bool { return t.valid <= limit.valid && t.invalid <= limit.invalid }
 
-func (t *tally) add(mark uint64, slots int) {
-	switch mark {
-	case protocol.SlotSilent:
-	case protocol.SlotValid:
-		t.valid += slots
-	default:
-		t.invalid += slots
+func tallyOf(marks []byte) (t tally) {
+	for _, mark := range marks {
+		switch mark {
+		case protocol.SlotValid:
+			t.valid++
+		case protocol.SlotInvalid:
+			t.invalid++
+		}
 	}
+	return t
 }
 
-// tallyAt bounds the tally at a stamp. The bounds differ by votes with that
-// very stamp, and by votes on the record whose receipt never arrived.
-func (s *sitting) tallyAt(stamp int64) (least, most tally) {
-	for _, m := range s.members {
-		i := slices.IndexFunc(m.votes, vote.counted)
-		if i < 0 {
-			most.add(m.mark, m.slots)
+// marksAt returns the votes that were surely in at a stamp, and those that may have been. They
+// differ by votes with that very stamp, and by votes on the record whose receipt never arrived.
+func (h *hearing) marksAt(s *sitting, stamp int64) (sure, possible [committee.SecondSlots]byte) {
+	copy(possible[:], s.marks)
+	for i := range s.votes {
+		v := &s.votes[i]
+		if !v.counted() || !v.holder {
 			continue
 		}
-		v := m.votes[i]
-		if v.ballot.Receipt.GetStamp() < stamp {
-			least.add(v.mark(), m.slots)
+		// A vote that comes before the opening is marked when that arrives.
+		markedAt := max(v.stamp, h.claim.GetOpenedAt())
+		sure[v.Slot], possible[v.Slot] = protocol.SlotSilent, protocol.SlotSilent
+		if markedAt < stamp {
+			sure[v.Slot] = v.due
 		}
-		if v.ballot.Receipt.GetStamp() <= stamp {
-			most.add(v.mark(), m.slots)
+		if markedAt <= stamp {
+			possible[v.Slot] = v.due
 		}
 	}
-	return least, most
+	return sure, possible
 }

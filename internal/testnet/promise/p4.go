@@ -26,13 +26,45 @@ var writeOnce = porcupine.Model{
 	Equal: func(a, b any) bool { return proto.Equal(a.(*pb.Fact), b.(*pb.Fact)) },
 }
 
-// register names one claim's verdict or its resolution.
-type register struct {
-	claimant string
-	verdict  bool
+// kind is one of the three places that a claim has for a fact.
+type kind string
+
+const (
+	acceptance kind = "acceptance"
+	verdict    kind = "verdict"
+	resolution kind = "resolution"
+)
+
+var kinds = []kind{acceptance, verdict, resolution}
+
+func kindOf(fact *pb.Fact) kind {
+	switch outcome := fact.GetOutcome(); {
+	case outcome == pb.Outcome_OUTCOME_ACCEPTED:
+		return acceptance
+	case protocol.IsVerdict(outcome):
+		return verdict
+	}
+	return resolution
 }
 
-// verdictsStay checks P4: what each observer read of each verdict and
+// of returns a claim's fact of this kind, or nil.
+func (k kind) of(c protocol.ClaimFacts) *pb.Fact {
+	switch k {
+	case acceptance:
+		return c.GetAcceptance()
+	case verdict:
+		return c.GetVerdict()
+	}
+	return c.GetResolution()
+}
+
+// register names one claim's acceptance, verdict or resolution.
+type register struct {
+	claimant string
+	kind     kind
+}
+
+// verdictsStay checks P4: what each observer read of each acceptance, verdict and
 // resolution, from any keeper or the stream, is linearizable as a write-once
 // register, and whatever anyone saw is on the final record.
 func verdictsStay(r *run, result *Result) {
@@ -70,25 +102,22 @@ func registers(o *history.Observed) map[register][]porcupine.Operation {
 	}
 	for fact, at := range o.Facts() {
 		if fact.GetOutcome() != pb.Outcome_OUTCOME_SETTLED {
-			add(register{string(fact.GetHost()), protocol.IsVerdict(fact.GetOutcome())}, fact, at, at, 0)
+			add(register{string(fact.GetHost()), kindOf(fact)}, fact, at, at, 0)
 		}
 	}
 	for _, e := range o.VerdictReads {
 		if read := e.GetVerdictRead(); e.OK() || e.Absent() {
-			add(register{string(read.GetClaimant()), true}, read.GetVerdict(), e.GetAtUs(), e.EndUs(), e.GetKeeper())
-			add(register{string(read.GetClaimant()), false}, read.GetResolution(), e.GetAtUs(), e.EndUs(), e.GetKeeper())
+			for _, k := range kinds {
+				add(register{string(read.GetClaimant()), k}, k.of(read), e.GetAtUs(), e.EndUs(), e.GetKeeper())
+			}
 		}
 	}
 	return reads
 }
 
 func checkRegister(r *run, rec *record, name register, reads []porcupine.Operation, result *Result) {
-	claim := rec.hosts[name.claimant].GetClaim()
-	what, final := "verdict", claim.GetVerdict()
-	if !name.verdict {
-		what, final = "resolution", claim.GetResolution()
-	}
-	what += " on " + r.label([]byte(name.claimant))
+	final := name.kind.of(rec.hosts[name.claimant].GetClaim())
+	what := string(name.kind) + " on " + r.label([]byte(name.claimant))
 	if len(reads) > 1 {
 		switch porcupine.CheckOperationsTimeout(writeOnce, reads, linearizeTimeout) {
 		case porcupine.Illegal:

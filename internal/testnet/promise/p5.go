@@ -2,9 +2,9 @@ package promise
 
 import (
 	"bytes"
-	"slices"
 
 	"kestrelgrid.example/assay/internal/testnet/history"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // acknowledgedMeansDurable checks P5: whatever failed afterwards, every vote
@@ -12,7 +12,7 @@ import (
 // opening and goodbye that was acknowledged. A ballot that is sent again gets the same receipt.
 func acknowledgedMeansDurable(r *run, result *Result) {
 	for rec := range r.settled(result) {
-		checkVotesKept(r, rec, result)
+		checkReceiptsWhole(rec, result)
 		checkReceiptsStay(r, rec, result)
 		checkPostsKept(r, rec, result)
 		checkGoodbyesKept(r, rec, result)
@@ -22,30 +22,38 @@ func acknowledgedMeansDurable(r *run, result *Result) {
 	}
 }
 
-func checkVotesKept(r *run, rec *record, result *Result) {
+func checkReceiptsWhole(rec *record, result *Result) {
 	answered := 0
 	for _, b := range rec.Ballots {
 		if b.Receipt == nil {
 			continue
 		}
-		if answered++; len(b.Receipt.GetFates()) != len(b.GetClaims()) {
-			result.broken(rec.Number, "a receipt gives %d fates for %d votes", len(b.Receipt.GetFates()), len(b.GetClaims()))
+		answered++
+		if len(b.Receipt.GetFates()) != b.Len() {
+			result.broken(rec.Number, "a receipt gives %d fates for %d votes", len(b.Receipt.GetFates()), b.Len())
 		}
 	}
 	if answered == 0 && rec.summary.GetCounts().GetSlotsVoted() > 0 {
 		result.unproven("epoch %d has votes on the record, but no host kept a receipt", rec.Number)
 	}
-	for s := range rec.sittings() {
-		for _, m := range s.members {
-			for _, v := range m.votes {
-				// A counted vote with no slot is for P2 to report.
-				if !v.counted() || m.slots == 0 {
-					continue
-				}
-				if result.Checked++; v.mark() != m.mark {
-					result.broken(rec.Number, "%v: the vote of %s was acknowledged at log index %d, and is not on the record",
-						s, r.voter(rec, m), v.ballot.Receipt.GetIndex())
-				}
+}
+
+func checkVotesKept(r *run, h *hearing, result *Result) {
+	if h.claim.GetOpenedAt() != 0 && h.outputs == nil {
+		result.unproven("epoch %d has an opening by %s, which left no history", h.Number, r.label(h.host))
+	}
+	for _, s := range h.sittings {
+		for i := range s.votes {
+			v := &s.votes[i]
+			// A counted vote for another's slot is for P2 to report.
+			if !v.counted() || !v.holder {
+				continue
+			}
+			result.Checked++
+			// So is a vote that has the wrong mark, unless that turns a valid one.
+			if mark := s.mark(int(v.Slot)); mark == protocol.SlotSilent || v.due == protocol.SlotValid && mark != v.due {
+				result.broken(h.Number, "%v: the vote of %s was acknowledged at log index %d, and is not on the record",
+					s, r.voter(v), v.ballot.Receipt.GetIndex())
 			}
 		}
 	}
@@ -61,7 +69,7 @@ func checkReceiptsStay(r *run, rec *record, result *Result) {
 		case again.GetIndex() == 0: // it is not in the log
 		case a == nil:
 			first[b.GetHash()] = again
-		case a.GetIndex() != again.GetIndex() || !slices.Equal(a.GetFates(), again.GetFates()):
+		case a.GetIndex() != again.GetIndex() || !bytes.Equal(a.GetFates(), again.GetFates()):
 			result.broken(rec.Number, "one ballot of %s got different receipts, at log index %d and %d",
 				r.Roles[b.Host].GetName(), a.GetIndex(), again.GetIndex())
 		}

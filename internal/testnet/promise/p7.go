@@ -35,7 +35,7 @@ func checkReadbacks(r *run, rec *record, result *Result) {
 			result.Checked++
 			first = cmp.Or(first, e)
 			a, b := first.GetReadback(), e.GetReadback()
-			if !bytes.Equal(a.GetDigest(), b.GetDigest()) || !proto.Equal(a.GetSummary(), b.GetSummary()) {
+			if !slices.EqualFunc(a.GetDigests(), b.GetDigests(), bytes.Equal) || !proto.Equal(a.GetSummary(), b.GetSummary()) {
 				result.broken(rec.Number, "keepers %d and %d show different results", first.GetKeeper(), e.GetKeeper())
 			}
 		}
@@ -60,8 +60,8 @@ func checkStream(rec *record, o *history.Observed, result *Result) {
 	}
 	recorded := uint64(1)
 	for _, h := range rec.claims {
-		for _, fact := range []*pb.Fact{h.GetClaim().GetVerdict(), h.GetClaim().GetResolution()} {
-			if fact != nil {
+		for _, k := range kinds {
+			if k.of(h.GetClaim()) != nil {
 				recorded++
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/history"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // fakeFactor is the least overstatement that P8 promises to catch.
@@ -12,7 +13,7 @@ const fakeFactor = 1.1
 // rightOutcomes checks P8 against the work that each host really did: no claim
 // overstated by a tenth or more is accepted, and no claim that was worked for
 // is failed, rejected or ruled false. A host that cheats in nothing gets the weight
-// that the rules owe it.
+// and the reward that the rules owe it. No true claim's outputs get out early.
 func rightOutcomes(r *run, result *Result) {
 	expected := false
 	for rec := range r.settled(result) {
@@ -21,7 +22,6 @@ func rightOutcomes(r *run, result *Result) {
 			b := role.BehaviourIn(rec.Number)
 			expected = expected || b != scenario.Offline && b != scenario.CannotClaim && b != scenario.Fake
 		}
-		checkNextTable(r, rec, result)
 		for _, h := range rec.claims {
 			role, c := r.roles[string(h.GetKey())], h.GetClaim()
 			if role == nil {
@@ -29,12 +29,12 @@ func rightOutcomes(r *run, result *Result) {
 				continue
 			}
 			result.Checked++
-			outcome := history.Closing(c).GetOutcome()
+			outcome := protocol.FinalFact(c).GetOutcome()
 			condemned := c.GetRuledFalse() || outcome == pb.Outcome_OUTCOME_FAILED || outcome == pb.Outcome_OUTCOME_REJECTED
 			switch {
 			case role.Works(rec.Number) && condemned:
 				result.broken(rec.Number, "the honest claim of %s has %v (ruled false: %t)", role.GetName(), outcome, c.GetRuledFalse())
-			case isFake(role, rec.Number) && history.Accepted(c):
+			case isFake(role, rec.Number) && protocol.Accepted(outcome):
 				result.broken(rec.Number, "the fake claim of %s has %v", role.GetName(), outcome)
 			}
 		}
@@ -42,6 +42,11 @@ func rightOutcomes(r *run, result *Result) {
 	if expected && result.Checked == 0 {
 		result.unproven("hosts were to claim, and no claim was sealed")
 	}
+	for rec := range r.settled(new(Result)) {
+		checkNextTable(r, rec, result)
+		checkRewards(r, rec, result)
+	}
+	checkSecrecy(r, result)
 }
 
 func isFake(role *history.Role, epoch uint64) bool {

@@ -23,6 +23,8 @@ func nothingStaysOpen(r *run, result *Result) {
 				result.broken(rec.Number, "the claim of %s was still open at the settlement", r.label(h.GetKey()))
 			case c.GetResolution() != nil && c.GetVerdict().GetOutcome() != pb.Outcome_OUTCOME_UNDECIDED:
 				result.broken(rec.Number, "the claim of %s has a resolution, but was not undecided", r.label(h.GetKey()))
+			case c.GetAcceptance() != nil && (!history.Accepted(c) || closing.GetSeq() < c.GetAcceptance().GetSeq()):
+				result.broken(rec.Number, "the claim of %s was accepted, and did not go on to pass or be upheld", r.label(h.GetKey()))
 			case closing.GetSeq() < c.GetVerdict().GetSeq():
 				result.broken(rec.Number, "the claim of %s was resolved before its verdict", r.label(h.GetKey()))
 			}

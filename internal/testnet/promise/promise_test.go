@@ -2,6 +2,9 @@ package promise_test
 
 import (
 	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/promise"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // patient is a sound history, with handles on its first epoch.
@@ -40,17 +44,34 @@ func (p patient) resend() *history.Ballot {
 	return &b
 }
 
-// outsider returns a ballot, and a claim on whose committee its sender has no slot.
-func (p patient) outsider(t *testing.T) (*history.Ballot, uint64) {
-	for _, b := range p.Ballots[:historytest.Validators-1] {
-		for claim := range uint64(historytest.Upheld) {
-			if !slices.Contains(b.GetClaims(), claim) {
-				return b, claim
-			}
+// stealSlot has the first ballot vote for a slot of the second's.
+func (p patient) stealSlot() { copy(p.Ballots[0].GetVotes(), p.Ballots[1].GetVotes()[:vote.Size]) }
+
+// spoilTag changes the tag of the first ballot's first vote.
+func (p patient) spoilTag() { p.Ballots[0].Votes[vote.Size-2]++ }
+
+func (p patient) refuseFirstVote(fate pb.Fate) { p.Ballots[0].Receipt.Fates[0] = byte(fate) }
+
+// silence takes from claim 2 so many valid votes over sample 50, and the keeper's run of that sample.
+func (p patient) silence(slots int) {
+	c, round := p.claim(2), vote.NewRound(p.summary, protocol.FirstRound)
+	valid := 0
+	for slot, mark := range c.GetFirstVotes() {
+		if mark != protocol.SlotValid || !round.Checks(uint16(slot), vote.All()).Has(50) {
+			continue
+		}
+		valid++
+		if valid > vote.Window-slots {
+			c.FirstVotes[slot] = protocol.SlotSilent
 		}
 	}
-	t.Fatal("every validator sits on every committee")
-	return nil, 0
+	c.Rulings[0].Clean = vote.Only(50).Complement().Append(nil)
+	p.keepValid(86)
+}
+
+// leak has a keeper give out something made from the outputs of claim 0.
+func (p patient) leak(text func(outputs []byte) []byte) {
+	p.Received[0].GetReceived().Content = text(historytest.Outputs(1, 0)[:])
 }
 
 // keepValid has claim 2 pass on so many slots, and loses the receipts that would show more.
@@ -76,7 +97,13 @@ func TestSoundHistoriesPass(t *testing.T) {
 		"a slow read finds nothing": func(p patient) { p.VerdictReads[0].TookUs = 5e6 },
 		"a cheat loses its bond":    func(p patient) { p.hosts[historytest.Colluder].Payout.Burnt = 1 },
 		"a host is credited":        func(p patient) { p.account().Balance++ },
-		"slight padding passes":     func(p patient) { p.Roles[2].Behaviour, p.Roles[2].Factor = "inflate", 1.05 },
+		"a false claim's outputs are shown": func(p patient) {
+			p.Received[0].GetReceived().Content = historytest.Outputs(1, historytest.Fake)[:]
+		},
+		"a settled epoch's outputs are shown": func(p patient) {
+			p.Epochs[1].Received[0].GetReceived().Content = historytest.Outputs(1, 0)[:]
+		},
+		"slight padding passes": func(p patient) { p.Roles[2].Behaviour, p.Roles[2].Factor = "inflate", 1.05 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPatient(t)
@@ -119,8 +146,8 @@ func TestP1CatchesDifferentCommittees(t *testing.T) {
 		{"the table is not the seal's", "does not match the table", func(p patient) { p.hosts[2].Seat.Weight++; p.hosts[3].Seat.Weight-- }},
 		{"a claim is raised after the seal", "does not match the claim list", func(p patient) { p.claim(2).Score++ }},
 		{"the next table is not the announced one", "was given weight 7", func(p patient) { p.hosts[2].Payout.NextWeight = 7 }},
-		{"a host draws otherwise", "took it for a duty", func(p patient) { b, claim := p.outsider(t); b.Claims[0] = claim }},
-		{"a keeper denies a slot", "denied the slots", func(p patient) { p.Ballots[0].Receipt.Fates[0] = pb.Fate_FATE_NOT_IN_COMMITTEE }},
+		{"a host draws otherwise", "took it for a duty", func(p patient) { p.stealSlot() }},
+		{"a keeper denies a slot", "denied the slots", func(p patient) { p.refuseFirstVote(pb.Fate_FATE_NOT_IN_COMMITTEE) }},
 	})
 }
 
@@ -130,16 +157,19 @@ func TestP2CatchesVotesThatMustNotCount(t *testing.T) {
 		{"late but back-dated", "FLAW_LATE", func(p patient) { p.Ballots[0].Flaw = history.Flaw_FLAW_LATE }},
 		{"forged", "FLAW_FORGED", func(p patient) { p.Ballots[0].Flaw = history.Flaw_FLAW_FORGED }},
 		{"twice in two ballots", "two of its votes", func(p patient) { p.resend().Hash++ }},
-		{"twice in one ballot", "two of its votes", func(p patient) { p.Ballots[0].Claims[1] = p.Ballots[0].GetClaims()[0] }},
-		{"from outside", "it has no slot", func(p patient) { b, claim := p.outsider(t); b.Claims[0] = claim }},
+		{"twice in one ballot", "two of its votes", func(p patient) { copy(p.Ballots[0].GetVotes()[vote.Size:], p.Ballots[0].GetVotes()[:vote.Size]) }},
+		{"from outside", "it has no slot", func(p patient) { p.stealSlot() }},
 		{"from a host with no weight", "it has no slot", func(p patient) { p.resend().Host = historytest.Fake }},
-		{"on no claim", "no such committee", func(p patient) { p.resend().Claims[0] = 1<<64 - 1 }},
-		{"refused but recorded", "turned down", func(p patient) { p.Ballots[0].Receipt.Fates[0] = pb.Fate_FATE_LATE }},
+		{"on no claim", "no such committee", func(p patient) { p.resend().Votes[0] = 0xff }},
+		{"refused but recorded", "turned down", func(p patient) { p.refuseFirstVote(pb.Fate_FATE_LATE) }},
 		{"never sent", "never sent", func(p patient) { p.Ballots = p.Ballots[1:] }},
 		{"under a deadline that moved", "and it moved to", func(p patient) {
 			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{Deadline: p.summary.GetDeadline() - 1}
 		}},
-		{"in some slots only", "different votes", func(p patient) { clear(p.claim(2).GetFirstVotes()[:64]) }},
+		{"a guessed tag", "an unchecked vote counts as valid", func(p patient) { p.spoilTag() }},
+		{"a lazy host's right tag", "its host is lazy", func(p patient) { p.Roles[2].Behaviour = "lazy" }},
+		{"a right tag is marked invalid", "not marked as the opening says", func(p patient) { p.claim(2).FirstVotes = bytes.Repeat([]byte{protocol.SlotInvalid}, 128) }},
+		{"marked though opened too late", "an unchecked vote counts as valid", func(p patient) { p.claim(2).OpenedAt = p.summary.GetMidpoint() + 1 }},
 	})
 }
 
@@ -151,8 +181,15 @@ func TestP3CatchesUnearnedOutcomes(t *testing.T) {
 		{"a verdict ahead of its votes", "the receipts give 0 to 0", func(p patient) { p.claim(2).Verdict.Stamp -= historytest.VerdictMs }},
 		{"failed with no ruling", "a ruling that it is false", func(p patient) { p.claim(historytest.Fake).RuledFalse = false }},
 		{"guessed at the deadline", "needs over two thirds valid", func(p patient) { p.claim(historytest.Upheld).Verdict.Outcome = pb.Outcome_OUTCOME_PASSED }},
-		{"undecided though it passed", "too few valid slots", func(p patient) { p.claim(2).Verdict.Outcome = pb.Outcome_OUTCOME_UNDECIDED }},
-		{"upheld with no re-run", "a clean re-run", func(p patient) { p.claim(historytest.Upheld).Resolution.Basis = pb.Basis_BASIS_RERUN }},
+		{"undecided though it passed", "too few valid slots", func(p patient) { p.claim(historytest.Early).Verdict.Outcome = pb.Outcome_OUTCOME_UNDECIDED }},
+		{"accepted with no cover", "every sample covered", func(p patient) { p.claim(historytest.Early).Rulings = nil }},
+		{"passed with no keeper's run", "sample 0 is not", func(p patient) { p.claim(2).Rulings = nil }},
+		{"passed with a slot too few over a sample", "sample 50 is not", func(p patient) { p.silence(vote.Window - vote.Need + 1) }},
+		{"covered by one ruling after a ruling of wrong", "sample 1 is not", func(p patient) {
+			p.claim(2).Rulings = append(p.claim(2).GetRulings(), &pb.Ruling{Keeper: 2, Wrong: true, Sample: 1}, p.claim(2).GetRulings()[0])
+		}},
+		{"upheld on samples that were not listed", "the receipts give", func(p patient) { p.claim(historytest.Upheld).Listed = vote.Only(9).Append(nil) }},
+		{"accepted and false", "not to be ruled false", func(p patient) { p.claim(2).RuledFalse = true }},
 		{"abandoned though opened", "to be unopened", func(p patient) { p.claim(historytest.Upheld).Resolution.Outcome = pb.Outcome_OUTCOME_ABANDONED }},
 	})
 }
@@ -172,6 +209,7 @@ func TestP4CatchesVerdictsThatDoNotStay(t *testing.T) {
 		{"another verdict", "gave OUTCOME_FAILED", func(p patient) {
 			last(p.VerdictReads).GetVerdictRead().Verdict = &pb.Fact{Outcome: pb.Outcome_OUTCOME_FAILED}
 		}},
+		{"an acceptance is gone", "the acceptance on host-3", func(p patient) { p.claim(historytest.Early).Acceptance = nil }},
 		{"gone from the final record", "the final record has none", func(p patient) { p.claim(historytest.Upheld).Resolution = nil }},
 		{"a keeper forgets the epoch", "after its settlement", func(p patient) { last(p.Readbacks).Refusal = pb.Reason_REASON_NOT_FOUND }},
 	})
@@ -181,7 +219,7 @@ func TestP5CatchesLostPosts(t *testing.T) {
 	expect(t, "P5", []ailment{
 		{"a vote", "is not on the record", func(p patient) { clear(p.claim(2).GetFirstVotes()) }},
 		{"a second-round vote", "round 2", func(p patient) { p.claim(historytest.Upheld).SecondVotes = nil }},
-		{"a vote that turns", "is not on the record", func(p patient) { p.claim(2).FirstVotes = bytes.Repeat([]byte{1}, 128) }},
+		{"a vote that turns", "is not on the record", func(p patient) { p.claim(2).FirstVotes = bytes.Repeat([]byte{protocol.SlotInvalid}, 128) }},
 		{"a ballot that is counted anew", "different receipts", func(p patient) { p.resend().Receipt.Index += 1000 }},
 		{"a claim", "and the record has 0", func(p patient) { p.Claims[0].Refusal = 0 }},
 		{"a raise", "and the record has 999", func(p patient) { p.claim(2).Score-- }},
@@ -202,7 +240,7 @@ func TestP6CatchesEarlyCommittees(t *testing.T) {
 
 func TestP7CatchesDivergence(t *testing.T) {
 	expect(t, "P7", []ailment{
-		{"other results", "keepers 1 and 3", func(p patient) { last(p.Readbacks).GetReadback().Digest = []byte{1} }},
+		{"other results", "keepers 1 and 3", func(p patient) { last(p.Readbacks).GetReadback().Digests = [][]byte{{1}} }},
 		{"another summary", "keepers 1 and 3", func(p patient) { last(p.Readbacks).GetReadback().Summary = new(pb.Epoch) }},
 		{"a gap in the stream", "gave fact 4 where fact 3", func(p patient) { p.Streamed = slices.Delete(p.Streamed, 3, 4) }},
 		{"a fact off the record", "and the final record", func(p patient) { p.claim(2).Verdict = nil }},
@@ -218,39 +256,44 @@ func TestP8CatchesWrongOutcomes(t *testing.T) {
 		}},
 		{"an honest claim fails", "has OUTCOME_FAILED", func(p patient) { p.Roles[historytest.Fake].Behaviour = "" }},
 		{"an honest claim is forfeited", "ruled false: true", func(p patient) { p.claim(2).RuledFalse = true }},
-		{"an absent host is dropped from a blend", "from weight 1000 and score 0", func(p patient) {
-			p.summary.TableRule, p.hosts[2].Payout.NextWeight = pb.TableRule_TABLE_RULE_BLEND, 0
-			p.claim(2).Verdict = nil
+		{"an absent host is dropped", "pace 0 made weight 0, and not 800", func(p patient) {
+			p.claim(2).Verdict, p.hosts[2].Payout.NextWeight = nil, 0
 		}},
-		{"overtime counts as weight", "from weight 1000 and score 500", func(p patient) {
+		{"overtime counts as weight", "counts as 1000, and not as 500", func(p patient) {
 			p.summary.WorkAt = p.summary.GetSealAt() - 2*p.summary.GetParams().GetWorkMs()
 		}},
-		{"a calm epoch is blended", "where TABLE_RULE_SCORES was due", func(p patient) {
-			p.summary.TableRule = pb.TableRule_TABLE_RULE_BLEND
-		}},
-		{"few take the first table", "where TABLE_RULE_BLEND_SHARES was due", func(p patient) {
-			for i := range 5 {
-				p.claim(i).Verdict = nil
-			}
-		}},
-		{"few take a later table", "where TABLE_RULE_BLEND was due", func(p patient) {
-			_, hosts := p.Epochs[1].Settled()
-			for _, h := range hosts[:5] {
-				h.Claim.Verdict = nil
-			}
-		}},
+		{"a change of cost is ignored", "epoch 2: the weight 1000 of", func(p patient) { p.summary.Params.Cost *= 2 }},
+		{"a silent host is paid in full", "host-1 was paid", func(p patient) { p.hosts[historytest.Silent].Payout.Reward = p.hosts[2].GetPayout().GetReward() }},
+		{"a duty is not credited", "host-2 is said to have done", func(p patient) { p.hosts[2].Payout.SlotsDone-- }},
 		{"a host is made to leave", "said to have left", func(p patient) { p.hosts[2].Payout.Left = true }},
 		{"a host that left keeps its weight", "still has weight", func(p patient) {
 			p.Roles[2].Behaviour, p.hosts[2].Payout.Left = "leave", true
-		}},
-		{"a share is cut", "made weight 799", func(p patient) {
-			p.summary.TableRule, p.hosts[2].Payout.NextWeight = pb.TableRule_TABLE_RULE_BLEND_SHARES, 799
 		}},
 		{"a table stands despite scores", "was punished", func(p patient) {
 			p.summary.TableRule = pb.TableRule_TABLE_RULE_STANDS
 		}},
 		{"an honest host's weight is cut", "host-2 was punished", func(p patient) { p.hosts[2].Payout.NextWeight-- }},
 	})
+}
+
+func TestP8CatchesOutputsThatGetOut(t *testing.T) {
+	ailments := []ailment{{"in a log", "keeper-1.log revealed outputs of the claim of host-7", func(p patient) {
+		p.Logs = map[string][]byte{"keeper-1.log": fmt.Appendf(nil, "opened outputs=%x\n", historytest.Outputs(2, 7)[:])}
+	}}}
+	for name, text := range map[string]func([]byte) []byte{
+		"raw":        func(outputs []byte) []byte { return outputs[4:16] },
+		"hex":        func(outputs []byte) []byte { return hex.AppendEncode([]byte("f"), outputs[:8]) },
+		"base64":     func(outputs []byte) []byte { return base64.StdEncoding.AppendEncode([]byte("xyz"), outputs[3:16]) },
+		"URL base64": func(outputs []byte) []byte { return base64.URLEncoding.AppendEncode(nil, outputs) },
+		"quoted":     func(outputs []byte) []byte { return fmt.Appendf(nil, "outputs=%q", outputs[:16]) },
+		"one alone": func(outputs []byte) []byte {
+			encoded, _ := proto.Marshal(&pb.GetBriefsResponse{Findings: []*pb.Finding{{OpenedOutput: outputs[20:24]}}})
+			return encoded
+		},
+	} {
+		ailments = append(ailments, ailment{name, "a page revealed outputs of the claim of host-0", func(p patient) { p.leak(text) }})
+	}
+	expect(t, "P8", ailments)
 }
 
 func TestP8PassesWithNoClaimsOnlyIfNoneWasMeant(t *testing.T) {
@@ -277,6 +320,7 @@ func TestP9CatchesOpenClaims(t *testing.T) {
 		{"no verdict", "still open", func(p patient) { p.claim(2).Verdict = nil }},
 		{"no resolution", "still open", func(p patient) { p.claim(historytest.Upheld).Resolution = nil }},
 		{"a verdict is overruled", "was not undecided", func(p patient) { p.claim(2).Resolution = p.claim(historytest.Upheld).GetResolution() }},
+		{"an accepted claim fails", "did not go on to pass", func(p patient) { p.claim(historytest.Early).Verdict.Outcome = pb.Outcome_OUTCOME_FAILED }},
 		{"two epochs are open", "began before", func(p patient) { p.summary.SettledAt += 60_000 }},
 	})
 }
@@ -335,6 +379,7 @@ func TestTooLittleObservedDoesNotPass(t *testing.T) {
 		{"no receipts", want, func(p patient) { p.Ballots = nil }},
 		{"a swarm's file is missing", want, func(p patient) { delete(p.Roles, historytest.Unfunded) }},
 	})
+	expect(t, "P8", []ailment{{"no answer is kept", want, func(p patient) { p.Received, p.Epochs[1].Received = nil, nil }}})
 	noAccounts := everyEpoch(func(o *history.Observed) { o.Accounts = nil })
 	expect(t, "P10", []ailment{{"no account is read", want, noAccounts}})
 	expect(t, "P7", []ailment{

@@ -1,14 +1,17 @@
 package promise
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"iter"
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/testnet/history"
+	"kestrelgrid.example/assay/internal/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // run is a history with what the checkers derive from it. They only read it.
@@ -29,18 +32,23 @@ type record struct {
 	hosts   map[string]*pb.HostRecord
 	claims  []*pb.HostRecord
 	table   *committee.Table
-	draws   [2]*committee.Draw
-	// votes holds every vote sent, by round and claim. astray holds those for no such round or claim.
-	votes  [2][][]vote
-	astray []vote
+	rounds  [protocol.SecondRound]*round
+	senders []sender
+	// opened has the outputs that each claim's host sent, by the claim's index.
+	opened [][]byte
+	// lazy and duties are by table row.
+	lazy   []bool
+	duties []duties
 }
 
 func newRun(h *history.History) *run {
 	r := &run{History: h, network: protocol.NetworkID(h.Network), roles: h.RolesByKey()}
 	for _, e := range h.Epochs {
 		rec := &record{Epoch: e}
-		if rec.unusable = rec.index(); rec.unusable == nil {
+		rec.unusable = rec.index()
+		if rec.unusable == nil {
 			rec.sortVotes(h.Roles)
+			rec.addRoles(h.Roles)
 		}
 		r.records = append(r.records, rec)
 	}
@@ -88,10 +96,32 @@ func (rec *record) index() error {
 	if rec.claims, err = claimList(hosts, seal.GetClaims()); err != nil {
 		return err
 	}
-	for i := range rec.draws {
-		rec.draws[i] = protocol.NewDraw(seal, summary.GetParams(), uint32(i+1))
+	for i := range rec.rounds {
+		if r := vote.NewRound(summary, uint32(i+1)); r != nil {
+			rec.rounds[i] = &round{Round: r}
+		}
 	}
+	rec.duties = make([]duties, rec.table.Len())
 	return nil
+}
+
+// addRoles notes what only the hosts know: what they opened, and who checked nothing.
+func (rec *record) addRoles(roles map[uint32]*history.Role) {
+	rec.opened, rec.lazy = make([][]byte, len(rec.claims)), make([]bool, rec.table.Len())
+	for _, e := range rec.Outputs {
+		sent, claim := e.GetOutputs(), rec.hosts[string(roles[e.GetHost()].GetKey())].GetClaim()
+		if claim != nil && bytes.Equal(sent.GetRoot(), claim.GetRoot()) && len(sent.GetOutputs()) == len(vote.Outputs{}) {
+			rec.opened[claim.GetIndex()] = sent.GetOutputs()
+		}
+	}
+	for _, role := range roles {
+		if role.BehaviourIn(rec.Number) != scenario.Lazy {
+			continue
+		}
+		if row, seated := rec.table.Find(role.GetKey()); seated {
+			rec.lazy[row] = true
+		}
+	}
 }
 
 // claimList returns the claimants in the order of the sealed list.
@@ -121,3 +151,6 @@ func (r *run) label(key []byte) string {
 	}
 	return fmt.Sprintf("%.8x", key)
 }
+
+// voter names the sender of a vote in a violation.
+func (r *run) voter(v *cast) string { return r.Roles[v.ballot.Host].GetName() }

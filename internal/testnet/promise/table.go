@@ -1,109 +1,105 @@
 package promise
 
 import (
+	"math"
+
 	"kestrelgrid.example/assay/internal/testnet/history"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
-// checkNextTable works out which rule must have made the next table, and what that owes each honest host.
+const (
+	// Weights in unknown units are scaled as if the hosts that scored held at least this share of them.
+	leastScoringShare = 1.0 / 128
+	// A host with no score is dropped once its weight is under the least score over this.
+	dustDivisor = 16
+)
+
+// checkNextTable works out the weight that each honest host is owed.
 func checkNextTable(r *run, rec *record, result *Result) {
-	rule := rec.summary.GetTableRule()
-	otherUnits, known := r.inOtherUnits(rec)
-	due, staying := rec.dueRule(otherUnits)
-	if known && rec.summary.GetRules() >= protocol.Version2 && rule != due {
-		result.broken(rec.Number, "the next table was made by %v, where %v was due", rule, due)
+	if rec.stands() {
+		checkTableStands(r, rec, result)
+		return
 	}
+	scale, known := r.scaleOf(rec)
 	for key, h := range rec.hosts {
 		role, payout := r.roles[key], h.GetPayout()
 		if role == nil || role.Cheats(rec.Number) {
 			continue
 		}
-		weight, score, next := h.GetSeat().GetWeight(), rec.pace(h), payout.GetNextWeight()
-		switch {
-		case !payout.GetLeft():
-			if !weightIsDue(rule, weight, score, next) {
-				result.broken(rec.Number, "honest %s was punished: %v made weight %d from weight %d and score %d",
-					role.GetName(), rule, next, weight, score)
-			}
-		case role.BehaviourIn(rec.Number) != scenario.Leave:
+		weight, pace, next := payout.GetWeight(), rec.pace(h), payout.GetNextWeight()
+		due := (4*weight + pace) / 5
+		if pace == 0 && due < rec.summary.GetParams().GetMinScore()/dustDivisor && next == 0 {
+			due = 0
+		}
+		switch scaled := scale * float64(h.GetSeat().GetWeight()); {
+		case payout.GetLeft() && role.BehaviourIn(rec.Number) != scenario.Leave:
 			result.broken(rec.Number, "honest %s was punished: it is said to have left, and did not", role.GetName())
-		case next > 0 && staying > 0: // the table is never empty
+		case payout.GetLeft() && next > 0:
 			result.broken(rec.Number, "%s left, and still has weight %d", role.GetName(), next)
+		case known && math.Abs(scaled-float64(weight)) > 1:
+			result.broken(rec.Number, "the weight %d of %s counts as %d, and not as %.0f", h.GetSeat().GetWeight(), role.GetName(), weight, scaled)
+		case !payout.GetLeft() && next != due:
+			result.broken(rec.Number, "honest %s was punished: weight %d and pace %d made weight %d, and not %d", role.GetName(), weight, pace, next, due)
 		}
 	}
 }
 
-// inOtherUnits reports whether an epoch's weights cannot be compared with its scores.
-// That is not known if an epoch which it depends on was not seen.
-func (r *run) inOtherUnits(rec *record) (other, known bool) {
-	now := rec.summary.GetParams()
-	for number := rec.Number - 1; number > 0; number-- {
-		earlier := r.records[number-1]
-		switch then := earlier.summary.GetParams(); {
-		case earlier.unusable != nil:
-			return false, false
-		case earlier.summary.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND_SHARES:
-			return true, true
-		case earlier.summary.GetTableRule() == pb.TableRule_TABLE_RULE_SCORES:
-			sameWork := then.GetPuzzle() == now.GetPuzzle() && then.GetCost() == now.GetCost()
-			return !sameWork || then.GetWorkMs() != now.GetWorkMs(), true
-		}
-	}
-	return true, true
+func (rec *record) stands() bool {
+	return rec.summary.GetTableRule() == pb.TableRule_TABLE_RULE_STANDS
 }
 
-// dueRule returns the rule that the epoch's outcomes call for, and the weight that stays in the table.
-func (rec *record) dueRule(otherUnits bool) (rule pb.TableRule, staying uint64) {
-	var backed, scores uint64
-	for _, h := range rec.hosts {
-		if p := h.GetPayout(); p.GetLeft() || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
+// checkTableStands requires that nobody who stays has a score, and that no honest host's weight moves.
+func checkTableStands(r *run, rec *record, result *Result) {
+	for key, h := range rec.hosts {
+		role, payout := r.roles[key], h.GetPayout()
+		if role == nil || role.Cheats(rec.Number) || payout.GetLeft() {
 			continue
 		}
-		weight, score := h.GetSeat().GetWeight(), rec.pace(h)
-		staying += weight
-		scores += score
-		if otherUnits && score > 0 {
-			backed += weight
-		} else {
-			backed += min(score, weight)
+		if rec.pace(h) > 0 || payout.GetNextWeight() != h.GetSeat().GetWeight() {
+			result.broken(rec.Number, "honest %s was punished: the table stands, and weight %d and pace %d made weight %d",
+				role.GetName(), h.GetSeat().GetWeight(), rec.pace(h), payout.GetNextWeight())
 		}
 	}
-	switch {
-	case scores == 0:
-		return pb.TableRule_TABLE_RULE_STANDS, staying
-	case 10*backed >= 9*staying:
-		return pb.TableRule_TABLE_RULE_SCORES, staying
-	case otherUnits:
-		return pb.TableRule_TABLE_RULE_BLEND_SHARES, staying
-	}
-	return pb.TableRule_TABLE_RULE_BLEND, staying
 }
 
-// pace returns a host's accepted score, scaled down if outages lengthened the work phase.
+// scaleOf returns what an epoch's weights are multiplied by before they meet its scores.
+// That is not known after an epoch that was not seen, or that had no score.
+func (r *run) scaleOf(rec *record) (scale float64, known bool) {
+	if rec.Number == 1 {
+		return rec.firstScale(), true
+	}
+	before := r.records[rec.Number-2]
+	if before.unusable != nil || before.stands() || before.summary.GetTotalPace() == 0 {
+		return 0, false
+	}
+	then, now := before.summary.GetParams(), rec.summary.GetParams()
+	if then.GetPuzzle() != now.GetPuzzle() {
+		return rec.firstScale(), true
+	}
+	return float64(then.GetCost()) / float64(now.GetCost()) * float64(now.GetWorkMs()) / float64(then.GetWorkMs()), true
+}
+
+// firstScale returns all pace over the weight of the hosts that scored.
+func (rec *record) firstScale() float64 {
+	var pace, scored uint64
+	for _, h := range rec.hosts {
+		if own := rec.pace(h); own > 0 {
+			pace, scored = pace+own, scored+h.GetSeat().GetWeight()
+		}
+	}
+	if pace == 0 {
+		return 1
+	}
+	return float64(pace) / max(float64(scored), leastScoringShare*float64(rec.table.Total()))
+}
+
+// pace returns a blameless host's accepted score, scaled down if outages lengthened the work phase.
 func (rec *record) pace(h *pb.HostRecord) uint64 {
-	if !history.Accepted(h.GetClaim()) {
+	if !history.Accepted(h.GetClaim()) || h.GetPayout().GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
 		return 0
 	}
 	usualMs := rec.summary.GetParams().GetWorkMs()
 	workedMs := max(rec.summary.GetSealAt()-rec.summary.GetWorkAt(), usualMs)
 	return max(h.GetClaim().GetScore()*uint64(usualMs)/uint64(workedMs), 1)
-}
-
-// weightIsDue reports whether a table rule gives a blameless host the next weight.
-func weightIsDue(rule pb.TableRule, weight, score, next uint64) bool {
-	switch rule {
-	case pb.TableRule_TABLE_RULE_STANDS:
-		return next == weight && score == 0
-	case pb.TableRule_TABLE_RULE_BLEND:
-		return next == max((4*weight+score)/5, min(score, 1))
-	case pb.TableRule_TABLE_RULE_BLEND_SHARES:
-		// Weights may be scaled up first, and never down.
-		return next >= max(4*weight/5, min(score, 1))
-	case pb.TableRule_TABLE_RULE_SCORES:
-		return next == score
-	}
-	// Rules 1 name no rule, and let the table stand if no claim is accepted.
-	return next == score || score == 0
 }

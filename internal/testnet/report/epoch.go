@@ -25,7 +25,11 @@ type Epoch struct {
 	ValidatorChecks         uint64      `json:"validator_checks"`
 	ValidatorSamples        uint64      `json:"validator_samples"`
 	KeeperSamples           uint64      `json:"keeper_samples"`
-	Ballots                 int         `json:"ballots"`
+	// KeeperSampleShare is the share of the opened claims' samples that keepers ran.
+	KeeperSampleShare float64 `json:"keeper_sample_share"`
+	// KeeperCPUMSPerHost is all keepers' CPU time from the seal until 99% of the claims were final, for each claim.
+	KeeperCPUMSPerHost float64 `json:"keeper_cpu_ms_per_host"`
+	Ballots            int     `json:"ballots"`
 	// Fates counts votes by what their receipt or refusal said.
 	Fates map[string]int `json:"fates"`
 	Times
@@ -85,6 +89,7 @@ func (s settled) sumUp() Epoch {
 		KeepersReadBack: s.events.KeepersReadBack(),
 		DutiesExcused:   s.summary.GetDutiesExcused(), TableRule: pb.Word(s.summary.GetTableRule()),
 	}
+	e.KeeperSampleShare, e.KeeperCPUMSPerHost = s.keeperSampleShare(), s.keeperCPUPerClaim()
 	s.countClaims(&e)
 	for _, h := range s.hosts {
 		e.countLosses(s.roles[string(h.GetKey())], h.GetPayout())
@@ -188,7 +193,8 @@ func (s settled) share(chosen func(*pb.HostRecord) bool) WeightShare {
 }
 
 func (s settled) fates() map[string]int {
-	counted, fates := map[pb.Fate]int{}, map[string]int{}
+	var counted [256]int
+	fates := map[string]int{}
 	for _, b := range s.events.Ballots {
 		for _, fate := range b.Receipt.GetFates() {
 			counted[fate]++
@@ -196,13 +202,15 @@ func (s settled) fates() map[string]int {
 		switch {
 		case b.Receipt != nil:
 		case b.Refusal == pb.Reason_REASON_UNSPECIFIED:
-			fates["unanswered"] += len(b.GetClaims())
+			fates["unanswered"] += b.Len()
 		default:
-			fates[pb.Word(b.Refusal)] += len(b.GetClaims())
+			fates[pb.Word(b.Refusal)] += b.Len()
 		}
 	}
 	for fate, n := range counted {
-		fates[pb.Word(fate)] += n
+		if n > 0 {
+			fates[pb.Word(pb.Fate(fate))] += n
+		}
 	}
 	return fates
 }

@@ -6,9 +6,10 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
+
+// notableShare is the accepted hosts' share of the weight below which it is printed.
+const notableShare = 0.9
 
 // Print writes a report for people to read.
 func Print(w io.Writer, r *Report) {
@@ -23,11 +24,12 @@ func Print(w io.Writer, r *Report) {
 		if share := e.AttackerWeightShare; share.Before > 0 {
 			fmt.Fprintf(w, "  colluders      %.1f%% of the weight before, %.1f%% after\n", 100*share.Before, 100*share.After)
 		}
-		if share := e.AcceptedWeightShare; e.TableRule != "" && e.TableRule != pb.Word(pb.TableRule_TABLE_RULE_SCORES) {
-			fmt.Fprintf(w, "  next table     %s: accepted hosts hold %.1f%% of the weight before, %.1f%% after\n",
-				strings.ReplaceAll(e.TableRule, "_", " "), 100*share.Before, 100*share.After)
+		if share := e.AcceptedWeightShare; share.Before < notableShare {
+			fmt.Fprintf(w, "  next table     accepted hosts hold %.1f%% of the weight before, %.1f%% after\n", 100*share.Before, 100*share.After)
 		}
-		fmt.Fprintf(w, "  seal to final  p50 %.2f s, p99 %.2f s, max %.2f s\n", e.HonestFinalS.P50, e.HonestFinalS.P99, e.HonestFinalS.Max)
+		fmt.Fprintf(w, "  seal to final  %s\n", e.HonestFinalS.seconds())
+		fmt.Fprintf(w, "  to the verdict %s\n", e.HonestVerdictS.seconds())
+		fmt.Fprintf(w, "  keepers        ran %.1f%% of the samples, and used %.2f ms of CPU a host\n", 100*e.KeeperSampleShare, e.KeeperCPUMSPerHost)
 		fmt.Fprintf(w, "  ballots        %d, acknowledged in p50 %.0f ms, p99 %.0f ms\n", e.Ballots, e.AckMS.P50, e.AckMS.P99)
 		fmt.Fprintf(w, "  votes          %s\n", listCounts(e.Fates))
 	}
@@ -49,6 +51,10 @@ func Print(w io.Writer, r *Report) {
 			}
 		}
 	}
+}
+
+func (s Spread) seconds() string {
+	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, max %.2f s", s.P50, s.P99, s.Max)
 }
 
 func (c Claims) describe() string {

@@ -41,10 +41,17 @@ type Violation struct {
 	Detail  string `json:"detail"`
 }
 
-// FromHistory checks and sums up the history files in dir.
-func FromHistory(dir string) (*Report, error) {
-	h, err := history.Load(dir)
+// FromFolder checks and sums up a run's folder, or a folder of history files and keepers' logs.
+func FromFolder(dir string) (*Report, error) {
+	files, logs := scenario.Folder(dir).History(), scenario.Folder(dir).Logs()
+	if _, err := os.Stat(files); err != nil {
+		files, logs = dir, dir
+	}
+	h, err := history.Load(files)
 	if err != nil {
+		return nil, err
+	}
+	if err := h.ReadLogs(logs); err != nil {
 		return nil, err
 	}
 	return New(h), nil

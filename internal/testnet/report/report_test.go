@@ -26,10 +26,23 @@ func TestFiguresOfASoundRun(t *testing.T) {
 	same(t, "fake", e.Fake, Claims{Claims: 2, Refused: 1, Failed: 1, ResolvedBy: map[string]int{}})
 	same(t, "punished", [2]int{e.HonestHostsPunished, e.CheatsPunished}, [2]int{0, 1})
 	same(t, "share", e.AttackerWeightShare, WeightShare{Before: 0.025, After: 0.025})
-	same(t, "effort", [3]uint64{e.ValidatorChecks, e.ValidatorSamples, e.KeeperSamples}, [3]uint64{78, 78 * 128, 8})
+	same(t, "effort", [3]uint64{e.ValidatorChecks, e.ValidatorSamples, e.KeeperSamples}, [3]uint64{78, 78 * 128, 82})
 	// The undecided claim is final at its resolution, not at its verdict.
 	same(t, "final", e.HonestFinalS, Spread{P50: 0.205, P99: 1.205, Max: 1.205})
+	same(t, "verdict", e.HonestVerdictS, Spread{P50: 0.205, P99: 1.006, Max: 1.006})
+	same(t, "keepers", [2]float64{e.KeeperSampleShare, e.KeeperCPUMSPerHost}, [2]float64{0.0156, 0.3})
 	same(t, "ack", e.AckMS, Spread{P50: 5, P99: 5, Max: 5})
+}
+
+func TestAnAcceptedClaimIsFinalBeforeItsVerdict(t *testing.T) {
+	h := historytest.New(t)
+	for host, role := range h.Roles {
+		if host != historytest.Early {
+			role.Behaviour = "fake"
+		}
+	}
+	e := New(h).Epochs[0]
+	same(t, "final, verdict", [2]float64{e.HonestFinalS.Max, e.HonestVerdictS.Max}, [2]float64{0.055, 0.205})
 }
 
 func TestHarmToHonestHostsIsCounted(t *testing.T) {
@@ -65,8 +78,11 @@ func TestConnectionsAreSharedOutAmongHostsWithWeight(t *testing.T) {
 func TestOnlyWillingVotersCountAsShortOfReward(t *testing.T) {
 	h := historytest.New(t)
 	_, hosts := h.Epochs[0].Settled()
+	for _, host := range hosts {
+		host.Payout.SlotsOwed = host.GetPayout().GetSlotsDone()
+	}
 	for _, i := range []int{historytest.Silent, historytest.Colluder, 2} {
-		hosts[i].Payout.SlotsOwed = 1
+		hosts[i].Payout.SlotsOwed++
 	}
 	same(t, "short of reward", New(h).Epochs[0].HonestHostsShortOfReward, 1)
 }
@@ -96,7 +112,7 @@ func TestJSONHasTheNamesThatScriptsUse(t *testing.T) {
 	}
 	for name := range strings.FieldsSeq(`violations host_processes keeper_peak_rss_mb host_peak_rss_mb keeper_cpu_s epochs epoch
 		honest fake claims refused passed failed undecided upheld rejected abandoned open_after_settlement honest_hosts_punished
-		attacker_weight_share before after validator_checks validator_samples keeper_samples honest_final_s ack_ms p50 p99 max`) {
+		attacker_weight_share before after validator_checks validator_samples keeper_samples honest_final_s honest_verdict_s ack_ms p50 p99 max`) {
 		if !strings.Contains(string(text), `"`+name+`":`) {
 			t.Errorf("%s is missing", name)
 		}

@@ -6,12 +6,15 @@ import (
 
 	"kestrelgrid.example/assay/internal/testnet/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Times are an epoch's timings. Those in seconds run from the entry that froze the snapshot.
 type Times struct {
-	// HonestFinalS is when the observer received each honest claim's final outcome.
+	// HonestFinalS is when the observer received the first fact that made each honest claim final.
 	HonestFinalS Spread `json:"honest_final_s"`
+	// HonestVerdictS is when it received each one's verdict.
+	HonestVerdictS Spread `json:"honest_verdict_s"`
 	// AckMS is how long a validator waited for a receipt, retries included.
 	AckMS Spread `json:"ack_ms"`
 	// The rest are stamps on the record, and show where the time went.
@@ -20,7 +23,7 @@ type Times struct {
 	DeadlineS     float64 `json:"deadline_s"`
 	SettledS      float64 `json:"settled_s"`
 	// ClockOffsetMS is how far record time was ahead of the observer's clock.
-	// HonestFinalS is too low by as much.
+	// HonestFinalS and HonestVerdictS are too low by as much.
 	ClockOffsetMS float64 `json:"clock_offset_ms"`
 }
 
@@ -52,22 +55,27 @@ func (s settled) times() Times {
 	sealedUs := s.summary.GetSealedAt() * usPerMs
 	since := func(stamp int64) float64 { return float64(stamp*usPerMs-sealedUs) / usPerS }
 	arrived := s.arrivals()
-	var final, opened []int64
+	// No client can have had a fact before it was made, whatever its clock says.
+	received := func(fact *pb.Fact) int64 { return max(arrived[fact.GetSeq()], fact.GetStamp()*usPerMs) - sealedUs }
+	var final, verdict, opened []int64
 	for _, h := range s.hosts {
 		c := h.GetClaim()
 		if c == nil || !s.roles[string(h.GetKey())].Works(s.events.Number) {
 			continue
 		}
-		if fact := history.Closing(c); fact != nil {
-			// No client can have had a fact before it was made, whatever its clock says.
-			final = append(final, max(arrived[fact.GetSeq()], fact.GetStamp()*usPerMs)-sealedUs)
+		if fact := protocol.FinalFact(c); fact != nil {
+			final = append(final, received(fact))
+		}
+		if fact := c.GetVerdict(); fact != nil {
+			verdict = append(verdict, received(fact))
 		}
 		if c.GetOpenedAt() != 0 {
 			opened = append(opened, c.GetOpenedAt()*usPerMs-sealedUs)
 		}
 	}
 	return Times{
-		HonestFinalS: spreadOf(final, usPerS), AckMS: spreadOf(s.waits(), usPerMs), HonestOpenedS: spreadOf(opened, usPerS),
+		HonestFinalS: spreadOf(final, usPerS), HonestVerdictS: spreadOf(verdict, usPerS),
+		AckMS: spreadOf(s.waits(), usPerMs), HonestOpenedS: spreadOf(opened, usPerS),
 		SeedS: since(s.summary.GetSeedAt()), DeadlineS: since(s.summary.GetDeadline()), SettledS: since(s.summary.GetSettledAt()),
 		ClockOffsetMS: spreadOf(s.clockOffsets(), usPerMs).P50,
 	}

@@ -121,8 +121,7 @@ func (c *cluster) route(ctx context.Context, m *fault.Member) (args []string, er
 	if isHost {
 		lasting.Delay = s.Network.HostDelay.Duration
 	}
-	struck := s.Strikes(isHost, scenario.Action.OnLinks) || s.Strikes(false, scenario.Isolate.Is)
-	if lasting == (proxy.Condition{}) && !struck {
+	if !s.NeedsLinks(isHost) {
 		return nil, nil
 	}
 	m.Links = map[uint64]*proxy.Link{}

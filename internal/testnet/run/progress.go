@@ -86,7 +86,7 @@ func describe(e *pb.Epoch) string {
 		name  string
 		count uint32
 	}{
-		{"passed", counts.GetPassed()}, {"failed", counts.GetFailed()}, {"undecided", counts.GetUndecided()},
+		{"accepted", counts.GetAccepted()}, {"passed", counts.GetPassed()}, {"failed", counts.GetFailed()}, {"undecided", counts.GetUndecided()},
 		{"upheld", counts.GetUpheld()}, {"rejected", counts.GetRejected()}, {"abandoned", counts.GetAbandoned()},
 	} {
 		if outcome.count > 0 {

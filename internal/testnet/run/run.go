@@ -59,6 +59,9 @@ type runner struct {
 // down or stalls, it returns the error together with any report that the
 // history so far allows.
 func Play(ctx context.Context, config Config) (result *report.Report, err error) {
+	if err := config.Scenario.CheckOpenFiles(process.OpenFileLimit()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotStarted, err)
+	}
 	dir := config.Dir
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "assay-run-"); err != nil {
@@ -120,7 +123,7 @@ func (r *runner) playAndStop(parent context.Context) (*report.Report, error) {
 	if parent.Err() != nil {
 		return nil, context.Cause(parent)
 	}
-	result, reportErr := report.FromHistory(r.Folder.History())
+	result, reportErr := report.FromFolder(string(r.Folder))
 	if reportErr != nil {
 		return nil, cmp.Or(err, reportErr)
 	}
@@ -248,7 +251,7 @@ func (r *runner) export(ctx context.Context) error {
 }
 
 func (r *runner) linger(ctx context.Context) error {
-	result, err := report.FromHistory(r.Folder.History())
+	result, err := report.FromFolder(string(r.Folder))
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (s *Scenario) survivable(faults []Fault) int {
 		switch {
 		case f.Target.oneKeeper():
 			live--
-		case f.Target.Kind != HostShare:
+		case f.Target.Kind == Majority || f.Target.Kind == All:
 			live = 0
 		}
 		if f.Action == Wipe {

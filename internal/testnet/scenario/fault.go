@@ -80,6 +80,15 @@ func (s *Scenario) Strikes(hosts bool, kind func(Action) bool) bool {
 	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return kind(f.Action) && hosts == f.OnHosts() })
 }
 
+// NeedsLinks reports whether a fault or a lasting condition works on the connections that hosts make, or else keepers.
+func (s *Scenario) NeedsLinks(hosts bool) bool {
+	delay := s.Network.KeeperDelay
+	if hosts {
+		delay = s.Network.HostDelay
+	}
+	return delay.Duration > 0 || s.Network.Loss > 0 || s.Strikes(hosts, Action.OnLinks) || s.Strikes(false, Isolate.Is)
+}
+
 // Is reports whether other is the same action. It makes one action a kind for Strikes.
 func (a Action) Is(other Action) bool { return a == other }
 
@@ -102,6 +111,10 @@ func (f Fault) check(s *Scenario) error {
 		return fmt.Errorf("there is no keeper %d among %d", f.Target.Keeper, s.Keepers)
 	case f.Target.Kind == Follower && s.Keepers == 1:
 		return errors.New("a lone keeper has no follower")
+	case f.Target.Kind == Relay && s.Relays == 0:
+		return errors.New(`the target "relay" needs relays`)
+	case f.Target.Kind == Relay && a != Kill && a != Pause && a != Starve:
+		return fmt.Errorf("a relay takes kill, pause or starve, not %s", a)
 	case a.SpoilsDisk() && !f.Target.oneKeeper():
 		return fmt.Errorf("%s takes one keeper, not %q", a, f.Target)
 	case a == Skew && f.By.Duration == 0:
@@ -181,6 +194,7 @@ const (
 	All       TargetKind = "all"
 	OneKeeper TargetKind = "keeper"
 	HostShare TargetKind = "hosts"
+	Relay     TargetKind = "relay"
 )
 
 // Target names a fault's victims.
@@ -196,7 +210,7 @@ func (t *Target) UnmarshalText(text []byte) error {
 	*t = Target{Kind: TargetKind(kind)}
 	var valid bool
 	switch t.Kind {
-	case Leader, Follower, Majority, All:
+	case Leader, Follower, Majority, All, Relay:
 		valid = !hasDetail
 	case OneKeeper:
 		t.Keeper, _ = strconv.Atoi(detail)
@@ -207,7 +221,7 @@ func (t *Target) UnmarshalText(text []byte) error {
 		valid = isPercent && t.Percent > 0 && t.Percent <= 100
 	}
 	if !valid {
-		return fmt.Errorf(`target must be "leader", "follower", "majority", "all", "keeper:N" or "hosts:N%%", not %q`, text)
+		return fmt.Errorf(`target must be "leader", "follower", "majority", "all", "relay", "keeper:N" or "hosts:N%%", not %q`, text)
 	}
 	return nil
 }

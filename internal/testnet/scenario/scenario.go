@@ -27,6 +27,7 @@ const (
 	MaxFileSize  = 1 << 20
 	MaxEpochs    = 1 << 20
 	MaxProcesses = 10_000
+	MaxRelays    = 1000
 	MaxFaults    = 1000
 	MaxChanges   = 100
 )
@@ -51,8 +52,11 @@ type Scenario struct {
 	Groups  []Group  `toml:"group,omitempty"`
 	Faults  []Fault  `toml:"fault,omitempty"`
 	Changes []Change `toml:"change,omitempty"`
-	// OwnConnections stops the hosts of a swarm from sharing one connection to each keeper.
-	OwnConnections bool `toml:"own_connections,omitempty"`
+	// OwnConnections gives each host connections of its own, as real hosts have.
+	// Without it, the hosts of a swarm share one to each keeper.
+	OwnConnections bool `toml:"own_connections"`
+	// Relays is the number of relay processes. If there are any, hosts reach the keepers only through them.
+	Relays int `toml:"relays,omitempty"`
 
 	rows []weights.Row // the content of Hosts.WeightsFile
 }
@@ -121,8 +125,9 @@ func millis(ms int64) Duration { return Duration{time.Duration(ms) * time.Millis
 func defaults() *Scenario {
 	p := protocol.DefaultParams()
 	return &Scenario{
-		Epochs:  1,
-		Keepers: defaultKeepers,
+		Epochs:         1,
+		Keepers:        defaultKeepers,
+		OwnConnections: true,
 		Timing: Timing{
 			Work: millis(p.GetWorkMs()), Validation: millis(p.GetValidationMs()),
 			Escalation: millis(p.GetEscalationMs()),

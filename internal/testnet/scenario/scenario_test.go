@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -87,6 +88,22 @@ func TestAFileSavedOnWindowsIsRead(t *testing.T) {
 	}
 }
 
+func TestConnectionsThatCannotFitAreRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"swarms = 24":                                    "5 keepers cannot hold them: set relays = 7",
+		"swarms = 24\nrelays = 5":                        "5 relays cannot hold them",
+		"swarms = 24\nrelays = 6":                        "<nil>",
+		"swarms = 2\nrelays = 6":                         "set swarms = 6",
+		"swarms = 2\nown_connections = false":            "<nil>",
+		"swarms = 6\nrelays = 6\nnetwork = {loss = 0.1}": "the runner cannot",
+	} {
+		got := fmt.Sprint(mustParse(t, text+"\n[hosts]\ncount = 100000").CheckOpenFiles(20_000))
+		if !strings.Contains(got, want) {
+			t.Errorf("with %q got %s, want %q", text, got, want)
+		}
+	}
+}
+
 func TestFaultIsReadWhole(t *testing.T) {
 	got := mustParse(t, tenHosts+fault("deadline-3s", "skew", "hosts:20%", "by = '-90s'", "for = '0s'")).Faults[0]
 	want := Fault{
@@ -127,6 +144,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"hold only 0.000":                   tenHosts + group("behaviour = 'lazy'", "weight_share = 0.01"),
 		`not "noon"`:                        tenHosts + fault("noon", "kill", "all"),
 		`not "hosts:20"`:                    tenHosts + fault("seal", "kill", "hosts:20"),
+		"needs relays":                      tenHosts + fault("seal", "kill", "relay"),
+		"a relay takes":                     "relays = 1\n" + tenHosts + fault("seal", "wipe", "relay"),
 		"no keeper 6":                       tenHosts + fault("seal", "kill", "keeper:6"),
 		"wipe takes one keeper":             tenHosts + fault("seal", "wipe", "majority"),
 		"skew needs by":                     tenHosts + fault("seal", "skew", "leader"),

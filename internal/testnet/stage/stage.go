@@ -72,11 +72,7 @@ func (st *Stage) KeeperArgs(id uint64) []string {
 
 // SwarmArgs returns the arguments that start or restart a host process.
 func (st *Stage) SwarmArgs(process int) []string {
-	args := append(st.clientArgs("swarm"), "--data", st.Folder.Join("hosts"), "--process", strconv.Itoa(process))
-	if st.Scenario.OwnConnections {
-		args = append(args, "--own-connections")
-	}
-	return args
+	return append(st.clientArgs("swarm"), "--data", st.Folder.Join("hosts"), "--process", strconv.Itoa(process))
 }
 
 // ObserverArgs returns the arguments that start the observer.

@@ -57,6 +57,8 @@ type line struct {
 	record *recorder
 	host   uint32
 	seated atomic.Pointer[history.Seated]
+	// opened is the last epoch whose outputs it has written down.
+	opened atomic.Uint64
 }
 
 func (l *line) event(epoch uint64) *history.Event {
@@ -86,7 +88,14 @@ func (l *line) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostC
 }
 
 func (l *line) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	e := l.event(r.GetOpening().GetEpoch())
+	opening := r.GetOpening()
+	if l.opened.Load() != opening.GetEpoch() {
+		e := l.event(opening.GetEpoch())
+		e.Kind = &history.Event_Outputs{Outputs: &history.Outputs{Root: opening.GetRoot(), Outputs: opening.GetOutputs()}}
+		l.record.Write(e)
+		l.opened.Store(opening.GetEpoch())
+	}
+	e := l.event(opening.GetEpoch())
 	e.Kind = &history.Event_Opened{Opened: new(history.Opened)}
 	response, err := l.Client.PostOpening(ctx, r)
 	l.record.Finish(e, err)
@@ -111,14 +120,18 @@ func (l *line) PostFlawed(ctx context.Context, b *pb.Ballot, flaw history.Flaw) 
 	id := l.record.NextBallot()
 	sent := &history.Event{Epoch: b.GetEpoch(), Host: l.host, Kind: &history.Event_Sent{Sent: &history.Sent{
 		Id: id, Hash: binary.BigEndian.Uint64(protocol.BallotHash(l.record.network, b)),
-		Round: b.GetRound(), Claims: b.GetClaims(), Choices: b.GetChoices(), Flaw: flaw,
+		Round: b.GetRound(), Votes: b.GetVotes(), Flaw: flaw,
 	}}}
 	l.record.Write(sent, l.record.effort(b.GetEpoch()))
 
 	e := l.event(b.GetEpoch())
 	response, err := l.Client.PostBallot(ctx, &pb.PostBallotRequest{Ballot: b})
 	receipt := response.GetReceipt()
-	e.Kind = &history.Event_Answer{Answer: &history.Answer{Id: id, Index: receipt.GetIndex(), Stamp: receipt.GetStamp(), Fates: receipt.GetFates()}}
+	fates := make([]byte, len(receipt.GetFates()))
+	for i, fate := range receipt.GetFates() {
+		fates[i] = byte(fate)
+	}
+	e.Kind = &history.Event_Answer{Answer: &history.Answer{Id: id, Index: receipt.GetIndex(), Stamp: receipt.GetStamp(), Fates: fates}}
 	l.record.Finish(e, err)
 	return response, err
 }

@@ -2,7 +2,7 @@
 // their history.
 //
 // Every host is the real one, with its own key, watch, draw, checks and
-// ballots. They share the cores, and by default one connection to each keeper.
+// ballots, and by default its own connections. They share the cores.
 package swarm
 
 import (
@@ -44,8 +44,6 @@ type Config struct {
 	// work. Hosts that share a process work again after a restart, since
 	// thousands of them would share one disk too.
 	Data string
-	// OwnConnections gives each host with weight its own connections.
-	OwnConnections bool
 	// Cores is how many the hosts share for work and checks; all if 0.
 	Cores int
 	// Routes maps a keeper's address to the one to dial in its place.
@@ -105,7 +103,7 @@ func Run(ctx context.Context, c Config) (err error) {
 func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members []scenario.Host) (err error) {
 	var connections *client.Client
 	for _, member := range members {
-		if connections == nil || s.OwnConnections {
+		if connections == nil || s.Scenario.OwnConnections {
 			if connections, err = s.connect(s.record.connected); err != nil {
 				return err
 			}
@@ -168,8 +166,11 @@ func (s *swarm) cast(member scenario.Host, connections *client.Client) behaviour
 		role.Behaviour, role.Epochs, role.Factor = string(g.Behaviour), g.Epochs, g.Factor
 	}
 	s.record.Write(&history.Event{Host: uint32(member.Index), Kind: &history.Event_Role{Role: role}})
-	api := connections.Share(client.Options{Spread: role.GetKey()})
-	recorded := &line{Client: api, record: s.record, host: uint32(member.Index)}
+	options := client.Options{Spread: role.GetKey()}
+	if member.Index < tappedHosts {
+		options.Observe = (&tap{record: s.record.Writer, host: uint32(member.Index)}).observe
+	}
+	recorded := &line{Client: connections.Share(options), record: s.record, host: uint32(member.Index)}
 	return behaviour.Player{Host: member, Signer: signer, Line: recorded}
 }
 

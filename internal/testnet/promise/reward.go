@@ -1,0 +1,63 @@
+package promise
+
+import (
+	"math"
+	"sync/atomic"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// noticeDivisor is the part of the validation window that a second committee must have left, for its slots to be owed.
+const noticeDivisor = 4
+
+// duties counts the slots that one validator owed, and those of them that voted valid.
+type duties struct{ owed, done atomic.Uint32 }
+
+// countDuties adds a claim's slots to their holders' duties.
+func (h *hearing) countDuties() {
+	notice := h.summary.GetParams().GetValidationMs() / noticeDivisor
+	for _, s := range h.sittings {
+		calledLate := h.claim.GetCalledAt() == 0 || h.claim.GetCalledAt() > s.deadline-notice
+		if !s.marked || h.claim.GetRuledFalse() || s.Number == protocol.SecondRound && calledLate {
+			continue
+		}
+		for slot, row := range s.rows {
+			valid := s.mark(slot) == protocol.SlotValid
+			if valid {
+				h.duties[row].done.Add(1)
+			}
+			if valid || !h.summary.GetDutiesExcused() && !s.Checks(uint16(slot), s.listed).Empty() {
+				h.duties[row].owed.Add(1)
+			}
+		}
+	}
+}
+
+// checkRewards requires that each host with no offence is paid four fifths for its work, and a fifth for its checks.
+func checkRewards(r *run, rec *record, result *Result) {
+	rate := float64(rec.summary.GetParams().GetRewardPerUnit())
+	for _, h := range rec.hosts {
+		payout := h.GetPayout()
+		if payout.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
+			continue
+		}
+		var owed, done uint64
+		if row, seated := rec.table.Find(h.GetKey()); seated {
+			owed, done = uint64(rec.duties[row].owed.Load()), uint64(rec.duties[row].done.Load())
+		}
+		share, pace := 1.0, rec.pace(h)
+		if owed > 0 {
+			share = float64(done) / float64(owed)
+		}
+		due := rate * (4*float64(pace) + float64(min(payout.GetWeight(), pace))*share) / 5
+		result.Checked++
+		switch {
+		case payout.GetSlotsOwed() != owed || payout.GetSlotsDone() != done:
+			result.broken(rec.Number, "%s is said to have done %d of %d slots, and did %d of %d",
+				r.label(h.GetKey()), payout.GetSlotsDone(), payout.GetSlotsOwed(), done, owed)
+		case math.Abs(due-float64(payout.GetReward())) > 1:
+			result.broken(rec.Number, "%s was paid %d, and was due %.0f", r.label(h.GetKey()), payout.GetReward(), due)
+		}
+	}
+}
