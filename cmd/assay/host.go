@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/assay/internal/host/monitor"
 	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/listen"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -55,7 +56,7 @@ func hostCommand() *cobra.Command {
 	cmd.PersistentFlags().IntVar(&f.cores, "cores", 0, "use at most this many cores (default all)")
 	cmd.PersistentFlags().Uint64Var(&f.limits.Score, "max-score", defaultMaxScore,
 		"stop working at this score; each unit takes 16 bytes of memory")
-	cmd.PersistentFlags().Uint64Var(&f.limits.Loss, "max-loss", host.DefaultMaxLoss,
+	cmd.PersistentFlags().Uint64Var(&f.limits.Loss, "max-loss", 0,
 		"make no claim whose fee exceeds its reward by more than this")
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics at this `address`, such as 127.0.0.1:9464")
 	logs := logFlags(cmd)
@@ -110,6 +111,19 @@ func (f *hostFlags) open() (*machine, error) {
 	}
 	signer := protocol.Signer{Network: protocol.NetworkID(c.Network()), Key: key}
 	return &machine{flags: f, signer: signer, dir: dir, pool: host.NewPool(f.cores), client: c}, nil
+}
+
+// watch returns where the key stands, once the record is past a revision or a while has passed.
+// It fails if the keepers follow other rules than this program.
+func (m *machine) watch(ctx context.Context, afterRevision uint64) (*pb.WatchResponse, error) {
+	const wait = 10 * time.Second
+	now, err := m.client.Watch(ctx, &pb.WatchRequest{
+		AfterRevision: afterRevision, WaitMs: wait.Milliseconds(), Host: m.signer.Public(), Rules: protocol.Version,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return now, host.CheckRules(now.GetEpoch())
 }
 
 func (f *hostFlags) run(ctx context.Context, metrics string, log *slog.Logger) error {

@@ -15,14 +15,11 @@ import (
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/host"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 const (
 	// leavePause is the time between looks at the folder's lock, and between tries at a record that is down.
 	leavePause = time.Second
-	// leaveWatch is how long a keeper may hold each look at the record.
-	leaveWatch = 10 * time.Second
 
 	joinAgain = "To take part again, run `assay host join`.\n"
 )
@@ -30,15 +27,15 @@ const (
 func hostLeaveCommand(f *hostFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "leave",
-		Short: "Make no further claim, collect what is unpaid, and free the bonds",
-		Long: `The host finishes any claim that it has made, does its duties until nothing is unpaid,
-and says goodbye. If it is not running, this command does that work itself.
+		Short: "Make no further claim, and free the bonds",
+		Long: `The host finishes any claim that it has made, says goodbye, and does its duties until
+the epoch settles. If it is not running, this command does that work itself.
 
 It says when the funds will be free, and returns once they are. It is safe to
 interrupt and to repeat. The key stays out until 'assay host join'.`,
 		Args: cobra.NoArgs,
 	}
-	atOnce := cmd.Flags().Bool("now", false, "say goodbye in the open epoch and return, giving up later pay")
+	atOnce := cmd.Flags().Bool("now", false, "say goodbye in the open epoch and return at once")
 	logs := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		log, err := logs.logger(cmd)
@@ -60,7 +57,8 @@ interrupt and to repeat. The key stays out until 'assay host join'.`,
 			err = l.leave(cmd.Context())
 		}
 		if err != nil && !errors.Is(err, errJoined) {
-			cmd.PrintErrln("The host leaves whenever it runs. To finish without it, repeat this command.")
+			cmd.PrintErrln("The host leaves whenever it runs. If it is not running, repeat this command: " +
+				"a claim that stays unopened earns nothing.")
 		}
 		return err
 	}
@@ -99,20 +97,13 @@ type leaver struct {
 	log *slog.Logger
 }
 
-func (l leaver) watch(ctx context.Context, afterRevision uint64) (*pb.WatchResponse, error) {
-	return l.client.Watch(ctx, &pb.WatchRequest{
-		AfterRevision: afterRevision, WaitMs: leaveWatch.Milliseconds(),
-		Host: l.signer.Public(), Rules: protocol.Version,
-	})
-}
-
 // leaveAtOnce says goodbye in the open epoch.
 func (l leaver) leaveAtOnce(ctx context.Context) error {
 	now, err := l.watch(ctx, 0)
 	if err != nil {
 		return err
 	}
-	departure := host.ForecastDeparture(now, true)
+	departure := host.DepartureOf(now)
 	if departure.Done {
 		l.printGone(now)
 		return nil
@@ -126,7 +117,7 @@ func (l leaver) leaveAtOnce(ctx context.Context) error {
 		return err
 	}
 	l.printDeparture(departure)
-	fmt.Fprint(l.out, "Keep the host running until then, or this epoch's pay is lost too.\n", joinAgain)
+	fmt.Fprint(l.out, "Keep the host running until then, or it loses this epoch's pay.\n", joinAgain)
 	return nil
 }
 
@@ -164,17 +155,16 @@ func (l leaver) standIn(ctx context.Context) error {
 
 // awaitFunds follows the record, and says when the funds will be free each time that changes.
 func (l leaver) awaitFunds(ctx context.Context, now *pb.WatchResponse) error {
-	first, told := now.GetEpoch().GetNumber(), host.Departure{}
+	first, told := now.GetEpoch().GetNumber(), uint64(0)
 	for {
-		departure := host.ForecastDeparture(now, false)
+		departure := host.DepartureOf(now)
 		// The last validator of a network keeps its weight, but not its bond.
 		if departure.Done || departure.Locked == 0 && now.GetEpoch().GetNumber() > first {
 			l.printGone(now)
 			return nil
 		}
-		losesMore := departure.Unpaid > told.Unpaid || departure.Uncollected > told.Uncollected
-		if departure.Epoch != told.Epoch || losesMore {
-			told = departure
+		if departure.Epoch != told {
+			told = departure.Epoch
 			l.printDeparture(departure)
 		}
 		if leaving, err := host.Leaving(l.dir); err == nil && !leaving {
@@ -199,21 +189,10 @@ func (l leaver) printDeparture(d host.Departure) {
 	}
 	fmt.Fprintf(l.out, "The key leaves when epoch %d settles, %s. Its locked funds, now %d, are free then.\n",
 		d.Epoch, when, d.Locked)
-	if d.Unpaid > 0 {
-		fmt.Fprintf(l.out, "It gives up about %d of unpaid reward.\n", d.Unpaid)
-	}
-	if d.Uncollected > 0 {
-		fmt.Fprintf(l.out, "About %d of its reward will still be unpaid. If much weight is absent, it stays longer "+
-			"and collects more. To collect all, run `assay host join`, and leave in a later epoch.\n", d.Uncollected)
-	}
 }
 
 func (l leaver) printGone(now *pb.WatchResponse) {
-	account := now.GetStanding().GetAccount()
 	fmt.Fprintf(l.out, "The key has left, and its balance of %d is free. The host can be stopped.\n",
-		account.GetBalance())
-	if unpaid := account.GetUnpaid(); unpaid > 0 {
-		fmt.Fprintf(l.out, "%d of its reward is unpaid, and is paid only if it takes part again.\n", unpaid)
-	}
+		now.GetStanding().GetAccount().GetBalance())
 	fmt.Fprint(l.out, joinAgain)
 }

@@ -12,7 +12,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 func hostTestCommand(f *hostFlags) *cobra.Command {
@@ -60,7 +59,7 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 		return host.Forecast{}, "", err
 	}
 	defer m.client.Close()
-	now, err := m.client.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: m.signer.Public()})
+	now, err := m.watch(ctx, 0)
 	if err != nil {
 		return host.Forecast{}, "", err
 	}
@@ -73,7 +72,7 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 		}
 		seal = last.GetEpoch().GetSeal()
 	}
-	pace, err := host.MeasurePace(ctx, epoch.GetParams(), m.pool, length/2)
+	pace, err := host.MeasurePace(ctx, epoch.GetParams(), m.pool, length)
 	if err != nil {
 		return host.Forecast{}, "", err
 	}
@@ -85,13 +84,13 @@ func printForecast(w io.Writer, f host.Forecast, key string) {
 	fmt.Fprintf(w, "Speed    %.0f units or %.1f checks a second on %d cores\n", f.Units, f.Checks, f.Cores)
 	fmt.Fprintf(w, "Score    about %d (the minimum is %d)\n", f.Score, f.MinScore)
 	fmt.Fprintf(w, "Stake    a bond of %d and a fee of %d a claim\n", f.Bond, f.Fee)
-	fmt.Fprintf(w, "Reward   %d an epoch, paid as its weight serves in the next (%d is unpaid)\n", f.Reward, f.Unpaid)
-	fmt.Fprintf(w, "Funds    %d held, %d needed for two bonds and a fee\n", f.Held, f.Needed)
+	fmt.Fprintf(w, "Reward   %d an epoch at full weight, and %d at its weight now\n", f.Reward, f.FirstReward)
+	fmt.Fprintf(w, "Funds    %d held, %d needed to claim that in every epoch\n", f.Held, f.Needed)
 	verdict := "keeps up"
 	if !f.KeepsUp {
 		verdict = "does not keep up"
 	}
-	fmt.Fprintf(w, "Duties   about %d checks, in %.1f s of a %.0f s window: %s\n",
+	fmt.Fprintf(w, "Duties   about %d claims to check, in %.1f s of a %.0f s window: %s\n",
 		f.Duties, f.DutySeconds, f.WindowSeconds, verdict)
 	if f.Held < f.Needed {
 		fmt.Fprintf(w, "\nAsk the market's operator to credit %d to %s.\n", f.Needed-f.Held, key)

@@ -7,21 +7,23 @@ import (
 )
 
 const (
-	adviceReach   = "The host keeps trying. If this lasts, check that it can reach the keepers, and run `assay status`."
-	adviceVersion = "Check that this program and the network file are the ones that the market's operator publishes."
-	adviceWait    = "Nothing to do: the host tries again."
-	adviceRefetch = "Nothing to do: the host fetches the data again, and there is no penalty."
-	adviceDisk    = "Free or repair the disk that holds the host's folder."
-	adviceFault   = "It was caught before it could cost the bond. Test this machine's memory and cooling."
-	adviceSlow    = "give the host more cores with --cores, or lower --max-score: duties grow with weight."
-	adviceLate    = "Unless an outage excuses them, they cost their share of the pay. If this recurs, " + adviceSlow
-	adviceBehind  = "Claims that still need a vote go first, and the pay shrinks by the share left undone. " +
+	adviceReach    = "The host keeps trying. If this lasts, check that it can reach the keepers, and run `assay status`."
+	adviceVersion  = "Check that this program and the network file are the ones that the market's operator publishes."
+	adviceWait     = "Nothing to do: the host tries again."
+	adviceRefetch  = "Nothing to do: the host fetches the data again, and there is no penalty."
+	adviceDisk     = "Free or repair the disk that holds the host's folder."
+	adviceFault    = "It was caught before it could cost the bond. Test this machine's memory and cooling."
+	adviceDisagree = "The host casts no vote on it. Test this machine's memory, and tell the market's operator."
+	adviceSlow     = "give the host more cores with --cores, or lower --max-score: duties grow with weight."
+	adviceLate     = "Unless an outage excuses them, they cost their share of the pay. If this recurs, " + adviceSlow
+	adviceBehind   = "Claims that still need a vote go first, and the pay shrinks by the share left undone. " +
 		"To keep up, " + adviceSlow
 	adviceTwin = "Two machines with one key earn as one. Stop the other, or give it its own key. " +
 		"If you run no other, the key is stolen: move to a new one."
 	adviceUpgrade = "Install the release that the market's operator names, and start it on the same folder. " +
 		"Until then the host neither claims nor votes, and its bond is safe."
-	adviceKeepersUpgrade = "The host neither claims nor votes until the market's operator has upgraded the keepers."
+	adviceKeepersUpgrade = "Tell the market's operator, or run the keepers' release. " +
+		"This host neither claims nor votes until the operator has upgraded the keepers, and its bond is safe."
 )
 
 var refusalAdvice = map[pb.Reason]string{
@@ -48,8 +50,6 @@ var fateAdvice = map[pb.Fate]string{
 	pb.Fate_FATE_NOT_IN_COMMITTEE: adviceVersion,
 	pb.Fate_FATE_LATE:             adviceLate,
 	pb.Fate_FATE_NO_SUCH_CLAIM:    adviceVersion,
-	pb.Fate_FATE_NO_SUCH_SAMPLE:   adviceVersion,
-	pb.Fate_FATE_NOT_CALLED:       "Nothing to do: the claim does not need this vote.",
 	pb.Fate_FATE_DAMAGED_BRIEF:    adviceRefetch,
 }
 

@@ -1,159 +1,175 @@
 package host
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
-// vote is a duty that has been checked.
-type vote struct {
-	duty committee.Duty
-	lane *lane
-	finding
-	// retried is set if an earlier try at the duty went wrong.
-	retried bool
+// While checks go on, a vote waits for others for shortestHold, or for one part in holdParts of the round's time so far.
+// So a light host sends one ballot, and a heavy one a number that grows with the logarithm of the time it takes.
+const shortestHold, holdParts = time.Second, 10
+
+// draft is the votes of some tasks, in order.
+type draft struct {
+	tasks []*task
+	votes []byte
 }
 
-// ballotBox gathers one round's votes into ballots.
+// ballotBox gathers a round's votes into ballots.
 type ballotBox struct {
-	votes []vote
-	// ripe is set by timer once the oldest vote has waited long enough.
-	ripe  bool
+	draft
+	// timer sets ripe once the draft's oldest vote has waited long enough.
 	timer *time.Timer
-	// sending is the number of votes that wait for a receipt.
+	ripe  bool
+	// sending is the number of ballots that wait for a receipt.
 	sending int
 }
 
-// cast puts a vote in its box.
-func (v *validator) cast(next vote) {
-	box := &v.boxes[next.lane.round-1]
-	box.votes = append(box.votes, next)
-	if len(box.votes) == 1 {
-		box.timer = time.AfterFunc(v.holdTime(next.lane.round), func() {
-			v.change(func() { box.ripe = len(box.votes) > 0 })
-		})
+// addVotes puts a task's votes in the box. A ballot holds all of a task's votes or none, so
+// a host that restarts finds each duty either done or untouched. The caller holds the lock.
+func (r *round) addVotes(t *task, tags []vote.Tag) {
+	box := &r.box
+	if len(box.votes)/vote.Size+len(tags) > protocol.MaxVotes {
+		r.startBallot()
+	}
+	if box.tasks == nil {
+		expected := min(r.unchecked, protocol.MaxVotes/len(tags))
+		box.tasks, box.votes = make([]*task, 0, expected), make([]byte, 0, expected*len(tags)*vote.Size)
+	}
+	box.tasks = append(box.tasks, t)
+	for i, place := range t.slots {
+		box.votes = r.rules.Append(box.votes, vote.Vote{Place: place, Tag: tags[i]})
 	}
 }
 
-// holdTime returns how long a vote may wait for others while checks go on. A
-// tenth of the time since the seed delays no verdict by more than that share,
-// and the number of ballots grows only with the logarithm of the time taken.
-func (v *validator) holdTime(round uint32) time.Duration {
-	const shortestMs = 250
-	now := v.host.view.Load()
-	hold := min(max((now.clock.now()-now.epoch.GetSeedAt())/10, shortestMs), v.params().GetValidationMs()/40)
+// dispatchBallot sends the votes in the box if they are ripe or no more are coming.
+// While a ballot is under way the next one grows, so a slow keeper gets fewer.
+func (r *round) dispatchBallot() {
+	box := &r.box
+	switch {
+	case len(box.tasks) == 0:
+	case box.sending == 0 && (box.ripe || r.unchecked == 0):
+		r.startBallot()
+	case box.timer == nil:
+		box.timer = time.AfterFunc(r.holdTime(), func() { r.change(func() { box.ripe = box.timer != nil }) })
+	}
+}
+
+// holdTime returns how long a vote may wait for others. It leaves most of the time to the deadline for sending.
+func (r *round) holdTime() time.Duration {
+	const deadlineParts = 4
+	now := r.host.view.Load()
 	deadline := now.epoch.GetDeadline()
-	if round == protocol.SecondRound {
+	if r.number == protocol.SecondRound {
 		deadline = max(deadline, now.epoch.GetSecondDeadline())
 	}
-	return millis(min(hold, (deadline-now.clock.now())/4))
+	return min(max(time.Since(r.began)/holdParts, shortestHold), millis(deadline-now.clock.now())/deadlineParts)
 }
 
-// startBallot sends a round's votes if the box is full, or if they are ripe or
-// no more are coming. While a ballot is under way the next one grows, so a
-// slow keeper gets fewer.
-func (v *validator) startBallot(round uint32, idle bool) {
-	box := &v.boxes[round-1]
-	votes := box.votes
-	if due := box.sending == 0 && (idle || box.ripe); len(votes) == 0 || len(votes) < protocol.MaxVotes && !due {
-		return
+// startBallot empties the box into a ballot. The caller holds the lock.
+func (r *round) startBallot() {
+	if r.box.timer != nil {
+		r.box.timer.Stop()
 	}
-	box.timer.Stop()
-	box.votes, box.ripe = nil, false
-	box.sending += len(votes)
-	v.host.running.Go(func() { v.deliver(round, votes) })
-}
-
-// deliver sends votes, and acts on their fates. One damaged brief voids a whole
-// ballot. If fetching the briefs again did not help, halving it saves the rest.
-func (v *validator) deliver(round uint32, votes []vote) {
-	fates := v.send(round, votes)
-	retried := slices.ContainsFunc(votes, func(vote vote) bool { return vote.retried })
-	if half := len(votes) / 2; half > 0 && retried && slices.Contains(fates, pb.Fate_FATE_DAMAGED_BRIEF) {
-		v.deliver(round, votes[:half])
-		v.deliver(round, votes[half:])
-		return
-	}
-	v.change(func() {
-		v.boxes[round-1].sending -= len(votes)
-		v.takeFates(votes, fates)
+	d := r.box.draft
+	r.box = ballotBox{sending: r.box.sending + 1}
+	r.host.running.Go(func() {
+		fates := r.send(d)
+		r.change(func() {
+			r.box.sending--
+			r.takeFates(d, fates)
+		})
 	})
 }
 
-// sign returns the ballot of some votes, or nil if a choice has changed since
-// it was found. Any later change breaks the signature.
-func (v *validator) sign(round uint32, votes []vote) *pb.Ballot {
-	cast := make([]protocol.Vote, len(votes))
-	for i, vote := range votes {
-		cast[i] = protocol.Vote{Claim: uint64(vote.duty.Claim), Choice: uint64(vote.choice), Brief: vote.brief}
+func (r *round) sign(d draft) *pb.Ballot {
+	tasks := d.tasks
+	nextBrief := func(uint32) vote.Brief {
+		t := tasks[0]
+		tasks = tasks[1:]
+		return t.Brief
 	}
-	ballot := &pb.Ballot{Epoch: v.seal.GetEpoch(), Round: round, SealId: v.seal.GetId(), Seat: v.seat}
-	v.host.signer.Ballot(protocol.SetVotes(ballot, cast...))
-	for i, vote := range votes {
-		if !vote.is(ballot.GetChoices()[i]) {
-			return nil
-		}
-	}
-	return ballot
+	return r.host.signer.Ballot(&pb.Ballot{
+		Epoch: r.sealed.GetNumber(), Round: r.number, SealId: r.sealed.GetSeal().GetId(), Seat: r.seat,
+		Votes: d.votes, BriefsHash: r.rules.BriefsHash(d.votes, nextBrief),
+	})
 }
 
-// send posts a ballot and returns each vote's fate, or nil if it was refused.
-func (v *validator) send(round uint32, votes []vote) []pb.Fate {
-	// Keepers find votes fastest in order of claim.
-	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.duty.Claim, b.duty.Claim) })
-	ballot := v.sign(round, votes)
-	if ballot == nil {
-		v.noteFault("a ballot")
-		return slices.Repeat([]pb.Fate{pb.Fate_FATE_DAMAGED_BRIEF}, len(votes))
-	}
-	var receipt *pb.Receipt
-	err := v.persist(v.ctx, "post a ballot", func() error {
-		response, err := v.host.config.API.PostBallot(v.ctx, &pb.PostBallotRequest{Ballot: ballot})
-		receipt = response.GetReceipt()
-		if err == nil && len(receipt.GetFates()) != len(votes) {
-			return errors.New("the receipt does not give every vote's fate")
-		}
-		return err
-	})
-	if err != nil {
+// send posts a ballot and returns each vote's fate, or nil if it was refused for good.
+// It goes on past the deadline, since the ballot may have counted, and its receipt is evidence.
+func (r *round) send(d draft) (fates []pb.Fate) {
+	ctx, count := r.validator.ctx, len(d.votes)/vote.Size
+	if r.requests.Acquire(ctx, 1) != nil {
 		return nil
 	}
-	v.counters.Ballots.Add(1)
-	if v.host.config.KeepReceipts {
-		v.host.receipts.keep(v.host.life, receipt)
-	}
-	return receipt.GetFates()
+	defer r.requests.Release(1)
+	request := &pb.PostBallotRequest{Ballot: r.sign(d)}
+	_ = r.persist(ctx, "post a ballot", func() error { // it reports a refusal
+		response, err := r.host.config.API.PostBallot(ctx, request)
+		receipt := response.GetReceipt()
+		switch {
+		case pb.ReasonOf(err) == pb.Reason_REASON_DRIFTED:
+			// If it is the seal or the seat that differs, a new view replaces the validator. Otherwise it is a brief.
+			fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_DAMAGED_BRIEF}, count)
+			return r.host.watch(ctx, 0, 0)
+		case err != nil:
+			return err
+		case len(receipt.GetFates()) != count:
+			return errors.New("the receipt does not give every vote's fate")
+		}
+		fates = receipt.GetFates()
+		r.counters.Ballots.Add(1)
+		if r.host.config.KeepReceipts {
+			r.host.receipts.keep(r.host.life, receipt)
+		}
+		return nil
+	})
+	return fates
 }
 
-func (v *validator) takeFates(votes []vote, fates []pb.Fate) {
-	tally := map[pb.Fate]int{}
-	for i, fate := range fates {
-		tally[fate]++
-		onRecord := fate == pb.Fate_FATE_COUNTED || fate == pb.Fate_FATE_DUPLICATE
-		switch {
-		case fate == pb.Fate_FATE_DAMAGED_BRIEF:
-			v.refetch(votes[i].lane, votes[i].duty)
-		case votes[i].lane.round == protocol.FirstRound && onRecord:
-			v.voted++
+// takeFates counts what became of a ballot's votes, and has the duties with damaged briefs done again.
+func (r *round) takeFates(d draft, fates []pb.Fate) {
+	if fates == nil {
+		return
+	}
+	counted, others := 0, map[pb.Fate]int{}
+	for _, t := range d.tasks {
+		own := fates[:len(t.slots)]
+		fates = fates[len(own):]
+		for _, fate := range own {
+			if fate == pb.Fate_FATE_COUNTED {
+				counted++
+			} else {
+				others[fate]++
+			}
+		}
+		switch own[0] {
+		case pb.Fate_FATE_DAMAGED_BRIEF:
+			r.pending = append(r.pending, t.slots)
+		case pb.Fate_FATE_COUNTED, pb.Fate_FATE_DUPLICATE, pb.Fate_FATE_NOT_CALLED:
+			r.finished++
 		}
 	}
-	for fate, count := range tally {
-		switch fate {
-		case pb.Fate_FATE_COUNTED:
-			v.counters.Votes.Add(uint64(count))
-		case pb.Fate_FATE_DUPLICATE:
-			if v.first {
-				v.host.noticeTwin(v.seal.GetEpoch(), "the record already had votes that this process sent once")
-			}
-		default:
-			v.counters.Refusals.Add(uint64(count))
-			v.log.Warn("votes did not count", "votes", count, "reason", fate, "advice", fateAdvice[fate])
+	r.counters.Votes.Add(uint64(counted))
+	for fate, count := range others {
+		r.reportFate(fate, count)
+	}
+}
+
+func (r *round) reportFate(fate pb.Fate, votes int) {
+	switch fate {
+	case pb.Fate_FATE_NOT_CALLED: // the claim did not need them, and they were not owed
+	case pb.Fate_FATE_DUPLICATE:
+		if r.fresh {
+			r.host.noticeTwin(r.sealed.GetNumber(), "the record already had votes that this process sent once")
 		}
+	default:
+		r.counters.Refusals.Add(uint64(votes))
+		r.log.Warn("votes did not count", "votes", votes, "reason", fate, "advice", fateAdvice[fate])
 	}
 }

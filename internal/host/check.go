@@ -3,170 +3,168 @@ package host
 import (
 	"bytes"
 	"context"
-	"errors"
+	"slices"
 	"sync"
+	"time"
 
-	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
-// finding is a vote, and the hash of the brief that it rests on.
-type finding struct {
-	// The choice is kept twice, as one flipped bit turns a valid vote into an accusation.
-	choice, inverted uint8
-	brief            protocol.BriefHash
+// checker computes samples. *vote.Checker implements it.
+type checker interface {
+	Run(context.Context, []vote.Check) error
 }
 
-func newFinding(choice uint8, brief protocol.BriefHash) finding {
-	return finding{choice: choice, inverted: ^choice, brief: brief}
+// maxStepSamples bounds a worker's memory where samples are cheap.
+const maxStepSamples = 512
+
+// worker checks a round's tasks on one core, a step at a time. Each step has a multiple of
+// puzzle.Lanes samples until the queue runs out, so a claim's samples may span several steps.
+type worker struct {
+	// begun holds the tasks of the step. Only the last can have samples left for the next one.
+	begun  []begunTask
+	checks []vote.Check
+	tagger vote.Tagger
 }
 
-// is reports whether a choice is the one that was found.
-func (f finding) is(choice uint64) bool { return choice == uint64(^f.inverted) }
-
-// errFault means that the machine gave two different results for one computation.
-var errFault = errors.New("two runs of the check disagree")
-
-// checker checks each claim of one seal once, for both rounds.
-type checker struct {
-	*term
-	sealed *pb.Epoch
-
-	mu    sync.Mutex
-	cases map[uint32]*checkCase
+type begunTask struct {
+	*task
+	// left is the samples that no step has computed yet.
+	left    vote.Samples
+	outputs vote.Outputs
 }
 
-// checkCase is one claim's check. Its lock is held while that runs.
-type checkCase struct {
-	sync.Mutex
-	finding finding
-}
+// idleWorkers saves the hosts of a swarm from each allocating its own.
+var idleWorkers = sync.Pool{New: func() any { return new(worker) }}
 
-func newChecker(t *term, sealed *pb.Epoch) *checker {
-	return &checker{term: t, sealed: sealed, cases: map[uint32]*checkCase{}}
-}
-
-// decide returns the vote on a brief. The caller holds core.
-func (c *checker) decide(ctx context.Context, core *lease, brief *protocol.Brief) (finding, error) {
-	own := c.caseOf(brief.Claim())
-	if !own.TryLock() {
-		core.release() // the check under way may need it
-		own.Lock()
-	}
-	defer own.Unlock()
-	hash := brief.Hash()
-	if known := own.finding; known.brief == hash && known.is(uint64(known.choice)) {
-		return known, nil
-	}
-	choice, err := c.choose(ctx, core, brief)
-	switch {
-	case err != nil:
-		return finding{}, err
-	case choice > protocol.Accuse(puzzle.Samples-1):
-		return finding{}, errors.New("the vote names no sample")
-	case choice != protocol.ChoiceValid && brief.Hash() != hash: // it changed in memory during the check
-		return finding{}, errFault
-	}
-	own.finding = newFinding(uint8(choice), hash)
-	return own.finding, nil
-}
-
-func (c *checker) caseOf(claim uint32) *checkCase {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.cases[claim] == nil {
-		c.cases[claim] = new(checkCase)
-	}
-	return c.cases[claim]
-}
-
-func (c *checker) choose(ctx context.Context, core *lease, brief *protocol.Brief) (uint64, error) {
-	if c.plan.Vote == nil {
-		return c.check(ctx, core, brief)
-	}
-	core.release()
-	return c.plan.Vote(ctx, brief, func() (uint64, error) {
+// startWorker starts a worker on a lease, which need not have a core yet. The caller holds the lock.
+func (r *round) startWorker(core *lease) {
+	r.workers++
+	r.host.running.Go(func() {
 		defer core.release()
-		return c.check(ctx, core, brief)
+		r.checkAll(core)
 	})
 }
 
-// check recomputes a claim's samples in order, and stops at the first whose
-// hint is wrong. Whatever goes wrong on this side is an error, never a vote.
-func (c *checker) check(ctx context.Context, core *lease, brief *protocol.Brief) (uint64, error) {
-	if err := core.hold(ctx); err != nil {
-		return 0, err
+// checkAll checks tasks until the queue is empty or the round ends.
+func (r *round) checkAll(core *lease) {
+	w := idleWorkers.Get().(*worker)
+	size := int(min(batchUnits(r.params().GetCost()), maxStepSamples))
+	// The core comes first, so that the tasks are the most urgent ones by then.
+	for core.hold(r.ctx) == nil {
+		if !r.fill(w, size) {
+			idleWorkers.Put(w)
+			return
+		}
+		start := time.Now()
+		samples, err := w.compute(r.ctx, r.checker, size)
+		if err != nil {
+			return
+		}
+		r.finishStep(w, samples, time.Since(start))
 	}
-	s, err := c.host.samplesOf(c.sealed, brief.Host(), brief.Score())
-	if err != nil {
-		return 0, err
-	}
-	var room [puzzle.Samples * puzzle.OutputSize]byte
-	computed, last, hinted := room[:0], -1, true
-	err = puzzle.RecomputeContext(ctx, s.puzzle, s.job, s.picks[:], func(sample int, output puzzle.Output) bool {
-		computed, last = append(computed, output[:]...), sample
-		hinted = output[0] == brief.Hint(sample)
-		return hinted
-	})
-	c.counters.Checks.Add(1)
-	c.counters.Samples.Add(uint64(last + 1))
-	switch {
-	case err != nil:
-		return 0, err
-	case !hinted:
-		return c.accuse(ctx, core, brief, last, outputAt(computed, last), []byte{brief.Hint(last)})
-	case brief.Matches(computed):
-		return protocol.ChoiceValid, nil
-	}
-	return c.findWrongSample(ctx, core, brief, bytes.Clone(computed))
 }
 
-// findWrongSample names the wrong sample of a claim whose hints are all right.
-func (c *checker) findWrongSample(
-	ctx context.Context, core *lease, brief *protocol.Brief, computed []byte,
-) (uint64, error) {
-	core.release()
-	request := &pb.GetOutputsRequest{Epoch: c.sealed.GetNumber(), Claim: brief.Claim()}
-	var opened []byte
-	err := c.retry(ctx, "fetch a claim's outputs", func() error {
-		response, err := c.host.config.API.GetOutputs(ctx, request)
-		opened = response.GetOutputs()
-		return err
-	})
-	if err != nil {
-		return 0, err
+// fill gives a worker tasks until it has samples for a step, and puts a free core to work on
+// any that are left. It reports whether the worker has a task. If not, it is no longer counted.
+func (r *round) fill(w *worker, size int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	samples := 0
+	for i := range w.begun {
+		samples += w.begun[i].left.Len()
 	}
-	for sample := 0; sample < puzzle.Samples && len(opened) == len(computed); sample++ {
-		// The digest comes after the comparison, so that it covers the very bytes compared.
-		claimed := outputAt(opened, sample)
-		if claimed != outputAt(computed, sample) && brief.Matches(opened) {
-			return c.accuse(ctx, core, brief, sample, outputAt(computed, sample), claimed[:])
+	for samples < size && len(w.begun) < size && r.queue.len() > 0 {
+		t := r.queue.pop()
+		w.begun = append(w.begun, begunTask{task: t, left: t.Samples})
+		added := &w.begun[len(w.begun)-1]
+		if t.given != nil {
+			added.left, added.outputs = vote.Samples{}, *t.given
+		}
+		samples += added.left.Len()
+	}
+	if len(w.begun) == 0 {
+		r.workers--
+		return false
+	}
+	if r.queue.len() > 0 {
+		if core := r.host.config.Pool.freeCore(); core != nil {
+			r.startWorker(core)
 		}
 	}
-	return 0, errors.New("the outputs do not match the brief, so one of them is damaged")
+	return true
 }
 
-// accuse returns the vote against a sample whose output was computed, and was
-// claimed to begin otherwise. A false accusation burns the accuser's bonds, so
-// the sample is computed again from the seal, and both runs must agree.
-func (c *checker) accuse(
-	ctx context.Context, core *lease, brief *protocol.Brief, sample int, computed puzzle.Output, claimed []byte,
-) (uint64, error) {
-	if err := core.hold(ctx); err != nil {
-		return 0, err
+// compute runs up to size of the samples that are left, and returns their number.
+func (w *worker) compute(ctx context.Context, c checker, size int) (samples int, _ error) {
+	w.checks = w.checks[:0]
+	for i := range w.begun {
+		t := &w.begun[i]
+		now := firstSamples(t.left, size-samples)
+		if now.Empty() {
+			continue
+		}
+		w.checks = append(w.checks, vote.Check{Host: t.Host, Score: t.Score, Samples: now, Into: &t.outputs})
+		t.left = t.left.Without(now)
+		samples += now.Len()
 	}
-	s, err := c.host.provenSamplesOf(c.sealed, brief.Host(), brief.Score())
-	if err != nil {
-		return 0, err
+	return samples, c.Run(ctx, w.checks)
+}
+
+// firstSamples returns the lowest count samples of a set, or all if it has no more.
+func firstSamples(of vote.Samples, count int) (first vote.Samples) {
+	if of.Len() <= count {
+		return of
 	}
-	again, err := s.computeOne(ctx, sample)
-	if err != nil {
-		return 0, err
+	for sample := range of.Each() {
+		if first.Len() == count {
+			break
+		}
+		first = first.Union(vote.Only(sample))
 	}
-	c.counters.Samples.Add(1)
-	if again != computed || bytes.HasPrefix(again[:], claimed) {
-		return 0, errFault
+	return first
+}
+
+// finishStep casts the votes of the tasks that have all their outputs.
+func (r *round) finishStep(w *worker, samples int, took time.Duration) {
+	done := w.begun
+	if last := len(done) - 1; !done[last].left.Empty() {
+		done = done[:last]
 	}
-	return protocol.Accuse(sample), nil
+	for i := range done {
+		for _, place := range done[i].slots {
+			w.tagger.Add(r.rules, &r.key, place, done[i].Listed, &done[i].outputs)
+		}
+	}
+	tags := w.tagger.Tags()
+	r.counters.Checks.Add(uint64(len(done)))
+	r.counters.Samples.Add(uint64(samples))
+	r.change(func() {
+		for i := range done {
+			slots := len(done[i].slots)
+			r.cast(&done[i], tags[:slots])
+			tags = tags[slots:]
+		}
+		r.unchecked -= len(done)
+		r.noteStep(samples, took)
+	})
+	w.begun = slices.Delete(w.begun, 0, len(done))
+}
+
+// cast votes on a task, given the tags of its slots.
+//
+// A tag from a faulty computation is merely invalid, so no check is run twice. On a false claim
+// the vote is the zero tag, and only if the host has itself found the sample wrong.
+func (r *round) cast(t *begunTask, tags []vote.Tag) {
+	if f := t.Finding; f != nil && t.given == nil {
+		if bytes.Equal(t.outputs.At(int(f.GetSample())), f.GetOpenedOutput()[:puzzle.ShortSize]) {
+			r.finished++
+			r.counters.CheckErrors.Add(1)
+			r.log.Warn("a sample that the keepers found wrong is right here", "claim", t.Claim, "advice", adviceDisagree)
+			return
+		}
+		clear(tags)
+	}
+	r.addVotes(t.task, tags)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -11,6 +12,8 @@ const (
 	// A step of work ends after longestStep, or one part in stepsPerPhase of the work phase.
 	longestStep   = time.Second
 	stepsPerPhase = 32
+	// The outputs are saved at each post, and at least this often in a work phase.
+	savesPerPhase = 4
 )
 
 // claimant makes, raises and opens the host's claim of one term.
@@ -22,21 +25,28 @@ type claimant struct {
 	least uint64
 	// restoring yields the outputs that an earlier process saved. It is nil once it has, or if none are sought.
 	restoring <-chan []byte
-	// saved is how many units are on disk, or on their way there.
-	saved uint64
+	// saved is how many units are on disk, or on their way there since savedAt.
+	saved   uint64
+	savedAt time.Time
 
 	posts
 }
 
 func newClaimant(t *term) *claimant {
 	config, params := t.host.config, t.params()
-	p, _ := config.newPuzzle(params.GetPuzzle(), params.GetCost()) // the settings have been checked
-	job := puzzle.NewJob(config.Network, t.epoch.GetNumber(), t.epoch.GetChallenge(), t.host.signer.Public())
+	p, job := t.puzzleOf(t.epoch)
 	return &claimant{
 		term:  t,
-		work:  work{pool: config.Pool, puzzle: t.plan.work(p), cost: params.GetCost(), job: job},
-		least: leastClaim(params, *config.MaxLoss),
+		work:  work{pool: config.Pool, puzzle: p, cost: params.GetCost(), job: job},
+		least: leastClaim(params, *config.MaxLoss), savedAt: time.Now(),
 	}
+}
+
+// puzzleOf returns the puzzle and the job of the host's own claim in an epoch.
+func (t *term) puzzleOf(e *pb.Epoch) (puzzle.Puzzle, puzzle.Job) {
+	p, _ := puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost()) // the settings have been checked
+	job := puzzle.NewJob(t.host.config.Network, e.GetNumber(), e.GetChallenge(), t.host.signer.Public())
+	return t.plan.work(p), job
 }
 
 // run works until working ends, and then opens whatever claim was sealed.
@@ -88,7 +98,8 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	c.noteScore(v)
 	goal := c.goal(v)
 	score := min(c.work.units(), goal)
-	now, next := v.clock.now(), c.nextPost(v)
+	now := v.clock.now()
+	next, early := c.nextPost(v)
 	// A post is made early if one more chunk of work would make it late.
 	untilPost := millis(next-now) - c.work.chunkTime
 	if c.wantsPost(v, score, score == goal, untilPost <= 0) && c.reserveClaim() {
@@ -96,7 +107,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 		if untilPost <= 0 {
 			c.postedAt = max(now, next)
 		}
-		c.begin(ctx, v, score)
+		c.begin(ctx, v, score, early)
 		return
 	}
 	length := min(longestStep, millis(c.params().GetWorkMs()/stepsPerPhase))
@@ -130,4 +141,7 @@ func (c *claimant) step(ctx context.Context, goal uint64, length time.Duration) 
 		c.adopt(<-c.restoring)
 	}
 	c.units.Store(c.work.units())
+	if time.Since(c.savedAt) > millis(c.params().GetWorkMs()/savesPerPhase) {
+		c.save()
+	}
 }

@@ -3,14 +3,13 @@ package host
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"log/slog"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 // API is the record as a host sees it. *client.Client implements it.
@@ -24,7 +23,6 @@ type API interface {
 	PostBallot(context.Context, *pb.PostBallotRequest) (*pb.PostBallotResponse, error)
 	PostGoodbye(context.Context, *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error)
 	GetBriefs(context.Context, *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error)
-	GetOutputs(context.Context, *pb.GetOutputsRequest) (*pb.GetOutputsResponse, error)
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.GetProgressResponse, error)
 }
 
@@ -38,7 +36,7 @@ type Config struct {
 	API   API
 	// Plan says what to do in an epoch. It is asked once an attempt.
 	Plan func(epoch uint64) Plan
-	// MaxLoss is the most by which a claim's fee may exceed its reward. Nil is DefaultMaxLoss.
+	// MaxLoss is the most by which a claim's fee may exceed its reward. Nil is 0.
 	MaxLoss *uint64
 	// Dir keeps the outputs behind the claim, and the word to leave. A host without
 	// one has to compute them again if it restarts before its claim is opened.
@@ -50,13 +48,13 @@ type Config struct {
 	// Log defaults to none.
 	Log *slog.Logger
 
-	// newPuzzle is puzzle.New, except where a test plays a faulty machine.
-	newPuzzle func(kind string, cost uint32) (puzzle.Puzzle, error)
+	// newChecker is vote.NewChecker, except where a test plays a slow or faulty machine.
+	newChecker func(network []byte, sealed *pb.Epoch) (checker, error)
 }
 
 func (c *Config) setDefaults() {
 	if c.MaxLoss == nil {
-		c.MaxLoss = new(uint64(DefaultMaxLoss))
+		c.MaxLoss = new(uint64)
 	}
 	if c.Pool == nil {
 		c.Pool = NewPool(0)
@@ -64,8 +62,8 @@ func (c *Config) setDefaults() {
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
-	if c.newPuzzle == nil {
-		c.newPuzzle = puzzle.New
+	if c.newChecker == nil {
+		c.newChecker = func(network []byte, sealed *pb.Epoch) (checker, error) { return vote.NewChecker(network, sealed) }
 	}
 }
 
@@ -79,10 +77,10 @@ type Plan struct {
 	// Work, if set, replaces the puzzle for the host's own claim. Any prefix
 	// of the units may be claimed, and a unit may be computed more than once.
 	Work func(puzzle.Puzzle) puzzle.Puzzle
-	// Vote, if set, decides each vote in place of check, once a claim for both
-	// rounds. It is called concurrently and holds a core only inside check.
-	// It returns protocol.ChoiceValid, an accusation, or an error for no vote.
-	Vote func(ctx context.Context, brief *protocol.Brief, check func() (uint64, error)) (uint64, error)
+	// Vote, if set, is asked about each check before it is queued, and holds no core. It returns
+	// the outputs to make tags from, or nil to have them computed. An error gives the duty up.
+	// It may be called concurrently.
+	Vote func(ctx context.Context, sealed *pb.Epoch, check Check) (*vote.Outputs, error)
 	// Counters, if set, takes this epoch's counts in place of the host's own.
 	// Hosts may share one.
 	Counters *Counters
@@ -96,9 +94,13 @@ func (p Plan) work(honest puzzle.Puzzle) puzzle.Puzzle {
 	return p.Work(honest)
 }
 
-// ErrAbstain from Plan.Vote gives a duty up. After any other error the host
-// fetches the brief again and has another try.
-var ErrAbstain = errors.New("no vote")
+// Check is what a host's slots on one claim ask of it.
+type Check struct {
+	vote.Brief
+	// Samples is those to compute. Of a false claim, it is only the one in Finding.
+	Samples vote.Samples
+	Finding *pb.Finding
+}
 
 // Counters counts a host's work.
 type Counters struct {

@@ -4,214 +4,221 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
-)
-
-// Each lane fetches by itself, so that a flood of newcomers who open late or
-// never does not hold up the briefs of known hosts.
-const (
-	knownLane = iota
-	newcomerLane
-	secondLane
-	laneCount
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 const (
 	// maxBriefs is the most claims in one request.
 	maxBriefs = 4096
-	// maxRefetches is how often one duty is tried again after damage or an error.
-	maxRefetches = 8
+	// Two sweeps for briefs are at most one part in this many of the validation window apart.
+	sweepsPerWindow = 16
 )
 
-// lane holds the duties of one kind whose briefs are still to come.
-type lane struct {
-	round    uint32
-	pending  []committee.Duty
-	fetching int // duties in the request under way
-	inHand   int // duties that are queued or being checked
-	// unopened is how many duties the last answer had no brief for.
-	unopened int
-	// refetched counts the tries at duties that went wrong.
-	refetched map[uint32]int
-
-	checks int
-	spent  time.Duration
-}
-
-// left returns the number of duties that are not checked yet.
-func (l *lane) left() int { return len(l.pending) + l.fetching + l.inHand }
-
-// backlog returns the number of checks that the lane is sure to have. An unopened claim may never need one.
-func (l *lane) backlog() int {
-	if l.inHand == 0 {
-		return 0
+// fetchPending asks for briefs until no duty lacks one. Known hosts' briefs all come in the first sweep.
+func (r *round) fetchPending() {
+	for {
+		began, before := time.Now(), r.host.view.Load()
+		r.sweep()
+		if !r.keepFetching() {
+			return
+		}
+		r.awaitNextSweep(began, before)
 	}
-	return max(l.left()-l.unopened, l.inHand)
 }
 
-// startFetch asks for the lane's next briefs, unless it is already doing so.
-func (v *validator) startFetch(l *lane) {
-	if l.fetching > 0 || len(l.pending) == 0 {
+// fetchAgain is fetchPending for duties whose briefs turned out to be damaged.
+func (r *round) fetchAgain() {
+	r.awaitNextSweep(time.Now(), r.host.view.Load())
+	r.fetchPending()
+}
+
+// keepFetching reports whether any duty is pending. If none is, the caller's fetch is over.
+func (r *round) keepFetching() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.fetching = len(r.pending) > 0 && r.ctx.Err() == nil
+	return r.fetching
+}
+
+// awaitNextSweep follows a sweep that began at the given time and view. It spaces out the requests
+// for claims that become ready one by one, as each answer leads to a ballot.
+//
+// Each sweep begins half as late again in the round as the last, so their number grows only with the
+// logarithm of the time, unless the record has news such as a call. It also waits for the checks in hand.
+func (r *round) awaitNextSweep(began time.Time, before *view) {
+	longest := min(millis(r.params().GetValidationMs()/sweepsPerWindow), millis(longestPollMs))
+	latest := time.After(longest)
+	gap := min(max(began.Sub(r.began)/2, firstPause), longest)
+	select {
+	case <-time.After(gap - time.Since(began)):
+	case <-before.superseded:
+	case <-r.ctx.Done():
+	}
+	for r.hasUnchecked() {
+		select {
+		case <-r.drained:
+		case <-latest:
+			return
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *round) hasUnchecked() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.unchecked > 0
+}
+
+// sweep asks once for the brief of each pending duty.
+func (r *round) sweep() {
+	var duties []duty
+	r.change(func() { duties, r.pending = r.pending, nil })
+	if len(duties) == 0 {
 		return
 	}
-	l.fetching = min(len(l.pending), maxBriefs)
-	batch := slices.Clone(l.pending[:l.fetching])
-	l.pending = l.pending[l.fetching:]
-	batches := 1 + (len(l.pending)+maxBriefs-1)/maxBriefs
-	v.host.running.Go(func() { v.fetch(l, batch, batches) })
+	slices.SortFunc(duties, func(a, b duty) int { return cmp.Compare(a.claim(), b.claim()) })
+	if len(duties) <= maxBriefs {
+		r.fetch(duties, r.host.view.Load().pollMs())
+		return
+	}
+	// None of several requests waits at the keeper, or it could hold up another whose claims are ready.
+	var group sync.WaitGroup
+	defer group.Wait()
+	for batch := range slices.Chunk(duties, maxBriefs) {
+		if r.requests.Acquire(r.ctx, 1) != nil {
+			return
+		}
+		group.Go(func() {
+			defer r.requests.Release(1)
+			r.fetch(batch, 0)
+		})
+	}
 }
 
-func byClaim(a, b committee.Duty) int { return cmp.Compare(a.Claim, b.Claim) }
-
-func (v *validator) fetch(l *lane, batch []committee.Duty, batches int) {
-	slices.SortFunc(batch, byClaim)
+// fetch asks for the briefs of some duties, which are sorted by claim, and queues those that come.
+func (r *round) fetch(batch []duty, waitMs int64) {
 	request := &pb.GetBriefsRequest{
-		Epoch: v.seal.GetEpoch(), Round: l.round, Validator: v.host.signer.Public(), Claims: make([]uint32, len(batch)),
+		Epoch: r.sealed.GetNumber(), Round: r.number, Claims: make([]uint32, len(batch)), WaitMs: waitMs,
 	}
-	for i, duty := range batch {
-		request.Claims[i] = duty.Claim
+	for i, d := range batch {
+		request.Claims[i] = d.claim()
 	}
-	// A validator with several batches has work enough in the first openings.
-	if now := v.host.view.Load(); batches == 1 && l.round == protocol.FirstRound {
-		now.awaitTurn(v.ctx, briefingDelayMs(now.epoch, v.claimsIn(l), v.seat, len(batch)))
+	if !r.fresh {
+		request.Validator = r.host.signer.Public()
 	}
 	var got delivery
-	err := v.persist(v.ctx, "fetch briefs", func() error {
-		request.LingerMs, request.WaitMs = v.patience(l, int64(batches))
-		response, err := v.host.config.API.GetBriefs(v.ctx, request)
+	err := r.persist(r.ctx, "fetch briefs", func() error {
+		response, err := r.host.config.API.GetBriefs(r.ctx, request)
 		if err == nil {
-			got, err = unpack(l, batch, response)
+			got, err = unpack(r.rules, batch, response)
 		}
 		return err
 	})
-	// Until the midpoint, only a vote makes a first-round duty done.
-	if got.done > 0 && v.first && l.round == protocol.FirstRound && v.surelyBeforeMidpoint() {
-		v.host.noticeTwin(v.seal.GetEpoch(), "the record holds votes that this process has not sent")
+	if err != nil {
+		return
 	}
-	v.change(func() {
-		l.fetching = 0
-		if err != nil || v.closed && l.round == protocol.FirstRound {
-			return
+	r.change(func() {
+		r.pending = append(r.pending, got.notReady...)
+		r.finished += got.done
+		r.unchecked += len(got.tasks)
+		if r.plan.Vote == nil {
+			for i := range got.tasks {
+				r.queue.push(&got.tasks[i])
+			}
 		}
-		if l.round == protocol.FirstRound {
-			v.voted += got.done
-		}
-		l.pending = append(l.pending, got.unopened...)
-		l.unopened = len(got.unopened)
-		l.inHand += len(got.tasks)
-		v.queue.push(got.tasks...)
 	})
+	if r.plan.Vote != nil {
+		r.host.running.Go(func() { r.consultPlan(got.tasks) })
+	}
 }
 
-// patience returns how long a keeper may hold a request for briefs. Each
-// answer leads to a ballot, which costs more than many cheap checks, so it
-// pays to linger for about as long as the openings take to come in. That grows
-// with the time since the seed, so stragglers cause few further requests.
-// A lane that needs several batches shares the time out between them.
-func (v *validator) patience(l *lane, batches int64) (lingerMs, waitMs int64) {
-	const baseMs, claimsPerMs, longestLingerMs = 100, 5, 10_000
-	now, window := v.host.view.Load(), v.params().GetValidationMs()
-	elapsed := now.clock.now() - now.epoch.GetSeedAt()
-	lingerMs = max(baseMs+int64(v.claimsIn(l))/claimsPerMs, elapsed/2)
-	lingerMs = min(lingerMs, window/16, longestLingerMs)
-	if batches > 1 {
-		share := max(lingerMs/batches, baseMs)
-		return share, share
+// consultPlan queues the tasks that Plan.Vote does not give up.
+func (r *round) consultPlan(tasks []task) {
+	for i := range tasks {
+		t := &tasks[i]
+		given, err := r.plan.Vote(r.ctx, r.sealed, t.Check)
+		t.given = given
+		r.change(func() {
+			if err == nil {
+				r.queue.push(t)
+			} else {
+				r.unchecked--
+			}
+		})
 	}
-	return lingerMs, min(max(elapsed, 2*lingerMs, shortestPollMs/2), max(window/8, shortestPollMs/2), longestPollMs)
-}
-
-// claimsIn returns how many claims are opened by the time that a lane's all are.
-func (v *validator) claimsIn(l *lane) uint32 {
-	if l == &v.lanes[newcomerLane] {
-		return v.seal.GetClaims()
-	}
-	return v.seal.GetKnownClaims()
 }
 
 // delivery is what an answer says of the duties that were asked for.
 type delivery struct {
 	tasks    []task
-	unopened []committee.Duty
+	notReady []duty
 	done     int
 }
 
 var errDamagedBriefs = errors.New("the briefs that arrived are damaged")
 
-// unpack reads the answer to a request for batch, which is sorted by claim.
-func unpack(l *lane, batch []committee.Duty, response *pb.GetBriefsResponse) (delivery, error) {
-	answered := make([]bool, len(batch))
-	answer := func(claim uint32) (committee.Duty, bool) {
-		i, ok := slices.BinarySearchFunc(batch, committee.Duty{Claim: claim}, byClaim)
-		if !ok || answered[i] {
-			return committee.Duty{}, false
-		}
-		answered[i] = true
-		return batch[i], true
+// unpack reads the answer to a request for a batch of duties, which are sorted by claim.
+func unpack(rules *vote.Round, batch []duty, response *pb.GetBriefsResponse) (delivery, error) {
+	briefs, err := vote.ParseBriefs(response.GetBriefs(), rules.Number)
+	if err != nil {
+		return delivery{}, errors.Join(errDamagedBriefs, err)
 	}
-	got := delivery{done: len(response.GetDone()), tasks: make([]task, 0, len(response.GetBriefs())/protocol.BriefSize)}
-	for _, claim := range response.GetDone() {
-		if _, ok := answer(claim); !ok {
-			return delivery{}, errDamagedBriefs
+	// Every list in the answer is in the order asked for.
+	done, unopened, findings := response.GetDone(), response.GetUnopened(), response.GetFindings()
+	got := delivery{tasks: make([]task, 0, len(briefs))}
+	for _, d := range batch {
+		if len(done) > 0 && done[0] == d.claim() {
+			done = done[1:]
+			got.done++
+			continue
 		}
+		if len(briefs) == 0 || briefs[0].Claim != d.claim() {
+			got.notReady = append(got.notReady, d)
+			continue
+		}
+		t := newTask(rules, d, briefs[0])
+		briefs = briefs[1:]
+		if len(unopened) > 0 && unopened[0] == d.claim() {
+			unopened, t.rank = unopened[1:], rankUnopened
+		}
+		if len(findings) > 0 && findings[0].GetClaim() == d.claim() && wellFormed(findings[0]) {
+			t.Finding, t.Samples, t.rank = findings[0], vote.Only(int(findings[0].GetSample())), rankFalse
+			findings = findings[1:]
+		}
+		if len(t.slots) == 0 {
+			got.done++
+			continue
+		}
+		got.tasks = append(got.tasks, t)
 	}
-	for data := range slices.Chunk(response.GetBriefs(), protocol.BriefSize) {
-		if len(data) < protocol.BriefSize {
-			return delivery{}, errDamagedBriefs
-		}
-		brief := (*protocol.Brief)(data)
-		duty, ok := answer(brief.Claim())
-		if !ok {
-			return delivery{}, errDamagedBriefs
-		}
-		got.tasks = append(got.tasks, task{duty: duty, lane: l, brief: brief})
-	}
-	for i, duty := range batch {
-		if !answered[i] {
-			got.unopened = append(got.unopened, duty)
-		}
+	if len(briefs)+len(done)+len(unopened)+len(findings) > 0 {
+		return delivery{}, errDamagedBriefs
 	}
 	return got, nil
 }
 
-// refetch puts a duty back to be done from a fresh brief.
-func (v *validator) refetch(l *lane, duty committee.Duty) {
-	if l.refetched == nil {
-		l.refetched = map[uint32]int{}
-	}
-	l.refetched[duty.Claim]++
-	if l.refetched[duty.Claim] > maxRefetches {
-		v.log.Error("gave up a duty", "claim", duty.Claim,
-			"advice", "Test this machine's memory and its link to the keepers.")
-		return
-	}
-	l.pending = append(l.pending, duty)
+func wellFormed(f *pb.Finding) bool {
+	return f.GetSample() < puzzle.Samples && len(f.GetOpenedOutput()) >= puzzle.ShortSize
 }
 
-// checkFailed deals with a check that gave no vote.
-func (v *validator) checkFailed(t task, err error) {
-	if errors.Is(err, ErrAbstain) || v.ctx.Err() != nil {
-		return
+func newTask(rules *vote.Round, d duty, brief vote.Brief) task {
+	t := task{Check: Check{Brief: brief}, slots: d}
+	// A second committee's list can leave a slot with nothing to check.
+	if brief.Listed != vote.All() {
+		t.slots = slices.DeleteFunc(slices.Clone(d), func(p committee.Place) bool {
+			return rules.Checks(p.Slot, brief.Listed).Empty()
+		})
 	}
-	v.counters.CheckErrors.Add(1)
-	if errors.Is(err, errFault) {
-		v.noteFault("a check")
-	} else {
-		v.log.Warn("a check gave no vote", "claim", t.duty.Claim, "why", err, "advice", adviceRefetch)
+	for _, place := range t.slots {
+		t.Samples = t.Samples.Union(rules.Checks(place.Slot, brief.Listed))
 	}
-	v.refetch(t.lane, t.duty)
-}
-
-// surelyBeforeMidpoint reads record time afresh before it says yes, since the
-// host's clock runs behind by as long as its last reading was delayed.
-func (v *validator) surelyBeforeMidpoint() bool {
-	before := func() bool {
-		now := v.view()
-		return now != nil && now.clock.now() < now.epoch.GetMidpoint()-shortestPollMs
-	}
-	return before() && v.host.watch(v.ctx, 0, 0) == nil && before()
+	return t
 }

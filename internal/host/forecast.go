@@ -3,25 +3,24 @@ package host
 import (
 	"context"
 	"math"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 // Pace is what a machine gets done in a second on all the cores of a pool.
 type Pace struct {
-	Cores  int     `json:"cores"`
-	Units  float64 `json:"units_per_second"`
+	Cores int     `json:"cores"`
+	Units float64 `json:"units_per_second"`
+	// Checks is of one slot each. A sample costs as much as a unit.
 	Checks float64 `json:"checks_per_second"`
 }
 
-// MeasurePace times the network's puzzle: work, and then checks, each for
-// about the given time.
+// MeasurePace times the network's puzzle for about the given time.
 func MeasurePace(ctx context.Context, params *pb.Params, pool *Pool, length time.Duration) (Pace, error) {
 	p, err := puzzle.New(params.GetPuzzle(), params.GetCost())
 	if err != nil {
@@ -34,24 +33,8 @@ func MeasurePace(ctx context.Context, params *pb.Params, pool *Pool, length time
 		w.step(ctx, largestStep, length/4)
 		units += w.units()
 	}
-	pace := Pace{Cores: pool.Cores(), Units: float64(units) / time.Since(start).Seconds()}
-
-	var checks atomic.Uint64
-	var group sync.WaitGroup
-	start = time.Now()
-	for range pool.Cores() {
-		group.Go(func() {
-			for done := false; !done; done = time.Since(start) >= length || ctx.Err() != nil {
-				picks := puzzle.Pick(nil, nil, puzzle.MaxScore)
-				// The caller learns of an ended ctx below.
-				_ = puzzle.RecomputeContext(ctx, p, w.job, picks[:], func(int, puzzle.Output) bool { return true })
-				checks.Add(1)
-			}
-		})
-	}
-	group.Wait()
-	pace.Checks = float64(checks.Load()) / time.Since(start).Seconds()
-	return pace, ctx.Err()
+	perSecond := float64(units) / time.Since(start).Seconds()
+	return Pace{Cores: pool.Cores(), Units: perSecond, Checks: perSecond / vote.Window}, ctx.Err()
 }
 
 // Forecast is what a host can expect of an epoch.
@@ -63,17 +46,17 @@ type Forecast struct {
 	// A claim of Score pays Fee and locks Bond.
 	Fee  uint64 `json:"fee"`
 	Bond uint64 `json:"bond"`
-	// Reward is what Score earns in an epoch, before the fee. It is paid as the weight serves.
-	Reward uint64 `json:"reward"`
-	// Declines is set if that falls so far short of the fee that the host would make no claim.
+	// Reward is what Score earns in an epoch before the fee, once the weight has caught up
+	// with it. FirstReward is what it earns at the weight that the key has now.
+	Reward      uint64 `json:"reward"`
+	FirstReward uint64 `json:"first_reward"`
+	// Declines is set if Reward falls so far short of the fee that the host would make no claim.
 	Declines bool `json:"declines"`
 	// Needed lets the host claim Score in every epoch: the last claim's bond
 	// is still locked when the next is made. Held is all that it has.
 	Needed uint64 `json:"funds_needed"`
 	Held   uint64 `json:"funds_held"`
-	// Unpaid is the reward that the key has earned and not yet been paid.
-	Unpaid uint64 `json:"unpaid"`
-	// Duties is the number of checks that Score's weight brings, which take
+	// Duties is the number of claims that Score's weight brings to check, which take
 	// DutySeconds of a window of WindowSeconds.
 	Duties        int     `json:"duties"`
 	DutySeconds   float64 `json:"duty_seconds"`
@@ -90,23 +73,24 @@ type Limits struct{ Score, Loss uint64 }
 // account is nil for an unfunded key. The seal, a recent one, gives the size of
 // the network. With none, the host is taken to be of average weight.
 func NewForecast(params *pb.Params, pace Pace, limits Limits, account *pb.Account, seal *pb.Seal) Forecast {
-	_, marginMs := postPlan{epoch: &pb.Epoch{Params: params, Counts: &pb.Counts{Claims: seal.GetClaims()}}}.margins()
+	_, marginMs := postPlan{epoch: &pb.Epoch{Params: params}}.margins()
 	score := min(uint64(pace.Units*millis(params.GetWorkMs()-marginMs).Seconds()), limits.Score, puzzle.MaxScore)
-	duties := float64(committee.Slots)
+	duties, samples := float64(committee.Slots), float64(committee.Slots*vote.Window)
 	if seal != nil {
 		others := seal.GetTotalWeight() - min(account.GetWeight(), seal.GetTotalWeight())
 		share := float64(score) / max(float64(others)+float64(score), 1)
 		duties = float64(seal.GetClaims()) * (1 - math.Pow(1-share, committee.Slots))
+		samples = float64(seal.GetClaims()) * puzzle.Samples * (1 - math.Pow(1-share, vote.Window))
 	}
 	f := Forecast{
 		Pace: pace, Score: score, MinScore: params.GetMinScore(),
-		Fee: params.GetFee(), Bond: protocol.Bond(params, score), Reward: score * params.GetRewardPerUnit(),
-		Held: funds(account) + account.GetBond(), Unpaid: account.GetUnpaid(),
+		Fee: params.GetFee(), Bond: protocol.Bond(params, score),
+		Reward: reward(params, score, score), FirstReward: reward(params, score, account.GetWeight()),
+		Needed: fundsNeeded(params, account, score), Held: funds(account) + account.GetBond(),
 		Duties: int(math.Ceil(duties)), WindowSeconds: millis(params.GetValidationMs()).Seconds(),
 	}
 	f.Declines = score >= f.MinScore && score < leastClaim(params, limits.Loss)
-	f.Needed = f.Fee + 2*f.Bond
-	f.DutySeconds = float64(f.Duties) / pace.Checks
+	f.DutySeconds = samples / pace.Units
 	f.KeepsUp = f.DutySeconds <= f.WindowSeconds/2
 	return f
 }

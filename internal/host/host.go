@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -44,8 +43,7 @@ type Host struct {
 	// mu orders changes of view and term.
 	mu      sync.Mutex
 	life    context.Context
-	stopped bool
-	running sync.WaitGroup
+	running tasks
 }
 
 // New returns a host that is ready to run.
@@ -87,19 +85,13 @@ func (h *Host) Run(ctx context.Context) error {
 			continue
 		}
 		pause = backoff{}
-		if rest := h.view.Load().rest(); known.epoch.GetSeal() == nil && rest > 0 {
-			_ = client.Pause(ctx, rest, nil) // the loop notices the end of ctx
-		}
 	}
 	return nil
 }
 
 // stop waits for the host's tasks, and a short while for its disk.
 func (h *Host) stop() {
-	h.mu.Lock()
-	h.stopped = true
-	h.mu.Unlock()
-	h.running.Wait()
+	h.running.Stop()
 	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()
 	h.outputs.flush(ctx)
@@ -115,7 +107,7 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	if pb.ReasonOf(err) == pb.Reason_REASON_OUTDATED {
 		err = fmt.Errorf("%w: %w", errNewerRules, err)
 	} else if err == nil {
-		err = checkRules(response.GetEpoch())
+		err = CheckRules(response.GetEpoch())
 	}
 	if errors.Is(err, errNewerRules) || errors.Is(err, errOlderRules) {
 		h.update(func(old *view) *view {
@@ -137,11 +129,11 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 var (
 	errDamagedEpoch = errors.New("a keeper's account of the epoch cannot be used")
 	errNewerRules   = errors.New("this program is too old for the network")
-	errOlderRules   = errors.New("the keepers' program is older than this one")
+	errOlderRules   = errors.New("the keepers are too old for this program")
 )
 
-// checkRules refuses an epoch under other rules than this program's. Any post could then cost the bond.
-func checkRules(e *pb.Epoch) error {
+// CheckRules refuses an epoch under other rules than this program's. Any post could then cost the bond.
+func CheckRules(e *pb.Epoch) error {
 	switch rules := protocol.RulesOf(e); {
 	case rules > protocol.Version:
 		return fmt.Errorf("%w: it follows rules %d, and the network rules %d", errNewerRules, protocol.Version, rules)
@@ -157,7 +149,7 @@ func (h *Host) update(change func(old *view) *view) {
 	defer h.mu.Unlock()
 	old := h.view.Load()
 	v := change(old)
-	if v == nil || h.stopped {
+	if v == nil || h.life.Err() != nil {
 		return
 	}
 	h.view.Store(v)

@@ -9,7 +9,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -21,8 +20,7 @@ const (
 )
 
 // Leave tells the host of a folder to leave, now if it is running and at every
-// later start. It finishes any claim that it has made, makes no other, does its
-// duties until nothing is unpaid, and says goodbye.
+// later start. It finishes any claim that it has made, makes no other, and says goodbye.
 // Leave returns once a running host has had time to notice.
 func Leave(ctx context.Context, dir disk.FS) error {
 	if err := disk.WriteFile(dir, leavingFile, []byte(leavingText)); err != nil {
@@ -98,14 +96,11 @@ func (t *term) reserveClaim() bool {
 	return true
 }
 
-// leaveIfDue says goodbye, once in a term, if the host is leaving and no later epoch would pay it.
+// leaveIfDue says goodbye, once in a term, if the host is leaving and will raise its claim no more.
 func (t *term) leaveIfDue(v *view) {
 	scoreMayRise := t.hasClaim(v) && v.epoch.GetSeal() == nil
 	onRecord := v.standing.GetScore() > 0 || v.standing.GetAccount().GetWeight() > 0
 	if !v.leaving || t.saidGoodbye || v.standing.GetLeaving() || scoreMayRise || !onRecord {
-		return
-	}
-	if gainsByStaying(v.epoch, v.standing) {
 		return
 	}
 	t.saidGoodbye = true
@@ -123,32 +118,12 @@ func (t *term) sayGoodbye() {
 	}
 }
 
-// unpaidAfter returns what an ordinary settlement of the open epoch leaves unpaid,
-// if the key's claim is accepted. A longer work phase or a change of units pays more.
-func unpaidAfter(e *pb.Epoch, s *pb.Standing) uint64 {
-	rate, unpaid, weight := e.GetParams().GetRewardPerUnit(), s.GetAccount().GetUnpaid(), s.GetAccount().GetWeight()
-	total := unpaid + s.GetScore()*rate
-	if rate > 0 && weight > total/rate {
-		return 0
-	}
-	due := weight * rate
-	if e.GetCarriedEpochs() == 0 && unpaid > due {
-		due += min(unpaid-due, due) // arrears
-	}
-	return total - due
-}
-
-// gainsByStaying reports whether weight in the next epoch would collect pay.
-func gainsByStaying(e *pb.Epoch, s *pb.Standing) bool {
-	return e.GetParams().GetRewardPerUnit() > 0 && unpaidAfter(e, s) > 0
-}
-
 // holdsNothing reports whether an account has no weight, claim or bond.
 func holdsNothing(a *pb.Account) bool {
 	return a.GetWeight() == 0 && a.GetStaked() == 0 && a.GetBond() == 0
 }
 
-// Departure is what a key that leaves can expect.
+// Departure is when a key that says goodbye in the open epoch is free.
 type Departure struct {
 	// Epoch is the one whose settlement frees the funds, in about In, unless the operator has Held it.
 	Epoch uint64
@@ -156,35 +131,18 @@ type Departure struct {
 	Held  bool
 	// Locked is the funds that are not free yet.
 	Locked uint64
-	// Unpaid is the reward that an early goodbye gives up.
-	Unpaid uint64
-	// Uncollected is the reward that stays on the account if the key has no weight after Epoch.
-	Uncollected uint64
 	// Done is set if the key has no weight, no claim and no bond.
 	Done bool
 }
 
-// ForecastDeparture works out a key's departure from an answer to Watch. With
-// atOnce the key says goodbye in the open epoch, whatever is unpaid.
-func ForecastDeparture(now *pb.WatchResponse, atOnce bool) Departure {
-	e, s, account := now.GetEpoch(), now.GetStanding(), now.GetStanding().GetAccount()
-	p := e.GetParams()
-	d := Departure{Epoch: e.GetNumber(), Locked: account.GetBond() + account.GetStaked(), Done: holdsNothing(account)}
-	deadline := expectedDeadline(e, now.GetNow())
-	switch {
-	case atOnce || s.GetLeaving() || !gainsByStaying(e, s):
-		d.Unpaid = unpaidAfter(e, s)
-	// Without a claim the key has no weight in the next epoch, unless the table is carried over.
-	case s.GetScore() == 0:
-		d.Uncollected = unpaidAfter(e, s)
-	default:
-		d.Epoch++
-		deadline = nextWorkAt(e, now.GetNow()) + p.GetWorkMs() + p.GetValidationMs()
+// DepartureOf reads a key's departure from an answer to Watch.
+func DepartureOf(now *pb.WatchResponse) Departure {
+	e, account := now.GetEpoch(), now.GetStanding().GetAccount()
+	return Departure{
+		Epoch: e.GetNumber(), In: millis(expectedDeadline(e, now.GetNow()) - now.GetNow()),
+		Held:   e.GetPhase() == pb.Phase_PHASE_WAITING && e.GetHoldEpoch() != 0 && e.GetNumber() >= e.GetHoldEpoch(),
+		Locked: account.GetBond() + account.GetStaked(), Done: holdsNothing(account),
 	}
-	d.In = millis(deadline - now.GetNow())
-	begun := d.Epoch == e.GetNumber() && e.GetPhase() > pb.Phase_PHASE_WAITING
-	d.Held = !begun && e.GetHoldEpoch() != 0 && d.Epoch >= e.GetHoldEpoch()
-	return d
 }
 
 // expectedDeadline returns when an epoch's validation window ends, or now if it has.
@@ -198,13 +156,4 @@ func expectedDeadline(e *pb.Epoch, now int64) int64 {
 	default:
 		return max(e.GetDueAt(), now) + p.GetWorkMs() + p.GetValidationMs()
 	}
-}
-
-// nextWorkAt returns the earliest time of the work phase that follows an epoch's.
-func nextWorkAt(e *pb.Epoch, now int64) int64 {
-	due := e.GetDueAt()
-	if due == 0 {
-		due = now
-	}
-	return max(due+protocol.PeriodMs(e.GetParams()), expectedDeadline(e, now))
 }

@@ -1,41 +1,51 @@
 package host
 
 import (
-	"math"
+	"sort"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
-
-// DefaultMaxLoss is the production fee. A host pays that for weight alone, on a
-// network with no rewards, but not a fee with a stray zero.
-const DefaultMaxLoss = 16_000
 
 // funds returns what a host can stake on a claim in the open epoch.
 func funds(account *pb.Account) uint64 { return account.GetBalance() + account.GetStaked() }
 
-// affordable returns the highest score whose fee and bond the funds cover.
-func affordable(p *pb.Params, funds uint64) uint64 {
-	fixed := p.GetFee() + p.GetBondFixed()
-	switch {
-	case funds < fixed:
-		return 0
-	case p.GetBondPerUnit() == 0:
-		return puzzle.MaxScore
-	default:
-		return min((funds-fixed)/p.GetBondPerUnit(), puzzle.MaxScore)
-	}
+// firstScore returns the lowest score that passes a test, which all higher ones pass too.
+// If none does, it is above any score.
+func firstScore(passes func(score uint64) bool) uint64 {
+	return uint64(sort.Search(puzzle.MaxScore+1, func(score int) bool { return passes(uint64(score)) }))
 }
 
-// leastClaim returns the lowest score that counts and whose reward falls short
-// of the fee by at most maxLoss. If there is none, it is above any score.
+// affordable returns the highest score whose stake the funds cover.
+func affordable(p *pb.Params, funds uint64) uint64 {
+	return max(firstScore(func(score uint64) bool { return protocol.Stake(p, score) > funds }), 1) - 1
+}
+
+// reward returns what a score is paid at a weight, with all duties done.
+func reward(p *pb.Params, score, weight uint64) uint64 {
+	return protocol.Reward(p.GetRewardPerUnit(), score, weight, 0, 0)
+}
+
+// shortfall returns by how much the fee exceeds a reward.
+func shortfall(p *pb.Params, reward uint64) uint64 { return p.GetFee() - min(reward, p.GetFee()) }
+
+// leastClaim returns the lowest score that counts and whose full reward falls
+// short of the fee by at most maxLoss. If there is none, it is above any score.
 func leastClaim(p *pb.Params, maxLoss uint64) uint64 {
-	switch {
-	case p.GetFee() <= maxLoss:
-		return p.GetMinScore()
-	case p.GetRewardPerUnit() == 0:
-		return math.MaxUint64
-	default:
-		return max(p.GetMinScore(), (p.GetFee()-maxLoss-1)/p.GetRewardPerUnit()+1)
+	pays := func(score uint64) bool { return shortfall(p, reward(p, score, score)) <= maxLoss }
+	return max(firstScore(pays), p.GetMinScore())
+}
+
+// fundsNeeded returns what an account must hold to claim a score in every epoch from now on.
+// That is the claim's stake, the bond that is still locked behind its weight, and whatever
+// the first rewards lack of the fee while that weight grows.
+func fundsNeeded(p *pb.Params, account *pb.Account, score uint64) uint64 {
+	needed := protocol.Stake(p, score) + max(protocol.Bond(p, score), account.GetBond())
+	for weight := min(account.GetWeight(), score); ; weight = protocol.NextWeight(weight, score) {
+		needed += shortfall(p, reward(p, score, weight))
+		if protocol.NextWeight(weight, score) == weight {
+			return needed
+		}
 	}
 }

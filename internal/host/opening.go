@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -53,7 +54,6 @@ func (c *claimant) openUnder(v *view) error {
 	if err != nil {
 		return err
 	}
-	v.awaitTurn(c.ctx, openingDelayMs(v.epoch, v.standing.GetClaimIndex()))
 	// A refusal may correct the seal, and the samples with it.
 	resealed := func() bool {
 		now := c.view()
@@ -114,12 +114,13 @@ func (c *claimant) prepareOpening(v *view) (*pb.Opening, error) {
 		return nil, errors.New("the sealed root is not that of this host's outputs")
 	}
 	signer, sealID := c.host.signer, v.epoch.GetSeal().GetId()
-	outputs, proof := tree.Open(puzzle.Pick(sealID, signer.Public(), tree.Score()))
+	picks := puzzle.Pick(sealID, signer.Public(), tree.Score())
+	outputs, proof := tree.Open(picks)
 	opening := signer.Opening(&pb.Opening{
 		Epoch: v.epoch.GetNumber(), SealId: sealID, Score: tree.Score(), Root: tree.Root(),
 		Outputs: outputs, Proof: proof,
 	})
-	return opening, c.checkOwn(c.ctx, v.epoch, opening)
+	return opening, c.checkOwn(c.ctx, v.epoch, &picks, outputs)
 }
 
 // completeOutputs computes what the sealed score needs and this process lacks.
@@ -146,5 +147,11 @@ func (c *claimant) treeOf(score uint64) *puzzle.Tree {
 			return tree
 		}
 	}
-	return puzzle.NewTree(c.work.outputs[:score*puzzle.OutputSize])
+	return c.newTree(c.work.outputs[:score*puzzle.OutputSize])
+}
+
+// newTree commits to outputs, in the wide layout if the epoch's claims began under older rules.
+func (c *claimant) newTree(outputs []byte) *puzzle.Tree {
+	salt := puzzle.NewSalt(c.host.config.Network, c.epoch.GetNumber(), c.host.signer.Public())
+	return protocol.Layout(c.epoch).NewTree(salt, outputs)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"kestrelgrid.example/assay/puzzle"
 )
 
 const (
@@ -35,12 +37,15 @@ func NewPool(cores int) *Pool {
 // Cores returns the size of the pool.
 func (p *Pool) Cores() int { return cap(p.cores) }
 
-// workers returns how many goroutines to spread the given number of units
-// over, so that each has some milliseconds of work.
+// batchUnits returns how many units take some milliseconds. It is a multiple of puzzle.Lanes.
+func batchUnits(cost uint32) uint64 {
+	const hashes = 1 << 18
+	return puzzle.Lanes * max(hashes/puzzle.Lanes/uint64(cost), 1)
+}
+
+// workers returns how many goroutines to spread the given number of units over, so that each has a batch.
 func (p *Pool) workers(units uint64, cost uint32) int {
-	const stepsEach = 1 << 18
-	each := max(stepsEach/uint64(cost), 1)
-	return int(min(max(units/each, 1), uint64(p.Cores())))
+	return int(min(max(units/batchUnits(cost), 1), uint64(p.Cores())))
 }
 
 // write runs a function that waits for the disk.
@@ -57,6 +62,16 @@ type lease struct {
 }
 
 func (p *Pool) lease() *lease { return &lease{places: p.cores} }
+
+// freeCore returns a lease that has a core, or nil if none is free.
+func (p *Pool) freeCore() *lease {
+	select {
+	case p.cores <- struct{}{}:
+		return &lease{places: p.cores, since: time.Now()}
+	default:
+		return nil
+	}
+}
 
 // urgentLease is for a host's check of its own opening, which its verdict waits for.
 func (p *Pool) urgentLease() *lease { return &lease{places: p.urgent} }

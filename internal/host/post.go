@@ -17,9 +17,7 @@ type posts struct {
 	postedAt int64
 	// accepted is the tree of the last post that the record took.
 	accepted *puzzle.Tree
-	// quickest is the shortest time in which the record took a post. A slow
-	// one says little of the next, since it may have waited out an outage.
-	quickest time.Duration
+	times    postTimes
 	// sent is the highest score that this process can account for.
 	sent uint64
 	// inherited is set while a post of an earlier process may still reach the record.
@@ -30,16 +28,18 @@ type posts struct {
 type post struct {
 	// funds is what the host had when it began.
 	score, funds uint64
+	// early is set if all hosts post at this moment.
+	early bool
 
 	tree              *puzzle.Tree
 	building, sending time.Duration
 	error             error
 }
 
-// nextPost returns the record time of the next planned post.
-func (c *claimant) nextPost(v *view) int64 {
+// nextPost returns the record time of the next planned post, and whether it is an early one.
+func (c *claimant) nextPost(v *view) (at int64, early bool) {
 	plan := postPlan{
-		epoch: v.epoch, key: c.host.signer.Public(), takes: c.last.building + c.quickest,
+		epoch: v.epoch, postTimes: c.times, building: c.last.building,
 		// Machines with one key share its limit on posts, so they save it for the last ones.
 		skipEarly: c.host.twinEpoch.Load() == v.epoch.GetNumber() && c.score.Load() > 0,
 	}
@@ -62,15 +62,15 @@ func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
 // begin claims a score in the background, so that a slow keeper costs no work.
 // It does not wait for the outputs to be saved: they can be computed again, and
 // an unopened claim loses only its fee.
-func (c *claimant) begin(ctx context.Context, v *view, score uint64) {
+func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool) {
 	c.save()
-	p := post{score: score, funds: funds(v.standing.GetAccount())}
+	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early}
 	outputs := c.work.outputs[:score*puzzle.OutputSize]
 	result := make(chan post, 1)
 	c.posting, c.sent = result, max(c.sent, score)
 	go func() {
 		start := time.Now()
-		p.tree = puzzle.NewTree(outputs)
+		p.tree = c.newTree(outputs)
 		p.building = time.Since(start)
 		p.error = c.send(ctx, p.tree)
 		p.sending = time.Since(start) - p.building
@@ -93,9 +93,7 @@ func (c *claimant) finish(p post) {
 	c.posting, c.last = nil, p
 	switch reason := pb.ReasonOf(p.error); {
 	case p.error == nil:
-		if c.accepted == nil || p.sending < c.quickest {
-			c.quickest = p.sending
-		}
+		c.times.note(p.sending, p.early)
 		c.accepted, c.inherited = p.tree, false
 		c.score.Store(max(c.score.Load(), p.score))
 		c.log.Info("claimed", "score", p.score)

@@ -1,78 +1,85 @@
 package host
 
 import (
-	"cmp"
-	"slices"
-
-	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+// rank says how soon a claim is checked. The lowest goes first.
+type rank uint8
+
+const (
+	// An opened claim with no verdict is waiting for the vote.
+	rankWaiting rank = iota
+	// A vote on a claim with a verdict is still paid.
+	rankDecided
+	// A claim that is never opened pays nothing, and neither does a false one.
+	rankUnopened
+	rankFalse
+	ranks
 )
 
 // task is a duty whose brief has arrived.
 type task struct {
-	duty  committee.Duty
-	lane  *lane
-	brief *protocol.Brief
-	order uint64
+	Check
+	// slots is the duty, less any slot that has no sample to check.
+	slots duty
+	rank  rank
+	// given holds the outputs if Plan.Vote has supplied them.
+	given *vote.Outputs
 }
 
-// queue holds the tasks that wait for a check, the most urgent last.
-type queue struct {
-	tasks []task
-	// known is the number of claims by known hosts.
-	known uint32
-	// progress is nil until the validator has had reason to ask for it.
-	progress *pb.GetProgressResponse
-	// salt gives each validator its own order among equals, so that those who
-	// cannot finish do not all leave the same claims short.
-	salt uint32
-}
+// queue holds the tasks that wait for a worker, by rank and then in order of arrival.
+type queue [ranks][]*task
 
-// urgency orders duties, the highest first: the first round before the second,
-// claims that need the vote before the rest, known hosts before
-// newcomers, and then more slots before fewer.
-func (q *queue) urgency(round uint32, duty committee.Duty) uint64 {
-	needed := !protocol.Bitmap(q.progress.GetDecided()).Has(duty.Claim)
-	if round == protocol.SecondRound {
-		needed = protocol.Bitmap(q.progress.GetCalled()).Has(duty.Claim)
+func (q *queue) push(t *task) { q[t.rank] = append(q[t.rank], t) }
+
+// pop returns the most urgent task, or nil if there is none.
+func (q *queue) pop() *task {
+	for rank, tasks := range q {
+		if len(tasks) == 0 {
+			continue
+		}
+		q[rank] = tasks[1:]
+		if len(tasks) == 1 {
+			q[rank] = nil // lets go of the tasks
+		}
+		return tasks[0]
 	}
-	var class uint64
-	for _, ahead := range []bool{round == protocol.FirstRound, needed, duty.Claim < q.known} {
-		if class <<= 1; ahead {
-			class |= 1
+	return nil
+}
+
+func (q *queue) len() (tasks int) {
+	for _, ranked := range q {
+		tasks += len(ranked)
+	}
+	return tasks
+}
+
+// rerank orders the first round's tasks by what has happened to their claims since the briefs came.
+func (q *queue) rerank(progress *pb.GetProgressResponse) {
+	opened, decided := protocol.Bitmap(progress.GetOpened()), protocol.Bitmap(progress.GetDecided())
+	old := *q
+	*q = queue{}
+	for t := old.pop(); t != nil; t = old.pop() {
+		switch {
+		case t.rank == rankFalse || !opened.Has(t.Claim):
+		case decided.Has(t.Claim):
+			t.rank = rankDecided
+		default:
+			t.rank = rankWaiting
+		}
+		q.push(t)
+	}
+}
+
+// paidSamples returns how many samples are still to be computed for votes that are sure to be paid.
+func (q *queue) paidSamples() (samples int) {
+	for _, tasks := range q[:rankUnopened] {
+		for _, t := range tasks {
+			samples += t.Samples.Len()
 		}
 	}
-	const golden = 0x9e3779b1
-	return class<<48 | uint64(duty.Slots)<<32 | uint64((duty.Claim+q.salt)*golden)
-}
-
-// push adds tasks, and orders all by what is now known.
-func (q *queue) push(tasks ...task) {
-	q.tasks = append(q.tasks, tasks...)
-	for i := range q.tasks {
-		t := &q.tasks[i]
-		t.order = q.urgency(t.lane.round, t.duty)
-	}
-	slices.SortFunc(q.tasks, func(a, b task) int { return cmp.Compare(a.order, b.order) })
-}
-
-func (q *queue) pop() task {
-	last := len(q.tasks) - 1
-	t := q.tasks[last]
-	if q.tasks = q.tasks[:last]; last == 0 {
-		q.tasks = nil // lets go of the briefs
-	}
-	return t
-}
-
-func (q *queue) remove(unwanted func(task) bool) (removed []task) {
-	q.tasks = slices.DeleteFunc(q.tasks, func(t task) bool {
-		if !unwanted(t) {
-			return false
-		}
-		removed = append(removed, t)
-		return true
-	})
-	return removed
+	return samples
 }

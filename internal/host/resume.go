@@ -64,6 +64,6 @@ func (c *claimant) save() {
 	if dir == nil || c.work.units() <= c.saved {
 		return
 	}
-	c.saved = c.work.units()
+	c.saved, c.savedAt = c.work.units(), time.Now()
 	c.host.outputs.submit(c.ctx, func() error { return saveOutputs(dir, job, outputs) })
 }

@@ -30,8 +30,12 @@ func (b *backoff) wait(ctx context.Context, log *slog.Logger, what string, err e
 		return
 	}
 	level, message, longest := slog.LevelWarn, "cannot "+what+" yet", longestPause
-	if errors.Is(err, errNewerRules) {
+	switch {
+	case errors.Is(err, errNewerRules):
 		level, message, longest = slog.LevelError, "this host must be upgraded", longestUpgradePause
+	case errors.Is(err, errOlderRules):
+		// It goes on asking often, since it may have a claim to open as soon as they are.
+		level, message = slog.LevelError, "the keepers must be upgraded"
 	}
 	if time.Since(b.loggedAt) > logEvery {
 		b.loggedAt = time.Now()

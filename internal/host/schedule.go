@@ -1,108 +1,92 @@
 package host
 
 import (
-	"context"
 	"time"
 
-	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// postsPerMs is about how many claims or openings keepers take in a millisecond.
-const postsPerMs = 5
+const (
+	// The safe post leaves time to change keepers: changeKeeperMs, or one part in safeParts of the work phase.
+	changeKeeperMs, safeParts = 1500, 60
+	// closingSlackMs is for the error of the host's clock.
+	closingSlackMs = 100
+	// A host that waited for a time in the keepers' queue posts queueFactor times that long before the seal.
+	// All hosts' last posts then arrive at no more than two thirds of the rate that the keepers have shown.
+	queueFactor = 3
+	// quarters divide the work phase.
+	quarters = 4
+)
 
-// postPlan says when a host posts its claim. There is an early post in each
-// quarter of the work phase, a safe one with time to change keepers, and a
-// closing one as late as a healthy keeper allows. All follow a seal that moves.
+// postTimes is what a host has measured of its posts in one work phase. Each is the least
+// of its kind, since a slow post may have waited out an outage. It is 0 until there is one.
+type postTimes struct {
+	// crowded is from the early posts, which all hosts make at the same moment, and quickest from any.
+	crowded, quickest time.Duration
+}
+
+// note takes in how long a post took.
+func (t *postTimes) note(took time.Duration, early bool) {
+	least := func(old time.Duration) time.Duration {
+		if old == 0 {
+			return max(took, 1)
+		}
+		return min(old, max(took, 1))
+	}
+	t.quickest = least(t.quickest)
+	if early {
+		t.crowded = least(t.crowded)
+	}
+}
+
+// postPlan says when a host posts its claim. All follow a seal that moves.
+//
+// Two early posts, after one and three quarters of the work phase, measure how long the keepers
+// take when all hosts post at once. A safe post leaves time for that and for a change of keeper.
+// A closing one is as late as a healthy keeper allows. journal/seal-margin.md has the reasons.
 type postPlan struct {
 	epoch *pb.Epoch
-	key   []byte
-	// takes is how long a post takes when all is well.
-	takes     time.Duration
+	postTimes
+	// building is how long the claim's tree takes.
+	building  time.Duration
 	skipEarly bool
 }
 
-// margins returns how long before the seal the safe and the closing post are
-// made. They are equal if there is no room for two, as in a large epoch.
+// margins returns how long before the seal the safe and the closing post are made.
+// They are equal if the keepers have no room for the host's closing post.
 func (p postPlan) margins() (safeMs, closingMs int64) {
-	const changeKeeperMs, safeParts, longestParts, slackMs = 1500, 60, 4, 100
-	length, takesMs := p.epoch.GetParams().GetWorkMs(), p.takes.Milliseconds()
-	// All hosts post at once, so keepers need burstMs for each of the two.
-	burstMs := int64(p.epoch.GetCounts().GetClaims()) / postsPerMs
-	safeMs = min(max(length/safeParts, changeKeeperMs)+2*takesMs, length/longestParts)
-	closingMs = slackMs + takesMs + takesMs/2 + burstMs
-	if closingMs+takesMs+burstMs >= safeMs {
+	length := p.epoch.GetParams().GetWorkMs()
+	spareMs := max(length/safeParts, changeKeeperMs)
+	aloneMs := (p.building + p.quickest).Milliseconds()
+	queuedMs := max(p.crowded-p.quickest, 0).Milliseconds()
+	safeMs = min(spareMs+queueFactor*(aloneMs+queuedMs), length/quarters)
+	closingMs = closingSlackMs + aloneMs + aloneMs/2 + queueFactor*queuedMs
+	if queueFactor*queuedMs >= spareMs || closingMs+aloneMs >= safeMs {
 		return safeMs, safeMs
 	}
 	return safeMs, closingMs
 }
 
-// next returns the time of the post that follows one made at the given time.
-// After the last, it is a work phase past the seal.
-func (p postPlan) next(after int64) int64 {
+// next returns the time of the post that follows one made at the given time, and
+// whether it is an early one. After the last, it is a work phase past the seal.
+func (p postPlan) next(after int64) (at int64, early bool) {
 	safeMs, closingMs := p.margins()
-	sealAt := p.epoch.GetSealAt()
+	sealAt, length := p.epoch.GetSealAt(), p.epoch.GetParams().GetWorkMs()
 	// The margins shift a little with each post, which must not make it due again.
 	gapMs := safeMs / 2
 	if closingMs < safeMs {
 		gapMs = min(closingMs, (safeMs-closingMs)/2)
 	}
-	if early := p.nextEarly(after); early < sealAt-safeMs-gapMs && !p.skipEarly {
-		return early
+	for _, quarter := range [...]int64{1, 3} {
+		at := p.epoch.GetWorkAt() + length*quarter/quarters
+		if at > after && at < sealAt-safeMs-gapMs && !p.skipEarly {
+			return at, true
+		}
 	}
-	for _, at := range []int64{sealAt - safeMs, sealAt - closingMs} {
+	for _, at := range [...]int64{sealAt - safeMs, sealAt - closingMs} {
 		if at >= after+gapMs {
-			return at
+			return at, false
 		}
 	}
-	return max(sealAt, after) + p.epoch.GetParams().GetWorkMs()
-}
-
-// nextEarly returns the first time for an early post that is after the given
-// one. Those times are in the first, third, fifth... eighth of the work phase,
-// at a point that differs by key so that hosts spread out.
-func (p postPlan) nextEarly(after int64) int64 {
-	eighth := p.epoch.GetParams().GetWorkMs() / 8
-	first := p.epoch.GetWorkAt() + eighth - eighth/2*int64(p.key[0])/256
-	if after < first {
-		return first
-	}
-	quarter := 2 * eighth
-	return first + ((after-first)/quarter+1)*quarter
-}
-
-// openingDelayMs returns how long after the seed the claim with an index is
-// opened. Keepers queue a burst, but refuse what they cannot hold, and a
-// refused opening is uploaded again. So in a large epoch hosts take turns, at
-// about the rate that keepers take them, and all well before the midpoint.
-func openingDelayMs(e *pb.Epoch, index uint32) int64 {
-	const burst = 16_384
-	late := int64(e.GetSeal().GetClaims()) - burst
-	if late <= 0 || index <= burst {
-		return 0
-	}
-	spread := min(late/postsPerMs, e.GetParams().GetValidationMs()/6)
-	return spread * min(int64(index)-burst, late) / late
-}
-
-// briefingDelayMs returns how long after the seed a validator first asks for
-// briefs on claims below an index. Before the last of them has had its turn,
-// asking would hold a keeper's memory and lead to ballots that slow the
-// openings down. Validators then spread out, and those with few duties most,
-// since they are many and count for little in a quorum.
-func briefingDelayMs(e *pb.Epoch, claims uint32, seat *pb.Seat, duties int) int64 {
-	const margin = 1.125
-	lightness := committee.Slots / float64(committee.Slots+duties)
-	place := float64(seat.GetOffset()) / float64(max(e.GetSeal().GetTotalWeight(), 1))
-	return int64(float64(openingDelayMs(e, claims)) * (margin + lightness*lightness*(0.5+place)))
-}
-
-// awaitTurn sleeps until a delay after the seed, or until ctx ends.
-func (v *view) awaitTurn(ctx context.Context, delayMs int64) {
-	if left := min(v.epoch.GetSeedAt()+delayMs-v.clock.now(), delayMs); left > 0 {
-		select {
-		case <-time.After(millis(left)):
-		case <-ctx.Done():
-		}
-	}
+	return max(sealAt, after) + length, false
 }

@@ -44,8 +44,8 @@ func (s *Seals) check(network []byte, e *pb.Epoch) error {
 	return nil
 }
 
-// matchSeal refuses an epoch that does not hash to its seal's ID. Checking
-// claims under damaged settings would make false accusations.
+// matchSeal refuses an epoch that does not hash to its seal's ID. Under
+// false settings, the host could compute the very outputs that a cheat has opened, and back them.
 func matchSeal(network []byte, e *pb.Epoch) error {
 	s := e.GetSeal()
 	matches := s.GetEpoch() == e.GetNumber() &&

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -12,49 +14,74 @@ import (
 
 var errWrongSample = errors.New("a sampled output is wrong")
 
-// checkOwn re-runs the samples of the host's own opening. Opening a wrong one
-// would burn the bond, and not opening costs only the epoch's fee and reward.
-func (c *claimant) checkOwn(ctx context.Context, sealed *pb.Epoch, opening *pb.Opening) error {
-	s, err := c.host.provenSamplesOf(sealed, opening.GetHost(), opening.GetScore())
-	if err != nil {
-		return err
-	}
-	s.puzzle = c.plan.work(s.puzzle)
-	// Each core takes whole batches, since part of one costs as much.
-	const batches = puzzle.Samples / puzzle.Lanes
-	pool := c.host.config.Pool
-	cores := min(pool.workers(puzzle.Samples, sealed.GetParams().GetCost()), batches)
-	group, ctx := errgroup.WithContext(ctx)
-	for i := range cores {
-		from, to := i*batches/cores*puzzle.Lanes, (i+1)*batches/cores*puzzle.Lanes
-		group.Go(func() error {
-			core := pool.urgentLease()
-			defer core.release()
-			if err := core.hold(ctx); err != nil {
-				return err
-			}
-			return c.checkOwnRange(ctx, s, opening.GetOutputs(), from, to)
-		})
-	}
-	return group.Wait()
+// ownSamples is the samples of the host's own opening, and what it takes to compute them.
+type ownSamples struct {
+	puzzle puzzle.Puzzle
+	job    puzzle.Job
+	picks  *puzzle.Picks
+	opened []byte
 }
 
-// checkOwnRange checks samples from to to-1. Where one differs, the re-run may
-// be what is wrong, so a third run decides.
-func (c *claimant) checkOwnRange(ctx context.Context, s *samples, outputs []byte, from, to int) error {
-	for {
-		sample, _, differs, err := puzzle.FirstWrongContext(ctx, s.puzzle, s.job, s.picks, outputs, from, to)
-		if err != nil || !differs {
-			return err
+// checkOwn re-runs the samples of the host's own opening. Opening a wrong one would
+// burn the bond, and not opening costs only the epoch's fee and reward. The puzzle and the
+// job come from the sealed epoch, in case the copies that the work used were damaged.
+func (c *claimant) checkOwn(ctx context.Context, sealed *pb.Epoch, picks *puzzle.Picks, opened []byte) error {
+	p, job := c.puzzleOf(sealed)
+	s := ownSamples{puzzle: p, job: job, picks: picks, opened: opened}
+	// Each core takes whole batches, since part of one costs as much.
+	const batches = puzzle.Samples / puzzle.Lanes
+	cores := min(c.host.config.Pool.workers(puzzle.Samples, sealed.GetParams().GetCost()), batches)
+	share := func(i int) error {
+		return c.checkOwnRange(ctx, s, i*batches/cores*puzzle.Lanes, (i+1)*batches/cores*puzzle.Lanes)
+	}
+	var group errgroup.Group
+	for i := 1; i < cores; i++ {
+		group.Go(func() error { return share(i) })
+	}
+	err := share(0)
+	return cmp.Or(group.Wait(), err)
+}
+
+// checkOwnRange checks samples from to to-1, which are whole batches. Where one
+// differs, the re-run may be what is wrong, so a third run decides.
+func (c *claimant) checkOwnRange(ctx context.Context, s ownSamples, from, to int) error {
+	core := c.host.config.Pool.urgentLease()
+	defer core.release()
+	if err := core.hold(ctx); err != nil {
+		return err
+	}
+	for first := from; first < to; first += puzzle.Lanes {
+		right, err := s.batchIsRight(ctx, first)
+		if err == nil && !right {
+			c.counters.Faults.Add(1)
+			c.log.Error("this machine has computed wrongly", "in", "its own claim", "advice", adviceFault)
+			right, err = s.batchIsRight(ctx, first)
 		}
-		c.noteFault("its own claim")
-		third, err := s.computeOne(ctx, sample)
 		if err != nil {
 			return err
 		}
-		if third != outputAt(outputs, sample) {
+		if !right {
 			return errWrongSample
 		}
-		from = sample + 1
 	}
+	return nil
+}
+
+// batchIsRight computes puzzle.Lanes samples from first on, and reports whether all are as opened.
+func (s ownSamples) batchIsRight(ctx context.Context, first int) (bool, error) {
+	var units [puzzle.Lanes]puzzle.Unit
+	var outputs [puzzle.Lanes]puzzle.Output
+	for i := range units {
+		units[i] = puzzle.Unit{Job: s.job, Index: s.picks[first+i]}
+	}
+	if err := puzzle.Compute(ctx, s.puzzle, units[:], outputs[:]); err != nil {
+		return false, err
+	}
+	size := len(s.opened) / puzzle.Samples
+	for i := range outputs {
+		if !bytes.Equal(outputs[i][:size], s.opened[(first+i)*size:][:size]) {
+			return false, nil
+		}
+	}
+	return true, nil
 }

@@ -42,8 +42,8 @@ func (h *Host) Counters() *Counters { return &h.counters }
 // Status returns where the host stands. It is safe to call at any time.
 func (h *Host) Status() Status {
 	h.mu.Lock()
+	defer h.mu.Unlock()
 	v, t := h.view.Load(), h.term.Load()
-	h.mu.Unlock()
 	s := Status{Leaving: v.leaving, Outdated: v.rulesDiffer}
 	if t == nil {
 		return s
@@ -58,7 +58,7 @@ func (h *Host) Status() Status {
 	s.Units, s.Score, s.Opened = t.units.Load(), t.score.Load(), t.opened.Load()
 	s.Twin = twin > 0 && twin+1 >= e.GetNumber()
 	s.Gone = v.leaving && !t.hasClaim(v) && holdsNothing(s.Account)
-	owesVotes := t.validator.Load().report(&s, now <= e.GetMidpoint())
+	owesVotes := t.validator.report(&s, now <= e.GetMidpoint())
 	switch phase := e.GetPhase(); {
 	case phase < pb.Phase_PHASE_WORK || phase == pb.Phase_PHASE_SETTLED || s.Gone || s.Outdated:
 	case phase <= pb.Phase_PHASE_SEALED && t.staysOut(v):
@@ -79,18 +79,29 @@ func (v *validator) report(s *Status, beforeMidpoint bool) (owesVotes bool) {
 	if v == nil {
 		return false
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	s.Duties, s.Voted, s.Behind = max(v.duties, 0), v.voted, v.behind
-	owed := 0
-	for _, l := range v.lanes {
-		owed += l.inHand
-		if beforeMidpoint || l.round == protocol.SecondRound {
-			owed += len(l.pending) + l.fetching
-		}
+	if r := v.first; r != nil {
+		r.mu.Lock()
+		s.Duties, s.Voted, s.Behind = r.duties, r.finished, r.backlog.behind && r.ctx.Err() == nil
+		r.mu.Unlock()
 	}
-	for _, box := range v.boxes {
-		owed += len(box.votes) + box.sending
+	return v.first.owesVotes(beforeMidpoint) || v.second.owesVotes(false)
+}
+
+// owesVotes reports whether a round has duties in hand or, if so asked, any that wait for a brief.
+func (r *round) owesVotes(withPending bool) bool {
+	if r == nil || r.ctx.Err() != nil {
+		return false
 	}
-	return owed > 0 || v.duties < 0
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.drawn || r.unchecked+len(r.box.tasks)+r.box.sending > 0 || withPending && r.fetching
+}
+
+// nextWorkAt returns the earliest time of the work phase that follows an epoch's.
+func nextWorkAt(e *pb.Epoch, now int64) int64 {
+	due := e.GetDueAt()
+	if due == 0 {
+		due = now
+	}
+	return max(due+protocol.PeriodMs(e.GetParams()), expectedDeadline(e, now))
 }

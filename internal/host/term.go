@@ -23,7 +23,8 @@ type term struct {
 	// endWork stops what only the work phase can use.
 	endWork context.CancelFunc
 
-	validator atomic.Pointer[validator]
+	// validator changes only under the host's lock.
+	validator *validator
 
 	// claiming is set once the term has begun to post a claim. It and saidGoodbye change only under the host's lock.
 	claiming    atomic.Bool
@@ -83,11 +84,11 @@ func (t *term) follow(v *view) {
 		return
 	}
 	t.leaveIfDue(v)
-	old := t.validator.Load()
-	if v.epoch.GetSeal() == nil || t.plan.SkipDuties || old.suits(v) {
+	if v.epoch.GetSeal() == nil || t.plan.SkipDuties {
 		return
 	}
-	next := newValidator(t, v, old)
-	t.validator.Store(next)
-	t.host.running.Go(next.run)
+	if !t.validator.suits(v) {
+		t.validator = newValidator(t, v, t.validator)
+	}
+	t.validator.follow(v.epoch)
 }

@@ -69,19 +69,6 @@ func (v *view) pollMs() int64 {
 	return wait
 }
 
-// rest returns how long the next Watch can be put off. Nothing is urgent early
-// in the window, and keepers are then at their busiest.
-func (v *view) rest() time.Duration {
-	e := v.epoch
-	if e.GetPhase() != pb.Phase_PHASE_VALIDATION {
-		return 0
-	}
-	// In a large epoch, waiting polls would be half of a keeper's memory just when the ballots come.
-	window, elapsed := e.GetParams().GetValidationMs(), v.clock.now()-e.GetSeedAt()
-	busyMs := min(4*openingDelayMs(e, e.GetSeal().GetClaims()), window/2)
-	return millis(max(min(window/4-elapsed, longestPollMs), min(busyMs-elapsed, busyMs)))
-}
-
 // clock tells record time from one reading and the machine's monotonic clock.
 // The machine's date plays no part.
 type clock struct {

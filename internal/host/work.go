@@ -53,7 +53,7 @@ func (w *work) step(ctx context.Context, goal uint64, length time.Duration) {
 				}
 				from := min(first+taken.Add(chunk)-chunk, end)
 				part := outputs[from*puzzle.OutputSize : min(from+chunk, end)*puzzle.OutputSize]
-				if puzzle.WorkContext(ctx, w.puzzle, w.job, from, part) != nil {
+				if puzzle.Work(ctx, w.puzzle, w.job, from, part) != nil {
 					stoppedAt[worker] = from
 				}
 			}

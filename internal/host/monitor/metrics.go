@@ -39,8 +39,6 @@ var gauges = []struct {
 	{"opened", "1 once the claim is opened.", func(s status) float64 { return flag(s.Opened) }},
 	{"weight", "Voting weight.", func(s status) float64 { return float64(s.Account.GetWeight()) }},
 	{"balance", "Funds that are free to stake.", func(s status) float64 { return float64(s.Account.GetBalance()) }},
-	{"unpaid", "Reward that is earned and not yet paid.",
-		func(s status) float64 { return float64(s.Account.GetUnpaid()) }},
 	{"duties", "Claims to check in the first round.", func(s status) float64 { return float64(s.Duties) }},
 	{"duties_done", "Those that need no more from this host.", func(s status) float64 { return float64(s.Voted) }},
 	{"behind", "1 while the checks will not be finished by the deadline.",

@@ -84,8 +84,7 @@ func showLeaving(log *slog.Logger, last, s host.Status) {
 		log.Info("the key has left, and the host can be stopped", "balance", s.Account.GetBalance(),
 			"to_return", "assay host join")
 	case s.Leaving && !last.Leaving:
-		log.Info("leaving: no new claim is made, and duties go on until nothing is unpaid",
-			"unpaid", s.Account.GetUnpaid())
+		log.Info("leaving: no new claim is made, and the key is free when this epoch settles")
 	case last.Leaving && !s.Leaving:
 		log.Info("taking part again")
 	}
@@ -113,10 +112,7 @@ func (p *progress) lookUp(ctx context.Context, epoch uint64) {
 		return
 	}
 	claim, payout := response.GetHost().GetClaim(), response.GetHost().GetPayout()
-	final := claim.GetVerdict()
-	if final.GetOutcome() == pb.Outcome_OUTCOME_UNDECIDED {
-		final = claim.GetResolution()
-	}
+	final := protocol.FinalFact(claim)
 	if final != nil && p.told < epoch {
 		p.told = epoch
 		if outcome := word(final.GetOutcome().String()); protocol.Accepted(final.GetOutcome()) {
@@ -128,9 +124,12 @@ func (p *progress) lookUp(ctx context.Context, epoch uint64) {
 	if payout == nil {
 		return
 	}
-	log.Info("settled", "earned", payout.GetEarned(), "reward", payout.GetReward(), "unpaid", payout.GetUnpaid(),
-		"fee", payout.GetFee(), "weight", payout.GetNextWeight(), "balance", payout.GetBalance(),
-		"slots_done", payout.GetSlotsDone(), "slots_owed", payout.GetSlotsOwed())
+	log.Info("settled", "earned", payout.GetEarned(), "reward", payout.GetReward(), "fee", payout.GetFee(),
+		"pace", payout.GetPace(), "old_weight", payout.GetWeight(), "weight", payout.GetNextWeight(),
+		"slots_done", payout.GetSlotsDone(), "slots_owed", payout.GetSlotsOwed(), "balance", payout.GetBalance())
+	if payout.GetBackPay() > 0 {
+		log.Info("the upgrade paid what was unpaid", "amount", payout.GetBackPay())
+	}
 	if payout.GetBurnt() > 0 {
 		log.Error("the bond is burnt", "amount", payout.GetBurnt(), "offence", word(payout.GetOffence().String()),
 			"advice", "`assay explain` shows the evidence. Either the key is stolen, or this machine computes wrongly.")

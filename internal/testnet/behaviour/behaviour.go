@@ -5,12 +5,7 @@ package behaviour
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/binary"
-	"math/bits"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/testnet/history"
@@ -42,22 +37,20 @@ type Script struct {
 	Beside func(ctx context.Context)
 }
 
-type voteFunc = func(ctx context.Context, brief *protocol.Brief, check func() (uint64, error)) (uint64, error)
-
 // Director writes the scripts for a population's hosts.
 type Director struct {
-	// cheats holds the group of each identity that a colluder might back.
-	cheats func() map[protocol.Key]*scenario.Group
+	// cheats holds each identity that a colluder might back.
+	cheats func() map[protocol.Key]scenario.Host
 }
 
 // NewDirector returns a director for p.
 func NewDirector(p *scenario.Population) *Director {
-	return &Director{cheats: sync.OnceValue(func() map[protocol.Key]*scenario.Group {
-		cheats := map[protocol.Key]*scenario.Group{}
+	return &Director{cheats: sync.OnceValue(func() map[protocol.Key]scenario.Host {
+		cheats := map[protocol.Key]scenario.Host{}
 		for i := range p.Len() {
 			h := p.Host(i)
 			if b := group(h); h.Funded && (b == scenario.Collude || b == scenario.Inflate || b == scenario.Fake) {
-				cheats[protocol.Key(h.Key().Public().(ed25519.PublicKey))] = h.Group
+				cheats[protocol.Key(h.Key().Public().(ed25519.PublicKey))] = h
 			}
 		}
 		return cheats
@@ -75,18 +68,17 @@ func group(h scenario.Host) scenario.Behaviour {
 // Script returns the script of any host but a fake.
 func (d *Director) Script(p Player) Script {
 	script := Script{API: p.Line}
-	var vote func(epoch uint64) voteFunc
+	var misvote voteFunc
 	switch group(p.Host) {
 	case scenario.Slow:
-		vote = func(uint64) voteFunc { return slowly(p.Group.CheckDelay.Duration) }
+		misvote = slowly(p.Group.CheckDelay.Duration)
 	case scenario.Lazy:
-		vote = func(uint64) voteFunc { return unchecked }
+		misvote = guess
 	case scenario.Collude:
-		cheats := d.cheats()
-		vote = func(epoch uint64) voteFunc { return colluding(p.Group, epoch, cheats) }
+		misvote = colluder{network: p.Signer.Network, group: p.Group, friends: d.cheats()}.vote
 	case scenario.Rogue:
 		r := newRogue(p)
-		script.API, script.Beside, vote = r, r.run, r.withholding
+		script.API, script.Beside, misvote = r, r.run, r.withhold
 	case scenario.Drift:
 		script.API = &drifter{Line: p.Line, group: p.Group}
 	case scenario.CannotClaim, scenario.CannotOpen:
@@ -104,64 +96,11 @@ func (d *Director) Script(p Player) Script {
 			plan.SkipDuties = true
 		case scenario.Inflate:
 			plan.Target = h.InflatedScore()
-			plan.Work = func(honest puzzle.Puzzle) puzzle.Puzzle { return padded{honest, h.Score, h.InflatedScore()} }
+			plan.Work = func(honest puzzle.Puzzle) puzzle.Puzzle { return inflated(h, honest) }
 		case scenario.Slow, scenario.Lazy, scenario.Collude, scenario.Rogue:
-			plan.Vote = vote(epoch)
+			plan.Vote = misvote
 		}
 		return plan
 	}
 	return script
-}
-
-// slowly checks one claim at a time, each for longer.
-func slowly(delay time.Duration) voteFunc {
-	turn := semaphore.NewWeighted(1)
-	return func(ctx context.Context, _ *protocol.Brief, check func() (uint64, error)) (uint64, error) {
-		if err := turn.Acquire(ctx, 1); err != nil {
-			return 0, err
-		}
-		defer turn.Release(1)
-		select {
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		case <-time.After(delay):
-			return check()
-		}
-	}
-}
-
-func unchecked(context.Context, *protocol.Brief, func() (uint64, error)) (uint64, error) {
-	return protocol.ChoiceValid, nil
-}
-
-func colluding(own *scenario.Group, epoch uint64, cheats map[protocol.Key]*scenario.Group) voteFunc {
-	return func(_ context.Context, brief *protocol.Brief, check func() (uint64, error)) (uint64, error) {
-		g := cheats[protocol.Key(brief.Host())]
-		switch {
-		case g == own || g != nil && g.Behaviour != scenario.Collude && g.Active(epoch):
-			return protocol.ChoiceValid, nil
-		case own.OnHonest == scenario.OnHonestAbstain:
-			return 0, host.ErrAbstain
-		case own.OnHonest == scenario.OnHonestInvalid:
-			// No sample is wrong, so any will do.
-			return protocol.Accuse(int(brief.Claim()) % puzzle.Samples), nil
-		}
-		return check()
-	}
-}
-
-// padded works out done of every claimed units and makes up the rest. The two
-// kinds are mixed evenly, so any prefix is overstated by the same factor.
-type padded struct {
-	honest        puzzle.Puzzle
-	done, claimed uint64
-}
-
-func (p padded) Unit(job puzzle.Job, i uint64) (out puzzle.Output) {
-	high, low := bits.Mul64(i, p.done)
-	if bits.Rem64(high, low, p.claimed) < p.done {
-		return p.honest.Unit(job, i)
-	}
-	binary.LittleEndian.PutUint64(out[:], i)
-	return out
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,11 +11,12 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
 const (
-	// maxFakeScore bounds the made-up outputs of one group to 1 GiB.
+	// maxFakeScore bounds the made-up outputs of a crowd to 1 GiB.
 	maxFakeScore = 1 << 26
 	// fakePosts is how many requests a crowd has in flight.
 	fakePosts  = 128
@@ -25,25 +25,23 @@ const (
 )
 
 // Crowd plays many fakes at the cost of little more than their signatures, as
-// an attacker would. They share one watch on the epoch, and one made-up tree
-// for each score.
+// an attacker would. They share one watch on the epoch, and one list of made-up outputs.
 type Crowd struct {
 	api              host.API
 	funded, unfunded []Player
-	trees            map[uint64]*puzzle.Tree
+	outputs []byte
 }
 
 // NewCrowd prepares fakes that follow the epoch through api.
 func NewCrowd(api host.API, fakes []Player) (*Crowd, error) {
-	c := &Crowd{api: api, trees: map[uint64]*puzzle.Tree{}}
+	c := &Crowd{api: api}
 	for _, p := range fakes {
 		if p.Score > maxFakeScore {
 			return nil, fmt.Errorf("a fake can claim at most %d units, not %d", maxFakeScore, p.Score)
 		}
-		if c.trees[p.Score] == nil {
-			outputs := make([]byte, p.Score*puzzle.OutputSize)
-			_, _ = rand.NewChaCha8([32]byte(p.Signer.Public())).Read(outputs) // it never fails
-			c.trees[p.Score] = puzzle.NewTree(outputs)
+		for unit := uint64(len(c.outputs)) / puzzle.OutputSize; opens(p) && unit < p.Score; unit++ {
+			output := madeUp{}.Unit(puzzle.Job{}, unit)
+			c.outputs = append(c.outputs, output[:]...)
 		}
 		if p.Funded {
 			c.funded = append(c.funded, p)
@@ -127,17 +125,29 @@ func postAll(ctx context.Context, players []Player, epoch *pb.Epoch, post func(c
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
+func opens(p Player) bool { return p.Funded && !p.Group.Vanish }
+
+// tree commits to a fake's outputs. Each claim's tree has its own salt, so none can be shared.
+func (c *Crowd) tree(p Player, epoch *pb.Epoch) *puzzle.Tree {
+	salt := puzzle.NewSalt(p.Signer.Network, epoch.GetNumber(), p.Signer.Public())
+	return protocol.Layout(epoch).NewTree(salt, c.outputs[:p.Score*puzzle.OutputSize])
+}
+
 func (c *Crowd) claim(ctx context.Context, p Player, epoch *pb.Epoch) error {
-	claim := &pb.Claim{Epoch: epoch.GetNumber(), Challenge: epoch.GetChallenge(), Score: p.Score, Root: c.trees[p.Score].Root()}
+	root := []byte(p.Signer.Public()) // any 32 bytes will do for a claim that is never opened
+	if opens(p) {
+		root = c.tree(p, epoch).Root()
+	}
+	claim := &pb.Claim{Epoch: epoch.GetNumber(), Challenge: epoch.GetChallenge(), Score: p.Score, Root: root}
 	_, err := p.Line.PostClaim(ctx, &pb.PostClaimRequest{Claim: p.Signer.Claim(claim)})
 	return err
 }
 
 func (c *Crowd) open(ctx context.Context, p Player, epoch *pb.Epoch) error {
-	if p.Group.Vanish {
+	if !opens(p) {
 		return nil
 	}
-	tree := c.trees[p.Score]
+	tree := c.tree(p, epoch)
 	opening := &pb.Opening{Epoch: epoch.GetNumber(), SealId: epoch.GetSeal().GetId(), Score: p.Score, Root: tree.Root()}
 	opening.Outputs, opening.Proof = tree.Open(puzzle.Pick(opening.GetSealId(), p.Signer.Public(), p.Score))
 	_, err := p.Line.PostOpening(ctx, &pb.PostOpeningRequest{Opening: p.Signer.Opening(opening)})

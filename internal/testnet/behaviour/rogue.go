@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // mischiefBacklog is more than two epochs' mischief. What does not fit is dropped.
@@ -19,8 +20,8 @@ const mischiefBacklog = 8
 
 // rogue is an honest host's line that also sends votes which must not count.
 //
-// It holds back one vote in each epoch. The late and badly signed ballots
-// carry that one, since a repeated vote would be turned down in any case.
+// It holds back its votes on one claim in each epoch. The late and badly signed
+// ballots carry one of those, since a repeated vote would be turned down in any case.
 type rogue struct {
 	Line
 	player   Player
@@ -29,18 +30,27 @@ type rogue struct {
 	mu    sync.Mutex
 	epoch *pb.Epoch
 	seat  *pb.Seat
-	held  *protocol.Vote
-	// briefs has the hash of the latest brief that it checked under each claim index.
-	briefs map[uint32]protocol.BriefHash
+	// held is the vote that it holds back, and heldIn the last epoch in which it held one.
+	held   *backedVote
+	heldIn uint64
+	// briefs has the latest brief that it was given in each round under each claim index.
+	briefs [protocol.SecondRound + 1]map[uint32]vote.Brief
 	// last is the ballot that set off the latest mischief.
 	last *pb.Ballot
 }
 
+// backedVote is a vote with the brief that it rests on.
+type backedVote struct {
+	vote.Vote
+	brief vote.Brief
+}
+
 func newRogue(p Player) *rogue {
-	return &rogue{
-		Line: p.Line, player: p, briefs: map[uint32]protocol.BriefHash{},
-		mischief: make(chan func(context.Context), mischiefBacklog),
+	r := &rogue{Line: p.Line, player: p, mischief: make(chan func(context.Context), mischiefBacklog)}
+	for round := range r.briefs {
+		r.briefs[round] = map[uint32]vote.Brief{}
 	}
+	return r
 }
 
 func (r *rogue) run(ctx context.Context) {
@@ -61,20 +71,50 @@ func (r *rogue) later(do func(context.Context)) {
 	}
 }
 
-// withholding votes honestly on every claim but the first.
-func (r *rogue) withholding(epoch uint64) voteFunc {
-	chosen := false
-	return func(_ context.Context, brief *protocol.Brief, check func() (uint64, error)) (uint64, error) {
-		choice, err := check()
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.briefs[brief.Claim()] = brief.Hash()
-		if err != nil || chosen || r.epoch.GetNumber() != epoch {
-			return choice, err
-		}
-		chosen, r.held = true, new(brief.Vote(choice))
-		return 0, host.ErrAbstain
+// withhold lets the host vote honestly on every claim but an epoch's first.
+func (r *rogue) withhold(ctx context.Context, sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if check.Listed != vote.All() {
+		r.briefs[protocol.SecondRound][check.Claim] = check.Brief
+		return nil, nil
 	}
+	r.briefs[protocol.FirstRound][check.Claim] = check.Brief
+	if epoch := sealed.GetNumber(); r.heldIn == epoch || r.epoch.GetNumber() != epoch || check.Finding != nil {
+		return nil, nil
+	}
+	held, err := r.validVote(ctx, sealed, check)
+	if err != nil {
+		return nil, err
+	}
+	r.held, r.heldIn = held, sealed.GetNumber()
+	return nil, errAbstain
+}
+
+// validVote returns the honest vote of the host's first slot on a claim's first committee.
+func (r *rogue) validVote(ctx context.Context, sealed *pb.Epoch, check host.Check) (*backedVote, error) {
+	checker, err := vote.NewChecker(r.player.Signer.Network, sealed)
+	if err != nil {
+		return nil, err
+	}
+	var outputs vote.Outputs
+	err = checker.Run(ctx, []vote.Check{{Host: check.Host, Score: check.Score, Samples: check.Samples, Into: &outputs}})
+	if err != nil {
+		return nil, err
+	}
+	rules := vote.NewRound(sealed, protocol.FirstRound)
+	places := r.places(rules)
+	i := slices.IndexFunc(places, func(p committee.Place) bool { return p.Claim == check.Claim })
+	if i < 0 { // the seat has changed since the check was drawn
+		return nil, errAbstain
+	}
+	var tagger vote.Tagger
+	tagger.Add(rules, new(rules.Key(r.player.Signer.Public())), places[i], check.Listed, &outputs)
+	return &backedVote{vote.Vote{Place: places[i], Tag: tagger.Tags()[0]}, check.Brief}, nil
+}
+
+func (r *rogue) places(rules *vote.Round) []committee.Place {
+	return rules.Places(committee.Seat{Offset: r.seat.GetOffset(), Weight: r.seat.GetWeight()}, nil)
 }
 
 // Watch sends the vote that was held back once the record says that it is too late.
@@ -107,9 +147,9 @@ func (r *rogue) PostBallot(ctx context.Context, request *pb.PostBallotRequest) (
 		return response, err
 	}
 	b = proto.CloneOf(b)
-	claim := b.GetClaims()[i]
-	stray := r.strays(b, protocol.Vote{Claim: claim, Choice: b.GetChoices()[i], Brief: r.briefs[uint32(claim)]})
-	forged, epoch := r.forgeries(b), r.epoch
+	counted := vote.NewRound(r.epoch, b.GetRound()).At(b.GetVotes(), i)
+	stray := r.strays(b, backedVote{counted, r.briefs[b.GetRound()][counted.Claim]})
+	forged := r.forgeries(b)
 	r.last = b
 	r.later(func(ctx context.Context) {
 		for _, ballot := range stray {
@@ -118,21 +158,25 @@ func (r *rogue) PostBallot(ctx context.Context, request *pb.PostBallotRequest) (
 		for _, ballot := range forged {
 			r.post(ctx, ballot, history.Flaw_FLAW_FORGED)
 		}
-		r.intrude(ctx, epoch, b)
 	})
 	return response, err
 }
 
-// strays returns a counted ballot again, its vote repeated and contradicted, and the last round's ballot.
-func (r *rogue) strays(counted *pb.Ballot, v protocol.Vote) []*pb.Ballot {
-	opposite := protocol.Vote{Claim: v.Claim, Choice: protocol.ChoiceValid, Brief: v.Brief}
-	if v.Choice == protocol.ChoiceValid {
-		opposite.Choice = protocol.Accuse(0)
-	}
-	ballots := []*pb.Ballot{
-		counted,
-		r.player.Signer.Ballot(r.ballot(counted.GetRound(), v, v)),
-		r.player.Signer.Ballot(r.ballot(counted.GetRound(), opposite)),
+// strays returns a counted ballot again, its vote repeated and contradicted, a
+// vote for a slot that is not the host's, and the last round's ballot.
+func (r *rogue) strays(counted *pb.Ballot, v backedVote) []*pb.Ballot {
+	sign := func(votes ...backedVote) *pb.Ballot { return r.player.Signer.Ballot(r.ballot(counted.GetRound(), votes...)) }
+	other := v
+	other.Tag[0] ^= 1
+	ballots := []*pb.Ballot{counted, sign(v, v), sign(other)}
+	// With the right brief, nothing but the committee stands in this vote's way.
+	rules := vote.NewRound(r.epoch, counted.GetRound())
+	own := r.places(rules)
+	for other.Slot = 0; int(other.Slot) < rules.Size(); other.Slot++ {
+		if !slices.Contains(own, other.Place) {
+			ballots = append(ballots, sign(other))
+			break
+		}
 	}
 	if r.last != nil {
 		ballots = append(ballots, r.last)
@@ -161,34 +205,18 @@ func (r *rogue) forgeries(counted *pb.Ballot) []*pb.Ballot {
 	return ballots
 }
 
-// intrude votes on a claim whose committee the host is not in.
-func (r *rogue) intrude(ctx context.Context, epoch *pb.Epoch, counted *pb.Ballot) {
-	seat := committee.Seat{Offset: counted.GetSeat().GetOffset(), Weight: counted.GetSeat().GetWeight()}
-	var claim uint32
-	for _, duty := range protocol.NewDraw(epoch.GetSeal(), epoch.GetParams(), counted.GetRound()).Duties(seat) {
-		if duty.Claim == claim {
-			claim++
-		}
-	}
-	b := proto.CloneOf(counted)
-	protocol.SetVotes(b, protocol.Vote{Claim: uint64(claim)})
-	// With the right brief, nothing but the committee stands in the vote's way.
-	briefs, _ := r.GetBriefs(ctx, &pb.GetBriefsRequest{
-		Epoch: b.GetEpoch(), Round: b.GetRound(), Validator: b.GetValidator(), Claims: []uint32{claim}, WaitMs: 1000,
-	})
-	if len(briefs.GetBriefs()) == protocol.BriefSize {
-		protocol.SetVotes(b, (*protocol.Brief)(briefs.GetBriefs()).Vote(protocol.ChoiceValid))
-	}
-	r.post(ctx, r.player.Signer.Ballot(b), history.Flaw_FLAW_STRAY)
-}
-
-// ballot returns an unsigned ballot for the epoch last seen.
-func (r *rogue) ballot(round uint32, votes ...protocol.Vote) *pb.Ballot {
+// ballot returns an unsigned ballot of votes on one claim, for the epoch last seen.
+func (r *rogue) ballot(round uint32, votes ...backedVote) *pb.Ballot {
 	b := &pb.Ballot{
 		Epoch: r.epoch.GetNumber(), Round: round, SealId: r.epoch.GetSeal().GetId(),
 		Validator: r.player.Signer.Public(), Seat: r.seat,
 	}
-	return protocol.SetVotes(b, votes...)
+	rules := vote.NewRound(r.epoch, round)
+	for _, v := range votes {
+		b.Votes = rules.Append(b.Votes, v.Vote)
+	}
+	b.BriefsHash = rules.BriefsHash(b.GetVotes(), func(uint32) vote.Brief { return votes[0].brief })
+	return b
 }
 
 func (r *rogue) post(ctx context.Context, b *pb.Ballot, flaw history.Flaw) {

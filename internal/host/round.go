@@ -1,0 +1,134 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/vote"
+)
+
+// maxRequests is how many of a round's requests are under way at once. A heavy
+// host's next one is then ready whenever the keepers are, and holds no more of their memory.
+const maxRequests = 16
+
+// round is a validator's duties in one round of voting.
+//
+// A duty waits in pending for its brief, then in the queue for a worker, and
+// then in the box for a ballot. Each move happens under mu and ends in dispatch,
+// which starts whatever goroutines there is now work for. So a round with nothing to do has none.
+type round struct {
+	*validator
+	// ctx ends when the round's votes no longer count.
+	ctx      context.Context
+	stop     context.CancelFunc
+	number   uint32
+	began    time.Time
+	requests *semaphore.Weighted
+
+	// These are set before there is any duty.
+	rules   *vote.Round
+	key     vote.Key
+	checker checker
+
+	mu      sync.Mutex
+	drawn   bool
+	pending []duty
+	// fetching is set while a goroutine asks for the briefs of the pending duties.
+	fetching bool
+	queue    queue
+	workers  int
+	// unchecked counts the duties that have a brief and no vote yet. drained is signalled when there is none.
+	unchecked int
+	drained   chan struct{}
+	box       ballotBox
+	// Of all the round's duties, finished need nothing more.
+	duties, finished int
+	backlog          backlog
+}
+
+// duty is the slots that the host holds on one claim's committee. It has at least one.
+type duty []committee.Place
+
+func (d duty) claim() uint32 { return d[0].Claim }
+
+func startRound(v *validator, number uint32) *round {
+	r := &round{
+		validator: v, number: number, began: time.Now(),
+		requests: semaphore.NewWeighted(maxRequests), drained: make(chan struct{}, 1),
+	}
+	r.ctx, r.stop = context.WithCancel(v.ctx)
+	v.host.running.Go(r.run)
+	return r
+}
+
+// run draws the duties and fetches their briefs.
+func (r *round) run() {
+	duties := r.draw()
+	r.change(func() { r.drawn, r.duties, r.pending, r.fetching = true, len(duties), duties, true })
+	r.fetchPending()
+}
+
+func (r *round) draw() []duty {
+	r.rules = vote.NewRound(r.sealed, r.number)
+	if r.rules == nil {
+		return nil
+	}
+	r.key = r.rules.Key(r.host.signer.Public())
+	r.checker, _ = r.host.config.newChecker(r.host.config.Network, r.sealed) // the settings have been checked
+	places := r.rules.Places(committee.Seat{Offset: r.seat.GetOffset(), Weight: r.seat.GetWeight()}, nil)
+	duties := make([]duty, 0, min(len(places), int(r.sealed.GetSeal().GetClaims())))
+	for first, end := 0, 1; end <= len(places); end++ {
+		if end == len(places) || places[end].Claim != places[first].Claim {
+			duties = append(duties, places[first:end])
+			first = end
+		}
+	}
+	return duties
+}
+
+// change moves duties under the lock.
+func (r *round) change(move func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	move()
+	r.dispatch()
+}
+
+// dispatch starts the fetch, the first worker and the ballot that are due.
+func (r *round) dispatch() {
+	if r.ctx.Err() != nil {
+		return
+	}
+	if len(r.pending) > 0 && !r.fetching {
+		r.fetching = true
+		r.host.running.Go(r.fetchAgain)
+	}
+	if r.queue.len() > 0 && r.workers == 0 {
+		r.startWorker(r.host.config.Pool.lease())
+	}
+	if r.unchecked == 0 {
+		select {
+		case r.drained <- struct{}{}:
+		default:
+		}
+	}
+	r.dispatchBallot()
+}
+
+// close gives up the checks whose votes can no longer count.
+func (r *round) close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() != nil {
+		return
+	}
+	r.stop()
+	if undone := r.unchecked - len(r.queue[rankUnopened]) - len(r.queue[rankFalse]); undone > 0 {
+		r.log.Warn("the deadline passed with checks undone", "checks", undone, "advice", adviceLate)
+	}
+	r.queue = queue{}
+}
