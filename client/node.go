@@ -47,13 +47,6 @@ func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Get
 	})
 }
 
-// GetOutputs returns the opened outputs of a claim in the open epoch.
-func (c *Client) GetOutputs(ctx context.Context, r *pb.GetOutputsRequest) (*pb.GetOutputsResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetOutputsResponse, error) {
-		return e.node().GetOutputs(ctx, r)
-	})
-}
-
 // GetProgress says which claims of the open epoch still need votes.
 func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetProgressResponse, error) {

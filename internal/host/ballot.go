@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -14,10 +15,10 @@ import (
 // So a light host sends one ballot, and a heavy one a number that grows with the logarithm of the time it takes.
 const shortestHold, holdParts = time.Second, 10
 
-// draft is the votes of some tasks, in order.
+// draft is the tasks whose votes make up a ballot.
 type draft struct {
 	tasks []*task
-	votes []byte
+	votes int
 }
 
 // ballotBox gathers a round's votes into ballots.
@@ -32,19 +33,16 @@ type ballotBox struct {
 
 // addVotes puts a task's votes in the box. A ballot holds all of a task's votes or none, so
 // a host that restarts finds each duty either done or untouched. The caller holds the lock.
-func (r *round) addVotes(t *task, tags []vote.Tag) {
+func (r *round) addVotes(t *task) {
 	box := &r.box
-	if len(box.votes)/vote.Size+len(tags) > protocol.MaxVotes {
+	if box.votes+len(t.tags) > protocol.MaxVotes {
 		r.startBallot()
 	}
 	if box.tasks == nil {
-		expected := min(r.unchecked, protocol.MaxVotes/len(tags))
-		box.tasks, box.votes = make([]*task, 0, expected), make([]byte, 0, expected*len(tags)*vote.Size)
+		box.tasks = make([]*task, 0, min(r.unchecked, protocol.MaxVotes))
 	}
 	box.tasks = append(box.tasks, t)
-	for i, place := range t.slots {
-		box.votes = r.rules.Append(box.votes, vote.Vote{Place: place, Tag: tags[i]})
-	}
+	box.votes += len(t.tags)
 }
 
 // dispatchBallot sends the votes in the box if they are ripe or no more are coming.
@@ -87,7 +85,15 @@ func (r *round) startBallot() {
 	})
 }
 
+// sign sorts a draft's tasks by claim, as a ballot must have them, and returns that ballot.
 func (r *round) sign(d draft) *pb.Ballot {
+	slices.SortFunc(d.tasks, func(a, b *task) int { return cmp.Compare(a.Claim, b.Claim) })
+	votes := make([]byte, 0, d.votes*vote.Size)
+	for _, t := range d.tasks {
+		for i, place := range t.slots {
+			votes = r.rules.Append(votes, vote.Vote{Place: place, Tag: t.tags[i]})
+		}
+	}
 	tasks := d.tasks
 	nextBrief := func(uint32) vote.Brief {
 		t := tasks[0]
@@ -96,14 +102,14 @@ func (r *round) sign(d draft) *pb.Ballot {
 	}
 	return r.host.signer.Ballot(&pb.Ballot{
 		Epoch: r.sealed.GetNumber(), Round: r.number, SealId: r.sealed.GetSeal().GetId(), Seat: r.seat,
-		Votes: d.votes, BriefsHash: r.rules.BriefsHash(d.votes, nextBrief),
+		Votes: votes, BriefsHash: r.rules.BriefsHash(votes, nextBrief),
 	})
 }
 
 // send posts a ballot and returns each vote's fate, or nil if it was refused for good.
 // It goes on past the deadline, since the ballot may have counted, and its receipt is evidence.
 func (r *round) send(d draft) (fates []pb.Fate) {
-	ctx, count := r.validator.ctx, len(d.votes)/vote.Size
+	ctx := r.validator.ctx
 	if r.requests.Acquire(ctx, 1) != nil {
 		return nil
 	}
@@ -115,11 +121,11 @@ func (r *round) send(d draft) (fates []pb.Fate) {
 		switch {
 		case pb.ReasonOf(err) == pb.Reason_REASON_DRIFTED:
 			// If it is the seal or the seat that differs, a new view replaces the validator. Otherwise it is a brief.
-			fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_DAMAGED_BRIEF}, count)
+			fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_DAMAGED_BRIEF}, d.votes)
 			return r.host.watch(ctx, 0, 0)
 		case err != nil:
 			return err
-		case len(receipt.GetFates()) != count:
+		case len(receipt.GetFates()) != d.votes:
 			return errors.New("the receipt does not give every vote's fate")
 		}
 		fates = receipt.GetFates()

@@ -137,7 +137,7 @@ func (r *round) finishStep(w *worker, samples int, took time.Duration) {
 			w.tagger.Add(r.rules, &r.key, place, done[i].Listed, &done[i].outputs)
 		}
 	}
-	tags := w.tagger.Tags()
+	tags := slices.Clone(w.tagger.Tags())
 	r.counters.Checks.Add(uint64(len(done)))
 	r.counters.Samples.Add(uint64(samples))
 	r.change(func() {
@@ -166,5 +166,6 @@ func (r *round) cast(t *begunTask, tags []vote.Tag) {
 		}
 		clear(tags)
 	}
-	r.addVotes(t.task, tags)
+	t.tags = tags
+	r.addVotes(t.task)
 }

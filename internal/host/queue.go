@@ -28,6 +28,8 @@ type task struct {
 	rank  rank
 	// given holds the outputs if Plan.Vote has supplied them.
 	given *vote.Outputs
+	// tags has one for each slot, once the check is done.
+	tags []vote.Tag
 }
 
 // queue holds the tasks that wait for a worker, by rank and then in order of arrival.

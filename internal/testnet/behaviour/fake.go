@@ -29,7 +29,7 @@ const (
 type Crowd struct {
 	api              host.API
 	funded, unfunded []Player
-	outputs []byte
+	outputs          []byte
 }
 
 // NewCrowd prepares fakes that follow the epoch through api.

@@ -127,8 +127,9 @@ func (r *rogue) Watch(ctx context.Context, request *pb.WatchRequest) (*pb.WatchR
 		return response, err
 	}
 	if r.held != nil && (now.GetNumber() > r.epoch.GetNumber() || now.GetPhase() > pb.Phase_PHASE_VALIDATION) {
-		// Listed twice, so that it cannot be taken for a retry of a timely ballot.
-		late := r.player.Signer.Ballot(r.ballot(protocol.FirstRound, *r.held, *r.held))
+		// With another tag, it cannot be taken for a retry of a timely ballot.
+		r.held.Tag[0] ^= 1
+		late := r.player.Signer.Ballot(r.ballot(protocol.FirstRound, *r.held))
 		r.held = nil
 		r.later(func(ctx context.Context) { r.post(ctx, late, history.Flaw_FLAW_LATE) })
 	}
@@ -165,10 +166,12 @@ func (r *rogue) PostBallot(ctx context.Context, request *pb.PostBallotRequest) (
 // strays returns a counted ballot again, its vote repeated and contradicted, a
 // vote for a slot that is not the host's, and the last round's ballot.
 func (r *rogue) strays(counted *pb.Ballot, v backedVote) []*pb.Ballot {
-	sign := func(votes ...backedVote) *pb.Ballot { return r.player.Signer.Ballot(r.ballot(counted.GetRound(), votes...)) }
+	sign := func(votes ...backedVote) *pb.Ballot {
+		return r.player.Signer.Ballot(r.ballot(counted.GetRound(), votes...))
+	}
 	other := v
 	other.Tag[0] ^= 1
-	ballots := []*pb.Ballot{counted, sign(v, v), sign(other)}
+	ballots := []*pb.Ballot{counted, sign(v), sign(v, v), sign(other)}
 	// With the right brief, nothing but the committee stands in this vote's way.
 	rules := vote.NewRound(r.epoch, counted.GetRound())
 	own := r.places(rules)
