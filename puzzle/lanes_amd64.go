@@ -21,14 +21,10 @@ var (
 const mostForPairs = 4
 
 func chainWidth() int {
-	switch {
-	case haveLanes:
+	if haveLanes || havePairs {
 		return Lanes
-	case havePairs:
-		return 2
-	default:
-		return 1
 	}
+	return 1
 }
 
 // compute computes up to Lanes units. The steps of one chain are serial, but
@@ -64,10 +60,14 @@ func hashSome(messages []message, sums []Output) {
 //
 //go:noinline
 func (h *hashes) hash(records *byte, f *format, count int, steps uint32) {
-	if havePairs && (!haveLanes || count <= mostForPairs) {
-		hashPairs(h, records, f, sha256Constants, steps, count)
-	} else {
+	if haveLanes && (!havePairs || count > mostForPairs) {
 		hashLanes(h, records, f, sha256Constants, steps)
+		return
+	}
+	// The pairs take turns at each step, so that one starts while the last finishes.
+	for range steps {
+		hashPairs(h, records, f, sha256Constants, count)
+		records, f = &h.first[0][0], &hashesFormat
 	}
 }
 
@@ -75,7 +75,7 @@ func (h *hashes) hash(records *byte, f *format, count int, steps uint32) {
 func hashLanes(h *hashes, records *byte, f *format, c *constants, steps uint32)
 
 //go:noescape
-func hashPairs(h *hashes, records *byte, f *format, c *constants, steps uint32, count int)
+func hashPairs(h *hashes, records *byte, f *format, c *constants, count int)
 
 // constants are those of FIPS 180-4, sections 4.2.2 and 5.3.3: the leading
 // bits of the fractions of the cube and square roots of the first primes.
@@ -84,8 +84,6 @@ type constants struct {
 	initial [8]uint32
 	// packed is initial in the order of the SHA extensions.
 	packed [8]uint32
-	// padding follows a message of 32 bytes.
-	padding [8]uint32
 }
 
 var sha256Constants = func() *constants {
@@ -104,6 +102,5 @@ var sha256Constants = func() *constants {
 	for i, from := range [...]int{5, 4, 1, 0, 7, 6, 3, 2} {
 		c.packed[i] = c.initial[from]
 	}
-	c.padding = [8]uint32{0: 1 << 31, 7: 32 * 8}
 	return &c
 }()

@@ -38,18 +38,15 @@
 	BOTH(3, X6, X12); then(X6, X3, X4, X5); then(X12, X9, X10, X11); \
 	ADDQ $64, DX
 
-// FINISH makes the next block: the hash, and the padding of 32 bytes. X13 and
-// X14 hold the initial state.
-#define FINISH(abef, cdgh, w, w4, w8, w12) \
+// FINISH puts the hash in w and w4. X13 and X14 hold the initial state.
+#define FINISH(abef, cdgh, w, w4) \
 	PADDD X13, abef; \
 	PADDD X14, cdgh; \
 	MOVO abef, w; \
 	PUNPCKHQDQ cdgh, w; \
 	PUNPCKLQDQ cdgh, abef; \
 	PSHUFD $0xb1, w, w; \
-	PSHUFD $0xb1, abef, w4; \
-	MOVOU constants_padding(SI), w8; \
-	MOVOU (constants_padding+16)(SI), w12
+	PSHUFD $0xb1, abef, w4
 
 // LOAD_QUARTER reads four words of both blocks as quarter i of the format at R9
 // says. R8 points at the first record, and R10 is its size.
@@ -69,25 +66,22 @@
 // STORE writes half of a hash, ordering its bytes by X13.
 #define STORE(w, offset) PSHUFB X13, w; MOVOU w, (offset)(DI)
 
-// func hashPairs(h *hashes, records *byte, f *format, c *constants, steps uint32, count int)
-TEXT ·hashPairs(SB), NOSPLIT, $0-48
+// func hashPairs(h *hashes, records *byte, f *format, c *constants, count int)
+TEXT ·hashPairs(SB), NOSPLIT, $0-40
 	MOVQ h+0(FP), DI
 	MOVQ records+8(FP), R8
 	MOVQ f+16(FP), R9
 	MOVQ c+24(FP), SI
-	MOVQ count+40(FP), BX
+	MOVQ count+32(FP), BX
 	MOVQ format_size(R9), R10
 
 pair:
-	MOVL  steps+32(FP), CX
 	LOAD_QUARTER(0, X3, X9)
 	LOAD_QUARTER(1, X4, X10)
 	LOAD_QUARTER(2, X5, X11)
 	LOAD_QUARTER(3, X6, X12)
 	MOVOU constants_packed(SI), X13
 	MOVOU (constants_packed+16)(SI), X14
-
-step:
 	MOVO  X13, X1
 	MOVO  X14, X2
 	MOVO  X13, X7
@@ -99,10 +93,8 @@ step:
 	SIXTEEN_ROUNDS(NOTHING)
 	MOVOU constants_packed(SI), X13
 	MOVOU (constants_packed+16)(SI), X14
-	FINISH(X1, X2, X3, X4, X5, X6)
-	FINISH(X7, X8, X9, X10, X11, X12)
-	DECL  CX
-	JNZ   step
+	FINISH(X1, X2, X3, X4)
+	FINISH(X7, X8, X9, X10)
 
 	MOVOU ·bigEndian(SB), X13
 	STORE(X3, hashes_first)
