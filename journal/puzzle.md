@@ -1,6 +1,8 @@
 # The puzzle and its opening
 
 > **Later:** The production minimum score was 16,384 here. It is [now 65,536](economics.md#choosing-the-minimum-score).
+>
+> **Later:** Rules 3 takes the 16-byte nodes that this page gave up, [with a salt](compact-opening.md), and has no hints. Trees are now hashed [in lanes](lanes.md) too, and no sample runs alone.
 
 Three costs hang on this package: validators' CPU (128 samples for each of 512,000 slots), bytes in the log (one proof a claim), and bytes to validators (one download a duty). Each had a trade-off to measure.
 
