@@ -156,3 +156,6 @@ func CheckName(text string) error {
 	}
 	return nil
 }
+
+// Held reports whether the operator's hold is on an epoch, so that it does not begin if it is still waiting.
+func Held(e *pb.Epoch) bool { return e.GetHoldEpoch() != 0 && e.GetNumber() >= e.GetHoldEpoch() }

@@ -43,3 +43,25 @@ func CheckKey(key []byte) error {
 	}
 	return malformed("%.40x is not a usable Ed25519 public key; check it for a typing mistake", key)
 }
+
+// Signed is a hash, with a signature and the key that is said to have made it.
+type Signed struct{ Key, Hash, Signature []byte }
+
+// CheckSignatures returns what CheckSignature does for each message, in about half the time if there are many.
+func CheckSignatures(messages []Signed) []error {
+	const leastBatch = 4
+	errs := make([]error, len(messages))
+	if len(messages) >= leastBatch {
+		batch := cofactored.NewBatchVerifierWithCapacity(len(messages)).ForceNoPublicKeyExpansion()
+		for _, m := range messages {
+			batch.AddWithOptions(m.Key, m.Hash, m.Signature, signatureRule)
+		}
+		if batch.VerifyBatchOnly(nil) {
+			return errs
+		}
+	}
+	for i, m := range messages {
+		errs[i] = CheckSignature(m.Key, m.Hash, m.Signature)
+	}
+	return errs
+}

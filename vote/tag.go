@@ -132,3 +132,13 @@ func tagOf(sum []byte) Tag {
 	tag[len(tag)-1] |= 1
 	return tag
 }
+
+// Sorted reports whether a ballot's votes are in rising order of claim and slot, with none twice.
+func Sorted(votes []byte) bool {
+	for ; len(votes) >= 2*Size; votes = votes[Size:] {
+		if binary.BigEndian.Uint32(votes) >= binary.BigEndian.Uint32(votes[Size:]) {
+			return false
+		}
+	}
+	return true
+}

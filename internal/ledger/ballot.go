@@ -1,151 +1,273 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
+	"sync"
+	"sync/atomic"
 
+	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
-// maxRefusedVotes bounds how many of a validator's refused votes the record
-// notes in an epoch. Past it, a ballot in which nothing counts is not logged.
-const maxRefusedVotes = 64
+const (
+	// maxRefusedVotes bounds how many of a validator's refused votes the record
+	// notes in an epoch. Past it, a ballot in which nothing counts is not logged.
+	maxRefusedVotes = 64
+	// commandsAWorker is how many commands make a piece of work worth handing to another core.
+	commandsAWorker = 8
+)
+
+var taggers = sync.Pool{New: func() any { return new(vote.Tagger) }}
+
+// voter is what the record notes of a validator's ballots.
+type voter struct {
+	refused atomic.Pointer[[]*pb.RefusedVote]
+	// junk is its logged votes that were refused, less those that counted. It is capped,
+	// or each slot could carry a full ballot into the log and into keepers' memory.
+	junk atomic.Int64
+}
+
+func (v *voter) refusedVotes() []*pb.RefusedVote {
+	if refused := v.refused.Load(); refused != nil {
+		return *refused
+	}
+	return nil
+}
 
 // loggedBallot is the least from which a ballot's receipt can be made again.
-// Validators may send every vote on its own, so there can be one for each slot.
 type loggedBallot struct {
 	index uint64
 	stamp int64
+	// fates is nil if every vote counted.
 	fates []pb.Fate
 }
 
-func (l *Ledger) planBallot(b *pb.Ballot) (plan, error) {
-	if err := l.needSeal(b.GetEpoch(), b.GetSealId()); err != nil {
-		return plan{}, err
+// ballot is a ballot as far as it can be judged from the seal and the openings, whatever other ballots do.
+type ballot struct {
+	*pb.Ballot
+	hash  [32]byte
+	row   int32
+	round *vote.Round
+	key   vote.Key
+	// fates has FATE_COUNTED for each vote on a slot that the validator holds.
+	fates []pb.Fate
+	marks []mark
+}
+
+func (b *ballot) vote(i int) vote.Vote { return b.round.At(b.GetVotes(), i) }
+
+// readBallots reads and marks an entry's ballots on all cores. It leaves nil for any other command.
+func (l *Ledger) readBallots(commands []*pb.Command) []*ballot {
+	ballots := make([]*ballot, len(commands))
+	if !slices.ContainsFunc(commands, func(c *pb.Command) bool { return c.GetBallot() != nil }) {
+		return ballots
 	}
-	e := l.epoch
-	voter, err := e.validator(b.GetValidator())
-	if err != nil {
-		return plan{}, err
-	}
-	if seat := e.table.Seat(voter.row); seat.Offset != b.GetSeat().GetOffset() || seat.Weight != b.GetSeat().GetWeight() {
-		return plan{}, pb.Refuse(pb.Reason_REASON_DRIFTED, "the sealed table gives this validator weight %d at offset %d, not %d at %d; fetch the seat again",
-			seat.Weight, seat.Offset, b.GetSeat().GetWeight(), b.GetSeat().GetOffset())
-	}
-	hash := protocol.BallotHash(l.network, b)
-	receipt := &pb.Receipt{Epoch: e.Number(), BallotHash: hash}
-	if earlier, ok := e.ballots[[32]byte(hash)]; ok {
-		receipt.Index, receipt.Stamp, receipt.Fates = earlier.index, earlier.stamp, slices.Clone(earlier.fates)
-		return plan{receipt: receipt}, nil
-	}
-	fates, duties := e.judgeVotes(voter, b)
-	receipt.Fates = fates
-	if len(duties) == 0 && len(voter.refused) == maxRefusedVotes {
-		return plan{receipt: receipt}, nil
-	}
-	refused := len(fates) - len(duties)
-	if refused > 0 && voter.junk > protocol.MaxVotes {
-		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", e.Number())
-	}
-	return plan{receipt: receipt, change: func() {
-		voter.junk += refused - len(duties)
-		receipt.Index, receipt.Stamp = l.index, l.now
-		e.ballots[[32]byte(hash)] = loggedBallot{l.index, l.now, slices.Clone(fates)}
-		for i, index := range b.GetClaims() {
-			if fates[i] == pb.Fate_FATE_COUNTED {
-				l.countVote(voter, duties[0], b.GetRound(), b.GetChoices()[i])
-				duties = duties[1:]
-			} else if len(voter.refused) < maxRefusedVotes {
-				voter.refused = append(voter.refused, &pb.RefusedVote{Round: b.GetRound(), Claim: index, Fate: fates[i]})
+	inParallel(len(commands), commandsAWorker, func(from, to int) {
+		for i := from; i < to; i++ {
+			if commands[i].GetBallot() == nil || checkShape(commands[i]) != nil {
+				continue
+			}
+			if b, err := l.readBallot(commands[i].GetBallot()); err == nil {
+				l.markVotes(b)
+				ballots[i] = b
 			}
 		}
+	})
+	return ballots
+}
+
+// readBallot finds which of a ballot's slots its validator holds.
+func (s *state) readBallot(posted *pb.Ballot) (*ballot, error) {
+	if err := s.needSeal(posted.GetEpoch(), posted.GetSealId()); err != nil {
+		return nil, err
+	}
+	row, err := s.rowOf(posted.GetValidator())
+	if err != nil {
+		return nil, err
+	}
+	seat := s.table.Seat(int(row))
+	if given := posted.GetSeat(); seat != (committee.Seat{Offset: given.GetOffset(), Weight: given.GetWeight()}) {
+		return nil, pb.Refuse(pb.Reason_REASON_DRIFTED, "the sealed table gives this validator weight %d at offset %d, not %d at %d; fetch the seat again",
+			seat.Weight, seat.Offset, given.GetWeight(), given.GetOffset())
+	}
+	round, err := s.round(posted.GetRound())
+	if err != nil {
+		return nil, err
+	}
+	count := len(posted.GetVotes()) / vote.Size
+	b := &ballot{
+		Ballot: posted, hash: [32]byte(protocol.BallotHash(s.network, posted)), row: row,
+		round: round, key: round.Key(posted.GetValidator()), fates: make([]pb.Fate, count),
+	}
+	holding := round.Holding(seat)
+	for i := range b.fates {
+		switch place := b.vote(i).Place; {
+		case int(place.Claim) >= len(s.voting.claims):
+			b.fates[i] = pb.Fate_FATE_NO_SUCH_CLAIM
+		case !holding.Has(place):
+			b.fates[i] = pb.Fate_FATE_NOT_IN_COMMITTEE
+		default:
+			b.fates[i] = pb.Fate_FATE_COUNTED
+		}
+	}
+	return b, nil
+}
+
+// rowOf returns the row of the weight table that a key holds.
+func (s *state) rowOf(key []byte) (int32, error) {
+	if err := checkKey(key); err != nil {
+		return 0, err
+	}
+	a := s.bank.of(key)
+	if a == nil || a.row == absent {
+		return 0, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no weight in epoch %d, so it sits on no committee", s.number())
+	}
+	return a.row, nil
+}
+
+func (s *state) round(number uint32) (*vote.Round, error) {
+	if err := checkRound(number); err != nil {
+		return nil, err
+	}
+	if s.voting.rounds[number-1] == nil {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no second committees", s.number())
+	}
+	return s.voting.rounds[number-1], nil
+}
+
+// markVotes holds each vote that may count against its claim's opening, where there is one.
+func (s *state) markVotes(b *ballot) {
+	tagger := taggers.Get().(*vote.Tagger)
+	defer taggers.Put(tagger)
+	b.marks = make([]mark, len(b.fates))
+	for i, fate := range b.fates {
+		if place := b.vote(i).Place; fate == pb.Fate_FATE_COUNTED && s.voting.opened(place.Claim) {
+			if votes, listed := s.voting.panel(place.Claim, b.round.Number); votes != nil {
+				tagger.Add(b.round, &b.key, place, listed, &s.voting.outputs[place.Claim])
+				b.marks[i] = invalid // until its tag is known
+			}
+		}
+	}
+	tags := tagger.Tags()
+	for i := range b.marks {
+		if b.marks[i] != unmarked {
+			b.marks[i], tags = markOf(b.vote(i).Tag, tags[0]), tags[1:]
+		}
+	}
+}
+
+func (s *state) planBallot(b *ballot) (plan, error) {
+	counted := s.judgeVotes(b)
+	receipt := &pb.Receipt{Epoch: s.number(), BallotHash: b.hash[:], Fates: b.fates}
+	// This comes after the judging, or a reader could take a ballot that is being applied for its own duplicate.
+	if found, logged := s.voting.ballots.Load(b.hash); logged {
+		earlier := found.(*loggedBallot)
+		receipt.Index, receipt.Stamp, receipt.Fates = earlier.index, earlier.stamp, slices.Clone(earlier.fates)
+		if earlier.fates == nil {
+			receipt.Fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_COUNTED}, len(b.fates))
+		}
+		return plan{receipt: receipt}, nil
+	}
+	voter, refused := &s.voting.voters[b.row], len(b.fates)-counted
+	if counted == 0 && len(voter.refusedVotes()) == maxRefusedVotes {
+		return plan{receipt: receipt}, nil
+	}
+	if refused > 0 && voter.junk.Load() > protocol.MaxVotes {
+		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", s.number())
+	}
+	return plan{receipt: receipt, change: func(l *Ledger) {
+		receipt.Index, receipt.Stamp = l.index, l.now
+		logged := &loggedBallot{index: l.index, stamp: l.now}
+		if refused > 0 {
+			logged.fates = slices.Clone(b.fates)
+		}
+		l.voting.ballots.Store(b.hash, logged)
+		voter.junk.Add(int64(refused - counted))
+		if refused > 0 {
+			voter.noteRefused(b)
+		}
+		l.countVotes(b)
 	}}, nil
 }
 
-// validator returns the member that holds weight under a key.
-func (e *Epoch) validator(key []byte) (*member, error) {
-	if err := checkKey(key); err != nil {
-		return nil, err
-	}
-	m := e.byKey[protocol.Key(key)]
-	if m == nil || m.row < 0 {
-		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no weight in epoch %d, so it sits on no committee", e.Number())
-	}
-	return m, nil
-}
-
-// judgeVotes returns each vote's fate, and the duty of each vote that counts.
-func (e *Epoch) judgeVotes(voter *member, b *pb.Ballot) ([]pb.Fate, []*duty) {
-	fates, duties := make([]pb.Fate, len(b.GetClaims())), make([]*duty, 0, len(b.GetClaims()))
-	cursor := dutyCursor{epoch: e, voter: voter, round: b.GetRound()}
-	var taken protocol.Bitmap // by place in the rota
-	damaged := e.damagedBriefs(b)
-	for i, index := range b.GetClaims() {
-		d, fate := cursor.find(index)
-		repeated := taken.Has(uint32(cursor.at))
+// judgeVotes gives each vote on a slot of the validator's its fate, and returns how many count.
+func (s *state) judgeVotes(b *ballot) (counted int) {
+	round := b.round.Number
+	closed := s.votingClosed(round)
+	for i, fate := range b.fates {
+		if fate != pb.Fate_FATE_COUNTED {
+			continue
+		}
+		v := b.vote(i)
+		votes, listed := s.voting.panel(v.Claim, round)
 		switch {
-		case fate != pb.Fate_FATE_COUNTED:
-		case repeated:
-			fate = pb.Fate_FATE_DUPLICATE
-		case b.GetChoices()[i] > puzzle.Samples:
-			fate = pb.Fate_FATE_NO_SUCH_SAMPLE
-		case damaged(i):
-			fate = pb.Fate_FATE_DAMAGED_BRIEF
-		case e.votingClosed(b.GetRound()):
-			fate = pb.Fate_FATE_LATE
+		case votes == nil, round == protocol.FirstRound && s.clock.pastMidpoint && !s.hasCommittee(v.Claim):
+			b.fates[i] = pb.Fate_FATE_NOT_CALLED
+		case round == protocol.SecondRound && b.round.Checks(v.Slot, listed).Empty():
+			b.fates[i] = pb.Fate_FATE_NOT_CALLED
+		case votes.voted(b.round.Position(v.Slot)):
+			b.fates[i] = pb.Fate_FATE_DUPLICATE
+		case v.Tag == vote.Tag{} && !s.voting.status(v.Claim).ruledFalse:
+			b.fates[i] = pb.Fate_FATE_DAMAGED_BRIEF
+		case closed:
+			b.fates[i] = pb.Fate_FATE_LATE
 		default:
-			if taken == nil {
-				taken = protocol.NewBitmap(len(e.duties(voter, b.GetRound())))
-			}
-			taken.Add(uint32(cursor.at))
-			duties = append(duties, d)
+			counted++
 		}
-		fates[i] = fate
 	}
-	return fates, duties
+	return counted
 }
 
-// damagedBriefs returns a test of whether a vote may rest on another brief than the record's.
-func (e *Epoch) damagedBriefs(b *pb.Ballot) func(vote int) bool {
-	recorded := func(vote int) (none protocol.BriefHash) {
-		if index := b.GetClaims()[vote]; index < uint64(len(e.sealed)) {
-			return e.sealed[index].briefHash
-		}
-		return none
-	}
-	if checks := b.GetChecks(); len(checks) > 0 { // a ballot that was stored under rules 1
-		return func(vote int) bool { return checks[vote] != recorded(vote).Check() }
-	}
-	damaged := !bytes.Equal(b.GetBriefsHash(), protocol.BriefsHash(len(b.GetClaims()), recorded))
-	return func(int) bool { return damaged }
-}
-
-func (e *Epoch) votingClosed(round uint32) bool {
+func (s *state) votingClosed(round uint32) bool {
 	if round == protocol.FirstRound {
-		return e.Phase() > pb.Phase_PHASE_VALIDATION
+		return s.phase() > pb.Phase_PHASE_VALIDATION || s.summary.GetInheritedVotes()
 	}
-	return e.clock.pastSecondDeadline
+	return s.clock.pastSecondDeadline
 }
 
-func (e *Epoch) tally(c *claim, round uint32) tally {
-	return c.panels[round-1].count(e.votingClosed(round))
-}
-
-func (l *Ledger) countVote(voter *member, d *duty, round uint32, choice uint64) {
-	c := l.epoch.sealed[d.claim]
-	p := &c.panels[round-1]
-	p.cast(d, choice)
-	if choice != protocol.ChoiceValid {
-		l.accuse(voter, c, uint32(choice-1))
-	}
-	if round == protocol.FirstRound {
-		l.epoch.counts().SlotsVoted += uint64(d.slots)
-		// Nearly all votes are on a claim that nobody opposes, and complete no quorum.
-		if p.invalid == 0 && !c.ruledFalse && (c.verdict != nil || !p.count(false).saysValid()) {
-			return
+func (v *voter) noteRefused(b *ballot) {
+	refused := slices.Clone(v.refusedVotes())
+	for i, fate := range b.fates {
+		if fate != pb.Fate_FATE_COUNTED && len(refused) < maxRefusedVotes {
+			refused = append(refused, &pb.RefusedVote{Round: b.round.Number, Claim: uint64(b.vote(i).Claim), Fate: fate})
 		}
 	}
-	l.review(c)
+	v.refused.Store(&refused)
+}
+
+func (l *Ledger) countVotes(b *ballot) {
+	first := b.round.Number == protocol.FirstRound
+	if b.marks == nil || !first && slices.Contains(b.marks, unmarked) {
+		l.markVotes(b) // the seed or the call was in this very entry
+	}
+	if first {
+		l.early.keys[b.row] = b.key
+	}
+	var marked uint64
+	for i, fate := range b.fates {
+		if fate != pb.Fate_FATE_COUNTED {
+			continue
+		}
+		v, m := b.vote(i), b.marks[i]
+		votes, _ := l.voting.panel(v.Claim, b.round.Number)
+		if v.Tag == (vote.Tag{}) {
+			m = invalid
+		}
+		votes.set(b.round.Position(v.Slot), m)
+		if m == unmarked {
+			l.early.keep(v, b.row)
+			continue
+		}
+		marked++
+		c := &l.voting.claims[v.Claim]
+		c.patience--
+		if c.patience <= 0 || m == invalid {
+			l.touch(v.Claim)
+		}
+	}
+	if first {
+		l.counts().SlotsVoted += marked
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -13,124 +14,167 @@ import (
 // maxSupply bounds what all accounts hold together, so no sum of balances overflows.
 const maxSupply = math.MaxInt64
 
-// account is the mutable form of pb.Account.
+// absent stands for a row, a claim or a position that an account does not have.
+const absent = -1
+
+// account is one key's part in the open epoch.
 type account struct {
-	key                   protocol.Key
-	name                  string
-	balance, bond, staked uint64
-	weight, weightedEpoch uint64
-	unpaid                uint64
+	key                         protocol.Key
+	weight, weightedEpoch, bond uint64
+	// row is its place in the weight table.
+	row int32
+	// claim and position are its places in the sealed list and among the members. The seal sets them.
+	claim, position int32
+	// backPay is what an upgrade from rules 2 paid it in this epoch.
+	backPay uint64
+	holding atomic.Pointer[holding]
 }
 
-// known reports whether the host held weight recently enough to keep its place in a flood.
-func (a *account) known(epoch uint64) bool {
-	return a.weightedEpoch > 0 && epoch-a.weightedEpoch < protocol.RecentEpochs
+// holding is the part of an account that commands change. It is replaced whole.
+type holding struct {
+	name            string
+	balance, staked uint64
+	leaving         bool
+	// score is 0 if it has no claim.
+	score uint64
+	root  [32]byte
+	// posts counts how often the claim was posted in postsQuarter of the work phase.
+	posts, postsQuarter int32
 }
 
-func (a *account) funds() uint64 { return a.balance + a.bond + a.staked }
-
-// stake makes amount the fee and bond locked for the open epoch's claim.
-func (a *account) stake(amount uint64) {
-	a.balance, a.staked = a.balance+a.staked-amount, amount
+// read returns a copy of the holding, which is empty for a key with no account.
+func (a *account) read() holding {
+	if a == nil {
+		return holding{}
+	}
+	return *a.holding.Load()
 }
 
-func (a *account) message() *pb.Account {
+func (a *account) change(edit func(*holding)) {
+	h := a.read()
+	edit(&h)
+	a.holding.Store(&h)
+}
+
+// stake makes amount what is locked for the open epoch's claim.
+func (h *holding) stake(amount uint64) { h.balance, h.staked = h.balance+h.staked-amount, amount }
+
+// refund takes the claim off the record, and frees its stake.
+func (h *holding) refund() {
+	h.stake(0)
+	h.score, h.root, h.posts = 0, [32]byte{}, 0
+}
+
+func (h *holding) claims(score uint64, root []byte) bool {
+	return h.score == score && bytes.Equal(h.root[:], root)
+}
+
+func (a *account) message(h holding) *pb.Account {
 	if a == nil {
 		return nil
 	}
 	return &pb.Account{
-		Key: a.key[:], Name: a.name, Balance: a.balance, Bond: a.bond,
-		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: a.staked, Unpaid: a.unpaid,
+		Key: a.key[:], Name: h.name, Balance: h.balance, Bond: a.bond,
+		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked,
 	}
 }
 
-// bank holds every account, and the totals that they must add up to.
+// bank holds the accounts of one epoch.
 type bank struct {
-	byKey  map[protocol.Key]*account
-	byName map[string]*account
-
-	credited, debited, rewarded, fees, burnt uint64
+	byKey  *lookup[protocol.Key, *account]
+	byName *lookup[string, *account]
+	// all is for the applying goroutine alone. It is in order of key unless accounts have been added.
+	all      []*account
+	unsorted bool
 }
 
-func newBank(c *pb.Checkpoint) *bank {
-	t := c.GetTotals()
-	b := &bank{
-		byKey: make(map[protocol.Key]*account, len(c.GetAccounts())), byName: make(map[string]*account, len(c.GetAccounts())),
-		credited: t.GetCredited(), debited: t.GetDebited(), rewarded: t.GetRewarded(), fees: t.GetFees(), burnt: t.GetBurnt(),
-	}
-	for _, from := range c.GetAccounts() {
-		a := b.open(protocol.Key(from.GetKey()), from.GetName())
-		a.balance, a.bond, a.weight, a.weightedEpoch = from.GetBalance(), from.GetBond(), from.GetWeight(), from.GetWeightedEpoch()
-		a.unpaid = from.GetUnpaid()
+// newBank takes accounts in order of key.
+func newBank(from []*pb.Account) *bank {
+	b := &bank{byKey: newLookup[protocol.Key, *account](len(from)), byName: newLookup[string, *account](len(from))}
+	accounts, holdings, rows := make([]account, len(from)), make([]holding, len(from)), int32(0)
+	b.all = make([]*account, len(from))
+	for i, stored := range from {
+		a := &accounts[i]
+		a.key, a.weight, a.weightedEpoch, a.bond = protocol.Key(stored.GetKey()), stored.GetWeight(), stored.GetWeightedEpoch(), stored.GetBond()
+		a.row, a.claim, a.position = absent, absent, absent
+		if a.weight > 0 {
+			a.row = rows
+			rows++
+		}
+		holdings[i] = holding{name: stored.GetName(), balance: stored.GetBalance(), staked: stored.GetStaked()}
+		a.holding.Store(&holdings[i])
+		b.all[i], b.byKey.first[a.key] = a, a
+		if stored.GetName() != "" {
+			b.byName.first[stored.GetName()] = a
+		}
 	}
 	return b
 }
 
-// open returns key's account, making it and naming it if need be.
-func (b *bank) open(key protocol.Key, name string) *account {
-	a := b.byKey[key]
-	if a == nil {
-		a = &account{key: key}
-		b.byKey[key] = a
+// of returns the account of a key of the right length, or nil.
+func (b *bank) of(key []byte) *account { return b.byKey.get(protocol.Key(key)) }
+
+// find returns the account of a host given by name or by key in hex, or nil.
+func (b *bank) find(host string) *account {
+	if key, ok := protocol.ParseKey(host); ok {
+		return b.byKey.get(key)
 	}
-	if name != "" {
-		a.name, b.byName[name] = name, a
+	return b.byName.get(host)
+}
+
+// open returns a key's account, making it if need be.
+func (b *bank) open(key []byte) *account {
+	a := b.of(key)
+	if a == nil {
+		a = &account{key: protocol.Key(key), row: absent, claim: absent, position: absent}
+		a.holding.Store(new(holding))
+		b.byKey.add(a.key, a)
+		b.all, b.unsorted = append(b.all, a), true
 	}
 	return a
 }
 
-// held returns what the totals say that all accounts hold. The totals themselves may wrap around.
-func (b *bank) held() uint64 { return b.credited + b.rewarded - b.debited - b.fees - b.burnt }
-
-// room returns how much more can be credited or paid. Under rules 1, funds that left made no room.
-func (l *Ledger) room() uint64 {
-	if l.rules < protocol.Version2 {
-		return maxSupply - l.bank.credited - l.bank.rewarded
+// sorted returns every account in order of key.
+func (b *bank) sorted() []*account {
+	if b.unsorted {
+		slices.SortFunc(b.all, func(x, y *account) int { return bytes.Compare(x.key[:], y.key[:]) })
+		b.unsorted = false
 	}
-	return maxSupply - l.bank.held()
+	return b.all
 }
 
-// audit checks that the accounts add up to the totals.
-func (b *bank) audit() error {
+// totals are the sums that the accounts must add up to. They may wrap around.
+type totals struct{ credited, debited, rewarded, fees, burnt uint64 }
+
+func totalsOf(t *pb.Totals) totals {
+	return totals{t.GetCredited(), t.GetDebited(), t.GetRewarded(), t.GetFees(), t.GetBurnt()}
+}
+
+func (t totals) message() *pb.Totals {
+	return &pb.Totals{Credited: t.credited, Debited: t.debited, Rewarded: t.rewarded, Fees: t.fees, Burnt: t.burnt}
+}
+
+// held returns what all accounts hold together.
+func (t totals) held() uint64 { return t.credited + t.rewarded - t.debited - t.fees - t.burnt }
+
+// room returns how much more can be credited or paid.
+func (t totals) room() uint64 { return maxSupply - t.held() }
+
+// reward counts as much of an amount as there is room for, and returns that.
+func (t *totals) reward(amount uint64) uint64 {
+	amount = min(amount, t.room())
+	t.rewarded += amount
+	return amount
+}
+
+// audit checks that accounts add up to the totals.
+func (t totals) audit(accounts []*pb.Account) error {
 	var sum uint64
-	for _, a := range b.byKey {
-		sum += a.funds()
+	for _, a := range accounts {
+		sum += a.GetBalance() + a.GetBond() + a.GetStaked()
 	}
-	if want := b.held(); sum != want {
-		return fmt.Errorf("the accounts hold %d, but the totals come to %d", sum, want)
+	if sum != t.held() {
+		return fmt.Errorf("the accounts hold %d, but the totals come to %d", sum, t.held())
 	}
 	return nil
-}
-
-// sweep returns the accounts that enter an epoch, in order of key. It forgets
-// those with nothing left, so that throwaway identities do not pile up.
-func (b *bank) sweep(epoch uint64) []*pb.Account {
-	kept := make([]*pb.Account, 0, len(b.byKey))
-	for key, a := range b.byKey {
-		if a.weight > 0 {
-			a.weightedEpoch = epoch
-		}
-		if a.funds() == 0 && !a.known(epoch) {
-			delete(b.byKey, key)
-			delete(b.byName, a.name)
-			continue
-		}
-		kept = append(kept, a.message())
-	}
-	slices.SortFunc(kept, compareAccounts)
-	return kept
-}
-
-func compareAccounts(a, b *pb.Account) int { return bytes.Compare(a.GetKey(), b.GetKey()) }
-
-func (b *bank) totals() *pb.Totals {
-	return &pb.Totals{Credited: b.credited, Debited: b.debited, Rewarded: b.rewarded, Fees: b.fees, Burnt: b.burnt}
-}
-
-// Account returns the account of a host given by name or by key in hex, or nil.
-func (l *Ledger) Account(host string) *pb.Account {
-	if key, ok := protocol.ParseKey(host); ok {
-		return l.bank.byKey[key].message()
-	}
-	return l.bank.byName[host].message()
 }

@@ -8,12 +8,13 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // ErrDrift is the error of Apply once a majority of keepers attest a state other than this ledger's.
-var ErrDrift = errors.New("this keeper's state differs from that of a majority")
+var ErrDrift = rules2.ErrDrift
 
 // Combine makes the group's signature from keepers' partial ones, by keeper ID.
 type Combine func(roster *pb.Roster, message []byte, partials map[uint64][]byte) ([]byte, error)
@@ -23,91 +24,94 @@ func CombineBLS(roster *pb.Roster, message []byte, partials map[uint64][]byte) (
 	return beacon.Group{Commits: roster.GetCommits()}.Combine(message, partials)
 }
 
-// signing collects the shares of the current phase.
+// signing collects the shares of the current phase. Its maps are replaced, never changed.
 type signing struct {
 	partials map[uint64][]byte
 	// dissent holds, by keeper, a message that it signed and that this ledger has no reason for.
-	dissent map[uint64]string
+	dissent map[uint64][]byte
+}
+
+// with returns a copy of a map that also holds a keeper's value.
+func with(held map[uint64][]byte, keeper uint64, value []byte) map[uint64][]byte {
+	more := map[uint64][]byte{}
+	maps.Copy(more, held)
+	more[keeper] = value
+	return more
 }
 
 // WantedShare returns the share that the record waits for from a keeper, less
 // its partial signature, or nil. No share of the seed is wanted before the seal.
-func (l *Ledger) WantedShare(keeper uint64) *pb.Share {
-	e := l.epoch
-	if _, given := e.signing.partials[keeper]; given || protocol.FindKeeper(l.roster.GetKeepers(), keeper) == nil {
+func (v *View) WantedShare(keeper uint64) *pb.Share { return v.wantedShare(keeper) }
+
+func (s *state) wantedShare(keeper uint64) *pb.Share {
+	if _, given := s.signing.partials[keeper]; given || s.upgrading || !s.isKeeper(keeper) {
 		return nil
 	}
-	s := &pb.Share{Epoch: e.Number(), Attempt: e.summary.GetAttempt(), Keeper: keeper, Generation: l.roster.GetGeneration()}
-	switch e.Phase() {
+	share := &pb.Share{Epoch: s.number(), Attempt: s.summary.GetAttempt(), Keeper: keeper, Generation: s.roster.GetGeneration()}
+	switch s.phase() {
 	case pb.Phase_PHASE_CHALLENGE:
-		s.Purpose, s.StateHash = pb.Purpose_PURPOSE_CHALLENGE, e.beforeHash
+		share.Purpose, share.StateHash = pb.Purpose_PURPOSE_CHALLENGE, s.beforeHash
 	case pb.Phase_PHASE_SEALED:
-		s.Purpose, s.StateHash = pb.Purpose_PURPOSE_SEED, protocol.SnapshotHash(l.network, e.snapshot)
+		share.Purpose, share.StateHash = pb.Purpose_PURPOSE_SEED, protocol.SnapshotHash(s.network, s.snapshot.seal)
 	default:
 		return nil
 	}
-	return s
+	return share
 }
 
-func (l *Ledger) planShare(s *pb.Share) (plan, error) {
-	if s.GetGeneration() != l.roster.GetGeneration() || protocol.FindKeeper(l.roster.GetKeepers(), s.GetKeeper()) == nil || l.epoch.hasSigned(s) {
+func (s *state) planShare(share *pb.Share) (plan, error) {
+	keeper := share.GetKeeper()
+	_, given := s.signing.partials[keeper]
+	if given || share.GetGeneration() != s.roster.GetGeneration() || !s.isKeeper(keeper) || s.hasSigned(share) {
 		return plan{}, nil
 	}
-	if _, given := l.epoch.signing.partials[s.GetKeeper()]; given {
+	message := protocol.BeaconMessage(s.network, share)
+	switch want := s.wantedShare(keeper); {
+	case want != nil && bytes.Equal(message, protocol.BeaconMessage(s.network, want)):
+		return plan{change: func(l *Ledger) { l.addPartial(share, message) }}, nil
+	case bytes.Equal(s.signing.dissent[keeper], message):
 		return plan{}, nil
 	}
-	message := protocol.BeaconMessage(l.network, s)
-	if want := l.WantedShare(s.GetKeeper()); want == nil || !bytes.Equal(message, protocol.BeaconMessage(l.network, want)) {
-		if l.epoch.signing.dissent[s.GetKeeper()] == string(message) {
-			return plan{}, nil
-		}
-		return plan{change: func() { l.noteDissent(s, string(message)) }}, nil
-	}
-	return plan{change: func() { l.addPartial(s, message) }}, nil
+	return plan{change: func(l *Ledger) { l.noteDissent(share, message) }}, nil
 }
 
-// hasSigned reports whether the record is past the signature that s is a share of.
-func (e *Epoch) hasSigned(s *pb.Share) bool {
+// hasSigned reports whether the record is past the signature that a share is part of.
+func (s *state) hasSigned(share *pb.Share) bool {
 	signedIn := pb.Phase_PHASE_CHALLENGE
-	if s.GetPurpose() == pb.Purpose_PURPOSE_SEED {
+	if share.GetPurpose() == pb.Purpose_PURPOSE_SEED {
 		signedIn = pb.Phase_PHASE_SEALED
 	}
 	return slices.Compare(
-		[]uint64{s.GetEpoch(), uint64(s.GetAttempt()), uint64(signedIn)},
-		[]uint64{e.Number(), uint64(e.summary.GetAttempt()), uint64(e.Phase())}) < 0
+		[]uint64{share.GetEpoch(), uint64(share.GetAttempt()), uint64(signedIn)},
+		[]uint64{s.number(), uint64(s.summary.GetAttempt()), uint64(s.phase())}) < 0
 }
 
-func (l *Ledger) addPartial(s *pb.Share, message []byte) {
-	signing := &l.epoch.signing
-	if signing.partials == nil {
-		signing.partials = map[uint64][]byte{}
-	}
-	signing.partials[s.GetKeeper()] = s.GetPartial()
-	if len(signing.partials) < protocol.Majority(len(l.roster.GetKeepers())) {
+func (s *state) majority() int { return protocol.Majority(len(s.roster.GetKeepers())) }
+
+func (l *Ledger) addPartial(share *pb.Share, message []byte) {
+	partials := with(l.signing.partials, share.GetKeeper(), share.GetPartial())
+	l.signing.partials = partials
+	if len(partials) < l.majority() {
 		return
 	}
-	signature, err := l.combine(l.roster, message, signing.partials)
+	signature, err := l.combine(l.roster, message, partials)
 	switch {
 	case err != nil:
-		// Damaged partials are asked for again, as the other keepers may be down. Rules 1 kept them.
-		if damaged, ok := errors.AsType[beacon.BadPartialsError](err); ok && l.rules >= protocol.Version2 {
-			maps.DeleteFunc(signing.partials, func(keeper uint64, _ []byte) bool { return slices.Contains(damaged, keeper) })
-		}
-	case s.GetPurpose() == pb.Purpose_PURPOSE_CHALLENGE:
+		// Damaged partials are asked for again, as the other keepers may be down.
+		damaged, _ := errors.AsType[beacon.BadPartialsError](err)
+		maps.DeleteFunc(partials, func(keeper uint64, _ []byte) bool { return slices.Contains(damaged, keeper) })
+	case share.GetPurpose() == pb.Purpose_PURPOSE_CHALLENGE:
 		l.beginWork(signature)
 	default:
 		l.beginValidation(signature)
 	}
 }
 
-func (l *Ledger) noteDissent(s *pb.Share, message string) {
-	signing := &l.epoch.signing
-	if signing.dissent == nil {
-		signing.dissent = map[uint64]string{}
-	}
-	signing.dissent[s.GetKeeper()] = message
-	agreeing := slices.DeleteFunc(slices.Sorted(maps.Keys(signing.dissent)), func(k uint64) bool { return signing.dissent[k] != message })
-	if len(agreeing) >= protocol.Majority(len(l.roster.GetKeepers())) {
-		l.fault = fmt.Errorf("%w: at entry %d, keepers %v attest state %x for epoch %d", ErrDrift, l.index, agreeing, s.GetStateHash(), s.GetEpoch())
+func (l *Ledger) noteDissent(share *pb.Share, message []byte) {
+	dissent := with(l.signing.dissent, share.GetKeeper(), message)
+	l.signing.dissent = dissent
+	agreeing := slices.DeleteFunc(slices.Sorted(maps.Keys(dissent)), func(k uint64) bool { return !bytes.Equal(dissent[k], message) })
+	if len(agreeing) >= l.majority() {
+		l.fault = fmt.Errorf("%w: at entry %d, keepers %v attest state %x for epoch %d", ErrDrift, l.index, agreeing, share.GetStateHash(), share.GetEpoch())
 	}
 }

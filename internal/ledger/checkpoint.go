@@ -6,30 +6,30 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// Genesis returns the checkpoint that a new network starts from. Of each
-// account it takes the key, name, weight, balance and unpaid reward, and it
-// locks the bond for the weight as far as the balance reaches.
+// Genesis returns the checkpoint that a new network starts from. Of each account it takes
+// the key, name, weight and balance, and it locks the bond for the weight as far as the
+// balance reaches. Reward that rules 2 had left unpaid is added to the balance.
 func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64) (*pb.Checkpoint, error) {
 	c := &pb.Checkpoint{Version: protocol.Version, Epoch: 1, Params: params, Roster: roster, HoldEpoch: holdEpoch, Totals: new(pb.Totals)}
 	for _, from := range accounts {
-		if from.GetBalance() > maxSupply-c.Totals.Credited {
+		room := maxSupply - c.Totals.Credited
+		if from.GetBalance() > room || from.GetUnpaid() > room-from.GetBalance() {
 			return nil, malformed("the balances add up to more than %d", uint64(maxSupply))
 		}
-		c.Totals.Credited += from.GetBalance()
-		a := account{name: from.GetName(), balance: from.GetBalance(), weight: from.GetWeight(), unpaid: min(from.GetUnpaid(), maxSupply)}
-		if a.weight > 0 {
-			a.bond, a.weightedEpoch = min(a.balance, protocol.Bond(params, a.weight)), 1
-			a.balance -= a.bond
+		a := &pb.Account{Key: from.GetKey(), Name: from.GetName(), Balance: from.GetBalance() + from.GetUnpaid(), Weight: from.GetWeight()}
+		c.Totals.Credited += a.Balance
+		if a.Weight > 0 {
+			a.Bond, a.WeightedEpoch = min(a.Balance, protocol.Bond(params, a.Weight)), 1
+			a.Balance -= a.Bond
 		}
-		message := a.message()
-		message.Key = from.GetKey()
-		c.Accounts = append(c.Accounts, message)
+		c.Accounts = append(c.Accounts, a)
 	}
-	slices.SortFunc(c.Accounts, compareAccounts)
+	slices.SortFunc(c.Accounts, func(a, b *pb.Account) int { return bytes.Compare(a.GetKey(), b.GetKey()) })
 	if err := checkCheckpoint(c); err != nil {
 		return nil, err
 	}
@@ -40,21 +40,15 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 }
 
 // checkpoint returns the state that the epoch after the open one starts from.
-func (l *Ledger) checkpoint() *pb.Checkpoint {
-	e := l.epoch
-	next := e.Number() + 1
-	c := &pb.Checkpoint{
-		Version: l.rules, Epoch: next, Index: l.index, Stamp: l.now,
-		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.holdEpoch,
-		Accounts: l.bank.sweep(next), Totals: l.bank.totals(),
-		FactCount: e.nextFact(), FactsHash: l.factsHash,
-		Orders:       slices.DeleteFunc(l.orders, func(o *pb.PastOrder) bool { return orderExpired(o.GetEpoch(), next) }),
-		PreviousHash: e.beforeHash,
+func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.Checkpoint {
+	next := l.number() + 1
+	return &pb.Checkpoint{
+		Version: protocol.Version3, Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
+		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
+		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin,
+		FactCount: l.nextFact(), FactsHash: l.factsHash,
+		Orders: slices.DeleteFunc(l.orders, func(o *pb.PastOrder) bool { return orderExpired(o.GetEpoch(), next) }),
 	}
-	if l.rules >= protocol.Version2 {
-		c.DueAt, c.TableOrigin = e.summary.GetDueAt()+e.windows.periodMs, e.nextTableOrigin()
-	}
-	return c
 }
 
 // checkCheckpoint refuses a checkpoint that the rules cannot run from.
@@ -62,42 +56,45 @@ func checkCheckpoint(c *pb.Checkpoint) error {
 	if err := protocol.CheckVersion("it", c.GetVersion()); err != nil {
 		return err
 	}
-	if c.GetVersion() < protocol.Version2 && holdsRules2State(c) {
+	if c.GetVersion() < protocol.Version2 && rules2.HoldsRules2State(c) {
 		return malformed("it has fields that rules 1 do not")
 	}
 	if err := protocol.CheckParams(c.GetParams()); err != nil {
 		return err
 	}
+	if origin := c.GetTableOrigin().GetParams(); origin != nil {
+		if err := protocol.CheckParams(origin); err != nil {
+			return err
+		}
+	}
 	if err := protocol.CheckKeepers(c.GetRoster().GetKeepers()); err != nil {
 		return err
 	}
-	names := make(map[string]bool, len(c.GetAccounts()))
+	return checkAccounts(c.GetAccounts())
+}
+
+func checkAccounts(accounts []*pb.Account) error {
+	names := make(map[string]bool, len(accounts))
 	var last []byte
-	for _, a := range c.GetAccounts() {
+	for _, a := range accounts {
 		if err := checkIdentity(a.GetKey(), a.GetName()); err != nil {
 			return err
 		}
-		if bytes.Compare(last, a.GetKey()) >= 0 {
+		switch {
+		case bytes.Compare(last, a.GetKey()) >= 0:
 			return malformed("key %x is repeated or out of order", a.GetKey())
-		}
-		if a.GetName() != "" && names[a.GetName()] {
+		case a.GetName() != "" && names[a.GetName()]:
 			return malformed("the name %q is used twice", a.GetName())
+		case a.GetStaked() != 0:
+			return malformed("key %x has a stake between epochs", a.GetKey())
 		}
 		last, names[a.GetName()] = a.GetKey(), true
 	}
 	return nil
 }
 
-// checkIdentity checks a host's key, and its name if it has one.
-func checkIdentity(key []byte, name string) error {
-	if err := checkKey(key); err != nil || name == "" {
-		return err
-	}
-	return protocol.CheckName(name)
-}
-
 func weightTable(c *pb.Checkpoint) (*committee.Table, error) {
-	var rows []committee.Row
+	rows := make([]committee.Row, 0, len(c.GetAccounts()))
 	for _, a := range c.GetAccounts() {
 		if a.GetWeight() > 0 {
 			rows = append(rows, committee.Row{ID: a.GetKey(), Weight: a.GetWeight()})

@@ -1,20 +1,17 @@
 package ledger
 
-import (
-	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
-)
+import pb "kestrelgrid.example/assay/proto/assay/v1"
 
 // clock holds the open epoch's timers that are not published.
 type clock struct {
 	// lostMs is how much of the work or validation phase fell in outages.
 	lostMs int64
-	// sealAt and abandonAt are put off by outages.
-	sealAt, abandonAt int64
+	// graceUntil is when hosts have had time to come back from the last outage.
+	// The seal, the abandonment of claims and the settlement wait for it.
+	graceUntil int64
+	abandonAt  int64
 	// Each is set once its moment has been dealt with.
 	pastMidpoint, pastSecondDeadline, pastAbandon bool
-	// escalated holds claims whose re-run is not yet due, soonest first.
-	escalated []*claim
 	// announced is Counts.Called when hosts were last woken for it, at announcedAt.
 	announced   uint32
 	announcedAt int64
@@ -33,54 +30,51 @@ const (
 	workLossDivisor = 4
 	// Duties are excused once the validation window has lost this part of its time.
 	excuseDivisor = 50
-	// A second committee has this part of the validation window to itself before keepers start re-running.
-	headStartDivisor = 4
-	// Hosts are woken for newly called claims at most this often in a validation window.
-	announceDivisor = 16
 )
 
-// tickMs returns how often the log must show that the record is up.
-func tickMs(p *pb.Params) int64 {
+// TickMs returns how often the log must show that the record is up.
+func TickMs(p *pb.Params) int64 {
 	shortest := min(p.GetWorkMs(), p.GetValidationMs(), p.GetEscalationMs())
 	return min(max(shortest/ticksAPhase, minTickMs), maxTickMs)
 }
 
 // NextTick returns the record time by which the log needs another entry, if it needs one.
-func (l *Ledger) NextTick() (stamp int64, wanted bool) {
-	e := l.epoch
-	if l.rules < protocol.Version {
-		return l.now, true // the entry upgrades the rules
+func (v *View) NextTick() (stamp int64, wanted bool) {
+	if v.upgrading {
+		return v.now, true
 	}
-	switch e.Phase() {
+	switch v.phase() {
 	case pb.Phase_PHASE_WORK, pb.Phase_PHASE_VALIDATION, pb.Phase_PHASE_ESCALATION:
 	case pb.Phase_PHASE_WAITING:
-		return e.summary.GetDueAt(), !l.held()
+		return v.summary.GetDueAt(), !v.held()
 	default:
 		return 0, false
 	}
-	stamp = l.now + tickMs(e.params())
-	for _, due := range []int64{e.clock.sealAt, e.summary.GetMidpoint() + 1, e.summary.GetDeadline() + 1, e.clock.abandonAt, e.graceUntil} {
-		if due > l.now {
+	stamp = v.now + TickMs(v.params())
+	for _, due := range []int64{v.summary.GetSealAt(), v.summary.GetMidpoint() + 1, v.summary.GetDeadline() + 1, v.clock.abandonAt, v.clock.graceUntil} {
+		if due > v.now {
 			stamp = min(stamp, due)
 		}
+	}
+	if due, wanted := v.nextAnnouncement(); wanted {
+		stamp = min(stamp, due)
 	}
 	return stamp, true
 }
 
 // advance moves record time to stamp, and does all that falls due by then.
 func (l *Ledger) advance(stamp int64) {
-	e := l.epoch
-	if from, needed := l.neededSince(); needed && stamp-from > outageTicks*tickMs(e.params()) {
+	if from, needed := l.neededSince(); needed && stamp-from > outageTicks*TickMs(l.params()) {
 		l.noteOutage(from, stamp)
 	}
 	l.now = stamp
-	switch e.Phase() {
+	switch l.phase() {
 	case pb.Phase_PHASE_WAITING:
 		l.beginIfDue()
 	case pb.Phase_PHASE_WORK:
-		if e.clock.lostMs > e.params().GetWorkMs()/workLossDivisor {
+		if l.clock.lostMs > l.params().GetWorkMs()/workLossDivisor {
 			l.restartWork()
-		} else if l.now >= e.clock.sealAt {
+		} else if l.now >= l.summary.GetSealAt() {
 			l.seal()
 		}
 	case pb.Phase_PHASE_VALIDATION:
@@ -88,80 +82,55 @@ func (l *Ledger) advance(stamp int64) {
 	case pb.Phase_PHASE_ESCALATION:
 		l.advanceEscalation()
 	}
-	for len(e.clock.escalated) > 0 && e.clock.escalated[0].rerunAt <= l.now {
-		c := e.clock.escalated[0]
-		e.clock.escalated = e.clock.escalated[1:]
-		l.review(c)
-	}
 }
 
 // neededSince returns the time from which a lack of entries shows that the record was down.
-func (l *Ledger) neededSince() (stamp int64, needed bool) {
-	if l.epoch.Phase() == pb.Phase_PHASE_WAITING {
-		return l.epoch.summary.GetDueAt(), !l.held()
+func (s *state) neededSince() (stamp int64, needed bool) {
+	if s.phase() == pb.Phase_PHASE_WAITING {
+		return s.summary.GetDueAt(), !s.held()
 	}
-	return l.now, l.now > 0
+	return s.now, s.now > 0
 }
 
 // noteOutage sees to it that a time with no record costs no host anything.
 func (l *Ledger) noteOutage(from, to int64) {
-	e := l.epoch
-	if l.rules >= protocol.Version2 {
-		e.graceUntil = max(e.graceUntil, to+min(to-from, longestGraceMs))
-	}
-	switch e.Phase() {
+	l.clock.graceUntil = max(l.clock.graceUntil, to+min(to-from, longestGraceMs))
+	switch e := l.summary; l.phase() {
 	case pb.Phase_PHASE_WORK:
-		e.clock.lostMs += to - from
-		e.clock.sealAt = max(e.clock.sealAt, to+e.params().GetWorkMs()/workLossDivisor)
-		l.publishSealTime()
+		l.clock.lostMs += to - from
+		if sealAt := to + l.params().GetWorkMs()/workLossDivisor; sealAt > e.GetSealAt() {
+			e.SealAt = sealAt
+			l.revise()
+		}
 	case pb.Phase_PHASE_VALIDATION:
-		e.clock.lostMs += min(to, e.summary.GetDeadline()) - from
-		e.summary.DutiesExcused = e.summary.GetDutiesExcused() || e.clock.lostMs > e.windows.validationMs/excuseDivisor
+		l.clock.lostMs += min(to, e.GetDeadline()) - from
+		e.DutiesExcused = e.GetDutiesExcused() || l.clock.lostMs > l.windows.validationMs/excuseDivisor
 	case pb.Phase_PHASE_ESCALATION:
-		e.clock.abandonAt += to - from
-	}
-}
-
-// publishSealTime tells hosts that the seal has moved, so that all of them work as long. Rules 1 did not.
-func (l *Ledger) publishSealTime() {
-	if e := l.epoch; l.rules >= protocol.Version2 && e.summary.GetSealAt() != e.clock.sealAt {
-		e.summary.SealAt = e.clock.sealAt
-		l.revise()
+		l.clock.abandonAt += to - from
 	}
 }
 
 func (l *Ledger) advanceValidation() {
-	e := l.epoch
 	switch {
-	case l.now > e.summary.GetDeadline():
+	case l.now > l.summary.GetDeadline():
 		// The escalation window runs from this entry, so an outage does not shorten it.
-		e.clock.abandonAt = l.now + e.windows.escalationMs/2
-		e.summary.SecondDeadline = e.clock.abandonAt
+		l.clock.abandonAt = l.now + l.windows.escalationMs/2
+		l.summary.SecondDeadline = l.clock.abandonAt
 		l.enter(pb.Phase_PHASE_ESCALATION)
-	case l.now > e.summary.GetMidpoint() && !e.clock.pastMidpoint:
+	case l.now > l.summary.GetMidpoint() && !l.clock.pastMidpoint:
 	default:
 		return
 	}
-	e.clock.pastMidpoint = true
-	e.skipSecond = e.tooManyUndone()
+	// The early votes that are left are void.
+	l.clock.pastMidpoint, l.early.byClaim, l.early.spare = true, nil, nil
 	l.reviewAll()
 }
 
 func (l *Ledger) advanceEscalation() {
-	c := &l.epoch.clock
-	second, abandon := l.now > l.epoch.summary.GetSecondDeadline(), l.now >= max(c.abandonAt, l.epoch.graceUntil)
-	if second != c.pastSecondDeadline || abandon && !c.pastAbandon {
-		c.pastSecondDeadline, c.pastAbandon = second, abandon || c.pastAbandon
+	c := &l.clock
+	c.pastSecondDeadline = l.now > l.summary.GetSecondDeadline()
+	if !c.pastAbandon && l.now >= max(c.abandonAt, c.graceUntil) {
+		c.pastAbandon = true
 		l.reviewAll()
-	}
-}
-
-// announceCalls wakes hosts for newly called claims. It does so seldom, since
-// every host wakes, and late openings could otherwise be timed to cause that.
-func (l *Ledger) announceCalls() {
-	e := l.epoch
-	if e.counts().GetCalled() > e.clock.announced && l.now-e.clock.announcedAt >= e.windows.validationMs/announceDivisor {
-		e.clock.announced, e.clock.announcedAt = e.counts().GetCalled(), l.now
-		l.revise()
 	}
 }

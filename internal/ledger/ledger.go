@@ -1,42 +1,38 @@
 // Package ledger is the rules of the network as a pure state machine. Log
-// entries go in; verdicts, resolutions and settlements come out. It has no
-// clock, goroutine or I/O, so keepers, simulations and audits run the same code.
+// entries go in; acceptances, verdicts, resolutions and settlements come out. It
+// has no clock or I/O, so keepers, simulations and audits run the same code.
 //
-// Reads may run together, but not beside Apply. Messages that a Ledger is
-// given or hands out must not be changed afterwards.
+// One goroutine applies entries. All others read a [View], and never hold it up.
+// Messages that a Ledger is given or hands out must not be changed afterwards.
 package ledger
 
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // Ledger is the state of the network after some entry of the log.
 type Ledger struct {
-	network []byte
-	combine Combine
+	state
+	published atomic.Pointer[View]
+	combine   Combine
+	// old replays entries of rules 1 and 2. It is nil once the rules are upgraded.
+	old *rules2.Ledger
 
-	// rules is the version of the rules in force.
-	rules uint32
-	index uint64
-	now   int64
-	// prunedBriefs is set only for a recount; see AssumeBriefs.
-	prunedBriefs map[uint32]protocol.BriefHash
-
-	bank       *bank
-	roster     *pb.Roster
-	nextParams *pb.Params
-	holdEpoch  uint64
-	orders     []*pb.PastOrder
-	ordersByID map[string]*pb.PastOrder
-	factsHash  []byte
-
-	epoch *Epoch
-	// tasks and fault collect what the entry being applied gives rise to.
-	tasks []Task
+	// orders lists the orders that are remembered, as they were carried out.
+	orders    []*pb.PastOrder
+	factsHash []byte
+	early     earlyVotes
+	// toMark and toReview list the claims to be dealt with at the end of the entry.
+	toMark, toReview []uint32
+	// fault is set if the entry being applied shows that the ledger cannot go on.
 	fault error
 }
 
@@ -54,46 +50,47 @@ type Result struct {
 type Applied struct {
 	// Results has one item for each command.
 	Results []Result
-	// Tasks are rulings that the ledger now waits for.
-	Tasks []Task
 	// Settled is the epoch that this entry settled, if any. It never changes again.
-	Settled *Epoch
+	Settled Record
 }
 
 // New returns the ledger at a checkpoint.
 func New(network *pb.Network, from *pb.Checkpoint, combine Combine) (*Ledger, error) {
-	if err := checkCheckpoint(from); err != nil {
+	l := &Ledger{state: state{network: protocol.NetworkID(network)}, combine: combine}
+	err := checkCheckpoint(from)
+	switch {
+	case err != nil:
+	case from.GetVersion() < protocol.Version3:
+		l.old, err = rules2.New(network, from, combine)
+		l.index, l.now = from.GetIndex(), from.GetStamp()
+	default:
+		err = l.openEpoch(from)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("checkpoint of epoch %d: %w", from.GetEpoch(), err)
 	}
-	l := &Ledger{
-		network: protocol.NetworkID(network), combine: combine,
-		rules: from.GetVersion(), index: from.GetIndex(), now: from.GetStamp(),
-		bank: newBank(from), roster: from.GetRoster(), holdEpoch: from.GetHoldEpoch(), factsHash: from.GetFactsHash(),
-	}
-	if err := l.bank.audit(); err != nil {
-		return nil, fmt.Errorf("checkpoint of epoch %d: %w", from.GetEpoch(), err)
-	}
-	return l, l.openEpoch(from)
+	l.publish()
+	return l, nil
 }
 
-// Open returns the one epoch that is not settled.
-func (l *Ledger) Open() *Epoch { return l.epoch }
+// View returns the state after the last entry that was applied whole. Any goroutine may call it.
+func (l *Ledger) View() *View { return l.published.Load() }
 
-// Roster returns the current keepers.
-func (l *Ledger) Roster() *pb.Roster { return l.roster }
+func (l *Ledger) publish() {
+	if l.old != nil {
+		l.published.Store(l.oldView())
+		return
+	}
+	v := &View{l.state}
+	v.summary = proto.CloneOf(l.summary)
+	l.published.Store(v)
+}
 
-// Index returns the log index of the last entry applied.
-func (l *Ledger) Index() uint64 { return l.index }
-
-// AssumeBriefs lets an audit recount an epoch whose openings are pruned. Votes
-// are then held against these hashes, by claim, whatever outputs are opened.
-func (l *Ledger) AssumeBriefs(hashes map[uint32]protocol.BriefHash) { l.prunedBriefs = hashes }
-
-// Apply runs one entry: first the upgrade, if its version is a later one, then
-// what its stamp brings about, then its commands, then the settlement if one
-// is due. The commands must have passed Verify.
+// Apply runs one entry: first the upgrade, if its version is a later one, then what
+// its stamp brings about, then its commands, then the review of the claims that they
+// touched, then the settlement if one is due. The commands must have passed Verify.
 // After an error the ledger must not be used.
-func (l *Ledger) Apply(entry *pb.Entry) (Applied, error) {
+func (l *Ledger) Apply(entry *pb.Entry) (applied Applied, err error) {
 	version := entry.GetBatch().GetVersion()
 	if err := protocol.CheckVersion("its batch", version); err != nil {
 		return Applied{}, fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
@@ -101,75 +98,92 @@ func (l *Ledger) Apply(entry *pb.Entry) (Applied, error) {
 	if entry.GetIndex() <= l.index || entry.GetStamp() < l.now {
 		return Applied{}, fmt.Errorf("entry %d at %d cannot follow entry %d at %d", entry.GetIndex(), entry.GetStamp(), l.index, l.now)
 	}
-	l.index, l.tasks = entry.GetIndex(), nil
-	if version > l.rules {
-		l.upgrade(entry.GetStamp())
+	l.index = entry.GetIndex()
+	if l.old != nil && version < protocol.Version3 {
+		applied, err = l.replay(entry)
+	} else {
+		applied, err = l.apply(entry)
+	}
+	if err == nil {
+		l.publish()
+	}
+	return applied, err
+}
+
+func (l *Ledger) apply(entry *pb.Entry) (Applied, error) {
+	if l.old != nil {
+		if err := l.upgrade(entry.GetStamp()); err != nil {
+			return Applied{}, err
+		}
 	}
 	l.advance(entry.GetStamp())
-
-	applied := Applied{Results: make([]Result, len(entry.GetBatch().GetCommands()))}
-	for i, cmd := range entry.GetBatch().GetCommands() {
-		p, err := l.plan(version, cmd)
-		if p.change != nil {
-			p.change()
-		}
-		applied.Results[i] = Result{Err: err, Changes: p.change != nil, Receipt: p.receipt}
-	}
+	applied := Applied{Results: l.run(entry.GetBatch())}
+	l.markEarlyVotes()
+	l.reviewTouched()
 	l.announceCalls()
 	if l.readyToSettle() {
-		applied.Settled = l.epoch
-		l.fault = errors.Join(l.fault, l.settle())
+		settled, err := l.settle()
+		applied.Settled, l.fault = settled, errors.Join(l.fault, err)
 	}
-	applied.Tasks = l.tasks
 	return applied, l.fault
 }
 
-// Preview says what a command would do if no other came first. It checks no
-// signature, so it can turn away hopeless requests before they cost anything.
-func (l *Ledger) Preview(cmd *pb.Command) Result {
-	p, err := l.plan(protocol.Version, cmd)
-	if p.change != nil {
-		return Result{Changes: true}
+// run carries out a batch's commands in order.
+func (l *Ledger) run(batch *pb.Batch) []Result {
+	commands := batch.GetCommands()
+	results := make([]Result, len(commands))
+	if batch.GetVersion() < protocol.Version3 {
+		for i := range results {
+			results[i].Err = protocol.ErrOutdatedHost
+		}
+		return results
 	}
-	return Result{Err: err, Receipt: p.receipt}
+	ballots := l.readBallots(commands)
+	for i, cmd := range commands {
+		p, err := l.plan(cmd, ballots[i])
+		if p.change != nil {
+			p.change(l)
+		}
+		results[i] = Result{Err: err, Changes: p.change != nil, Receipt: p.receipt}
+	}
+	return results
 }
 
 // plan is a checked command that has not yet changed anything.
 type plan struct {
 	// change is nil if there is nothing to do.
-	change  func()
+	change  func(*Ledger)
 	receipt *pb.Receipt
 }
 
-func (l *Ledger) plan(version uint32, cmd *pb.Command) (plan, error) {
-	if err := checkShape(version, cmd); err != nil {
+// plan checks a command. If it is a ballot that has been read already, that reading is given.
+func (s *state) plan(cmd *pb.Command, reading *ballot) (plan, error) {
+	if reading != nil {
+		return s.planBallot(reading)
+	}
+	if err := checkShape(cmd); err != nil {
 		return plan{}, err
 	}
 	switch kind := cmd.GetKind().(type) {
 	case *pb.Command_Claim:
-		return l.planClaim(kind.Claim)
+		return s.planClaim(kind.Claim)
 	case *pb.Command_Opening:
-		return l.planOpening(kind.Opening)
+		return s.planOpening(kind.Opening)
 	case *pb.Command_Ballot:
-		return l.planBallot(kind.Ballot)
+		b, err := s.readBallot(kind.Ballot)
+		if err != nil {
+			return plan{}, err
+		}
+		return s.planBallot(b)
 	case *pb.Command_Ruling:
-		return l.planRuling(kind.Ruling)
+		return s.planRuling(kind.Ruling)
+	case *pb.Command_Call:
+		return s.planCall(kind.Call)
 	case *pb.Command_Share:
-		return l.planShare(kind.Share)
+		return s.planShare(kind.Share)
 	case *pb.Command_Goodbye:
-		return l.planGoodbye(kind.Goodbye)
+		return s.planGoodbye(kind.Goodbye)
 	default:
-		return l.planOrder(cmd.GetOrder())
+		return s.planOrder(cmd.GetOrder())
 	}
-}
-
-// needEpoch refuses a command for any epoch but the open one.
-func (l *Ledger) needEpoch(number uint64) error {
-	switch open := l.epoch.Number(); {
-	case number < open:
-		return pb.Refuse(pb.Reason_REASON_TOO_LATE, "epoch %d is settled; the open epoch is %d", number, open)
-	case number > open:
-		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "epoch %d has not begun; the open epoch is %d", number, open)
-	}
-	return nil
 }

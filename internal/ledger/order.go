@@ -2,135 +2,104 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 
 	"kestrelgrid.example/assay/beacon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-func checkOrderShape(o *pb.Order) error {
-	if err := protocol.CheckName(o.GetId()); err != nil {
-		return malformed("the order's ID: %v", err)
-	}
-	if n := len(o.GetTransfers()); n > protocol.MaxTransfers {
-		return pb.Refuse(pb.Reason_REASON_LIMIT, "an order holds at most %d transfers, not %d; split it", protocol.MaxTransfers, n)
-	}
-	for _, t := range o.GetTransfers() {
-		if err := checkIdentity(t.GetHost(), t.GetName()); err != nil {
-			return err
-		}
-	}
-	if o.GetRoster() != nil {
-		if err := protocol.CheckKeepers(o.GetRoster().GetKeepers()); err != nil {
-			return err
-		}
-	}
-	if o.GetParams() != nil {
-		return protocol.CheckParams(o.GetParams())
-	}
-	if o.GetAtOnce() {
-		return malformed("at_once needs params")
-	}
-	return nil
-}
-
-// NextParams returns the settings of the epoch after the open one.
-func (l *Ledger) NextParams() *pb.Params { return l.nextParams }
-
 // orderExpired reports whether an order signed or carried out in one epoch is too old in another.
 func orderExpired(then, now uint64) bool { return now-then > protocol.OrderEpochs }
 
-func (l *Ledger) planOrder(o *pb.Order) (plan, error) {
-	epoch, content := l.epoch.Number(), protocol.OrderContentHash(o)
-	past := l.ordersByID[o.GetId()]
+func (s *state) planOrder(o *pb.Order) (plan, error) {
+	// This comes first: a reader that finds the order's own transfers carried out then finds its ID too.
+	refusal := cmp.Or(s.checkTransfers(o.GetTransfers()), s.checkRoster(o.GetRoster()))
+	epoch, content, past := s.number(), protocol.OrderContentHash(o), s.ordersByID.get(o.GetId())
 	switch {
 	case past != nil && bytes.Equal(past.GetContentHash(), content):
 		return plan{}, nil
 	case past != nil:
 		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d", o.GetId(), past.GetEpoch())
 	case o.GetEpoch() > epoch:
-		return plan{}, l.needEpoch(o.GetEpoch())
+		return plan{}, s.needEpoch(o.GetEpoch())
 	case orderExpired(o.GetEpoch(), epoch):
 		return plan{}, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the order was signed over %d epochs ago", protocol.OrderEpochs)
-	case len(o.GetReplacesParams()) > 0 && !bytes.Equal(o.GetReplacesParams(), protocol.ParamsHash(l.nextParams)):
+	case len(o.GetReplacesParams()) > 0 && !bytes.Equal(o.GetReplacesParams(), protocol.ParamsHash(s.nextParams)):
 		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "the settings have changed since this order was made from them; make it again")
+	case refusal != nil:
+		return plan{}, refusal
 	}
-	if err := l.checkTransfers(o.GetTransfers()); err != nil {
-		return plan{}, err
-	}
-	if err := l.checkRoster(o.GetRoster()); err != nil {
-		return plan{}, err
-	}
-	return plan{change: func() { l.carryOut(o, &pb.PastOrder{Id: o.GetId(), ContentHash: content, Epoch: epoch}) }}, nil
+	return plan{change: func(l *Ledger) { l.carryOut(o, &pb.PastOrder{Id: o.GetId(), ContentHash: content, Epoch: epoch}) }}, nil
 }
 
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
-	l.orders, l.ordersByID[o.GetId()] = append(l.orders, past), past
+	l.orders = append(l.orders, past)
+	l.ordersByID.add(o.GetId(), past)
 	for _, t := range o.GetTransfers() {
-		a := l.bank.open(protocol.Key(t.GetHost()), t.GetName())
-		a.balance = a.balance + t.GetCredit() - t.GetDebit()
-		l.bank.credited += t.GetCredit()
-		l.bank.debited += t.GetDebit()
+		a := l.bank.open(t.GetHost())
+		a.change(func(h *holding) {
+			h.name, h.balance = cmp.Or(h.name, t.GetName()), h.balance+t.GetCredit()-t.GetDebit()
+		})
+		if t.GetName() != "" {
+			l.bank.byName.add(t.GetName(), a)
+		}
+		l.totals.credited += t.GetCredit()
+		l.totals.debited += t.GetDebit()
 	}
 	if o.GetParams() != nil {
 		l.nextParams = o.GetParams()
+	}
+	if o.HoldEpoch != nil {
+		l.hold(o.GetHoldEpoch())
 	}
 	if o.GetAtOnce() {
 		l.applyAtOnce(o.GetParams())
 	}
 	if o.GetRoster() != nil {
 		// Shares of two generations do not combine, so any signing starts again.
-		l.roster, l.epoch.signing = o.GetRoster(), signing{}
-		l.askNewKeepers()
+		l.roster, l.signing = o.GetRoster(), signing{}
+		l.restartDisputes()
 		l.revise()
-	}
-	if o.HoldEpoch != nil {
-		l.hold(o.GetHoldEpoch())
 	}
 }
 
 // checkTransfers refuses a list of which any would fail, taken in order.
-func (l *Ledger) checkTransfers(transfers []*pb.Transfer) error {
-	b := l.bank
-	drafts, named, room := map[protocol.Key]account{}, map[string]bool{}, l.room()
+func (s *state) checkTransfers(transfers []*pb.Transfer) error {
+	drafts, named, room := map[protocol.Key]holding{}, map[string]bool{}, s.totals.room()
 	for _, t := range transfers {
 		key, name := protocol.Key(t.GetHost()), t.GetName()
-		a, drafted := drafts[key]
-		if stored := b.byKey[key]; !drafted && stored != nil {
-			a = *stored
+		h, drafted := drafts[key]
+		if !drafted {
+			h = s.bank.of(t.GetHost()).read()
 		}
-		switch renames := name != "" && name != a.name; {
-		case renames && a.name != "":
-			return pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x is named %q, not %q", key, a.name, name)
-		case renames && (named[name] || b.byName[name] != nil):
+		switch renames := name != "" && name != h.name; {
+		case renames && h.name != "":
+			return pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x is named %q, not %q", key, h.name, name)
+		case renames && (named[name] || s.bank.byName.get(name) != nil):
 			return pb.Refuse(pb.Reason_REASON_CONFLICT, "the name %q belongs to another key", name)
 		case t.GetCredit() > room:
 			return pb.Refuse(pb.Reason_REASON_LIMIT, "all accounts together may not hold more than %d", uint64(maxSupply))
-		case t.GetDebit() > a.balance+t.GetCredit():
-			return pb.Refuse(pb.Reason_REASON_UNFUNDED, "key %x has %d free, so %d cannot be debited", key, a.balance+t.GetCredit(), t.GetDebit())
+		case t.GetDebit() > h.balance+t.GetCredit():
+			return pb.Refuse(pb.Reason_REASON_UNFUNDED, "key %x has %d free, so %d cannot be debited", key, h.balance+t.GetCredit(), t.GetDebit())
 		case renames:
-			a.name, named[name] = name, true
+			h.name, named[name] = name, true
 		}
-		a.balance, room = a.balance+t.GetCredit()-t.GetDebit(), room-t.GetCredit()
-		if l.rules >= protocol.Version2 {
-			room += t.GetDebit()
-		}
-		drafts[key] = a
+		h.balance, room = h.balance+t.GetCredit()-t.GetDebit(), room-t.GetCredit()+t.GetDebit()
+		drafts[key] = h
 	}
 	return nil
 }
 
 // checkRoster refuses new keepers whose shares would not make the same seeds.
-func (l *Ledger) checkRoster(r *pb.Roster) error {
-	if r == nil {
-		return nil
-	}
+func (s *state) checkRoster(r *pb.Roster) error {
 	switch majority := protocol.Majority(len(r.GetKeepers())); {
-	case r.GetGeneration() != l.roster.GetGeneration()+1:
-		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the next roster is generation %d, not %d", l.roster.GetGeneration()+1, r.GetGeneration())
+	case r == nil:
+	case r.GetGeneration() != s.roster.GetGeneration()+1:
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the next roster is generation %d, not %d", s.roster.GetGeneration()+1, r.GetGeneration())
 	case len(r.GetCommits()) != majority:
 		return malformed("the seed shares of %d keepers need a threshold of %d, not %d", len(r.GetKeepers()), majority, len(r.GetCommits()))
-	case !bytes.Equal(beacon.Group{Commits: r.GetCommits()}.Key(), beacon.Group{Commits: l.roster.GetCommits()}.Key()):
+	case !bytes.Equal(beacon.Group{Commits: r.GetCommits()}.Key(), beacon.Group{Commits: s.roster.GetCommits()}.Key()):
 		return malformed("the roster's shares are of another group key")
 	}
 	return nil

@@ -5,115 +5,55 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// pay carries out a member's settlement, and fills in its payout.
-func (l *Ledger) pay(m *member, table *nextTable) {
-	a, p := l.bank.byKey[m.key], m.payout
-	p.NextWeight = table.weight(m)
-	l.settleBonds(a, m, table.rule)
-	l.payReward(a, m, table)
-	a.weight = p.GetNextWeight()
-	p.Balance, p.Bond, p.Unpaid = a.balance, a.bond, a.unpaid
+// pay carries out a member's settlement on the account that it takes into the next epoch, and fills in its payout.
+func (l *Ledger) pay(a *account, next *pb.Account, p *pb.Payout) {
+	l.settleBonds(a, next, p)
+	if p.GetPace() > 0 {
+		rate := l.params().GetRewardPerUnit()
+		p.Earned = rate * p.GetPace()
+		p.Reward = l.totals.reward(protocol.Reward(rate, p.GetPace(), p.GetWeight(), p.GetSlotsDone(), p.GetSlotsOwed()))
+		next.Balance += p.GetReward()
+		next.WeightedEpoch = l.number() + 1
+	}
+	next.Weight = p.GetNextWeight()
+	p.Balance, p.Bond = next.GetBalance(), next.GetBond()
 }
 
 // settleBonds takes the fee, burns what an offence costs, and frees all that the next weight does not need.
-func (l *Ledger) settleBonds(a *account, m *member, rule pb.TableRule) {
-	p := m.payout
-	if m.claim != nil {
-		p.Fee = l.epoch.params().GetFee()
+func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
+	var claimBond uint64
+	if a.claim != absent {
+		claimBond = protocol.Bond(l.params(), a.read().score)
+		p.Fee = l.feeOf(uint32(a.claim), next.GetStaked()-claimBond)
 	}
-	claimBond, weightBond := a.staked-p.GetFee(), a.bond
-	if !m.blameless() {
-		p.Burnt, claimBond = claimBond, 0
+	weightBond := a.bond
+	switch p.GetOffence() {
+	case pb.Offence_OFFENCE_BAD_CLAIM:
+		p.Burnt = claimBond
+	case pb.Offence_OFFENCE_BACKED_FALSE_CLAIM:
+		// The bond behind the weight that it voted with answers for its votes.
+		p.Burnt = claimBond + weightBond
 	}
-	// The bond behind the weight that it voted with answers for its votes.
-	if m.offence != pb.Offence_OFFENCE_UNSPECIFIED {
-		p.Burnt, weightBond = p.GetBurnt()+weightBond, 0
-	}
-	switch {
-	case p.GetNextWeight() == 0 || p.GetLeft():
-		a.bond = 0
-	case rule == pb.TableRule_TABLE_RULE_SCORES:
-		a.bond = claimBond
-	case m.score() > 0:
-		a.bond = max(weightBond, claimBond) // a blended weight lies between the two that these cover
-	default:
-		a.bond = weightBond
-	}
-	a.balance += claimBond + weightBond - a.bond
-	a.staked = 0
-	l.bank.fees += p.GetFee()
-	l.bank.burnt += p.GetBurnt()
-}
-
-// payReward adds the score's reward to the unpaid total, takes off what is due,
-// and pays the share of that which the member's duties done have earned.
-func (l *Ledger) payReward(a *account, m *member, table *nextTable) {
-	if !m.blameless() {
-		a.unpaid = 0
-		return
-	}
-	p, rate := m.payout, l.epoch.params().GetRewardPerUnit()
-	earned := m.score() * rate
-	due := min(a.unpaid+earned, maxSupply)
-	a.unpaid = due
-	if l.rules >= protocol.Version2 {
-		p.Earned = earned
-		if !table.paysAtOnce() {
-			unpaid := due - earned
-			due = min(due-table.keptBack(m, unpaid), table.payable(m, unpaid))
+	var locked uint64
+	if stays(p) && p.GetNextWeight() > 0 {
+		if p.GetPace() > 0 {
+			weightBond = max(weightBond, claimBond) // the next weight lies between the two that these cover
 		}
+		locked = min(weightBond, protocol.Bond(l.params(), p.GetNextWeight()))
 	}
-	a.unpaid -= due
-	if p.GetLeft() {
-		a.unpaid = 0 // or a key could claim and leave in every epoch, and collect it all when pay is at once
-	}
-	if p.GetSlotsOwed() > 0 {
-		due = mulDiv(due, p.GetSlotsDone(), p.GetSlotsOwed())
-	}
-	p.Reward = min(due, l.room())
-	a.balance += p.GetReward()
-	l.bank.rewarded += p.GetReward()
+	next.Balance += next.GetStaked() + a.bond - p.GetFee() - p.GetBurnt() - locked
+	next.Bond, next.Staked = locked, 0
+	l.totals.fees += p.GetFee()
+	l.totals.burnt += p.GetBurnt()
 }
 
-// payable returns the most that a member can be paid: what its weight would earn. Where
-// that weight is its last score, it gets as much again of what blends have left unpaid.
-func (t *nextTable) payable(m *member, unpaid uint64) uint64 {
-	served := mulDiv(t.asScore(m), t.epoch.params().GetRewardPerUnit(), 1)
-	if t.otherUnits || t.epoch.summary.GetCarriedEpochs() > 0 || unpaid <= served {
-		return served
-	}
-	return served + min(unpaid-served, served)
-}
-
-// keptBack returns how much of what was unpaid must stay so. Behind a weight that is carried
-// over it runs down no faster than the weight, which could otherwise abstain for free.
-func (t *nextTable) keptBack(m *member, unpaid uint64) uint64 {
-	if t.rule == pb.TableRule_TABLE_RULE_SCORES || !m.stays() {
-		return 0
-	}
-	return min(blend(unpaid, 0), mulDiv(t.weight(m), t.epoch.params().GetRewardPerUnit(), 1))
-}
-
-// paysAtOnce reports whether old weights are no measure of what is unpaid, as the
-// units or the reward's rate have changed. A table that goes on being carried over
-// does not pay so again, or a cartel could keep it carried and never serve.
-func (t *nextTable) paysAtOnce() bool {
-	origin := t.epoch.before.GetTableOrigin()
-	if t.rule == pb.TableRule_TABLE_RULE_SCORES {
-		return t.otherUnits || origin.GetParams().GetRewardPerUnit() != t.epoch.params().GetRewardPerUnit()
-	}
-	return t.otherUnits && origin.GetCarriedEpochs() == 0
-}
-
-// asScore returns the score that a member's weight stands for.
-func (t *nextTable) asScore(m *member) uint64 {
-	e := t.epoch
-	weight := mulDiv(e.weightOf(m), e.workedMs(), uint64(e.params().GetWorkMs()))
+// feeOf returns a sealed claim's fee, given what was staked for it beside its bond.
+func (s *state) feeOf(claim uint32, staked uint64) uint64 {
 	switch {
-	case !t.otherUnits:
-		return weight
-	case t.rule == pb.TableRule_TABLE_RULE_BLEND_SHARES:
-		return mulDiv(weight*t.factor, t.scores, t.scoresWorth)
+	case s.voting.opened(claim):
+		return s.params().GetFee()
+	case s.summary.GetWideOpenings():
+		return 0 // its host may not have been upgraded in time
 	}
-	return m.score()
+	return staked
 }

@@ -4,178 +4,122 @@ import (
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
-// confirmations is how many keepers must agree on a ruling that punishes.
+// confirmations is how many keepers must agree to end a dispute.
 const confirmations = 2
 
-// evidence is what keepers have found out about a claim by re-running samples.
+// evidence is what keepers have found out about a claim by running samples.
 type evidence struct {
-	rulings  []*pb.Ruling
-	disputes []*dispute
-	// spotClean and allClean are set when one keeper has found those samples right.
-	spotClean, allClean bool
-	ruledFalse          bool
-	// disputed is set while any dispute waits for a ruling.
-	disputed bool
-	// spotAsked and allAsked are set while that task is out.
-	spotAsked, allAsked bool
+	rulings []*pb.Ruling
+	// byKeepers holds the samples that keepers cover. disputed holds those that one has
+	// found wrong, which nothing covers until two have found them right.
+	byKeepers, disputed vote.Samples
+	disputes            []dispute
+	// ruledFalse is set once two keepers have found wrongSample wrong.
+	ruledFalse  bool
+	wrongSample uint8
 }
 
-// dispute is a sample that a validator or a keeper says is wrong.
+// dispute is a sample that a keeper has found wrong. It stays listed after it has ended.
 type dispute struct {
-	sample   uint32
-	accusers []*member
+	sample int
 	// wrongBy and rightBy list the keepers that have ruled each way.
 	wrongBy, rightBy []uint64
-	// found is set once any keeper has found the sample wrong. It outlasts that keeper's ruling.
-	found      bool
-	ruledRight bool
-	asked      bool
 }
 
-// cleared reports whether keepers have no veto on the claim.
-func (v *evidence) cleared() bool { return v.spotClean && !v.ruledFalse && !v.disputed }
-
-// suspected reports whether a keeper's finding against the claim awaits a second keeper.
-func (v *evidence) suspected() bool {
-	return slices.ContainsFunc(v.disputes, (*dispute).suspected)
-}
-
-func (v *evidence) findDispute(sample uint32) *dispute {
-	for _, d := range v.disputes {
-		if d.sample == sample {
-			return d
+// awaited returns the disputed samples on which a keeper has not ruled.
+func (e *evidence) awaited(keeper uint64) (samples vote.Samples) {
+	for _, d := range e.disputes {
+		if e.disputed.Has(d.sample) && !slices.Contains(d.wrongBy, keeper) && !slices.Contains(d.rightBy, keeper) {
+			samples = samples.Union(vote.Only(d.sample))
 		}
 	}
-	return nil
+	return samples
 }
 
-func (v *evidence) openDispute(sample uint32) *dispute {
-	d := v.findDispute(sample)
-	if d == nil {
-		d = &dispute{sample: sample}
-		v.disputes = append(v.disputes, d)
-	}
-	return d
+func (e *evidence) findDispute(sample int) int {
+	return slices.IndexFunc(e.disputes, func(d dispute) bool { return d.sample == sample })
 }
 
-// waits reports whether a dispute of the claim needs a ruling. One that only
-// false accusers stand behind does not, so each of them costs keepers one ruling.
-func (v *evidence) waits(d *dispute) bool {
-	if d == nil || d.ruledRight || v.ruledFalse {
-		return false
-	}
-	return d.suspected() || slices.ContainsFunc(d.accusers, func(m *member) bool { return !m.void() })
-}
-
-func (d *dispute) suspected() bool { return !d.ruledRight && d.found }
-
-func (d *dispute) ruledBy(keeper uint64) bool {
-	return d != nil && (slices.Contains(d.wrongBy, keeper) || slices.Contains(d.rightBy, keeper))
-}
-
-func (m *member) void() bool { return m.offence == pb.Offence_OFFENCE_FALSE_ACCUSATION }
-
-func (l *Ledger) accuse(accuser *member, c *claim, sample uint32) {
-	if c.ruledFalse || accuser.void() {
-		return
-	}
-	d := c.openDispute(sample)
-	if d.ruledRight {
-		l.voidAccuser(accuser, c)
-		return
-	}
-	d.accusers = append(d.accusers, accuser)
-	accuser.accused = append(accuser.accused, c)
-}
-
-// voidAccuser punishes a false accusation, and frees the claims that the accuser's others held up.
-func (l *Ledger) voidAccuser(accuser *member, on *claim) {
-	accuser.punish(pb.Offence_OFFENCE_FALSE_ACCUSATION, on)
-	accused := accuser.accused
-	accuser.accused = nil
-	for _, c := range accused {
-		l.review(c)
-	}
-}
-
-func (l *Ledger) planRuling(r *pb.Ruling) (plan, error) {
-	if err := l.needEpoch(r.GetEpoch()); err != nil {
+func (s *state) planRuling(r *pb.Ruling) (plan, error) {
+	if err := s.needEpoch(r.GetEpoch()); err != nil {
 		return plan{}, err
 	}
-	task := Task{Epoch: r.GetEpoch(), Claim: r.GetClaim(), Scope: r.GetScope(), Sample: r.GetSample()}
-	c := l.claimOf(task)
-	if c == nil || protocol.FindKeeper(l.roster.GetKeepers(), r.GetKeeper()) == nil || !l.informs(c, task, r) {
+	if !s.awaitsCover(r.GetClaim()) || !s.isKeeper(r.GetKeeper()) {
 		return plan{}, nil
 	}
-	return plan{change: func() { l.rule(c, r) }}, nil
-}
-
-// informs reports whether a ruling tells the ledger anything that it can use.
-// A finding against a claim always does, even if nothing waits for it any more.
-func (l *Ledger) informs(c *claim, task Task, r *pb.Ruling) bool {
-	if !r.GetWrong() {
-		return slices.Contains(l.Eligible(task), r.GetKeeper())
+	known, clean, sample := s.voting.status(r.GetClaim()), vote.ParseSamples(r.GetClean()), int(r.GetSample())
+	awaited := known.awaited(r.GetKeeper())
+	covers, confirms := clean.Without(known.disputed).Without(known.byKeepers), clean.Within(awaited)
+	accuses := r.GetWrong() && (awaited.Has(sample) || known.findDispute(sample) < 0)
+	if covers.Empty() && confirms.Empty() && !accuses {
+		return plan{}, nil
 	}
-	d := c.findDispute(r.GetSample())
-	return !c.ruledFalse && (d == nil || !d.ruledRight && !d.ruledBy(r.GetKeeper()))
-}
-
-func (l *Ledger) rule(c *claim, r *pb.Ruling) {
-	c.rulings = append(c.rulings, r)
-	from, to := samplesOf(r.GetScope(), r.GetSample())
-	if r.GetWrong() {
-		to = int(r.GetSample()) + 1
-	}
-	l.epoch.counts().KeeperSamples += uint64(to - from)
-	if r.GetWrong() || r.GetScope() == pb.Scope_SCOPE_SAMPLE {
-		l.weigh(c, c.openDispute(r.GetSample()), r)
-	} else {
-		c.spotClean, c.allClean = true, c.allClean || r.GetScope() == pb.Scope_SCOPE_ALL
-	}
-	l.review(c)
-}
-
-// weigh adds one keeper's word to a dispute, and ends it once enough agree.
-func (l *Ledger) weigh(c *claim, d *dispute, r *pb.Ruling) {
-	d.asked = false
-	if r.GetWrong() {
-		d.wrongBy, d.found = append(d.wrongBy, r.GetKeeper()), true
-	} else {
-		d.rightBy = append(d.rightBy, r.GetKeeper())
-	}
-	switch enough := min(confirmations, len(l.roster.GetKeepers())); {
-	case len(d.wrongBy) >= enough:
-		c.ruledFalse = true
-	case len(d.rightBy) >= enough:
-		d.ruledRight = true
-		for _, accuser := range d.accusers {
-			l.voidAccuser(accuser, c)
-		}
-	case len(d.wrongBy)+len(d.rightBy) >= len(l.roster.GetKeepers()):
-		// Two keepers that disagree have no third to turn to, so the first runs the sample again.
+	return plan{change: func(l *Ledger) {
+		l.voting.change(r.GetClaim(), func(to *status) {
+			to.rulings, to.byKeepers = append(slices.Clip(to.rulings), r), to.byKeepers.Union(covers)
+			for right := range confirms.Each() {
+				to.weigh(right, r.GetKeeper(), false, len(l.roster.GetKeepers()))
+			}
+			if accuses {
+				to.weigh(sample, r.GetKeeper(), true, len(l.roster.GetKeepers()))
+			}
+		})
+		l.counts().KeeperSamples += uint64(clean.Len())
 		if r.GetWrong() {
-			d.rightBy = nil
-		} else {
-			d.wrongBy = nil
+			l.counts().KeeperSamples++
 		}
+		l.touch(r.GetClaim())
+	}}, nil
+}
+
+// awaitsCover reports whether a claim exists, is opened, and is neither accepted nor false.
+func (s *state) awaitsCover(claim uint32) bool {
+	return s.voting != nil && int(claim) < len(s.voting.claims) && s.voting.opened(claim) && !s.voting.status(claim).final()
+}
+
+// weigh adds one keeper's word to a sample's dispute, and ends that once enough agree.
+func (e *evidence) weigh(sample int, keeper uint64, wrong bool, keepers int) {
+	only := vote.Only(sample)
+	e.disputes = slices.Clone(e.disputes)
+	if e.findDispute(sample) < 0 {
+		e.disputes = append(e.disputes, dispute{sample: sample})
+		e.disputed, e.byKeepers = e.disputed.Union(only), e.byKeepers.Without(only)
+	}
+	d := &e.disputes[e.findDispute(sample)]
+	agreeing, opposed := &d.rightBy, &d.wrongBy
+	if wrong {
+		agreeing, opposed = opposed, agreeing
+	}
+	*agreeing = append(slices.Clip(*agreeing), keeper)
+	switch ended := len(*agreeing) >= min(confirmations, keepers); {
+	case ended && wrong:
+		e.ruledFalse, e.wrongSample = true, uint8(sample)
+	case ended:
+		e.disputed, e.byKeepers = e.disputed.Without(only), e.byKeepers.Union(only)
+	case len(*agreeing)+len(*opposed) >= keepers:
+		// Two keepers that disagree have no third to turn to, so the first runs the sample again.
+		*opposed = nil
 	}
 }
 
-// askNewKeepers hands every task out again, and starts unfinished disputes
-// afresh. Otherwise a new roster could have nobody left to rule, or could be
-// small enough for the word of a keeper that has left to punish on its own.
-func (l *Ledger) askNewKeepers() {
-	if l.epoch.needSeed() != nil {
+// restartDisputes drops the rulings of unfinished disputes. Otherwise a new roster could have
+// nobody left to rule, or be small enough for the word of a keeper that has left to punish on its own.
+func (l *Ledger) restartDisputes() {
+	if l.voting == nil {
 		return
 	}
-	for _, c := range l.epoch.sealed {
-		c.spotAsked, c.allAsked = false, false
-		for _, d := range c.disputes {
-			d.wrongBy, d.rightBy, d.asked = nil, nil, false
+	for index := range uint32(len(l.voting.claims)) {
+		if known := l.voting.status(index); known.final() || known.disputed.Empty() {
+			continue
 		}
+		l.voting.change(index, func(to *status) {
+			to.disputes = slices.Clone(to.disputes)
+			for i, d := range to.disputes {
+				to.disputes[i] = dispute{sample: d.sample}
+			}
+		})
 	}
-	l.reviewAll()
 }

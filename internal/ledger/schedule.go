@@ -1,7 +1,9 @@
 package ledger
 
 import (
-	"errors"
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -16,21 +18,20 @@ func windowsOf(p *pb.Params) windows {
 }
 
 // held reports whether the operator keeps the open epoch from beginning.
-func (l *Ledger) held() bool { return l.holdEpoch != 0 && l.epoch.Number() >= l.holdEpoch }
+func (s *state) held() bool { return protocol.Held(s.summary) }
 
 // hold sets the first epoch that may not begin.
 func (l *Ledger) hold(epoch uint64) {
-	e := l.epoch
 	wasHeld := l.held()
-	l.holdEpoch, e.summary.HoldEpoch = epoch, epoch
-	if e.Phase() == pb.Phase_PHASE_WAITING && wasHeld && !l.held() && e.summary.GetDueAt() < l.now {
-		e.summary.DueAt = 0 // time on hold is not caught up
+	l.summary.HoldEpoch = epoch
+	if l.phase() == pb.Phase_PHASE_WAITING && wasHeld && !l.held() && l.summary.GetDueAt() < l.now {
+		l.summary.DueAt = 0 // time on hold is not caught up
 	}
 	l.beginIfDue()
 }
 
 func (l *Ledger) beginIfDue() {
-	if e := l.epoch; e.Phase() == pb.Phase_PHASE_WAITING && !l.held() && l.now >= e.summary.GetDueAt() {
+	if l.phase() == pb.Phase_PHASE_WAITING && !l.held() && l.now >= l.summary.GetDueAt() {
 		l.enter(pb.Phase_PHASE_CHALLENGE)
 	}
 }
@@ -38,24 +39,23 @@ func (l *Ledger) beginIfDue() {
 // placeInPeriod fixes the time, once work has begun, from which the next epoch's
 // is counted. A late epoch keeps its own, so that later ones catch up. Whole
 // periods that were missed are dropped, or a long outage would rush them for days.
-func (e *Epoch) placeInPeriod() {
-	s := e.summary
-	if s.GetDueAt() == 0 {
-		s.DueAt = s.GetWorkAt()
-	}
-	s.DueAt = s.GetWorkAt() - (s.GetWorkAt()-s.GetDueAt())%e.windows.periodMs
+func (l *Ledger) placeInPeriod() {
+	workAt := l.summary.GetWorkAt()
+	l.summary.DueAt = workAt - (workAt-cmp.Or(l.summary.GetDueAt(), workAt))%l.windows.periodMs
 }
 
-// applyAtOnce undoes a mistake in the open epoch's own settings.
+// applyAtOnce undoes a mistake in the open epoch's own settings. A repeat changes nothing.
 func (l *Ledger) applyAtOnce(p *pb.Params) {
-	e := l.epoch
-	if e.Phase() >= pb.Phase_PHASE_SEALED {
+	if l.phase() >= pb.Phase_PHASE_SEALED {
 		l.shortenWindows(windowsOf(p))
 		return
 	}
-	l.fault = errors.Join(l.fault, e.setParams(p))
-	e.summary.DueAt = 0
-	if e.Phase() == pb.Phase_PHASE_WORK {
+	if proto.Equal(p, l.params()) {
+		return
+	}
+	l.setParams(p)
+	l.summary.DueAt = 0
+	if l.phase() == pb.Phase_PHASE_WORK {
 		l.restartWork()
 	}
 	l.beginIfDue()
@@ -64,19 +64,15 @@ func (l *Ledger) applyAtOnce(p *pb.Params) {
 
 // shortenWindows ends each of a sealed epoch's windows no later than if it began now with the new length.
 func (l *Ledger) shortenWindows(to windows) {
-	e, s := l.epoch, l.epoch.summary
-	e.windows = windows{min(e.windows.validationMs, to.validationMs), min(e.windows.escalationMs, to.escalationMs), to.periodMs}
-	switch deadline := l.now + e.windows.validationMs; e.Phase() {
+	l.windows = windows{min(l.windows.validationMs, to.validationMs), min(l.windows.escalationMs, to.escalationMs), to.periodMs}
+	switch e, deadline := l.summary, l.now+l.windows.validationMs; l.phase() {
 	case pb.Phase_PHASE_VALIDATION:
-		s.DutiesExcused = s.GetDutiesExcused() || deadline < s.GetDeadline()
-		s.Midpoint = min(s.GetMidpoint(), l.now+e.windows.validationMs/2)
-		s.Deadline = min(s.GetDeadline(), deadline)
+		e.DutiesExcused = e.GetDutiesExcused() || deadline < e.GetDeadline()
+		e.Midpoint = min(e.GetMidpoint(), l.now+l.windows.validationMs/2)
+		e.Deadline = min(e.GetDeadline(), deadline)
 	case pb.Phase_PHASE_ESCALATION:
-		e.clock.abandonAt = min(e.clock.abandonAt, l.now+e.windows.escalationMs/2)
-		s.SecondDeadline = min(s.GetSecondDeadline(), e.clock.abandonAt)
-	}
-	for _, c := range e.clock.escalated {
-		c.rerunAt = min(c.rerunAt, l.now+e.windows.validationMs/headStartDivisor)
+		l.clock.abandonAt = min(l.clock.abandonAt, l.now+l.windows.escalationMs/2)
+		e.SecondDeadline = min(e.GetSecondDeadline(), l.clock.abandonAt)
 	}
 	l.revise()
 }

@@ -3,96 +3,139 @@ package ledger
 import (
 	"fmt"
 
+	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
-func (l *Ledger) readyToSettle() bool {
-	e := l.epoch
-	return e.Phase() == pb.Phase_PHASE_ESCALATION && e.open == 0 && e.disputed == 0 && l.now >= e.graceUntil
+const (
+	// A second committee's slots are owed if it was called this part of the validation window before the deadline.
+	noticeDivisor = 4
+	// membersAWorker is how many members make a piece of work worth handing to another core.
+	membersAWorker = 256
+)
+
+func (s *state) readyToSettle() bool {
+	return s.phase() == pb.Phase_PHASE_ESCALATION && s.allClosed() && s.now >= s.clock.graceUntil
 }
 
-// settle pays and punishes, fixes the next weight table, and opens the next epoch.
-func (l *Ledger) settle() error {
-	e := l.epoch
-	for _, m := range e.members {
-		m.payout = &pb.Payout{Left: e.leaving[m.key]}
-	}
-	for _, m := range e.seats {
-		e.creditDuties(m)
-	}
-	for _, c := range e.sealed {
-		e.punishBackers(c)
-	}
-	for _, m := range e.members {
-		m.payout.Offence, m.payout.OffenceClaim = m.finalOffence(l.rules), m.offenceClaim
-	}
-	table := e.planTable(l.rules)
-	if l.rules >= protocol.Version2 {
-		e.summary.TableRule, e.summary.StayingWeight, e.summary.BackedWeight = table.rule, table.staying, table.backed
-	}
-	var payouts []byte
-	for _, m := range e.members {
-		l.pay(m, table)
-		payouts = protocol.ChainPayout(payouts, m.key[:], m.payout)
-	}
-	if err := l.bank.audit(); err != nil {
-		return fmt.Errorf("settling epoch %d: %w", e.Number(), err)
-	}
-	l.publish(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: payouts})
-	e.summary.SettledAt = l.now
-	l.enter(pb.Phase_PHASE_SETTLED)
-	e.after = l.checkpoint()
-	return l.openEpoch(e.after)
-}
-
-// creditDuties counts a validator's first-round slots, done and owed.
-func (e *Epoch) creditDuties(m *member) {
-	for _, d := range e.duties(m, protocol.FirstRound) {
-		if d.vote != protocol.SlotSilent {
-			m.payout.SlotsDone += uint64(d.slots)
-			m.payout.SlotsOwed += uint64(d.slots)
-		} else if e.sealed[d.claim].panels[0].sits() && !e.summary.GetDutiesExcused() {
-			m.payout.SlotsOwed += uint64(d.slots)
+// settle pays and punishes, fixes the next weight table, and opens the next epoch. It returns the settled one.
+func (l *Ledger) settle() (Record, error) {
+	members := l.snapshot.members
+	l.payouts = make([]*pb.Payout, len(members))
+	dues := l.dues()
+	inParallel(len(members), membersAWorker, func(from, to int) {
+		var places []committee.Place
+		for i := from; i < to; i++ {
+			l.payouts[i] = l.assess(members[i].account, dues, &places)
+		}
+	})
+	origin := l.weigh()
+	var digest []byte
+	accounts := make([]*pb.Account, 0, len(l.bank.all))
+	for _, a := range l.bank.sorted() {
+		next := a.message(a.read())
+		if a.position != absent {
+			l.pay(a, next, l.payouts[a.position])
+			digest = protocol.ChainPayout(digest, a.key[:], l.payouts[a.position])
+		}
+		// Accounts with nothing left are forgotten, so that throwaway identities do not pile up.
+		if next.GetBalance()|next.GetBond()|next.GetWeight() != 0 || protocol.Known(next.GetWeightedEpoch(), l.number()+1) {
+			accounts = append(accounts, next)
 		}
 	}
+	l.addFact(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: digest})
+	l.summary.SettledAt = l.now
+	l.enter(pb.Phase_PHASE_SETTLED)
+	l.after = l.checkpoint(accounts, origin)
+	settled := &View{l.state}
+	if err := l.openEpoch(settled.after); err != nil {
+		return nil, fmt.Errorf("settling epoch %d: %w", settled.Number(), err)
+	}
+	return settled, nil
 }
 
-// punishBackers punishes those who voted a false claim valid.
-func (e *Epoch) punishBackers(c *claim) {
-	for i, p := range c.panels {
-		if !c.ruledFalse || p.valid == 0 {
+// due says what the slots of one committee answer for.
+type due uint8
+
+const (
+	// nothingDue is for a committee that never sat, or was called too late.
+	nothingDue due = iota
+	voteDue
+	// honestyDue is for a false claim: no vote is owed, but a valid one may be an offence.
+	honestyDue
+)
+
+// dues returns what is due of each claim's committee, by round. It has nil for a round with no votes to look at.
+func (s *state) dues() (dues [2][]due) {
+	if s.summary.GetInheritedVotes() {
+		return dues
+	}
+	dues[0] = make([]due, len(s.voting.claims))
+	if s.counts().GetCalled() > 0 {
+		dues[1] = make([]due, len(s.voting.claims))
+	}
+	lastCall := s.summary.GetDeadline() - s.windows.validationMs/noticeDivisor
+	for index := range uint32(len(s.voting.claims)) {
+		known, kind := s.voting.status(index), voteDue
+		if known.ruledFalse {
+			kind = honestyDue
+		}
+		if s.hasCommittee(index) {
+			dues[0][index] = kind
+		}
+		if known.second != nil && (known.ruledFalse || known.second.calledAt <= lastCall) {
+			dues[1][index] = kind
+		}
+	}
+	return dues
+}
+
+// assess returns a member's duties, offence and pace. places is room to work in.
+func (s *state) assess(a *account, dues [2][]due, places *[]committee.Place) *pb.Payout {
+	h := a.read()
+	p := &pb.Payout{Left: h.leaving, BackPay: a.backPay}
+	for i, round := range s.voting.rounds {
+		if a.row != absent && dues[i] != nil {
+			*places = round.Places(s.table.Seat(int(a.row)), (*places)[:0])
+			s.assessVotes(p, round, *places, dues[i])
+		}
+	}
+	if s.summary.GetDutiesExcused() {
+		p.SlotsOwed = p.GetSlotsDone()
+	}
+	if a.claim == absent || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
+		return p
+	}
+	switch known := s.voting.status(uint32(a.claim)); {
+	case known.ruledFalse:
+		p.Offence = pb.Offence_OFFENCE_BAD_CLAIM
+	case known.accepted:
+		p.Pace = protocol.Pace(s.summary, h.score)
+	}
+	return p
+}
+
+// assessVotes counts a validator's slots of one round, and finds the lowest false claim that it backed.
+func (s *state) assessVotes(p *pb.Payout, round *vote.Round, places []committee.Place, dues []due) {
+	for _, place := range places {
+		if dues[place.Claim] == nothingDue {
 			continue
 		}
-		for voter, vote := range e.slotVotes(c, uint32(i+1)) {
-			if vote == protocol.SlotValid {
-				voter.punish(pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, c)
+		votes, listed := s.voting.panel(place.Claim, round.Number)
+		checks, isValid := round.Checks(place.Slot, listed), votes.has(round.Position(place.Slot), valid)
+		switch {
+		case checks.Empty():
+		case dues[place.Claim] == voteDue:
+			p.SlotsOwed++
+			if isValid {
+				p.SlotsDone++
+			}
+		case isValid && checks.Has(int(s.voting.status(place.Claim).wrongSample)):
+			if p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED || place.Claim < p.GetOffenceClaim() {
+				p.Offence, p.OffenceClaim = pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, place.Claim
 			}
 		}
 	}
-}
-
-// finalOffence returns what a member is punished for: its votes before its claim, as they cost more.
-func (m *member) finalOffence(rules uint32) pb.Offence {
-	switch {
-	case m.offence != pb.Offence_OFFENCE_UNSPECIFIED || m.claim == nil:
-		return m.offence
-	case !m.claim.opened() && rules >= protocol.Version2:
-		// Absence is no offence.
-	case !protocol.Accepted(m.claim.outcome()):
-		return pb.Offence_OFFENCE_BAD_CLAIM
-	case m.claim.ruledFalse:
-		return pb.Offence_OFFENCE_FORFEIT
-	}
-	return pb.Offence_OFFENCE_UNSPECIFIED
-}
-
-func (m *member) blameless() bool { return m.payout.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED }
-
-// score returns what a member's claim is worth: 0 unless it was accepted and the member is blameless.
-func (m *member) score() uint64 {
-	if m.claim == nil || !m.blameless() || !protocol.Accepted(m.claim.outcome()) {
-		return 0
-	}
-	return m.claim.score
 }

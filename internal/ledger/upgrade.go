@@ -1,44 +1,122 @@
 package ledger
 
 import (
-	"slices"
-
-	"google.golang.org/protobuf/proto"
-
+	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// upgrade moves a ledger from rules 1 to rules 2, in whatever phase it is. The
-// log itself says when, so every keeper and every audit does so at the same entry.
-func (l *Ledger) upgrade(stamp int64) {
-	e := l.epoch
-	l.rules = protocol.Version2
-	e.summary.Rules, e.summary.UpgradedAt = l.rules, stamp
-	if e.Phase() >= pb.Phase_PHASE_WORK {
-		e.placeInPeriod()
+// AssumeBriefs lets an audit recount entries of rules 1 and 2 whose openings are pruned.
+// Their votes are then held against these hashes, by claim, whatever outputs are opened.
+func (l *Ledger) AssumeBriefs(hashes map[uint32]rules2.BriefHash) {
+	if l.old != nil {
+		l.old.AssumeBriefs(hashes)
 	}
-	if e.Phase() == pb.Phase_PHASE_WORK {
-		l.publishSealTime()
+}
+
+// replay applies an entry under rules 1 or 2.
+func (l *Ledger) replay(entry *pb.Entry) (Applied, error) {
+	old, err := l.old.Apply(entry)
+	l.now = entry.GetStamp()
+	applied := Applied{Results: make([]Result, len(old.Results))}
+	for i, result := range old.Results {
+		applied.Results[i] = Result(result)
 	}
+	if old.Settled != nil {
+		applied.Settled = old.Settled
+	}
+	return applied, err
+}
+
+// oldView shows as much of an epoch of rules 1 or 2 as a keeper needs to upgrade it.
+func (l *Ledger) oldView() *View {
+	e := l.old.Open()
+	return &View{state{
+		network: l.network, index: l.index, now: l.now, upgrading: true, roster: l.old.Roster(), bank: newBank(nil),
+		summary: e.Summary(), before: e.Before(), table: e.Table(), facts: e.Facts(),
+	}}
+}
+
+// upgrade moves the open epoch to rules 3, in whatever phase it is. The log itself
+// says when, so every keeper and every audit does so at the same entry.
+func (l *Ledger) upgrade(stamp int64) error {
+	h := l.old.HandOver(stamp)
+	l.old = nil
+	if err := l.load(h.Before(), h.Accounts, h.Totals, h.Orders); err != nil {
+		return err
+	}
+	l.roster, l.nextParams, l.facts, l.factsHash = h.Roster, h.NextParams, h.Facts(), h.FactsHash
+	l.windows = windows{h.ValidationMs, h.EscalationMs, h.PeriodMs}
+	l.clock = clock{
+		lostMs: h.LostMs, graceUntil: h.GraceUntil, abandonAt: h.AbandonAt,
+		pastMidpoint: h.PastMidpoint, pastSecondDeadline: h.PastSecondDeadline, pastAbandon: h.PastAbandon,
+	}
+	e := h.Summary()
+	l.summary, l.clock.announced = e, e.GetCounts().GetCalled()
+	e.Rules, e.UpgradedAt, e.CarriedEpochs = protocol.Version3, stamp, 0
+	e.WideOpenings, e.InheritedVotes = e.GetPhase() >= pb.Phase_PHASE_WORK, e.GetPhase() >= pb.Phase_PHASE_VALIDATION
 	// Hosts cannot vote until they too are upgraded.
-	e.summary.DutiesExcused = e.summary.GetDutiesExcused() || e.Phase() >= pb.Phase_PHASE_SEALED
-	// An unopened fake now loses only its fee.
-	l.nextParams = proto.CloneOf(l.nextParams)
-	l.nextParams.Fee = max(l.nextParams.GetFee(), protocol.DefaultFee(l.nextParams))
+	e.DutiesExcused = e.GetDutiesExcused() || e.GetPhase() >= pb.Phase_PHASE_WORK
+	l.inheritAccounts(h)
+	if e.GetPhase() >= pb.Phase_PHASE_SEALED {
+		l.freeze()
+		for i := range l.snapshot.members {
+			l.snapshot.members[i].name = h.Name(l.snapshot.members[i].key[:])
+		}
+	}
+	if e.GetInheritedVotes() {
+		l.inheritVoting(h)
+	}
 	l.revise()
+	return nil
 }
 
-// needsRules2 reports whether a command uses anything that rules 1 lack.
-func needsRules2(cmd *pb.Command) bool {
-	o := cmd.GetOrder()
-	return cmd.GetGoodbye() != nil || len(cmd.GetBallot().GetBriefsHash()) > 0 ||
-		o.GetAtOnce() || len(o.GetReplacesParams()) > 0 || o.GetParams().GetPeriodMs() != 0 ||
-		len(o.GetRoster().GetSignature()) > 0
+// inheritAccounts takes over claims and goodbyes, and pays what rules 2 had left unpaid.
+func (l *Ledger) inheritAccounts(h rules2.Handover) {
+	for i, a := range l.bank.all {
+		a.backPay = l.totals.reward(h.Accounts[i].GetUnpaid())
+		a.change(func(to *holding) {
+			to.balance += a.backPay
+			to.score, to.root, to.leaving = h.Claims[a.key].Score, h.Claims[a.key].Root, h.Leaving[a.key]
+		})
+	}
 }
 
-// holdsRules2State reports whether a checkpoint has fields that the hash of version 1 does not cover.
-func holdsRules2State(c *pb.Checkpoint) bool {
-	return c.GetDueAt() != 0 || c.GetTableOrigin() != nil ||
-		slices.ContainsFunc(c.GetAccounts(), func(a *pb.Account) bool { return a.GetUnpaid() > 0 })
+// inheritVoting takes over openings, tallies and facts. Old votes proved no check,
+// so they cover nothing. Keepers run every sample of each claim that is not final.
+func (l *Ledger) inheritVoting(h rules2.Handover) {
+	l.beginVoting()
+	for position, m := range l.snapshot.members {
+		record := h.Host(position)
+		if refused := record.GetRefusedVotes(); m.row != absent {
+			l.voting.voters[m.row].refused.Store(&refused)
+		}
+		old := record.GetClaim()
+		if old == nil {
+			continue
+		}
+		index := old.GetIndex()
+		if outputs := h.Claims[m.key].Outputs; outputs != nil {
+			l.voting.outputs[index].SetOpened(outputs)
+			l.voting.claims[index].openedAt.Store(old.GetOpenedAt())
+		}
+		first, _ := l.voting.panel(index, protocol.FirstRound)
+		validSlots, invalidSlots := protocol.CountSlots(old.GetFirstVotes())
+		for slot := range validSlots {
+			first.set(slot, valid)
+		}
+		for slot := range invalidSlots {
+			first.set(validSlots+slot, invalid)
+		}
+		known := &status{
+			verdict: old.GetVerdict(), resolution: old.GetResolution(), inherited: old,
+			accepted: protocol.Accepted(protocol.FinalFact(old).GetOutcome()),
+			evidence: evidence{rulings: old.GetRulings(), ruledFalse: old.GetRuledFalse()},
+		}
+		if known.accepted {
+			l.counts().Accepted++
+		}
+		l.voting.statuses[index].Store(known)
+		l.touch(index)
+	}
 }

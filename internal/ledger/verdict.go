@@ -1,137 +1,191 @@
 package ledger
 
 import (
+	"math"
+	"slices"
+
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
-// review draws every conclusion that a claim's state now allows. It runs after
-// anything that could change one, so each is written the moment it is certain.
-func (l *Ledger) review(c *claim) {
-	l.reviewDisputes(c)
-	if c.verdict == nil {
-		l.judge(c)
+// quorum is how many of a first committee's slots a verdict needs.
+var quorum = committee.Quorum(committee.Slots)
+
+// touch has a claim reviewed at the end of the entry.
+func (l *Ledger) touch(index uint32) {
+	if c := &l.voting.claims[index]; !c.queued {
+		c.queued, l.toReview = true, append(l.toReview, index)
 	}
-	if c.verdict != nil && !c.closed() {
-		l.resolve(c)
+}
+
+func (l *Ledger) reviewTouched() {
+	slices.Sort(l.toReview)
+	for _, index := range l.toReview {
+		l.voting.claims[index].queued = false
+		l.review(index)
 	}
-	if !c.closed() && c.rerunAt == 0 && c.cleared() && (c.verdict != nil || l.epoch.clock.pastMidpoint) {
-		l.escalate(c)
-	}
-	l.ask(&c.spotAsked, c.needsSpot(), c, Task{Scope: pb.Scope_SCOPE_SPOT})
-	l.ask(&c.allAsked, l.needsRerun(c), c, Task{Scope: pb.Scope_SCOPE_ALL})
+	l.toReview = l.toReview[:0]
 }
 
 func (l *Ledger) reviewAll() {
-	for _, c := range l.epoch.sealed {
-		l.review(c)
+	for index := range uint32(len(l.voting.claims)) {
+		l.review(index)
 	}
 }
 
-func (l *Ledger) reviewDisputes(c *claim) {
-	if c.disputed {
-		l.epoch.disputed--
+// uncovered returns the samples of a claim that nobody has vouched for.
+func (s *state) uncovered(index uint32, known *status) vote.Samples {
+	var byVotes vote.Samples
+	if !s.summary.GetInheritedVotes() {
+		byVotes = panel(s.voting.claims[index].first[:]).covered(vote.All())
 	}
-	c.disputed = false
-	for _, d := range c.disputes {
-		waits := c.waits(d)
-		l.ask(&d.asked, waits, c, Task{Scope: pb.Scope_SCOPE_SAMPLE, Sample: d.sample, Confirms: len(d.wrongBy)+len(d.rightBy) > 0})
-		c.disputed = c.disputed || waits
-	}
-	if c.disputed {
-		l.epoch.disputed++
-	}
+	return byVotes.Union(known.bySecond()).Without(known.disputed).Union(known.byKeepers).Complement()
 }
 
-// judge writes the claim's verdict, if that is certain.
-func (l *Ledger) judge(c *claim) {
-	e := l.epoch
-	t := e.tally(c, protocol.FirstRound)
-	mayBeFalse := t.toCome > 0 || !c.cleared()
+// bySecond returns the samples that the second committee covers.
+func (s *status) bySecond() vote.Samples {
+	if s.second == nil {
+		return vote.Samples{}
+	}
+	return panel(s.second.votes[:]).covered(s.second.listed)
+}
+
+// tally is a committee's count at one moment.
+type tally struct {
+	valid, invalid int
+	// toCome is how many slots can still vote.
+	toCome int
+}
+
+func (s *state) tally(index, round uint32) tally {
+	votes, _ := s.voting.panel(index, round)
+	t := tally{valid: votes.count(valid), invalid: votes.count(invalid)}
+	if round == protocol.FirstRound && !s.votingClosed(round) {
+		t.toCome = committee.Slots - t.valid - t.invalid
+	}
+	return t
+}
+
+// review draws every conclusion that a claim's state now allows, so each is written the moment it is certain.
+func (l *Ledger) review(index uint32) {
+	c, was := &l.voting.claims[index], l.voting.status(index)
+	if was.closed() {
+		c.patience = math.MaxInt32
+		return
+	}
+	is, first := *was, l.tally(index, protocol.FirstRound)
+	uncovered := l.uncovered(index, was)
+	is.accepted = was.accepted || uncovered.Empty() && !is.ruledFalse
+	if is.verdict == nil {
+		is.verdict = l.conclude(index, l.judge(index, &is, first), first)
+	}
+	if is.verdict != nil && !is.closed() {
+		is.resolution = l.conclude(index, l.resolve(index, &is), l.tally(index, protocol.SecondRound))
+	}
+	if is.accepted && !was.accepted {
+		l.counts().Accepted++
+		if !is.closed() {
+			is.acceptance = l.conclude(index, conclusion{pb.Outcome_OUTCOME_ACCEPTED, pb.Basis_BASIS_COVERED}, first)
+		}
+	}
+	if is.accepted != was.accepted || is.verdict != was.verdict || is.resolution != was.resolution {
+		changed := is
+		l.voting.statuses[index].Store(&changed)
+	}
+	c.patience = int32(is.patience(first, uncovered))
+}
+
+// patience returns a number of valid votes, such that fewer cannot change a claim's outcome.
+// It spares most votes a review, and is no part of the rules.
+func (s *status) patience(first tally, uncovered vote.Samples) int {
 	switch {
-	case !c.panels[0].sits():
-		if e.clock.pastMidpoint {
-			l.conclude(c, pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_UNOPENED)
-		}
-	case t.saysValid() && c.cleared():
-		l.conclude(c, pb.Outcome_OUTCOME_PASSED, pb.Basis_BASIS_COMMITTEE)
-	case t.saysInvalid() && c.ruledFalse:
-		l.conclude(c, pb.Outcome_OUTCOME_FAILED, pb.Basis_BASIS_COMMITTEE)
-	case t.maySayValid() && !c.ruledFalse, t.maySayInvalid() && mayBeFalse:
-		// More votes or rulings can still decide it.
-	case e.votingClosed(protocol.FirstRound):
-		l.conclude(c, pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_DEADLINE)
-	default:
-		l.conclude(c, pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_DEADLOCK)
+	case s.closed():
+		return math.MaxInt32
+	case s.ruledFalse || first.invalid > 0:
+		return 1
+	case s.accepted:
+		return quorum - first.valid
+	case s.second != nil:
+		return uncovered.Len() / vote.SecondWindow
 	}
+	// Each sample that is left to the votes needs vote.Need of them, and one vote serves vote.Window samples.
+	leftToVotes := s.byKeepers.Complement().Len()
+	return max(uncovered.Len()/vote.Window, leftToVotes*vote.Need/vote.Window-first.valid)
 }
 
-// resolve writes an undecided claim's resolution, if that is certain.
-func (l *Ledger) resolve(c *claim) {
-	switch e := l.epoch; {
-	case c.ruledFalse:
-		l.conclude(c, pb.Outcome_OUTCOME_REJECTED, pb.Basis_BASIS_RULING)
-	case !c.opened() && e.clock.pastAbandon:
-		l.conclude(c, pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_UNOPENED)
-	case !c.cleared():
-	case e.tally(c, protocol.SecondRound).saysValid():
-		l.conclude(c, pb.Outcome_OUTCOME_UPHELD, pb.Basis_BASIS_SECOND_COMMITTEE)
-	case c.allClean:
-		l.conclude(c, pb.Outcome_OUTCOME_UPHELD, pb.Basis_BASIS_RERUN)
-	}
+// conclusion is the substance of a fact. Its zero value means that there is none yet.
+type conclusion struct {
+	outcome pb.Outcome
+	basis   pb.Basis
 }
 
-// escalate starts on a claim's resolution. For a claim that is slow to get its
-// verdict this comes before the deadline, so that the resolution can follow at once.
-func (l *Ledger) escalate(c *claim) {
-	e := l.epoch
-	c.rerunAt = l.now + e.windows.validationMs/headStartDivisor
-	e.clock.escalated = append(e.clock.escalated, c)
-	if e.draws[1] != nil && !e.skipSecond && !e.votingClosed(protocol.SecondRound) {
-		c.panels[1].slots = int32(e.params().GetEscalationSlots())
-		c.calledAt = l.now
-		e.counts().Called++
+// judge returns a claim's verdict, if that is certain.
+func (s *state) judge(index uint32, known *status, t tally) conclusion {
+	switch {
+	case !s.hasCommittee(index) && s.clock.pastMidpoint:
+		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_UNOPENED}
+	case !s.hasCommittee(index):
+		return conclusion{}
+	case t.valid >= quorum && known.accepted:
+		return conclusion{pb.Outcome_OUTCOME_PASSED, pb.Basis_BASIS_COMMITTEE}
+	case t.invalid >= quorum && known.ruledFalse:
+		return conclusion{pb.Outcome_OUTCOME_FAILED, pb.Basis_BASIS_COMMITTEE}
+	case t.valid+t.toCome >= quorum && !known.ruledFalse, t.invalid+t.toCome >= quorum && !known.accepted:
+		return conclusion{} // more votes or rulings can still decide it
+	case s.votingClosed(protocol.FirstRound):
+		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_DEADLINE}
 	}
+	return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_DEADLOCK}
 }
 
-// tooManyUndone reports whether over a third of first-committee slots are
-// silent. False claims are left out: their backers would vote on those alone.
-func (e *Epoch) tooManyUndone() bool {
-	var slots, voted int
-	for _, c := range e.sealed {
-		if p := c.panels[0]; p.sits() && !c.ruledFalse {
-			slots, voted = slots+committee.Slots, voted+int(p.valid+p.invalid)
-		}
+// resolve returns an undecided claim's resolution, if that is certain.
+func (s *state) resolve(index uint32, known *status) conclusion {
+	switch {
+	case known.ruledFalse:
+		return conclusion{pb.Outcome_OUTCOME_REJECTED, pb.Basis_BASIS_RULING}
+	case !s.voting.opened(index) && s.clock.pastAbandon:
+		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_UNOPENED}
+	case !known.accepted:
+		return conclusion{}
+	case !known.bySecond().Empty():
+		return conclusion{pb.Outcome_OUTCOME_UPHELD, pb.Basis_BASIS_SECOND_COMMITTEE}
 	}
-	return 3*(slots-voted) > slots
+	return conclusion{pb.Outcome_OUTCOME_UPHELD, pb.Basis_BASIS_RERUN}
 }
 
-// conclude publishes a verdict or a resolution.
-func (l *Ledger) conclude(c *claim, outcome pb.Outcome, basis pb.Basis) {
-	e := l.epoch
-	fact, round := &c.resolution, uint32(protocol.SecondRound)
-	if protocol.IsVerdict(outcome) {
-		fact, round = &c.verdict, protocol.FirstRound
-		if c.index < e.snapshot.GetKnownClaims() {
-			e.counts().KnownVerdicts++
-		}
+// conclude publishes and counts a fact about a claim. It returns nil if there is no conclusion.
+func (l *Ledger) conclude(index uint32, c conclusion, t tally) *pb.Fact {
+	if c == (conclusion{}) {
+		return nil
 	}
-	t := e.tally(c, round)
-	*fact = l.publish(&pb.Fact{
-		Outcome: outcome, Basis: basis, Host: c.host[:], Claim: c.index, Score: c.score,
-		ValidSlots: uint32(t.valid), InvalidSlots: uint32(t.invalid), Digest: e.snapshot.GetId(),
+	counts, sealed := l.counts(), &l.snapshot.claims[index]
+	switch c.outcome {
+	case pb.Outcome_OUTCOME_PASSED:
+		counts.Passed++
+	case pb.Outcome_OUTCOME_FAILED:
+		counts.Failed++
+	case pb.Outcome_OUTCOME_UNDECIDED:
+		counts.Undecided++
+	case pb.Outcome_OUTCOME_UPHELD:
+		counts.Upheld++
+	case pb.Outcome_OUTCOME_REJECTED:
+		counts.Rejected++
+	case pb.Outcome_OUTCOME_ABANDONED:
+		counts.Abandoned++
+	}
+	if protocol.IsVerdict(c.outcome) && index < l.snapshot.seal.GetKnownClaims() {
+		counts.KnownVerdicts++
+	}
+	return l.addFact(&pb.Fact{
+		Outcome: c.outcome, Basis: c.basis, Host: sealed.host[:], Claim: index, Score: sealed.score,
+		ValidSlots: uint32(t.valid), InvalidSlots: uint32(t.invalid), Digest: l.summary.GetSeal().GetId(),
 	})
-	*countOf(e.counts(), outcome)++
-	if c.closed() {
-		e.open--
-	}
 }
 
-func countOf(counts *pb.Counts, outcome pb.Outcome) *uint32 {
-	return [...]*uint32{
-		pb.Outcome_OUTCOME_PASSED: &counts.Passed, pb.Outcome_OUTCOME_FAILED: &counts.Failed,
-		pb.Outcome_OUTCOME_UNDECIDED: &counts.Undecided, pb.Outcome_OUTCOME_UPHELD: &counts.Upheld,
-		pb.Outcome_OUTCOME_REJECTED: &counts.Rejected, pb.Outcome_OUTCOME_ABANDONED: &counts.Abandoned,
-	}[outcome]
+// allClosed reports whether every claim has all its facts.
+func (s *state) allClosed() bool {
+	c := s.counts()
+	return c.GetPassed()+c.GetFailed()+c.GetUpheld()+c.GetRejected()+c.GetAbandoned() == c.GetClaims()
 }

@@ -1,63 +1,126 @@
 package ledger
 
 import (
-	"cmp"
-	"crypto/ed25519"
+	"bytes"
 	"crypto/sha256"
 
+	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
 // Verified is a command whose signature and proof have been checked.
-type Verified struct{ cmd *pb.Command }
-
-// Command returns the command.
-func (v Verified) Command() *pb.Command { return v.cmd }
-
-// Verify does the costly checks on a command, which need no state. Rulings and
-// shares come only from keepers, so they carry no signature of their own.
-func Verify(network *pb.Network, cmd *pb.Command) (Verified, error) {
-	if err := VerifyStored(network, protocol.Version, cmd); err != nil {
-		return Verified{}, err
-	}
-	return Verified{cmd}, nil
+type Verified struct {
+	cmd   *pb.Command
+	proof []byte
 }
 
-// VerifyStored is Verify for a command in a logged batch of the given version.
-func VerifyStored(network *pb.Network, version uint32, cmd *pb.Command) error {
-	if err := checkShape(version, cmd); err != nil {
+// Command returns the command in the form that the log holds.
+func (v Verified) Command() *pb.Command { return v.cmd }
+
+// Proof returns an opening's proof, which the log does not hold. It may be empty.
+func (v Verified) Proof() []byte { return v.proof }
+
+// Verifier does the costly checks on commands, which need no state. Rulings, calls
+// and shares come only from keepers, so they carry no signature of their own.
+type Verifier struct {
+	network *pb.Network
+	id      []byte
+}
+
+// NewVerifier returns the verifier of a network.
+func NewVerifier(network *pb.Network) Verifier { return Verifier{network, protocol.NetworkID(network)} }
+
+// Verify checks a command that has been posted.
+func (v Verifier) Verify(cmd *pb.Command) (Verified, error) {
+	verified, errs := v.VerifyAll([]*pb.Command{cmd})
+	return verified[0], errs[0]
+}
+
+// VerifyAll is Verify for each of several commands. Their signatures cost about half as much together.
+func (v Verifier) VerifyAll(commands []*pb.Command) ([]Verified, []error) {
+	verified, errs := make([]Verified, len(commands)), make([]error, len(commands))
+	signed, signers := make([]protocol.Signed, 0, len(commands)), make([]int, 0, len(commands))
+	for i, cmd := range commands {
+		if errs[i] = checkShape(cmd); errs[i] != nil {
+			continue
+		}
+		if message, ok := v.signed(cmd); ok {
+			signed, signers = append(signed, message), append(signers, i)
+		}
+	}
+	for n, err := range protocol.CheckSignatures(signed) {
+		errs[signers[n]] = err
+	}
+	for i, cmd := range commands {
+		if errs[i] == nil {
+			errs[i] = v.verifyContent(cmd)
+		}
+		if errs[i] == nil {
+			verified[i] = forLog(cmd)
+		}
+	}
+	return verified, errs
+}
+
+// VerifyStored checks a command in an exported batch of the given version, where an opening has its proof.
+func (v Verifier) VerifyStored(version uint32, cmd *pb.Command) error {
+	if err := v.VerifySigned(version, cmd); err != nil {
 		return err
 	}
-	id := protocol.NetworkID(network)
-	check := func(key, hash []byte, message interface{ GetSignature() []byte }) error {
-		return protocol.CheckStoredSignature(version, key, hash, message.GetSignature())
+	o := cmd.GetOpening()
+	if digest := sha256.Sum256(o.GetProof()); o != nil && version >= protocol.Version3 && !bytes.Equal(digest[:], o.GetProofDigest()) {
+		return pb.Refuse(pb.Reason_REASON_BAD_PROOF, "the proof is not the one whose digest is in the log")
 	}
-	switch kind := cmd.GetKind().(type) {
-	case *pb.Command_Claim:
-		return check(kind.Claim.GetHost(), protocol.ClaimHash(id, kind.Claim), kind.Claim)
-	case *pb.Command_Opening:
-		if err := check(kind.Opening.GetHost(), protocol.OpeningHash(id, kind.Opening), kind.Opening); err != nil {
-			return err
-		}
-		return verifyProof(kind.Opening)
-	case *pb.Command_Ballot:
-		return check(kind.Ballot.GetValidator(), protocol.BallotHash(id, kind.Ballot), kind.Ballot)
-	case *pb.Command_Goodbye:
-		return check(kind.Goodbye.GetHost(), protocol.GoodbyeHash(id, kind.Goodbye), kind.Goodbye)
-	case *pb.Command_Order:
-		err := check(network.GetOperatorKey(), protocol.OrderHash(id, kind.Order), kind.Order)
-		if err != nil || version < protocol.Version2 {
-			return err
-		}
-		return verifyOrderContent(network, kind.Order)
+	if o == nil && version < protocol.Version2 {
+		return nil
+	}
+	return v.verifyContent(cmd)
+}
+
+// VerifySigned is the part of VerifyStored that needs no proof: the command's form and its signature.
+func (v Verifier) VerifySigned(version uint32, cmd *pb.Command) (err error) {
+	if version < protocol.Version3 {
+		err = rules2.CheckShape(version, cmd)
+	} else {
+		err = checkShape(cmd)
+	}
+	if err != nil {
+		return err
+	}
+	if message, ok := v.signed(cmd); ok {
+		return protocol.CheckStoredSignature(version, message.Key, message.Hash, message.Signature)
 	}
 	return nil
 }
 
-// verifyOrderContent refuses a credit that no signature could ever use, and a roster that clients would not follow.
-func verifyOrderContent(network *pb.Network, o *pb.Order) error {
+// signed returns the signature that a command must carry, if any.
+func (v Verifier) signed(cmd *pb.Command) (protocol.Signed, bool) {
+	switch kind := cmd.GetKind().(type) {
+	case *pb.Command_Claim:
+		return protocol.Signed{Key: kind.Claim.GetHost(), Hash: protocol.ClaimHash(v.id, kind.Claim), Signature: kind.Claim.GetSignature()}, true
+	case *pb.Command_Opening:
+		return protocol.Signed{Key: kind.Opening.GetHost(), Hash: protocol.OpeningHash(v.id, kind.Opening), Signature: kind.Opening.GetSignature()}, true
+	case *pb.Command_Ballot:
+		return protocol.Signed{Key: kind.Ballot.GetValidator(), Hash: protocol.BallotHash(v.id, kind.Ballot), Signature: kind.Ballot.GetSignature()}, true
+	case *pb.Command_Goodbye:
+		return protocol.Signed{Key: kind.Goodbye.GetHost(), Hash: protocol.GoodbyeHash(v.id, kind.Goodbye), Signature: kind.Goodbye.GetSignature()}, true
+	case *pb.Command_Order:
+		return protocol.Signed{Key: v.network.GetOperatorKey(), Hash: protocol.OrderHash(v.id, kind.Order), Signature: kind.Order.GetSignature()}, true
+	}
+	return protocol.Signed{}, false
+}
+
+func (v Verifier) verifyContent(cmd *pb.Command) error {
+	if o := cmd.GetOpening(); o != nil {
+		return v.verifyProof(o)
+	}
+	return v.verifyOrder(cmd.GetOrder())
+}
+
+// verifyOrder refuses a credit that no signature could ever use, and a roster that clients would not follow.
+func (v Verifier) verifyOrder(o *pb.Order) error {
 	for _, t := range o.GetTransfers() {
 		if t.GetCredit() == 0 {
 			continue
@@ -69,97 +132,27 @@ func verifyOrderContent(network *pb.Network, o *pb.Order) error {
 	if o.GetRoster() == nil {
 		return nil
 	}
-	return protocol.CheckRoster(network, o.GetRoster())
+	return protocol.CheckRoster(v.network, o.GetRoster())
 }
 
-func verifyProof(o *pb.Opening) error {
-	picks := puzzle.Pick(o.GetSealId(), o.GetHost(), o.GetScore())
-	if err := puzzle.Verify(o.GetRoot(), o.GetScore(), picks, o.GetOutputs(), o.GetProof()); err != nil {
+func (v Verifier) verifyProof(o *pb.Opening) error {
+	salt, picks := puzzle.NewSalt(v.id, o.GetEpoch(), o.GetHost()), puzzle.Pick(o.GetSealId(), o.GetHost(), o.GetScore())
+	if err := layoutOf(o).Verify(salt, o.GetRoot(), o.GetScore(), picks, o.GetOutputs(), o.GetProof()); err != nil {
 		return pb.Refuse(pb.Reason_REASON_BAD_PROOF, "the outputs are not the ones that the claim committed to: %v", err)
 	}
 	return nil
 }
 
-// checkShape refuses a command whose sizes are wrong, so that the rules can rely on them.
-func checkShape(version uint32, cmd *pb.Command) error {
-	if version < protocol.Version2 && needsRules2(cmd) {
-		return malformed("rules 1 have no such command")
+// forLog puts the digest of an opening's proof in its place.
+func forLog(cmd *pb.Command) Verified {
+	o := cmd.GetOpening()
+	if o == nil {
+		return Verified{cmd: cmd}
 	}
-	switch kind := cmd.GetKind().(type) {
-	case *pb.Command_Claim:
-		return checkCommitment(kind.Claim.GetHost(), kind.Claim.GetScore(), kind.Claim.GetRoot())
-	case *pb.Command_Opening:
-		o := kind.Opening
-		if len(o.GetOutputs()) != puzzle.Samples*puzzle.OutputSize || len(o.GetProof()) > puzzle.MaxProofSize {
-			return malformed("an opening has %d bytes of outputs and at most %d of proof", puzzle.Samples*puzzle.OutputSize, puzzle.MaxProofSize)
-		}
-		return checkCommitment(o.GetHost(), o.GetScore(), o.GetRoot())
-	case *pb.Command_Ballot:
-		return checkBallotShape(version, kind.Ballot)
-	case *pb.Command_Goodbye:
-		return checkKey(kind.Goodbye.GetHost())
-	case *pb.Command_Ruling:
-		r := kind.Ruling
-		if from, to := samplesOf(r.GetScope(), r.GetSample()); int(r.GetSample()) < from || int(r.GetSample()) >= min(to, puzzle.Samples) {
-			return malformed("sample %d is outside the ruling's scope", r.GetSample())
-		}
-		return nil
-	case *pb.Command_Share:
-		if p := kind.Share.GetPurpose(); p != pb.Purpose_PURPOSE_CHALLENGE && p != pb.Purpose_PURPOSE_SEED {
-			return malformed("a share is of the challenge or the seed, not of purpose %d", p)
-		}
-		return nil
-	case *pb.Command_Order:
-		return checkOrderShape(kind.Order)
+	digest := sha256.Sum256(o.GetProof())
+	logged := &pb.Opening{
+		Epoch: o.GetEpoch(), SealId: o.GetSealId(), Host: o.GetHost(), Score: o.GetScore(), Root: o.GetRoot(),
+		Outputs: o.GetOutputs(), Signature: o.GetSignature(), ProofDigest: digest[:],
 	}
-	return malformed("the command is empty")
-}
-
-func checkCommitment(host []byte, score uint64, root []byte) error {
-	if len(root) != sha256.Size {
-		return malformed("a root has %d bytes, not %d", sha256.Size, len(root))
-	}
-	if score == 0 || score > puzzle.MaxScore {
-		return malformed("a score is from 1 to %d, not %d", uint64(puzzle.MaxScore), score)
-	}
-	return checkKey(host)
-}
-
-func checkBallotShape(version uint32, b *pb.Ballot) error {
-	votes := len(b.GetClaims())
-	switch {
-	case votes == 0:
-		return malformed("the ballot is empty")
-	case votes > protocol.MaxVotes:
-		return pb.Refuse(pb.Reason_REASON_LIMIT, "a ballot holds at most %d votes, not %d; split it", protocol.MaxVotes, votes)
-	case len(b.GetChoices()) != votes:
-		return malformed("the ballot has %d claims and %d choices; they must be as many", votes, len(b.GetChoices()))
-	case version < protocol.Version2:
-		if len(b.GetChecks()) != votes {
-			return malformed("the ballot has %d claims and %d checks; they must be as many", votes, len(b.GetChecks()))
-		}
-	case len(b.GetChecks()) > 0:
-		return protocol.ErrOutdatedHost
-	case len(b.GetBriefsHash()) != sha256.Size:
-		return malformed("a ballot's briefs_hash has %d bytes, not %d", sha256.Size, len(b.GetBriefsHash()))
-	}
-	return cmp.Or(checkRound(b.GetRound()), checkKey(b.GetValidator()))
-}
-
-func checkRound(round uint32) error {
-	if round != protocol.FirstRound && round != protocol.SecondRound {
-		return malformed("the round is 1 or 2, not %d", round)
-	}
-	return nil
-}
-
-func checkKey(key []byte) error {
-	if len(key) != ed25519.PublicKeySize {
-		return malformed("a host's key has %d bytes, not %d", ed25519.PublicKeySize, len(key))
-	}
-	return nil
-}
-
-func malformed(format string, args ...any) error {
-	return pb.Refuse(pb.Reason_REASON_MALFORMED, format, args...)
+	return Verified{&pb.Command{Kind: &pb.Command_Opening{Opening: logged}}, o.GetProof()}
 }

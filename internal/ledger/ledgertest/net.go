@@ -3,11 +3,11 @@
 package ledgertest
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"fmt"
-	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/canon"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -23,8 +23,6 @@ type Config struct {
 	// Name tells networks apart, and so gives each its own seeds.
 	Name    string
 	Keepers int
-	// Version is that of the genesis, and of batches until a test changes Net.Version.
-	Version uint32
 	// Weights has one item a host. A host of weight 0 is funded, but is no validator.
 	Weights []uint64
 	// Tune changes the settings that Params returns.
@@ -38,23 +36,22 @@ type Net struct {
 	Genesis  *pb.Checkpoint
 	Hosts    []*Host
 	Operator protocol.Signer
-	// Now is the stamp of the next entry, and Version the version of its batch.
-	Now     int64
-	Version uint32
-	// Tasks holds the rulings that keepers have not got to.
-	Tasks []ledger.Task
-	// Stalled keeps time from running the tasks, as if keepers were slow.
+	// Now is the stamp of the next entry.
+	Now int64
+	// Stalled keeps keepers from ruling as time passes, as if they were slow.
 	Stalled bool
 	// Settled is the last epoch settled.
-	Settled *ledger.Epoch
-	// OnEntry, if set, sees each entry before it is applied.
+	Settled ledger.Record
+	// OnEntry, if set, sees each entry before it is applied. WithProofs gives it the form of an export.
 	OnEntry func(*pb.Entry)
 	// OnRuling, if set, may change each ruling before it is logged, as a faulty keeper would.
 	OnRuling func(*pb.Ruling)
 
 	tb testing.TB
-	// checked holds the honest choice on each claim of the open epoch that has been worked out.
-	checked map[uint32]uint64
+	// proofs holds the proofs of the openings that have been posted, by digest.
+	proofs map[string][]byte
+	// sealed is worked out once for each seal.
+	sealed *sealed
 }
 
 // Params returns production settings with the cheapest puzzle and phases of a minute.
@@ -99,7 +96,7 @@ func New(tb testing.TB, c Config) *Net {
 	if c.Keepers == 0 {
 		c.Keepers = 5
 	}
-	n := &Net{tb: tb, Version: cmp.Or(c.Version, protocol.Version), Now: 1_700_000_000_000, Operator: protocol.Signer{Key: Key("operator")}}
+	n := &Net{tb: tb, Now: 1_700_000_000_000, Operator: protocol.Signer{Key: Key("operator")}}
 	accounts := make([]*pb.Account, len(c.Weights))
 	for i, weight := range c.Weights {
 		h := n.NewHost(fmt.Sprint("host-", i))
@@ -109,7 +106,6 @@ func New(tb testing.TB, c Config) *Net {
 	var err error
 	n.Genesis, err = ledger.Genesis(params, roster, accounts, 0)
 	n.must(err)
-	n.Genesis.Version = n.Version
 	n.Start(c.Name)
 	return n
 }
@@ -130,7 +126,7 @@ func (n *Net) Start(name string) {
 	var err error
 	n.Ledger, err = ledger.New(n.Network, n.Genesis, Combine)
 	n.must(err)
-	n.Tasks, n.Settled, n.checked = nil, nil, map[uint32]uint64{}
+	n.Settled, n.proofs = nil, map[string][]byte{}
 	n.Sign()
 }
 
@@ -141,25 +137,20 @@ func (n *Net) must(err error) {
 	}
 }
 
+// Open returns the open epoch as it is now. Ask again after each entry.
+func (n *Net) Open() *ledger.View { return n.View() }
+
 // Log applies one entry that holds the commands, unverified.
 func (n *Net) Log(commands ...*pb.Command) []ledger.Result {
 	n.tb.Helper()
-	entry := &pb.Entry{Index: n.Index() + 1, Stamp: n.Now, Batch: &pb.Batch{Version: n.Version, Commands: commands}}
+	entry := &pb.Entry{Index: n.Open().Index() + 1, Stamp: n.Now, Batch: &pb.Batch{Version: protocol.Version, Commands: commands}}
 	if n.OnEntry != nil {
 		n.OnEntry(entry)
 	}
 	applied, err := n.Apply(entry)
 	n.must(err)
-	for _, task := range applied.Tasks {
-		if task.Confirms {
-			n.Tasks = slices.Insert(n.Tasks, 0, task)
-		} else {
-			n.Tasks = append(n.Tasks, task)
-		}
-	}
 	if applied.Settled != nil {
 		n.Settled = applied.Settled
-		clear(n.checked)
 	}
 	return applied.Results
 }
@@ -167,17 +158,32 @@ func (n *Net) Log(commands ...*pb.Command) []ledger.Result {
 // Post treats a command as a keeper does: it is logged only if it is sound and changes something.
 func (n *Net) Post(cmd *pb.Command) ledger.Result {
 	n.tb.Helper()
-	preview := n.Preview(cmd)
+	preview := n.Open().Preview(cmd)
 	if preview.Err != nil {
 		return preview
 	}
-	if _, err := ledger.Verify(n.Network, cmd); err != nil {
+	verified, err := ledger.NewVerifier(n.Network).Verify(cmd)
+	if err != nil {
 		return ledger.Result{Err: err}
 	}
 	if !preview.Changes {
 		return preview
 	}
-	return n.Log(cmd)[0]
+	if o := verified.Command().GetOpening(); o != nil {
+		n.proofs[string(o.GetProofDigest())] = verified.Proof()
+	}
+	return n.Log(verified.Command())[0]
+}
+
+// WithProofs returns a copy of an entry in which posted openings have their proofs, as in an export.
+func (n *Net) WithProofs(entry *pb.Entry) *pb.Entry {
+	entry = proto.CloneOf(entry)
+	for _, cmd := range entry.GetBatch().GetCommands() {
+		if o := cmd.GetOpening(); o != nil {
+			o.Proof = n.proofs[string(o.GetProofDigest())]
+		}
+	}
+	return entry
 }
 
 // Order signs an order for the open epoch and posts it.
@@ -190,25 +196,9 @@ func (n *Net) Order(o *pb.Order) ledger.Result {
 // Sign has the keepers give any shares that the record waits for.
 func (n *Net) Sign() {
 	n.tb.Helper()
-	for _, k := range n.Roster().GetKeepers() {
-		if share := n.WantedShare(k.GetId()); share != nil {
+	for _, k := range n.Open().Roster().GetKeepers() {
+		if share := n.Open().WantedShare(k.GetId()); share != nil {
 			n.Log(&pb.Command{Kind: &pb.Command_Share{Share: share}})
-		}
-	}
-}
-
-// Rule has the keepers do every task, and those that follow from them.
-func (n *Net) Rule() {
-	n.tb.Helper()
-	for len(n.Tasks) > 0 {
-		task := n.Tasks[0]
-		n.Tasks = n.Tasks[1:]
-		if keepers := n.Eligible(task); len(keepers) > 0 {
-			ruling := n.Rerun(task).Run(keepers[int(task.Claim)%len(keepers)])
-			if n.OnRuling != nil {
-				n.OnRuling(ruling)
-			}
-			n.Log(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
 		}
 	}
 }
@@ -225,7 +215,7 @@ func (n *Net) RunWhile(condition func() bool) {
 		if !n.Stalled {
 			n.Rule()
 		}
-		if stamp, wanted := n.NextTick(); wanted && condition() {
+		if stamp, wanted := n.Open().NextTick(); wanted && condition() {
 			n.Now = max(n.Now, stamp)
 			n.Log()
 		}
@@ -245,13 +235,13 @@ func (n *Net) Seal() {
 }
 
 // Settle lets time pass until the open epoch is settled and the next, unless held, has its challenge.
-func (n *Net) Settle() *ledger.Epoch {
+func (n *Net) Settle() ledger.Record {
 	n.tb.Helper()
-	e := n.Open()
+	number := n.Open().Number()
 	n.RunWhile(func() bool {
-		_, due := n.NextTick()
-		return n.Open() == e || n.Open().Phase() == pb.Phase_PHASE_WAITING && due
+		_, due := n.Open().NextTick()
+		return n.Open().Number() == number || n.Open().Phase() == pb.Phase_PHASE_WAITING && due
 	})
 	n.Sign()
-	return e
+	return n.Settled
 }

@@ -1,4 +1,4 @@
-package ledger
+package rules2
 
 import (
 	"slices"
@@ -6,7 +6,6 @@ import (
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
 )
 
 // Epoch is everything between two checkpoints.
@@ -16,7 +15,6 @@ type Epoch struct {
 	before, after *pb.Checkpoint
 	beforeHash    []byte
 	table         *committee.Table
-	puzzle        puzzle.Puzzle
 
 	// claims holds the claims by host. The seal puts them in order.
 	claims  map[protocol.Key]*claim
@@ -43,7 +41,6 @@ type Epoch struct {
 	facts   []*pb.Fact
 	// open counts claims with no final outcome; disputed, those that wait for a ruling on a sample.
 	open, disputed int
-	knownOpened    uint32
 	// skipSecond is set while too many duties are undone for a second committee to succeed.
 	skipSecond bool
 }
@@ -98,19 +95,13 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	if l.rules >= protocol.Version2 {
 		l.epoch.summary.Rules = l.rules
 	}
-	if err := l.epoch.setParams(from.GetParams()); err != nil {
-		return err
-	}
+	l.epoch.setParams(from.GetParams())
 	l.enter(pb.Phase_PHASE_WAITING)
 	l.hold(l.holdEpoch)
 	return nil
 }
 
-func (e *Epoch) setParams(p *pb.Params) (err error) {
-	e.summary.Params, e.windows = p, windowsOf(p)
-	e.puzzle, err = puzzle.New(p.GetPuzzle(), p.GetCost())
-	return err
-}
+func (e *Epoch) setParams(p *pb.Params) { e.summary.Params, e.windows = p, windowsOf(p) }
 
 // enter moves the open epoch to a phase.
 func (l *Ledger) enter(phase pb.Phase) {

@@ -1,4 +1,4 @@
-package ledger
+package rules2
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ import (
 type claim struct {
 	// What every vote touches comes first, to share a cache line.
 	panels              [2]panel
-	briefHash           protocol.BriefHash
+	briefHash           BriefHash
 	verdict, resolution *pb.Fact
 
 	host  protocol.Key
@@ -26,7 +26,6 @@ type claim struct {
 
 	openedAt int64
 	outputs  []byte
-	brief    *protocol.Brief
 
 	calledAt int64
 	// rerunAt is when keepers stop leaving it to the committees; 0 until it is escalated.
@@ -35,7 +34,7 @@ type claim struct {
 	evidence
 }
 
-func (c *claim) opened() bool { return c.brief != nil }
+func (c *claim) opened() bool { return c.outputs != nil }
 
 // outcome returns the claim's final outcome, or OUTCOME_UNSPECIFIED while it is open.
 func (c *claim) outcome() pb.Outcome {
@@ -86,7 +85,7 @@ func (l *Ledger) planClaim(posted *pb.Claim) (plan, error) {
 	case c.posts >= protocol.MaxRaises && c.postsPart == part:
 		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in each quarter of the work phase; the score of %d stands", protocol.MaxRaises, c.score)
 	}
-	a, stake := l.bank.byKey[key], protocol.Stake(e.params(), posted.GetScore())
+	a, stake := l.bank.byKey[key], e.params().GetFee()+protocol.Bond(e.params(), posted.GetScore())
 	var funds uint64
 	if a != nil {
 		funds = a.balance + a.staked
@@ -158,15 +157,11 @@ func (l *Ledger) planOpening(o *pb.Opening) (plan, error) {
 func (l *Ledger) open(c *claim, outputs []byte) {
 	e := l.epoch
 	c.openedAt, c.outputs = l.now, bytes.Clone(outputs)
-	c.brief = protocol.NewBrief(c.index, c.host, c.score, outputs)
-	c.briefHash = c.brief.Hash()
+	c.briefHash = hashBrief(c.index, c.host, c.score, outputs)
 	if l.prunedBriefs != nil {
 		c.briefHash = l.prunedBriefs[c.index]
 	}
 	e.counts().Opened++
-	if c.index < e.snapshot.GetKnownClaims() {
-		e.knownOpened++
-	}
 	if !e.clock.pastMidpoint {
 		c.panels[0].slots = committee.Slots
 		e.counts().Slots += committee.Slots

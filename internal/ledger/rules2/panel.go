@@ -1,9 +1,12 @@
-package ledger
+package rules2
 
 import (
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/protocol"
 )
+
+// choiceValid is a ballot's choice for a claim whose samples are all right. Choice n accuses sample n-1.
+const choiceValid = 0
 
 // panel counts the votes of one committee of one claim. It has no slots until it sits.
 type panel struct{ slots, valid, invalid int32 }
@@ -12,7 +15,7 @@ func (p *panel) sits() bool { return p.slots > 0 }
 
 // cast gives a vote to all the slots of a duty.
 func (p *panel) cast(d *duty, choice uint64) {
-	if choice == protocol.ChoiceValid {
+	if choice == choiceValid {
 		d.vote, p.valid = protocol.SlotValid, p.valid+int32(d.slots)
 	} else {
 		d.vote, p.invalid = byte(choice), p.invalid+int32(d.slots)

@@ -1,10 +1,9 @@
-package ledger
+package rules2
 
 import (
 	"iter"
 	"sync"
 
-	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -30,10 +29,12 @@ type rota struct {
 func (e *Epoch) duties(m *member, round uint32) []duty {
 	r := &m.rotas[round-1]
 	r.drawn.Do(func() {
-		drawn := e.draws[round-1].Duties(e.table.Seat(m.row))
-		r.duties = make([]duty, len(drawn))
-		for i, d := range drawn {
-			r.duties[i] = duty{claim: d.Claim, slots: uint16(d.Slots)}
+		for _, p := range e.draws[round-1].Places(e.table.Seat(m.row), nil) {
+			if last := len(r.duties) - 1; last >= 0 && r.duties[last].claim == p.Claim {
+				r.duties[last].slots++
+			} else {
+				r.duties = append(r.duties, duty{claim: p.Claim, slots: 1})
+			}
 		}
 	})
 	return r.duties
@@ -107,45 +108,10 @@ func (e *Epoch) slotVotes(c *claim, round uint32) iter.Seq2[*member, byte] {
 	}
 }
 
-// locate returns where the votes of a committee are kept, in slot order. It
-// reads only what the seal has fixed. In a large epoch each step misses the
-// caches, so all slots take one step before the next, and the misses overlap.
-func (e *Epoch) locate(c *claim, round uint32) []*duty {
-	type search struct {
-		duties []duty
-		at     int
-	}
-	rows, claims := e.draws[round-1].Committee(e.table, int(c.index)), len(e.sealed)
-	searches := make([]search, 0, committee.Slots)
-	for _, row := range rows {
-		duties := e.duties(e.seats[row], round)
-		searches = append(searches, search{duties, int(c.index) * len(duties) / claims})
-	}
-	for range 2 {
-		for i, s := range searches {
-			short := int(c.index) - int(s.duties[s.at].claim)
-			searches[i].at = min(max(s.at+short*len(s.duties)/claims, 0), len(s.duties)-1)
-		}
-	}
-	slots := make([]*duty, len(rows))
-	for i, s := range searches {
-		slots[i] = &s.duties[walk(s.duties, s.at, c.index)]
-	}
-	return slots
-}
-
-// votesOn returns a committee's votes as the record keeps them, or nil if it
-// does not sit. It locates the slots itself if they are nil.
-func (e *Epoch) votesOn(c *claim, round uint32, slots []*duty) []byte {
-	if !c.panels[round-1].sits() {
-		return nil
-	}
-	if slots == nil {
-		slots = e.locate(c, round)
-	}
-	votes := make([]byte, len(slots))
-	for i, d := range slots {
-		votes[i] = d.vote
+// votesOn returns a committee's votes as the record keeps them, or nil if it does not sit.
+func (e *Epoch) votesOn(c *claim, round uint32) (votes []byte) {
+	for _, vote := range e.slotVotes(c, round) {
+		votes = append(votes, vote)
 	}
 	return votes
 }

@@ -1,4 +1,4 @@
-package ledger
+package rules2
 
 import (
 	"bytes"

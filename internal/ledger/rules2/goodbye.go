@@ -1,4 +1,4 @@
-package ledger
+package rules2
 
 import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"

@@ -1,0 +1,83 @@
+package ledger_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+// BenchmarkEpoch applies an epoch of 100,000 hosts, in entries of the size that keepers make.
+// It times the part from the seed until every claim has passed.
+func BenchmarkEpoch(b *testing.B) {
+	const hosts, commandsAnEntry = 100_000, 150
+	random, weights := rand.New(rand.NewPCG(1, 1)), make([]uint64, hosts)
+	for i := range weights {
+		weights[i] = 1 + uint64(1000*math.Exp(1.5*random.NormFloat64()))
+	}
+	n := ledgertest.New(b, ledgertest.Config{Weights: weights})
+	n.Stalled = true
+	var claims, openings, ballots, rulings []*pb.Command
+	for _, h := range n.Hosts {
+		claims = append(claims, h.ClaimCommand(h.Work(256, 256)))
+	}
+	n.Log(claims...)
+	n.Seal()
+	for _, h := range n.Hosts {
+		openings = append(openings, h.OpeningCommand())
+		for votes := range slices.Chunk(h.Votes(protocol.FirstRound, n.Honest), protocol.MaxVotes) {
+			ballots = append(ballots, h.BallotCommand(h.BallotOf(protocol.FirstRound, votes...)))
+		}
+	}
+	n.Log(openings...)
+	for claim := range uint32(hosts) {
+		rulings = append(rulings, n.Ruling(claim, 1, vote.Spot()))
+	}
+	for name, commands := range map[string][]*pb.Command{
+		"openings first": slices.Concat(openings, rulings, ballots),
+		"ballots first":  slices.Concat(ballots, openings, rulings),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				restart(n, claims)
+				b.StartTimer()
+				for entry := range slices.Chunk(commands, commandsAnEntry) {
+					n.Log(entry...)
+				}
+				if passed := n.Open().Summary().GetCounts().GetPassed(); passed != hosts {
+					b.Fatalf("%d claims passed", passed)
+				}
+			}
+		})
+	}
+	b.Run("settlement", func(b *testing.B) {
+		var settled ledger.Record
+		for b.Loop() {
+			b.StopTimer()
+			restart(n, claims)
+			n.Log(slices.Concat(openings, rulings, ballots)...)
+			n.RunTo(n.Open().Summary().GetDeadline())
+			b.StartTimer()
+			n.Now++
+			n.Log()
+			settled = n.Settled
+		}
+		if settled == nil {
+			b.Fatal("the epoch did not settle")
+		}
+	})
+}
+
+// restart plays the network again up to the same seed.
+func restart(n *ledgertest.Net, claims []*pb.Command) {
+	n.Start(n.Network.GetName())
+	n.Log(claims...)
+	n.Seal()
+}

@@ -1,0 +1,175 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"kestrelgrid.example/assay/committee"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Record reads one epoch, open or settled, under any rules. Results must not be modified.
+type Record interface {
+	// Number returns the epoch's number, from 1.
+	Number() uint64
+	// Phase returns where the epoch stands.
+	Phase() pb.Phase
+	// Summary returns the epoch's phase, times and counts.
+	Summary() *pb.Epoch
+	// Before returns the checkpoint that the epoch started from.
+	Before() *pb.Checkpoint
+	// After returns the checkpoint that the epoch ended in, or nil until it is settled.
+	After() *pb.Checkpoint
+	// Facts returns the epoch's facts so far.
+	Facts() []*pb.Fact
+	// Table returns the weights that the epoch's committees are drawn from.
+	Table() *committee.Table
+
+	// Hosts returns how many hosts take part: none before the seed. Their positions count from 0, in order of key.
+	Hosts() int
+	// Find returns the position of a host given by name or by key in hex.
+	Find(host string) (position int, ok bool)
+	// Seek returns the position of the first host whose key is not below key.
+	Seek(key []byte) int
+	// Claimant returns the position of the host that made a claim.
+	Claimant(claim uint32) (position int, ok bool)
+	// Key returns the key of the host at a position.
+	Key(position int) []byte
+	// Name returns the name of a host that takes part, or "".
+	Name(key []byte) string
+	// Host returns the record of the host at a position.
+	Host(position int) *pb.HostRecord
+}
+
+// Number is part of Record.
+func (v *View) Number() uint64 { return v.number() }
+
+// Phase is part of Record.
+func (v *View) Phase() pb.Phase { return v.phase() }
+
+// Summary is part of Record.
+func (v *View) Summary() *pb.Epoch { return v.summary }
+
+// Before is part of Record.
+func (v *View) Before() *pb.Checkpoint { return v.before }
+
+// After is part of Record.
+func (v *View) After() *pb.Checkpoint { return v.after }
+
+// Facts is part of Record.
+func (v *View) Facts() []*pb.Fact { return slices.Clip(v.facts) }
+
+// Table is part of Record.
+func (v *View) Table() *committee.Table { return v.table }
+
+func (v *View) members() []member {
+	if v.voting == nil {
+		return nil
+	}
+	return v.snapshot.members
+}
+
+// Hosts is part of Record.
+func (v *View) Hosts() int { return len(v.members()) }
+
+// Find is part of Record.
+func (v *View) Find(host string) (position int, ok bool) {
+	a := v.bank.find(host)
+	if a == nil || v.voting == nil || a.position == absent {
+		return 0, false
+	}
+	_, isKey := protocol.ParseKey(host)
+	return int(a.position), isKey || v.snapshot.members[a.position].name == host
+}
+
+// Seek is part of Record.
+func (v *View) Seek(key []byte) int {
+	position, _ := slices.BinarySearchFunc(v.members(), key, func(m member, key []byte) int { return bytes.Compare(m.key[:], key) })
+	return position
+}
+
+// Claimant is part of Record.
+func (v *View) Claimant(claim uint32) (position int, ok bool) {
+	if v.voting == nil || int(claim) >= len(v.snapshot.claims) {
+		return 0, false
+	}
+	return int(v.snapshot.claims[claim].position), true
+}
+
+// Key is part of Record.
+func (v *View) Key(position int) []byte { return v.snapshot.members[position].key[:] }
+
+// Name is part of Record.
+func (v *View) Name(key []byte) string {
+	if checkKey(key) != nil || v.voting == nil {
+		return ""
+	}
+	if a := v.bank.of(key); a != nil && a.position != absent {
+		return v.snapshot.members[a.position].name
+	}
+	return ""
+}
+
+// Host is part of Record.
+func (v *View) Host(position int) *pb.HostRecord {
+	m := v.snapshot.members[position]
+	record := &pb.HostRecord{Epoch: v.number(), Key: m.key[:], Name: m.name, Seat: v.seatOf(m.account)}
+	if v.payouts != nil {
+		record.Payout = v.payouts[position]
+	}
+	if m.row != absent {
+		record.RefusedVotes = v.voting.voters[m.row].refusedVotes()
+	}
+	if m.claim != absent {
+		record.Claim = v.claimRecord(uint32(m.claim), m.holding.Load())
+	}
+	return record
+}
+
+func (v *View) claimRecord(index uint32, h *holding) *pb.ClaimRecord {
+	// The status comes first, so that the votes are no older than the facts that rest on them.
+	known := v.voting.status(index)
+	record := &pb.ClaimRecord{
+		Index: index, Score: h.score, Root: h.root[:], Bond: protocol.Bond(v.params(), h.score),
+		OpenedAt: v.voting.claims[index].openedAt.Load(), Rulings: known.rulings, RuledFalse: known.ruledFalse,
+		Acceptance: v.published(known.acceptance), Verdict: v.published(known.verdict), Resolution: v.published(known.resolution),
+		Finding: v.finding(index, known),
+	}
+	if old := known.inherited; old != nil {
+		record.FirstVotes, record.SecondVotes, record.CalledAt, record.BriefHash = old.GetFirstVotes(), old.GetSecondVotes(), old.GetCalledAt(), old.GetBriefHash()
+		return record
+	}
+	if first, _ := v.voting.panel(index, protocol.FirstRound); v.hasCommittee(index) || first.count(unmarked) > 0 {
+		record.FirstVotes = first.recorded(v.voting.rounds[0])
+	}
+	if second := known.second; second != nil {
+		record.CalledAt, record.Listed = second.calledAt, second.listed.Append(nil)
+		record.SecondVotes = panel(second.votes[:]).recorded(v.voting.rounds[1])
+	}
+	return record
+}
+
+// published returns a fact if it is one of this View's, so that whoever is shown one can also be given its proof.
+func (v *View) published(f *pb.Fact) *pb.Fact {
+	if f == nil || f.GetSeq() >= v.nextFact() {
+		return nil
+	}
+	return f
+}
+
+// finding returns the wrong sample of a false claim, which is the only opened output that is public before settlement.
+func (v *View) finding(index uint32, known *status) *pb.Finding {
+	if !known.ruledFalse || known.inherited != nil {
+		return nil
+	}
+	return &pb.Finding{Claim: index, Sample: uint32(known.wrongSample), OpenedOutput: v.voting.outputs[index].At(int(known.wrongSample))}
+}
+
+func (s *state) seatOf(a *account) *pb.Seat {
+	if a == nil || a.row == absent {
+		return nil
+	}
+	seat := s.table.Seat(int(a.row))
+	return &pb.Seat{Offset: seat.Offset, Weight: seat.Weight}
+}

@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrelgrid.example/assay/committee"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// state is what a View shares with its Ledger. A View has its own copy of the
+// fields. What they point to is fixed, replaced whole, or only added to, so a
+// reader needs no lock, and never sees anything older than its View.
+type state struct {
+	network []byte
+	index   uint64
+	now     int64
+	// upgrading is set in a View of rules 1 or 2, which has little more than the summary.
+	upgrading bool
+
+	roster     *pb.Roster
+	nextParams *pb.Params
+	totals     totals
+	bank       *bank
+	ordersByID *lookup[string, *pb.PastOrder]
+
+	// summary holds the open epoch's phase, times and counts, in the form that is published.
+	summary       *pb.Epoch
+	before, after *pb.Checkpoint
+	beforeHash    []byte
+	table         *committee.Table
+	facts         []*pb.Fact
+	signing       signing
+	clock         clock
+	windows       windows
+
+	// snapshot is nil until the seal, voting until the seed, and payouts until the settlement.
+	snapshot *snapshot
+	voting   *voting
+	payouts  []*pb.Payout
+}
+
+// openEpoch starts the epoch that follows a checkpoint.
+func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
+	if err := l.load(from, from.GetAccounts(), from.GetTotals(), from.GetOrders()); err != nil {
+		return err
+	}
+	l.index, l.now, l.factsHash = from.GetIndex(), from.GetStamp(), from.GetFactsHash()
+	l.roster, l.nextParams = from.GetRoster(), from.GetParams()
+	l.summary = &pb.Epoch{
+		Number: from.GetEpoch(), Rules: protocol.Version3, FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
+		DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),
+		Counts: &pb.Counts{Validators: uint32(l.table.Len())},
+	}
+	l.setParams(from.GetParams())
+	l.enter(pb.Phase_PHASE_WAITING)
+	l.beginIfDue()
+	return nil
+}
+
+// load starts a new state with the weights of a checkpoint, and with accounts and orders as they stand.
+func (l *Ledger) load(before *pb.Checkpoint, accounts []*pb.Account, sums *pb.Totals, orders []*pb.PastOrder) error {
+	table, err := weightTable(before)
+	if err != nil {
+		return err
+	}
+	l.state = state{
+		network: l.network, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
+		table: table, bank: newBank(accounts), totals: totalsOf(sums), ordersByID: newLookup[string, *pb.PastOrder](len(orders)),
+	}
+	l.orders, l.early = slices.Clone(orders), earlyVotes{}
+	for _, o := range orders {
+		l.ordersByID.first[o.GetId()] = o
+	}
+	return l.totals.audit(accounts)
+}
+
+func (l *Ledger) setParams(p *pb.Params) { l.summary.Params, l.windows = p, windowsOf(p) }
+
+// enter moves the open epoch to a phase.
+func (l *Ledger) enter(phase pb.Phase) {
+	l.summary.Phase = phase
+	l.signing = signing{}
+	l.revise()
+}
+
+// revise wakes the hosts that watch the open epoch. Revisions start at 1,
+// since a watch after revision 0 does not wait.
+func (l *Ledger) revise() { l.summary.Revision = max(l.index, 1) }
+
+// addFact adds a fact to the record.
+func (l *Ledger) addFact(f *pb.Fact) *pb.Fact {
+	f.Seq, f.Epoch, f.Stamp = l.nextFact(), l.number(), l.now
+	l.facts = append(l.facts, f)
+	l.factsHash = protocol.ChainFact(l.network, l.factsHash, f)
+	return f
+}
+
+func (s *state) number() uint64 { return s.summary.GetNumber() }
+
+func (s *state) phase() pb.Phase { return s.summary.GetPhase() }
+
+func (s *state) params() *pb.Params { return s.summary.GetParams() }
+
+func (s *state) counts() *pb.Counts { return s.summary.GetCounts() }
+
+func (s *state) nextFact() uint64 { return s.summary.GetFirstFact() + uint64(len(s.facts)) }
+
+func (s *state) isKeeper(id uint64) bool {
+	return protocol.FindKeeper(s.roster.GetKeepers(), id) != nil
+}
+
+// needEpoch refuses a command for any epoch but the open one.
+func (s *state) needEpoch(number uint64) error {
+	switch open := s.number(); {
+	case number < open:
+		return pb.Refuse(pb.Reason_REASON_TOO_LATE, "epoch %d is settled; the open epoch is %d", number, open)
+	case number > open:
+		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "epoch %d has not begun; the open epoch is %d", number, open)
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"bytes"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+// View is the ledger after one entry. Any number of goroutines may read it, with no
+// lock, while later entries are applied. Its summary, settings and facts never change.
+// An account or a claim's votes may show later entries too, all of which are committed.
+type View struct{ state }
+
+var errUpgrading = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is upgrading its record")
+
+// Upgrading reports whether the open epoch is still under rules 1 or 2. Such a View has
+// the summary, the facts and the roster, but no account, host or claim. The next tick upgrades it.
+func (v *View) Upgrading() bool { return v.upgrading }
+
+// Index returns the log index of the last entry applied.
+func (v *View) Index() uint64 { return v.index }
+
+// Now returns the stamp of the last entry applied.
+func (v *View) Now() int64 { return v.now }
+
+// Roster returns the current keepers.
+func (v *View) Roster() *pb.Roster { return v.roster }
+
+// NextParams returns the settings of the epoch after the open one.
+func (v *View) NextParams() *pb.Params { return v.nextParams }
+
+// Account returns the account of a host given by name or by key in hex, or nil.
+func (v *View) Account(host string) *pb.Account {
+	a := v.bank.find(host)
+	return a.message(a.read())
+}
+
+// Known reports whether a key has had a claim accepted lately.
+func (v *View) Known(key []byte) bool {
+	if checkKey(key) != nil {
+		return false
+	}
+	a := v.bank.of(key)
+	return a != nil && v.known(a)
+}
+
+// Standing returns a host's place in the open epoch.
+func (v *View) Standing(key []byte) *pb.Standing {
+	if checkKey(key) != nil {
+		return nil
+	}
+	a := v.bank.of(key)
+	h := a.read()
+	s := &pb.Standing{Account: a.message(h), Leaving: h.leaving, Score: h.score}
+	if h.score > 0 {
+		s.Root = bytes.Clone(h.root[:])
+	}
+	if v.voting != nil {
+		s.Seat = v.seatOf(a)
+	}
+	if v.voting != nil && a != nil && a.claim != absent {
+		s.ClaimIndex, s.Opened = uint32(a.claim), v.voting.opened(uint32(a.claim))
+	}
+	return s
+}
+
+// Preview says what a command would do if no other came first. It checks no signature, so it
+// can turn away hopeless requests before they cost anything. It also refuses a ballot that
+// rests on other briefs than the record's, which the log itself does not look at.
+func (v *View) Preview(cmd *pb.Command) Result {
+	if v.upgrading {
+		return Result{Err: errUpgrading}
+	}
+	p, err := v.plan(cmd, nil)
+	if p.change == nil {
+		return Result{Err: err, Receipt: p.receipt}
+	}
+	if b := cmd.GetBallot(); b != nil && !v.restsOnRecord(b) {
+		return Result{Err: pb.Refuse(pb.Reason_REASON_DRIFTED, "the ballot rests on briefs that are not the record's; fetch them again")}
+	}
+	return Result{Changes: true}
+}
+
+func (v *View) restsOnRecord(b *pb.Ballot) bool {
+	want := v.voting.rounds[b.GetRound()-1].BriefsHash(b.GetVotes(), func(claim uint32) vote.Brief {
+		if int(claim) >= len(v.snapshot.claims) {
+			return vote.Brief{Claim: claim}
+		}
+		return v.Brief(claim, b.GetRound())
+	})
+	return bytes.Equal(want, b.GetBriefsHash())
+}
+
+// Cover is what keepers need to know of a claim to choose the samples that they run.
+type Cover struct {
+	// Final is set once the claim needs nothing more from keepers. The other fields are then empty.
+	Final bool
+	// OpenedAt is 0 while it is unopened. The fields below are then empty.
+	OpenedAt int64
+	// Uncovered includes Disputed. Awaited holds the disputed samples on which the keeper has not ruled.
+	Uncovered, Disputed, Awaited vote.Samples
+	// Valid and Invalid count its first committee's votes, and ToCome those that may still come.
+	Valid, Invalid, ToCome int
+	// Called is set once it is before its second committee, and Callable while it can be put there.
+	Called, Callable bool
+}
+
+// Cover returns the cover of a sealed claim, as one keeper needs it. The seed must exist.
+func (v *View) Cover(claim uint32, keeper uint64) Cover {
+	known, openedAt := v.voting.status(claim), v.voting.claims[claim].openedAt.Load()
+	if known.final() || openedAt == 0 {
+		return Cover{Final: known.final()}
+	}
+	t := v.tally(claim, protocol.FirstRound)
+	if !v.hasCommittee(claim) {
+		t.toCome = 0
+	}
+	return Cover{
+		OpenedAt: openedAt, Uncovered: v.uncovered(claim, known), Disputed: known.disputed, Awaited: known.awaited(keeper),
+		Valid: t.valid, Invalid: t.invalid, ToCome: t.toCome, Called: known.second != nil,
+		Callable: known.second == nil && v.voting.rounds[1] != nil && !v.votingClosed(protocol.SecondRound),
+	}
+}
+
+// Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.
+func (v *View) Opened(claim uint32) (vote.Brief, *vote.Outputs) {
+	return v.snapshot.brief(claim, vote.All()), &v.voting.outputs[claim]
+}

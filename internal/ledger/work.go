@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"bytes"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func (l *Ledger) beginWork(challenge []byte) {
+	l.clock.lostMs = 0
+	l.summary.Challenge, l.summary.WorkAt = challenge, l.now
+	l.summary.SealAt = max(l.now+l.params().GetWorkMs(), l.clock.graceUntil)
+	l.placeInPeriod()
+	l.enter(pb.Phase_PHASE_WORK)
+}
+
+// restartWork gives up a work phase that an outage or an order has spoiled, and refunds its claims.
+func (l *Ledger) restartWork() {
+	for _, a := range l.bank.all {
+		if a.read().score > 0 {
+			a.change((*holding).refund)
+		}
+	}
+	l.counts().Claims = 0
+	l.summary.Attempt++
+	l.summary.Challenge, l.summary.WorkAt, l.summary.SealAt, l.summary.WideOpenings = nil, 0, 0, false
+	l.enter(pb.Phase_PHASE_CHALLENGE)
+}
+
+func (s *state) planClaim(posted *pb.Claim) (plan, error) {
+	if err := s.needWork(posted); err != nil {
+		return plan{}, err
+	}
+	a := s.bank.of(posted.GetHost())
+	h, stake := a.read(), protocol.Stake(s.params(), posted.GetScore())
+	// Each quarter of the work phase has its own limit on posts, so earlier ones cannot use up the last.
+	if quarter := int32(4 * (s.now - s.summary.GetWorkAt()) / s.params().GetWorkMs()); quarter > h.postsQuarter || h.posts == 0 {
+		h.posts, h.postsQuarter = 0, quarter
+	}
+	switch funds := h.balance + h.staked; {
+	case h.claims(posted.GetScore(), posted.GetRoot()):
+		return plan{}, nil
+	case posted.GetScore() <= h.score:
+		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", h.score)
+	case h.posts >= protocol.MaxRaises:
+		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in each quarter of the work phase; the score of %d stands", protocol.MaxRaises, h.score)
+	case funds < stake:
+		return plan{}, pb.Refuse(pb.Reason_REASON_UNFUNDED, "a score of %d needs %d for fee and bond, and this key has %d; ask the operator for credit", posted.GetScore(), stake, funds)
+	}
+	return plan{change: func(l *Ledger) {
+		if h.score == 0 {
+			l.counts().Claims++
+		}
+		a.change(func(to *holding) {
+			to.stake(stake)
+			to.score, to.root = posted.GetScore(), [32]byte(posted.GetRoot())
+			to.posts, to.postsQuarter = h.posts+1, h.postsQuarter
+		})
+	}}, nil
+}
+
+// needWork refuses a claim that is not for the work phase now running.
+func (s *state) needWork(posted *pb.Claim) error {
+	if err := s.needEpoch(posted.GetEpoch()); err != nil {
+		return err
+	}
+	switch {
+	case s.phase() < pb.Phase_PHASE_WORK:
+		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "epoch %d has no challenge yet", s.number())
+	case s.phase() > pb.Phase_PHASE_WORK:
+		return pb.Refuse(pb.Reason_REASON_TOO_LATE, "epoch %d is sealed, so its claims cannot change", s.number())
+	case !bytes.Equal(posted.GetChallenge(), s.summary.GetChallenge()):
+		return pb.Refuse(pb.Reason_REASON_DRIFTED, "the claim is not for the current challenge; fetch that and work on it")
+	case posted.GetScore() < s.params().GetMinScore():
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "the minimum score is %d, and the claim is for %d", s.params().GetMinScore(), posted.GetScore())
+	}
+	return nil
+}
+
+// planGoodbye notes that a key leaves at settlement. A key with neither weight
+// nor a claim has nothing to leave, and so cannot use goodbyes to fill the log.
+func (s *state) planGoodbye(g *pb.Goodbye) (plan, error) {
+	if err := s.needEpoch(g.GetEpoch()); err != nil {
+		return plan{}, err
+	}
+	a := s.bank.of(g.GetHost())
+	if h := a.read(); a == nil || a.weight == 0 && h.score == 0 || h.leaving {
+		return plan{}, nil
+	}
+	return plan{change: func(*Ledger) { a.change(func(h *holding) { h.leaving = true }) }}, nil
+}
