@@ -1,11 +1,12 @@
 // Package archive keeps settled epochs as immutable files, knowing nothing of
 // what they hold.
 //
-// An epoch has three parts, each a file holding a sorted, checksummed table. The
-// index has the caller's keys. The record and the openings are streams, keyed by
-// position. Openings can be pruned; the other two are kept for good. An Archive
-// holds no file open and nothing in memory between calls, so its cost does not
-// grow with its age. It starts no goroutine and is safe for concurrent use.
+// An epoch has up to four parts, each a file holding a sorted, checksummed table.
+// The index and the proofs have the caller's keys. The record and the openings are
+// streams, keyed by position. The proofs are written apart from the rest, and
+// later. They and the openings can be pruned; the other two are kept for good. An
+// Archive holds no file open and nothing in memory between calls, so its cost does
+// not grow with its age. It starts no goroutine and is safe for concurrent use.
 //
 // A missing file is an error that matches fs.ErrNotExist, a damaged one is a
 // *disk.CorruptError, and one of another format is a *disk.VersionError.
@@ -33,10 +34,17 @@ const (
 	Index    Part = "index"
 	Record   Part = "record"
 	Openings Part = "openings"
+	Proofs   Part = "proofs"
 )
 
-// parts is in the order of writing: the index comes last and completes an epoch.
-var parts = []Part{Openings, Record, Index}
+// parts is in the order of copying: the index comes last and completes an epoch.
+// A Writer writes all but the proofs, in the same order.
+var (
+	parts       = []Part{Proofs, Openings, Record, Index}
+	writerParts = parts[1:]
+)
+
+func (p Part) prunable() bool { return p == Openings || p == Proofs }
 
 // File names one part of one epoch.
 type File struct {
@@ -73,13 +81,14 @@ func Open(dir disk.FS) (*Archive, error) {
 
 // Has reports whether an epoch's index and record are durably stored.
 func (a *Archive) Has(epoch uint64) (bool, error) {
-	if has, err := a.exists(File{epoch, Index}); !has {
+	if has, err := a.Exists(File{epoch, Index}); !has {
 		return false, err
 	}
-	return a.exists(File{epoch, Record})
+	return a.Exists(File{epoch, Record})
 }
 
-func (a *Archive) exists(f File) (bool, error) {
+// Exists reports whether a file is durably stored.
+func (a *Archive) Exists(f File) (bool, error) {
 	a.naming.RLock()
 	defer a.naming.RUnlock()
 	file, err := a.dir.Open(f.Name())
@@ -107,15 +116,15 @@ func List(dir disk.FS) ([]File, error) {
 	return files, err
 }
 
-// Prune removes the openings of every epoch before the given one. A crash may
-// bring some back, for the next call to remove.
+// Prune removes the openings and proofs of every epoch before the given one. A
+// crash may bring some back, for the next call to remove.
 func (a *Archive) Prune(before uint64) error {
 	files, err := a.Files()
 	if err != nil {
 		return err
 	}
 	for _, f := range files {
-		if f.Part != Openings || f.Epoch >= before {
+		if !f.Part.prunable() || f.Epoch >= before {
 			continue
 		}
 		if err := a.dir.Remove(f.Name()); err != nil && !errors.Is(err, fs.ErrNotExist) {

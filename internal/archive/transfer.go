@@ -65,14 +65,14 @@ func (a *Archive) Copy(ctx context.Context, source Source, f File) error {
 	return a.commit(draft, f)
 }
 
-// Fill copies the files that are missing from epochs first to last. Openings are
-// copied from epoch firstOpenings on, and only if the source still has them.
+// Fill copies the files that are missing from epochs first to last. Openings and
+// proofs are copied from epoch firstOpenings on, and only if the source has them.
 // After a failure, the next call resumes where this one stopped. Calls may run
 // side by side, each on its own range.
 func (a *Archive) Fill(ctx context.Context, source Source, first, last, firstOpenings uint64) error {
 	for epoch := first; epoch <= last; epoch++ {
 		for _, part := range parts {
-			if part == Openings && epoch < firstOpenings {
+			if part.prunable() && epoch < firstOpenings {
 				continue
 			}
 			if err := a.fill(ctx, source, File{epoch, part}); err != nil {
@@ -87,11 +87,11 @@ func (a *Archive) fill(ctx context.Context, source Source, f File) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if has, err := a.exists(f); has || err != nil {
+	if has, err := a.Exists(f); has || err != nil {
 		return err
 	}
 	err := a.Copy(ctx, source, f)
-	if f.Part == Openings && errors.Is(err, fs.ErrNotExist) {
+	if f.Part.prunable() && errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err

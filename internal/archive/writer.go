@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
+	"iter"
 
 	"kestrelgrid.example/assay/internal/disk"
 )
@@ -25,18 +26,50 @@ func (a *Archive) Begin(epoch uint64) (*Writer, error) {
 		return nil, fmt.Errorf("archive epoch %d: %w", epoch, cmp.Or(err, fs.ErrExist))
 	}
 	w := &Writer{archive: a, epoch: epoch, tables: map[Part]*tableWriter{}}
-	for _, part := range parts {
-		draft, err := a.newDraft(File{epoch, part})
-		if err == nil {
-			w.tables[part] = &tableWriter{draft: draft}
-			_, err = w.tables[part].write([]byte(header(File{epoch, part})))
-		}
+	for _, part := range writerParts {
+		table, err := a.newTable(File{epoch, part})
 		if err != nil {
 			w.Discard()
 			return nil, fmt.Errorf("archive epoch %d: %w", epoch, err)
 		}
+		w.tables[part] = table
 	}
 	return w, nil
+}
+
+// WriteProofs durably stores an epoch's proofs, whose keys must come in strictly
+// ascending order. If the rows end with an error, it stores nothing.
+func (a *Archive) WriteProofs(epoch uint64, rows iter.Seq2[Row, error]) error {
+	table, err := a.newTable(File{epoch, Proofs})
+	if err != nil {
+		return err
+	}
+	defer table.draft.Discard()
+	for row, err := range rows {
+		if err == nil {
+			err = table.add(row.Key, row.Value)
+		}
+		if err != nil {
+			return fmt.Errorf("archive the proofs of epoch %d: %w", epoch, err)
+		}
+	}
+	if err := table.finish(); err != nil {
+		return err
+	}
+	return a.commit(table.draft, File{epoch, Proofs})
+}
+
+func (a *Archive) newTable(f File) (*tableWriter, error) {
+	draft, err := a.newDraft(f)
+	if err != nil {
+		return nil, err
+	}
+	table := &tableWriter{draft: draft}
+	if _, err := table.write([]byte(header(f))); err != nil {
+		draft.Discard()
+		return nil, err
+	}
+	return table, nil
 }
 
 // Put adds a row to the index. Keys must come in strictly ascending order.
@@ -58,7 +91,7 @@ func (w *Writer) Append(part Part, item []byte) error {
 // false, and the epoch can be written again, or true with all of it stored.
 func (w *Writer) Commit() error {
 	return w.attempt(func() error {
-		for _, part := range parts {
+		for _, part := range writerParts {
 			if err := w.tables[part].finish(); err != nil {
 				return err
 			}
@@ -72,7 +105,7 @@ func (w *Writer) Commit() error {
 
 // Discard drops whatever was not committed.
 func (w *Writer) Discard() {
-	for _, part := range parts {
+	for _, part := range writerParts {
 		if table := w.tables[part]; table != nil {
 			table.draft.Discard()
 		}

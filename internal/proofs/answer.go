@@ -1,0 +1,109 @@
+package proofs
+
+import (
+	"fmt"
+	"slices"
+)
+
+// delivery is a message with records to write.
+type delivery struct {
+	from uint64
+	message
+}
+
+// answer tells Step that a request of its own is done.
+type answer struct {
+	from  uint64
+	kind  kind
+	nonce uint64
+}
+
+// Deliver takes a message from another keeper's Send, and owns it. It never
+// blocks. What is damaged or finds no room is dropped, and its sender turns elsewhere.
+func (s *Store) Deliver(from uint64, data []byte) {
+	m, ok := parseMessage(data)
+	if !ok {
+		return
+	}
+	switch m.kind {
+	case kindKeep, kindFound:
+		if allIntact(m.body) {
+			s.writes.push(delivery{from, m}, len(data))
+		}
+	case kindDone:
+		s.tellStep(from, m)
+	case kindFetch:
+		const digestBytes = len(Digest{})
+		if len(m.body)%digestBytes == 0 && len(m.body) <= proofsPerFetch*digestBytes {
+			s.reads.push(func() error { return s.sendFound(from, m) }, len(data))
+			s.sendDone(from, m)
+		}
+	}
+}
+
+// send is Config.Send, for this keeper too.
+func (s *Store) send(to uint64, data []byte, urgent bool) bool {
+	if to != s.config.ID {
+		return s.config.Send(to, data, urgent)
+	}
+	s.Deliver(to, data)
+	return true
+}
+
+func (s *Store) sendDone(to uint64, request message) {
+	s.send(to, newMessage(kindDone, request.nonce, request.epoch, 0), true)
+}
+
+func (s *Store) tellStep(from uint64, m message) {
+	s.answers.push(answer{from, m.kind, m.nonce}, 0)
+	s.config.Wake()
+}
+
+// Write makes all delivered proofs durable, and only then acknowledges them. After an error the keeper must halt.
+func (s *Store) Write() error {
+	deliveries := s.writes.take()
+	if err := s.files.write(deliveries); err != nil {
+		return fmt.Errorf("store proofs: %w", err)
+	}
+	for _, d := range deliveries {
+		if d.kind == kindFound {
+			s.tellStep(d.from, d.message)
+			continue
+		}
+		if len(d.body) > 0 {
+			s.fetcher.sawSave.Store(true)
+		}
+		s.sendDone(d.from, d.message)
+	}
+	return nil
+}
+
+// Read does the disk work that no new proof waits for, such as answering
+// other keepers' fetches. After an error the keeper must halt.
+func (s *Store) Read() error {
+	for _, work := range s.reads.take() {
+		if err := work(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) sendFound(to uint64, fetch message) error {
+	var found []unsaved
+	for wanted := range slices.Chunk(fetch.body, len(Digest{})) {
+		digest := Digest(wanted)
+		proof, ok, err := s.files.read(fetch.epoch, digest)
+		if err == nil && !ok {
+			proof, ok, err = s.archived.read(fetch.epoch, digest)
+		}
+		if err != nil {
+			return err
+		}
+		if ok {
+			found = append(found, unsaved{digest: digest, proof: proof})
+		}
+	}
+	s.send(to, encode(kindFound, fetch.nonce, fetch.epoch, found), false)
+	return nil
+}

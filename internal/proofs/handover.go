@@ -1,0 +1,98 @@
+package proofs
+
+import (
+	"cmp"
+	"sync/atomic"
+)
+
+// handoverBytes is how much a handover saves at a time.
+const handoverBytes = 2 * windowBytes
+
+// HandOver makes it safe to drop the keepers that have left the roster. It fetches
+// the logged proofs that this keeper lacks, and saves all of them again, on the
+// roster that Step is given. A proof that nobody has does not hold it up.
+// Done is called once, and must not block.
+func (s *Store) HandOver(done func(error)) {
+	f := &s.fetcher
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, w := range f.epochs {
+		w.refill = true
+	}
+	f.afterSearch = append(f.afterSearch, func() {
+		h := &handover{store: s, done: done}
+		for _, w := range f.epochs {
+			h.left = append(h.left, epochDigests{w.epoch, w.logged})
+		}
+		s.reads.push(h.saveSome, 0)
+	})
+	s.config.Wake()
+}
+
+type epochDigests struct {
+	epoch   uint64
+	digests []Digest
+}
+
+type handover struct {
+	store *Store
+	left  []epochDigests
+	done  func(error)
+}
+
+// saveSome saves the next proofs, and has Read call it again when they are durable.
+func (h *handover) saveSome() error {
+	proofs, err := h.readSome()
+	if err != nil {
+		return err
+	}
+	if len(proofs) == 0 {
+		h.done(nil)
+		return nil
+	}
+	results := make(chan error, len(proofs))
+	var ended atomic.Int64
+	for _, u := range proofs {
+		h.store.Save(u.epoch, u.digest, u.proof, func(err error) {
+			results <- err
+			if ended.Add(1) == int64(len(proofs)) {
+				close(results)
+				h.proceed(results)
+			}
+		})
+	}
+	return nil
+}
+
+func (h *handover) proceed(results <-chan error) {
+	var failure error
+	for err := range results {
+		failure = cmp.Or(failure, err)
+	}
+	if failure != nil {
+		h.done(failure)
+		return
+	}
+	h.store.reads.push(h.saveSome, 0)
+}
+
+func (h *handover) readSome() (proofs []unsaved, _ error) {
+	for size := 0; len(h.left) > 0 && size < handoverBytes; {
+		next := &h.left[0]
+		if len(next.digests) == 0 {
+			h.left = h.left[1:]
+			continue
+		}
+		digest := next.digests[0]
+		next.digests = next.digests[1:]
+		proof, found, err := h.store.files.read(next.epoch, digest)
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			proofs = append(proofs, unsaved{epoch: next.epoch, digest: digest, proof: proof})
+			size += len(proof)
+		}
+	}
+	return proofs, nil
+}

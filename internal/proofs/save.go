@@ -1,0 +1,196 @@
+package proofs
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// maxUnsavedBytes bounds the proofs that wait for their copies.
+	maxUnsavedBytes = 128 << 20
+	// batchBytes is the size at which a batch is full.
+	batchBytes = 512 << 10
+	// batchGap is the least time between two rounds of batches, while any is under way. A lone proof goes at once.
+	batchGap = 2 * time.Millisecond
+	// saveLife is how long a proof is offered to the other keepers before it is given up.
+	saveLife = 10 * time.Second
+	// idlePause is how long Step can be left alone when no proof waits for a batch.
+	idlePause = probeGap / 4
+)
+
+var (
+	errTooLong = pb.Refuse(pb.Reason_REASON_MALFORMED, "a proof has at most %d bytes", MaxProofBytes)
+	errFull    = pb.Refuse(pb.Reason_REASON_OVERLOADED, "this keeper has too many proofs that wait to be stored")
+	errGivenUp = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper could not store the proof on a majority of keepers; the post is safe to repeat")
+)
+
+// Save stores a proof, which must not be modified afterwards. Done is called
+// once, from Save or Step, and must not block: with nil when the proof is
+// durable on a majority of the roster, and otherwise with a refusal.
+func (s *Store) Save(epoch uint64, digest Digest, proof []byte, done func(error)) {
+	if len(proof) > MaxProofBytes {
+		done(errTooLong)
+		return
+	}
+	u := unsaved{epoch, digest, proof, done}
+	size := int64(u.recordBytes())
+	total := s.saver.unsavedBytes.Add(size)
+	if total > maxUnsavedBytes {
+		s.saver.unsavedBytes.Add(-size)
+		done(errFull)
+		return
+	}
+	s.saver.waiting.push(u, 0)
+	s.config.Wake()
+}
+
+// unsaved is a proof that is in no batch yet.
+type unsaved struct {
+	epoch  uint64
+	digest Digest
+	proof  []byte
+	done   func(error)
+}
+
+func (u unsaved) recordBytes() int { return recordHeadBytes + len(u.proof) }
+
+func encode(k kind, nonce, epoch uint64, proofs []unsaved) []byte {
+	size := 0
+	for _, u := range proofs {
+		size += u.recordBytes()
+	}
+	data := newMessage(k, nonce, epoch, size)
+	for _, u := range proofs {
+		data = appendRecord(data, u.digest, u.proof)
+	}
+	return data
+}
+
+// batch is a message of proofs that a majority does not have yet.
+type batch struct {
+	nonce   uint64
+	message []byte
+	done    []func(error)
+	expires time.Duration
+	// holders are the keepers that have acknowledged it.
+	holders []uint64
+}
+
+// saver gathers proofs into batches, and has a majority store each.
+type saver struct {
+	self         uint64
+	links        *links
+	waiting      queue[unsaved]
+	unsavedBytes atomic.Int64
+
+	// The rest belongs to Step.
+	batches   []*batch
+	nextRound time.Duration
+}
+
+func (s *saver) answered(keeper, nonce uint64) {
+	for _, b := range s.batches {
+		if b.nonce == nonce {
+			b.holders = append(b.holders, keeper)
+		}
+	}
+}
+
+func (s *saver) step(now time.Duration, roster []uint64) (pause time.Duration) {
+	s.batches = slices.DeleteFunc(s.batches, func(b *batch) bool { return s.advance(b, now, roster) })
+	if len(s.batches) > 0 && now < s.nextRound {
+		return s.nextRound - now
+	}
+	for proofs := s.waiting.take(); len(proofs) > 0; {
+		b := s.newBatch(proofs, now)
+		s.place(b, now, roster)
+		s.batches = append(s.batches, b)
+		s.nextRound = now + batchGap
+		proofs = proofs[len(b.done):]
+	}
+	return idlePause
+}
+
+// newBatch takes as many of the first proofs as fit, and are of one epoch.
+func (s *saver) newBatch(proofs []unsaved, now time.Duration) *batch {
+	b := &batch{nonce: s.links.newNonce(), expires: now + saveLife}
+	epoch, size := proofs[0].epoch, 0
+	for _, u := range proofs {
+		if u.epoch != epoch || size >= batchBytes {
+			break
+		}
+		b.done = append(b.done, u.done)
+		size += u.recordBytes()
+	}
+	b.message = encode(kindKeep, b.nonce, epoch, proofs[:len(b.done)])
+	return b
+}
+
+// advance reports whether a batch has ended, and otherwise sends the copies that it needs.
+func (s *saver) advance(b *batch, now time.Duration, roster []uint64) (ended bool) {
+	copies := 0
+	for _, keeper := range roster {
+		if slices.Contains(b.holders, keeper) {
+			copies++
+		}
+	}
+	switch {
+	case copies >= protocol.Majority(len(roster)):
+		s.end(b, nil)
+	case now >= b.expires:
+		s.end(b, errGivenUp)
+	default:
+		s.place(b, now, roster)
+		return false
+	}
+	return true
+}
+
+func (s *saver) end(b *batch, err error) {
+	s.unsavedBytes.Add(-int64(len(b.message) - messageHeadBytes))
+	for _, done := range b.done {
+		done(err)
+	}
+}
+
+// place sends a batch to keepers with room, until a majority has it or is about to.
+func (s *saver) place(b *batch, now time.Duration, roster []uint64) {
+	needed := protocol.Majority(len(roster))
+	candidates := make([]uint64, 0, protocol.MaxKeepers)
+	for _, keeper := range roster {
+		switch l := s.links.to(keeper); {
+		case slices.Contains(b.holders, keeper) || l.position(b.nonce) >= 0:
+			needed--
+		case !l.suspect() && l.openBytes < windowBytes:
+			candidates = append(candidates, keeper)
+		}
+	}
+	if needed <= 0 {
+		return
+	}
+	slices.SortFunc(candidates, s.prefer)
+	for _, keeper := range candidates {
+		sent := needed > 0 && s.links.ask(keeper, b.nonce, b.message, now)
+		if sent {
+			needed--
+		}
+	}
+}
+
+// prefer puts this keeper first, since its copy costs no traffic. Then come those
+// that owe the least, which spares a slow one, and those that were sent the least.
+func (s *saver) prefer(a, b uint64) int {
+	switch s.self {
+	case a:
+		return -1
+	case b:
+		return 1
+	}
+	first, second := s.links.to(a), s.links.to(b)
+	return cmp.Or(cmp.Compare(first.openBytes, second.openBytes), cmp.Compare(first.sentBytes, second.sentBytes))
+}
