@@ -56,6 +56,16 @@ func (c content) write(a *Archive, epoch uint64) error {
 		return err
 	}
 	defer w.Discard()
+	err = a.WriteProofs(epoch, func(yield func(Row, error) bool) {
+		for _, row := range c[Proofs] {
+			if !yield(row, nil) {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
 	for i, row := range c[Index] {
 		_ = w.Put(row.Key, row.Value)
 		_ = w.Append(Record, c[Record][i].Value)
@@ -251,10 +261,10 @@ func TestFillCopiesOnlyWhatIsMissingAndWanted(t *testing.T) {
 		return HTTPSource(server.Client(), server.URL)(ctx, f)
 	}
 	check(t, a.Fill(t.Context(), source, 1, 4, 2))
-	if got, want := strings.Join(asked, " "), "1.record 1.index 2.openings 2.record 2.index 3.openings 3.record 3.index"; got != want {
+	if got, want := strings.Join(asked, " "), "1.record 1.index 2.proofs 2.openings 2.record 2.index 3.proofs 3.openings 3.record 3.index"; got != want {
 		t.Errorf("asked for %s, want %s", got, want)
 	}
-	if got, want := must(a.Files()), must(origin.Files()); !slices.Equal(got, want) || len(got) != 10 {
+	if got, want := must(a.Files()), must(origin.Files()); !slices.Equal(got, want) || len(got) != 12 {
 		t.Errorf("holds %v, want %v", got, want)
 	}
 	sample(3, 50, blockBytes).expect(t, a, 3)

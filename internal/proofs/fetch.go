@@ -10,6 +10,8 @@ import (
 const (
 	proofsPerFetch = 64
 	maxFetches     = 8
+	// maxStarts bounds the work of one Step for an epoch whose proofs are all here already.
+	maxStarts = 128
 	// fetchLimit is how long a keeper that has taken a fetch has to answer it.
 	fetchLimit = 10 * time.Second
 	// While new proofs are being saved, only one fetch starts in each yieldGap.
@@ -162,7 +164,10 @@ func (f *fetcher) start(w *wanted, now time.Duration, keepers Keepers) {
 		w.retry, w.unfound = w.unfound, nil
 		w.retryPause = min(2*w.retryPause, lastRetry-firstRetry) + firstRetry
 	}
-	for len(f.fetches) < maxFetches && (now >= f.busyUntil || now >= f.notAgain) {
+	for range maxStarts {
+		if len(f.fetches) == maxFetches || now < min(f.busyUntil, f.notAgain) {
+			return
+		}
 		x := w.nextFetch()
 		if x == nil {
 			return
