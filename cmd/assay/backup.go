@@ -52,6 +52,9 @@ func keeperBackupCommand(file *networkFile) *cobra.Command {
 		if err != nil {
 			return badIfDamaged(err)
 		}
+		for _, epoch := range b.LacksProofs {
+			cmd.PrintErrf("The keeper has not gathered the proofs of epoch %d yet. The next run copies them.\n", epoch)
+		}
 		if *asJSON {
 			return printJSON(cmd, b.Manifest)
 		}

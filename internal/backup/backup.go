@@ -14,9 +14,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"kestrelgrid.example/assay/internal/archive"
 	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -27,6 +29,9 @@ type Backup struct {
 	Manifest
 	Network *pb.Network
 	Genesis *pb.Checkpoint
+
+	// LacksProofs holds the epochs whose proofs the keeper had not gathered by the end of Update. The next one copies them.
+	LacksProofs []uint64
 
 	dir     string
 	archive *archive.Archive
@@ -63,7 +68,39 @@ func (b *Backup) Update(ctx context.Context, data string, keepOpenings uint64) e
 	if err := b.commit(); err != nil {
 		return err
 	}
-	return b.archive.Prune(firstOpenings)
+	if err := b.archive.Prune(firstOpenings); err != nil {
+		return err
+	}
+	return b.awaitProofs(ctx, archive.FolderSource(source), firstOpenings)
+}
+
+// A keeper gathers an epoch's proofs just after it has archived the rest.
+const (
+	proofsPatience = 10 * time.Second
+	proofsPoll     = 100 * time.Millisecond
+)
+
+// awaitProofs copies the proofs that the keeper gathers within proofsPatience, and notes the epochs that still lack theirs.
+func (b *Backup) awaitProofs(ctx context.Context, source archive.Source, first uint64) error {
+	store, end := epochs.NewStore(b.archive), time.Now().Add(proofsPatience)
+	b.LacksProofs = nil
+	for number := first; number <= b.Epoch; number++ {
+		lacks, err := store.LacksProofs(number)
+		for lacks && time.Now().Before(end) {
+			time.Sleep(proofsPoll)
+			if err := b.archive.Fill(ctx, source, number, number, number); err != nil {
+				return err
+			}
+			lacks, err = store.LacksProofs(number)
+		}
+		if err != nil {
+			return err
+		}
+		if lacks {
+			b.LacksProofs = append(b.LacksProofs, number)
+		}
+	}
+	return nil
 }
 
 // lastWhole returns the epoch before the first gap. A keeper that is being refilled has gaps.

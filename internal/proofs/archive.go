@@ -17,17 +17,17 @@ func (s *Store) Gather(epoch uint64, digests []Digest) {
 }
 
 // Archive stores an epoch's proofs in the archive, keyed by digest, if Gather has
-// got them all. It reports whether it did. After an error the keeper must halt.
-func (s *Store) Archive(epoch uint64) (stored bool, err error) {
+// got them all. After an error the keeper must halt.
+func (s *Store) Archive(epoch uint64) error {
 	var digests []Digest
 	var complete bool
 	s.fetcher.update(epoch, func(w *wanted) { digests, complete = w.logged, w.refill && w.progress() == Progress{} })
 	if !complete {
-		return false, nil
+		return nil
 	}
 	sorted := slices.Clone(digests)
 	slices.SortFunc(sorted, func(a, b Digest) int { return bytes.Compare(a[:], b[:]) })
-	err = s.config.Archive.WriteProofs(epoch, func(yield func(archive.Row, error) bool) {
+	err := s.config.Archive.WriteProofs(epoch, func(yield func(archive.Row, error) bool) {
 		for _, digest := range slices.Compact(sorted) {
 			proof, found, err := s.files.read(epoch, digest)
 			if err == nil && !found {
@@ -40,9 +40,9 @@ func (s *Store) Archive(epoch uint64) (stored bool, err error) {
 	})
 	if errors.Is(err, errDamaged) {
 		s.Gather(epoch, digests)
-		return false, nil
+		return nil
 	}
-	return err == nil, err
+	return err
 }
 
 var errDamaged = errors.New("a proof was damaged since it was stored")

@@ -200,11 +200,17 @@ func (c *cluster) refill(m *machine) {
 	c.until("the refill ended", func() bool { return m.store.Progress() == Progress{} })
 }
 
+// tryArchive reports whether the machine has the epoch's proofs in its archive, after a try at that.
+func (m *machine) tryArchive() bool {
+	must(0, m.store.Archive(epoch))
+	return must(m.archive.Exists(archive.File{Epoch: epoch, Part: archive.Proofs}))
+}
+
 // gather archives the epoch's proofs on a machine, checks them, and drops its other copies.
 func (c *cluster) gather(m *machine) {
 	c.t.Helper()
 	m.store.Gather(epoch, c.logged)
-	c.until("the proofs were archived", func() bool { return must(m.store.Archive(epoch)) })
+	c.until("the proofs were archived", m.tryArchive)
 	m.store.Forget(epoch, epoch)
 	c.wait(hop)
 	table := must(m.archive.Table(archive.File{Epoch: epoch, Part: archive.Proofs}))

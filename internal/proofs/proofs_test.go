@@ -175,11 +175,11 @@ func TestProofsOutOfReachAreCountedAndFetchedLater(t *testing.T) {
 	c.machines[0].paused, c.machines[1].paused = true, true
 	empty.store.Gather(epoch, c.logged)
 	c.until("the search ended", func() bool { return !empty.store.Progress().Searching })
-	if progress := empty.store.Progress(); progress.Unfound != 100 || must(empty.store.Archive(epoch)) {
+	if progress := empty.store.Progress(); progress.Unfound != 100 || empty.tryArchive() {
 		t.Fatalf("it is at %+v, or archived the epoch without its proofs", progress)
 	}
 	c.machines[1].paused = false
-	c.until("they were archived", func() bool { return must(empty.store.Archive(epoch)) })
+	c.until("they were archived", empty.tryArchive)
 }
 
 func TestADamagedCopyIsNeverArchivedButFetchedAgain(t *testing.T) {

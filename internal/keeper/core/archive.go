@@ -18,20 +18,14 @@ type Log interface {
 }
 
 // Unarchived returns how many settled epochs wait in memory for Archive.
-func (c *Core) Unarchived() int {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return len(c.settled)
-}
+func (c *Core) Unarchived() int { return len(c.state.Load().settled) }
 
 // Archive stores the oldest settled epoch that is still in memory, prunes old
 // openings, and only then compacts the log. It returns the epoch's number, or
 // 0 if there was none. It must not run beside a Fill of the archive. After an
 // error the keeper must halt.
 func (c *Core) Archive(log Log) (uint64, error) {
-	c.mu.RLock()
-	waiting := slices.Clone(c.settled)
-	c.mu.RUnlock()
+	waiting := c.state.Load().settled
 	if len(waiting) == 0 {
 		return 0, nil
 	}
@@ -47,9 +41,9 @@ func (c *Core) Archive(log Log) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	c.mu.Lock()
-	c.settled = slices.DeleteFunc(c.settled, func(e *ledger.Epoch) bool { return e == epoch })
-	c.mu.Unlock()
+	c.publish(func(s *state) {
+		s.settled = slices.DeleteFunc(slices.Clone(s.settled), func(e ledger.Record) bool { return e.Number() == epoch.Number() })
+	})
 	return epoch.Number(), log.Compact(after.GetIndex(), snapshot)
 }
 

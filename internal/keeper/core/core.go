@@ -7,6 +7,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/archive"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/proofs"
 	"kestrelgrid.example/assay/internal/replica"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -27,6 +29,8 @@ type Config struct {
 	Network *pb.Network
 	Genesis *pb.Checkpoint
 	Archive *archive.Archive
+	// Proofs is stepped by the Core. The caller delivers its messages, and runs its disk work.
+	Proofs *proofs.Store
 	// KeepOpenings is how many of the latest settled epochs keep their openings.
 	KeepOpenings uint64
 	Combine      ledger.Combine
@@ -37,8 +41,8 @@ type Config struct {
 	FirstNonce uint64
 }
 
-// View is what the replica and the clocks say at one moment.
-type View struct {
+// Moment is what the replica and the clocks say at one moment.
+type Moment struct {
 	replica.Status
 	// Now is monotonic time since any fixed moment before the start.
 	Now time.Duration
@@ -47,26 +51,34 @@ type View struct {
 }
 
 // Ready reports whether the keeper is caught up and has a leader.
-func (v View) Ready() bool { return v.Leader != 0 && !v.Recovering }
+func (m Moment) Ready() bool { return m.Leader != 0 && !m.Recovering }
 
-// Core is one keeper's state. Apply and Restore belong to one goroutine, Step
-// to one, and Archive to one. All else is safe for concurrent use.
+// Core is one keeper's state. Apply and Restore belong to one goroutine, and Step,
+// Archive and GatherProofs to one each. All else is safe for concurrent use.
 type Core struct {
 	config  Config
 	network []byte
 	store   *epochs.Store
 
-	mu     sync.RWMutex
+	// ledger belongs to Apply and Restore. All others read state, with no lock.
 	ledger *ledger.Ledger
-	// settled holds, oldest first, the epochs that are not archived yet.
-	settled []*ledger.Epoch
-	broken  atomic.Bool
+	state  atomic.Pointer[state]
+	// publishing keeps Apply and Archive from replacing state at the same time.
+	publishing sync.Mutex
+	broken     atomic.Bool
 
-	outbox      outbox
-	tasks       tasks
-	tick, share chore
-	// loggedShare is the last share of this keeper's that was applied, less its signature.
-	loggedShare atomic.Pointer[pb.Share]
+	outbox    outbox
+	ticker    ticker
+	sharing   sharing
+	refill    refill
+	gathering gathering
+}
+
+// state is what a keeper has in memory after one entry. It never changes.
+type state struct {
+	view *ledger.View
+	// settled holds, oldest first, the epochs that are not archived yet.
+	settled []ledger.Record
 }
 
 // New returns a core at genesis.
@@ -75,11 +87,25 @@ func New(config Config) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Core{
+	c := &Core{
 		config: config, network: protocol.NetworkID(config.Network), store: epochs.NewStore(config.Archive), ledger: first,
 		outbox: outbox{keeper: config.ID, nonce: config.FirstNonce},
-		tasks:  tasks{keeper: config.ID, started: map[ledger.Task]bool{}},
-	}, nil
+	}
+	c.state.Store(&state{view: first.View()})
+	return c, nil
+}
+
+// View returns the ledger after the last entry. On a lagging keeper it is
+// stale, so confirm an answer that rests on an absence after a quorum read.
+func (c *Core) View() *ledger.View { return c.state.Load().view }
+
+// publish replaces the state with a changed copy.
+func (c *Core) publish(change func(*state)) {
+	c.publishing.Lock()
+	defer c.publishing.Unlock()
+	next := *c.state.Load()
+	change(&next)
+	c.state.Store(&next)
 }
 
 // Apply takes the next committed entry, and answers the commands in it that
@@ -89,35 +115,30 @@ func (c *Core) Apply(committed replica.Entry) error {
 	if err != nil {
 		return err
 	}
-	applied, open, err := c.advance(entry)
-	if err != nil {
-		return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
-	}
-	if applied.Settled != nil {
-		c.tasks.reset()
-	} else if len(applied.Tasks) > 0 {
-		c.tasks.add(open, applied.Tasks)
-	}
-	c.outbox.land(entry.GetBatch(), applied.Results)
-	return nil
-}
-
-func (c *Core) advance(entry *pb.Entry) (ledger.Applied, *pb.Epoch, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	epoch := c.View().Number()
 	applied, err := c.ledger.Apply(entry)
 	if err != nil {
 		c.broken.Store(true)
-		return applied, nil, err
+		return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 	}
-	if applied.Settled != nil {
-		c.settled = append(c.settled, applied.Settled)
+	if digests := epochs.ProofsOf(entry, epoch); len(digests) > 0 {
+		c.config.Proofs.Logged(epoch, digests)
 	}
-	return applied, c.ledger.Open().Summary(), nil
+	c.publish(func(s *state) {
+		s.view = c.ledger.View()
+		if applied.Settled != nil {
+			s.settled = append(slices.Clip(s.settled), applied.Settled)
+		}
+	})
+	if batch := entry.GetBatch(); batch.GetKeeper() == c.config.ID {
+		c.ticker.unapplied.CompareAndSwap(batch.GetNonce(), 0)
+		c.outbox.land(batch.GetNonce(), applied.Results)
+	}
+	return nil
 }
 
-// Broken reports whether the ledger has failed. Whatever was read before a
-// call that returns true may be wrong, and must not be served.
+// Broken reports whether the ledger has failed. A View can show parts of the entry
+// that failed, so whatever was read before a call that returns true must not be served.
 func (c *Core) Broken() bool { return c.broken.Load() }
 
 func decodeEntry(committed replica.Entry) (*pb.Entry, error) {
@@ -153,10 +174,8 @@ func (c *Core) Restore(index uint64, snapshot []byte) error {
 	if err != nil {
 		return fmt.Errorf("restore the snapshot at entry %d: %w", index, err)
 	}
-	c.mu.Lock()
-	c.ledger, c.settled = restored, nil
-	c.mu.Unlock()
-	c.tasks.reset()
+	c.ledger = restored
+	c.publish(func(s *state) { *s = state{view: restored.View()} })
 	return nil
 }
 
@@ -171,26 +190,15 @@ func decodeSnapshot(snapshot []byte) (*pb.Checkpoint, error) {
 	return checkpoint, nil
 }
 
-// Read calls read with the ledger, which it must neither modify nor keep.
-// Nothing is applied meanwhile, so it must be quick.
-func (c *Core) Read(read func(*ledger.Ledger)) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	read(c.ledger)
-}
-
-// Preview says what a command would do now. On a lagging keeper the answer is
-// stale, so confirm one that changes nothing after a quorum read.
-func (c *Core) Preview(command *pb.Command) ledger.Result {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.ledger.Preview(command)
-}
-
-// Submit queues a command for the next Step to propose. Done is called once,
-// from Apply or Step, and must not block: with the result when the command is
-// committed and applied, or with REASON_UNAVAILABLE if that takes too long.
-// The caller bounds how many commands are under way.
+// Submit queues a command for Step to propose. An opening is proposed only once its
+// proof is durable on a majority of keepers. Done is called once, from Submit, Apply or
+// Step, and must not block: with the result when the command is committed and applied,
+// with REASON_UNAVAILABLE if that takes too long, or with REASON_OVERLOADED if too many
+// proofs wait. The caller bounds how many commands are under way.
 func (c *Core) Submit(command ledger.Verified, done func(ledger.Result)) {
+	if command.Command().GetOpening() != nil {
+		c.submitOpening(command, done)
+		return
+	}
 	c.outbox.add(command.Command(), done)
 }

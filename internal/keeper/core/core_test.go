@@ -31,7 +31,7 @@ func get[T any](value T, err error) T {
 type record struct {
 	net      *ledgertest.Net
 	start    *pb.Checkpoint
-	settled  *ledger.Epoch
+	settled  ledger.Record
 	entries  []*pb.Entry
 	snapshot []byte
 }
@@ -161,7 +161,7 @@ func TestSnapshotWithoutItsArchiveIsDamage(t *testing.T) {
 func TestSeedShareIsProposedOnlyAfterTheSealAndOnlyWhenCaughtUp(t *testing.T) {
 	r := newRecord(t)
 	for _, recovering := range []bool{false, true} {
-		c, view, seeds := r.newCore(memdisk.New()), core.View{Status: replica.Status{Leader: 2, Recovering: recovering}}, 0
+		c, view, seeds := r.newCore(memdisk.New()), core.Moment{Status: replica.Status{Leader: 2, Recovering: recovering}}, 0
 		r.replay(c, func(replica.Entry) {
 			view.Now += 1 << 40 // so that an earlier share, which this log never takes, is given up
 			phase := get(c.Epoch(0)).Summary().GetPhase()

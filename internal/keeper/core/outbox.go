@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,17 +15,15 @@ import (
 )
 
 const (
-	// maxBatchBytes keeps one entry from holding the state's lock for long.
+	// maxBatchBytes keeps one entry from holding up the next for long.
 	maxBatchBytes = 256 << 10
 	// batchGap is the time between two rounds of batches for each batch in
 	// flight, up to maxBatchGap. The first command after a pause goes at once,
 	// and a log that falls behind gets fewer and fuller entries.
-	batchGap    = 2 * time.Millisecond
-	maxBatchGap = 100 * time.Millisecond
-	// A batch that is not applied in this time is proposed again. Openings
-	// wait longer, since sending them twice would add to the load that delays them.
-	lightPatience = time.Second
-	bulkPatience  = 4 * time.Second
+	batchGap    = time.Millisecond
+	maxBatchGap = 20 * time.Millisecond
+	// A batch is proposed again if neither it nor one ahead of it is applied for this long.
+	patience = time.Second
 	// submitLife is how long a client's command is proposed before it is given up.
 	submitLife = 15 * time.Second
 )
@@ -41,30 +40,35 @@ type item struct {
 
 // flight is a batch that has not been seen in the log yet.
 type flight struct {
-	nonce    uint64
-	data     []byte
-	done     []func(ledger.Result)
-	patience time.Duration
-	expires  time.Duration
-	// sent is false until the replica accepts the batch, at sentAt under sentTo.
+	nonce   uint64
+	data    []byte
+	done    []func(ledger.Result)
+	expires time.Duration
+	// sent is false until the replica accepts the batch, under sentTo.
 	sent   bool
-	sentAt time.Duration
 	sentTo leadership
+	// advanced is set when a batch ahead of it is applied. Its patience then runs from waitsSince anew.
+	advanced   atomic.Bool
+	waitsSince time.Duration
 	// overdueAt is the commit index when its patience ran out, or 0.
 	overdueAt uint64
 }
 
 // due reports whether the batch should be proposed now. One that is overdue
 // may only be waiting to be applied, and a second copy would delay it further.
-func (f *flight) due(view View) bool {
-	if !f.sent || f.sentTo != (leadership{view.Leader, view.Term}) {
+func (f *flight) due(now Moment) bool {
+	if !f.sent || f.sentTo != (leadership{now.Leader, now.Term}) {
 		return true
 	}
-	if view.Now-f.sentAt < f.patience {
+	advanced := f.advanced.Swap(false)
+	if advanced {
+		f.waitsSince, f.overdueAt = now.Now, 0
+	}
+	if now.Now-f.waitsSince < patience {
 		return false
 	}
-	f.overdueAt = cmp.Or(f.overdueAt, view.Commit)
-	return view.Applied >= f.overdueAt
+	f.overdueAt = cmp.Or(f.overdueAt, now.Commit)
+	return now.Applied >= f.overdueAt
 }
 
 // leadership tells one leader's time in office from any other.
@@ -73,76 +77,71 @@ type leadership struct{ leader, term uint64 }
 // outbox gathers commands into batches, and proposes each until it is applied.
 type outbox struct {
 	keeper uint64
+	// nonce and lastRound belong to Step.
+	nonce     uint64
+	lastRound time.Duration
 
-	mu          sync.Mutex
-	light, bulk []item
-	flights     []*flight
-	nonce       uint64
-	lastRound   time.Duration
+	mu      sync.Mutex
+	waiting []item
+	flights []*flight
 }
 
 func (o *outbox) add(command *pb.Command, done func(ledger.Result)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if command.GetOpening() != nil {
-		o.bulk = append(o.bulk, item{command, done})
-	} else {
-		o.light = append(o.light, item{command, done})
-	}
+	o.waiting = append(o.waiting, item{command, done})
 }
 
-// flush proposes what is new, lost or overdue. It reports whether commands
-// are left waiting for the next round, and the first error. A batch that
-// propose refuses is offered again by the next call. Only one call may run at a time.
-func (o *outbox) flush(view View, propose func([]byte) error) (waiting bool, err error) {
-	light, bulk, waiting := o.take(view.Now)
-	if err := o.pack(light, view.Now, lightPatience); err != nil {
-		return false, err
+func (o *outbox) newBatch() *pb.Batch {
+	o.nonce++
+	return &pb.Batch{Version: protocol.Version, Keeper: o.keeper, Nonce: o.nonce}
+}
+
+// flush proposes what is new, lost or overdue. It returns how long the next
+// call can wait, and the first error. A batch that propose refuses is offered
+// again by the next call. Only one call may run at a time.
+func (o *outbox) flush(now Moment, propose func([]byte) error) (pause time.Duration, err error) {
+	items, pause := o.take(now.Now)
+	if err := o.pack(items, now.Now); err != nil {
+		return pause, err
 	}
-	if err := o.pack(bulk, view.Now, bulkPatience); err != nil {
-		return false, err
-	}
-	for _, f := range o.sweep(view.Now) {
-		if !view.Ready() || !f.due(view) {
+	for _, f := range o.sweep(now.Now) {
+		if !now.Ready() || !f.due(now) {
 			continue
 		}
 		refusal := propose(f.data)
 		f.sent, f.overdueAt = refusal == nil, 0
-		f.sentAt, f.sentTo = view.Now, leadership{view.Leader, view.Term}
+		f.waitsSince, f.sentTo = now.Now, leadership{now.Leader, now.Term}
 		err = cmp.Or(err, refusal)
 	}
-	return waiting, err
+	return pause, err
 }
 
-func (o *outbox) take(now time.Duration) (light, bulk []item, waiting bool) {
+// take returns the waiting commands if it is time for a round, and otherwise how long that is off.
+func (o *outbox) take(now time.Duration) (items []item, pause time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	gap := min(time.Duration(len(o.flights))*batchGap, maxBatchGap)
-	if waiting = len(o.light)+len(o.bulk) > 0; !waiting || now < o.lastRound+gap {
-		return nil, nil, waiting
+	if len(o.waiting) == 0 {
+		return nil, MaxPause
 	}
-	light, bulk, o.light, o.bulk, o.lastRound = o.light, o.bulk, nil, nil, now
-	return light, bulk, false
+	nextRound := o.lastRound + min(time.Duration(len(o.flights))*batchGap, maxBatchGap)
+	if now < nextRound {
+		return nil, nextRound - now
+	}
+	items, o.waiting, o.lastRound = o.waiting, nil, now
+	return items, MaxPause
 }
 
-// pack encodes items as flights. An item without a command is a tick, which
-// needs a batch but adds nothing to it.
-func (o *outbox) pack(items []item, now, patience time.Duration) error {
+// pack encodes items as flights.
+func (o *outbox) pack(items []item, now time.Duration) error {
 	for len(items) > 0 {
-		o.nonce++
-		batch := &pb.Batch{Version: protocol.Version, Keeper: o.keeper, Nonce: o.nonce}
-		f := &flight{nonce: o.nonce, patience: patience, expires: now + submitLife}
-		var ticks []func(ledger.Result)
+		batch := o.newBatch()
+		f := &flight{nonce: batch.GetNonce(), expires: now + submitLife}
 		for size := 0; len(items) > 0 && size < maxBatchBytes; items = items[1:] {
-			if items[0].command == nil {
-				ticks = append(ticks, items[0].done)
-				continue
-			}
 			batch.Commands = append(batch.Commands, items[0].command)
 			f.done = append(f.done, items[0].done)
 			size += proto.Size(items[0].command)
 		}
-		f.done = append(f.done, ticks...)
 		var err error
 		if f.data, err = proto.Marshal(batch); err != nil {
 			return err
@@ -172,25 +171,21 @@ func (o *outbox) sweep(now time.Duration) []*flight {
 	return flights[live:]
 }
 
-// land answers the commands of an applied batch, if it is one of this outbox's.
-func (o *outbox) land(batch *pb.Batch, results []ledger.Result) {
-	if batch.GetKeeper() != o.keeper {
-		return
-	}
+// land answers the commands of one of this keeper's batches, unless it has been applied before.
+func (o *outbox) land(nonce uint64, results []ledger.Result) {
 	o.mu.Lock()
-	at := slices.IndexFunc(o.flights, func(f *flight) bool { return f.nonce == batch.GetNonce() })
+	at := slices.IndexFunc(o.flights, func(f *flight) bool { return f.nonce == nonce })
 	if at < 0 {
 		o.mu.Unlock()
 		return
 	}
 	f := o.flights[at]
 	o.flights = slices.Delete(o.flights, at, at+1)
+	for _, behind := range o.flights[at:] {
+		behind.advanced.Store(true)
+	}
 	o.mu.Unlock()
 	for i, done := range f.done {
-		if i < len(results) {
-			done(results[i])
-		} else {
-			done(ledger.Result{})
-		}
+		done(results[i])
 	}
 }

@@ -32,7 +32,7 @@ func (s *sender) submit(command *pb.Command) {
 // accepted, and that a refusal is passed on.
 func (s *sender) expect(want int, now time.Duration, term uint64) (batches []*pb.Batch) {
 	s.t.Helper()
-	_, err := s.flush(View{Status: replica.Status{Leader: min(term, 1), Term: term, Commit: s.commit, Applied: s.applied}, Now: now}, func(data []byte) error {
+	_, err := s.flush(Moment{Status: replica.Status{Leader: min(term, 1), Term: term, Commit: s.commit, Applied: s.applied}, Now: now}, func(data []byte) error {
 		if s.refusal != nil {
 			return s.refusal
 		}

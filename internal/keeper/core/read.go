@@ -19,18 +19,17 @@ func (c *Core) Epoch(number uint64) (epochs.Epoch, error) {
 
 // inMemory returns nil for an epoch that is in the archive.
 func (c *Core) inMemory(number uint64) (epochs.Epoch, error) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	open := c.ledger.Open()
+	s := c.state.Load()
+	open := s.view
 	if number == 0 || number == open.Number() {
-		return epochs.InMemory(open, c.mu.RLocker()), nil
+		return epochs.InMemory(open), nil
 	}
 	if number > open.Number() {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_SEALED, "epoch %d has not begun, so it is not sealed; the open epoch is %d", number, open.Number())
 	}
-	for _, settled := range c.settled {
+	for _, settled := range s.settled {
 		if settled.Number() == number {
-			return epochs.InMemory(settled, c.mu.RLocker()), nil
+			return epochs.InMemory(settled), nil
 		}
 	}
 	return nil, nil
@@ -46,12 +45,11 @@ type Position struct {
 
 // Position returns how far this keeper has come.
 func (c *Core) Position() Position {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	open := c.ledger.Open()
+	s := c.state.Load()
+	open := s.view
 	first := open.Before().GetFactCount()
 	return Position{
-		Open: open.Number(), Archived: open.Number() - 1 - uint64(len(c.settled)),
+		Open: open.Number(), Archived: open.Number() - 1 - uint64(len(s.settled)),
 		FirstFact: first, Facts: first + uint64(len(open.Facts())),
 	}
 }

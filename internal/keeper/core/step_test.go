@@ -18,7 +18,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-var leading = core.View{Status: replica.Status{Leader: 1, Term: 1, Live: []uint64{1}}}
+var leading = core.Moment{Status: replica.Status{Leader: 1, Term: 1, Live: []uint64{1}}}
 
 func TestAShareThatReachesTheLogDamagedIsReportedAndSentAgain(t *testing.T) {
 	group, shares, err := beacon.Deal([]uint64{1}, rand.NewChaCha8([32]byte{}))

@@ -30,7 +30,7 @@ func failure[T any](_ T, err error) error { return err }
 // history is a run of settled epochs, in which a few hosts are active and the rest only hold a balance.
 type history struct {
 	net     *ledgertest.Net
-	settled []*ledger.Epoch
+	settled []ledger.Record
 }
 
 func playHistory(t *testing.T, idle, epochs int) history {

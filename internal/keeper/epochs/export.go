@@ -1,8 +1,6 @@
 package epochs
 
 import (
-	"errors"
-	"io/fs"
 	"iter"
 
 	"kestrelgrid.example/assay/internal/archive"
@@ -11,8 +9,9 @@ import (
 )
 
 // Export sends all that is needed to recompute a stored epoch. The items are the
-// same on every keeper and in every backup. If its openings are wanted but have
-// been pruned, it sends nothing and refuses with REASON_NOT_FOUND.
+// same on every keeper and in every backup. If its openings are wanted, it sends
+// nothing and refuses with REASON_NOT_FOUND once they have been pruned, and with
+// REASON_UNAVAILABLE until its proofs are gathered.
 func (s *Store) Export(
 	network *pb.Network, number uint64, withOpenings bool, send func(*pb.ExportResponse) error,
 ) error {
@@ -22,16 +21,10 @@ func (s *Store) Export(
 	}
 	x := exporter{stored: epoch.(stored), send: send}
 	if withOpenings {
-		table, err := s.archive.Table(archive.File{Epoch: number, Part: archive.Openings})
-		if errors.Is(err, fs.ErrNotExist) {
-			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the openings of epoch %d are past their retention; it can be exported without them", number)
-		} else if err != nil {
+		if x.openings, err = x.stored.openOpenings(); err != nil {
 			return err
 		}
-		defer table.Close()
-		next, stop := iter.Pull2(table.Scan(nil))
-		defer stop()
-		x.nextOpening = next
+		defer x.openings.close()
 	}
 	before, after, err := s.Checkpoints(number)
 	if err != nil {
@@ -40,7 +33,7 @@ func (s *Store) Export(
 	if err := x.start(network, before); err != nil {
 		return err
 	}
-	if err := x.entries(); err != nil {
+	if err := x.sendEntries(); err != nil {
 		return err
 	}
 	if err := x.results(); err != nil {
@@ -52,8 +45,8 @@ func (s *Store) Export(
 type exporter struct {
 	stored
 	send func(*pb.ExportResponse) error
-	// nextOpening is nil if openings stay without their bulk.
-	nextOpening func() (archive.Row, error, bool)
+	// openings is nil if the export is without them.
+	openings *openings
 }
 
 // start sends the network, with the epoch's rules and first roster, and the checkpoint before.
@@ -70,41 +63,36 @@ func (x exporter) start(file *pb.Network, before *pb.Checkpoint) error {
 	return x.send(&pb.ExportResponse{Item: &pb.ExportResponse_Before{Before: before}})
 }
 
-// entries sends the record without its checkpoints.
-func (x exporter) entries() error {
-	for value, err := range x.store.archive.Stream(x.number, archive.Record, 0) {
-		item := new(pb.ExportResponse)
-		if err := x.decode(archive.Record, value, err, item); err != nil {
-			return err
+// sendEntries sends the record without its checkpoints.
+func (x exporter) sendEntries() error {
+	for entry, err := range x.entries() {
+		if err == nil && x.openings != nil {
+			err = x.openings.restore(entry)
 		}
-		if item.GetEntry() == nil {
-			continue
+		if err == nil {
+			err = x.send(&pb.ExportResponse{Item: &pb.ExportResponse_Entry{Entry: entry}})
 		}
-		for _, command := range item.GetEntry().GetBatch().GetCommands() {
-			if err := x.restore(command.GetOpening()); err != nil {
-				return err
-			}
-		}
-		if err := x.send(item); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// restore gives an opening its outputs and proof back.
-func (x exporter) restore(opening *pb.Opening) error {
-	if opening == nil || x.nextOpening == nil {
-		return nil
+// entries yields the entries as they are stored. An error ends it.
+func (e stored) entries() iter.Seq2[*pb.Entry, error] {
+	return func(yield func(*pb.Entry, error) bool) {
+		for value, err := range e.store.archive.Stream(e.number, archive.Record, 0) {
+			item := new(pb.ExportResponse)
+			if err := e.decode(archive.Record, value, err, item); err != nil {
+				yield(nil, err)
+				return
+			}
+			if item.GetEntry() != nil && !yield(item.GetEntry(), nil) {
+				return
+			}
+		}
 	}
-	r, err, ok := x.nextOpening()
-	if !ok {
-		return x.damaged(archive.Openings, errors.New("it holds fewer openings than the record"))
-	}
-	bulk := new(pb.Opening)
-	err = x.decode(archive.Openings, r.Value, err, bulk)
-	opening.Outputs, opening.Proof = bulk.GetOutputs(), bulk.GetProof()
-	return err
 }
 
 // results sends the summary, the facts and the hosts.

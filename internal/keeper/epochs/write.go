@@ -14,13 +14,17 @@ import (
 	"kestrelgrid.example/assay/internal/archive"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // An epoch's index has these sections, each named by the first byte of its keys.
 //
 // Its record stream may start with the checkpoint before, and holds the entries,
-// each as an ExportResponse. It ends with an Ending. Openings in those entries
-// lack their outputs and proof, which are in the openings stream in the same order.
+// each as an ExportResponse. It ends with an Ending.
+//
+// Batches of versions 1 and 2 held openings whole. Their proofs are moved to the
+// openings stream, in the same order, and so are their outputs in an epoch of rules
+// 1 or 2. Later batches hold digests, which are the keys of the epoch's proofs.
 const (
 	sectionClaims  = 'c' // claim index: HostRecord with only the key
 	sectionSummary = 'e' // layout version: Epoch
@@ -40,7 +44,7 @@ func numberKey(section byte, n uint64) []byte {
 func textKey[T string | []byte](section byte, text T) []byte { return append([]byte{section}, text...) }
 
 // Write stores a settled epoch with its log entries, unless it is stored already.
-func (s *Store) Write(epoch *ledger.Epoch, entries iter.Seq2[*pb.Entry, error]) error {
+func (s *Store) Write(epoch ledger.Record, entries iter.Seq2[*pb.Entry, error]) error {
 	begun, err := s.archive.Begin(epoch.Number())
 	if errors.Is(err, fs.ErrExist) {
 		return nil
@@ -54,6 +58,7 @@ func (s *Store) Write(epoch *ledger.Epoch, entries iter.Seq2[*pb.Entry, error]) 
 	}
 	w := &writer{Writer: begun}
 	w.index(epoch)
+	rules := protocol.RulesOf(epoch.Summary())
 	if whole {
 		w.record(&pb.ExportResponse{Item: &pb.ExportResponse_Before{Before: epoch.Before()}})
 	}
@@ -61,7 +66,7 @@ func (s *Store) Write(epoch *ledger.Epoch, entries iter.Seq2[*pb.Entry, error]) 
 		if err = cmp.Or(err, w.err); err != nil {
 			return fmt.Errorf("archive epoch %d: %w", epoch.Number(), err)
 		}
-		w.entry(entry)
+		w.entry(entry, rules)
 	}
 	w.record(ending)
 	if w.err != nil {
@@ -88,18 +93,20 @@ func (w *writer) put(key []byte, m proto.Message) { w.note(w.Put(key, w.encode(m
 
 func (w *writer) record(item proto.Message) { w.note(w.Append(archive.Record, w.encode(item))) }
 
-// entry moves the bulk of each opening out of the entry, which it modifies.
-func (w *writer) entry(entry *pb.Entry) {
-	for _, command := range entry.GetBatch().GetCommands() {
-		if o := command.GetOpening(); o != nil {
-			w.note(w.Append(archive.Openings, w.encode(&pb.Opening{Outputs: o.GetOutputs(), Proof: o.GetProof()})))
-			o.Outputs, o.Proof = nil, nil
+// entry moves what may be pruned out of the entry, which it modifies.
+func (w *writer) entry(entry *pb.Entry, rules uint32) {
+	for o := range wholeOpenings(entry) {
+		moved := new(pb.Opening)
+		moved.Proof, o.Proof = o.GetProof(), nil
+		if rules < protocol.Version3 {
+			moved.Outputs, o.Outputs = o.GetOutputs(), nil
 		}
+		w.note(w.Append(archive.Openings, w.encode(moved)))
 	}
 	w.record(&pb.ExportResponse{Item: &pb.ExportResponse_Entry{Entry: entry}})
 }
 
-func (w *writer) index(epoch *ledger.Epoch) {
+func (w *writer) index(epoch ledger.Record) {
 	summary := epoch.Summary()
 	for claim := range summary.GetSeal().GetClaims() {
 		position, _ := epoch.Claimant(claim)

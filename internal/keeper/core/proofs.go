@@ -1,0 +1,138 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/proofs"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// submitOpening proposes an opening only once its proof is durable on a majority.
+func (c *Core) submitOpening(command ledger.Verified, done func(ledger.Result)) {
+	logged := command.Command()
+	opening := logged.GetOpening()
+	c.config.Proofs.Save(opening.GetEpoch(), proofs.Digest(opening.GetProofDigest()), command.Proof(), func(err error) {
+		if err != nil {
+			done(ledger.Result{Err: err})
+			return
+		}
+		c.outbox.add(logged, done)
+	})
+}
+
+// stepProofs tells the proof store who the keepers are, and when to refill the open epoch.
+func (c *Core) stepProofs(now Moment, view *ledger.View) (pause time.Duration) {
+	var keepers proofs.Keepers
+	for _, keeper := range view.Roster().GetKeepers() {
+		keepers.Roster = append(keepers.Roster, keeper.GetId())
+	}
+	keepers.Leaving = slices.DeleteFunc(slices.Clone(now.Members), func(id uint64) bool { return slices.Contains(keepers.Roster, id) })
+	if now.Ready() && len(keepers.Leaving) > 0 {
+		c.config.Proofs.Refill(view.Number())
+	}
+	if now.Ready() && !c.refill.done.Load() {
+		c.refillAfterStart(view)
+	}
+	return c.config.Proofs.Step(now.Now, keepers)
+}
+
+// refill is how far a keeper has come in getting back the proofs that it may have
+// lost. Nothing tells it that its disk is an old one, so it does that at every start.
+type refill struct {
+	// epoch is the one that was open when it caught up, or 0 until then.
+	epoch uint64
+	done  atomic.Bool
+}
+
+// refillAfterStart leaves settled epochs to GatherProofs, and an epoch that had no openings yet to nobody.
+func (c *Core) refillAfterStart(view *ledger.View) {
+	if c.refill.epoch == 0 && view.Phase() >= pb.Phase_PHASE_VALIDATION {
+		c.config.Proofs.Refill(view.Number())
+	}
+	c.refill.epoch = cmp.Or(c.refill.epoch, view.Number())
+	c.refill.done.Store(c.gathering.examined.Load() >= c.refill.epoch-1 && !c.config.Proofs.Progress().Searching)
+}
+
+// RefillingProofs reports whether this keeper has yet to ask the others for proofs
+// that it may have lost before it started. Until it has, no other disk should be replaced.
+func (c *Core) RefillingProofs() bool { return !c.refill.done.Load() }
+
+// gathering is how far GatherProofs has come.
+type gathering struct {
+	// examined is the last archived epoch that it has looked at.
+	examined atomic.Uint64
+	// pending holds the epochs up to that one whose proofs are not in the archive, oldest first.
+	pending []uint64
+}
+
+// GatherProofs has the proof store fetch the proofs of archived epochs, and
+// archives those that are complete. It returns how many epochs still lack theirs.
+// Call it after Archive and Restore, and again while some do. It holds up
+// nothing else. After an error the keeper must halt.
+func (c *Core) GatherProofs() (pending int, err error) {
+	if err := c.findPending(); err != nil {
+		return 0, err
+	}
+	var left []uint64
+	for _, number := range c.gathering.pending {
+		done, err := c.archiveProofs(number)
+		if err != nil {
+			return 0, err
+		}
+		if !done {
+			left = append(left, number)
+		}
+	}
+	c.gathering.pending = left
+	return len(left), nil
+}
+
+// findPending starts to gather the epochs that were archived since the last call.
+func (c *Core) findPending() error {
+	g, last := &c.gathering, c.Position().Archived
+	if last == g.examined.Load() {
+		return nil
+	}
+	// The last epoch's proofs stay in any case, for keepers that keep more openings than this one.
+	first := c.firstOpenings(last)
+	c.config.Proofs.Forget(0, min(first, last)-1)
+	g.pending = slices.DeleteFunc(g.pending, func(number uint64) bool { return number < first })
+	for number := max(first, g.examined.Load()+1); number <= last; number++ {
+		lacks, err := c.store.LacksProofs(number)
+		if err != nil {
+			return err
+		}
+		if !lacks {
+			c.config.Proofs.Forget(number, number)
+			continue
+		}
+		digests, err := c.store.Proofs(number)
+		if err != nil {
+			return err
+		}
+		c.config.Proofs.Gather(number, digests)
+		g.pending = append(g.pending, number)
+	}
+	g.examined.Store(last)
+	return nil
+}
+
+// archiveProofs reports whether an epoch needs no more gathering. Its proofs may have come with a snapshot.
+func (c *Core) archiveProofs(number uint64) (done bool, _ error) {
+	if err := c.config.Proofs.Archive(number); err != nil {
+		return false, err
+	}
+	lacks, err := c.store.LacksProofs(number)
+	if lacks || err != nil {
+		return false, err
+	}
+	c.config.Proofs.Forget(number, number)
+	return true, nil
+}
+
+// LacksProofs reports whether an archived epoch cannot be exported with its openings until GatherProofs has got them.
+func (c *Core) LacksProofs(number uint64) (bool, error) { return c.store.LacksProofs(number) }

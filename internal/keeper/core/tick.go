@@ -1,0 +1,57 @@
+package core
+
+import (
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// tickGap paces ticks whose stamps fall just short of the time wanted.
+const tickGap = 5 * time.Millisecond
+
+// ticker proposes the leader's empty batches, which move record time. A gap in
+// the log counts as an outage, so a tick does not wait for the one before: keepers
+// may be further apart than ticks are. One that is lost is not sent again.
+type ticker struct {
+	// unapplied is the nonce of the last tick until that is applied, and then 0.
+	unapplied atomic.Uint64
+	sentAt    time.Duration
+}
+
+// tick proposes a tick if one is due, and returns how long the next can wait.
+func (c *Core) tick(now Moment, view *ledger.View, propose func([]byte) error) (pause time.Duration, _ error) {
+	stamp, wanted := nextTick(view)
+	if !wanted || now.Leader != c.config.ID {
+		return MaxPause, nil
+	}
+	gap := tickGap
+	if c.ticker.unapplied.Load() != 0 {
+		gap = time.Duration(ledger.TickMs(view.Summary().GetParams())) * time.Millisecond
+	}
+	untilDue := time.Duration(min(stamp-now.Record, MaxPause.Milliseconds())) * time.Millisecond
+	if wait := max(untilDue, c.ticker.sentAt+gap-now.Now); wait > 0 {
+		return wait, nil
+	}
+	batch := c.outbox.newBatch()
+	data, err := proto.Marshal(batch)
+	if err != nil {
+		return MaxPause, err
+	}
+	c.ticker.sentAt = now.Now
+	c.ticker.unapplied.Store(batch.GetNonce())
+	return tickGap, propose(data)
+}
+
+// nextTick also wants ticks while the record waits for shares. Without them, the
+// next phase would open with a gap as long as the last share takes to be applied.
+func nextTick(view *ledger.View) (stamp int64, wanted bool) {
+	stamp, wanted = view.NextTick()
+	if phase := view.Phase(); !wanted && (phase == pb.Phase_PHASE_CHALLENGE || phase == pb.Phase_PHASE_SEALED) {
+		return view.Now() + ledger.TickMs(view.Summary().GetParams()), true
+	}
+	return stamp, wanted
+}
