@@ -175,7 +175,7 @@ func (o *outbox) sweep(now time.Duration) []*flight {
 func (o *outbox) land(nonce uint64, results []ledger.Result) {
 	o.mu.Lock()
 	at := slices.IndexFunc(o.flights, func(f *flight) bool { return f.nonce == nonce })
-	if at < 0 {
+	if at < 0 || len(results) != len(o.flights[at].done) {
 		o.mu.Unlock()
 		return
 	}
