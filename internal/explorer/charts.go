@@ -50,6 +50,17 @@ func (t tally) parts() (parts []part) {
 	return parts
 }
 
+// standing is parts for where claims stand now, when most that were undecided may have been resolved.
+func (t tally) standing() []part {
+	parts := t.parts()
+	for i := range parts {
+		if parts[i].mark == marks[pb.Outcome_OUTCOME_UNDECIDED] {
+			parts[i].Name = "not resolved yet"
+		}
+	}
+	return parts
+}
+
 func (t tally) total() (sum int) {
 	for _, n := range t {
 		sum += n
@@ -95,11 +106,11 @@ func claimChart(claims []standing) chart {
 	size := (len(claims) + claimColumns - 1) / claimColumns
 	c := chart{
 		Label: "Outcomes along the sealed claim list", Top: count(size, "claim") + " a column",
-		Ticks: []string{"claim 0", number(len(claims) - 1)}, Legend: tallyOf(claims).parts(),
+		Ticks: []string{"claim 0", number(len(claims) - 1)}, Legend: tallyOf(claims).standing(),
 	}
 	columns := slices.Collect(slices.Chunk(claims, size))
 	for i, column := range columns {
-		c.column(i, len(columns), tallyOf(column).parts(), size, fmt.Sprintf("Claims %s to %s", number(i*size), number(i*size+len(column)-1)))
+		c.column(i, len(columns), tallyOf(column).standing(), size, fmt.Sprintf("Claims %s to %s", number(i*size), number(i*size+len(column)-1)))
 	}
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/explain"
@@ -50,12 +51,49 @@ type seat struct {
 	Slots int
 }
 
-func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
+// askedHost returns the name or key in an address.
+func askedHost(r *http.Request) (string, error) {
+	host := protocol.CanonicalHost(r.PathValue("host"))
+	if _, isKey := protocol.ParseKey(host); !isKey && protocol.CheckName(host) != nil {
+		return "", pb.Refuse(pb.Reason_REASON_MALFORMED, "%.40q is neither a host's name nor a key", host)
+	}
+	return host, nil
+}
+
+// claimByIndex leads to the page of the host that made a claim.
+func (x *Explorer) claimByIndex(ctx context.Context, r *http.Request) (page, error) {
+	index, err := strconv.ParseUint(r.PathValue("claim"), 10, 32)
+	if err != nil {
+		return page{}, pb.Refuse(pb.Reason_REASON_MALFORMED, "a claim is a number from 0, and %.40q is not", r.PathValue("claim"))
+	}
 	e, err := x.askedSealedEpoch(ctx, r)
 	if err != nil {
 		return page{}, err
 	}
-	found, err := call(ctx, x.record, x.record.client.GetHost, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: r.PathValue("host")})
+	if index >= uint64(e.GetSeal().GetClaims()) {
+		return page{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no claim %d", e.GetNumber(), index)
+	}
+	ask := &pb.ListHostsRequest{Epoch: e.GetNumber(), Claims: []uint32{uint32(index)}}
+	listed, err := call(ctx, x.record, x.record.client.ListHosts, ask)
+	if err != nil {
+		return page{}, err
+	}
+	if len(listed.GetHosts()) != 1 {
+		return page{}, notAsSealed(e)
+	}
+	return page{redirect: fmt.Sprintf("/epochs/%d/hosts/%x", e.GetNumber(), listed.GetHosts()[0].GetKey())}, nil
+}
+
+func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
+	name, err := askedHost(r)
+	if err != nil {
+		return page{}, err
+	}
+	e, err := x.askedSealedEpoch(ctx, r)
+	if err != nil {
+		return page{}, err
+	}
+	found, err := call(ctx, x.record, x.record.client.GetHost, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: name})
 	if err != nil {
 		return page{}, err
 	}

@@ -14,7 +14,6 @@ const (
 	// maxSquares is the most claims that are drawn as a square each.
 	maxSquares       = 600
 	shownEscalations = 5
-	epochsAPage      = 25
 )
 
 // epochView is the page of one epoch.
@@ -23,6 +22,8 @@ type epochView struct {
 	// Status is a keeper's view, for the open epoch only.
 	Status *pb.GetStatusResponse
 	Steps  []step
+	// Troubles is empty if all is well.
+	Troubles []trouble
 	// Awaits is what comes next, in LeftMs if that is above 0.
 	Awaits string
 	LeftMs int64
@@ -55,6 +56,9 @@ type results struct {
 
 func (x *Explorer) live(ctx context.Context, _ *http.Request) (page, error) {
 	h := x.record.head()
+	if h.err != nil {
+		return page{}, h.err
+	}
 	shown, err := x.record.lastSealed(ctx, h)
 	if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_SEALED {
 		return page{}, err
@@ -92,7 +96,9 @@ func positive(text, what string) (uint64, error) {
 func (x *Explorer) epochPage(ctx context.Context, e *pb.Epoch, h head, shown *pb.Epoch) (page, error) {
 	view := epochView{Epoch: e, Status: h.status, Steps: track(e, h.status.GetNow())}
 	view.Awaits, view.LeftMs = awaited(e, h.status.GetNow())
+	view.Troubles = keeperTroubles(h)
 	if shown.GetSeal() != nil {
+		view.Troubles = append(view.Troubles, epochTroubles(shown)...)
 		if err := x.record.study(ctx, shown, func(s sealed) { view.Results = resultsOf(shown, s) }); err != nil {
 			return page{}, err
 		}
@@ -128,7 +134,7 @@ func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
 	}
 	switch e.GetPhase() {
 	case pb.Phase_PHASE_WAITING:
-		if hold := e.GetHoldEpoch(); hold != 0 && hold <= e.GetNumber() {
+		if isHeld(e) {
 			return "Held by the operator", 0
 		}
 		return until(e.GetDueAt(), "until it begins", "About to begin")
@@ -148,7 +154,7 @@ func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
 
 func resultsOf(e *pb.Epoch, s sealed) *results {
 	claims, hosts := s.claims, s.census
-	r := &results{Epoch: e, Parts: tallyOf(claims).parts(), Timing: timingOf(s.facts), Escalations: table{Epoch: e}}
+	r := &results{Epoch: e, Parts: tallyOf(claims).standing(), Timing: timingOf(s.facts), Escalations: table{Epoch: e}}
 	if len(claims) > maxSquares {
 		r.Columns = new(claimChart(claims))
 	}
@@ -180,33 +186,27 @@ func (c *census) ageMs() int64 {
 
 // epochs lists epochs, newest first. Without a quorum it lists the settled ones.
 func (x *Explorer) epochs(ctx context.Context, r *http.Request) (page, error) {
-	var view struct {
-		Epochs []*pb.Epoch
-		// Older is the first epoch of the next page, or 0.
-		Older    uint64
-		NoQuorum bool
-	}
 	h := x.record.head()
-	if h.status == nil {
-		return page{}, h.err
+	place, next, err := x.askedTimeline(r, h)
+	if err != nil {
+		return page{}, err
 	}
-	view.Older, view.NoQuorum = x.record.settled.Load(), h.err != nil
-	from := r.URL.Query().Get("from")
-	if from != "" {
-		first, err := positive(from, "an epoch")
-		if err != nil {
-			return page{}, err
+	view := struct {
+		timeline
+		Epochs []*pb.Epoch
+	}{timeline: place}
+	for ; next > 0 && len(view.Epochs) < epochsAPage; next-- {
+		e := h.open
+		if next != e.GetNumber() {
+			e, err = x.record.settledEpoch(ctx, next)
 		}
-		view.Older = min(view.Older, first)
-	} else if h.err == nil {
-		view.Epochs, view.Older = append(view.Epochs, h.open), h.open.GetNumber()-1
-	}
-	for ; view.Older > 0 && len(view.Epochs) < epochsAPage; view.Older-- {
-		e, err := x.record.settledEpoch(ctx, view.Older)
 		if err != nil {
 			return page{}, err
 		}
 		view.Epochs = append(view.Epochs, e)
 	}
-	return page{template: "epochs", Title: "Epochs", Section: "Epochs", Data: view, Live: from == ""}, nil
+	if next > 0 {
+		view.Older = fmt.Sprint("?from=", next)
+	}
+	return page{template: "epochs", Title: "Epochs", Section: "Epochs", Data: view, Live: view.From == 0}, nil
 }

@@ -45,18 +45,19 @@ type Explorer struct {
 func New(ctx context.Context, c *client.Client) *Explorer {
 	x := &Explorer{record: newRecord(ctx, c), mux: http.NewServeMux(), viewers: make(chan struct{}, maxViewers)}
 	for pattern, read := range map[string]pageReader{
-		"/{$}":                         x.live,
-		"/epochs":                      x.epochs,
-		"/epochs/{epoch}":              x.epoch,
-		"/epochs/{epoch}/hosts":        x.hosts,
-		"/epochs/{epoch}/hosts/{host}": x.claim,
-		"/hosts":                       x.latestHosts("all"),
-		"/escalations":                 x.latestHosts("escalated"),
-		"/hosts/{host}":                x.history,
-		"/keepers":                     x.keepers,
-		"/odds":                        calculator,
-		"/search":                      x.search,
-		"/":                            nothing,
+		"/{$}":                           x.live,
+		"/epochs":                        x.epochs,
+		"/epochs/{epoch}":                x.epoch,
+		"/epochs/{epoch}/hosts":          x.hosts,
+		"/epochs/{epoch}/hosts/{host}":   x.claim,
+		"/epochs/{epoch}/claims/{claim}": x.claimByIndex,
+		"/hosts":                         x.latestHosts("all"),
+		"/escalations":                   x.latestHosts("escalated"),
+		"/hosts/{host}":                  x.history,
+		"/keepers":                       x.keepers,
+		"/odds":                          calculator,
+		"/search":                        x.search,
+		"/":                              nothing,
 	} {
 		x.mux.Handle("GET "+pattern, x.handler(read))
 	}

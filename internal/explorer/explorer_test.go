@@ -21,7 +21,7 @@ func TestPagesTellWhatTheRecordHolds(t *testing.T) {
 	s.playTroubled(12)
 
 	s.expect("/epochs/1", http.StatusOK, "Epoch 1 settled", "11 accepted", "1 not accepted", "2 escalated",
-		"10 passed", "1 upheld", "1 abandoned", "2 claims undecided")
+		"10 passed", "1 upheld", "1 abandoned", "2 claims escalated")
 	s.expect("/", http.StatusOK, "Epoch 2 work", "to the seal", "1 of 1 keeper up", "here is epoch 1")
 	s.expect("/epochs", http.StatusOK, "Epoch 2 0 0 0 0 – work", "Epoch 1 12 11 1 2")
 	s.expect("/escalations", http.StatusOK, "host-0 ? undecided – abandoned", "host-1 ? undecided ↑ upheld (rerun)", "1 to 2 of 2")
@@ -93,7 +93,7 @@ func TestSearchAndBadAddresses(t *testing.T) {
 
 	for query, want := range map[string]string{
 		"host-2": "Epoch 1 ✓ passed", fmt.Sprintf("%X", s.Hosts[2].Public()): "host-2", "Epoch 1": "Epoch 1 settled",
-		"OST-": "1 to 4 of 4", "nobody": "No host of this epoch", "99": "No host of this epoch", "\x00\xff": "No host of this epoch",
+		"OST-": "1 to 4 of 4", "nobody": "No host matches", "99": "No host matches", "\x00\xff": "No host matches",
 	} {
 		s.expect("/search?q="+url.QueryEscape(query), http.StatusOK, want)
 	}
@@ -102,6 +102,8 @@ func TestSearchAndBadAddresses(t *testing.T) {
 		"/else": http.StatusNotFound, "/epochs/0": http.StatusBadRequest, "/epochs/18446744073709551615": http.StatusBadRequest,
 		"/epochs?from=x": http.StatusBadRequest, "/epochs/1/hosts?show=x": http.StatusBadRequest, "/epochs/1/hosts?page=-1": http.StatusBadRequest,
 		"/hosts/host-0?from=x": http.StatusBadRequest, "/hosts/%00": http.StatusBadRequest,
+		"/hosts/%FF": http.StatusBadRequest, "/epochs/1/hosts/%FF": http.StatusBadRequest, "/search?q=o&page=x": http.StatusBadRequest,
+		"/epochs/1/claims/4": http.StatusNotFound, "/epochs/1/claims/-1": http.StatusBadRequest, "/epochs/1/claims/0": http.StatusOK,
 		"/epochs/1/hosts?page=9223372036854775807": http.StatusOK, "/epochs?from=999": http.StatusOK,
 	} {
 		s.expect(path, status, "This is the keepers' word")
@@ -172,7 +174,7 @@ func TestWithoutAQuorumOnlySettledEpochsAreShown(t *testing.T) {
 	s.Stop((survivor+1)%3 + 1)
 	// Each refusal takes the client's patience, so the pages are asked for together.
 	var viewers sync.WaitGroup
-	for _, path := range []string{"/", "/epochs/2", "/epochs/2/hosts", "/epochs/2/hosts/host-0", "/hosts/host-0"} {
+	for _, path := range []string{"/", "/epochs/2", "/epochs/2/hosts", "/epochs/2/hosts/host-0", "/hosts/nobody"} {
 		viewers.Go(func() {
 			w := s.fetch(path)
 			if text := textOf(w); w.Code != http.StatusServiceUnavailable || !strings.Contains(text, "No quorum") || strings.Contains(text, "no verdict") {
@@ -185,6 +187,9 @@ func TestWithoutAQuorumOnlySettledEpochsAreShown(t *testing.T) {
 	s.expect("/epochs/1", http.StatusOK, "4 passed")
 	s.expect("/epochs/1/hosts/host-0", http.StatusOK, "128 valid")
 	s.expect("/epochs", http.StatusOK, "No quorum", "Epoch 1 4 4")
+	s.expect("/hosts", http.StatusOK, "Hosts of epoch 1")
+	s.expect("/hosts/host-0", http.StatusOK, "No quorum", "Epoch 1 ✓ passed")
+	s.expect("/search?q=host-0", http.StatusOK, "No quorum", "1 to 1 of 1")
 	s.expect("/keepers", http.StatusOK, "No quorum", "unreachable")
 }
 

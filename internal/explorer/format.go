@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"html/template"
 	"reflect"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -20,7 +21,7 @@ import (
 var functions = template.FuncMap{
 	"number": number, "count": count, "percent": percent, "span": span, "date": date, "clock": clock,
 	"word": word, "mark": markOf, "label": label, "hex": hex.EncodeToString, "chance": odds.Format, "keeperState": client.KeeperState,
-	"settled": isSettled, "accepted": accepted, "refused": refused,
+	"settled": isSettled, "accepted": accepted, "refused": refused, "unresolved": unresolved, "phrases": phrases,
 	"list": func(items ...any) []any { return items },
 }
 
@@ -107,3 +108,26 @@ func markOf(o pb.Outcome) mark { return marks[o] }
 func accepted(n *pb.Counts) uint32 { return n.GetPassed() + n.GetUpheld() }
 
 func refused(n *pb.Counts) uint32 { return n.GetFailed() + n.GetRejected() + n.GetAbandoned() }
+
+// unresolved counts the escalated claims that have no resolution yet.
+func unresolved(n *pb.Counts) uint32 {
+	return n.GetUndecided() - n.GetUpheld() - n.GetRejected() - n.GetAbandoned()
+}
+
+// phrase is a piece of a sentence. If Claim is set, the piece names the claim of that index.
+type phrase struct{ Text, Claim string }
+
+// quotedOrClaim also matches quoted names, so that nothing within one is taken for a claim.
+var quotedOrClaim = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|\b[Cc]laim (\d+)`)
+
+// phrases cuts a sentence of package explain around the claims that it names.
+func phrases(sentence string) (pieces []phrase) {
+	from := 0
+	for _, match := range quotedOrClaim.FindAllStringSubmatchIndex(sentence, -1) {
+		if start, end, index := match[0], match[1], match[2]; index >= 0 {
+			pieces = append(pieces, phrase{Text: sentence[from:start]}, phrase{sentence[start:end], sentence[index:end]})
+			from = end
+		}
+	}
+	return append(pieces, phrase{Text: sentence[from:]})
+}

@@ -3,17 +3,13 @@ package explorer
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
-
-const hostsAPage = 50
 
 // row is a host with its claim's standing, which is nil if it has no claim.
 type row struct {
@@ -57,14 +53,12 @@ var filters = []filter{
 // hostsView is one page of an epoch's hosts.
 type hostsView struct {
 	table
+	pager
 	// Counting is set while there is no census.
 	Counting    bool
 	AgeMs       int64
 	Filters     []filter
 	Show, Query string
-	// First and Last number the rows among all that match. Previous and Next are pages, or 0.
-	First, Last, Matches int
-	Previous, Next       uint64
 }
 
 // latestHosts leads to a list of the newest epoch that has one.
@@ -81,7 +75,7 @@ func (x *Explorer) hosts(ctx context.Context, r *http.Request) (page, error) {
 	if !slices.ContainsFunc(filters, func(f filter) bool { return f.Key == view.Show }) {
 		return page{}, pb.Refuse(pb.Reason_REASON_MALFORMED, "there is no list called %.40q", view.Show)
 	}
-	number, err := positive(cmp.Or(query.Get("page"), "1"), "a page")
+	number, err := askedPage(r)
 	if err != nil {
 		return page{}, err
 	}
@@ -92,7 +86,7 @@ func (x *Explorer) hosts(ctx context.Context, r *http.Request) (page, error) {
 	err = x.record.study(ctx, view.Epoch, func(s sealed) {
 		if view.Counting = s.census == nil; !view.Counting {
 			view.AgeMs, p.Live = s.census.ageMs(), !s.census.final
-			view.turnTo(number, view.pick(s.census.members, s.claims))
+			view.Rows, view.pager = turnTo(r, number, view.pick(s.census.members, s.claims))
 		}
 	})
 	if view.Show == "escalated" {
@@ -115,7 +109,7 @@ func (v *hostsView) pick(members []member, claims []standing) (picked []row) {
 	matches := matcher(v.Query)
 	for i := range members {
 		m := &members[i]
-		if !matches(m) {
+		if !matches(m.Name, m.Key) {
 			continue
 		}
 		item := row{Host: m}
@@ -132,26 +126,4 @@ func (v *hostsView) pick(members []member, claims []standing) (picked []row) {
 		}
 	}
 	return picked
-}
-
-// matcher finds the hosts whose names hold the text, in any case, or whose keys start with it.
-func matcher(text string) func(*member) bool {
-	// A shorter start of a key would match many hosts by chance.
-	const shortestKey = 6
-	text = strings.ToLower(text)
-	mayBeKey := len(text) >= shortestKey && strings.Trim(text, "0123456789abcdef") == ""
-	return func(m *member) bool {
-		return text == "" || strings.Contains(strings.ToLower(m.Name), text) || mayBeKey && strings.HasPrefix(hex.EncodeToString(m.Key), text)
-	}
-}
-
-// turnTo shows a page of the rows, or the last if there are fewer: a live list can shrink.
-func (v *hostsView) turnTo(number uint64, rows []row) {
-	number = min(number, uint64(max(len(rows)-1, 0)/hostsAPage+1))
-	from := int(number-1) * hostsAPage
-	v.Rows = rows[from:min(from+hostsAPage, len(rows))]
-	v.First, v.Last, v.Matches, v.Previous = from+1, from+len(v.Rows), len(rows), number-1
-	if v.Last < len(rows) {
-		v.Next = number + 1
-	}
 }

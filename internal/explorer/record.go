@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // docs/explorer.md states these limits.
@@ -41,6 +42,7 @@ type record struct {
 	settled   atomic.Uint64
 	summaries *lru.Cache[uint64, *pb.Epoch]
 	details   *lru.Cache[uint64, *detail]
+	directory directory
 }
 
 // detail is what has been read of one sealed epoch.
@@ -54,6 +56,7 @@ func newRecord(ctx context.Context, c *client.Client) *record {
 		ctx: ctx, client: c.Share(client.Options{Patience: patience}),
 		budget: newBudget(), scanning: semaphore.NewWeighted(1), studying: semaphore.NewWeighted(studiesAtOnce),
 	}
+	r.directory.places = map[protocol.Key]int{}
 	// These fail only for a size below 1.
 	r.summaries, _ = lru.New[uint64, *pb.Epoch](keptSummaries)
 	r.details, _ = lru.New[uint64, *detail](keptEpochs)
@@ -122,9 +125,11 @@ func (r *record) settledEpoch(ctx context.Context, number uint64) (*pb.Epoch, er
 	return answer.GetEpoch(), err
 }
 
-// lastSealed returns the newest epoch that has a seal, as of a head.
+// lastSealed returns the newest epoch that has a seal, as of a head. Without a quorum, that is the last settled one.
 func (r *record) lastSealed(ctx context.Context, h head) (*pb.Epoch, error) {
 	switch {
+	case h.err != nil && h.status != nil && r.settled.Load() > 0:
+		return r.settledEpoch(ctx, r.settled.Load())
 	case h.err != nil || h.open.GetSeal() != nil:
 		return h.open, h.err
 	case h.open.GetNumber() == 1:

@@ -32,6 +32,45 @@ function patch(shown, fresh) {
 }
 
 /**
+ * Returns what a control is, wherever an update puts it: its ID, or the address that it leads to.
+ * @param {Element} control
+ */
+function identity(control) {
+  return control.id || control.getAttribute("href");
+}
+
+/**
+ * Lists the controls of the page that have an identity, in order.
+ * @param {string | null} wanted
+ */
+function controls(wanted) {
+  const all = /** @type {NodeListOf<HTMLElement>} */ (main.querySelectorAll("a[href], input, button, summary"));
+  return [...all].filter((control) => identity(control) === wanted);
+}
+
+/**
+ * Updates the page, and leaves the focus on the same control. Patching alone could turn a link into another.
+ * If that control is gone, the focus goes to what stood around it, so Tab goes on from there and Enter does nothing.
+ * @param {HTMLElement} fresh
+ */
+function update(fresh) {
+  const focused = document.activeElement;
+  if (!(focused instanceof HTMLElement) || focused === main || !main.contains(focused)) {
+    patch(main, fresh);
+    return;
+  }
+  const wanted = identity(focused);
+  const rank = controls(wanted).indexOf(focused);
+  const around = [];
+  for (let place = rank < 0 ? focused : focused.parentElement; place; place = place.parentElement) around.push(place);
+  patch(main, fresh);
+  const same = rank < 0 ? [] : controls(wanted);
+  const target = same[rank] ?? same.at(-1) ?? around.find((place) => place.isConnected) ?? main;
+  if (same.length === 0) target.tabIndex = -1;
+  target.focus({ preventScroll: true });
+}
+
+/**
  * Says why the page is not being kept up to date, or with "" that it is.
  * @param {string} why
  */
@@ -47,7 +86,7 @@ async function refresh() {
   if (!fresh) throw new Error("not a page of the explorer");
   if (paused) return;
   document.title = page.title;
-  patch(main, fresh);
+  update(fresh);
   readAt = new Date();
   warn("");
 }
