@@ -15,36 +15,35 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// ProveOutcome returns a verified proof of a claim's verdict, of any resolution,
-// and of its epoch's settlement once that is made. Epoch 0 is the open one.
+// ProveOutcome returns a verified proof of a claim's acceptance, verdict and resolution, as far
+// as it has them, and of its epoch's settlement once that is made. Epoch 0 is the open one.
 // Facts hold keys, so for a host given by name the key is a keeper's word.
 func (c *Client) ProveOutcome(ctx context.Context, epoch uint64, host string) (*pb.Proof, error) {
-	outcome, err := c.GetVerdict(ctx, &pb.GetVerdictRequest{Epoch: epoch, Host: host})
+	// Settlement is asked about first, so that a claim of a settled epoch comes with all its facts.
+	summary, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch})
 	if err != nil {
 		return nil, err
 	}
-	verdict := outcome.GetVerdict()
-	if verdict == nil {
-		return nil, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "the claim of host %q has no verdict yet", host)
-	}
-	summary, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: verdict.GetEpoch()})
+	e, request := summary.GetEpoch(), new(pb.GetProofRequest)
+	outcome, err := c.GetVerdict(ctx, &pb.GetVerdictRequest{Epoch: e.GetNumber(), Host: host})
 	if err != nil {
 		return nil, err
 	}
-	e, request := summary.GetEpoch(), &pb.GetProofRequest{Facts: []uint64{verdict.GetSeq()}}
-	settled := e.GetPhase() == pb.Phase_PHASE_SETTLED
-	if settled && verdict.GetOutcome() == pb.Outcome_OUTCOME_UNDECIDED && outcome.GetResolution() == nil {
-		// The epoch settled between the two questions.
-		if outcome, err = c.GetVerdict(ctx, &pb.GetVerdictRequest{Epoch: e.GetNumber(), Host: host}); err != nil {
-			return nil, err
+	for _, f := range []*pb.Fact{outcome.GetAcceptance(), outcome.GetVerdict(), outcome.GetResolution()} {
+		if f != nil {
+			request.Facts = append(request.Facts, f.GetSeq())
 		}
 	}
-	if outcome.GetResolution() != nil {
-		request.Facts = append(request.Facts, outcome.GetResolution().GetSeq())
+	if len(request.GetFacts()) == 0 {
+		return nil, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "the claim of host %q has no verdict yet", host)
 	}
-	if settled {
-		// Each claim has a verdict and each undecided one a resolution, and the settlement follows.
-		request.Facts = append(request.Facts, e.GetFirstFact()+uint64(e.GetCounts().GetClaims())+uint64(e.GetCounts().GetUndecided()))
+	if e.GetPhase() == pb.Phase_PHASE_SETTLED {
+		next, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: e.GetNumber() + 1})
+		if err != nil {
+			return nil, err
+		}
+		// The settlement is an epoch's last fact.
+		request.Facts = append(request.Facts, next.GetEpoch().GetFirstFact()-1)
 	}
 	response, err := c.GetProof(ctx, request)
 	if err != nil {
@@ -56,14 +55,15 @@ func (c *Client) ProveOutcome(ctx context.Context, epoch uint64, host string) (*
 	return response.GetProof(), nil
 }
 
-// isOutcome reports whether facts are a verdict on the claim asked for, then only facts of that claim or its settlement.
+// isOutcome reports whether facts are the acceptance or verdict of the claim asked for, then only facts of that claim or its settlement.
 func isOutcome(facts []*pb.Fact, epoch uint64, host string) bool {
-	verdict := facts[0]
-	if key, isKey := protocol.ParseKey(host); isKey && !bytes.Equal(key[:], verdict.GetHost()) {
+	first := facts[0]
+	if key, isKey := protocol.ParseKey(host); isKey && !bytes.Equal(key[:], first.GetHost()) {
 		return false
 	}
-	return protocol.IsVerdict(verdict.GetOutcome()) && (epoch == 0 || epoch == verdict.GetEpoch()) && !slices.ContainsFunc(facts, func(f *pb.Fact) bool {
-		return f.GetEpoch() != verdict.GetEpoch() || f.GetOutcome() != pb.Outcome_OUTCOME_SETTLED && !bytes.Equal(f.GetHost(), verdict.GetHost())
+	leads := protocol.IsVerdict(first.GetOutcome()) || first.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED
+	return leads && (epoch == 0 || epoch == first.GetEpoch()) && !slices.ContainsFunc(facts, func(f *pb.Fact) bool {
+		return f.GetEpoch() != first.GetEpoch() || f.GetOutcome() != pb.Outcome_OUTCOME_SETTLED && !bytes.Equal(f.GetHost(), first.GetHost())
 	})
 }
 

@@ -15,7 +15,6 @@ weight   %d
 balance  %d free
 bond     %d behind the weight
 staked   %d on a claim in the open epoch
-unpaid   %d earned, and paid as the weight serves
 `
 
 func init() { root.AddCommand(accountCommand()) }
@@ -38,7 +37,7 @@ func accountCommand() *cobra.Command {
 			return printJSON(cmd, a)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), accountFormat,
-			a.GetName(), a.GetKey(), a.GetWeight(), a.GetBalance(), a.GetBond(), a.GetStaked(), a.GetUnpaid())
+			a.GetName(), a.GetKey(), a.GetWeight(), a.GetBalance(), a.GetBond(), a.GetStaked())
 		return err
 	}
 	return cmd

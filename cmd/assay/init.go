@@ -20,7 +20,7 @@ import (
 
 type initFlags struct {
 	dir, name, hosts, backup string
-	deal                     bool
+	deal, force              bool
 	params                   *paramChanges
 }
 
@@ -54,6 +54,7 @@ one whose keepers are lost. What happened after the backup's last epoch is lost 
 	flags.StringVar(&f.hosts, "hosts", "", "today's hosts and weights, as a CSV `file`")
 	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from a backup `folder`")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
+	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
 	f.params = paramFlags(cmd, protocol.DefaultParams())
 	cmd.MarkFlagsOneRequired("hosts", "from-backup")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "from-backup")
@@ -67,6 +68,9 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	start, lost, err := f.start(cmd)
 	if err != nil {
 		return err
+	}
+	if objection := operator.CheckPay(start.Params); objection != nil && !f.force {
+		return fmt.Errorf("%w; add --force if you mean it", objection)
 	}
 	layout := setup.Layout(f.dir)
 	plan := setup.Plan{Name: f.name, Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) { return start.Genesis(roster, layout.Hosts()) }}

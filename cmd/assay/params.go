@@ -34,17 +34,19 @@ func paramsCommand() *cobra.Command {
 		Long: `Show the puzzle, bonds and windows, or change them from the next epoch.
 
 A change lists the hosts that it would lock out. Without --force it is refused if they
-hold over a tenth of the weight, or if a value looks like a typo.
+hold over a tenth of the weight, if a host would pay more than it earns, or if a value
+looks like a typo.
 
 --at-once corrects a mistake that is already in force. An epoch that is not sealed starts
-again under the new settings, and a sealed one has its windows shortened to them.`,
+again under the new settings, and a sealed one has its windows shortened to them.
+If the open epoch already has those settings, nothing changes, so it is safe to repeat.`,
 		Example: `  assay params
   assay params --cost 131072 --validation 5m
   assay params --validation 10m --at-once`,
 		Args: cobra.NoArgs,
 	}
 	f := &paramsFlags{operating: operatorFlags(cmd), changes: paramFlags(cmd, new(pb.Params)), asJSON: jsonFlag(cmd)}
-	cmd.Flags().BoolVar(&f.force, "force", false, "make a change that locks out much weight, or looks like a typo")
+	cmd.Flags().BoolVar(&f.force, "force", false, "make a change that locks out much weight, does not pay, or looks like a typo")
 	cmd.Flags().BoolVar(&f.atOnce, "at-once", false, "apply the settings to the open epoch too")
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "show what the change would do, and order nothing")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -96,6 +98,9 @@ func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params
 	review, err := o.Review(cmd.Context(), p, f.atOnce)
 	if err != nil {
 		return err
+	}
+	if review.Guessed > 0 {
+		cmd.PrintErrf("%d of %d hosts have no recent score, so their weights stand in for one.\n", review.Guessed, review.Hosts)
 	}
 	if err := printLockouts(cmd.ErrOrStderr(), review); err != nil {
 		return err

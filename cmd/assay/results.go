@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/results"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func init() { root.AddCommand(resultsCommand()) }
@@ -37,6 +39,10 @@ func resultsCommand() *cobra.Command {
 		if cmd.Flags().Changed("host") {
 			hosts = c.History(cmd.Context(), *host)
 		}
+		hosts = results.WithEarned(hosts, func(number uint64) (*pb.Epoch, error) {
+			summary, err := c.GetEpoch(cmd.Context(), &pb.GetEpochRequest{Epoch: number})
+			return summary.GetEpoch(), err
+		})
 		if *asJSON {
 			write = results.WriteLines
 		} else if *asCSV {
@@ -51,7 +57,7 @@ func resultsCommand() *cobra.Command {
 func printResults(w io.Writer, hosts results.Hosts) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "EPOCH\tHOST\tSCORE\tVERDICT\tRESOLUTION\t"+
-		"REWARD\tBURNT\tNEXT WEIGHT\tOFFENCE\tEARNED\tUNPAID\tLEFT")
+		"REWARD\tBURNT\tNEXT WEIGHT\tOFFENCE\tEARNED\tFEE\tNOTES")
 	rows := 0
 	err := results.Each(hosts, func(r results.Row) error {
 		rows++
@@ -60,11 +66,11 @@ func printResults(w io.Writer, hosts results.Hosts) error {
 		}
 		payout := "\t\t\t(not settled)"
 		if r.Settled {
-			payout = fmt.Sprintf("%d\t%d\t%d\t%s\t%d\t%d\t",
-				r.Reward, r.Burnt, r.NextWeight, r.Offence, r.Earned, r.Unpaid)
+			payout = fmt.Sprintf("%d\t%d\t%d\t%s\t%d\t%d\t%s",
+				r.Reward, r.Burnt, r.NextWeight, r.Offence, r.Earned, r.Fee, notesOn(r))
 		}
-		if r.Left {
-			payout += "left"
+		if r.Verdict == "" && r.Accepted {
+			r.Verdict = "(accepted)"
 		}
 		_, err := fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\t%s\n", r.Epoch, r.Name, r.Score, r.Verdict, r.Resolution, payout)
 		return err
@@ -76,4 +82,19 @@ func printResults(w io.Writer, hosts results.Hosts) error {
 		return errors.New("that host has no part in any sealed epoch")
 	}
 	return table.Flush()
+}
+
+// notesOn gives the parts of a row that few rows have.
+func notesOn(r results.Row) string {
+	var notes []string
+	if r.Unpaid > 0 {
+		notes = append(notes, fmt.Sprint(r.Unpaid, " unpaid"))
+	}
+	if r.BackPay > 0 {
+		notes = append(notes, fmt.Sprint(r.BackPay, " back pay"))
+	}
+	if r.Left {
+		notes = append(notes, "left")
+	}
+	return strings.Join(notes, ", ")
 }

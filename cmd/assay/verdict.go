@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -13,7 +15,6 @@ import (
 	"kestrelgrid.example/assay/internal/textfile"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 func init() { root.AddCommand(verdictCommand()) }
@@ -22,9 +23,9 @@ func verdictCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verdict {--epoch N --host NAME | --verify FILE}",
 		Short: "Show a claim's outcome with a proof, or verify such a proof offline",
-		Long: `Show a claim's verdict, any resolution, and its epoch's settlement, as proven by a
-majority of keepers. --json prints the proof, which --verify checks with the network
-file alone. Its exit code is 1 if the proof is not valid.`,
+		Long: `Show a claim's acceptance, verdict and resolution, as far as it has them, and its epoch's
+settlement, as proven by a majority of keepers. --json prints the proof, which --verify
+checks with the network file alone. Its exit code is 1 if the proof is not valid.`,
 		Example: "  assay verdict --epoch 12 --host alice --json > proof.json\n  assay verdict --verify proof.json",
 		Args:    cobra.NoArgs,
 	}
@@ -82,15 +83,18 @@ func proveOutcome(ctx context.Context, network *networkFile, epoch uint64, host 
 }
 
 func printProven(w io.Writer, facts []*pb.Fact, head proof.Head) error {
+	var last *pb.Fact
 	for _, f := range facts {
-		switch {
-		case f.GetOutcome() == pb.Outcome_OUTCOME_SETTLED:
+		if f.GetOutcome() == pb.Outcome_OUTCOME_SETTLED {
 			fmt.Fprintf(w, "Epoch %d is settled.\n", f.GetEpoch())
-		case protocol.IsVerdict(f.GetOutcome()):
-			fmt.Fprintf(w, "Epoch %d, host %x, score %d\nVerdict: %s\n", f.GetEpoch(), f.GetHost(), f.GetScore(), explain.Fact(f))
-		default:
-			fmt.Fprintf(w, "Epoch %d, host %x, score %d\nResolution: %s\n", f.GetEpoch(), f.GetHost(), f.GetScore(), explain.Fact(f))
+			continue
 		}
+		if last == nil || f.GetEpoch() != last.GetEpoch() || !bytes.Equal(f.GetHost(), last.GetHost()) {
+			fmt.Fprintf(w, "Epoch %d, host %x, score %d\n", f.GetEpoch(), f.GetHost(), f.GetScore())
+		}
+		last = f
+		kind := explain.Kind(f)
+		fmt.Fprintf(w, "%s: %s\n", strings.ToUpper(kind[:1])+kind[1:], explain.Fact(f))
 	}
 	_, err := fmt.Fprintf(w, "Verified: %s signed a tree of %d facts that holds the above.\n", head.Signers(), head.N)
 	return err

@@ -5,19 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
+	"strings"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // duty is a validator's place on one committee that sat.
 type duty struct {
-	committee.Duty
 	round    uint32
 	claimant *pb.HostRecord
-	vote     byte
+	// slots is how many it holds, and votes counts them by vote.
+	slots int
+	votes map[byte]int
 }
 
 // Claimants yields the hosts that made some claims of an epoch.
@@ -38,25 +42,25 @@ func Duties(epoch *pb.Epoch, validator *pb.HostRecord, claimants Claimants) ([]s
 	}
 	total, done := epoch.GetSeal().GetTotalWeight(), 0
 	for _, d := range duties {
-		if d.vote != protocol.SlotSilent {
+		if d.votes[protocol.SlotSilent] < d.slots {
 			done++
 		}
 	}
 	t.say("Its weight is %d of %d (%.3g%%). It sat on %s, and its vote counted on %d.",
 		seat.GetWeight(), total, 100*float64(seat.GetWeight())/float64(total), count(len(duties), "committee"), done)
 	for _, d := range duties {
-		t.say("Claim %d, by %s, %s committee, %s: it %s. %s", d.Claim, who(d.claimant.GetName(), d.claimant.GetKey()),
-			roundName(d.round), count(d.Slots, "slot"), voteName(d.vote), d.sequel())
+		t.say("Claim %d, by %s, %s committee, %s: %s. %s", d.claimant.GetClaim().GetIndex(), who(d.claimant.GetName(), d.claimant.GetKey()),
+			roundName(d.round), count(d.slots, "slot"), d.conduct(), d.sequel(epoch))
 	}
 	for _, refused := range validator.GetRefusedVotes() {
-		t.say("A %s-committee vote on claim %d did not count: %s.", roundName(refused.GetRound()), refused.GetClaim(), fates[refused.GetFate()])
+		t.say("A %s-committee vote on claim %d did not count: %s.", roundName(refused.GetRound()), refused.GetClaim(), fate(epoch, refused.GetFate()))
 	}
 	return t, nil
 }
 
 var fates = map[pb.Fate]string{
 	pb.Fate_FATE_DUPLICATE:        "it had already voted there, and the first vote stands",
-	pb.Fate_FATE_NOT_IN_COMMITTEE: "it holds no slot on that committee",
+	pb.Fate_FATE_NOT_IN_COMMITTEE: "it holds no such slot on that committee",
 	pb.Fate_FATE_LATE:             "it reached the record after the deadline",
 	pb.Fate_FATE_NO_SUCH_CLAIM:    "the epoch has no such claim",
 	pb.Fate_FATE_NO_SUCH_SAMPLE:   "it named a sample that does not exist",
@@ -64,77 +68,125 @@ var fates = map[pb.Fate]string{
 	pb.Fate_FATE_DAMAGED_BRIEF:    "it was worked out from a brief that differs from the record's, which carries no penalty",
 }
 
-// sequel says how the claim ended, and whether that went against the vote.
-func (d duty) sequel() string {
+func fate(epoch *pb.Epoch, f pb.Fate) string {
+	if f == pb.Fate_FATE_DAMAGED_BRIEF && hasWindows(epoch) {
+		return "it called the claim false, and keepers had not found it so, which carries no penalty"
+	}
+	return fates[f]
+}
+
+// conduct says how the validator's slots voted.
+func (d duty) conduct() string {
+	var parts []string
+	for _, v := range slices.Backward(slices.Sorted(maps.Keys(d.votes))) {
+		if d.votes[v] == d.slots {
+			return "it " + voteName(v)
+		}
+		parts = append(parts, fmt.Sprint(d.votes[v], " ", voteName(v)))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// sequel says how the claim ended, and what that means for the validator.
+func (d duty) sequel(epoch *pb.Epoch) string {
 	c := d.claimant.GetClaim()
-	ending := "The claim is still open"
-	if outcome := finalOutcome(c); outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
-		ending = "Outcome: " + pb.Word(outcome)
+	ending := "The claim is still open."
+	if outcome := Outcome(c); outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+		ending = "Outcome: " + pb.Word(outcome) + "."
 	}
-	switch {
-	case d.vote == protocol.SlotValid && c.GetRuledFalse():
-		return ending + ". Keepers ruled the claim false, so this vote is an offence."
-	case d.vote == protocol.SlotSilent && d.round == protocol.SecondRound:
-		return ending + ". Silence on a second committee costs nothing."
+	switch windows := hasWindows(epoch); {
+	case windows && c.GetRuledFalse():
+		return ending + " Slots on a false claim are neither owed nor paid."
+	case windows && d.votes[protocol.SlotInvalid] > 0:
+		return ending + " An invalid vote does not match the opening. It is no offence, but its slot is not paid."
+	case windows:
+	case d.votes[protocol.SlotValid] > 0 && c.GetRuledFalse():
+		return ending + " Keepers ruled the claim false, so this vote is an offence."
+	case d.votes[protocol.SlotSilent] > 0 && d.round == protocol.SecondRound:
+		return ending + " Silence on a second committee costs nothing."
 	}
-	return ending + "."
+	return ending
 }
 
 // findDuties returns a seat's duties in order of round and claim.
 func findDuties(epoch *pb.Epoch, seat *pb.Seat, claimants Claimants) ([]duty, error) {
-	table, row, err := tableAround(epoch, seat)
-	if err != nil {
+	total, offset, weight := epoch.GetSeal().GetTotalWeight(), seat.GetOffset(), seat.GetWeight()
+	if weight == 0 || weight > total || offset > total-weight {
+		return nil, errors.New("the keeper gives a seat that is out of range")
+	}
+	if err := checkSeal(epoch); err != nil {
 		return nil, err
 	}
-	var draws [2]*committee.Draw
-	var drawn [2][]committee.Duty
-	var claims []uint32
-	for i := range draws {
-		draws[i] = protocol.NewDraw(epoch.GetSeal(), epoch.GetParams(), protocol.FirstRound+uint32(i))
-		if draws[i] == nil || i > 0 && epoch.GetCounts().GetCalled() == 0 {
-			continue
-		}
-		drawn[i] = draws[i].Duties(table.Seat(row))
-		for _, d := range drawn[i] {
-			claims = append(claims, d.Claim)
+	rounds := []*vote.Round{vote.NewRound(epoch, protocol.FirstRound)}
+	if second := vote.NewRound(epoch, protocol.SecondRound); second != nil && epoch.GetCounts().GetCalled() > 0 {
+		rounds = append(rounds, second)
+	}
+	// slots has, for each claim, the seat's slots in either round.
+	slots := map[uint32][2][]uint16{}
+	for i, round := range rounds {
+		for _, place := range round.Places(committee.Seat{Offset: offset, Weight: weight}, nil) {
+			held := slots[place.Claim]
+			held[i] = append(held[i], place.Slot)
+			slots[place.Claim] = held
 		}
 	}
-	slices.Sort(claims)
 	var duties []duty
-	for host, err := range claimants(slices.Compact(claims)) {
+	for host, err := range claimants(slices.Sorted(maps.Keys(slots))) {
 		if err != nil {
 			return nil, err
 		}
-		c := host.GetClaim()
-		for i, votes := range [][]byte{c.GetFirstVotes(), c.GetSecondVotes()} {
-			at, found := slices.BinarySearchFunc(drawn[i], c.GetIndex(), func(d committee.Duty, claim uint32) int { return cmp.Compare(d.Claim, claim) })
-			if !found || len(votes) == 0 {
-				continue
+		for i, round := range rounds {
+			d, err := dutyOn(epoch, round, host, slots[host.GetClaim().GetIndex()][i])
+			if err != nil {
+				return nil, err
 			}
-			rows := draws[i].Committee(table, int(c.GetIndex()))
-			if len(rows) != len(votes) {
-				return nil, fmt.Errorf("the keeper gives claim %d a committee of %d slots, not %d", c.GetIndex(), len(votes), len(rows))
+			if d.slots > 0 {
+				duties = append(duties, d)
 			}
-			duties = append(duties, duty{drawn[i][at], protocol.FirstRound + uint32(i), host, votes[slices.Index(rows, uint32(row))]})
 		}
 	}
-	slices.SortFunc(duties, func(a, b duty) int { return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.Claim, b.Claim)) })
+	slices.SortStableFunc(duties, func(a, b duty) int { return cmp.Compare(a.round, b.round) })
 	return duties, nil
 }
 
-// tableAround returns a table in which a row has the given seat, and so the
-// same slots as in the real one. It checks all that the draw relies on.
-func tableAround(epoch *pb.Epoch, seat *pb.Seat) (table *committee.Table, row int, err error) {
-	total, offset, weight := epoch.GetSeal().GetTotalWeight(), seat.GetOffset(), seat.GetWeight()
-	if weight == 0 || weight > total || offset > total-weight || epoch.GetSeal().GetClaims() > protocol.MaxClaims {
-		return nil, 0, errors.New("the keeper gives a seat or a seal that is out of range")
+// dutyOn counts the votes of some slots of one committee. A slot with no sample to check is no duty.
+func dutyOn(epoch *pb.Epoch, round *vote.Round, claimant *pb.HostRecord, slots []uint16) (duty, error) {
+	c := claimant.GetClaim()
+	d := duty{round: round.Number, claimant: claimant, votes: map[byte]int{}}
+	votes := Votes(c, round.Number)
+	if len(votes) == 0 {
+		return d, nil
 	}
-	if err := protocol.CheckParams(epoch.GetParams()); err != nil {
-		return nil, 0, err
+	if len(votes) != round.Size() {
+		return d, fmt.Errorf("the keeper gives claim %d a committee of %d slots, not %d", c.GetIndex(), len(votes), round.Size())
 	}
-	rows := []committee.Row{{ID: []byte{0}, Weight: offset}, {ID: []byte{1}, Weight: weight}, {ID: []byte{2}, Weight: total - offset - weight}}
-	if table, err = committee.NewTable(slices.DeleteFunc(rows, func(r committee.Row) bool { return r.Weight == 0 })); err == nil {
-		row, _ = table.Find([]byte{1})
+	for _, slot := range slots {
+		if Asked(epoch, round, c, slot) {
+			d.slots++
+			d.votes[votes[slot]]++
+		}
 	}
-	return table, row, err
+	return d, nil
+}
+
+// Votes returns how each slot of a claim's committee voted in a round.
+func Votes(c *pb.ClaimRecord, round uint32) []byte {
+	if round == protocol.FirstRound {
+		return c.GetFirstVotes()
+	}
+	return c.GetSecondVotes()
+}
+
+// Asked reports whether a slot has anything to check. In a second committee, it needs a listed sample in its window.
+func Asked(epoch *pb.Epoch, round *vote.Round, c *pb.ClaimRecord, slot uint16) bool {
+	return round.Number == protocol.FirstRound || !hasWindows(epoch) || !round.Checks(slot, vote.ParseSamples(c.GetListed())).Empty()
+}
+
+// checkSeal checks all that the draw relies on.
+func checkSeal(epoch *pb.Epoch) error {
+	seal := epoch.GetSeal()
+	if total := seal.GetTotalWeight(); total == 0 || total > committee.MaxTotal || seal.GetClaims() > protocol.MaxClaims {
+		return errors.New("the keeper gives a seal that is out of range")
+	}
+	return protocol.CheckParams(epoch.GetParams())
 }

@@ -46,14 +46,12 @@ func Host(ctx context.Context, api API, number uint64, name string) (*Explanatio
 	epoch := summary.GetEpoch()
 	x := &Explanation{Epoch: epoch.GetNumber(), Key: hex.EncodeToString(host.GetKey()), Name: host.GetName(), Settlement: Settlement(epoch, host)}
 	var slots [2][]*pb.Slot
-	for i, votes := range [][]byte{host.GetClaim().GetFirstVotes(), host.GetClaim().GetSecondVotes()} {
-		if len(votes) > 0 {
-			committee, err := api.GetCommittee(ctx, &pb.GetCommitteeRequest{Epoch: x.Epoch, Host: x.Key, Round: protocol.FirstRound + uint32(i)})
-			if err != nil {
-				return nil, err
-			}
-			slots[i] = committee.GetSlots()
+	for _, round := range Rounds(host.GetClaim()) {
+		committee, err := api.GetCommittee(ctx, &pb.GetCommitteeRequest{Epoch: x.Epoch, Host: x.Key, Round: round})
+		if err != nil {
+			return nil, err
 		}
+		slots[round-protocol.FirstRound] = committee.GetSlots()
 	}
 	x.Claim = Claim(epoch, host, slots[0], slots[1])
 	x.Duties, err = Duties(epoch, host, func(claims []uint32) iter.Seq2[*pb.HostRecord, error] { return api.Claimants(ctx, x.Epoch, claims) })

@@ -1,6 +1,8 @@
 package explain
 
 import (
+	"fmt"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -13,66 +15,127 @@ func Settlement(epoch *pb.Epoch, host *pb.HostRecord) []string {
 		t.say("Epoch %d is not settled yet, so nothing has been paid or burnt.", epoch.GetNumber())
 		return t
 	}
-	if c != nil {
-		t.say("It paid the claim's fee of %d.", p.GetFee())
+	reward, nextWeight := t.reward, t.nextWeight
+	if protocol.RulesOf(epoch) < protocol.Version3 {
+		reward, nextWeight = t.oldReward, t.oldNextWeight
 	}
-	switch p.GetOffence() {
-	case pb.Offence_OFFENCE_BAD_CLAIM:
-		t.say("Its claim was not accepted, so the claim's bond of %d was burnt and it earned nothing.", p.GetBurnt())
-	case pb.Offence_OFFENCE_FORFEIT:
-		t.say("Its claim was accepted and then ruled false, so the claim's bond of %d was burnt and it earned nothing.", p.GetBurnt())
-	case pb.Offence_OFFENCE_BACKED_FALSE_CLAIM:
-		t.say("It voted valid on claim %d, which keepers ruled false. So all its bonds, %d, were burnt and it earned nothing.", p.GetOffenceClaim(), p.GetBurnt())
-	case pb.Offence_OFFENCE_FALSE_ACCUSATION:
-		t.say("It accused a sample of claim %d, which keepers ruled right. So all its bonds, %d, were burnt and it earned nothing.", p.GetOffenceClaim(), p.GetBurnt())
-	default:
-		if c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED {
-			t.say("Its claim was never opened, so the claim earned nothing. That is no offence.")
-		}
-		t.reward(epoch, c, p)
+	t.fee(epoch, c, p)
+	if p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
+		t.offence(epoch, p)
+	} else {
+		reward(epoch, host)
+	}
+	if p.GetBackPay() > 0 {
+		t.say("The upgrade to rules 3 also paid it %d, which earlier epochs had left unpaid.", p.GetBackPay())
 	}
 	t.say("Its weight in epoch %d is %d; in this one it was %d. It is left with %d free and %d in bond.",
 		epoch.GetNumber()+1, p.GetNextWeight(), host.GetSeat().GetWeight(), p.GetBalance(), p.GetBond())
-	t.nextWeight(epoch, c, p)
+	if p.GetLeft() {
+		t.say("It said goodbye, so its bonds are free.")
+	} else {
+		nextWeight(epoch, host)
+	}
 	return t
 }
 
-func (t *text) reward(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
-	earned := p.GetEarned()
-	if protocol.RulesOf(epoch) == protocol.Version1 {
-		earned = c.GetScore() * epoch.GetParams().GetRewardPerUnit()
-	}
+func (t *text) fee(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
 	if c == nil {
-		t.say("It lost no bond. With no claim, it earned nothing new.")
-	} else {
-		t.say("It lost no bond. Its score earned %d.", earned)
+		return
 	}
-	if owed := p.GetSlotsOwed(); owed == 0 {
-		t.say("It owed no votes, and was paid %d.", p.GetReward())
-	} else {
-		t.say("It voted %d of the %s that it owed, and so was paid %d.", p.GetSlotsDone(), count(owed, "slot"), p.GetReward())
+	t.say("It paid the claim's fee of %d.", p.GetFee())
+	if usual := epoch.GetParams().GetFee(); p.GetFee() > usual {
+		t.say("That is %d more than the usual %d: an unopened claim costs a tenth of what its score would earn.", p.GetFee()-usual, usual)
 	}
-	if epoch.GetDutiesExcused() {
-		t.say("The duties that it did not do were excused, since an outage or the operator cut into the window.")
-	}
-	if p.GetUnpaid() > 0 {
-		t.say("Another %d is unpaid so far: a score is paid as the weight that it brings does its duties.", p.GetUnpaid())
+	if Outcome(c) == pb.Outcome_OUTCOME_ABANDONED && p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED {
+		t.say("Its claim was never opened, so the claim earned nothing. That is no offence.")
 	}
 }
 
-// nextWeight says why a host's next weight is not simply its score.
-func (t *text) nextWeight(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
-	rule := epoch.GetTableRule()
-	switch {
-	case p.GetLeft():
-		t.say("It said goodbye, so its bonds are free.")
-	case p.GetNextWeight() == 0:
-	case rule == pb.TableRule_TABLE_RULE_BLEND || rule == pb.TableRule_TABLE_RULE_BLEND_SHARES:
-		t.say("Accepted claims backed only %d of a weight of %d, so the table moved just a fifth of the way to the scores.",
-			epoch.GetBackedWeight(), epoch.GetStayingWeight())
-	case rule == pb.TableRule_TABLE_RULE_STANDS || c == nil || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:
+func (t *text) offence(epoch *pb.Epoch, p *pb.Payout) {
+	const claimBond, allBonds = "so the claim's bond of %d was burnt and it earned nothing.", "So all its bonds, %d, were burnt and it earned nothing."
+	switch offence := p.GetOffence(); {
+	case offence == pb.Offence_OFFENCE_BAD_CLAIM:
+		t.say("Its claim was not accepted, "+claimBond, p.GetBurnt())
+	case offence == pb.Offence_OFFENCE_FORFEIT:
+		t.say("Its claim was accepted and then ruled false, "+claimBond, p.GetBurnt())
+	case offence == pb.Offence_OFFENCE_FALSE_ACCUSATION:
+		t.say("It accused a sample of claim %d, which keepers ruled right. "+allBonds, p.GetOffenceClaim(), p.GetBurnt())
+	case hasWindows(epoch):
+		t.say("It voted valid over the wrong sample of claim %d, so it had that output from the claimant. "+allBonds, p.GetOffenceClaim(), p.GetBurnt())
+	default:
+		t.say("It voted valid on claim %d, which keepers ruled false. "+allBonds, p.GetOffenceClaim(), p.GetBurnt())
+	}
+}
+
+// reward gives the arithmetic of the pay. The shortfalls that it names add up to what was earned and not paid.
+func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
+	p, rate := host.GetPayout(), epoch.GetParams().GetRewardPerUnit()
+	pace, weight, done, owed := p.GetPace(), p.GetWeight(), p.GetSlotsDone(), p.GetSlotsOwed()
+	if pace == 0 {
+		t.say("It lost no bond. With no accepted claim it was paid nothing, for work or for votes.")
+		t.workShortfall(rate, pace, weight)
+		return
+	}
+	if score := host.GetClaim().GetScore(); pace != score {
+		t.say("An outage lengthened the work phase, so its score of %d counts as a pace of %d: what it would score in the usual time.", score, pace)
+	}
+	t.say("It lost no bond. At a rate of %d, its pace of %d earns %d in full: four fifths for work, and a fifth for checking.", rate, pace, p.GetEarned())
+	slots := fmt.Sprintf(" × %d / %d", done, owed)
+	if owed == 0 {
+		slots = ""
+		t.say("It owed no slots, which counts as having done them all.")
+	} else {
+		t.say("It did %d of the %s that it owed.", done, count(owed, "slot"))
+	}
+	t.excuse(epoch)
+	allDone, due := protocol.Reward(rate, pace, weight, owed, owed), protocol.Reward(rate, pace, weight, done, owed)
+	t.say("Its pay is rate × (4 × pace + min(weight, pace) × share of slots done) / 5 = %d × (4 × %d + %d%s) / 5 = %d, rounded down.",
+		rate, pace, min(weight, pace), slots, due)
+	if allDone < p.GetEarned() {
+		t.say("Its weight of %d is still catching up with its pace, which cost it %d.", weight, p.GetEarned()-allDone)
+	}
+	if due < allDone {
+		t.say("The %s that it did not do cost it %d.", count(owed-done, "slot"), allDone-due)
+	}
+	if p.GetReward() < due {
+		t.say("The network's funds are at their limit, so it was paid only %d.", p.GetReward())
+	}
+	t.workShortfall(rate, pace, weight)
+}
+
+func (t *text) workShortfall(rate, pace, weight uint64) {
+	if pace < weight && rate > 0 {
+		t.say("Work at the pace of its weight, %d, would have earned %d more.", weight, rate*(weight-pace))
+	}
+}
+
+func (t *text) excuse(epoch *pb.Epoch) {
+	if epoch.GetDutiesExcused() {
+		t.say("The duties that it did not do were excused, since an outage, an upgrade or the operator cut into the window.")
+	}
+}
+
+// nextWeight gives the arithmetic of a host's next weight.
+func (t *text) nextWeight(epoch *pb.Epoch, host *pb.HostRecord) {
+	p := host.GetPayout()
+	if epoch.GetTableRule() == pb.TableRule_TABLE_RULE_STANDS && p.GetNextWeight() > 0 {
 		t.say("No host earned a weight in this epoch, so the old weights stand.")
-	case p.GetNextWeight() < c.GetScore():
-		t.say("An outage lengthened the work phase, so that weight is what it would have scored in the usual time.")
+		return
+	}
+	if p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
+		t.say("An offence ends a host's weight.")
+		return
+	}
+	if seated := host.GetSeat().GetWeight(); seated != p.GetWeight() {
+		t.say("Measured against this epoch's scores, its weight of %d counts as %d.", seated, p.GetWeight())
+	}
+	next := protocol.NextWeight(p.GetWeight(), p.GetPace())
+	t.say("A weight moves a fifth of the way to the pace: (4 × %d + %d) / 5 = %d, rounded down.", p.GetWeight(), p.GetPace(), next)
+	switch {
+	case next == p.GetNextWeight():
+	case p.GetNextWeight() == 0:
+		t.say("With no accepted claim, so small a weight ends.")
+	default:
+		t.say("In the units of the next epoch, that comes to %d.", p.GetNextWeight())
 	}
 }

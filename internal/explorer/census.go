@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/explain"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -122,7 +123,9 @@ func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 			if int(m.claim) >= len(votes) {
 				return nil, notAsSealed(e)
 			}
-			votes[m.claim] = claim.GetFirstVotes()
+			if explain.Sat(claim) {
+				votes[m.claim] = claim.GetFirstVotes()
+			}
 		}
 		token = page.GetNextPageToken()
 	}
@@ -163,7 +166,7 @@ func (c *census) countSlots(e *pb.Epoch, votes [][]byte) error {
 	if err != nil || !bytes.Equal(table.Hash(), e.GetSeal().GetTableHash()) {
 		return notAsSealed(e)
 	}
-	draw := protocol.NewDraw(e.GetSeal(), e.GetParams(), protocol.FirstRound)
+	draw := protocol.NewDraw(e, protocol.FirstRound)
 	for claim, cast := range votes {
 		if len(cast) != committee.Slots {
 			continue

@@ -13,12 +13,14 @@ import (
 	"kestrelgrid.example/assay/internal/explain"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 var (
 	markValid   = mark{"passed", "✓", "valid"}
 	markInvalid = mark{"failed", "✕", "invalid"}
 	markSilent  = mark{"waiting", "", "not voted"}
+	markUnasked = mark{"unasked", "", "with no sample to check"}
 )
 
 // claimView is one host's part in one epoch.
@@ -26,6 +28,7 @@ type claimView struct {
 	Epoch             *pb.Epoch
 	Host              *pb.HostRecord
 	Panels            []panel
+	Cover             *cover
 	Story, Settlement []string
 }
 
@@ -33,12 +36,13 @@ type claimView struct {
 type panel struct {
 	Name  string
 	Seats []seat
-	// Validators has each host once, those with the most slots first.
+	// Validators has each host once for each way that it voted, those with the most slots first.
 	Validators []seat
 	// Parts counts the slots by vote, and Tally draws that. Valid slots grow from the left
 	// to a quorum at ValidPercent, and invalid ones, if any, from the right to InvalidPercent.
-	Parts                        []part
-	Tally                        []bar
+	Parts []part
+	Tally []bar
+	// Quorum is 0 for a committee that only covers samples.
 	Quorum                       int
 	ValidPercent, InvalidPercent float64
 }
@@ -99,19 +103,18 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 	}
 	host := found.GetHost()
 	view := claimView{Epoch: e, Host: host, Story: explain.Claim(e, host, nil, nil), Settlement: explain.Settlement(e, host)}
-	for i, votes := range [][]byte{host.GetClaim().GetFirstVotes(), host.GetClaim().GetSecondVotes()} {
-		if len(votes) == 0 {
-			continue
-		}
-		ask := &pb.GetCommitteeRequest{Epoch: e.GetNumber(), Host: hex.EncodeToString(host.GetKey()), Round: protocol.FirstRound + uint32(i)}
+	view.Cover = newCover(explain.CoverOf(e, host.GetClaim()))
+	for _, round := range explain.Rounds(host.GetClaim()) {
+		ask := &pb.GetCommitteeRequest{Epoch: e.GetNumber(), Host: hex.EncodeToString(host.GetKey()), Round: round}
 		sitting, err := call(ctx, x.record, x.record.client.GetCommittee, ask)
 		if err != nil {
 			return page{}, err
 		}
-		if len(sitting.GetSlots()) != len(votes) {
+		votes := explain.Votes(host.GetClaim(), round)
+		if len(sitting.GetSlots()) != len(votes) || len(votes) != protocol.CommitteeSize(e, round) {
 			return page{}, fmt.Errorf("a committee of %d slots has %d votes", len(sitting.GetSlots()), len(votes))
 		}
-		view.Panels = append(view.Panels, newPanel([]string{"First", "Second"}[i], sitting.GetSlots(), votes))
+		view.Panels = append(view.Panels, newPanel(e, host.GetClaim(), vote.NewRound(e, round), sitting.GetSlots()))
 	}
 	title := fmt.Sprintf("%s in epoch %d", label(host.GetName(), host.GetKey()), e.GetNumber())
 	return page{template: "claim", Title: title, Section: "Hosts", Data: view, Live: !isSettled(e)}, nil
@@ -119,22 +122,36 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 
 // newPanel takes the votes from the host's record and not from the slots, which
 // were read later, so that the picture agrees with the sentences.
-func newPanel(name string, slots []*pb.Slot, votes []byte) panel {
-	p := panel{Name: name, Quorum: committee.Quorum(len(slots))}
-	counts, place := map[mark]int{}, map[string]int{}
-	for i, slot := range slots {
-		s := newSeat(slot, votes[i])
+func newPanel(e *pb.Epoch, c *pb.ClaimRecord, round *vote.Round, slots []*pb.Slot) panel {
+	p := panel{Name: "First", Quorum: committee.Quorum(len(slots))}
+	if round.Number == protocol.SecondRound {
+		p.Name = "Second"
+	}
+	if round.Number == protocol.SecondRound && len(c.GetListed()) > 0 {
+		p.Quorum = 0
+	}
+	type voter struct{ key, vote string }
+	counts, place := map[mark]int{}, map[voter]int{}
+	for i, cast := range explain.Votes(c, round.Number) {
+		s := newSeat(slots[i], cast)
+		if !explain.Asked(e, round, c, uint16(i)) {
+			s.mark, s.Vote = markUnasked, markUnasked.Name
+		}
 		p.Seats = append(p.Seats, s)
 		counts[s.mark]++
-		if at, seen := place[string(slot.GetKey())]; seen {
+		who := voter{string(s.Host.GetKey()), s.Vote}
+		if at, seen := place[who]; seen {
 			p.Validators[at].Slots++
 		} else {
-			place[string(slot.GetKey())] = len(p.Validators)
+			place[who] = len(p.Validators)
 			p.Validators = append(p.Validators, s)
 		}
 	}
 	slices.SortStableFunc(p.Validators, func(a, b seat) int { return cmp.Compare(b.Slots, a.Slots) })
-	p.Parts = occurring([]part{{markValid, counts[markValid]}, {markSilent, counts[markSilent]}, {markInvalid, counts[markInvalid]}})
+	for _, m := range []mark{markValid, markSilent, markUnasked, markInvalid} {
+		p.Parts = append(p.Parts, part{m, counts[m]})
+	}
+	p.Parts = occurring(p.Parts)
 	p.Tally, p.ValidPercent = strip(p.Parts, len(slots)), hundredths(share(p.Quorum, len(slots)))
 	if counts[markInvalid] > 0 {
 		p.InvalidPercent = hundredths(100 - p.ValidPercent)
@@ -142,12 +159,14 @@ func newPanel(name string, slots []*pb.Slot, votes []byte) panel {
 	return p
 }
 
-func newSeat(slot *pb.Slot, vote byte) seat {
-	switch vote {
+func newSeat(slot *pb.Slot, cast byte) seat {
+	switch cast {
 	case protocol.SlotSilent:
 		return seat{markSilent, slot, markSilent.Name, 1}
 	case protocol.SlotValid:
 		return seat{markValid, slot, markValid.Name, 1}
+	case protocol.SlotInvalid:
+		return seat{markInvalid, slot, markInvalid.Name, 1}
 	}
-	return seat{markInvalid, slot, fmt.Sprintf("invalid, naming sample %d", vote-1), 1}
+	return seat{markInvalid, slot, fmt.Sprintf("invalid, naming sample %d", cast-1), 1}
 }

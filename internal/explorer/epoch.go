@@ -147,7 +147,7 @@ func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
 	case pb.Phase_PHASE_VALIDATION:
 		return until(e.GetDeadline(), "to the deadline", "Voting is closed")
 	case pb.Phase_PHASE_ESCALATION:
-		return until(e.GetSecondDeadline(), "at most for second committees", "Keepers are re-running what is left")
+		return until(e.GetSecondDeadline(), "at most for second committees", "Keepers are running what is left")
 	}
 	return "", 0
 }

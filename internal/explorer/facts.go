@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sort"
 	"sync"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -13,7 +14,7 @@ import (
 // factsACall is how many streamed facts count as one call of the budget.
 const factsACall = 2048
 
-// fact is what pages need of a verdict or resolution. The zero fact is none.
+// fact is what pages need of an acceptance, verdict or resolution. The zero fact is none.
 type fact struct {
 	Outcome pb.Outcome
 	Basis   pb.Basis
@@ -21,43 +22,78 @@ type fact struct {
 	AfterMs        int64
 	claim          uint32
 	Valid, Invalid uint32
+	// soFar counts the epoch's facts up to this one.
+	soFar progress
+}
+
+// progress is how far an epoch's facts have come, in the terms of a summary.
+type progress struct {
+	// outcomes counts verdicts and resolutions, and accepted the claims that are.
+	outcomes, accepted uint32
+}
+
+func (p progress) reaches(q progress) bool {
+	return p.outcomes >= q.outcomes && p.accepted >= q.accepted
 }
 
 // factLog holds an epoch's facts in order. Each is fetched once.
 type factLog struct {
-	mu    sync.Mutex
-	facts []fact
+	mu       sync.Mutex
+	facts    []fact
+	soFar    progress
+	accepted protocol.Bitmap
 }
 
-// facts returns exactly the verdicts and resolutions that a summary counts, so
-// they are as complete as the quorum read that gave the summary.
+// facts returns exactly the facts that a summary counts, so they are as
+// complete as the quorum read that gave the summary.
 func (r *record) facts(ctx context.Context, e *pb.Epoch) ([]fact, error) {
 	n := e.GetCounts()
-	want := int(n.GetPassed() + n.GetFailed() + n.GetUndecided() + n.GetUpheld() + n.GetRejected() + n.GetAbandoned())
+	want := progress{n.GetPassed() + n.GetFailed() + n.GetUndecided() + n.GetUpheld() + n.GetRejected() + n.GetAbandoned(), n.GetAccepted()}
+	if want == (progress{}) {
+		return nil, nil
+	}
 	log := &r.detail(e).facts
 	log.mu.Lock()
 	defer log.mu.Unlock()
-	for len(log.facts) < want {
-		if err := r.spend(ctx, func() error { return r.fetchFacts(ctx, e, log, min(want, len(log.facts)+factsACall)) }); err != nil {
+	for !log.soFar.reaches(want) {
+		if err := r.spend(ctx, func() error { return r.fetchFacts(ctx, e, log, want) }); err != nil {
 			return nil, err
 		}
 	}
-	return log.facts[:want:want], nil
+	end := 1 + sort.Search(len(log.facts), func(i int) bool { return log.facts[i].soFar.reaches(want) })
+	return log.facts[:end:end], nil
 }
 
-func (r *record) fetchFacts(ctx context.Context, e *pb.Epoch, log *factLog, upTo int) error {
+func (r *record) fetchFacts(ctx context.Context, e *pb.Epoch, log *factLog, want progress) error {
+	most := len(log.facts) + factsACall
 	for f, err := range r.client.Facts(ctx, e.GetFirstFact()+uint64(len(log.facts))) {
 		if err != nil {
 			return err
 		}
-		if f.GetEpoch() != e.GetNumber() || f.GetClaim() >= e.GetSeal().GetClaims() || int(f.GetOutcome()) >= len(marks) {
+		if f.GetEpoch() != e.GetNumber() || f.GetClaim() >= e.GetSeal().GetClaims() || markOf(f.GetOutcome()) == (mark{}) {
 			return fmt.Errorf("fact %d is not of a claim of epoch %d", f.GetSeq(), e.GetNumber())
 		}
-		if log.facts = append(log.facts, newFact(e, f)); len(log.facts) == upTo {
+		log.add(e, newFact(e, f))
+		if len(log.facts) == most || log.soFar.reaches(want) {
 			break
 		}
 	}
 	return nil
+}
+
+func (l *factLog) add(e *pb.Epoch, f fact) {
+	if l.accepted == nil {
+		l.accepted = protocol.NewBitmap(int(e.GetSeal().GetClaims()))
+	}
+	if f.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
+		l.soFar.outcomes++
+	}
+	if protocol.Accepted(f.Outcome) && !l.accepted.Has(f.claim) {
+		l.accepted.Add(f.claim)
+		l.soFar.accepted++
+	}
+	f.soFar = l.soFar
+	l.facts = append(l.facts, f)
 }
 
 func newFact(e *pb.Epoch, f *pb.Fact) fact {
@@ -68,10 +104,19 @@ func newFact(e *pb.Epoch, f *pb.Fact) fact {
 }
 
 // standing is where one claim stands.
-type standing struct{ Verdict, Resolution fact }
+type standing struct {
+	Verdict, Resolution fact
+	// covered is set if it was accepted before its verdict.
+	covered bool
+}
 
-// Outcome returns the claim's latest outcome, which is unspecified until it has a verdict.
-func (s standing) Outcome() pb.Outcome { return cmp.Or(s.Resolution.Outcome, s.Verdict.Outcome) }
+// Outcome returns the claim's latest outcome, which is unspecified until it has a fact.
+func (s standing) Outcome() pb.Outcome {
+	if s.covered && s.Verdict.Outcome == pb.Outcome_OUTCOME_UNSPECIFIED {
+		return pb.Outcome_OUTCOME_ACCEPTED
+	}
+	return cmp.Or(s.Resolution.Outcome, s.Verdict.Outcome)
+}
 
 // sealed is all that is known of an epoch's claims and hosts.
 type sealed struct {
@@ -104,9 +149,12 @@ func (r *record) study(ctx context.Context, e *pb.Epoch, use func(sealed)) error
 func standings(e *pb.Epoch, facts []fact) []standing {
 	all := make([]standing, e.GetSeal().GetClaims())
 	for _, f := range facts {
-		if protocol.IsVerdict(f.Outcome) {
+		switch {
+		case f.Outcome == pb.Outcome_OUTCOME_ACCEPTED:
+			all[f.claim].covered = true
+		case protocol.IsVerdict(f.Outcome):
 			all[f.claim].Verdict = f
-		} else {
+		default:
 			all[f.claim].Resolution = f
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/explain"
 	"kestrelgrid.example/assay/odds"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -22,7 +23,8 @@ var functions = template.FuncMap{
 	"number": number, "count": count, "percent": percent, "span": span, "date": date, "clock": clock,
 	"word": word, "mark": markOf, "label": label, "hex": hex.EncodeToString, "chance": odds.Format, "keeperState": client.KeeperState,
 	"settled": isSettled, "accepted": accepted, "refused": refused, "unresolved": unresolved, "phrases": phrases,
-	"list": func(items ...any) []any { return items },
+	"outcome": explain.Outcome,
+	"list":    func(items ...any) []any { return items },
 }
 
 // integer takes any of the record's integers, which all fit in an int64.
@@ -101,11 +103,19 @@ var marks = [...]mark{
 	pb.Outcome_OUTCOME_UPHELD:      {"upheld", "↑", "upheld"},
 	pb.Outcome_OUTCOME_REJECTED:    {"rejected", "↓", "rejected"},
 	pb.Outcome_OUTCOME_ABANDONED:   {"abandoned", "–", "abandoned"},
+	pb.Outcome_OUTCOME_ACCEPTED:    {"upheld", "✓", "accepted, verdict to come"},
 }
 
-func markOf(o pb.Outcome) mark { return marks[o] }
+// markOf returns the zero mark for an outcome that no claim has.
+func markOf(o pb.Outcome) mark {
+	if o < 0 || int(o) >= len(marks) {
+		return mark{}
+	}
+	return marks[o]
+}
 
-func accepted(n *pb.Counts) uint32 { return n.GetPassed() + n.GetUpheld() }
+// accepted counts the accepted claims. Rules 1 and 2 kept no such count.
+func accepted(n *pb.Counts) uint32 { return max(n.GetAccepted(), n.GetPassed()+n.GetUpheld()) }
 
 func refused(n *pb.Counts) uint32 { return n.GetFailed() + n.GetRejected() + n.GetAbandoned() }
 

@@ -50,6 +50,7 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 
 // Succeeding starts from another network's checkpoint: its funds, weights and
 // settings, and the IDs of its orders, so that none is carried out twice.
+// What rules 2 had left unpaid is paid, as in an upgrade.
 func Succeeding(last *pb.Checkpoint) *Start {
 	s := &Start{Params: last.GetParams()}
 	if last.GetVersion() < protocol.Version2 {
@@ -59,7 +60,7 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	for _, a := range last.GetAccounts() {
 		s.Accounts = append(s.Accounts, &pb.Account{
 			Key: a.GetKey(), Name: a.GetName(), Weight: a.GetWeight(),
-			Balance: a.GetBalance() + a.GetBond(), Unpaid: a.GetUnpaid(),
+			Balance: a.GetBalance() + a.GetBond() + a.GetUnpaid(),
 		})
 	}
 	for _, o := range last.GetOrders() {

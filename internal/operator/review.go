@@ -12,8 +12,7 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 )
 
-// maxLockedShare is the most weight that a change may lock out unforced. With
-// more than this absent, the rules carry the old table over.
+// maxLockedShare is the most weight that a change may lock out unforced.
 const maxLockedShare = 0.1
 
 // Review is what a change of settings is expected to do.
@@ -23,7 +22,9 @@ type Review struct {
 	// Hosts counts all that hold weight, and LockedShare is the lockouts' share of it.
 	Hosts       int
 	LockedShare float64
-	typo        error
+	// Guessed counts those with no recent score, whose weight was taken for one.
+	Guessed      int
+	unpaid, typo error
 }
 
 // Lockout is a host that a change keeps from claiming.
@@ -38,7 +39,7 @@ func (r *Review) Objection() error {
 	if r.LockedShare > maxLockedShare {
 		locks = fmt.Errorf("the change locks out %.1f%% of the weight", 100*r.LockedShare)
 	}
-	return errors.Join(locks, r.typo)
+	return errors.Join(locks, r.unpaid, r.typo)
 }
 
 // Review foresees what new settings would do to the hosts that hold weight. It needs no key.
@@ -51,39 +52,66 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params, atOnce bool) 
 	if err != nil {
 		return nil, err
 	}
-	return review(now, accounts, proposed, atOnce), nil
+	speeds, err := o.measure(ctx, now.GetEpoch(), accounts)
+	if err != nil {
+		return nil, err
+	}
+	return review(now, accounts, speeds, proposed, atOnce), nil
 }
 
-func review(now *pb.GetSettingsResponse, accounts []*pb.Account, proposed *pb.Params, atOnce bool) *Review {
+func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured, proposed *pb.Params, atOnce bool) *Review {
 	open, next := now.GetEpoch().GetParams(), now.GetNextParams()
-	f := forecast{measured: cmp.Or(now.GetTableOrigin().GetParams(), open), maxLoss: protocol.DefaultParams().GetFee()}
+	f := forecast{measured: speeds, weightUnits: cmp.Or(now.GetTableOrigin().GetParams(), open)}
 	if !atOnce {
 		f.between = open
 	}
 	slices.SortStableFunc(accounts, func(a, b *pb.Account) int { return cmp.Compare(b.GetWeight(), a.GetWeight()) })
 	before, after := f.causes(accounts, next), f.causes(accounts, proposed)
 
-	r := &Review{Hosts: len(accounts), typo: recent{next, open, f.measured}.checkTypos(proposed)}
+	r := &Review{Hosts: len(accounts), Guessed: len(accounts) - len(speeds.byKey)}
+	r.typo = recent{next, open, cmp.Or(speeds.newest, f.weightUnits)}.checkTypos(proposed)
 	var locked, total uint64
+	var losers int
 	for i, a := range accounts {
 		total += a.GetWeight()
 		if before[i] == "" && after[i] != "" {
 			r.Lockouts = append(r.Lockouts, Lockout{a, after[i]})
 			locked += a.GetWeight()
 		}
+		if f.loses(a, proposed) && !f.loses(a, next) {
+			losers++
+		}
 	}
 	r.LockedShare = float64(locked) / float64(max(total, 1))
+	if losers > 0 {
+		r.unpaid = fmt.Errorf("%d of %d hosts would pay more than they earn", losers, len(accounts))
+	} else if proposed.GetRewardPerUnit() == 0 && next.GetRewardPerUnit() > 0 {
+		r.unpaid = errNoReward
+	}
 	return r
 }
 
-// A forecast works out from hosts' weights and funds whether they can claim under other settings.
+var errNoReward = errors.New("with a reward of 0, hosts work for nothing")
+
+// CheckPay refuses settings under which a claim can cost more than it earns. It is
+// for a new network, of whose hosts only the minimum score is known.
+func CheckPay(p *pb.Params) error {
+	switch reward := p.GetMinScore() * p.GetRewardPerUnit(); {
+	case reward == 0:
+		return errNoReward
+	case p.GetFee() > reward:
+		return fmt.Errorf("a claim of the minimum score would pay a fee of %d to earn %d", p.GetFee(), reward)
+	}
+	return nil
+}
+
+// A forecast works out from hosts' scores and funds whether they can claim under other settings.
 type forecast struct {
-	// measured are the settings under which the weights were scored.
-	measured *pb.Params
+	measured
+	// weightUnits are the settings under which a weight is taken to be a score, for a host that has none.
+	weightUnits *pb.Params
 	// between are those of an epoch that hosts earn in first, or nil.
 	between *pb.Params
-	// maxLoss is by how much a fee may exceed the reward before hosts decline to claim, by default.
-	maxLoss uint64
 }
 
 // causes returns why each account, heaviest first, cannot claim under p. The cause is empty if it can.
@@ -106,28 +134,41 @@ func (f forecast) cause(a *pb.Account, p *pb.Params) string {
 	score := f.score(a, p)
 	// Short of funds, a host claims less. It counts as locked out once that is under half of its work.
 	stake, funds := protocol.Stake(p, max(score/2, p.GetMinScore())), f.funds(a)
-	switch reward := score * p.GetRewardPerUnit(); {
+	switch {
 	case score < p.GetMinScore():
 		return fmt.Sprintf("would score about %d, and the minimum is %d", score, p.GetMinScore())
+	case f.loses(a, p):
+		return fmt.Sprintf("would pay a fee of %d to earn about %d", p.GetFee(), f.reward(a, p))
 	case funds < stake:
 		return fmt.Sprintf("would need %d for fee and bond, and has about %d", protocol.Stake(p, score), funds)
-	case p.GetFee() > reward+f.maxLoss:
-		return fmt.Sprintf("would pay a fee of %d to earn about %d", p.GetFee(), reward)
 	}
 	return ""
 }
 
-// score scales a host's weight by the work phase's length and the cost. Nothing
+// reward returns what a host earns in an epoch, once its weight has caught up and if it does all its slots.
+func (f forecast) reward(a *pb.Account, p *pb.Params) uint64 {
+	return f.score(a, p) * p.GetRewardPerUnit()
+}
+
+// loses reports whether a host could claim, and would pay more than it earns.
+func (f forecast) loses(a *pb.Account, p *pb.Params) bool {
+	return f.score(a, p) >= p.GetMinScore() && p.GetFee() > f.reward(a, p)
+}
+
+// score scales a host's last score by the work phase's length and the cost. Nothing
 // is known of its speed at another puzzle, so there it is taken to reach the minimum.
 func (f forecast) score(a *pb.Account, p *pb.Params) uint64 {
-	// An imported or fading weight may be lower than any real score.
-	score := max(a.GetWeight(), f.measured.GetMinScore())
-	if p.GetPuzzle() != f.measured.GetPuzzle() {
-		return min(max(score, p.GetMinScore()), puzzle.MaxScore)
+	last, scored := f.byKey[string(a.GetKey())]
+	if !scored {
+		// An imported or fading weight may be lower than any real score.
+		last = speed{max(a.GetWeight(), f.weightUnits.GetMinScore()), f.weightUnits}
 	}
-	longer := float64(p.GetWorkMs()) / float64(f.measured.GetWorkMs())
-	cheaper := float64(f.measured.GetCost()) / float64(p.GetCost())
-	return uint64(min(float64(score)*longer*cheaper, puzzle.MaxScore))
+	if p.GetPuzzle() != last.under.GetPuzzle() {
+		return min(max(last.score, p.GetMinScore()), puzzle.MaxScore)
+	}
+	longer := float64(p.GetWorkMs()) / float64(last.under.GetWorkMs())
+	cheaper := float64(last.under.GetCost()) / float64(p.GetCost())
+	return uint64(min(float64(last.score)*longer*cheaper, puzzle.MaxScore))
 }
 
 // funds returns what a host will have free for a claim. The bond behind its weight stays locked.
@@ -136,6 +177,6 @@ func (f forecast) funds(a *pb.Account) uint64 {
 	if f.between == nil {
 		return funds
 	}
-	reward := min(a.GetWeight(), f.score(a, f.between)) * f.between.GetRewardPerUnit()
+	reward := protocol.Reward(f.between.GetRewardPerUnit(), f.score(a, f.between), a.GetWeight(), 0, 0)
 	return funds + reward - min(reward, f.between.GetFee())
 }

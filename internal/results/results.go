@@ -41,6 +41,11 @@ type Row struct {
 	Earned uint64 `json:"earned"`
 	Unpaid uint64 `json:"unpaid"`
 	Left   bool   `json:"left"`
+
+	Accepted     bool   `json:"accepted"`
+	Pace         uint64 `json:"pace"`
+	ScaledWeight uint64 `json:"scaled_weight"`
+	BackPay      uint64 `json:"back_pay"`
 }
 
 // NewRow flattens a host's record.
@@ -54,6 +59,7 @@ func NewRow(h *pb.HostRecord) Row {
 		SlotsOwed: p.GetSlotsOwed(), SlotsDone: p.GetSlotsDone(), Fee: p.GetFee(), Reward: p.GetReward(), Burnt: p.GetBurnt(),
 		NextWeight: p.GetNextWeight(), Balance: p.GetBalance(), Bond: p.GetBond(),
 		Earned: p.GetEarned(), Unpaid: p.GetUnpaid(), Left: p.GetLeft(),
+		Accepted: accepted(h), Pace: p.GetPace(), ScaledWeight: p.GetWeight(), BackPay: p.GetBackPay(),
 	}
 }
 

@@ -54,12 +54,12 @@ func TestARowHasTheOutcomesInWordsAndAmountsInFull(t *testing.T) {
 		},
 		Payout: &pb.Payout{
 			Offence: pb.Offence_OFFENCE_FALSE_ACCUSATION, SlotsOwed: 9, SlotsDone: 8, Fee: 2, Burnt: 7,
-			Balance: 1<<63 - 1, Earned: 60, Unpaid: 10, Left: true,
+			Balance: 1<<63 - 1, Earned: 60, Unpaid: 10, Left: true, Pace: 4, Weight: 3, BackPay: 11,
 		},
 	}, nil))
 	want := `{"epoch":3,"host":"ab","name":"=a","settled":true,"weight":5,"score":6,"verdict":"undecided","valid_slots":80,"invalid_slots":1,` +
 		`"resolution":"upheld","offence":"false_accusation","slots_owed":9,"slots_done":8,"fee":2,"reward":0,"burnt":7,"next_weight":0,` +
-		`"balance":9223372036854775807,"bond":0,"earned":60,"unpaid":10,"left":true}` + "\n"
+		`"balance":9223372036854775807,"bond":0,"earned":60,"unpaid":10,"left":true,"accepted":true,"pace":4,"scaled_weight":3,"back_pay":11}` + "\n"
 	if err != nil || out.String() != want {
 		t.Errorf("got %s%v", &out, err)
 	}
@@ -70,5 +70,23 @@ func TestAFailedReadIsNotPassedOffAsAnEmptyTable(t *testing.T) {
 	broken := errors.New("no quorum")
 	if err := WriteCSV(&out, only(nil, broken)); !errors.Is(err, broken) || out.Len() > 0 {
 		t.Errorf("wrote %q, with error %v", out.String(), err)
+	}
+}
+
+func TestARowOfRules1SaysWhatItsRewardWasPartOf(t *testing.T) {
+	passed := &pb.ClaimRecord{Score: 6, Verdict: &pb.Fact{Outcome: pb.Outcome_OUTCOME_PASSED}}
+	summary := func(number uint64) (*pb.Epoch, error) {
+		return &pb.Epoch{Number: number, Params: &pb.Params{RewardPerUnit: 10}}, nil
+	}
+	for want, payout := range map[uint64]*pb.Payout{
+		60: {Reward: 30, SlotsOwed: 2, SlotsDone: 1},
+		0:  {Offence: pb.Offence_OFFENCE_FORFEIT},
+	} {
+		var row Row
+		hosts := WithEarned(only(&pb.HostRecord{Epoch: 1, Claim: passed, Payout: payout}, nil), summary)
+		err := Each(hosts, func(r Row) error { row = r; return nil })
+		if err != nil || row.Earned != want || payout.GetEarned() != 0 {
+			t.Errorf("%v earned %d, want %d (%v)", payout, row.Earned, want, err)
+		}
 	}
 }

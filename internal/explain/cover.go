@@ -1,0 +1,97 @@
+package explain
+
+import (
+	"fmt"
+	"strings"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+// Cover says who has vouched for each of a claim's samples. Every sample is in one of its sets.
+type Cover struct {
+	// Keepers were run by a keeper. First and Second were covered by a committee's votes alone.
+	Keepers, First, Second vote.Samples
+	// Wrong were found wrong by a keeper, and not overruled. Open have no cover.
+	Wrong, Open vote.Samples
+}
+
+// hasWindows reports whether an epoch's votes are tags over windows of samples, as they are from rules 3 on.
+func hasWindows(epoch *pb.Epoch) bool {
+	return protocol.RulesOf(epoch) >= protocol.Version3 && !epoch.GetInheritedVotes()
+}
+
+// CoverOf returns the cover of a claim as its record stands. It is nil if the
+// claim is unopened, or was voted on under rules that had no cover.
+func CoverOf(epoch *pb.Epoch, c *pb.ClaimRecord) *Cover {
+	if !hasWindows(epoch) || c.GetOpenedAt() == 0 || checkSeal(epoch) != nil {
+		return nil
+	}
+	var once, twice, contested vote.Samples
+	for _, r := range c.GetRulings() {
+		clean := vote.ParseSamples(r.GetClean())
+		twice = twice.Union(once.Within(clean))
+		once = once.Union(clean)
+		if r.GetWrong() && r.GetSample() < puzzle.Samples {
+			contested = contested.Union(vote.Only(int(r.GetSample())))
+		}
+	}
+	cover := &Cover{Wrong: contested.Without(twice)}
+	cover.Keepers = once.Without(cover.Wrong)
+	rest := vote.Spot().Union(once).Union(contested).Complement()
+	cover.First = coveredBy(epoch, protocol.FirstRound, c.GetFirstVotes(), rest)
+	listed := vote.ParseSamples(c.GetListed()).Within(rest).Without(cover.First)
+	cover.Second = coveredBy(epoch, protocol.SecondRound, c.GetSecondVotes(), listed)
+	cover.Open = cover.Keepers.Union(cover.Wrong).Union(cover.First).Union(cover.Second).Complement()
+	return cover
+}
+
+func coveredBy(epoch *pb.Epoch, round uint32, votes []byte, among vote.Samples) vote.Samples {
+	if len(votes) == 0 || len(votes) != protocol.CommitteeSize(epoch, round) {
+		return vote.Samples{}
+	}
+	return vote.NewRound(epoch, round).CoveredBy(votes, among)
+}
+
+func (t *text) cover(epoch *pb.Epoch, c *pb.ClaimRecord) {
+	cover := CoverOf(epoch, c)
+	if cover == nil || c.GetRuledFalse() {
+		return
+	}
+	t.say("Of its %d samples, keepers ran %d, and the first committee's votes cover %d more: each has at least %d valid slots of the %d that check it.",
+		puzzle.Samples, cover.Keepers.Len(), cover.First.Len(), vote.Need, vote.Window)
+	if !cover.Second.Empty() {
+		t.say("The second committee's votes cover %s.", sampleList(cover.Second))
+	}
+	if missing := cover.Open.Union(cover.Wrong); !missing.Empty() {
+		t.say("It cannot be accepted until there is cover for %s.", sampleList(missing))
+	}
+}
+
+// sampleList gives a set as runs, such as "samples 0, 1, 17 to 25".
+func sampleList(samples vote.Samples) string {
+	var runs []string
+	for first := range samples.Each() {
+		if first > 0 && samples.Has(first-1) {
+			continue
+		}
+		last := first
+		for last+1 < puzzle.Samples && samples.Has(last+1) {
+			last++
+		}
+		switch last - first {
+		case 0:
+			runs = append(runs, fmt.Sprint(first))
+		case 1:
+			runs = append(runs, fmt.Sprintf("%d, %d", first, last))
+		default:
+			runs = append(runs, fmt.Sprintf("%d to %d", first, last))
+		}
+	}
+	if samples.Len() == 1 {
+		return "sample " + runs[0]
+	}
+	return "samples " + strings.Join(runs, ", ")
+}
