@@ -47,7 +47,7 @@ func paramsAsFlags(p *pb.Params) *pflag.FlagSet {
 	flags.Var((*milliseconds)(&p.PeriodMs), "period",
 		"the time from one epoch's start to the next; 0 is the sum of the windows")
 	flags.Uint32Var(&p.EscalationSlots, "escalation-slots", p.EscalationSlots,
-		"slots of a second committee; with 0, keepers re-run undecided claims")
+		"0 for no second committees; any other value gives them 512 slots")
 	flags.Uint64Var(&p.Fee, "fee", p.Fee, "what a claim costs")
 	flags.Uint64Var(&p.BondFixed, "bond-fixed", p.BondFixed, "the fixed part of a bond")
 	flags.Uint64Var(&p.BondPerUnit, "bond-per-unit", p.BondPerUnit, "the part of a bond for each unit of score")

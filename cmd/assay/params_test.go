@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -65,5 +66,44 @@ func TestLockoutsAreListedFromEveryPageOfAccounts(t *testing.T) {
 		if !strings.Contains(notes.String(), want) {
 			t.Errorf("it says %q, without %q", &notes, want)
 		}
+	}
+}
+
+func TestTheMinimumScoreIsHeldAgainstScoresAndNotWeights(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Newcomers: 4})
+	// Keepertest's hosts score the same in any time, so a longer work phase lifts their weights above their scores.
+	expectOn(t, c, paramsCommand(), 0, "", "--work", "80s")
+	c.Play()
+	c.Play()
+	veteran, err := c.Client.GetAccount(t.Context(), &pb.GetAccountRequest{Host: "host-0"})
+	if weight := veteran.GetAccount().GetWeight(); err != nil || weight <= keepertest.Score+1 {
+		t.Fatalf("the weight is %d (%v)", weight, err)
+	}
+	expectOn(t, c, paramsCommand(), exitBadInput, "locks out 100.0%", "--min-score", fmt.Sprint(keepertest.Score+1))
+	// The newcomers' weights are still below their scores.
+	expectOn(t, c, paramsCommand(), 0, "", "--min-score", fmt.Sprint(keepertest.Score))
+}
+
+func TestSettingsThatDoNotPayNeedForce(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Play()
+	expectOn(t, c, paramsCommand(), exitBadInput, "4 of 4 hosts would pay more than they earn", "--reward-per-unit", "0")
+	expectOn(t, c, paramsCommand(), exitBadInput, "work for nothing", "--reward-per-unit", "0", "--fee", "0")
+	reward := keepertest.Score * c.Epoch().GetParams().GetRewardPerUnit()
+	expectOn(t, c, paramsCommand(), exitBadInput, "pay more than they earn", "--fee", fmt.Sprint(reward+1))
+	expectOn(t, c, paramsCommand(), 0, "", "--fee", fmt.Sprint(reward))
+	expectOn(t, c, paramsCommand(), 0, "", "--reward-per-unit", "0", "--force")
+}
+
+func TestRepeatingAChangeAtOnceChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	expectOn(t, c, paramsCommand(), 0, "", "--fee", "7", "--at-once")
+	first := c.RunTo(1, pb.Phase_PHASE_WORK)
+	expectOn(t, c, paramsCommand(), 0, "", "--fee", "7", "--at-once")
+	if again := c.Epoch(); first.GetAttempt() == 0 || again.GetAttempt() != first.GetAttempt() || again.GetSealAt() != first.GetSealAt() {
+		t.Errorf("the epoch was %v, and is %v", first, again)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -18,6 +19,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 var screenshots = flag.String("screenshots", "", "save what the browser test sees in this folder")
@@ -59,6 +61,14 @@ func openTab(t *testing.T, s *site) *tab {
 		<-read
 	})
 	return &tab{s, ctx, server}
+}
+
+const phoneWidth = 390
+
+func openPhone(t *testing.T, options keepertest.Options) *tab {
+	b := openTab(t, newSite(t, options))
+	b.do(chromedp.EmulateViewport(phoneWidth, 740))
+	return b
 }
 
 func (b *tab) do(steps ...chromedp.Action[chromedp.Void]) {
@@ -104,6 +114,7 @@ func TestBrowserFollowsAnEpochThroughAnOutage(t *testing.T) {
 	b.visit("/")
 	b.shows("#phase", "work")
 	b.shows("[role=timer]", ":")
+	b.shows("#health", "All is well")
 	b.save("work")
 	b.await("window.neverReloaded = true")
 
@@ -133,6 +144,7 @@ func TestBrowserFollowsAnEpochThroughAnOutage(t *testing.T) {
 	b.counts(".claims .passed", 5)
 	b.Stop(b.Leader().GetKeeper())
 	b.shows(".hero", "2 of 3 keepers up")
+	b.shows("#health", "is down or cut off")
 	b.await("window.neverReloaded")
 
 	b.visit("/keepers")
@@ -156,7 +168,7 @@ func TestBrowserShowsANameThatIsMarkupAsText(t *testing.T) {
 	b.await("[...document.querySelectorAll('.claims a')].some(a => a.title === %q)", markup+": no verdict yet")
 	inert()
 
-	b.do(chromedp.SendKeys("[type=search]", markup+kb.Enter))
+	b.do(chromedp.SendKeys("header input", markup+kb.Enter))
 	b.shows("h1", markup)
 	b.await("document.title === %q", markup+" · Assay")
 	inert()
@@ -174,27 +186,130 @@ func TestBrowserShowsANameThatIsMarkupAsText(t *testing.T) {
 	b.save("markup")
 }
 
-func TestBrowserFitsEveryPageOnAPhoneInLightAndDark(t *testing.T) {
+// cutOff lists what is wider than its box, or reaches past the window.
+const cutOff = `[...document.querySelectorAll("header *, main *")].filter(e => e instanceof HTMLElement && !e.closest(".axis, .square") &&
+	(e.getBoundingClientRect().right > innerWidth || e.clientWidth > 0 && e.scrollWidth > e.clientWidth + 1)).map(e => e.outerHTML.slice(0, 80))`
+
+// unlabelled lists the values of lists whose column's title cannot be seen.
+const unlabelled = `[...document.querySelectorAll(".list td:not([colspan], .quiet)")].filter(e => e.innerText &&
+	e.closest("table").tHead.offsetHeight === 0 && getComputedStyle(e, "::before").content === "none").map(e => e.outerHTML)`
+
+func TestBrowserCutsNothingOffAtAnyWidthInLightAndDark(t *testing.T) {
 	t.Parallel()
 	b := openTab(t, newSite(t, keepertest.Options{Hosts: 12}))
 	key := b.addHost(markup).Public()
 	b.playTroubled(12)
-	const width = 360
-	b.do(chromedp.EmulateViewport(width, 740))
-	for scheme, background := range map[string]string{"light": "rgb(244, 245, 242)", "dark": "rgb(16, 20, 24)"} {
+	for _, screen := range []struct {
+		width              int64
+		scheme, background string
+	}{{360, "dark", "rgb(16, 20, 24)"}, {phoneWidth, "light", "rgb(244, 245, 242)"}, {1000, "light", "rgb(244, 245, 242)"}} {
+		b.do(chromedp.EmulateViewport(screen.width, 740))
 		b.must(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
-			Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}},
+			Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: screen.scheme}},
 		}))
 		for name, path := range map[string]string{
 			"live": "/", "epochs": "/epochs", "hosts": "/hosts", "escalated": "/epochs/1/hosts/host-1", "history": fmt.Sprintf("/hosts/%x", key),
-			"keepers": "/keepers", "odds": "/odds", "not-found": "/epochs/9",
+			"keepers": "/keepers", "odds": "/odds?attacker=1", "not-found": "/epochs/9", "search": "/search?q=o",
 		} {
+			b.expect(path, map[bool]int{true: http.StatusNotFound, false: http.StatusOK}[name == "not-found"])
 			b.visit(path)
-			b.await("getComputedStyle(document.body).backgroundColor === %q", background)
-			b.await("document.documentElement.scrollWidth <= %d", width)
-			b.save("phone-" + scheme + "-" + name)
+			b.await("getComputedStyle(document.body).backgroundColor === %q", screen.background)
+			faults, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](cutOff+".concat("+unlabelled+")"))
+			if err != nil || len(faults) > 0 {
+				t.Errorf("%s at %d px: %q, %v", path, screen.width, faults, err)
+			}
+			b.save(fmt.Sprint(screen.width, "-", name))
 		}
 	}
+}
+
+func TestBrowserKeepsTheFocusThroughUpdates(t *testing.T) {
+	t.Parallel()
+	b := openPhone(t, keepertest.Options{})
+	b.Play()
+	b.visit("/epochs")
+	b.do(chromedp.Focus(`main [href="/epochs/1"]`))
+	b.Play()
+	b.counts("tbody tr", 3)
+	b.await("document.activeElement.getAttribute('href') === '/epochs/1'")
+
+	// The live page's links are to another epoch after a seal.
+	b.visit("/")
+	b.do(chromedp.Focus(".figures a"))
+	b.Seal(b.Hosts...)
+	b.shows("#phase", "validation")
+	b.await("document.activeElement.tagName !== 'A' && document.getElementById('main').contains(document.activeElement)")
+	b.do(chromedp.KeyEvent(kb.Tab))
+	b.await("document.getElementById('main').contains(document.activeElement)")
+
+	b.visit("/hosts")
+	b.do(chromedp.SendKeys("#narrow", "st-"))
+	b.Open(b.Epoch(), b.Hosts...)
+	b.Vote(b.Epoch(), b.Hosts...)
+	b.counts("tbody .passed", 4)
+	b.do(chromedp.KeyEvent("2" + kb.Enter))
+	b.shows("h1", "epoch 3 that match “st-2”")
+	b.counts("tbody tr", 1)
+}
+
+func TestBrowserFindsAHostThatIsLongGone(t *testing.T) {
+	t.Parallel()
+	b := openPhone(t, keepertest.Options{})
+	stay := b.Hosts
+	b.addHost("passer-by")
+	b.Play()
+	b.must(b.Client.PostGoodbye(t.Context(), &pb.PostGoodbyeRequest{Goodbye: b.Hosts[len(stay)].Goodbye(&pb.Goodbye{Epoch: 2})}))
+	b.Hosts = stay
+	for range epochsAPage + 1 {
+		b.RunTo(b.Epoch().GetNumber()+1, pb.Phase_PHASE_WORK)
+	}
+	b.visit("/")
+	b.do(chromedp.SendKeys("header input", "SSER"+kb.Enter))
+	b.shows("tbody", "passer-by")
+	b.do(chromedp.Click("tbody a"))
+	b.shows("h1", "passer-by")
+	b.do(chromedp.Click(`tbody a[href^="/epochs/1/"]`))
+	b.shows(".story", "claimed a score")
+	b.do(chromedp.Click(`.story a[href^="/epochs/1/claims/"]`))
+	b.await("location.pathname.startsWith('/epochs/1/hosts/') && history.length > 4")
+	b.shows("h1", "passer-by")
+
+	for _, list := range []string{"/epochs", "/hosts/host-0"} {
+		b.visit(list)
+		b.counts("[rel=prev]", 0)
+		b.do(chromedp.Click("[rel=next]"))
+		b.shows("tbody tr:last-child", "Epoch 1")
+		b.do(chromedp.Click("[rel=prev]"))
+		b.shows("tbody tr", "Epoch 27")
+	}
+}
+
+func TestBrowserSaysWhatIsWrongAndOpensSettledEpochsWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	b := openPhone(t, keepertest.Options{Keepers: 3, Hosts: 12})
+	b.playTroubled(12)
+	b.visit("/")
+	b.shows("#health", "Not all is well")
+	b.shows("#health", "In epoch 1, 2 of 12 claims had to be escalated")
+
+	// Shortening the window excuses the duties of epoch 2.
+	b.Open(b.Seal(b.Hosts...), b.Hosts...)
+	b.must(b.AsOperator().ChangeParamsAtOnce(t.Context(), func(p *pb.Params) error { p.ValidationMs /= 2; return nil }))
+	b.RunTo(3, pb.Phase_PHASE_WORK)
+	b.shows("#health", "duties are excused")
+
+	survivor := b.Leader().GetKeeper()
+	b.Stop(survivor%3 + 1)
+	b.Stop((survivor+1)%3 + 1)
+	b.visit("/hosts")
+	b.shows("tbody", "0, the rest excused")
+	b.do(chromedp.SendKeys("header input", "host-11"+kb.Enter))
+	b.shows(".warning", "No quorum")
+	b.do(chromedp.Click("tbody a"))
+	b.shows("h1", "host-11")
+	b.shows("tbody tr", "0, the rest excused")
+	b.visit("/hosts/%FF")
+	b.shows("h1", "That address cannot be read")
 }
 
 func TestBrowserWorksOutOddsByKeyboardWithScriptsOff(t *testing.T) {
@@ -202,13 +317,15 @@ func TestBrowserWorksOutOddsByKeyboardWithScriptsOff(t *testing.T) {
 	b := openTab(t, newSite(t, keepertest.Options{}))
 	b.must(chromedp.Call(b.ctx, emulation.SetScriptExecutionDisabled, emulation.SetScriptExecutionDisabledParams{Value: true}))
 	b.visit("/odds")
-	b.shows("#capture", "2.5e-05")
+	b.shows("#capture", "0.0025%")
 	// The first stop skips the header, and a field that is tabbed to is selected.
 	b.do(chromedp.KeyEvent(kb.Tab + kb.Enter))
 	b.await("document.activeElement.id === 'main'")
 	b.do(chromedp.KeyEvent(kb.Tab + "40" + kb.Enter))
-	b.shows("#capture", "4.8e-10")
+	b.shows("#capture", "0.000000048%")
 	b.save("odds")
+	b.visit("/odds?attacker=90&silent=90")
+	b.shows("[role=alert]", "more than the whole weight")
 }
 
 func TestTheScriptPassesTheTypeChecker(t *testing.T) {

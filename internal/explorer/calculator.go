@@ -57,8 +57,7 @@ func calculator(_ context.Context, r *http.Request) (page, error) {
 		percentField("silent", "Silent weight, %", &setting.Silent),
 		percentField("work", "Real work in a padded claim, %", &setting.WorkDone),
 		wholeField("claims", "Claims that the attacker tries", &setting.Claims, 1_000_000_000),
-		wholeField("slots", "Slots of the first committee", &setting.Slots, maxCalculatorSlots),
-		wholeField("second", "Slots of the second committee", &setting.SecondSlots, maxCalculatorSlots),
+		wholeField("slots", "Slots, for the odds of a quorum", &setting.Slots, maxCalculatorSlots),
 	}}
 	for i := range view.Fields {
 		if err := view.Fields[i].read(r.URL.Query()); view.Error == nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -208,9 +209,18 @@ func TestViewersPastTheLimitAreRefusedWithoutACall(t *testing.T) {
 func TestCalculator(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
-	s.expect("/odds", http.StatusOK, "captures one committee 2.5e-05", "86 of 128 and 342 of 512")
-	s.expect("/odds?attacker=60&slots=30", http.StatusOK, "captures one committee "+odds.Format(odds.Capture(30, 0.6)))
-	for _, query := range []string{"attacker=101", "silent=NaN", "work=", "claims=1.5", "slots=0", "second=1e9"} {
+	s.expect("/odds", http.StatusOK, "captures one committee 0.0025%", "leaves a claim undecided 21.3%", "all vote >99.9%", "86 of 128")
+	s.expect("/odds?attacker=60&slots=30", http.StatusOK, "captures one committee "+chance(odds.Capture(30, 0.6)))
+	s.expect("/odds?attacker=1", http.StatusOK, "captures one committee <0.000000001%")
+	s.expect("/odds?attacker=90&silent=90", http.StatusBadRequest, "more than the whole weight")
+	for _, query := range []string{"attacker=101", "silent=NaN", "work=", "claims=1.5", "slots=0", "slots=1e9"} {
 		s.expect("/odds?"+query, http.StatusBadRequest, "must be a")
+	}
+}
+
+func TestOnlyAClaimOutsideANameBecomesALink(t *testing.T) {
+	got := phrases(`Host "a \" claim 3" voted on claim 17, twice.`)
+	if want := []phrase{{`Host "a \" claim 3" voted on `, ""}, {"claim 17", "17"}, {", twice.", ""}}; !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"html/template"
+	"math"
 	"reflect"
 	"regexp"
 	"strconv"
@@ -14,14 +15,13 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/explain"
-	"kestrelgrid.example/assay/odds"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // functions are what templates may call. None returns markup.
 var functions = template.FuncMap{
 	"number": number, "count": count, "percent": percent, "span": span, "date": date, "clock": clock,
-	"word": word, "mark": markOf, "label": label, "hex": hex.EncodeToString, "chance": odds.Format, "keeperState": client.KeeperState,
+	"word": word, "mark": markOf, "label": label, "hex": hex.EncodeToString, "chance": chance, "keeperState": client.KeeperState,
 	"settled": isSettled, "accepted": accepted, "refused": refused, "unresolved": unresolved, "phrases": phrases,
 	"outcome": explain.Outcome,
 	"list":    func(items ...any) []any { return items },
@@ -56,6 +56,22 @@ func percent(part, whole any) string {
 		return ">99.9%"
 	default:
 		return strings.TrimSuffix(strconv.FormatFloat(s, 'f', 1, 64), ".0") + "%"
+	}
+}
+
+// chance gives a probability in percent, to two or three digits. It never rounds to none or to all.
+func chance(p float64) string {
+	const least, most = 1e-9, 99.9
+	switch inPercent := 100 * p; {
+	case p == 0 || p == 1:
+		return fmt.Sprint(inPercent, "%")
+	case inPercent < least:
+		return "<" + strconv.FormatFloat(least, 'f', -1, 64) + "%"
+	case inPercent > most:
+		return fmt.Sprint(">", most, "%")
+	default:
+		decimals := max(1, 1-int(math.Floor(math.Log10(inPercent))))
+		return strconv.FormatFloat(inPercent, 'f', decimals, 64) + "%"
 	}
 }
 

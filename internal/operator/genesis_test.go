@@ -15,3 +15,17 @@ func TestOnlyABackupOfRules1HasItsFeeRaised(t *testing.T) {
 		}
 	}
 }
+
+func TestANewNetworkMustPayForItsSmallestClaim(t *testing.T) {
+	if err := CheckPay(protocol.DefaultParams()); err != nil {
+		t.Error(err)
+	}
+	for _, edit := range []func(*pb.Params){
+		func(p *pb.Params) { p.RewardPerUnit, p.Fee = 0, 0 },
+		func(p *pb.Params) { p.Fee = p.GetMinScore()*p.GetRewardPerUnit() + 1 },
+	} {
+		if p := changed(edit); CheckPay(p) == nil {
+			t.Errorf("%v passes", p)
+		}
+	}
+}
