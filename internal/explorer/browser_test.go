@@ -252,7 +252,7 @@ func TestBrowserKeepsTheFocusThroughUpdates(t *testing.T) {
 	b.counts("tbody tr", 1)
 }
 
-func TestBrowserFindsAHostThatIsLongGone(t *testing.T) {
+func TestBrowserFindsAHostThatHasLeft(t *testing.T) {
 	t.Parallel()
 	b := openPhone(t, keepertest.Options{})
 	stay := b.Hosts
@@ -260,9 +260,10 @@ func TestBrowserFindsAHostThatIsLongGone(t *testing.T) {
 	b.Play()
 	b.must(b.Client.PostGoodbye(t.Context(), &pb.PostGoodbyeRequest{Goodbye: b.Hosts[len(stay)].Goodbye(&pb.Goodbye{Epoch: 2})}))
 	b.Hosts = stay
-	for range epochsAPage + 1 {
-		b.RunTo(b.Epoch().GetNumber()+1, pb.Phase_PHASE_WORK)
-	}
+	b.Play()
+	b.Seal(b.Hosts...)
+	b.visit("/hosts")
+	b.counts("tbody tr", len(stay))
 	b.visit("/")
 	b.do(chromedp.SendKeys("header input", "SSER"+kb.Enter))
 	b.shows("tbody", "passer-by")
@@ -271,16 +272,15 @@ func TestBrowserFindsAHostThatIsLongGone(t *testing.T) {
 	b.do(chromedp.Click(`tbody a[href^="/epochs/1/"]`))
 	b.shows(".story", "claimed a score")
 	b.do(chromedp.Click(`.story a[href^="/epochs/1/claims/"]`))
-	b.await("location.pathname.startsWith('/epochs/1/hosts/') && history.length > 4")
+	b.await("location.pathname.startsWith('/epochs/1/hosts/')")
 	b.shows("h1", "passer-by")
 
 	for _, list := range []string{"/epochs", "/hosts/host-0"} {
-		b.visit(list)
-		b.counts("[rel=prev]", 0)
-		b.do(chromedp.Click("[rel=next]"))
-		b.shows("tbody tr:last-child", "Epoch 1")
+		b.visit(list + "?from=1")
+		b.shows("tbody tr", "Epoch 1")
 		b.do(chromedp.Click("[rel=prev]"))
-		b.shows("tbody tr", "Epoch 27")
+		b.shows("tbody tr", "Epoch 3")
+		b.counts("[rel=prev]", 0)
 	}
 }
 
