@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +26,8 @@ import (
 
 var scaleHosts = flag.Int("hosts", 100, "hosts in BenchmarkScale")
 
+var timeBallots = flag.Bool("ballots", true, "have BenchmarkScale time ballots beside viewers")
+
 const (
 	// In each spell, ballots arrive at a steady rate for spellLength.
 	spellLength    = 4 * time.Second
@@ -36,7 +39,7 @@ var audiences = []int{0, 1, 2000}
 
 // BenchmarkScale plays one epoch on a real keeper. It times ballots with and
 // without viewers if there are hosts enough, and then every page, before and
-// after the settlement. Run it once: -benchtime 1x.
+// after the settlement, and the commands that read it. Run it once: -benchtime 1x.
 func BenchmarkScale(b *testing.B) {
 	program, err := buildtest.Program(b.TempDir())
 	if err != nil {
@@ -54,7 +57,7 @@ func BenchmarkScale(b *testing.B) {
 	// Spells come last, when ballots make verdicts and viewers have most to see.
 	const aSpell = ballotsASecond * int(spellLength/time.Second)
 	timed := aSpell * spellRepeats * len(audiences)
-	if timed > len(ballots) {
+	if timed > len(ballots) || !*timeBallots {
 		timed = 0
 	}
 	s.each(len(ballots)-timed, func(i int) error { _, err := s.Client.PostBallot(ctx, ballots[timed+i]); return err })
@@ -69,6 +72,22 @@ func BenchmarkScale(b *testing.B) {
 		break
 	}
 	s.timePages("archived")
+	s.timeCommands(program)
+}
+
+// timeCommands times the commands that read a whole settled epoch.
+func (s *site) timeCommands(program string) {
+	export := filepath.Join(s.t.TempDir(), "epoch-1")
+	for _, args := range [][]string{
+		{"export", "--epoch", "1", "--out", export}, {"audit", export}, {"results", "--epoch", "1", "--csv"}, {"results", "--epoch", "1"},
+		{"explain", "--epoch", "1", "--host", "host-7"}, {"params", "--dry-run", "--min-score", "2"},
+	} {
+		command := exec.Command(program, append(args, "--network", s.Layout.Network())...)
+		start := time.Now()
+		s.must(command.Output())
+		used := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+		fmt.Printf("%-32.32s %6.2f s, and %6.2f s of its own CPU\n", strings.Join(args, " "), time.Since(start).Seconds(), used.Seconds())
+	}
 }
 
 func (s *site) each(n int, do func(i int) error) {
@@ -156,7 +175,7 @@ func (s *site) timePages(state string) {
 	fmt.Printf("%-8s first page %.0f ms, whole after %.0f ms\n", state, ms(first), ms(time.Since(start)))
 	for _, path := range []string{
 		"/", "/epochs", "/epochs/1", "/epochs/1/hosts", "/epochs/1/hosts?page=2000", "/epochs/1/hosts?show=escalated", "/epochs/1/hosts?q=host-9",
-		"/epochs/1/hosts/host-7", "/hosts/host-7", "/search?q=host-7", "/keepers", "/odds",
+		"/epochs/1/hosts/host-7", "/hosts/host-7", "/search?q=host-7", "/search?q=ost-9", "/keepers", "/odds",
 	} {
 		var times []time.Duration
 		var size int
