@@ -27,7 +27,7 @@ func auditCommand() *cobra.Command {
 		Use:   "audit PATH",
 		Short: "Recompute exported epochs offline",
 		Long: `Recompute an export, or a folder of them: the challenge and seed, every committee,
-signature, opening proof, tally, ruling, verdict, resolution and payout, and the link
+signature, opening proof, vote, ruling, verdict, resolution and payout, and the link
 to the epoch before. Each epoch is replayed under the rules that it ran under.
 
 The exit code is 1 if there is a discrepancy. The first is named.`,
@@ -39,7 +39,7 @@ The exit code is 1 if there is a discrepancy. The first is named.`,
 	cmd.Flags().StringVar(&flags.network, "network", os.Getenv("ASSAY_NETWORK"), "the network `file` that the exports must match (environment: ASSAY_NETWORK)")
 	cmd.Flags().StringArrayVar(&flags.receipts, "receipt", nil, "a `file` of vote receipts that the exports must bear out (repeatable)")
 	cmd.Flags().StringArrayVar(&flags.proofs, "proof", nil, "a `file` from 'assay verdict --json' that the exports must bear out (repeatable)")
-	cmd.Flags().BoolVar(&flags.withoutOpenings, "without-openings", false, "recount exports whose openings are pruned; their rulings and opening proofs cannot be checked")
+	cmd.Flags().BoolVar(&flags.withoutOpenings, "without-openings", false, "recount exports whose openings are pruned; their proofs cannot be checked, nor rulings of rules 1 and 2")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		options, gaps, err := flags.read()
@@ -99,7 +99,7 @@ func printAudit(w io.Writer, r *audit.Report) {
 	for _, e := range r.Epochs {
 		n, done := e.Counts, "recomputed"
 		if e.Pruned {
-			done = "recounted without its openings"
+			done = "recounted without its opening proofs"
 		}
 		fmt.Fprintf(w, "\nEpoch %d, %s: no discrepancy.\n", e.Number, done)
 		if e.Upgraded {

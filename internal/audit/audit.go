@@ -1,6 +1,6 @@
 // Package audit recomputes settled epochs from their exports, with no keeper.
 // It checks every signature and proof, runs the log through the rules of its
-// time, re-runs every ruling, and compares the results with those that the
+// time, which mark every vote again, re-runs every ruling, and compares the results with those that the
 // export states.
 package audit
 
@@ -19,7 +19,7 @@ import (
 )
 
 // ErrPruned is the error for an export without openings, unless Options.WithoutOpenings is set.
-var ErrPruned = errors.New("the export has no openings, so its rulings and opening proofs cannot be checked")
+var ErrPruned = errors.New("the export's openings are pruned, so their proofs cannot be checked")
 
 // Options holds what the auditor knows apart from the exports.
 type Options struct {
@@ -68,9 +68,11 @@ type Epoch struct {
 	// Rules is the version that it settled under. Upgraded is set if it began under an earlier one.
 	Rules    uint32 `json:"rules"`
 	Upgraded bool   `json:"upgraded"`
-	// Pruned is set if it was only recounted.
+	// Pruned is set if it lacks opening proofs, and so was only recounted.
 	Pruned bool `json:"pruned"`
 
+	// withoutOutputs is set if it lacks the opened outputs too.
+	withoutOutputs   bool
 	settlementProven bool
 	// unsignedReceipts counts the auditor's receipts that are damaged, or of another network.
 	unsignedReceipts int
@@ -186,7 +188,7 @@ func (r *Report) unchecked(format string, args ...any) {
 
 // listGaps says what rests on exports or evidence that the audit was not given.
 func (r *Report) listGaps() {
-	var pruned []uint64
+	var withoutProofs, withoutOutputs []uint64
 	for _, e := range r.Epochs {
 		if e.Number > 1 && r.find(e.Number-1) == nil {
 			r.unchecked("The weights and balances that epoch %d starts from: a majority of keepers signed them, but recomputing them takes epoch %d.", e.Number, e.Number-1)
@@ -198,12 +200,18 @@ func (r *Report) listGaps() {
 			r.unchecked("%d receipts for epoch %d that no keeper of this network signed: "+
 				"they are damaged, or another network's.", e.unsignedReceipts, e.Number)
 		}
-		if e.Pruned {
-			pruned = append(pruned, e.Number)
+		if e.withoutOutputs {
+			withoutOutputs = append(withoutOutputs, e.Number)
+		} else if e.Pruned {
+			withoutProofs = append(withoutProofs, e.Number)
 		}
 	}
-	if len(pruned) > 0 {
+	if len(withoutProofs) > 0 {
+		r.unchecked("Opening proofs, in the epochs without them, %v: votes and rulings fit the export's outputs, "+
+			"but nothing shows that those are the ones that the hosts committed to.", withoutProofs)
+	}
+	if len(withoutOutputs) > 0 {
 		r.unchecked("Opening proofs, rulings and briefs' check values, in the epochs without openings, %v: "+
-			"a false ruling there would go unnoticed.", pruned)
+			"a false ruling there would go unnoticed.", withoutOutputs)
 	}
 }

@@ -1,7 +1,7 @@
 package audit
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -10,47 +10,29 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// verify checks an entry's signatures and opening proofs. It changes nothing, so many run at once.
-func (r *replay) verify(entry *pb.Entry) error {
-	version := entry.GetBatch().GetVersion()
-	for _, command := range entry.GetBatch().GetCommands() {
-		var err error
-		if o := command.GetOpening(); !pruned(o) {
-			err = ledger.VerifyStored(r.Network, version, command)
-		} else if r.standIns == nil {
-			return ErrPruned
-		} else {
-			err = protocol.CheckStoredSignature(version, o.GetHost(), protocol.OpeningHash(r.id, o), o.GetSignature())
-		}
-		if err != nil {
-			return discrepancy("entry %d: %s: %v", entry.GetIndex(), describe(command), err)
-		}
-	}
-	return nil
-}
-
-func (r *replay) apply(ctx context.Context, entry *pb.Entry) error {
+func (r *replay) apply(entry *pb.Entry) error {
 	if r.settled != nil {
-		return discrepancy("entry %d comes after the settlement, at entry %d", entry.GetIndex(), r.ledger.Index())
+		return discrepancy("entry %d comes after the settlement, at entry %d", entry.GetIndex(), r.ledger.View().Index())
 	}
 	commands := entry.GetBatch().GetCommands()
-	// Applying the entry may settle the epoch, and a recount rewrites openings, so these come first.
-	reruns, ballots := make([]*ledger.Rerun, len(commands)), make([][]byte, len(commands))
+	// A recount rewrites openings, so these come first.
+	ballots := make([][]byte, len(commands))
 	for i, command := range commands {
-		reruns[i] = r.prepareRerun(command.GetRuling())
 		if b := command.GetBallot(); b != nil && len(r.logged) > 0 {
 			ballots[i] = protocol.BallotHash(r.id, b)
 		}
-		r.count(command)
+		if command.GetRuling() == nil && command.GetShare() == nil && command.GetCall() == nil {
+			r.tally.Signatures++
+		}
 		r.standIns.rewrite(command)
 	}
-	epoch := r.ledger.Open()
 	applied, err := r.ledger.Apply(entry)
 	if err != nil {
 		return discrepancy("entry %d: %v", entry.GetIndex(), err)
 	}
 	r.tally.Entries++
 	r.settled = applied.Settled
+	epoch := cmp.Or[ledger.Record](r.settled, r.ledger.View())
 	if challenge := epoch.Summary().GetChallenge(); challenge != nil {
 		r.challenges[string(challenge)] = true
 	}
@@ -63,49 +45,37 @@ func (r *replay) apply(ctx context.Context, entry *pb.Entry) error {
 			r.logged[string(ballots[i])] = result.Receipt
 		}
 		if result.Changes {
-			r.keepers = append(r.keepers, commands[i].GetOrder().GetRoster().GetKeepers()...)
-		}
-		if ruling := commands[i].GetRuling(); ruling != nil && result.Changes && r.standIns == nil {
-			if reruns[i] == nil {
-				return discrepancy("entry %d: %s comes before that claim's opening was applied", entry.GetIndex(), describe(commands[i]))
-			}
-			r.tally.Rulings++
-			r.reruns.start(ctx, entry.GetIndex(), *reruns[i], ruling)
+			r.note(entry.GetIndex(), commands[i])
 		}
 	}
 	return nil
 }
 
-func (r *replay) count(command *pb.Command) {
-	if command.GetRuling() == nil && command.GetShare() == nil {
-		r.tally.Signatures++
+// note keeps what later checks need of a command that counted.
+func (r *replay) note(entry uint64, command *pb.Command) {
+	r.keepers = append(r.keepers, command.GetOrder().GetRoster().GetKeepers()...)
+	if r.standIns != nil {
+		return
 	}
-	if o := command.GetOpening(); o != nil && !pruned(o) {
-		r.tally.Openings++
+	if o := command.GetOpening(); o != nil {
+		r.openings[string(o.GetHost())] = &opened{o.GetHost(), o.GetOutputs(), o.GetScore()}
 	}
-}
-
-// prepareRerun returns nil unless there is a ruling on an opened claim of the open epoch.
-func (r *replay) prepareRerun(ruling *pb.Ruling) *ledger.Rerun {
-	if ruling == nil || ruling.GetEpoch() != r.ledger.Open().Number() {
-		return nil
+	if logged := command.GetRuling(); logged != nil {
+		r.rulings = append(r.rulings, ruling{logged, entry})
 	}
-	if _, err := r.ledger.Open().Outputs(ruling.GetClaim()); err != nil {
-		return nil
-	}
-	rerun := r.ledger.Rerun(ledger.Task{Epoch: ruling.GetEpoch(), Claim: ruling.GetClaim(), Scope: ruling.GetScope(), Sample: ruling.GetSample()})
-	return &rerun
 }
 
 // checkPlace refuses a host's command that was signed for another history. A
 // keeper logs only what its rules would accept, so all that can befall an
-// opening or a ballot on its way is to come too late, or to pass a limit.
+// opening or a ballot on its way is to come too late, after an upgrade, or past a limit.
 func (r *replay) checkPlace(command *pb.Command, result ledger.Result) error {
 	if c := command.GetClaim(); c != nil && c.GetEpoch() >= r.export.epoch && !r.challenges[string(c.GetChallenge())] {
 		return errors.New("it is for a challenge that the log has not made")
 	}
-	reason := pb.ReasonOf(result.Err)
-	if result.Err == nil || reason == pb.Reason_REASON_TOO_LATE || reason == pb.Reason_REASON_LIMIT || command.GetOpening() == nil && command.GetBallot() == nil {
+	if result.Err == nil || command.GetOpening() == nil && command.GetBallot() == nil {
+		return nil
+	}
+	if reason := pb.ReasonOf(result.Err); reason == pb.Reason_REASON_TOO_LATE || reason == pb.Reason_REASON_LIMIT || reason == pb.Reason_REASON_OUTDATED {
 		return nil
 	}
 	return fmt.Errorf("it does not fit the recomputed seal: %w", result.Err)

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -19,7 +19,12 @@ type replay struct {
 	id      []byte
 	tally   Epoch
 	ledger  *ledger.Ledger
-	settled *ledger.Epoch
+	settled ledger.Record
+
+	verifier ledger.Verifier
+	// proofs counts the opening proofs that were checked. pruned is set once one is found missing.
+	proofs atomic.Int64
+	pruned atomic.Bool
 
 	// challenges holds each challenge of the epoch: an outage makes a new one.
 	challenges map[string]bool
@@ -29,8 +34,10 @@ type replay struct {
 	keepers []*pb.Keeper
 	// logged has a key for the ballot of each of the auditor's receipts, and the receipt that the log gives it.
 	logged map[string]*pb.Receipt
-	reruns *reruns
-	// standIns is nil unless the openings are pruned.
+	// openings, by host, and rulings are those that counted.
+	openings map[string]*opened
+	rulings  []ruling
+	// standIns is nil unless the openings lack their outputs, as pruned ones of rules 1 and 2 do.
 	standIns standIns
 }
 
@@ -45,8 +52,9 @@ func auditEpoch(ctx context.Context, x export, options Options, previous *Epoch)
 	}
 	r := &replay{
 		Options: options, export: x, id: protocol.NetworkID(options.Network), tally: Epoch{Number: x.epoch, File: x.name},
-		challenges: map[string]bool{}, logged: map[string]*pb.Receipt{}, reruns: newReruns(),
-		keepers: slices.Concat(options.Network.GetKeepers(), before.GetRoster().GetKeepers()),
+		challenges: map[string]bool{}, logged: map[string]*pb.Receipt{}, openings: map[string]*opened{},
+		verifier: ledger.NewVerifier(options.Network),
+		keepers:  slices.Concat(options.Network.GetKeepers(), before.GetRoster().GetKeepers()),
 	}
 	for _, receipt := range options.Receipts {
 		r.logged[string(receipt.GetBallotHash())] = nil
@@ -54,15 +62,17 @@ func auditEpoch(ctx context.Context, x export, options Options, previous *Epoch)
 	if r.ledger, err = ledger.New(options.Network, before, r.combineShares); err != nil {
 		return nil, discrepancy("the rules cannot run from its first checkpoint: %v", err)
 	}
-	if options.WithoutOpenings {
+	if options.WithoutOpenings && x.network.GetVersion() < protocol.Version3 {
 		if r.standIns, err = findStandIns(x); err != nil {
 			return nil, err
 		}
 		r.ledger.AssumeBriefs(r.standIns)
 	}
 	next, err := r.runLog(ctx, in)
-	// A false ruling comes before whatever stopped the log, and may be its cause.
-	if err = cmp.Or(ctx.Err(), r.reruns.wait(ctx), err); err != nil {
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkRulings(ctx); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(r.checkReceipts(), r.checkResults(next, in), r.checkProofs()); err != nil {
@@ -75,7 +85,8 @@ func auditEpoch(ctx context.Context, x export, options Options, previous *Epoch)
 	}
 	r.tally.Before, r.tally.After = fmt.Sprintf("%x", protocol.CheckpointHash(before)), fmt.Sprintf("%x", protocol.CheckpointHash(r.settled.After()))
 	r.tally.Counts, r.tally.Facts, r.tally.Payouts = r.settled.Summary().GetCounts(), len(r.settled.Facts()), r.settled.Hosts()
-	r.tally.Pruned = r.standIns != nil
+	r.tally.Openings, r.tally.Rulings = int(r.proofs.Load()), len(r.rulings)
+	r.tally.Pruned, r.tally.withoutOutputs = r.pruned.Load(), r.standIns != nil
 	return &r.tally, nil
 }
 
@@ -85,40 +96,23 @@ func (r *replay) combineShares(roster *pb.Roster, message []byte, partials map[u
 	return signature, r.unsigned
 }
 
-// pending is an entry whose signatures and proofs are being checked.
-type pending struct {
-	entry   *pb.Entry
-	checked chan error
-}
-
 // runLog applies the entries in order, while all cores check those ahead. It returns the item after them.
 func (r *replay) runLog(ctx context.Context, in *reader) (*pb.ExportResponse, error) {
-	var ahead []pending
-	var item *pb.ExportResponse
-	var readErr error
-	for more := true; ; ahead = ahead[1:] {
-		for more && len(ahead) < 8*runtime.GOMAXPROCS(0) {
-			item, readErr = in.next()
-			if more = item.GetEntry() != nil; more {
-				p := pending{item.GetEntry(), make(chan error, 1)}
-				go func() { p.checked <- r.verify(p.entry) }()
-				ahead = append(ahead, p)
-			}
+	in.readAhead(r.verify)
+	for {
+		next, err := in.next()
+		switch {
+		case err != nil || ctx.Err() != nil:
+			return nil, cmp.Or(ctx.Err(), err)
+		case next.GetEntry() == nil && r.settled == nil:
+			return nil, discrepancy("the log ends at entry %d, before the epoch is settled%s", r.ledger.View().Index(), r.whyUnsigned())
+		case next.GetEntry() == nil:
+			return next, nil
 		}
-		if len(ahead) == 0 {
-			break
-		}
-		if err := cmp.Or(<-ahead[0].checked, ctx.Err(), r.reruns.first()); err != nil {
-			return nil, err
-		}
-		if err := r.apply(ctx, ahead[0].entry); err != nil {
+		if err := r.apply(next.GetEntry()); err != nil {
 			return nil, err
 		}
 	}
-	if readErr == nil && r.settled == nil {
-		return nil, discrepancy("the log ends at entry %d, before the epoch is settled%s", r.ledger.Index(), r.whyUnsigned())
-	}
-	return item, readErr
 }
 
 func (r *replay) whyUnsigned() string {

@@ -1,27 +1,17 @@
 package audit
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/encoding/protodelim"
-
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-)
-
-const (
-	// maxItemBytes bounds one item of an export. The largest are its checkpoints.
-	maxItemBytes = 256 << 20
-	bufferBytes  = 1 << 16
 )
 
 // export is a file that starts as an export does.
@@ -86,21 +76,13 @@ func identify(name string, open func() (io.ReadCloser, error)) (export, error) {
 	return x, r.Close()
 }
 
-// reader reads an export's items in order.
-type reader struct {
-	io.Closer
-	in      *bufio.Reader
-	network *pb.Network
-	items   int
-}
-
 // start opens the export, and reads up to its entries.
 func (x export) start() (*reader, *pb.Checkpoint, error) {
 	file, err := x.open()
 	if err != nil {
 		return nil, nil, err
 	}
-	r := &reader{Closer: file, in: bufio.NewReaderSize(file, bufferBytes)}
+	r := newReader(file)
 	first, _ := r.next()
 	r.network = first.GetNetwork()
 	if r.network == nil {
@@ -119,20 +101,4 @@ func (x export) start() (*reader, *pb.Checkpoint, error) {
 
 func (x export) notAnExport() error {
 	return fmt.Errorf("%s is not an export: it does not start with a network and a checkpoint", x.name)
-}
-
-// next returns nil at the end of the file.
-func (r *reader) next() (*pb.ExportResponse, error) {
-	item := new(pb.ExportResponse)
-	err := protodelim.UnmarshalOptions{MaxSize: maxItemBytes}.UnmarshalFrom(r.in, item)
-	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
-		return nil, err
-	}
-	switch r.items++; {
-	case errors.Is(err, io.EOF):
-		return nil, nil
-	case err != nil:
-		return nil, discrepancy("item %d of the file is damaged or cut short: %v", r.items, err)
-	}
-	return item, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/explain"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -27,8 +28,8 @@ func (r *replay) checkResults(item *pb.ExportResponse, in *reader) error {
 		return item
 	}
 	for _, fact := range r.settled.Facts() {
-		if err := compare(r.describeFact(fact), next().GetFact(), fact); err != nil {
-			return cmp.Or(readErr, err)
+		if stated := next().GetFact(); !proto.Equal(stated, fact) {
+			return cmp.Or(readErr, compare(r.describeFact(fact), stated, fact))
 		}
 	}
 	for _, host := range r.recomputedHosts() {
@@ -36,8 +37,8 @@ func (r *replay) checkResults(item *pb.ExportResponse, in *reader) error {
 		if stated == nil && item.GetFact() != nil {
 			return discrepancy("the export has a fact after the settlement")
 		}
-		if err := compare("the record of "+r.describeHost(host.GetKey()), stated, host); err != nil {
-			return cmp.Or(readErr, err)
+		if !proto.Equal(stated, host) {
+			return cmp.Or(readErr, compare("the record of "+r.describeHost(host.GetKey()), stated, host))
 		}
 	}
 	if err := cmp.Or(summary, compare("the last checkpoint", next().GetAfter(), r.settled.After())); err != nil {
@@ -83,13 +84,14 @@ func (r *replay) describeHost(key []byte) string {
 }
 
 func (r *replay) describeFact(f *pb.Fact) string {
+	kind := explain.Kind(f)
 	switch {
 	case f.GetOutcome() == pb.Outcome_OUTCOME_SETTLED:
-		return fmt.Sprintf("fact %d, the settlement", f.GetSeq())
+		return fmt.Sprintf("fact %d, the %s", f.GetSeq(), kind)
 	case protocol.IsVerdict(f.GetOutcome()):
-		return fmt.Sprintf("fact %d, the verdict on %s", f.GetSeq(), r.describeHost(f.GetHost()))
+		return fmt.Sprintf("fact %d, the %s on %s", f.GetSeq(), kind, r.describeHost(f.GetHost()))
 	}
-	return fmt.Sprintf("fact %d, the resolution for %s", f.GetSeq(), r.describeHost(f.GetHost()))
+	return fmt.Sprintf("fact %d, the %s for %s", f.GetSeq(), kind, r.describeHost(f.GetHost()))
 }
 
 // checkProofs holds the epoch to the facts that a majority of keepers have signed.

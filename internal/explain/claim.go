@@ -39,7 +39,7 @@ func Claim(epoch *pb.Epoch, host *pb.HostRecord, first, second []*pb.Slot) []str
 	case c.GetVerdict().GetOutcome() == pb.Outcome_OUTCOME_UNDECIDED && c.GetResolution() == nil:
 		t.say("It has no resolution yet.")
 	case c.GetRuledFalse() && protocol.Accepted(Outcome(c)):
-		t.say("Keepers ruled it false only after it was accepted. That outcome stays on the record, but the claim is forfeit.")
+		t.say("Keepers ruled it false only after it was accepted, which rules 1 and 2 allowed. That outcome stays on the record, but the claim is forfeit.")
 	}
 	return t
 }

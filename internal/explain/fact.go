@@ -50,8 +50,6 @@ func Fact(f *pb.Fact) string {
 		return fmt.Sprintf("%s by the second committee. %s.", outcome, tally)
 	case basis == pb.Basis_BASIS_RERUN:
 		return outcome + ". Keepers re-ran the samples that votes had not settled, and found none wrong."
-	case basis == pb.Basis_BASIS_COVERED:
-		return outcome + ". Every sample was covered."
 	}
 	return outcome + "."
 }

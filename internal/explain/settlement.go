@@ -43,7 +43,9 @@ func (t *text) fee(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
 		return
 	}
 	t.say("It paid the claim's fee of %d.", p.GetFee())
-	if usual := epoch.GetParams().GetFee(); p.GetFee() > usual {
+	if usual := epoch.GetParams().GetFee(); p.GetFee() < usual {
+		t.say("The usual %d was waived, since an upgrade may have kept it from opening.", usual)
+	} else if p.GetFee() > usual {
 		t.say("That is %d more than the usual %d: an unopened claim costs a tenth of what its score would earn.", p.GetFee()-usual, usual)
 	}
 	if Outcome(c) == pb.Outcome_OUTCOME_ABANDONED && p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED {
@@ -129,13 +131,18 @@ func (t *text) nextWeight(epoch *pb.Epoch, host *pb.HostRecord) {
 	if seated := host.GetSeat().GetWeight(); seated != p.GetWeight() {
 		t.say("Measured against this epoch's scores, its weight of %d counts as %d.", seated, p.GetWeight())
 	}
-	next := protocol.NextWeight(p.GetWeight(), p.GetPace())
-	t.say("A weight moves a fifth of the way to the pace: (4 × %d + %d) / 5 = %d, rounded down.", p.GetWeight(), p.GetPace(), next)
+	carried := p.GetWeight()
+	if epoch.GetCarriedEpochs() > 0 {
+		carried = 0
+		t.say("That weight stood only because the table would have been empty, so it carries nothing over.")
+	}
+	next := protocol.NextWeight(carried, p.GetPace())
+	t.say("A weight moves a fifth of the way to the pace: (4 × %d + %d) / 5 = %d, rounded down.", carried, p.GetPace(), next)
 	switch {
 	case next == p.GetNextWeight():
 	case p.GetNextWeight() == 0:
 		t.say("With no accepted claim, so small a weight ends.")
 	default:
-		t.say("In the units of the next epoch, that comes to %d.", p.GetNextWeight())
+		t.say("An accepted claim keeps a weight of at least 1.")
 	}
 }

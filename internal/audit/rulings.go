@@ -1,0 +1,169 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/ledger/rules2"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+// samplesARun is about how many samples one core computes at a time. It is many times
+// the processor's lanes, so that few of them stand empty in a run's last step.
+const samplesARun = 16 * puzzle.Lanes
+
+// ruling is a keeper's ruling that counted.
+type ruling struct {
+	*pb.Ruling
+	entry uint64
+}
+
+// old reports whether it was made under rules 1 or 2, which compared whole outputs.
+func (r ruling) old() bool { return r.GetScope() != pb.Scope_SCOPE_UNSPECIFIED }
+
+// samples returns all the samples that it speaks of. An old ruling ended at its first wrong one.
+func (r ruling) samples() vote.Samples {
+	samples := vote.ParseSamples(r.GetClean())
+	if r.old() {
+		from, to := rules2.SamplesOf(r.GetScope(), r.GetSample())
+		if r.GetWrong() {
+			to = int(r.GetSample())
+		}
+		for sample := from; sample < to; sample++ {
+			samples = samples.Union(vote.Only(sample))
+		}
+	}
+	if r.GetWrong() {
+		samples = samples.Union(vote.Only(int(r.GetSample())))
+	}
+	return samples
+}
+
+// rerun is all the rulings on one claim. Each sample is computed once, however many of them speak of it.
+type rerun struct {
+	opening *opened
+	rulings []ruling
+	samples vote.Samples
+	// refuted is about the first of the rulings that is false, which is in the entry refutedAt.
+	refuted   error
+	refutedAt uint64
+}
+
+// opened is what a re-run needs of an opening.
+type opened struct {
+	host, outputs []byte
+	score         uint64
+}
+
+// checkRulings re-runs every ruling on all cores, and returns the false one that is first in the log.
+func (r *replay) checkRulings(ctx context.Context) error {
+	if len(r.rulings) == 0 {
+		return nil
+	}
+	summary := r.settled.Summary()
+	work, err := puzzle.New(summary.GetParams().GetPuzzle(), summary.GetParams().GetCost())
+	if err != nil {
+		return err
+	}
+	reruns := r.planReruns()
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	first, samples := 0, 0
+	for i := range reruns {
+		samples += reruns[i].samples.Len()
+		if samples >= samplesARun || i == len(reruns)-1 {
+			some := reruns[first : i+1]
+			runs.Go(func() error { return r.runReruns(ctx, work, summary.GetSeal(), some) })
+			first, samples = i+1, 0
+		}
+	}
+	if err := runs.Wait(); err != nil {
+		return err
+	}
+	reruns = slices.DeleteFunc(reruns, func(c rerun) bool { return c.refuted == nil })
+	if len(reruns) == 0 {
+		return nil
+	}
+	return slices.MinFunc(reruns, func(a, b rerun) int { return cmp.Compare(a.refutedAt, b.refutedAt) }).refuted
+}
+
+// planReruns groups the rulings by claim. The rules count a ruling only on an opened claim.
+func (r *replay) planReruns() (reruns []rerun) {
+	places := map[uint32]int{}
+	for _, logged := range r.rulings {
+		place, seen := places[logged.GetClaim()]
+		if !seen {
+			position, _ := r.settled.Claimant(logged.GetClaim())
+			place = len(reruns)
+			places[logged.GetClaim()] = place
+			reruns = append(reruns, rerun{opening: r.openings[string(r.settled.Key(position))]})
+		}
+		c := &reruns[place]
+		c.rulings, c.samples = append(c.rulings, logged), c.samples.Union(logged.samples())
+	}
+	return reruns
+}
+
+// runReruns computes the samples of some claims side by side, and holds their rulings to them.
+func (r *replay) runReruns(ctx context.Context, work puzzle.Puzzle, seal *pb.Seal, reruns []rerun) error {
+
+	var units []puzzle.Unit
+	for _, c := range reruns {
+		job := puzzle.NewJob(r.id, seal.GetEpoch(), seal.GetChallenge(), c.opening.host)
+		picks := puzzle.Pick(seal.GetId(), c.opening.host, c.opening.score)
+		for sample := range c.samples.Each() {
+			units = append(units, puzzle.Unit{Job: job, Index: picks[sample]})
+		}
+	}
+	outputs := make([]puzzle.Output, len(units))
+	if err := puzzle.Compute(ctx, work, units, outputs); err != nil {
+		return err
+	}
+	var right [puzzle.Samples]puzzle.Output
+	for i := range reruns {
+		for sample := range reruns[i].samples.Each() {
+			right[sample], outputs = outputs[0], outputs[1:]
+		}
+		reruns[i].judge(&right)
+	}
+	return nil
+}
+
+func (c *rerun) judge(right *[puzzle.Samples]puzzle.Output) {
+	for _, logged := range c.rulings {
+		if fault := logged.fault(c.opening.outputs, right); fault != "" {
+			c.refuted = discrepancy("entry %d: %s is false: %s", logged.entry, describeRuling(logged.Ruling), fault)
+			c.refutedAt = logged.entry
+			return
+		}
+	}
+}
+
+// fault says how a ruling departs from the right outputs, or returns "".
+func (r ruling) fault(outputs []byte, right *[puzzle.Samples]puzzle.Output) string {
+	size, compared := len(outputs)/puzzle.Samples, puzzle.ShortSize
+	if r.old() {
+		compared = size
+	}
+	for sample := range r.samples().Each() {
+		given, wanted := outputs[sample*size:][:compared], right[sample][:compared]
+		isWrong, saysWrong := !bytes.Equal(given, wanted), r.GetWrong() && sample == int(r.GetSample())
+		switch {
+		case isWrong && !saysWrong:
+			return fmt.Sprintf("it finds sample %d right, but a re-run finds it wrong (opened %x, right %x)", sample, given, wanted)
+		case saysWrong && !isWrong:
+			return fmt.Sprintf("it finds sample %d wrong, but a re-run finds it right", sample)
+		case saysWrong && r.old() && (!bytes.Equal(r.GetOpenedOutput(), given) || !bytes.Equal(r.GetRightOutput(), wanted)):
+			return fmt.Sprintf("it gives other outputs for sample %d than a re-run (opened %x, right %x)", sample, given, wanted)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,75 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+var emptyDigest = sha256.Sum256(nil)
+
+// verify checks the signatures and opening proofs of a run of items, and sets the error of
+// each entry that has a false one. Many run at once. Signatures of today's rules are checked together.
+func (r *replay) verify(run []item) {
+	fail := func(at *item, command *pb.Command, err error) {
+		if err != nil && !errors.Is(err, ErrPruned) {
+			err = discrepancy("entry %d: %s: %v", at.GetEntry().GetIndex(), describe(command), err)
+		}
+		at.err = cmp.Or(at.err, err)
+	}
+	var together []*pb.Command
+	var places []*item
+	for i := range run {
+		batch := run[i].GetEntry().GetBatch()
+		for _, command := range batch.GetCommands() {
+			if batch.GetVersion() == protocol.Version && !lacksProof(command.GetOpening()) {
+				together, places = append(together, command), append(places, &run[i])
+			} else {
+				fail(&run[i], command, r.verifyAlone(batch.GetVersion(), command))
+			}
+		}
+	}
+	verified, errs := r.verifier.VerifyAll(together)
+	for i, command := range together {
+		o, err := command.GetOpening(), errs[i]
+		if err == nil && o != nil {
+			r.proofs.Add(1)
+			if !bytes.Equal(o.GetProofDigest(), verified[i].Command().GetOpening().GetProofDigest()) {
+				err = errors.New("the proof is not the one whose digest is in the log")
+			}
+		}
+		fail(places[i], command, err)
+	}
+}
+
+// lacksProof reports whether an opening of today's rules has a proof that the export leaves out.
+// A claim whose every unit is sampled has an empty one.
+func lacksProof(o *pb.Opening) bool {
+	return o != nil && len(o.GetProof()) == 0 && !bytes.Equal(o.GetProofDigest(), emptyDigest[:])
+}
+
+// verifyAlone checks a command of older rules, or an opening that may lack its proof.
+func (r *replay) verifyAlone(version uint32, command *pb.Command) error {
+	o, err := command.GetOpening(), r.verifier.VerifyStored(version, command)
+	if o != nil && err == nil {
+		r.proofs.Add(1)
+	}
+	if o == nil || err == nil || len(o.GetProof()) > 0 {
+		return err
+	}
+	// An opening that came after its epoch had settled counts for nothing, and keepers export no proof of it.
+	if version < protocol.Version3 || o.GetEpoch() == r.export.epoch {
+		if !r.WithoutOpenings {
+			return ErrPruned
+		}
+		r.pruned.Store(true)
+	}
+	if r.standIns != nil && lacksOutputs(o) {
+		return protocol.CheckStoredSignature(version, o.GetHost(), protocol.OpeningHash(r.id, o), o.GetSignature())
+	}
+	return r.verifier.VerifySigned(version, command)
+}
