@@ -33,7 +33,7 @@ func (r ruling) old() bool { return r.GetScope() != pb.Scope_SCOPE_UNSPECIFIED }
 func (r ruling) samples() vote.Samples {
 	samples := vote.ParseSamples(r.GetClean())
 	if r.old() {
-		from, to := rules2.SamplesOf(r.GetScope(), r.GetSample())
+		from, to := rules2.SamplesOf(r.Ruling)
 		if r.GetWrong() {
 			to = int(r.GetSample())
 		}
