@@ -16,6 +16,8 @@ import (
 const (
 	ArchiveFolder = "archive"
 	LogFolder     = "log"
+	// OpeningsFolder holds the proofs of openings until they are in the archive.
+	OpeningsFolder = "openings"
 )
 
 // Data is an open data folder.

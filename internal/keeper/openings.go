@@ -1,0 +1,74 @@
+package keeper
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"kestrelgrid.example/assay/internal/proofs"
+	"kestrelgrid.example/assay/internal/setup"
+)
+
+const (
+	// gatherPoll is how often an epoch that lacks proofs is checked for having them all.
+	gatherPoll = 20 * time.Millisecond
+	// gatherPatience is how long an export waits for an epoch's proofs.
+	gatherPatience = 20 * time.Second
+
+	// refillingProofs is what a keeper's status says while core.RefillingProofs holds.
+	refillingProofs = "this keeper is fetching the proofs that its disk lacks; replace no other disk until it has them"
+)
+
+// openProofs opens the store of openings' proofs. It needs the archive, and sends nothing until the keeper runs.
+func (k *Keeper) openProofs() error {
+	dir, err := k.config.Data.Sub(setup.OpeningsFolder)
+	if err != nil {
+		return err
+	}
+	k.proofs, err = proofs.Open(proofs.Config{
+		ID: k.ID(), Dir: dir, Archive: k.archive, FirstNonce: rand.Uint64(), Wake: k.events.toPropose.send,
+		Send: func(to uint64, message []byte, urgent bool) bool { return k.peers.SendProofs(to, message, urgent) },
+	})
+	return err
+}
+
+// gatherProofs completes each archived epoch with the proofs that only other keepers have.
+func (k *Keeper) gatherProofs(ctx context.Context) error {
+	for ctx.Err() == nil {
+		archived := k.events.archived.wait()
+		pending, err := k.core.GatherProofs()
+		if err != nil {
+			return err
+		}
+		wait := time.Hour
+		if pending > 0 {
+			wait = gatherPoll
+		}
+		pause(ctx, wait, archived)
+	}
+	return nil
+}
+
+// awaitProofs gives gatherProofs time to complete an archived epoch. An export says so if it has not.
+func (k *Keeper) awaitProofs(ctx context.Context, epoch uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, gatherPatience)
+	defer cancel()
+	for {
+		lacks, err := k.core.LacksProofs(epoch)
+		if !lacks || !pause(ctx, gatherPoll, nil) {
+			return err
+		}
+	}
+}
+
+// handOverProofs returns nil once a majority of the roster has every proof that is not archived here.
+func (k *Keeper) handOverProofs(ctx context.Context) error {
+	result := make(chan error, 1)
+	k.proofs.HandOver(func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
