@@ -68,7 +68,7 @@ func (c *Client) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.P
 
 func (c *Client) checkReceipt(ballot *pb.Ballot, receipt *pb.Receipt) error {
 	network := c.cluster.networkID
-	if !bytes.Equal(receipt.GetBallotHash(), protocol.BallotHash(network, ballot)) || len(receipt.GetFates()) != len(ballot.GetClaims()) {
+	if !bytes.Equal(receipt.GetBallotHash(), protocol.BallotHash(network, ballot)) || len(receipt.GetFates()) != len(ballot.GetVotes())/protocol.VoteSize {
 		return errors.New("its receipt is for another ballot")
 	}
 	if err := protocol.CheckReceipt(network, c.Keepers(), receipt); err != nil {

@@ -6,17 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"strconv"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/headroom"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/listen"
+	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/testnet/skew"
 	"kestrelgrid.example/assay/internal/testnet/stall"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -28,6 +32,7 @@ type keeperFlags struct {
 	keys, data, genesis       string
 	listen, peerListen, pprof string
 	dial                      map[string]string
+	memory                    string
 	keepOpenings              uint64
 	clockOffsetFile, stallDir string
 	logs                      *logging
@@ -56,6 +61,7 @@ state or its disk at fault says why and exits with code 1.`,
 	flags.StringVar(&f.peerListen, "peer-listen", "", "`HOST:PORT` for other keepers (default: its peer address in the network file)")
 	flags.StringToStringVar(&f.dial, "peer", nil, "reach another keeper at `ID=HOST:PORT` in place of its peer address; may be repeated")
 	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep the openings that an audit needs")
+	flags.StringVar(&f.memory, "memory", "", "the keeper's memory limit, a `size` such as 4GiB (default: three quarters of the machine's or container's)")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
 	flags.StringVar(&f.clockOffsetFile, "clock-offset-file", "", "move the wall clock by the duration in a `file`, for tests")
 	flags.StringVar(&f.stallDir, "stall-dir", "", "stall the disk or the apply loop as a `folder` says, for tests")
@@ -113,12 +119,29 @@ func (f *keeperFlags) config(cmd *cobra.Command) (config keeper.Config, err erro
 		}
 		config.Dial[id] = address
 	}
+	if config.Memory, err = limitMemory(f.memory); err != nil {
+		return config, err
+	}
 	if config.Logger, err = f.logs.logger(cmd); err != nil {
 		return config, err
 	}
 	config.Network, config.Genesis, err = f.network.readWithGenesis(f.genesis)
 	config.OnRoster = func(roster *pb.Roster) error { return f.network.update(config.Network, roster) }
 	return config, err
+}
+
+// limitMemory sets the process's memory limit from a --memory flag, and returns it in bytes.
+func limitMemory(flag string) (int64, error) {
+	limit := headroom.DefaultLimit()
+	if flag != "" {
+		bytes, err := humanize.ParseBytes(flag)
+		if err != nil || bytes < serve.MinMemory || bytes > math.MaxInt64 {
+			return 0, fmt.Errorf("--memory takes a size of at least %s, such as 4GiB, not %q", humanize.IBytes(serve.MinMemory), flag)
+		}
+		limit = int64(bytes)
+	}
+	headroom.Limit(limit)
+	return limit, nil
 }
 
 // serveProfiler serves pprof until ctx ends. It has no authentication, so only loopback will do.

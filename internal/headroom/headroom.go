@@ -8,6 +8,7 @@
 package headroom
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -29,17 +30,24 @@ var once sync.Once
 // collections. Only the first call has any effect, and none if GOGC is set.
 func Reserve(bytes int) {
 	if os.Getenv("GOGC") == "" {
-		once.Do(func() { adjust(uint64(bytes)) })
+		once.Do(func() {
+			AfterCollections(context.Background(), func(live int64) {
+				debug.SetGCPercent(percent(uint64(live), uint64(bytes)))
+			})
+		})
 	}
 }
 
-// adjust sets the percentage now, and again after the next collection.
-func adjust(reserve uint64) {
+// AfterCollections calls note now and after each collection, until ctx ends, with the bytes of heap and stacks in use.
+func AfterCollections(ctx context.Context, note func(live int64)) {
+	if ctx.Err() != nil {
+		return
+	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	metrics.Read(samples)
-	debug.SetGCPercent(percent(samples[0].Value.Uint64()+samples[1].Value.Uint64(), reserve))
+	note(int64(samples[0].Value.Uint64() + samples[1].Value.Uint64()))
 	// An object with a pointer is never packed together with others that live on.
-	runtime.AddCleanup(new(*byte), adjust, reserve)
+	runtime.AddCleanup(new(*byte), func(ctx context.Context) { AfterCollections(ctx, note) }, ctx)
 }
 
 // percent returns the garbage allowed, as a percentage of what is live.

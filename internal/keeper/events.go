@@ -37,13 +37,9 @@ type events struct {
 	// revised fires when the open epoch's revision rises.
 	revised *signal
 	// briefed fires when a claim may have become a duty, or ceased to be one.
-	briefed *signal
-	// knownJudged fires when nearly all known hosts' claims have a verdict.
-	knownJudged *signal
-	facts       *signal
-	archived    *signal
-	// knownOpened and allOpened are released by the last opening of a known host, and of any.
-	knownOpened, allOpened lobby
+	briefed  *signal
+	facts    *signal
+	archived *signal
 
 	toPropose, toRule, toArchive nudge
 	// stopped is closed when the keeper stops.
@@ -52,7 +48,7 @@ type events struct {
 
 func newEvents() *events {
 	return &events{
-		revised: newSignal(), briefed: newSignal(), knownJudged: newSignal(), facts: newSignal(), archived: newSignal(),
+		revised: newSignal(), briefed: newSignal(), facts: newSignal(), archived: newSignal(),
 		toPropose: make(nudge, 1), toRule: make(nudge, 1), toArchive: make(nudge, 1),
 	}
 }

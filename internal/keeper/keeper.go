@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,10 +15,12 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/internal/archive"
@@ -29,6 +32,8 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/peer"
 	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/wal"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -37,6 +42,8 @@ import (
 
 // DefaultKeepOpenings keeps a day of openings at the production timing.
 const DefaultKeepOpenings = 48
+
+const mib = 1 << 20
 
 // burstGarbage is how much more garbage may gather between two collections.
 const burstGarbage = 128 * mib
@@ -50,6 +57,8 @@ type Config struct {
 	Data disk.FS
 	// KeepOpenings is how many of the latest settled epochs keep their openings.
 	KeepOpenings uint64
+	// Memory is the limit of the whole process in bytes; headroom.DefaultLimit if 0.
+	Memory int64
 	// Dial gives, by keeper ID, addresses to dial in place of the roster's.
 	Dial map[uint64]string
 	// Clock is the wall clock; time.Now if nil.
@@ -86,18 +95,20 @@ type Keeper struct {
 	// held is the share that was last read, so that signing waits for no disk.
 	held atomic.Pointer[heldShare]
 
-	// announced is the state after the last entry, for readers that must never wait.
+	// announced is the state after the last entry, as waiters were told of it.
 	announced atomic.Pointer[overview]
 	// archived is the last epoch in the archive, for the same readers. Its writers hold noting.
 	archived atomic.Uint64
 	noting   sync.Mutex
-	progress progressCache
 	events   *events
 	// presence lasts while the keeper takes posts and keeps clients waiting, and keepingUp while it does not lag.
 	presence, keepingUp presence
-	limits              *limits
-	metrics             *metrics
-	mux                 http.Handler
+	intake              *intake
+	verifier            ledger.Verifier
+	// readers leaves cores for posts while look-ups read the archive.
+	readers *admit.Gate
+	metrics *metrics
+	server  *serve.Server
 	// halts carries the first damage that a request came upon.
 	halts chan error
 }
@@ -113,6 +124,7 @@ func Open(config Config) (*Keeper, error) {
 		signer:  protocol.Signer{Network: protocol.NetworkID(config.Network), Key: identity.Signing},
 		started: time.Now(), startID: []byte(rand.Text()),
 		events: newEvents(), halts: make(chan error, 1),
+		intake: newIntake(), verifier: ledger.NewVerifier(config.Network), readers: admit.NewGate(max(runtime.GOMAXPROCS(0)/2, 2)),
 	}
 	k.keepingUp.begin()
 	k.presence.begin()
@@ -163,7 +175,6 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	if err != nil {
 		return err
 	}
-	k.limits = newLimits(k.core.Read)
 	k.refresh(0)
 	k.noteArchived()
 	k.replica, err = k.config.newReplica(replica.Config{
@@ -184,12 +195,20 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 		return err
 	}
 	k.metrics = newMetrics(k)
-	k.mux = k.routes()
+	k.server = serve.New(serve.Config{
+		Network: k.networkID(), TLS: k.identity.APIConfig(), Memory: k.config.Memory,
+		Node: nodeService{k}, Record: recordService{k}, Proof: k.prover, Admin: adminService{k}, Operator: operatorService{k},
+		OpenEpoch: k.openEpoch, Health: k.health, Guard: k.guard, Logger: k.log,
+		Metrics: prometheus.WrapRegistererWithPrefix(metricsPrefix, k.metrics.registry), Gatherer: k.metrics.registry,
+	})
 	return nil
 }
 
 // ID returns the keeper's ID.
 func (k *Keeper) ID() uint64 { return k.identity.ID() }
+
+// networkID is how URLs and the status name the network.
+func (k *Keeper) networkID() string { return hex.EncodeToString(k.signer.Network) }
 
 // Close releases what Open took. Run does so itself.
 func (k *Keeper) Close() error {
@@ -210,9 +229,9 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	k.events.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.rule, k.archiveSettled, k.watchLeader, k.watchProgress, k.prover.Run, k.awaitHalt,
-		k.book.follow, k.book.askAround, k.followRoster, k.tendShares,
+		k.book.follow, k.book.askAround, k.followRoster, k.tendShares, k.takePosts,
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
-		func(ctx context.Context) error { return k.serve(ctx, api) },
+		func(ctx context.Context) error { return k.server.Run(ctx, api) },
 	} {
 		group.Go(func() error { return loop(ctx) })
 	}
@@ -240,8 +259,8 @@ func explain(err error) error {
 	return err
 }
 
-func (k *Keeper) view() core.View {
-	return core.View{Status: k.replica.Status(), Now: time.Since(k.started), Record: k.replica.Now()}
+func (k *Keeper) moment() core.Moment {
+	return core.Moment{Status: k.replica.Status(), Now: time.Since(k.started), Record: k.replica.Now()}
 }
 
 // overview is the ledger in brief.
@@ -249,8 +268,6 @@ type overview struct {
 	epoch  *pb.Epoch
 	roster *pb.Roster
 	facts  uint64
-	// knownOpened is set once every known host has opened its claim.
-	knownOpened bool
 	// listed is set if the keeper is in the roster, and removed if it was only in an earlier one.
 	listed, removed bool
 	// stamp is that of the last entry, or 0 at a checkpoint.
@@ -259,10 +276,8 @@ type overview struct {
 
 // refresh brings announced up to date, and returns it with the one before.
 func (k *Keeper) refresh(stamp int64) (was, now *overview) {
-	now = &overview{facts: k.core.Position().Facts, stamp: stamp}
-	k.core.Read(func(l *ledger.Ledger) {
-		now.epoch, now.roster, now.knownOpened = l.Open().Summary(), l.Roster(), l.Open().KnownOpened()
-	})
+	view := k.core.View()
+	now = &overview{epoch: view.Summary(), roster: view.Roster(), facts: k.core.Position().Facts, stamp: stamp}
 	was = cmp.Or(k.announced.Load(), new(overview))
 	now.listed = protocol.FindKeeper(now.roster.GetKeepers(), k.ID()) != nil
 	now.removed = !now.listed && (was.listed || was.removed)
@@ -270,7 +285,7 @@ func (k *Keeper) refresh(stamp int64) (was, now *overview) {
 	return was, now
 }
 
-// openEpoch returns the open epoch's number, without waiting for the ledger.
+// openEpoch returns the open epoch's number.
 func (k *Keeper) openEpoch() uint64 { return k.announced.Load().epoch.GetNumber() }
 
 // noteArchived brings archived up to date.

@@ -20,7 +20,7 @@ func (k *Keeper) propose(ctx context.Context) error {
 	// Step tries again many times a second.
 	warnings := rate.Sometimes{Interval: time.Second}
 	for {
-		wait, err := k.core.Step(k.view(), k.replica.Propose)
+		wait, err := k.core.Step(k.moment(), k.replica.Propose)
 		if errors.Is(err, core.ErrShareRejected) {
 			k.metrics.damagedShares.Inc()
 		}
@@ -39,7 +39,7 @@ func (k *Keeper) rule(ctx context.Context) error {
 	var workers errgroup.Group
 	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
 	for ctx.Err() == nil {
-		job, ok := k.core.NextJob(k.view())
+		job, ok := k.core.NextJob(k.moment())
 		if !ok {
 			pause(ctx, core.MaxPause, k.events.toRule)
 			continue

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/archive"
 	"kestrelgrid.example/assay/internal/peer"
@@ -94,22 +95,13 @@ func (m machine) announce(stamp int64) {
 	before, after := m.refresh(stamp)
 	events, was, now := m.events, before.epoch, after.epoch
 	counts, counted := now.GetCounts(), was.GetCounts()
-	revised, opened := now.GetRevision() != was.GetRevision(), counts.GetOpened() != counted.GetOpened()
+	revised := now.GetRevision() != was.GetRevision()
+	m.putKnownHostsFirst()
 	if revised {
 		events.revised.fire()
 	}
-	if revised || opened || counts.GetCalled() != counted.GetCalled() || counts.GetUndecided() != counted.GetUndecided() {
+	if revised || briefsChanged(counted, counts) {
 		events.briefed.fire()
-	}
-	if opened && counts.GetOpened() == counts.GetClaims() {
-		events.allOpened.release()
-	}
-	if after.knownOpened && !before.knownOpened {
-		events.knownOpened.releaseQuorum()
-	}
-	if knownJudged(now) && !knownJudged(was) {
-		events.knownOpened.release()
-		events.knownJudged.fire()
 	}
 	if after.facts != before.facts {
 		events.facts.fire()
@@ -124,3 +116,6 @@ func (m machine) announce(stamp int64) {
 	events.toPropose.send()
 	events.toRule.send()
 }
+
+// briefsChanged reports whether a claim may have become ready for validators, or have ceased to need them.
+func briefsChanged(was, now *pb.Counts) bool { return !proto.Equal(was, now) }

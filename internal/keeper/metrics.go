@@ -1,11 +1,7 @@
 package keeper
 
 import (
-	"context"
-	"errors"
-	"path"
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -16,12 +12,11 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+const metricsPrefix = "assay_keeper_"
+
 // metrics are one keeper's, so that several keepers can share a process.
 type metrics struct {
 	registry                      *prometheus.Registry
-	requests                      *prometheus.CounterVec
-	durations                     *prometheus.HistogramVec
-	turnedAway                    *prometheus.CounterVec
 	reruns                        prometheus.Counter
 	proposalErrors, damagedShares prometheus.Counter
 }
@@ -30,31 +25,19 @@ type metrics struct {
 func newMetrics(k *Keeper) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	with := promauto.With(prometheus.WrapRegistererWithPrefix("assay_keeper_", registry))
+	with := promauto.With(prometheus.WrapRegistererWithPrefix(metricsPrefix, registry))
 	for _, g := range slices.Concat(replicaGauges(k), rosterGauges(k), epochGauges(k)) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: g.name, Help: g.help}, g.read)
 	}
 	registerCounts(k, with)
-	registerBudgets(k.limits, with)
 	with.NewCounterFunc(counter("log_dropped_lines_total", "Lines of output that nobody read in time."),
 		func() float64 { return float64(spool.Dropped()) })
-	m := &metrics{
-		registry: registry,
-		requests: with.NewCounterVec(counter("requests_total", "Calls by result."), []string{"method", "result"}),
-		durations: with.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "request_duration_seconds", Help: "Time from reading a call to answering it.",
-			Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
-		}, []string{"method"}),
-		turnedAway:     with.NewCounterVec(counter("turned_away_total", "Requests refused unread."), []string{"lane"}),
+	return &metrics{
+		registry:       registry,
 		reruns:         with.NewCounter(counter("reruns_total", "Rulings that this keeper worked out.")),
 		proposalErrors: with.NewCounter(counter("proposal_errors_total", "Failed tries to propose.")),
 		damagedShares:  with.NewCounter(counter("damaged_shares_total", "Its partial signatures that did not verify.")),
 	}
-	// A counter that first appears above zero has no rate.
-	for _, lane := range k.limits.lanes {
-		m.turnedAway.WithLabelValues(lane.name)
-	}
-	return m
 }
 
 func counter(name, help string) prometheus.CounterOpts {
@@ -79,6 +62,9 @@ func replicaGauges(k *Keeper) []gauge {
 		{"applied_index", "The last entry applied.", func() float64 { return float64(status().Applied) }},
 		{"live_keepers", "Keepers heard from lately.", func() float64 { return float64(len(status().Live)) }},
 		{"voting_keepers", "Keepers that vote.", func() float64 { return float64(len(status().Members)) }},
+		{"waiting_posts", "Posts that wait for their turn at the log.", func() float64 {
+			return float64(k.intake.openings.Len() + k.intake.others.Len())
+		}},
 		{"record_time_seconds", "Record time.", func() float64 { return seconds(k.replica.Now()) }},
 	}
 }
@@ -135,19 +121,6 @@ func registerCounts(k *Keeper, with promauto.Factory) {
 	}
 }
 
-func registerBudgets(limits *limits, with promauto.Factory) {
-	register := func(lane string, used func() float64) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "budget_used_ratio", Help: "Share of a budget that is taken.",
-			ConstLabels: prometheus.Labels{"lane": lane},
-		}, used)
-	}
-	register("connections", limits.connections.Used)
-	for _, lane := range limits.lanes {
-		register(lane.name, lane.Used)
-	}
-}
-
 func seconds(ms int64) float64 { return float64(ms) / 1000 }
 
 func one(is bool) float64 {
@@ -155,18 +128,4 @@ func one(is bool) float64 {
 		return 1
 	}
 	return 0
-}
-
-func (m *metrics) observe(procedure string, err error, took time.Duration) {
-	result := "ok"
-	if reason := pb.ReasonOf(err); reason != pb.Reason_REASON_UNSPECIFIED {
-		result = pb.Word(reason)
-	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
-		result = "left"
-	} else if err != nil {
-		result = "error"
-	}
-	method := path.Base(procedure)
-	m.requests.WithLabelValues(method, result).Inc()
-	m.durations.WithLabelValues(method).Observe(took.Seconds())
 }

@@ -8,7 +8,6 @@ import (
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/keys"
-	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -18,15 +17,13 @@ import (
 type operatorService struct{ *Keeper }
 
 func (s operatorService) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
-	if err := s.barrier(ctx); err != nil {
+	view, err := s.confirmedView(ctx)
+	if err != nil {
 		return nil, err
 	}
-	answer := new(pb.GetSettingsResponse)
-	err := s.readLedger(ctx, func(l *ledger.Ledger) {
-		answer.Roster, answer.Epoch, answer.NextParams = l.Roster(), l.Open().Summary(), l.NextParams()
-		answer.TableOrigin = l.Open().Before().GetTableOrigin()
-	})
-	return answer, err
+	return &pb.GetSettingsResponse{
+		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
+	}, nil
 }
 
 // ListAccounts uses the next account's key as the page token.
@@ -37,22 +34,20 @@ func (s operatorService) ListAccounts(
 	if !ok && r.GetPageToken() != "" {
 		return nil, errPageToken
 	}
-	if err := s.barrier(ctx); err != nil {
+	view, err := s.confirmedView(ctx)
+	if err != nil {
 		return nil, err
 	}
-	answer := new(pb.ListAccountsResponse)
-	err := s.readLedger(ctx, func(l *ledger.Ledger) {
-		table := l.Open().Table()
-		for row, _ := table.Find(from[:]); row < table.Len(); row++ {
-			key := hex.EncodeToString(table.Row(row).ID)
-			if len(answer.Accounts) == pageSize(r.GetPageSize()) {
-				answer.NextPageToken = key
-				break
-			}
-			answer.Accounts = append(answer.Accounts, l.Account(key))
+	answer, table := new(pb.ListAccountsResponse), view.Table()
+	for row, _ := table.Find(from[:]); row < table.Len(); row++ {
+		key := hex.EncodeToString(table.Row(row).ID)
+		if len(answer.Accounts) == pageSize(r.GetPageSize()) {
+			answer.NextPageToken = key
+			break
 		}
-	})
-	return answer, err
+		answer.Accounts = append(answer.Accounts, view.Account(key))
+	}
+	return answer, nil
 }
 
 // checkProposal returns the roster in force, if the operator has proposed next to follow it.

@@ -5,15 +5,26 @@ import (
 	"context"
 	"encoding/hex"
 	"strconv"
+	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
+// docs/limits.md states these values.
+const (
+	defaultPageSize = 100
+	// maxHistoryEpochs bounds the epochs searched for one page of a host's history.
+	maxHistoryEpochs = 1000
+	// epochWork is what a client is charged for each of those.
+	epochWork = 20 * time.Microsecond
+)
+
 var errPageToken = pb.Refuse(pb.Reason_REASON_MALFORMED, "page_token is not one that this call returned")
 
-func pageSize(asked uint32) int { return int(min(cmp.Or(asked, defaultPageSize), maxPageSize)) }
+func pageSize(asked uint32) int { return int(min(cmp.Or(asked, defaultPageSize), serve.MaxPageSize)) }
 
 // ListHosts uses the next host's key as the page token.
 func (s recordService) ListHosts(ctx context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
@@ -57,6 +68,9 @@ func (s recordService) ListHistory(ctx context.Context, r *pb.ListHistoryRequest
 	}
 	answer := new(pb.ListHistoryResponse)
 	for last := number - min(number, maxHistoryEpochs); number > last && len(answer.Hosts) < pageSize(r.GetPageSize()); number-- {
+		if err := serve.Spend(ctx, epochWork); err != nil {
+			return nil, err
+		}
 		host, err := peek(ctx, s.Keeper, number, func(e epochs.Epoch) (*pb.HostRecord, error) { return e.Host(name) })
 		if reason := pb.ReasonOf(err); reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_NOT_SEALED {
 			continue
@@ -80,7 +94,7 @@ func (s recordService) historyStart(ctx context.Context, token string) (uint64, 
 	case token != "" && number < s.openEpoch():
 		return number, nil
 	}
-	err = s.barrier(ctx)
+	_, err = s.confirmedView(ctx)
 	open := s.openEpoch()
 	return min(cmp.Or(number, open), open), err
 }

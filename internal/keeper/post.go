@@ -1,14 +1,14 @@
 package keeper
 
 import (
-	"cmp"
 	"context"
-	"errors"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/keeper/admit"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -17,29 +17,29 @@ import (
 type nodeService struct{ *Keeper }
 
 func (s nodeService) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
-	_, err := s.post(ctx, r.GetClaim().GetHost(), &pb.Command{Kind: &pb.Command_Claim{Claim: r.GetClaim()}})
-	return new(pb.PostClaimResponse), err
+	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Claim{Claim: r.GetClaim()}})
+	return new(pb.PostClaimResponse), result.Err
 }
 
 func (s nodeService) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	_, err := s.post(ctx, r.GetOpening().GetHost(), &pb.Command{Kind: &pb.Command_Opening{Opening: r.GetOpening()}})
-	return new(pb.PostOpeningResponse), err
+	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Opening{Opening: r.GetOpening()}})
+	return new(pb.PostOpeningResponse), result.Err
 }
 
 func (s nodeService) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
-	_, err := s.post(ctx, r.GetGoodbye().GetHost(), &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: r.GetGoodbye()}})
-	return new(pb.PostGoodbyeResponse), err
+	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: r.GetGoodbye()}})
+	return new(pb.PostGoodbyeResponse), result.Err
 }
 
 func (s nodeService) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
-	result, err := s.post(ctx, s.config.Network.GetOperatorKey(), &pb.Command{Kind: &pb.Command_Order{Order: r.GetOrder()}})
-	return &pb.PostOrderResponse{Repeated: !result.Changes}, err
+	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Order{Order: r.GetOrder()}})
+	return &pb.PostOrderResponse{Repeated: !result.Changes}, result.Err
 }
 
 func (s nodeService) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
-	result, err := s.post(ctx, r.GetBallot().GetValidator(), &pb.Command{Kind: &pb.Command_Ballot{Ballot: r.GetBallot()}})
-	if err != nil {
-		return nil, err
+	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Ballot{Ballot: r.GetBallot()}})
+	if result.Err != nil {
+		return nil, result.Err
 	}
 	return &pb.PostBallotResponse{Receipt: s.signer.Receipt(s.ID(), result.Receipt)}, nil
 }
@@ -47,129 +47,138 @@ func (s nodeService) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*
 // post is one command on its way from a client to the log.
 type post struct {
 	command *pb.Command
-	// signer is the key that the command names. Its length is right once Preview has passed it.
-	signer []byte
-	source admit.Source
-	class  admit.Class
-	size   int64
+	// signer is the key that the command names, and class that key's. Nothing proves either until verified is set.
+	signer   protocol.Key
+	class    admit.Class
+	verified bool
+	// confirmed is set once a quorum read has followed its arrival. Until then, a preview that changes nothing may be stale.
+	confirmed bool
+
+	// A worker sets result, or else stale, and then counts the post off its round.
+	result ledger.Result
+	stale  bool
+	round  *round
 }
 
-// post returns what became of a command. Every answer rests on entries that a
-// majority has made durable: either the command's own, or a quorum read.
-func (k *Keeper) post(ctx context.Context, signer []byte, command *pb.Command) (ledger.Result, error) {
-	p := &post{command: command, signer: signer, source: visitOf(ctx).source, size: int64(proto.Size(command))}
-	for {
-		if result, err := k.attempt(ctx, p); !errors.Is(err, errOvertaken) {
-			return result, err
-		}
+// round is some posts that one caller waits for.
+type round struct {
+	left atomic.Int64
+	done chan struct{}
+}
+
+func (p *post) finish() {
+	if round := p.round; round.left.Add(-1) == 0 {
+		close(round.done)
 	}
 }
 
-// errOvertaken means that a post ceased to count while it waited its turn,
-// as all copies of one do when the first is applied.
-var errOvertaken = errors.New("the post was overtaken")
-
-func (k *Keeper) attempt(ctx context.Context, p *post) (ledger.Result, error) {
-	preview, err := k.preview(ctx, p)
-	if err = cmp.Or(err, preview.Err); err != nil {
-		return preview, err
+func (k *Keeper) postOne(ctx context.Context, command *pb.Command) ledger.Result {
+	results, err := k.postAll(ctx, []*pb.Command{command})
+	if err != nil {
+		return ledger.Result{Err: err}
 	}
-	if p.class == admit.Newcomer {
-		hold, err := visitOf(ctx).take(k.limits.newcomers, p.size)
-		if err != nil {
-			return preview, err
-		}
-		defer hold.Release()
-		if err := k.yield(ctx, p); err != nil {
-			return preview, err
-		}
-	}
-	verified, err := k.verify(ctx, p)
-	if err != nil || !preview.Changes {
-		return preview, err
-	}
-	result, err := k.commit(ctx, p, verified)
-	return result, cmp.Or(err, result.Err)
+	return results[0]
 }
 
-// preview turns away what cannot count before it costs a signature check or a
-// log entry, and sets the post's class.
-func (k *Keeper) preview(ctx context.Context, p *post) (result ledger.Result, err error) {
-	look := func(l *ledger.Ledger) {
-		if result = l.Preview(p.command); result.Err == nil {
-			p.class = classOf(l, p)
+// postAll returns what became of each of some clients' commands, and needs no goroutine but the caller's.
+// Every result rests on entries that a majority has made durable: the command's own, or a quorum read.
+// After an error, some of the commands may count all the same.
+func (k *Keeper) postAll(ctx context.Context, commands []*pb.Command) ([]ledger.Result, error) {
+	view, err := k.viewInService()
+	if err != nil {
+		return nil, err
+	}
+	posts := make([]*post, len(commands))
+	for i, command := range commands {
+		posts[i] = k.newPost(view, command)
+	}
+	if err := k.playRound(ctx, posts); err != nil {
+		return nil, err
+	}
+	if err := k.confirmStale(ctx, posts); err != nil {
+		return nil, err
+	}
+	results := make([]ledger.Result, len(posts))
+	for i, p := range posts {
+		results[i] = p.result
+		if p.verified && p.class == admit.Known {
+			serve.Recognize(ctx, p.signer)
 		}
 	}
-	if err := k.readLedger(ctx, look); err != nil {
-		return result, err
+	return results, nil
+}
+
+// confirmStale gives a second round, after a quorum read, to the posts that changed nothing on this keeper's copy.
+func (k *Keeper) confirmStale(ctx context.Context, posts []*post) error {
+	var stale []*post
+	for _, p := range posts {
+		if p.stale {
+			p.stale, p.confirmed = false, true
+			stale = append(stale, p)
+		}
 	}
-	if result.Changes || pb.ReasonOf(result.Err) == pb.Reason_REASON_MALFORMED {
-		return result, nil
+	if len(stale) == 0 {
+		return nil
 	}
 	if err := k.barrier(ctx); err != nil {
-		return result, err
+		return err
 	}
-	err = k.readLedger(ctx, look)
-	return result, err
+	return k.playRound(ctx, stale)
 }
 
-func classOf(l *ledger.Ledger, p *post) admit.Class {
-	if p.command.GetBallot() != nil || p.command.GetOrder() != nil {
-		return admit.Known
+// playRound queues posts for the workers and waits for them all. If it fails, workers may still write to them.
+func (k *Keeper) playRound(ctx context.Context, posts []*post) error {
+	all, from := &round{done: make(chan struct{})}, serve.SourceOf(ctx)
+	all.left.Store(int64(len(posts)))
+	tickets := make([]*admit.Ticket[*post], 0, len(posts))
+	for _, p := range posts {
+		p.round = all
+		ticket, retryAfter := k.intake.queueOf(p).Push(p, int64(proto.Size(p.command)), p.class, from)
+		if ticket != nil {
+			tickets = append(tickets, ticket)
+			continue
+		}
+		p.result.Err = serve.Overloaded(retryAfter, "this keeper has more posts waiting than it can finish soon")
+		p.finish()
 	}
-	account := l.Standing(p.signer).GetAccount()
-	if account.GetWeight() > 0 || account.GetWeightedEpoch() > 0 && l.Open().Number()-account.GetWeightedEpoch() < protocol.RecentEpochs {
-		return admit.Known
+	if len(tickets) == 0 {
+		return nil
 	}
-	return admit.Newcomer
+	_, err := k.await(ctx, all.done, nil)
+	if err != nil {
+		for _, ticket := range tickets {
+			k.intake.queueOf(ticket.Item).Withdraw(ticket)
+		}
+	}
+	return err
 }
 
-func (k *Keeper) verify(ctx context.Context, p *post) (ledger.Verified, error) {
-	if err := k.limits.verifiers.Enter(ctx, p.class, p.source, 1); err != nil {
-		return ledger.Verified{}, err
+func (k *Keeper) newPost(view *ledger.View, command *pb.Command) *post {
+	p := &post{command: command, class: admit.Newcomer}
+	var signer []byte
+	switch kind := command.GetKind().(type) {
+	case *pb.Command_Claim:
+		signer = kind.Claim.GetHost()
+	case *pb.Command_Opening:
+		signer = kind.Opening.GetHost()
+	case *pb.Command_Goodbye:
+		signer = kind.Goodbye.GetHost()
+	case *pb.Command_Ballot:
+		signer = kind.Ballot.GetValidator()
+	case *pb.Command_Order:
+		signer, p.class = k.config.Network.GetOperatorKey(), admit.Known
+	default:
+		// Rulings, shares and calls have no signature, so only keepers may make them. An empty command is refused.
+		p.command = new(pb.Command)
 	}
-	defer k.limits.verifiers.Leave(1)
-	return ledger.Verify(k.config.Network, p.command)
+	copy(p.signer[:], signer)
+	if isKnown(view, signer) {
+		p.class = admit.Known
+	}
+	return p
 }
 
-// commit proposes a command and waits until it is applied. Its room in the
-// window and its key's quota stay taken until then, even if the client leaves.
-func (k *Keeper) commit(ctx context.Context, p *post, verified ledger.Verified) (ledger.Result, error) {
-	if k.presence.current().Err() != nil {
-		return ledger.Result{}, k.unavailable()
-	}
-	who := poster{key: protocol.Key(p.signer), ballot: p.command.GetBallot() != nil}
-	window, quota := k.limits.bulk, int64(postsPerKey)
-	if who.ballot {
-		window, quota = k.limits.ballots, ballotsPerKey
-	}
-	if !k.limits.underWay.Take(who, quota) {
-		return ledger.Result{}, errKeyBusy
-	}
-	if err := window.Enter(ctx, p.class, p.source, p.size); err != nil {
-		k.limits.underWay.Return(who)
-		return ledger.Result{}, err
-	}
-	size := p.size // so that the command itself need not be kept
-	release := func() {
-		window.Leave(size)
-		k.limits.underWay.Return(who)
-	}
-	var changes bool
-	if err := k.readLedger(ctx, func(l *ledger.Ledger) { changes = l.Preview(p.command).Changes }); !changes {
-		release()
-		return ledger.Result{}, cmp.Or(err, errOvertaken)
-	}
-	var result ledger.Result
-	applied := make(chan struct{})
-	k.core.Submit(verified, func(r ledger.Result) {
-		release()
-		result = r
-		close(applied)
-	})
-	k.events.toPropose.send()
-	if _, err := k.await(ctx, applied, nil); err != nil {
-		return ledger.Result{}, err
-	}
-	return result, nil
+func isKnown(view *ledger.View, key []byte) bool {
+	account := view.Standing(key).GetAccount()
+	return account.GetWeight() > 0 || protocol.Known(account.GetWeightedEpoch(), view.Number())
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/replica"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -19,6 +20,12 @@ import (
 // elections end sooner, and then no host has to move or to send anything twice.
 const leaderGrace = time.Second
 
+// shortestRetry and longestRetry bound how long clients are told to wait while the keeper is out of service.
+const (
+	shortestRetry = 50 * time.Millisecond
+	longestRetry  = 2 * time.Second
+)
+
 // presence says whether this keeper is in some state, such as in service, and tells waiters when that ends.
 type presence struct{ spell atomic.Pointer[spell] }
 
@@ -26,14 +33,28 @@ type presence struct{ spell atomic.Pointer[spell] }
 type spell struct {
 	ctx context.Context
 	end context.CancelFunc
+	// endedAt is nil while it lasts.
+	endedAt atomic.Pointer[time.Time]
 }
 
 func (p *presence) begin() {
 	ctx, end := context.WithCancel(context.Background())
-	p.spell.Store(&spell{ctx, end})
+	p.spell.Store(&spell{ctx: ctx, end: end})
 }
 
-func (p *presence) end() { p.spell.Load().end() }
+func (p *presence) end() {
+	last := p.spell.Load()
+	last.endedAt.CompareAndSwap(nil, new(time.Now()))
+	last.end()
+}
+
+// endedFor returns how long ago the state ended, or 0 while it lasts.
+func (p *presence) endedFor() time.Duration {
+	if at := p.spell.Load().endedAt.Load(); at != nil {
+		return time.Since(*at)
+	}
+	return 0
+}
 
 // current returns a context that is done once the state has ended.
 func (p *presence) current() context.Context { return p.spell.Load().ctx }
@@ -47,18 +68,18 @@ func (k *Keeper) watchLeader(ctx context.Context) error {
 	defer k.presence.end()
 	var lastReady time.Duration
 	for {
-		changed, view := k.replica.LeaderChanged(), k.view()
+		changed, moment := k.replica.LeaderChanged(), k.moment()
 		k.events.toPropose.send()
-		if view.Ready() {
-			lastReady = view.Now
+		if moment.Ready() {
+			lastReady = moment.Now
 		}
-		tooFew := !view.Ready() && len(view.Live) < protocol.Majority(len(view.Members))
+		tooFew := !moment.Ready() && len(moment.Live) < protocol.Majority(len(moment.Members))
 		switch serving := k.presence.active(); {
-		case !serving && view.Ready() && k.keepingUp.active():
+		case !serving && moment.Ready() && k.keepingUp.active():
 			k.enterService(ctx)
-		case serving && (view.Now-lastReady > leaderGrace || tooFew):
+		case serving && (moment.Now-lastReady > leaderGrace || tooFew):
 			k.presence.end()
-			k.log.Warn("out of service", "waiting", k.waiting(view.Status))
+			k.log.Warn("out of service", "waiting", k.waiting(moment.Status))
 		}
 		if !pause(ctx, core.MaxPause, changed) {
 			return nil
@@ -77,8 +98,8 @@ func (k *Keeper) enterService(ctx context.Context) {
 
 // ready reports whether the keeper has a leader, and keeps up with it.
 func (k *Keeper) ready() bool {
-	view := k.view()
-	return k.presence.active() && k.keepingUp.active() && view.Ready() && !view.Lagging
+	moment := k.moment()
+	return k.presence.active() && k.keepingUp.active() && moment.Ready() && !moment.Lagging
 }
 
 // waiting says what is amiss, if anything. A keeper that has been removed hears nobody, and that is no fault.
@@ -107,15 +128,49 @@ func (k *Keeper) unavailable() error {
 	if status.Leader == 0 && !status.Lagging && !k.announced.Load().removed {
 		reason = "this keeper has no quorum: " + reason
 	}
-	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "%s", reason)
+	// The longer the trouble has lasted, the less a quick retry is likely to gain.
+	retryAfter := min(max(k.presence.endedFor()/2, shortestRetry), longestRetry)
+	return &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: reason, RetryAfterMs: retryAfter.Milliseconds()}
 }
 
 // barrier returns once all that was committed before the call is applied here.
 func (k *Keeper) barrier(ctx context.Context) error {
-	if err := k.replica.Barrier(ctx); err == nil || ctx.Err() != nil {
+	bounded, release := k.untilLagging(ctx)
+	defer release()
+	if err := k.replica.Barrier(bounded); err == nil || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return k.unavailable()
+}
+
+// viewInService returns the ledger for a host to act on, or a refusal while the keeper is out of service.
+func (k *Keeper) viewInService() (*ledger.View, error) {
+	if !k.presence.active() {
+		return nil, k.unavailable()
+	}
+	return k.currentView()
+}
+
+// currentView returns the ledger as this keeper has it, unless that is still under older rules.
+func (k *Keeper) currentView() (*ledger.View, error) {
+	view := k.core.View()
+	if view.Upgrading() {
+		return nil, errUpgrading
+	}
+	return view, nil
+}
+
+var errUpgrading = &pb.Refusal{
+	Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: shortestRetry.Milliseconds(),
+	Message: "this keeper is moving the open epoch to the present rules",
+}
+
+// confirmedView returns the ledger with all that was committed before the call.
+func (k *Keeper) confirmedView(ctx context.Context) (*ledger.View, error) {
+	if err := k.barrier(ctx); err != nil {
+		return nil, err
+	}
+	return k.currentView()
 }
 
 // await waits for wake or timeout, either of which may be nil, and reports

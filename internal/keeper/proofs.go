@@ -4,8 +4,8 @@ import (
 	"context"
 	"net/http"
 
-	"kestrelgrid.example/assay/internal/keeper/admit"
 	"kestrelgrid.example/assay/internal/keeper/prover"
+	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -18,7 +18,7 @@ func (k *Keeper) openProver(peerMux *http.ServeMux) error {
 	k.prover, err = prover.New(prover.Config{
 		Network: k.config.Network, ID: k.ID(), Key: k.identity.Signing, SignShare: k.signShare,
 		Record: factRecord{k}, Dir: dir, Peers: k.peers.Client(), Logger: k.log,
-		Source: func(ctx context.Context) admit.Source { return visitOf(ctx).source },
+		Source: serve.SourceOf,
 	})
 	peerMux.HandleFunc("GET "+prover.PeerPath, k.prover.PeerHandler)
 	return err
@@ -35,5 +35,5 @@ func (r factRecord) CatchUp(ctx context.Context) error { return r.barrier(ctx) }
 
 func (r factRecord) Facts(from uint64, limit int) ([]*pb.Fact, error) {
 	facts, err := r.core.Facts(from, limit)
-	return facts, r.vet(err)
+	return facts, r.haltIfCorrupt(err)
 }

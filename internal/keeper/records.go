@@ -5,9 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/keeper/admit"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
-	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -21,7 +20,7 @@ func lookUp[T any](
 	ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error),
 ) (none T, err error) {
 	if number == 0 || number >= k.openEpoch() {
-		if err := k.barrier(ctx); err != nil {
+		if _, err := k.confirmedView(ctx); err != nil {
 			return none, err
 		}
 	}
@@ -42,16 +41,13 @@ func peek[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs
 
 // reading runs read in its turn, so that look-ups leave cores for posts.
 func (k *Keeper) reading(ctx context.Context, read func() error) error {
-	if err := k.limits.readers.Enter(ctx, admit.Known, visitOf(ctx).source, 1); err != nil {
-		return err
+	bounded, release := k.untilLagging(ctx)
+	defer release()
+	if err := k.readers.Enter(bounded, serve.SourceOf(ctx)); err != nil {
+		return cmp.Or(ctx.Err(), k.unavailable())
 	}
-	defer k.limits.readers.Leave(1)
-	return k.vet(read())
-}
-
-// readLedger reads the ledger for a client.
-func (k *Keeper) readLedger(ctx context.Context, read func(*ledger.Ledger)) error {
-	return k.limits.ledger.Read(ctx, read)
+	defer k.readers.Leave()
+	return k.haltIfCorrupt(read())
 }
 
 // parseHost returns the spelling under which the record knows a host.
@@ -67,13 +63,13 @@ func parseHost(text string) (string, error) {
 }
 
 func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	view, last := s.view(), s.announced.Load()
+	moment, last := s.moment(), s.announced.Load()
 	return &pb.GetStatusResponse{
-		Keeper: s.ID(), Leader: view.Leader, Term: view.Term, Applied: view.Applied, Commit: view.Commit,
-		Live: view.Live, Members: view.Members, Recovering: view.Recovering, Waiting: s.waiting(view.Status),
+		Keeper: s.ID(), Leader: moment.Leader, Term: moment.Term, Applied: moment.Applied, Commit: moment.Commit,
+		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: s.waiting(moment.Status),
 		Ready: s.ready(), Removed: last.removed, HoldsShare: s.holdsShare(last.roster),
-		Epoch: last.epoch, Roster: last.roster, AppliedAt: last.stamp, Now: view.Record,
-		DiskIndex: view.Disk.Index, DiskTerm: view.Disk.Term, DiskStamp: view.Disk.Stamp,
+		Epoch: last.epoch, Roster: last.roster, AppliedAt: last.stamp, Now: moment.Record,
+		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
 		StartId: s.startID, NetworkId: s.networkID(),
 	}, nil
 }
@@ -104,17 +100,13 @@ func (s recordService) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest
 		}
 		hosts[i] = host
 	}
-	if err := s.barrier(ctx); err != nil {
+	view, err := s.confirmedView(ctx)
+	if err != nil {
 		return nil, err
 	}
 	accounts := make([]*pb.Account, len(hosts))
-	err := s.readLedger(ctx, func(l *ledger.Ledger) {
-		for i, host := range hosts {
-			accounts[i] = l.Account(host)
-		}
-	})
-	if err != nil {
-		return nil, err
+	for i, host := range hosts {
+		accounts[i] = view.Account(host)
 	}
 	if missing := slices.Index(accounts, nil); missing >= 0 {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "host %q has no account", hosts[missing])
@@ -140,20 +132,15 @@ func (s recordService) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) 
 	}
 	read := func(e epochs.Epoch) (*pb.GetVerdictResponse, error) {
 		claim, err := claimOf(e, name)
-		return &pb.GetVerdictResponse{Verdict: claim.GetVerdict(), Resolution: claim.GetResolution()}, err
+		return &pb.GetVerdictResponse{Verdict: claim.GetVerdict(), Resolution: claim.GetResolution(), Acceptance: claim.GetAcceptance()}, err
 	}
 	if r.GetEpoch() != 0 {
 		answer, err := peek(ctx, s.Keeper, r.GetEpoch(), read)
-		if err == nil && isFinal(answer) {
+		if err == nil && serve.IsFinal(answer) {
 			return answer, nil
 		}
 	}
 	return lookUp(ctx, s.Keeper, r.GetEpoch(), read)
-}
-
-func isFinal(answer *pb.GetVerdictResponse) bool {
-	outcome := cmp.Or(answer.GetResolution().GetOutcome(), answer.GetVerdict().GetOutcome())
-	return outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_UNDECIDED
 }
 
 func (s recordService) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostResponse, error) {
@@ -187,7 +174,7 @@ func (s recordService) GetCommittee(ctx context.Context, r *pb.GetCommitteeReque
 
 func committeeOf(e epochs.Epoch, claim *pb.ClaimRecord, round uint32) (*pb.GetCommitteeResponse, error) {
 	summary := e.Summary()
-	draw := protocol.NewDraw(summary.GetSeal(), summary.GetParams(), round)
+	draw := protocol.NewDraw(summary, round)
 	if draw == nil {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no second committees", summary.GetNumber())
 	}

@@ -6,12 +6,15 @@ import (
 
 	"connectrpc.com/connect"
 
+	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // factsGap is the least time between two messages to a subscriber that is up
 // to date, so that it is woken once for many entries.
 const factsGap = 5 * time.Millisecond
+
+const factsPerMessage = 512
 
 // StreamFacts starts with an empty message, which shows that the stream is open.
 func (s recordService) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, stream *connect.ServerStream[pb.StreamFactsResponse]) error {
@@ -21,7 +24,7 @@ func (s recordService) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest
 		}
 		return r.GetCursor(), nil
 	}
-	cursor, err := unlessLagging(s.Keeper, func() (uint64, error) { return confirmed(ctx, s.Keeper, check) })
+	cursor, err := confirmed(ctx, s.Keeper, check)
 	if err != nil {
 		return err
 	}
@@ -49,34 +52,22 @@ func (s recordService) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest
 	}
 }
 
-func (k *Keeper) factsFrom(ctx context.Context, cursor uint64) ([]*pb.Fact, error) {
-	return unlessLagging(k, func() (facts []*pb.Fact, err error) {
-		err = k.reading(ctx, func() (err error) {
-			facts, err = k.core.Facts(cursor, factsPerMessage)
-			return err
-		})
-		return facts, err
+func (k *Keeper) factsFrom(ctx context.Context, cursor uint64) (facts []*pb.Fact, err error) {
+	err = k.reading(ctx, func() (err error) {
+		facts, err = k.core.Facts(cursor, factsPerMessage)
+		return err
 	})
-}
-
-// needSettled refuses an epoch that is not settled.
-func (k *Keeper) needSettled(ctx context.Context, number uint64) error {
-	_, err := confirmed(ctx, k, func() (uint64, error) {
-		if open := k.openEpoch(); number == 0 || number >= open {
-			return 0, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "only a settled epoch can be downloaded or exported, and the open one is %d", open)
-		}
-		return number, nil
-	})
-	return err
+	return facts, err
 }
 
 // needArchived waits until a settled epoch is in the archive. A keeper whose
 // archive hangs may apply entries for two more epochs, so the wait is bounded.
 func (k *Keeper) needArchived(ctx context.Context, number uint64) error {
-	if err := k.needSettled(ctx, number); err != nil {
+	_, err := confirmed(ctx, k, func() (any, error) { return nil, serve.CheckSettled(number, k.openEpoch()) })
+	if err != nil {
 		return err
 	}
-	for timeout := time.After(maxWait); ; {
+	for timeout := time.After(serve.MaxWait); ; {
 		archived := k.events.archived.wait()
 		if number <= k.archived.Load() {
 			return nil
@@ -94,8 +85,7 @@ func (k *Keeper) needArchived(ctx context.Context, number uint64) error {
 func (s recordService) Export(
 	ctx context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse],
 ) error {
-	_, err := unlessLagging(s.Keeper, func() (any, error) { return nil, s.needArchived(ctx, r.GetEpoch()) })
-	if err != nil {
+	if err := s.needArchived(ctx, r.GetEpoch()); err != nil {
 		return err
 	}
 	return s.core.Export(r.GetEpoch(), !r.GetWithoutOpenings(), func(item *pb.ExportResponse) error {

@@ -14,9 +14,9 @@ import (
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/disk/memdisk"
-	"kestrelgrid.example/assay/internal/keeper/admit"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kestrelgrid.example/assay/internal/disk"
-	"kestrelgrid.example/assay/internal/keeper/admit"
+	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -114,11 +114,11 @@ func sleep(ctx context.Context, d time.Duration) {
 
 // inTurn does a client's work on the tree of the first size facts.
 func (p *Prover) inTurn(ctx context.Context, size int64, work func(tlog.HashReader) error) error {
-	if err := p.turns.Enter(ctx, admit.Known, p.Source(ctx), 1); err != nil {
+	if err := p.turns.Enter(ctx, p.Source(ctx)); err != nil {
 		return err
 	}
 	start := time.Now()
-	turnEnd := time.AfterFunc(longestTurn, func() { p.turns.Leave(1) })
+	turnEnd := time.AfterFunc(longestTurn, func() { p.turns.Leave() })
 	defer func() {
 		if took := time.Since(start); turnEnd.Stop() {
 			turnEnd.Reset(min(restFactor*took, longestTurn-took))

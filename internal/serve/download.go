@@ -1,4 +1,4 @@
-package keeper
+package serve
 
 import (
 	"bufio"
@@ -9,25 +9,26 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
-	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"kestrelgrid.example/assay/internal/results"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
 const (
-	// downloadsPath starts the path of every download.
-	downloadsPath = "/v1/epochs/"
 	// keptMeasures is how many epochs' lengths and digests are remembered for each format.
 	keptMeasures = 256
+	// hostWork is what a client is charged for each host that is read for a file.
+	hostWork = 3 * time.Microsecond
 )
 
 // download serves a settled epoch's results as one file. The file is never stored
 // or held in memory: it is made once to be measured, and again to be sent.
 type download struct {
-	*Keeper
+	*Server
 	extension, contentType string
 	write                  func(io.Writer, results.Hosts) error
 	measures               *lru.Cache[uint64, measure]
@@ -45,14 +46,14 @@ func (m *measure) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (k *Keeper) routeDownloads(mux *http.ServeMux) {
+func (s *Server) routeDownloads() {
 	for _, d := range []download{
 		{extension: "csv", contentType: "text/csv; charset=utf-8", write: results.WriteCSV},
 		{extension: "jsonl", contentType: "application/jsonl", write: results.WriteLines},
 	} {
-		d.Keeper = k
+		d.Server = s
 		d.measures, _ = lru.New[uint64, measure](keptMeasures) // it fails only for a size below 1
-		mux.Handle("GET "+downloadsPath+"{epoch}/results."+d.extension, withTimeout(d, exportTimeout))
+		s.Handle("GET "+downloadsPath+"{epoch}/results."+d.extension, d)
 	}
 }
 
@@ -60,12 +61,12 @@ func (d download) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, text := r.Context(), r.PathValue("epoch")
 	epoch, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		d.writeRefusal(w, r, pb.Refuse(pb.Reason_REASON_MALFORMED, "%.40q is not an epoch's number", text))
+		d.Refuse(w, r, pb.Refuse(pb.Reason_REASON_MALFORMED, "%.40q is not an epoch's number", text))
 		return
 	}
-	file, err := unlessLagging(d.Keeper, func() (measure, error) { return d.measure(ctx, epoch) })
+	file, err := d.measure(ctx, epoch)
 	if err != nil {
-		d.writeRefusal(w, r, err)
+		d.Refuse(w, r, err)
 		return
 	}
 	markImmutable(ctx)
@@ -73,14 +74,14 @@ func (d download) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("Content-Type", d.contentType)
 	header.Set("Content-Length", strconv.FormatInt(file.length, 10))
 	header.Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(file.digest)+":")
-	header.Set("Content-Location", r.URL.Path+"?"+networkParameter+"="+d.networkID())
+	header.Set("Content-Location", r.URL.Path+"?"+networkParameter+"="+d.config.Network)
 	header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="epoch-%d.%s"`, epoch, d.extension))
 	header.Set("X-Content-Type-Options", "nosniff")
 	if r.Method == http.MethodHead {
 		return
 	}
 	if err := d.writeFile(ctx, w, epoch); err != nil {
-		d.log.Info("a download broke off", "epoch", epoch, "reason", err)
+		d.config.Logger.Info("a download broke off", "epoch", epoch, "reason", err)
 		panic(http.ErrAbortHandler)
 	}
 }
@@ -110,13 +111,14 @@ func (d download) writeFile(ctx context.Context, to io.Writer, epoch uint64) err
 }
 
 // allHosts reads an epoch a page at a time, so that a slow reader holds no turn.
-func (k *Keeper) allHosts(ctx context.Context, epoch uint64) results.Hosts {
+func (s *Server) allHosts(ctx context.Context, epoch uint64) results.Hosts {
 	return func(yield func(*pb.HostRecord, error) bool) {
 		for token, more := "", true; more; more = token != "" {
-			request := &pb.ListHostsRequest{Epoch: epoch, PageSize: maxPageSize, PageToken: token}
-			page, err := unlessLagging(k, func() (*pb.ListHostsResponse, error) {
-				return recordService{k}.ListHosts(ctx, request)
-			})
+			request := &pb.ListHostsRequest{Epoch: epoch, PageSize: MaxPageSize, PageToken: token}
+			page, err := guarded(ctx, s, api.RecordServiceListHostsProcedure, s.config.Record.ListHosts, request)
+			if err == nil {
+				err = Spend(ctx, time.Duration(len(page.GetHosts()))*hostWork)
+			}
 			if err != nil {
 				yield(nil, err)
 				return
@@ -131,8 +133,33 @@ func (k *Keeper) allHosts(ctx context.Context, epoch uint64) results.Hosts {
 	}
 }
 
-// writeRefusal answers a request that no Connect handler has taken, in Connect's form.
-func (k *Keeper) writeRefusal(w http.ResponseWriter, r *http.Request, refusal error) {
-	// This fails only if the client has gone.
-	_ = connect.NewErrorWriter().Write(w, r, k.wireError(refusal))
+// needSettled refuses an epoch that is not settled, once a quorum has confirmed that.
+func (s *Server) needSettled(ctx context.Context, number uint64) error {
+	if number != 0 && number < s.config.OpenEpoch() {
+		return nil
+	}
+	open, err := guarded(ctx, s, api.RecordServiceGetEpochProcedure, s.config.Record.GetEpoch, new(pb.GetEpochRequest))
+	if err != nil {
+		return err
+	}
+	return CheckSettled(number, open.GetEpoch().GetNumber())
+}
+
+// CheckSettled refuses to download or export an epoch that is not before the open one.
+func CheckSettled(number, open uint64) error {
+	if number == 0 || number >= open {
+		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "only a settled epoch can be downloaded or exported, and the open one is %d", open)
+	}
+	return nil
+}
+
+// guarded calls a service from inside the server, under the guard that a client's call would have.
+func guarded[Request, Response any](
+	ctx context.Context, s *Server, procedure string, call func(context.Context, Request) (Response, error), request Request,
+) (response Response, err error) {
+	err = s.config.Guard(procedure, func() (err error) {
+		response, err = call(ctx, request)
+		return err
+	})
+	return response, err
 }

@@ -1,9 +1,10 @@
-package keeper
+package serve
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"runtime/debug"
 	"strconv"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -32,17 +32,15 @@ var codes = map[pb.Reason]connect.Code{
 	pb.Reason_REASON_UNAVAILABLE:   connect.CodeUnavailable,
 }
 
-var errHalting = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is halting")
-
 // wireError gives an error its status code, with the refusal as its detail.
-func (k *Keeper) wireError(err error) error {
+func (s *Server) wireError(err error) error {
 	if _, sent := errors.AsType[*connect.Error](err); sent || err == nil || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	refusal, ok := errors.AsType[*pb.Refusal](err)
 	if !ok {
-		k.log.Error("could not answer a request", "reason", err)
-		refusal = &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: "this keeper could not read its record; its log says why"}
+		s.config.Logger.Error("could not answer a request", "reason", err)
+		refusal = &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: "this server could not read its record; its log says why"}
 	}
 	wire := connect.NewError(codes[refusal.GetReason()], refusal)
 	if detail, err := connect.NewErrorDetail(refusal); err == nil {
@@ -54,33 +52,33 @@ func (k *Keeper) wireError(err error) error {
 	return wire
 }
 
-// vet passes on the error of a read, and halts the keeper if it is damage on
-// disk. Once the ledger has failed, no read can be trusted.
-func (k *Keeper) vet(err error) error {
-	if _, corrupt := errors.AsType[*disk.CorruptError](err); corrupt {
-		select {
-		case k.halts <- err:
-		default:
-		}
-		return errHalting
-	}
-	if k.core.Broken() {
-		return errHalting
-	}
-	return err
+// Refuse answers a request that no Connect handler has taken, in Connect's form.
+func (s *Server) Refuse(w http.ResponseWriter, r *http.Request, refusal error) {
+	// This fails only if the client has gone.
+	_ = errorWriter.Write(w, r, s.wireError(refusal))
 }
 
-// interceptor vets, counts and times every call.
-type interceptor struct{ *Keeper }
+var errorWriter = connect.NewErrorWriter()
+
+// interceptor guards, counts and times every call, and takes the room for its answer.
+type interceptor struct{ *Server }
 
 func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
-		v := visitOf(ctx)
-		err = i.call(v, request.Spec(), func() error {
-			if response, err = next(ctx, request); err != nil {
+		err = i.run(request.Spec().Procedure, func() error {
+			response, err = next(ctx, request)
+			if err != nil {
 				return err
 			}
-			return i.holdAnswer(v, int64(proto.Size(response.Any().(proto.Message))))
+			size := int64(proto.Size(response.Any().(proto.Message)))
+			if size <= smallAnswer {
+				return nil
+			}
+			if err := callOf(ctx).grow(answerGrowth * size); err != nil {
+				callOf(ctx).connection.client.Charge(time.Duration(size) * byteWork)
+				return err
+			}
+			return nil
 		})
 		return response, err
 	}
@@ -88,7 +86,7 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return i.call(visitOf(ctx), conn.Spec(), func() error { return next(ctx, conn) })
+		return i.run(conn.Spec().Procedure, func() error { return next(ctx, conn) })
 	}
 }
 
@@ -96,41 +94,15 @@ func (interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect
 	return next
 }
 
-func (i interceptor) call(v *visit, spec connect.Spec, handle func() error) (err error) {
+func (i interceptor) run(procedure string, handle func() error) (err error) {
 	start := time.Now()
 	defer func() {
 		// The HTTP server would recover too, but would log it among its routine noise.
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%s panicked: %v\n%s", spec.Procedure, cause, debug.Stack())
+			err = fmt.Errorf("%s panicked: %v\n%s", procedure, cause, debug.Stack())
 		}
-		i.metrics.observe(spec.Procedure, err, time.Since(start))
+		i.metrics.observe(procedure, err, time.Since(start))
 		err = i.wireError(err)
 	}()
-	return v.explain(i.vet(handle()))
-}
-
-// holdAnswer bounds the memory of clients that ask for much and read nothing.
-func (i interceptor) holdAnswer(v *visit, size int64) error {
-	if size <= smallAnswer {
-		return nil
-	}
-	_, err := v.take(i.limits.answers, size)
-	return err
-}
-
-// binaryCodec is protobuf less unknown fields, which no signature covers and
-// which would otherwise let anyone pad the log.
-type binaryCodec struct{}
-
-func (binaryCodec) Name() string { return "proto" }
-
-func (c binaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
-
-// MarshalAppend lets Connect reuse its buffers.
-func (binaryCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
-	return proto.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))
-}
-
-func (binaryCodec) Unmarshal(data []byte, message any) error {
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, message.(proto.Message))
+	return i.config.Guard(procedure, handle)
 }

@@ -1,0 +1,142 @@
+package keeper
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/serve/admit"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// docs/limits.md states these values.
+const (
+	// A window bounds the bytes that this keeper has between their preview and being applied here.
+	// So posts enter the log no faster than they are applied, and the rest wait in their queue.
+	openingsWindow = 16 * mib
+	othersWindow   = 2 * mib
+	// A key may have this many ballots, and this many other posts, on their way.
+	ballotsPerKey = 16
+	postsPerKey   = 4
+	// verifyBatch is the most posts whose signatures are checked together. More would save little.
+	verifyBatch = 64
+)
+
+var errKeyBusy = serve.Overloaded(100*time.Millisecond, "this key has too many posts under way")
+
+// intake takes clients' posts to the log. It is the one place that sets their pace.
+type intake struct {
+	// Openings have a queue of their own, so that ballots and claims never wait behind their proofs.
+	openings, others *admit.Queue[*post]
+	underWay         admit.Quota[poster]
+}
+
+// poster is a key, with its ballots counted apart from its other posts.
+type poster struct {
+	key    protocol.Key
+	ballot bool
+}
+
+func newIntake() *intake {
+	return &intake{openings: admit.NewQueue[*post](openingsWindow), others: admit.NewQueue[*post](othersWindow)}
+}
+
+func (in *intake) queueOf(p *post) *admit.Queue[*post] {
+	if p.command.GetOpening() != nil {
+		return in.openings
+	}
+	return in.others
+}
+
+// takePosts runs each queue's workers, on half of the cores.
+func (k *Keeper) takePosts(ctx context.Context) error {
+	var workers sync.WaitGroup
+	for _, queue := range []*admit.Queue[*post]{k.intake.openings, k.intake.others} {
+		for range max(runtime.GOMAXPROCS(0)/2, 1) {
+			workers.Go(func() {
+				queue.Work(ctx, verifyBatch, func(batch []*admit.Ticket[*post]) { k.take(queue, batch) })
+			})
+		}
+	}
+	workers.Wait()
+	return nil
+}
+
+// take previews a batch of posts, verifies those that are worth it, and submits those that change the record.
+func (k *Keeper) take(queue *admit.Queue[*post], batch []*admit.Ticket[*post]) {
+	finish := func(ticket *admit.Ticket[*post]) {
+		queue.Finish(ticket)
+		ticket.Item.finish()
+	}
+	view := k.core.View()
+	var worthy []*admit.Ticket[*post]
+	var commands []*pb.Command
+	for _, ticket := range batch {
+		ticket.Item.preview(view)
+		if p := ticket.Item; p.stale || p.result.Err != nil {
+			finish(ticket)
+			continue
+		}
+		worthy, commands = append(worthy, ticket), append(commands, ticket.Item.command)
+	}
+	verified, failures := k.verifier.VerifyAll(commands)
+	for i, ticket := range worthy {
+		p := ticket.Item
+		p.verified = failures[i] == nil
+		switch {
+		case !p.verified:
+			p.result = ledger.Result{Err: failures[i]}
+			finish(ticket)
+		case !p.result.Changes:
+			finish(ticket)
+		default:
+			k.submit(p, verified[i], func() { finish(ticket) })
+		}
+	}
+	k.events.toPropose.send()
+}
+
+// preview turns away what cannot count, before it costs a signature check or a log entry.
+func (p *post) preview(view *ledger.View) {
+	p.result = view.Preview(p.command)
+	p.stale = !p.result.Changes && !p.confirmed && pb.ReasonOf(p.result.Err) != pb.Reason_REASON_MALFORMED
+}
+
+// submit proposes a post, and calls finish once it has its result. Its key's quota
+// stays taken until then, even if the client leaves.
+func (k *Keeper) submit(p *post, verified ledger.Verified, finish func()) {
+	who, quota := poster{key: p.signer, ballot: p.command.GetBallot() != nil}, int64(postsPerKey)
+	if who.ballot {
+		quota = ballotsPerKey
+	}
+	if !k.intake.underWay.Take(who, quota) {
+		p.result = ledger.Result{Err: errKeyBusy}
+		finish()
+		return
+	}
+	k.core.Submit(verified, func(result ledger.Result) {
+		k.intake.underWay.Return(who)
+		p.result = result
+		finish()
+	})
+}
+
+// putKnownHostsFirst holds newcomers' openings back during a flood, until known hosts have
+// their verdicts. Each opening sets keepers to work, so going last in this keeper's queue is
+// not enough. Hosts cannot prolong the wait: it ends at a fixed time after the seed.
+func (k *Keeper) putKnownHostsFirst() {
+	epoch := k.announced.Load().epoch
+	early := k.replica.Now() < epoch.GetSeedAt()+protocol.HeadStartMs(epoch.GetParams())
+	k.intake.openings.HoldNewcomers(early && protocol.Flooded(epoch.GetSeal()) && !knownJudged(epoch))
+}
+
+// knownJudged reports whether all but the stragglers among known hosts have a verdict.
+func knownJudged(epoch *pb.Epoch) bool {
+	const stragglerShare = 200
+	known := epoch.GetSeal().GetKnownClaims()
+	return epoch.GetCounts().GetKnownVerdicts() >= known-known/stragglerShare
+}

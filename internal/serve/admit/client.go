@@ -1,0 +1,125 @@
+package admit
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+// coreShare is the part of all cores that one address may keep busy, and so may each known key.
+const coreShare = 1.0 / 8
+
+// Key is a host's or the operator's public key.
+type Key = [32]byte
+
+// Client is one connection. It is a stranger's until a known key has signed a post on it.
+type Client struct {
+	memory  *Memory
+	address *address
+	hangUp  func()
+	// throttle takes the place of the address's once the client is known.
+	throttle *throttle
+	// known is how many keys have it as their latest connection.
+	known atomic.Int64
+
+	// The memory's lock guards the rest.
+	keys   map[Key]struct{}
+	held   [pools]int64
+	closed bool
+}
+
+// address is what the connections from one address share.
+type address struct {
+	name     string
+	throttle *throttle
+	// users counts its connections and holds.
+	users int
+	held  [pools]int64
+}
+
+// Connect returns the client of a new connection, which the caller must Close. hangUp must break the connection.
+func (m *Memory) Connect(from string, hangUp func()) *Client {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.addresses[from] == nil {
+		m.addresses[from] = &address{name: from, throttle: newThrottle()}
+	}
+	a := m.addresses[from]
+	a.users++
+	return &Client{memory: m, address: a, hangUp: hangUp, throttle: newThrottle()}
+}
+
+// Close says that the connection has ended. Further calls do nothing.
+func (c *Client) Close() {
+	m := c.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if c.closed {
+		return
+	}
+	for key := range c.keys {
+		delete(m.byKey, key)
+	}
+	c.closed, c.keys = true, nil
+	m.leave(c.address)
+}
+
+// leave forgets an address that has no user left, once its work is paid for.
+// Otherwise it could clear its debt by dialling again.
+func (m *Memory) leave(a *address) {
+	debt := a.throttle.debt()
+	if a.users == 1 && debt > 0 {
+		time.AfterFunc(debt, func() {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.leave(a)
+		})
+		return
+	}
+	a.users--
+	if a.users == 0 {
+		delete(m.addresses, a.name)
+	}
+}
+
+// Recognize moves a known key's room and cores to this connection, on which a post with its signature has come.
+func (c *Client) Recognize(key Key) {
+	m := c.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	last := m.byKey[key]
+	if last == c || c.closed {
+		return
+	}
+	if last != nil {
+		delete(last.keys, key)
+		last.known.Add(-1)
+	}
+	if c.keys == nil {
+		c.keys = map[Key]struct{}{}
+	}
+	m.byKey[key], c.keys[key] = c, struct{}{}
+	c.known.Add(1)
+}
+
+// Charge counts work that the server has done for the client.
+func (c *Client) Charge(work time.Duration) {
+	throttle, cores := c.share()
+	throttle.charge(work, cores)
+}
+
+// Wait returns once the client is within its share of the cores.
+func (c *Client) Wait(ctx context.Context) error {
+	throttle, cores := c.share()
+	return throttle.wait(ctx, cores)
+}
+
+func (c *Client) share() (_ *throttle, cores float64) {
+	if keys := c.known.Load(); keys > 0 {
+		return c.throttle, float64(keys) * c.memory.cores
+	}
+	return c.address.throttle, c.memory.cores
+}
+
+func coresOfOneAddress() float64 { return coreShare * float64(runtime.GOMAXPROCS(0)) }

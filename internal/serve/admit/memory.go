@@ -1,0 +1,220 @@
+package admit
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Pool is a part of a Memory. No pool can take another's room.
+type Pool int
+
+const (
+	// FirstCalls gives every connection a little room, so that a host can call before it is known.
+	FirstCalls Pool = iota
+	// KnownHosts gives a connection room for each known key that has signed on it.
+	KnownHosts
+	// Shared takes all other calls.
+	Shared
+	// Refusals holds the calls that found no room, until their refusal has been sent.
+	Refusals
+	pools
+)
+
+// PoolNames are the pools' names, in order.
+var PoolNames = [pools]string{"first calls", "known hosts", "shared", "refusals"}
+
+// docs/limits.md states these values.
+const (
+	// firstRoom is a connection's room in FirstCalls, and keyRoom a key's in KnownHosts.
+	firstRoom = 128 << 10
+	keyRoom   = 1 << 20
+	// StallTime is how long a hold may wait for its client before it counts as stalled.
+	StallTime = 5 * time.Second
+	// strangerRetry is how long a stranger waits after finding no room.
+	strangerRetry = time.Second
+	// Stalled holds are evicted from a pool that is fuller than this. One address fills only about half.
+	evictAbove = 2.0 / 3
+)
+
+// poolSizes gives each pool's part of the capacity. Two also have a most,
+// since more strangers' calls would only give the collector more to scan.
+var poolSizes = [pools]struct {
+	part float64
+	most int64
+}{
+	FirstCalls: {part: 8.0 / 32},
+	KnownHosts: {part: 15.0 / 32},
+	Shared:     {part: 8.0 / 32, most: 640 << 20},
+	Refusals:   {part: 1.0 / 32, most: 128 << 20},
+}
+
+// Memory is the room for all calls. It is granted or refused at once, and what is
+// granted is taken away only from a client that has stalled.
+//
+// Outside KnownHosts, an address may hold no more of a pool than it leaves free. So n
+// greedy addresses leave a share of 1/(n+1) to the rest, and nobody need be evicted for fairness.
+type Memory struct {
+	cores float64
+
+	mu         sync.Mutex
+	size, used [pools]int64
+	holds      list.List
+	addresses  map[string]*address
+	byKey      map[Key]*Client
+	pace       pace
+}
+
+// Hold is one call's part of a Memory.
+type Hold struct {
+	client *Client
+	// waitingSince is when, in Unix nanoseconds, it began to wait for its client, or 0.
+	waitingSince atomic.Int64
+
+	// The memory's lock guards the rest.
+	held  [pools]int64
+	place *list.Element
+}
+
+// NewMemory returns a memory with nothing taken.
+func NewMemory(capacity int64) *Memory {
+	m := &Memory{cores: coresOfOneAddress(), addresses: map[string]*address{}, byKey: map[Key]*Client{}}
+	m.pace.restart(time.Now())
+	m.Resize(capacity)
+	return m
+}
+
+// Resize changes the capacity. What is held already stays.
+func (m *Memory) Resize(capacity int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for pool, size := range poolSizes {
+		m.size[pool] = int64(size.part * float64(capacity))
+		if size.most > 0 {
+			m.size[pool] = min(m.size[pool], size.most)
+		}
+	}
+}
+
+// Used returns the bytes that are held.
+func (m *Memory) Used() (bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, used := range m.used {
+		bytes += used
+	}
+	return bytes
+}
+
+// Fullness returns the share of a pool that is held.
+func (m *Memory) Fullness(pool Pool) float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.fullness(pool)
+}
+
+func (m *Memory) fullness(pool Pool) float64 { return float64(m.used[pool]) / float64(m.size[pool]) }
+
+// NewHold returns a hold of nothing, which the caller must Release.
+func (c *Client) NewHold() *Hold { return &Hold{client: c} }
+
+// Grow adds to a hold. If there is no room, it returns when to try again.
+func (h *Hold) Grow(bytes int64) (granted bool, retryAfter time.Duration) {
+	m := h.client.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if h.take(FirstCalls, bytes) || h.take(KnownHosts, bytes) || h.take(Shared, bytes) {
+		return true, 0
+	}
+	if h.client.known.Load() == 0 {
+		// A stranger gets no turn, or a flood would put off the turns of known hosts.
+		return false, strangerRetry
+	}
+	return false, m.pace.nextTurn(0, time.Now())
+}
+
+// GrowToRefuse adds the room for a refusal, and reports whether there was any.
+func (h *Hold) GrowToRefuse(bytes int64) bool {
+	m := h.client.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return h.take(Refusals, bytes)
+}
+
+func (h *Hold) take(pool Pool, bytes int64) bool {
+	c, m := h.client, h.client.memory
+	free := m.size[pool] - m.used[pool]
+	switch {
+	case bytes > free,
+		pool != KnownHosts && c.address.held[pool] > free,
+		pool == FirstCalls && c.held[pool]+bytes > firstRoom,
+		pool == KnownHosts && c.held[pool]+bytes > c.known.Load()*keyRoom:
+		return false
+	}
+	if h.place == nil {
+		h.place = m.holds.PushBack(h)
+		c.address.users++
+	}
+	h.add(pool, bytes)
+	return true
+}
+
+func (h *Hold) add(pool Pool, bytes int64) {
+	c := h.client
+	h.held[pool] += bytes
+	c.held[pool] += bytes
+	c.address.held[pool] += bytes
+	c.memory.used[pool] += bytes
+}
+
+// Release gives back all that is held.
+func (h *Hold) Release() {
+	m, now := h.client.memory, time.Now()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if h.place == nil {
+		return
+	}
+	if h.held[Refusals] == 0 {
+		m.pace.finish(now)
+	}
+	for pool := range pools {
+		h.add(pool, -h.held[pool])
+	}
+	m.holds.Remove(h.place)
+	h.place = nil
+	m.leave(h.client.address)
+}
+
+// AwaitClient notes that the call waits, from now, for its client to send or to read.
+func (h *Hold) AwaitClient() { h.waitingSince.Store(time.Now().UnixNano()) }
+
+// Resume notes that the call no longer waits for its client.
+func (h *Hold) Resume() { h.waitingSince.Store(0) }
+
+// EvictStalled hangs up on the clients that have stalled in a pool that is short of room.
+// Their holds count until their calls have really ended.
+func (m *Memory) EvictStalled() {
+	for client := range m.stalled() {
+		client.hangUp()
+	}
+}
+
+func (m *Memory) stalled() map[*Client]bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	stalled, before := map[*Client]bool{}, time.Now().Add(-StallTime).UnixNano()
+	for pool := range pools {
+		if m.fullness(pool) <= evictAbove {
+			continue
+		}
+		for place := m.holds.Front(); place != nil; place = place.Next() {
+			h := place.Value.(*Hold)
+			if since := h.waitingSince.Load(); h.held[pool] > 0 && since != 0 && since < before {
+				stalled[h.client] = true
+			}
+		}
+	}
+	return stalled
+}

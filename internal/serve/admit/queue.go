@@ -1,0 +1,170 @@
+package admit
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Class orders the items of a Queue.
+type Class int
+
+const (
+	// Known is for the operator, for validators, and for hosts with a recently accepted claim.
+	Known Class = iota
+	// Newcomer is for all other hosts.
+	Newcomer
+)
+
+const (
+	// newcomerTurn gives newcomers one turn in this many, so that they never starve.
+	newcomerTurn = 8
+	// longestWait is how long an item may expect to wait. It is well short of a client's patience,
+	// so that what has been uploaded is finished, and not given up and sent again.
+	longestWait = 10 * time.Second
+)
+
+// Queue hands items to workers in batches, fairly, and only as fast as earlier ones finish.
+// An item is under way from Take until Finish, and those under way cost at most about the window.
+type Queue[T any] struct {
+	mu sync.Mutex
+	// ready wakes a worker when there may be an item to take.
+	ready   sync.Cond
+	room    int64
+	turn    int
+	classes [Newcomer + 1]struct {
+		line
+		length int
+		held   bool
+	}
+	pace pace
+}
+
+// Ticket is an item in a Queue.
+type Ticket[T any] struct {
+	Item  T
+	cost  int64
+	class Class
+	// place is the zero value once the item has left the line.
+	place place
+}
+
+// NewQueue returns an empty queue.
+func NewQueue[T any](window int64) *Queue[T] {
+	q := &Queue[T]{room: window}
+	q.ready.L = &q.mu
+	return q
+}
+
+// Push adds an item. If it would wait too long at the present rate, Push returns no ticket, and when to try again.
+func (q *Queue[T]) Push(item T, cost int64, class Class, from Source) (_ *Ticket[T], retryAfter time.Duration) {
+	now := time.Now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	own, ahead := &q.classes[class], q.classes[Known].length
+	if class == Newcomer && !own.held {
+		ahead += own.length
+	}
+	if q.idle() {
+		q.pace.restart(now)
+	}
+	if q.pace.timeFor(ahead, now) > longestWait {
+		return nil, q.pace.nextTurn(longestWait/2, now)
+	}
+	ticket := &Ticket[T]{Item: item, cost: cost, class: class}
+	ticket.place = own.push(from, ticket)
+	own.length++
+	q.wake()
+	return ticket, 0
+}
+
+// Withdraw removes an item that no worker has taken yet, and otherwise does nothing.
+func (q *Queue[T]) Withdraw(ticket *Ticket[T]) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if ticket.place != (place{}) {
+		ticket.place.leave()
+		q.left(ticket)
+	}
+}
+
+// HoldNewcomers keeps newcomers' items in the queue, or lets them go again.
+func (q *Queue[T]) HoldNewcomers(held bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.idle() {
+		q.pace.restart(time.Now())
+	}
+	q.classes[Newcomer].held = held
+	q.wake()
+}
+
+// Work calls handle with batches of up to limit items until ctx ends. Each item must be finished, then or later.
+func (q *Queue[T]) Work(ctx context.Context, limit int, handle func([]*Ticket[T])) {
+	defer context.AfterFunc(ctx, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.ready.Broadcast()
+	})()
+	for batch := q.take(ctx, limit); batch != nil; batch = q.take(ctx, limit) {
+		handle(batch)
+	}
+}
+
+func (q *Queue[T]) take(ctx context.Context, limit int) (batch []*Ticket[T]) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for !q.open() && ctx.Err() == nil {
+		q.ready.Wait()
+	}
+	for q.open() && len(batch) < limit && ctx.Err() == nil {
+		q.turn++
+		class := Known
+		if !q.waiting(Known) || q.turn%newcomerTurn == 0 && q.waiting(Newcomer) {
+			class = Newcomer
+		}
+		ticket := q.classes[class].pop().(*Ticket[T])
+		q.left(ticket)
+		q.room -= ticket.cost
+		batch = append(batch, ticket)
+	}
+	q.wake()
+	return batch
+}
+
+// Finish gives back the room of an item that was taken.
+func (q *Queue[T]) Finish(ticket *Ticket[T]) {
+	now := time.Now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.room += ticket.cost
+	q.pace.finish(now)
+	q.wake()
+}
+
+// Len returns how many items wait.
+func (q *Queue[T]) Len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.classes[Known].length + q.classes[Newcomer].length
+}
+
+func (q *Queue[T]) left(ticket *Ticket[T]) {
+	ticket.place = place{}
+	q.classes[ticket.class].length--
+}
+
+func (q *Queue[T]) waiting(class Class) bool {
+	return q.classes[class].length > 0 && !q.classes[class].held
+}
+
+func (q *Queue[T]) idle() bool { return !q.waiting(Known) && !q.waiting(Newcomer) }
+
+// open reports whether an item may be taken. The last one may overshoot the window, so none is too large to pass.
+func (q *Queue[T]) open() bool { return q.room > 0 && !q.idle() }
+
+func (q *Queue[T]) wake() {
+	if q.open() {
+		q.ready.Signal()
+	}
+}

@@ -1,0 +1,64 @@
+package admit
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// burstTime is how much unused time a client can save up.
+	burstTime = 500 * time.Millisecond
+	// wakeWork is charged to each waiter that goes on, so that they do not all go at once.
+	wakeWork = 50 * time.Microsecond
+)
+
+// throttle keeps a client's work to a number of cores. Work is charged when it is
+// done, and the client then waits until that much time has passed.
+type throttle struct {
+	// turn lets waiters go on one at a time, in order of arrival.
+	turn chan struct{}
+
+	mu sync.Mutex
+	// paidUntil is when the work so far will be paid for.
+	paidUntil time.Time
+}
+
+func newThrottle() *throttle { return &throttle{turn: make(chan struct{}, 1)} }
+
+func (t *throttle) charge(work time.Duration, cores float64) {
+	earliest := time.Now().Add(-burstTime)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.paidUntil.Before(earliest) {
+		t.paidUntil = earliest
+	}
+	t.paidUntil = t.paidUntil.Add(time.Duration(float64(work) / cores))
+}
+
+func (t *throttle) debt() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Until(t.paidUntil)
+}
+
+func (t *throttle) wait(ctx context.Context, cores float64) error {
+	if t.debt() <= 0 {
+		return nil
+	}
+	select {
+	case t.turn <- struct{}{}:
+		defer func() { <-t.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for debt := t.debt(); debt > 0; debt = t.debt() {
+		select {
+		case <-time.After(debt):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	t.charge(wakeWork, cores)
+	return nil
+}

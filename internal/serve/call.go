@@ -1,0 +1,131 @@
+package serve
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/assay/internal/listen"
+	"kestrelgrid.example/assay/internal/serve/admit"
+)
+
+// call is what the server holds for one request.
+type call struct {
+	server     *Server
+	limits     *Limits
+	connection *connection
+	source     admit.Source
+	hold       *admit.Hold
+	// cacheHeader is the answer's header if caches may keep the answer, should it prove immutable.
+	cacheHeader http.Header
+}
+
+type callKey struct{}
+
+// callOf returns nil for a call from inside the process.
+func callOf(ctx context.Context) *call {
+	c, _ := ctx.Value(callKey{}).(*call)
+	return c
+}
+
+// serveCall takes all the room that a request needs before reading it, so an upload
+// that has begun is never dropped. It does not wait for room: an unread body would
+// hold up every other call on its connection.
+func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
+	ctx := r.Context()
+	from := listen.Accepted(ctx).(*connection)
+	c := &call{
+		server: s, limits: s.limitsOf(r.URL.Path), connection: from,
+		source: admit.Source(listen.SourceOf(ctx)), hold: from.client.NewHold(),
+	}
+	defer c.releaseOnceSent(w, r)
+	from.client.Charge(callWork + c.limits.ExtraWork)
+	w.Header().Set(cacheControl, changeable)
+	if err := c.admit(r); err != nil {
+		c.turnAway(w, r, err)
+		return
+	}
+	r = r.WithContext(context.WithValue(ctx, callKey{}, c))
+	r.Body = &body{ReadCloser: r.Body, call: c}
+	statesLength := !c.limits.Stream && strings.HasPrefix(r.URL.Path, servicesPath) && !isGRPC(r)
+	s.dispatch(c, &answer{ResponseWriter: w, call: c, ctx: ctx, statesLength: statesLength}, r)
+}
+
+func (c *call) admit(r *http.Request) error {
+	size := r.ContentLength
+	if size > c.limits.MaxBody {
+		return c.limits.tooLarge()
+	}
+	if size < 0 {
+		size = c.limits.MaxBody
+	}
+	return c.grow(callBytes + c.limits.ExtraBytes + size*max(c.limits.DecodedPerByte, 1))
+}
+
+func (c *call) grow(bytes int64) error {
+	granted, retryAfter := c.hold.Grow(bytes)
+	if granted {
+		return nil
+	}
+	return Overloaded(retryAfter, "this server has no room for more calls, or for more of this client's")
+}
+
+// turnAway refuses a call unread. A client that leaves so many refusals unread that there is no room for more is cut off.
+func (c *call) turnAway(w http.ResponseWriter, r *http.Request, refusal error) {
+	c.server.metrics.turnedAway.WithLabelValues(c.limits.Name).Inc()
+	if !c.hold.GrowToRefuse(callBytes) {
+		c.connection.hangUp()
+		return
+	}
+	c.server.Refuse(w, r, refusal)
+}
+
+// releaseOnceSent keeps the call's room until its answer has left the process. Under HTTP/2 the end of
+// an answer is sent after the handler has returned, and a client can put that off by not reading.
+// Under HTTP/1 that end is at most a buffer, which counts as the connection's.
+func (c *call) releaseOnceSent(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor < 2 {
+		c.hold.Release()
+		return
+	}
+	_ = r.Body.Close() // it drops what has come and was not read
+	c.hold.AwaitClient()
+	// The request's context ends with the handler, so only this tells when the stream is closed.
+	// A flush would tell too, but costs a frame and a system call more for every answer.
+	closed := w.(http.CloseNotifier).CloseNotify() //nolint:staticcheck // as said above
+	go func() {
+		<-closed
+		c.hold.Release()
+	}()
+}
+
+func isGRPC(r *http.Request) bool {
+	return strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
+}
+
+// SourceOf returns where a call came from, or the zero value for a call from inside the process.
+func SourceOf(ctx context.Context) admit.Source {
+	if c := callOf(ctx); c != nil {
+		return c.source
+	}
+	return admit.Source{}
+}
+
+// Recognize says that a call carried a valid signature by a known key. Its connection
+// then has that key's room and cores, which no stranger can take.
+func Recognize(ctx context.Context, key admit.Key) {
+	if c := callOf(ctx); c != nil {
+		c.connection.client.Recognize(key)
+	}
+}
+
+// Spend charges a call's client for work that its request and answer do not show, and waits until it is within its share.
+func Spend(ctx context.Context, work time.Duration) error {
+	c := callOf(ctx)
+	if c == nil {
+		return nil
+	}
+	c.connection.client.Charge(work)
+	return c.connection.client.Wait(ctx)
+}

@@ -1,0 +1,53 @@
+package serve
+
+import (
+	"context"
+	"net"
+
+	"kestrelgrid.example/assay/internal/listen"
+	"kestrelgrid.example/assay/internal/serve/admit"
+)
+
+// listener gives each connection a client in the server's memory.
+type listener struct {
+	net.Listener
+	memory *admit.Memory
+}
+
+// connection is not read while its client is over its share of the cores. A flood
+// then waits in the flooder's own buffers, where it costs neither parsing nor refusals.
+type connection struct {
+	net.Conn
+	client *admit.Client
+	// open ends when the connection is closed.
+	open   context.Context
+	closed context.CancelFunc
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{Conn: conn}
+	c.open, c.closed = context.WithCancel(context.Background())
+	c.client = l.memory.Connect(listen.AddressOf(conn), c.hangUp)
+	return c, nil
+}
+
+// Read waits after reading, since a connection that is quiet is inside Read already when its next bytes come.
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err == nil && c.client.Wait(c.open) != nil {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func (c *connection) Close() error {
+	c.closed()
+	c.client.Close()
+	return c.Conn.Close()
+}
+
+func (c *connection) hangUp() { _ = c.Close() }

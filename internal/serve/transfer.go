@@ -1,0 +1,84 @@
+package serve
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// A client has stalled if it takes longer than admit.StallTime to send or to read this much.
+const (
+	uploadStep   = 4 * kib
+	downloadStep = 64 * kib
+)
+
+// body is a request's body. It enforces the call's limit, and notes when the client stalls.
+type body struct {
+	io.ReadCloser
+	call *call
+	// The client has made progress once read has reached goal.
+	read, goal int64
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	c := b.call
+	if b.read >= b.goal {
+		b.goal = b.read + uploadStep
+		c.hold.AwaitClient()
+	}
+	n, err := b.ReadCloser.Read(p)
+	b.read += int64(n)
+	if err != nil {
+		c.hold.Resume()
+		c.connection.client.Charge(time.Duration(b.read*c.limits.DecodedPerByte) * byteWork)
+	}
+	if b.read > c.limits.MaxBody && !c.limits.Dialogue {
+		return 0, c.server.wireError(c.limits.tooLarge())
+	}
+	return n, err
+}
+
+// answer is a call's answer. It charges for what is sent, and notes when the client stalls.
+type answer struct {
+	http.ResponseWriter
+	call *call
+	ctx  context.Context
+	// statesLength is set if the answer is written at one go, as Connect's unary ones are. Without
+	// a Content-Length, a proxy that speaks HTTP/1.0 takes an answer that was cut short for whole.
+	statesLength bool
+}
+
+func (a *answer) Write(p []byte) (written int, err error) {
+	c := a.call
+	if a.statesLength {
+		a.Header().Set("Content-Length", strconv.Itoa(len(p)))
+	}
+	c.connection.client.Charge(time.Duration(len(p)) * byteWork)
+	if c.limits.Stream {
+		c.connection.client.Charge(messageWork)
+		if err := c.connection.client.Wait(a.ctx); err != nil {
+			return 0, err
+		}
+	}
+	defer c.hold.Resume()
+	for step := range slices.Chunk(p, downloadStep) {
+		c.hold.AwaitClient()
+		n, err := a.ResponseWriter.Write(step)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (a *answer) Flush() {
+	a.call.hold.AwaitClient()
+	defer a.call.hold.Resume()
+	_ = http.NewResponseController(a.ResponseWriter).Flush() // the next write fails too
+}
+
+func (a *answer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
