@@ -1,0 +1,172 @@
+package admit
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestQuotaCountsEachKeyApart(t *testing.T) {
+	var q Quota[string]
+	if first, second := q.Take("a", 1), q.Take("a", 1); !first || second || !q.Take("b", 1) {
+		t.Fatal("each key should get exactly one")
+	}
+	q.Return("a")
+	if !q.Take("a", 1) {
+		t.Error("what was returned cannot be taken again")
+	}
+}
+
+type arrival struct {
+	mark  string
+	count int
+	class Class
+	from  Source
+}
+
+// drain returns the items that a queue lets through when each is finished at once.
+func drain(q *Queue[string]) (passed string) {
+	for q.open() {
+		ticket := q.take(context.Background(), 1)[0]
+		passed += ticket.Item
+		q.Finish(ticket)
+	}
+	return passed
+}
+
+func queued(arrivals ...arrival) *Queue[string] {
+	q := NewQueue[string](1)
+	for _, a := range arrivals {
+		for range a.count {
+			q.Push(a.mark, 1, a.class, a.from)
+		}
+	}
+	return q
+}
+
+func TestQueueIsFair(t *testing.T) {
+	for name, test := range map[string]struct {
+		arrivals []arrival
+		want     string
+	}{
+		"a quiet connection passes a backlog from its own address": {
+			[]arrival{{"n", 6, Known, Source{"a", 1}}, {"h", 2, Known, Source{"a", 2}}}, "nhnhnnnn",
+		},
+		"more connections buy an address no more turns": {
+			[]arrival{{"1", 2, Known, Source{"a", 1}}, {"2", 2, Known, Source{"a", 2}}, {"h", 3, Known, Source{"b", 3}}}, "1h2h1h2",
+		},
+		"known hosts go first, but newcomers do not starve": {
+			[]arrival{{"n", 3, Newcomer, Source{}}, {"k", 15, Known, Source{}}}, strings.Repeat("kkkkkkkn", 2) + "kn",
+		},
+	} {
+		if got := drain(queued(test.arrivals...)); got != test.want {
+			t.Errorf("%s: they passed as %s, want %s", name, got, test.want)
+		}
+	}
+}
+
+func TestHeldNewcomersWaitAndWithdrawnItemsNeverCome(t *testing.T) {
+	q := queued(arrival{"n", 2, Newcomer, Source{}}, arrival{"k", 9, Known, Source{}})
+	gone, _ := q.Push("x", 1, Known, Source{"b", 1})
+	q.Withdraw(gone)
+	q.Withdraw(gone)
+	q.HoldNewcomers(true)
+	first := drain(q)
+	q.HoldNewcomers(false)
+	if second := drain(q); first != strings.Repeat("k", 9) || second != "nn" || q.Len() != 0 {
+		t.Errorf("they passed as %s and then %s, and %d are left", first, second, q.Len())
+	}
+}
+
+func TestNoMoreThanTheWindowIsUnderWay(t *testing.T) {
+	q := NewQueue[int](10)
+	for i := range 5 {
+		q.Push(i, 4, Known, Source{})
+	}
+	batch := q.take(t.Context(), 100)
+	if len(batch) != 3 || q.open() {
+		t.Fatalf("a window of 10 let in %d items of 4", len(batch))
+	}
+	q.Finish(batch[0])
+	if next := q.take(t.Context(), 100); len(next) != 1 || next[0].Item != 3 {
+		t.Errorf("after one had finished, it let in %v", next)
+	}
+}
+
+// Clients come at a multiple of the capacity for 20 s, and return when they are told to.
+func TestOverloadedQueueKeepsItsRateBoundsTheWaitAndRecovers(t *testing.T) {
+	const capacity, seconds = 200, 20
+	for _, multiple := range []int{1, 2, 4} {
+		synctest.Test(t, func(t *testing.T) {
+			q, clients, start := NewQueue[time.Time](1), capacity*multiple*seconds, time.Now()
+			var refusals atomic.Int64
+			var longest time.Duration
+			ctx, stop := context.WithCancel(t.Context())
+			for i := range clients {
+				go func() {
+					time.Sleep(time.Duration(i) * time.Second / time.Duration(capacity*multiple))
+					for {
+						ticket, retryAfter := q.Push(time.Now(), 1, Known, Source{})
+						if ticket != nil {
+							return
+						}
+						refusals.Add(1)
+						time.Sleep(retryAfter)
+					}
+				}()
+			}
+			finished := 0
+			q.Work(ctx, 1, func(batch []*Ticket[time.Time]) {
+				longest = max(longest, time.Since(batch[0].Item))
+				time.Sleep(time.Second / capacity)
+				q.Finish(batch[0])
+				finished++
+				if finished == clients {
+					stop()
+				}
+			})
+			stop()
+			rate := float64(clients) / time.Since(start).Seconds()
+			t.Logf("%d times: %.0f a second, longest wait %v, %d refusals for %d", multiple, rate, longest, refusals.Load(), clients)
+			if rate < 0.95*capacity || longest > longestWait+time.Second || refusals.Load() > 2*int64(clients) {
+				t.Fail()
+			}
+			if ticket, _ := q.Push(time.Now(), 1, Known, Source{}); ticket == nil {
+				t.Error("it still refuses once the load has gone")
+			}
+		})
+	}
+}
+
+func TestGateServesAddressesInTurnAndForgetsAWaiterThatLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, passed := NewGate(1), ""
+		leaving, leave := context.WithCancel(t.Context())
+		for i, from := range []string{"a", "a", "a", "x", "b"} {
+			go func() {
+				ctx := t.Context()
+				if from == "x" {
+					ctx = leaving
+				}
+				if err := g.Enter(ctx, Source{Address: from}); err == nil && i > 0 {
+					passed += from
+					g.Leave()
+				} else if err != nil && !errors.Is(err, context.Canceled) {
+					t.Error(err)
+				}
+			}()
+			synctest.Wait()
+		}
+		leave()
+		synctest.Wait()
+		g.Leave()
+		synctest.Wait()
+		if passed != "aba" || g.free != 1 || len(g.waiting.children) > 0 {
+			t.Errorf("they passed as %s, %d turns are free, and %d addresses wait", passed, g.free, len(g.waiting.children))
+		}
+	})
+}
