@@ -8,6 +8,7 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // Watch waits for the open epoch to change. The client follows any roster in the answer.
@@ -68,7 +69,7 @@ func (c *Client) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.P
 
 func (c *Client) checkReceipt(ballot *pb.Ballot, receipt *pb.Receipt) error {
 	network := c.cluster.networkID
-	if !bytes.Equal(receipt.GetBallotHash(), protocol.BallotHash(network, ballot)) || len(receipt.GetFates()) != len(ballot.GetVotes())/protocol.VoteSize {
+	if !bytes.Equal(receipt.GetBallotHash(), protocol.BallotHash(network, ballot)) || len(receipt.GetFates()) != len(ballot.GetVotes())/vote.Size {
 		return errors.New("its receipt is for another ballot")
 	}
 	if err := protocol.CheckReceipt(network, c.Keepers(), receipt); err != nil {

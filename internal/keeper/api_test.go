@@ -21,6 +21,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 func TestCommitteeBeforeTheSealIsNotSealed(t *testing.T) {
@@ -290,7 +291,7 @@ func TestOrderIsCarriedOutOnce(t *testing.T) {
 
 func TestLongPollsEndWhenTheirChangeComes(t *testing.T) {
 	t.Parallel()
-	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
+	c, ctx := keepertest.New(t, keepertest.Options{Newcomers: 1}), t.Context()
 	watch := &pb.WatchRequest{AfterRevision: c.Epoch().GetRevision(), WaitMs: 1, Rules: protocol.Version, Host: c.Hosts[0].Public()}
 	if got := get(c.Client.Watch(ctx, watch)); got.GetEpoch().GetRevision() != watch.GetAfterRevision() || got.GetRoster() == nil {
 		t.Errorf("with no change, Watch gives %v", got)
@@ -303,20 +304,18 @@ func TestLongPollsEndWhenTheirChangeComes(t *testing.T) {
 		t.Errorf("at the seal, Watch gives %v", got)
 	}
 
-	briefs := func(lingerMs int64) <-chan int {
-		count := make(chan int, 1)
-		ask := &pb.GetBriefsRequest{Epoch: 1, Round: 1, Validator: watch.GetHost(), Claims: []uint32{0, 1, 2, 3}, LingerMs: lingerMs, WaitMs: 1 << 62}
-		go func() { count <- len(get(c.Client.GetBriefs(ctx, ask)).GetBriefs()) / protocol.BriefSize }()
-		return count
+	// Only a host that was accepted in the last epoch is briefed before its opening.
+	newcomer := get(c.Client.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: c.Hosts[4].Public()})).GetStanding()
+	ask := &pb.GetBriefsRequest{Epoch: 1, Round: 1, Claims: []uint32{0, 1, 2, 3, 4}, WaitMs: 1 << 62}
+	if got := get(c.Client.GetBriefs(ctx, ask)); len(got.GetBriefs()) != 4*vote.BriefSize(1) {
+		t.Errorf("before any opening, GetBriefs gives %v", got)
 	}
-	eager, patient := briefs(0), briefs(1<<62)
-	c.Open(e, c.Hosts[0])
-	if got := <-eager; got != 1 {
-		t.Errorf("without lingering, got %d briefs after one opening", got)
-	}
-	c.Open(e, c.Hosts[1:]...)
-	if got := <-patient; got != 4 {
-		t.Errorf("with lingering, got %d briefs of 4", got)
+	ask.Claims = []uint32{newcomer.GetClaimIndex()}
+	briefed := make(chan []byte, 1)
+	go func() { briefed <- get(c.Client.GetBriefs(ctx, ask)).GetBriefs() }()
+	c.Open(e, c.Hosts[4])
+	if got := <-briefed; !bytes.Contains(got, c.Hosts[4].Public()) {
+		t.Errorf("after the newcomer's opening, its brief is %x", got)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/replica"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -97,18 +98,35 @@ func wantSentAway(t *testing.T, c *keepertest.Cluster, id uint64) {
 	wantMetric(t, c, id, "assay_keeper_lagging 1")
 }
 
+// stuckMachine applies no entry while stuck is locked.
+type stuckMachine struct {
+	replica.Machine
+	stuck *sync.Mutex
+}
+
+func (m stuckMachine) Apply(entry replica.Entry) error {
+	m.stuck.Lock()
+	defer m.stuck.Unlock()
+	return m.Machine.Apply(entry)
+}
+
 func TestKeeperWhoseLedgerIsStuckRefusesEvenCallsThatWaitForIt(t *testing.T) {
 	t.Parallel()
 	for role, offset := range map[string]uint64{"leader": 0, "follower": 1} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
-			keepers := map[uint64]*keeper.Keeper{}
-			note := func(k *keeper.Keeper) { keepers[k.ID()] = k }
-			c := keepertest.New(t, keepertest.Options{Keepers: 3, Opened: note})
+			var locks [4]sync.Mutex
+			c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+				config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
+					settings.Machine = stuckMachine{settings.Machine, &locks[id]}
+					return replica.NewRunner(settings)
+				}
+			}})
 			c.Play()
 			leader := c.Leader()
 			stuck := (leader.GetKeeper()+offset-1)%3 + 1
-			release := sync.OnceFunc(keepers[stuck].HoldLedger())
+			locks[stuck].Lock()
+			release := sync.OnceFunc(locks[stuck].Unlock)
 			defer release()
 			get(c.Client.At(stuck%3+1).PostClaim(t.Context(), c.Hosts[0].Claim(leader.GetEpoch())))
 			c.Until("its apply waits for the lock", func() bool {
@@ -122,7 +140,7 @@ func TestKeeperWhoseLedgerIsStuckRefusesEvenCallsThatWaitForIt(t *testing.T) {
 			for path, body := range map[string]string{
 				api.NodeServiceWatchProcedure:           `{"after_revision": 1000000, "wait_ms": 30000}`,
 				api.NodeServicePostClaimProcedure:       claim,
-				api.NodeServiceGetOutputsProcedure:      `{}`,
+				api.NodeServiceGetProgressProcedure:      `{}`,
 				api.RecordServiceGetEpochProcedure:      `{}`,
 				api.RecordServiceGetVerdictProcedure:    `{"epoch": 2, "host": "host-0"}`,
 				api.OperatorServiceGetSettingsProcedure: `{}`,
