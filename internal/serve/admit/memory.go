@@ -28,14 +28,14 @@ var PoolNames = [pools]string{"first calls", "known hosts", "shared", "refusals"
 // docs/limits.md states these values.
 const (
 	// firstRoom is a connection's room in FirstCalls, and keyRoom a key's in KnownHosts.
-	firstRoom = 128 << 10
+	firstRoom = 256 << 10
 	keyRoom   = 1 << 20
 	// StallTime is how long a hold may wait for its client before it counts as stalled.
 	StallTime = 5 * time.Second
 	// strangerRetry is how long a stranger waits after finding no room.
 	strangerRetry = time.Second
-	// Stalled holds are evicted from a pool that is fuller than this. One address fills only about half.
-	evictAbove = 2.0 / 3
+	// Stalled holds are evicted from a pool that is fuller than this. One address fills at most 38%.
+	evictAbove = 0.5
 )
 
 // poolSizes gives each pool's part of the capacity. Two also have a most,
@@ -46,15 +46,16 @@ var poolSizes = [pools]struct {
 }{
 	FirstCalls: {part: 8.0 / 32},
 	KnownHosts: {part: 15.0 / 32},
-	Shared:     {part: 8.0 / 32, most: 640 << 20},
+	Shared:     {part: 8.0 / 32, most: 768 << 20},
 	Refusals:   {part: 1.0 / 32, most: 128 << 20},
 }
 
 // Memory is the room for all calls. It is granted or refused at once, and what is
 // granted is taken away only from a client that has stalled.
 //
-// Outside KnownHosts, an address may hold no more of a pool than it leaves free. So n
-// greedy addresses leave a share of 1/(n+1) to the rest, and nobody need be evicted for fairness.
+// Outside KnownHosts, an address may grow only while its share of a pool is at most the square of the
+// share that is free. So n greedy addresses leave about 1/n to the rest even if they come first and
+// never leave, and nobody need be evicted for fairness.
 type Memory struct {
 	cores float64
 
@@ -147,7 +148,7 @@ func (h *Hold) take(pool Pool, bytes int64) bool {
 	free := m.size[pool] - m.used[pool]
 	switch {
 	case bytes > free,
-		pool != KnownHosts && c.address.held[pool] > free,
+		pool != KnownHosts && float64(c.address.held[pool]) > float64(free)*(1-m.fullness(pool)),
 		pool == FirstCalls && c.held[pool]+bytes > firstRoom,
 		pool == KnownHosts && c.held[pool]+bytes > c.known.Load()*keyRoom:
 		return false

@@ -28,14 +28,17 @@ func fill(c *Client) (holds []*Hold) {
 
 func TestGreedyAddressesLeaveRoomForOthersAndNoneIsEvicted(t *testing.T) {
 	m := NewMemory(capacity)
-	for i := range 4 {
-		for range 600 {
+	for i := range 30 {
+		for range 300 {
 			fill(m.Connect(fmt.Sprint("greedy-", i), func() { t.Error("a client that had not stalled was evicted") }))
 		}
 	}
 	m.EvictStalled()
-	if got := len(fill(m.Connect("honest", nil))); got < 50 {
+	if got := len(fill(m.Connect("honest", nil))); got < 4 {
 		t.Errorf("another address got only %d calls", got)
+	}
+	if full := m.Fullness(Shared); full > 0.98 {
+		t.Errorf("30 addresses filled %.3f of the shared pool", full)
 	}
 }
 

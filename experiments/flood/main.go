@@ -1,0 +1,170 @@
+// Command flood plays 2,000 honest hosts twice, calm and then beside a stranger who floods
+// every call of every keeper from one address. It fails if a host loses a claim or pay,
+// if the honest p99 doubles, or if a keeper passes its memory limit.
+//
+//	go build -o bin/ ./cmd/assay && go run ./experiments/flood bin/assay
+package main
+
+import (
+	"bufio"
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/serve/flood"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	hosts = 2000
+	mib   = 1 << 20
+)
+
+//go:embed scenario.toml
+var scenario []byte
+
+var (
+	connections = flag.Int("connections", 8, "connections to each keeper, half of which read no answer")
+	callers     = flag.Int("callers", 32, "callers for each call on each connection")
+	limitMiB    = flag.Uint64("memory", 1024, "each keeper's memory limit in MiB")
+)
+
+// outcome is what became of the second epoch.
+type outcome struct {
+	Honest struct{ Passed int }
+	Short  int                   `json:"honest_hosts_short_of_reward"`
+	Final  struct{ P99 float64 } `json:"honest_final_s"`
+	// peakMiB is the most that any keeper held, and answers how many the stranger got.
+	peakMiB uint64
+	answers int
+}
+
+func main() {
+	flag.Parse()
+	var outcomes []outcome
+	for _, flooded := range []bool{false, true} {
+		o, err := play(flag.Arg(0), flooded)
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Printf("flooded %v: %d of %d passed, %d paid short, p99 %.3f s, largest keeper %d MiB, %d answers to the stranger\n",
+			flooded, o.Honest.Passed, hosts, o.Short, o.Final.P99, o.peakMiB, o.answers)
+		outcomes = append(outcomes, o)
+	}
+	calm, flooded := outcomes[0], outcomes[1]
+	if flooded.Honest.Passed < hosts || flooded.Short > 0 || flooded.Final.P99 > 2*calm.Final.P99 || flooded.peakMiB > *limitMiB {
+		log.Fatal("the flood did harm")
+	}
+}
+
+func play(assay string, flooded bool) (o outcome, err error) {
+	dir, err := os.MkdirTemp("", "assay-flood-")
+	if err != nil {
+		return o, err
+	}
+	defer os.RemoveAll(dir)
+	file, stage, report := filepath.Join(dir, "scenario.toml"), filepath.Join(dir, "stage"), filepath.Join(dir, "report.json")
+	run := exec.Command(assay, "run", file, "--dir", stage, "--report", report)
+	run.Env = append(os.Environ(), fmt.Sprintf("GOMEMLIMIT=%dMiB", *limitMiB))
+	progress, err := run.StderrPipe()
+	if err = errors.Join(err, os.WriteFile(file, scenario, 0o600), run.Start()); err != nil {
+		return o, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	var beside errgroup.Group
+	var peakMiB uint64
+	var answers int
+	beside.Go(func() error { return watchKeepers(ctx, stage, &peakMiB) })
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		if flooded && strings.Contains(lines.Text(), "epoch 2 work") {
+			beside.Go(func() error { return floodKeepers(ctx, filepath.Join(stage, "network.json"), &answers) })
+		}
+		if strings.Contains(lines.Text(), "epoch 3") {
+			stop()
+		}
+	}
+	stop()
+	if err := errors.Join(run.Wait(), beside.Wait()); err != nil {
+		return o, err
+	}
+	var parsed struct{ Epochs [2]outcome }
+	text, err := os.ReadFile(report)
+	err = errors.Join(err, json.Unmarshal(text, &parsed))
+	o = parsed.Epochs[1]
+	o.peakMiB, o.answers = peakMiB, answers
+	return o, err
+}
+
+// watchKeepers notes the largest size that a keeper with its files in the stage has had.
+func watchKeepers(ctx context.Context, stage string, peakMiB *uint64) error {
+	for ; ctx.Err() == nil; time.Sleep(time.Second) {
+		all, err := procfs.AllProcs()
+		if err != nil {
+			return err
+		}
+		for _, process := range all {
+			arguments, _ := process.CmdLine() // it may have ended
+			if slices.Contains(arguments, "keeper") && strings.Contains(strings.Join(arguments, " "), stage) {
+				status, _ := process.NewStatus()
+				*peakMiB = max(*peakMiB, status.VmHWM/mib)
+			}
+		}
+	}
+	return nil
+}
+
+func floodKeepers(ctx context.Context, networkFile string, answers *int) error {
+	network, err := client.ReadNetwork(networkFile)
+	if err != nil {
+		return err
+	}
+	calls, err := callsFor(ctx, network)
+	if err != nil {
+		return err
+	}
+	trust, err := pki.ClientConfig([]byte(network.GetCaPem()))
+	if err != nil {
+		return err
+	}
+	var floods []*flood.Flood
+	var running errgroup.Group
+	for _, keeper := range network.GetKeepers() {
+		f := &flood.Flood{Address: keeper.GetAddress(), Trust: trust, Calls: calls, Connections: *connections, Callers: *callers}
+		floods = append(floods, f)
+		running.Go(func() error { return f.Run(ctx) })
+	}
+	err = running.Wait()
+	for _, f := range floods {
+		for _, call := range calls {
+			*answers += f.Answered(call.Path)
+		}
+	}
+	return err
+}
+
+func callsFor(ctx context.Context, network *pb.Network) ([]flood.Call, error) {
+	keepers, err := client.New(network, client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer keepers.Close()
+	open, epochErr := keepers.GetEpoch(ctx, new(pb.GetEpochRequest))
+	host, hostErr := keepers.GetAccount(ctx, &pb.GetAccountRequest{Host: "host-1"})
+	return flood.Calls(open.GetEpoch(), host.GetAccount()), errors.Join(epochErr, hostErr)
+}
