@@ -65,10 +65,10 @@ func (c *Client) Close() {
 	m.leave(c.address)
 }
 
-// leave forgets an address that has no user left, once its work is paid for.
+// leave forgets an address that has no user left, once its work is paid for and its burst saved up again.
 // Otherwise it could clear its debt by dialling again.
 func (m *Memory) leave(a *address) {
-	debt := a.throttle.debt()
+	debt := a.throttle.debt() + burstTime
 	if a.users == 1 && debt > 0 {
 		time.AfterFunc(debt, func() {
 			m.mu.Lock()
