@@ -36,20 +36,20 @@ func (n nudge) send() {
 type events struct {
 	// revised fires when the open epoch's revision rises.
 	revised *signal
-	// briefed fires when a claim may have become a duty, or ceased to be one.
-	briefed  *signal
-	facts    *signal
-	archived *signal
+	// applied fires after every entry, and called when a claim may have come before its second committee.
+	applied, called *signal
+	facts           *signal
+	archived        *signal
 
-	toPropose, toRule, toArchive nudge
+	toPropose, toArchive nudge
 	// stopped is closed when the keeper stops.
 	stopped <-chan struct{}
 }
 
 func newEvents() *events {
 	return &events{
-		revised: newSignal(), briefed: newSignal(), facts: newSignal(), archived: newSignal(),
-		toPropose: make(nudge, 1), toRule: make(nudge, 1), toArchive: make(nudge, 1),
+		revised: newSignal(), applied: newSignal(), called: newSignal(), facts: newSignal(), archived: newSignal(),
+		toPropose: make(nudge, 1), toArchive: make(nudge, 1),
 	}
 }
 

@@ -100,6 +100,7 @@ type Keeper struct {
 	// archived is the last epoch in the archive, for the same readers. Its writers hold noting.
 	archived atomic.Uint64
 	noting   sync.Mutex
+	progress progressCache
 	events   *events
 	// presence lasts while the keeper takes posts and keeps clients waiting, and keepingUp while it does not lag.
 	presence, keepingUp presence
@@ -228,7 +229,7 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	k.events.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
-		k.replica.Run, k.propose, k.rule, k.archiveSettled, k.watchLeader, k.watchProgress, k.prover.Run, k.awaitHalt,
+		k.replica.Run, k.propose, k.archiveSettled, k.watchLeader, k.watchProgress, k.prover.Run, k.awaitHalt,
 		k.book.follow, k.book.askAround, k.followRoster, k.tendShares, k.takePosts,
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

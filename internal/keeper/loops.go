@@ -3,17 +3,12 @@ package keeper
 import (
 	"context"
 	"errors"
-	"runtime"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
 )
-
-// jobRecheck is how often a re-run that is under way is checked for being needed.
-const jobRecheck = 250 * time.Millisecond
 
 // propose gives the replica what the core wants in the log.
 func (k *Keeper) propose(ctx context.Context) error {
@@ -31,41 +26,6 @@ func (k *Keeper) propose(ctx context.Context) error {
 		if !pause(ctx, wait, k.events.toPropose) {
 			return nil
 		}
-	}
-}
-
-// rule runs this keeper's re-runs. It leaves one core to the log and the API.
-func (k *Keeper) rule(ctx context.Context) error {
-	var workers errgroup.Group
-	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
-	for ctx.Err() == nil {
-		job, ok := k.core.NextJob(k.moment())
-		if !ok {
-			pause(ctx, core.MaxPause, k.events.toRule)
-			continue
-		}
-		workers.Go(func() error {
-			k.rerun(ctx, job)
-			return nil
-		})
-	}
-	return workers.Wait()
-}
-
-// rerun runs a job until it is done or no longer needed. At a high cost, one can outlast its epoch.
-func (k *Keeper) rerun(ctx context.Context, job core.Job) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		for pause(ctx, jobRecheck, nil) {
-			if !job.Needed() {
-				cancel()
-			}
-		}
-	}()
-	if job.RunContext(ctx) {
-		k.metrics.reruns.Inc()
-		k.events.toPropose.send()
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/archive"
 	"kestrelgrid.example/assay/internal/peer"
@@ -100,9 +99,10 @@ func (m machine) announce(stamp int64) {
 	if revised {
 		events.revised.fire()
 	}
-	if revised || briefsChanged(counted, counts) {
-		events.briefed.fire()
+	if revised || counts.GetCalled() != counted.GetCalled() {
+		events.called.fire()
 	}
+	events.applied.fire()
 	if after.facts != before.facts {
 		events.facts.fire()
 	}
@@ -114,8 +114,4 @@ func (m machine) announce(stamp int64) {
 		m.log.Info("entered a phase", "epoch", now.GetNumber(), "phase", phase, "claims", counts.GetClaims())
 	}
 	events.toPropose.send()
-	events.toRule.send()
 }
-
-// briefsChanged reports whether a claim may have become ready for validators, or have ceased to need them.
-func briefsChanged(was, now *pb.Counts) bool { return !proto.Equal(was, now) }

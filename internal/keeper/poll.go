@@ -15,9 +15,10 @@ const (
 	// so, but ever more rarely, so that the work does not grow with waiters times entries.
 	firstRecheck = 10 * time.Millisecond
 	lastRecheck  = 250 * time.Millisecond
-	// Each look is charged lookWork, and claimWork for each claim.
+	// Each look is charged lookWork, claimWork for each claim, and seatWork more if it must search a validator's slots.
 	lookWork  = 5 * time.Microsecond
 	claimWork = 50 * time.Nanosecond
+	seatWork  = time.Microsecond
 )
 
 func waitOf(ms int64) time.Duration {
@@ -77,30 +78,46 @@ func inOpenEpoch[T any](ctx context.Context, k *Keeper, number uint64, read func
 	})
 }
 
+// GetBriefs waits until it has a brief, or all claims are done. Claims become done one by one,
+// and to return for each would cost a validator that awaits a second committee hundreds of calls.
 func (s nodeService) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 	claims := len(r.GetClaims())
 	if claims > protocol.MaxVotes {
 		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "a call may ask for %d briefs, not %d; split it", protocol.MaxVotes, claims)
 	}
+	changes := s.events.applied
+	if r.GetRound() == protocol.SecondRound {
+		changes = s.events.called
+	}
 	end := time.Now().Add(waitOf(r.GetWaitMs()))
 	for gap := firstRecheck; ; gap = min(2*gap, lastRecheck) {
-		briefed, lookedAt := s.events.briefed.wait(), time.Now()
-		answer, err := inOpenEpoch(ctx, s.Keeper, r.GetEpoch(), func(view *ledger.View) (*pb.GetBriefsResponse, error) {
-			return view.Briefs(r)
-		})
-		if err != nil || claims == 0 || len(answer.GetBriefs())+len(answer.GetDone()) > 0 || !lookedAt.Before(end) {
+		changed, lookedAt := changes.wait(), time.Now()
+		answer, err := s.briefs(ctx, r)
+		if err != nil || len(answer.GetBriefs()) > 0 || len(answer.GetDone()) == claims || !lookedAt.Before(end) {
 			return answer, err
 		}
-		if _, err := s.await(ctx, briefed, time.After(time.Until(end))); err != nil {
+		if _, err := s.await(ctx, changed, time.After(time.Until(end))); err != nil {
 			return nil, err
 		}
 		if _, err := s.await(ctx, nil, time.After(min(time.Until(lookedAt.Add(gap)), time.Until(end)))); err != nil {
 			return nil, err
 		}
-		if err := serve.Spend(ctx, lookWork+time.Duration(claims)*claimWork); err != nil {
-			return nil, err
-		}
 	}
+}
+
+// briefs answers what it can now.
+func (s nodeService) briefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
+	// The charge comes first, so that no answer is held while its client waits for its share.
+	work := claimWork
+	if len(r.GetValidator()) > 0 {
+		work += seatWork
+	}
+	if err := serve.Spend(ctx, lookWork+time.Duration(len(r.GetClaims()))*work); err != nil {
+		return nil, err
+	}
+	return inOpenEpoch(ctx, s.Keeper, r.GetEpoch(), func(view *ledger.View) (*pb.GetBriefsResponse, error) {
+		return view.Briefs(r)
+	})
 }
 
 // GetProgress starts with a quorum read, because a host asks once for each
@@ -110,6 +127,6 @@ func (s nodeService) GetProgress(ctx context.Context, r *pb.GetProgressRequest) 
 		return nil, err
 	}
 	return inOpenEpoch(ctx, s.Keeper, r.GetEpoch(), func(view *ledger.View) (*pb.GetProgressResponse, error) {
-		return view.Progress(), nil
+		return s.progress.of(view, s.core.View)
 	})
 }

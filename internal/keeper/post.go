@@ -172,13 +172,13 @@ func (k *Keeper) newPost(view *ledger.View, command *pb.Command) *post {
 		p.command = new(pb.Command)
 	}
 	copy(p.signer[:], signer)
-	if isKnown(view, signer) {
+	if view.Known(signer) || p.command.GetBallot() != nil && hasWeight(view, signer) {
 		p.class = admit.Known
 	}
 	return p
 }
 
-func isKnown(view *ledger.View, key []byte) bool {
-	account := view.Standing(key).GetAccount()
-	return account.GetWeight() > 0 || protocol.Known(account.GetWeightedEpoch(), view.Number())
+func hasWeight(view *ledger.View, key []byte) bool {
+	_, found := view.Table().Find(key)
+	return found
 }

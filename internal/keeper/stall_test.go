@@ -140,7 +140,7 @@ func TestKeeperWhoseLedgerIsStuckRefusesEvenCallsThatWaitForIt(t *testing.T) {
 			for path, body := range map[string]string{
 				api.NodeServiceWatchProcedure:           `{"after_revision": 1000000, "wait_ms": 30000}`,
 				api.NodeServicePostClaimProcedure:       claim,
-				api.NodeServiceGetProgressProcedure:      `{}`,
+				api.NodeServiceGetProgressProcedure:     `{}`,
 				api.RecordServiceGetEpochProcedure:      `{}`,
 				api.RecordServiceGetVerdictProcedure:    `{"epoch": 2, "host": "host-0"}`,
 				api.OperatorServiceGetSettingsProcedure: `{}`,

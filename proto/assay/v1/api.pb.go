@@ -694,7 +694,7 @@ type GetBriefsRequest struct {
 	// If set, the claims on which this validator has cast all its votes are answered as done.
 	Validator []byte   `protobuf:"bytes,3,opt,name=validator,proto3" json:"validator,omitempty"`
 	Claims    []uint32 `protobuf:"varint,4,rep,packed,name=claims,proto3" json:"claims,omitempty"`
-	// How long to wait, if none of the claims can be answered yet.
+	// How long to wait for one of the claims to be briefed. It returns at once if all are done.
 	WaitMs        int64 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
