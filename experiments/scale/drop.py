@@ -1,0 +1,58 @@
+"""A folder on the observer's machine, in which the other machines leave files and look for marks.
+
+It takes files from anyone who can reach it, so it is for private test networks only.
+"""
+import http.server
+import threading
+import urllib.request
+from pathlib import Path
+
+FOLDER = Path("drop")
+CHUNK = 1 << 20
+opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        self.answer(200 if (FOLDER / Path(self.path).name).exists() else 404)
+
+    def do_PUT(self) -> None:
+        path, left = FOLDER / Path(self.path).name, int(self.headers["Content-Length"])
+        with path.open("wb") as file:
+            while left and (chunk := self.rfile.read(min(left, CHUNK))):
+                left -= file.write(chunk)
+        self.answer(400 if left else 200)
+
+    def answer(self, status: int) -> None:
+        self.send_response(status)
+        self.end_headers()
+
+    def log_message(self, format: str, *args: object) -> None:
+        """Say nothing of each request."""
+
+
+class Server(http.server.ThreadingHTTPServer):
+    request_queue_size = 1024
+
+
+def serve(address: str) -> None:
+    host, port = address.split(":")
+    FOLDER.mkdir()
+    server = Server((host if host.startswith("127.") else "", int(port)), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+
+
+def has(address: str, name: str) -> bool:
+    try:
+        return bool(opener.open(f"http://{address}/{name}", timeout=10))
+    except OSError:
+        return False
+
+
+def put(address: str, path: Path) -> bool:
+    with path.open("rb") as file:
+        request = urllib.request.Request(f"http://{address}/{path.name}", file, {"Content-Length": str(path.stat().st_size)}, method="PUT")
+        try:
+            return bool(opener.open(request, timeout=120))
+        except OSError:
+            return False

@@ -1,0 +1,46 @@
+"""What a process uses, and what a keeper says of itself."""
+import os
+import re
+import ssl
+import urllib.request
+from pathlib import Path
+
+Sample = dict[str, float]
+
+
+def get(url: str, timeout: float = 5) -> bytes:
+    """Return a page, or nothing if it cannot be had."""
+    tls = ssl.create_default_context(cafile="net/ca.pem")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+    try:
+        return bytes(opener.open(url, timeout=timeout).read())
+    except OSError:
+        return b""
+
+
+def usage(pid: int) -> Sample:
+    """Return a process's CPU seconds, and in megabytes its memory and what it has read and written."""
+    try:
+        stat, status, io = (Path(f"/proc/{pid}/{name}").read_text() for name in ("stat", "status", "io"))
+        user, system = stat.split()[13:15]
+        rss, peak = (int(re.findall(name + r":\s+(\d+)", status)[0]) * 1024 / 1e6 for name in ("VmRSS", "VmHWM"))
+    except (OSError, IndexError):  # it has ended
+        return {}
+    read, written = (int(re.findall(name + r": (\d+)", io)[0]) / 1e6 for name in ("rchar", "wchar"))
+    return {"cpu": (int(user) + int(system)) / os.sysconf("SC_CLK_TCK"), "rss": rss, "peak": peak, "read": read, "written": written}
+
+
+def keeper_state(address: str) -> Sample:
+    """Return the chief figures of a keeper's metrics, or nothing if it does not answer."""
+    lines = get(f"https://{address}/metrics").decode().splitlines()
+    pairs = (line.removeprefix("assay_keeper_").rsplit(" ", 1) for line in lines if line[0] != "#" and "_bucket" not in line)
+    metrics = {name: float(value) for name, value in pairs}
+    if not metrics:
+        return {}
+    counts = ("claims", "opened", "slots_voted", "accepted", "passed", "upheld", "keeper_samples")
+    return {
+        **{name: metrics.get(name, 0) for name in ("epoch", "phase", "leader", "term")},
+        **{name: metrics.get(f'epoch_counts{{of="{name}"}}', 0) for name in counts},
+        "heap": metrics.get("go_memstats_heap_alloc_bytes", 0) / 1e6, "goroutines": metrics.get("go_goroutines", 0),
+        "refused": sum(value for name, value in metrics.items() if 'result="overloaded"' in name or name.startswith("turned_away")),
+    }
