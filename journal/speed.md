@@ -61,7 +61,7 @@ core share for keepers. Merely waking everyone in order of size, in step 1, had 
 
 At cost 64, step 1 gave 4.66 s and step 2 gave 3.87 s, later than 77% of the work should take. We suspected
 that the heaviest hosts lost their core after 250 ms and queued again behind the lightest. A turn is now
-1 s. `experiments/speed/votes` then showed the ideal: 67% of votes sent by the median verdict, and 76 to 78%
+1 s. `experiments/speed/votes` (last in `5291f35`) then showed the ideal: 67% of votes sent by the median verdict, and 76 to 78%
 by the 99th percentile. We have no such count from before the change.
 
 ## Floods

@@ -69,7 +69,7 @@ func collect(h *history.History) (acks []ack) {
 			firstSent[b.GetHash()] = sent
 			votes := 0
 			for _, fate := range b.Receipt.GetFates() {
-				if fate == pb.Fate_FATE_COUNTED {
+				if pb.Fate(fate) == pb.Fate_FATE_COUNTED {
 					votes++
 				}
 			}

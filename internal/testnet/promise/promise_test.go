@@ -306,7 +306,7 @@ func TestP8PassesWithNoClaimsOnlyIfNoneWasMeant(t *testing.T) {
 			summary, hosts := e.Settled()
 			summary.Seal.Claims, summary.TableRule = 0, pb.TableRule_TABLE_RULE_STANDS
 			for _, host := range hosts {
-				host.Claim, host.Payout = nil, &pb.Payout{NextWeight: host.GetSeat().GetWeight()}
+				host.Claim, host.Payout = nil, &pb.Payout{Weight: host.GetSeat().GetWeight(), NextWeight: host.GetSeat().GetWeight()}
 			}
 		}
 		if result := promise.Check(h)[7]; result.Violations != unproven || result.Unproven != unproven {

@@ -8,7 +8,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// noticeDivisor is the part of the validation window that a second committee must have left, for its slots to be owed.
+// noticeDivisor is the part of the validation window that must be left at a call, for the second committee's slots to be owed.
 const noticeDivisor = 4
 
 // duties counts the slots that one validator owed, and those of them that voted valid.
@@ -18,7 +18,7 @@ type duties struct{ owed, done atomic.Uint32 }
 func (h *hearing) countDuties() {
 	notice := h.summary.GetParams().GetValidationMs() / noticeDivisor
 	for _, s := range h.sittings {
-		calledLate := h.claim.GetCalledAt() == 0 || h.claim.GetCalledAt() > s.deadline-notice
+		calledLate := h.claim.GetCalledAt() == 0 || h.claim.GetCalledAt() > h.summary.GetDeadline()-notice
 		if !s.marked || h.claim.GetRuledFalse() || s.Number == protocol.SecondRound && calledLate {
 			continue
 		}

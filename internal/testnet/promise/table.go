@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// Weights in unknown units are scaled as if the hosts that scored held at least this share of them.
-	leastScoringShare = 1.0 / 128
+	// Weights in unknown units are scaled as if the hosts that scored held at least their total over this.
+	leastShareDivisor = 128
 	// A host with no score is dropped once its weight is under the least score over this.
 	dustDivisor = 16
 )
@@ -28,10 +28,7 @@ func checkNextTable(r *run, rec *record, result *Result) {
 			continue
 		}
 		weight, pace, next := payout.GetWeight(), rec.pace(h), payout.GetNextWeight()
-		due := (4*weight + pace) / 5
-		if pace == 0 && due < rec.summary.GetParams().GetMinScore()/dustDivisor && next == 0 {
-			due = 0
-		}
+		due := rec.nextWeight(weight, pace)
 		switch scaled := scale * float64(h.GetSeat().GetWeight()); {
 		case payout.GetLeft() && role.BehaviourIn(rec.Number) != scenario.Leave:
 			result.broken(rec.Number, "honest %s was punished: it is said to have left, and did not", role.GetName())
@@ -45,6 +42,18 @@ func checkNextTable(r *run, rec *record, result *Result) {
 	}
 }
 
+// nextWeight returns the weight that a host which stays is due.
+func (rec *record) nextWeight(weight, pace uint64) uint64 {
+	if rec.summary.GetCarriedEpochs() > 0 {
+		weight = 0 // the table stood only because it would have been empty
+	}
+	next := (4*weight + pace) / 5
+	if pace == 0 && next < max(rec.summary.GetParams().GetMinScore()/dustDivisor, 1) {
+		return 0
+	}
+	return max(next, 1)
+}
+
 func (rec *record) stands() bool {
 	return rec.summary.GetTableRule() == pb.TableRule_TABLE_RULE_STANDS
 }
@@ -56,9 +65,9 @@ func checkTableStands(r *run, rec *record, result *Result) {
 		if role == nil || role.Cheats(rec.Number) || payout.GetLeft() {
 			continue
 		}
-		if rec.pace(h) > 0 || payout.GetNextWeight() != h.GetSeat().GetWeight() {
+		if rec.pace(h) > 0 || payout.GetNextWeight() != payout.GetWeight() {
 			result.broken(rec.Number, "honest %s was punished: the table stands, and weight %d and pace %d made weight %d",
-				role.GetName(), h.GetSeat().GetWeight(), rec.pace(h), payout.GetNextWeight())
+				role.GetName(), payout.GetWeight(), rec.pace(h), payout.GetNextWeight())
 		}
 	}
 }
@@ -91,7 +100,7 @@ func (rec *record) firstScale() float64 {
 	if pace == 0 {
 		return 1
 	}
-	return float64(pace) / max(float64(scored), leastScoringShare*float64(rec.table.Total()))
+	return float64(pace) / float64(max(scored, rec.table.Total()/leastShareDivisor, 1))
 }
 
 // pace returns a blameless host's accepted score, scaled down if outages lengthened the work phase.

@@ -208,7 +208,7 @@ func (w *writer) vote(number uint32, ms int64) {
 			h.Claim.FirstVotes = marks
 		} else {
 			listed = listed.Without(vote.Spot())
-			h.Claim.SecondVotes, h.Claim.Listed, h.Claim.CalledAt = marks, listed.Append(nil), w.stamp(DeadlineMs)
+			h.Claim.SecondVotes, h.Claim.Listed, h.Claim.CalledAt = marks, listed.Append(nil), w.stamp(DeadlineMs/2)
 		}
 		outputs := Outputs(w.summary.GetNumber(), claim)
 		for slot, row := range round.Committee(w.table, claim) {
