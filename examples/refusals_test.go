@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // farAhead is an epoch, or a fact, that the test does not reach.
@@ -103,7 +104,7 @@ func (r refusals) inEpoch(epoch uint64, claim *pb.Claim, opening *pb.Opening, ba
 	return []proto.Message{
 		&pb.PostOpeningRequest{Opening: with(opening, func(o *pb.Opening) { o.Epoch = epoch })},
 		&pb.PostBallotRequest{Ballot: with(ballot, func(b *pb.Ballot) { b.Epoch = epoch })},
-		&pb.GetBriefsRequest{Epoch: epoch}, &pb.GetOutputsRequest{Epoch: epoch}, &pb.GetProgressRequest{Epoch: epoch},
+		&pb.GetBriefsRequest{Epoch: epoch}, &pb.GetProgressRequest{Epoch: epoch},
 		&pb.PostClaimRequest{Claim: with(claim, func(c *pb.Claim) { c.Epoch = epoch })},
 		&pb.PostGoodbyeRequest{Goodbye: r.member.Goodbye(&pb.Goodbye{Epoch: epoch})},
 	}
@@ -122,10 +123,10 @@ func (r refusals) inWork() *pb.Claim {
 	r.expect("BAD_SIGNATURE", changed(func(c *pb.Claim) { c.Score++ }),
 		&pb.PostGoodbyeRequest{Goodbye: &pb.Goodbye{Epoch: 1, Host: r.member.Public()}})
 
-	name, early := r.member.Name, protocol.SetVotes(&pb.Ballot{Epoch: 1, Round: 1}, protocol.Vote{})
+	name, early := r.member.Name, &pb.Ballot{Epoch: 1, Round: 1, Votes: make([]byte, vote.Size), BriefsHash: make([]byte, 32)}
 	r.expect("NOT_SEALED", &pb.GetEpochRequest{Epoch: farAhead}, &pb.GetVerdictRequest{Host: name},
 		&pb.GetHostRequest{Host: name}, &pb.GetCommitteeRequest{Host: name}, new(pb.ListHostsRequest),
-		r.member.Opening(e), new(pb.GetBriefsRequest), new(pb.GetOutputsRequest),
+		r.member.Opening(e), new(pb.GetBriefsRequest),
 		&pb.PostBallotRequest{Ballot: r.member.Signer.Ballot(early)})
 	r.expect("TOO_EARLY", &pb.StreamFactsRequest{Cursor: farAhead}, &pb.ExportRequest{Epoch: 1}, new(pb.ExportRequest))
 	r.check(refusalCase{"results.csv", "TOO_EARLY"}, r.send(http.MethodGet, "/v1/epochs/1/results.csv", "", nil))
@@ -136,7 +137,7 @@ func (r refusals) afterSeal(claim *pb.Claim) (*pb.Opening, *pb.Ballot) {
 	e := r.c.RunTo(1, pb.Phase_PHASE_VALIDATION)
 	r.expect("TOO_LATE", &pb.PostClaimRequest{Claim: claim})
 	nobody := r.stranger.Name
-	r.expect("NOT_FOUND", new(pb.GetOutputsRequest), r.stranger.Opening(e),
+	r.expect("NOT_FOUND", r.stranger.Opening(e),
 		&pb.GetAccountRequest{Host: nobody}, &pb.GetAccountsRequest{Hosts: []string{nobody}},
 		&pb.GetVerdictRequest{Host: nobody}, &pb.GetHostRequest{Host: nobody}, &pb.GetCommitteeRequest{Host: nobody},
 		&pb.ListHostsRequest{Claims: []uint32{farAhead}},
@@ -164,15 +165,16 @@ func (r refusals) ofVotes(ballot *pb.Ballot) {
 	changed := func(change func(*pb.Ballot)) proto.Message {
 		return &pb.PostBallotRequest{Ballot: with(ballot, change)}
 	}
-	r.expect("MALFORMED", changed(func(b *pb.Ballot) { b.Round = 3 }), changed(func(b *pb.Ballot) { b.Choices = nil }),
+	r.expect("MALFORMED", changed(func(b *pb.Ballot) { b.Round = 3 }), changed(func(b *pb.Ballot) { b.Votes = b.Votes[1:] }),
 		&pb.GetBriefsRequest{Round: 3, Validator: key},
 		&pb.GetBriefsRequest{Round: 1, Validator: key, Claims: []uint32{farAhead}})
 	r.expect("OUTDATED", changed(func(b *pb.Ballot) { b.Checks = []uint32{1} }))
-	r.expect("LIMIT", changed(func(b *pb.Ballot) { b.Claims = make([]uint64, tooMany) }),
+	r.expect("LIMIT", changed(func(b *pb.Ballot) { b.Votes = make([]byte, tooMany*vote.Size) }),
 		&pb.GetBriefsRequest{Claims: make([]uint32, tooMany)})
 	r.expect("NOT_FOUND", changed(func(b *pb.Ballot) { b.Validator = stranger }),
 		&pb.GetBriefsRequest{Round: 1, Validator: stranger})
-	r.expect("DRIFTED", changed(func(b *pb.Ballot) { b.Seat.Weight++ }), changed(func(b *pb.Ballot) { b.SealId[0]++ }))
+	r.expect("DRIFTED", changed(func(b *pb.Ballot) { b.Seat.Weight++ }), changed(func(b *pb.Ballot) { b.SealId[0]++ }),
+		changed(func(b *pb.Ballot) { b.BriefsHash[0]++ }))
 	r.expect("BAD_SIGNATURE", changed(func(b *pb.Ballot) { b.Signature[0]++ }))
 }
 
@@ -195,15 +197,15 @@ func (r refusals) ofAnyCall() {
 			r.t.Errorf("the body %q got %s, want invalid_argument with no refusal", body, answer.body)
 		}
 	}
-	r.ofAFullLane()
+	r.ofAFullPool()
 	r.c.Stop(2)
 	r.c.Stop(3)
 	r.c.Until("the last keeper has no quorum", func() bool { return !r.c.Status(1).GetReady() })
 	r.check(refusalCase{anyCall, "UNAVAILABLE"}, post(lookUp, "{}"))
 }
 
-// ofAFullLane opens streams of facts until the keeper has no room for another.
-func (r refusals) ofAFullLane() {
+// ofAFullPool opens streams of facts until the keeper has no room for another.
+func (r refusals) ofAFullPool() {
 	path := pathOf(new(pb.StreamFactsRequest))
 	for flags := byte(0); flags != endOfStream; {
 		stream := r.open(http.MethodPost, path, connectJSON, frame([]byte("{}")))
@@ -212,7 +214,7 @@ func (r refusals) ofAFullLane() {
 		flags, _, err = readFrame(stream.Body)
 		get(0, err)
 	}
-	// A full lane refuses a request before its form is looked at, so this gets the answer of a plain call.
+	// A full pool refuses a request before its form is looked at, so this gets the answer of a plain call.
 	answer := r.send(http.MethodPost, path, plainJSON, frame([]byte("{}")))
 	r.check(refusalCase{anyCall, "OVERLOADED"}, answer)
 	if answer.header.Get("Retry-After") == "" || answer.failure().refusal().GetRetryAfterMs() <= 0 {

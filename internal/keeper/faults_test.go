@@ -46,6 +46,10 @@ func TestWithoutAQuorumOnlyFinalAnswersAreGiven(t *testing.T) {
 		code, _ := fetch(client, url+"/readyz", "")
 		return code == http.StatusServiceUnavailable
 	})
+	c.Until("it asks hosts to wait longer as the outage lasts", func() bool {
+		refusal, _ := errors.AsType[*pb.Refusal](failure(lone.PostOpening(ctx, c.Hosts[1].Opening(e))))
+		return refusal.GetReason() == pb.Reason_REASON_UNAVAILABLE && refusal.GetRetryAfterMs() >= 500
+	})
 	if code, _ := fetch(client, url+"/livez", ""); code != http.StatusOK {
 		t.Errorf("/livez gives %d", code)
 	}

@@ -86,9 +86,8 @@ func (k *Keeper) take(queue *admit.Queue[*post], batch []*admit.Ticket[*post]) {
 	verified, failures := k.verifier.VerifyAll(commands)
 	for i, ticket := range worthy {
 		p := ticket.Item
-		p.verified = failures[i] == nil
 		switch {
-		case !p.verified:
+		case failures[i] != nil:
 			p.result = ledger.Result{Err: failures[i]}
 			finish(ticket)
 		case !p.result.Changes:

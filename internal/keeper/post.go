@@ -47,10 +47,9 @@ func (s nodeService) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*
 // post is one command on its way from a client to the log.
 type post struct {
 	command *pb.Command
-	// signer is the key that the command names, and class that key's. Nothing proves either until verified is set.
-	signer   protocol.Key
-	class    admit.Class
-	verified bool
+	// signer is the key that the command names, and class that key's. Nothing proves either until it is verified.
+	signer protocol.Key
+	class  admit.Class
 	// confirmed is set once a quorum read has followed its arrival. Until then, a preview that changes nothing may be stale.
 	confirmed bool
 
@@ -101,7 +100,8 @@ func (k *Keeper) postAll(ctx context.Context, commands []*pb.Command) ([]ledger.
 	results := make([]ledger.Result, len(posts))
 	for i, p := range posts {
 		results[i] = p.result
-		if p.verified && p.class == admit.Known {
+		// A repeat proves nothing of its sender: anyone can take an old order from an export.
+		if p.result.Changes && p.class == admit.Known {
 			serve.Recognize(ctx, p.signer)
 		}
 	}

@@ -112,7 +112,7 @@ func SourceOf(ctx context.Context) admit.Source {
 	return admit.Source{}
 }
 
-// Recognize says that a call carried a valid signature by a known key. Its connection
+// Recognize says that a call carried a new post by a known key. Its connection
 // then has that key's room and cores, which no stranger can take.
 func Recognize(ctx context.Context, key admit.Key) {
 	if c := callOf(ctx); c != nil {
