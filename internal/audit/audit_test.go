@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 func TestHonestEpochsHaveNoDiscrepancy(t *testing.T) {
@@ -69,9 +70,17 @@ func TestEachPlantedChangeIsNamed(t *testing.T) {
 				}
 			}
 		}, []string{"no valid challenge or seed"}},
-		"forged vote":     {func(f *file) { first(f, (*pb.Command).GetBallot).Choices[0] ^= 1 }, []string{"a ballot of validator", "signature"}},
-		"raised claim":    {func(f *file) { first(f, (*pb.Command).GetClaim).Score++ }, []string{"the claim of host", "signature"}},
-		"altered output":  {func(f *file) { first(f, (*pb.Command).GetOpening).Outputs[0]++ }, []string{"the opening of host", "committed"}},
+		"forged vote":            {func(f *file) { first(f, (*pb.Command).GetBallot).Votes[5] ^= 1 }, []string{"a ballot of validator", "signature"}},
+		"raised claim":           {func(f *file) { first(f, (*pb.Command).GetClaim).Score++ }, []string{"the claim of host", "signature"}},
+		"altered output":         {func(f *file) { first(f, (*pb.Command).GetOpening).Outputs[0]++ }, []string{"the opening of host", "committed"}},
+		"altered proof":          {func(f *file) { first(f, (*pb.Command).GetOpening).Proof[0]++ }, []string{"the opening of host", "committed"}},
+		"altered digest":         {func(f *file) { first(f, (*pb.Command).GetOpening).ProofDigest[0]++ }, []string{"the opening of host", "digest"}},
+		"altered list of a call": {func(f *file) { f.host(slow).Claim.Listed[5] = 0 }, []string{"claim.listed"}},
+		"invalid vote marked valid": {func(f *file) {
+			for _, h := range f.hosts {
+				h.Claim.FirstVotes = bytes.ReplaceAll(h.Claim.FirstVotes, []byte{protocol.SlotInvalid}, []byte{protocol.SlotValid})
+			}
+		}, []string{"claim.first_votes", "as 255, but the log makes it 254"}},
 		"dropped votes":   {func(f *file) { f.drop(func(c *pb.Command) bool { return c.GetBallot() != nil }) }, []string{"before the epoch is settled"}},
 		"dropped host":    {func(f *file) { f.hosts = f.hosts[:6] }, []string{"lacks the record"}},
 		"added fact":      {func(f *file) { f.facts = append(f.facts, f.facts[0]) }, []string{"after the settlement"}},
@@ -106,7 +115,7 @@ func TestReforgingAloneChangesNothing(t *testing.T) {
 func TestKeepersCannotForgeAVote(t *testing.T) {
 	_, both := forged(t, func(_ *world, f *file) {
 		b := first(f, (*pb.Command).GetBallot)
-		b.Choices[0] ^= 1
+		b.Votes[5] ^= 1
 		validator := b.GetValidator()
 		protocol.Signer{Network: protocol.NetworkID(f.network), Key: ledgertest.Key("keeper-1")}.Ballot(b).Validator = validator
 	})
@@ -117,26 +126,27 @@ func TestKeepersCannotFlipAVerdictByFalseRulings(t *testing.T) {
 	t.Run("against an honest claim", func(t *testing.T) {
 		_, both := forged(t, func(_ *world, f *file) {
 			claim := f.host(1).GetClaim().GetIndex()
-			at := slices.IndexFunc(f.entries, func(e *pb.Entry) bool { return onlyCommand(e).GetBallot() != nil })
+			at := slices.IndexFunc(f.entries, func(e *pb.Entry) bool { return onlyCommand(e).GetRuling() != nil })
 			for keeper := range uint64(2) {
-				ruling := &pb.Ruling{Epoch: 2, Claim: claim, Keeper: keeper + 1, Scope: pb.Scope_SCOPE_SPOT, Wrong: true, Sample: 3}
+				ruling := &pb.Ruling{Epoch: 2, Claim: claim, Keeper: keeper + 1, Clean: vote.Samples{}.Append(nil), Wrong: true, Sample: 3}
 				f.entries[at].Batch.Commands = append(f.entries[at].Batch.Commands, &pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
 			}
 		})
 		if got := both[1].host(1).GetClaim().GetResolution().GetOutcome(); got != pb.Outcome_OUTCOME_REJECTED {
 			t.Fatalf("the forgery made the claim %v", got)
 		}
-		expect(t, Options{}, both, "keeper 1's ruling", "it finds sample 3 wrong", "re-run finds no wrong sample")
+		expect(t, Options{}, both, "keeper 1's ruling", "it finds sample 3 wrong", "re-run finds it right")
+		expect(t, Options{WithoutOpenings: true}, []*file{both[1].prune()}, "it finds sample 3 wrong")
 	})
 	t.Run("for a fake", func(t *testing.T) {
 		_, both := forged(t, func(_ *world, f *file) {
 			for _, c := range f.commands() {
 				if r := c.GetRuling(); r.GetWrong() {
-					r.Wrong, r.RightOutput, r.OpenedOutput = false, nil, nil
+					r.Wrong, r.Clean = false, vote.All().Append(nil)
 				}
 			}
 		})
-		expect(t, Options{}, both, "it finds no wrong sample", "re-run finds sample 0 wrong")
+		expect(t, Options{}, both, "it finds sample 0 right", "re-run finds it wrong")
 	})
 }
 
@@ -221,7 +231,7 @@ func TestPrunedExportIsRecountedOnlyOnRequest(t *testing.T) {
 	}
 	options := Options{WithoutOpenings: true, Receipts: []*pb.Receipt{w.receipts["host-0"]}}
 	report := expect(t, options, []*file{f})
-	if e := report.Epochs[0]; !e.Pruned || e.Rulings != 0 || e.Openings != 0 || e.Receipts != 1 || !strings.Contains(strings.Join(report.Unchecked, ""), "false ruling") {
+	if e := report.Epochs[0]; !e.Pruned || e.Rulings == 0 || e.Openings != 0 || e.Receipts != 1 || !strings.Contains(strings.Join(report.Unchecked, ""), "Opening proofs") {
 		t.Errorf("the report is %+v", report)
 	}
 	if e := expect(t, options, []*file{whole}).Epochs[0]; e.Pruned || e.Rulings == 0 {

@@ -18,9 +18,10 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
-const score = 256
+const score = 1024
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -60,7 +61,7 @@ func newWorld(tb testing.TB, combine ledger.Combine) *world {
 	w.Ledger = must(ledger.New(w.Network, w.Genesis, combine))
 	w.OnEntry = func(entry *pb.Entry) {
 		w.signShares(w.Ledger, entry)
-		w.entries = append(w.entries, entry)
+		w.entries = append(w.entries, w.WithProofs(entry))
 	}
 	w.Sign()
 	return w
@@ -69,7 +70,7 @@ func newWorld(tb testing.TB, combine ledger.Combine) *world {
 // signShares makes an entry's shares those that the ledger waits for.
 func (w *world) signShares(l *ledger.Ledger, entry *pb.Entry) {
 	for _, command := range entry.GetBatch().GetCommands() {
-		if share := l.WantedShare(command.GetShare().GetKeeper()); share != nil && share.GetKeeper() <= uint64(len(w.shares)) {
+		if share := l.View().WantedShare(command.GetShare().GetKeeper()); share != nil && share.GetKeeper() <= uint64(len(w.shares)) {
 			share.Partial = w.shares[share.GetKeeper()-1].Sign(protocol.BeaconMessage(w.Operator.Network, share))
 			command.Kind = &pb.Command_Share{Share: share}
 		}
@@ -77,7 +78,7 @@ func (w *world) signShares(l *ledger.Ledger, entry *pb.Entry) {
 }
 
 // play settles an epoch in which claims pass, fail, are upheld by a second
-// committee and are abandoned, and in which one ballot has damaged briefs.
+// committee and are abandoned, and in which some votes are invalid.
 func (w *world) play() *file {
 	for i, h := range w.Hosts {
 		if i == faker {
@@ -92,18 +93,19 @@ func (w *world) play() *file {
 			h.Open()
 		}
 	}
-	damaged := w.Hosts[0].Draft(protocol.FirstRound, w.Honest)
-	damaged.BriefsHash[0]++
-	w.Hosts[0].Cast(damaged)
+	w.RuleOn(vote.Spot())
+	guesser := w.Hosts[0]
+	guesser.Cast(guesser.BallotOf(protocol.FirstRound, guesser.Votes(protocol.FirstRound, ledgertest.Guessing)[:3]...))
 	w.receipts = map[string]*pb.Receipt{}
 	for _, h := range w.Hosts {
-		if ballot := h.Draft(protocol.FirstRound, w.Honest); len(ballot.GetClaims()) > 0 {
+		if ballot := h.Draft(protocol.FirstRound, w.Honest); len(ballot.GetVotes()) > 0 {
 			w.receipts[h.Name] = protocol.Signer{Network: h.Network, Key: ledgertest.Key("keeper-2")}.Receipt(2, h.Cast(ballot).Receipt)
 		}
 	}
 	w.RunTo(w.Open().Summary().GetMidpoint() + 1)
 	w.Hosts[slow].Open()
-	w.Rule()
+	w.RuleOn(vote.Spot())
+	w.Call(w.Hosts[slow].In(w.Open()).GetClaim().GetIndex())
 	w.Vote(w.Hosts, protocol.SecondRound, w.Honest)
 	e := w.Settle()
 	inEpoch := slices.DeleteFunc(slices.Clone(w.entries), func(entry *pb.Entry) bool {
@@ -122,7 +124,7 @@ type file struct {
 	hosts         []*pb.HostRecord
 }
 
-func fileOf(network *pb.Network, entries []*pb.Entry, e *ledger.Epoch) *file {
+func fileOf(network *pb.Network, entries []*pb.Entry, e ledger.Record) *file {
 	f := &file{network: network, before: e.Before(), after: e.After(), entries: entries, summary: e.Summary(), facts: e.Facts()}
 	for position := range e.Hosts() {
 		f.hosts = append(f.hosts, e.Host(position))
@@ -190,7 +192,7 @@ func (f *file) prune() *file {
 	f = f.clone()
 	for _, command := range f.commands() {
 		if o := command.GetOpening(); o != nil {
-			o.Outputs, o.Proof = nil, nil
+			o.Proof = nil
 		}
 	}
 	return f
@@ -216,32 +218,40 @@ func (w *world) reforge(f *file) error {
 		return err
 	}
 	var entries []*pb.Entry
-	var tasks []ledger.Task
 	for stamp := int64(0); len(entries) < 1000; {
-		entry := &pb.Entry{Index: l.Index() + 1, Batch: &pb.Batch{Version: protocol.Version}}
+		entry := &pb.Entry{Index: l.View().Index() + 1, Batch: &pb.Batch{Version: protocol.Version}}
 		if len(entries) < len(f.entries) {
 			entry = f.entries[len(entries)]
 		} else {
-			entry.Stamp, _ = l.NextTick()
+			entry.Stamp, _ = l.View().NextTick()
 			entry.Stamp = max(entry.GetStamp(), stamp)
-			for _, task := range tasks {
-				for _, keeper := range l.Eligible(task) {
-					entry.Batch.Commands = append(entry.Batch.Commands, &pb.Command{Kind: &pb.Command_Ruling{Ruling: l.Rerun(task).Run(keeper)}})
-				}
-			}
+			entry.Batch.Commands = w.neededRulings(l.View())
 		}
 		w.signShares(l, entry)
 		applied, err := l.Apply(entry)
 		if err != nil {
 			return err
 		}
-		entries, tasks, stamp = append(entries, entry), append(tasks, applied.Tasks...), entry.GetStamp()
+		entries, stamp = append(entries, entry), entry.GetStamp()
 		if applied.Settled != nil {
 			*f = *fileOf(f.network, entries, applied.Settled)
 			return nil
 		}
 	}
 	return errors.New("the forged epoch does not settle")
+}
+
+// neededRulings has every keeper call clean whatever is uncovered.
+func (w *world) neededRulings(e *ledger.View) (rulings []*pb.Command) {
+	for claim := range e.Summary().GetSeal().GetClaims() {
+		for _, keeper := range e.Roster().GetKeepers() {
+			if samples := e.Cover(claim, keeper.GetId()).Uncovered; !samples.Empty() {
+				ruling := &pb.Ruling{Epoch: e.Number(), Claim: claim, Keeper: keeper.GetId(), Clean: samples.Append(nil)}
+				rulings = append(rulings, &pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
+			}
+		}
+	}
+	return rulings
 }
 
 func auditBytes(t *testing.T, options Options, files ...[]byte) (*Report, error) {

@@ -29,12 +29,23 @@ func TestAnExportIsHeldToTheRulesThatItNames(t *testing.T) {
 		t.Errorf("the report is %+v", e)
 	}
 	f.network.Version = protocol.Version1
-	expect(t, Options{}, []*file{f}, "version 1", "rules 2")
+	expect(t, Options{}, []*file{f}, "version 1", "rules 3")
 }
 
-func TestARecountHoldsVotesToTheWholeHashOfABrief(t *testing.T) {
+func TestARecountMarksVotesAgainstTheOutputs(t *testing.T) {
 	f := newWorld(t, ledger.CombineBLS).play().prune()
-	hash := f.host(0).GetClaim().GetBriefHash()
-	hash[len(hash)-1]++
+	first(f, (*pb.Command).GetOpening).Outputs[100]++
 	expect(t, Options{WithoutOpenings: true}, []*file{f}, "epoch 1")
+}
+
+func TestAnOpeningThatCameAfterItsEpochNeedsNoProof(t *testing.T) {
+	w := newWorld(t, ledger.CombineBLS)
+	late := first(w.play().prune(), (*pb.Command).GetOpening)
+	f := w.play()
+	f.entries[0].Batch.Commands = append(f.entries[0].Batch.Commands, &pb.Command{Kind: &pb.Command_Opening{Opening: late}})
+	if e := expect(t, Options{}, []*file{f}).Epochs[0]; e.Pruned {
+		t.Errorf("the report is %+v", e)
+	}
+	late.Score++
+	expect(t, Options{}, []*file{f}, "the opening of host", "signature")
 }

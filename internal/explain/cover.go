@@ -29,23 +29,24 @@ func CoverOf(epoch *pb.Epoch, c *pb.ClaimRecord) *Cover {
 	if !hasWindows(epoch) || c.GetOpenedAt() == 0 || checkSeal(epoch) != nil {
 		return nil
 	}
-	var once, twice, contested vote.Samples
+	// clearedOnce has the samples in dispute that one keeper has since found right. It takes two.
+	var cover Cover
+	var clearedOnce vote.Samples
 	for _, r := range c.GetRulings() {
 		clean := vote.ParseSamples(r.GetClean())
-		twice = twice.Union(once.Within(clean))
-		once = once.Union(clean)
-		if r.GetWrong() && r.GetSample() < puzzle.Samples {
-			contested = contested.Union(vote.Only(int(r.GetSample())))
+		cover.Wrong = cover.Wrong.Without(clean.Within(clearedOnce))
+		clearedOnce = clearedOnce.Union(clean.Within(cover.Wrong))
+		if wrong := int(r.GetSample()); r.GetWrong() && wrong < puzzle.Samples && (cover.Wrong.Has(wrong) || !clearedOnce.Has(wrong)) {
+			cover.Wrong = cover.Wrong.Union(vote.Only(wrong))
 		}
+		cover.Keepers = cover.Keepers.Union(clean).Without(cover.Wrong)
 	}
-	cover := &Cover{Wrong: contested.Without(twice)}
-	cover.Keepers = once.Without(cover.Wrong)
-	rest := vote.Spot().Union(once).Union(contested).Complement()
+	rest := vote.Spot().Union(cover.Keepers).Union(cover.Wrong).Complement()
 	cover.First = coveredBy(epoch, protocol.FirstRound, c.GetFirstVotes(), rest)
 	listed := vote.ParseSamples(c.GetListed()).Within(rest).Without(cover.First)
 	cover.Second = coveredBy(epoch, protocol.SecondRound, c.GetSecondVotes(), listed)
 	cover.Open = cover.Keepers.Union(cover.Wrong).Union(cover.First).Union(cover.Second).Complement()
-	return cover
+	return &cover
 }
 
 func coveredBy(epoch *pb.Epoch, round uint32, votes []byte, among vote.Samples) vote.Samples {

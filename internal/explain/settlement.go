@@ -125,7 +125,6 @@ func (t *text) nextWeight(epoch *pb.Epoch, host *pb.HostRecord) {
 		return
 	}
 	if p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
-		t.say("An offence ends a host's weight.")
 		return
 	}
 	if seated := host.GetSeat().GetWeight(); seated != p.GetWeight() {

@@ -44,7 +44,7 @@ var mistakes = []struct {
 	{func(p *pb.Params) { p.RewardPerUnit = 0 }, "large medium small", "3 of 3 hosts would pay more than they earn", true},
 	{func(p *pb.Params) { p.RewardPerUnit, p.Fee = 0, 0 }, "", "work for nothing", true},
 	{func(p *pb.Params) { p.Fee = 4_000_000 }, "medium small", "20.0% of the weight", true},
-	{func(p *pb.Params) { p.BondFixed = 10_000_000 }, "medium small", "fee and bond, and has about 3010000", true},
+	{func(p *pb.Params) { p.BondFixed = 10_000_000 }, "medium small", "fee and bond, and has about 3094000", true},
 	{func(p *pb.Params) { p.BondPerUnit = 200 }, "medium small", "for fee and bond", true},
 	{func(p *pb.Params) { p.MinScore = 100_001 }, "small", "score about 100000, and the minimum is 100001", false},
 	{func(p *pb.Params) { p.Cost *= 2 }, "small", "score about 50000", false},
@@ -54,7 +54,7 @@ var mistakes = []struct {
 	{func(p *pb.Params) { p.ValidationMs = 168 * hourMs }, "", "validation goes from 10m0s to 168h0m0s", true},
 	{func(p *pb.Params) { p.EscalationMs = 10_000 }, "", "escalation goes from 10m0s to 10s", true},
 	{func(p *pb.Params) { p.PeriodMs = 30 * hourMs }, "", "period goes from 30m0s to 30h0m0s", true},
-	{func(p *pb.Params) { p.RewardPerUnit = 1000 }, "", "100 times as much", true},
+	{func(p *pb.Params) { p.RewardPerUnit = 1000 }, "medium small", "100 times as much", true},
 	{func(p *pb.Params) { p.ValidationMs, p.PeriodMs = hourMs, 100 }, "", "", false},
 	{func(p *pb.Params) { p.Puzzle, p.Cost, p.MinScore = "argon2id", 1024, 1000 }, "", "", false},
 }
