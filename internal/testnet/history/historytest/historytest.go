@@ -154,7 +154,7 @@ func (w *writer) add(file *[]*history.Event, ms int64, e *history.Event) {
 func (w *writer) seal(epoch uint64) {
 	sealedAt, network := int64(epoch)*10_000, protocol.NetworkID(w.network)
 	params := protocol.DefaultParams()
-	params.ValidationMs, params.MinScore = DeadlineMs, weight
+	params.ValidationMs, params.MinScore = 4*VotesMs, weight
 	w.summary = &pb.Epoch{
 		Number: epoch, Phase: pb.Phase_PHASE_SETTLED, Params: params, Challenge: []byte{byte(epoch)},
 		WorkAt: sealedAt - 1000, SealAt: sealedAt, SealedAt: sealedAt, SeedAt: sealedAt + 10, Deadline: sealedAt + DeadlineMs,
@@ -208,7 +208,7 @@ func (w *writer) vote(number uint32, ms int64) {
 			h.Claim.FirstVotes = marks
 		} else {
 			listed = listed.Without(vote.Spot())
-			h.Claim.SecondVotes, h.Claim.Listed, h.Claim.CalledAt = marks, listed.Append(nil), w.stamp(DeadlineMs/2)
+			h.Claim.SecondVotes, h.Claim.Listed, h.Claim.CalledAt = marks, listed.Append(nil), h.GetClaim().GetOpenedAt()
 		}
 		outputs := Outputs(w.summary.GetNumber(), claim)
 		for slot, row := range round.Committee(w.table, claim) {
