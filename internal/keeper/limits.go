@@ -96,7 +96,7 @@ type limits struct {
 	newcomers *lane
 	// answers holds large answers until the client has read them.
 	answers     *lane
-	connections *admit.Budget
+	connections *listen.Connections
 
 	// verifiers and readers share out the cores.
 	verifiers, readers *admit.Gate

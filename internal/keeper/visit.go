@@ -36,7 +36,7 @@ type visitKey struct{}
 // beginVisit also returns the request with a context that carries the visit. The caller must end the visit.
 func beginVisit(w http.ResponseWriter, r *http.Request) (*visit, *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
-	v := &visit{source: listen.SourceOf(ctx), control: http.NewResponseController(w), cancel: cancel}
+	v := &visit{source: admit.Source(listen.SourceOf(ctx)), control: http.NewResponseController(w), cancel: cancel}
 	return v, r.WithContext(context.WithValue(ctx, visitKey{}, v))
 }
 

@@ -1,29 +1,37 @@
 package listen
 
 import (
+	"container/list"
 	"net"
 	"net/netip"
-	"sync/atomic"
-
-	"kestrelgrid.example/assay/internal/keeper/admit"
 )
 
 // ipv6Prefix is how much of an IPv6 address tells clients apart. One machine may own all the rest.
 const ipv6Prefix = 64
 
+// Source is where a request comes from.
+type Source struct {
+	// Address is an IPv4 address or an IPv6 /64.
+	Address string
+	// Connection tells the connections from one address apart.
+	Connection uint64
+}
+
 // listener gives each connection a source, and closes those for which there is no room.
 type listener struct {
 	net.Listener
-	limit    *admit.Budget
+	limit    *Connections
 	accepted uint64
 }
 
 type connection struct {
 	net.Conn
-	source admit.Source
-	hold   *admit.Hold
-	// turn is set while the connection has a turn at this gate for its handshake.
-	turn atomic.Pointer[admit.Gate]
+	source  Source
+	limit   *Connections
+	address *address
+	// inAll and inIdle are its places in its address's lists, or nil. The limit's lock guards them.
+	inAll, inIdle *list.Element
+	handshake     handshake
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -33,24 +41,20 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		l.accepted++
-		source := admit.Source{Address: addressOf(conn.RemoteAddr()), Connection: l.accepted}
-		hangUp := func() { _ = conn.Close() }
-		hold := l.limit.Take(source, 1, hangUp)
-		if hold != nil {
-			return &connection{Conn: conn, source: source, hold: hold}, nil
+		c := &connection{Conn: conn, limit: l.limit, source: Source{Address: addressOf(conn.RemoteAddr()), Connection: l.accepted}}
+		evicted := l.limit.add(c)
+		if evicted != nil {
+			_ = evicted.Conn.Close()
 		}
-		hangUp()
+		if evicted != c {
+			return c, nil
+		}
 	}
-}
-
-func (c *connection) Write(p []byte) (int, error) {
-	c.endTurn()
-	return c.Conn.Write(p)
 }
 
 func (c *connection) Close() error {
 	c.endTurn()
-	c.hold.Release()
+	c.limit.remove(c)
 	return c.Conn.Close()
 }
 

@@ -1,34 +1,55 @@
 package listen
 
 import (
-	"context"
+	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
-	"fmt"
+	"errors"
 	"runtime"
+	"sync/atomic"
 	"time"
-
-	"kestrelgrid.example/assay/internal/keeper/admit"
 )
+
+// handshakeRecord is the first byte of a TLS record that holds a ServerHello.
+const handshakeRecord = 22
+
+var (
+	// retryMark is in a ServerHello that only asks for a second greeting (RFC 8446, section 4.1.3).
+	retryMark = sha256.Sum256([]byte("HelloRetryRequest"))
+
+	errNoTurn = errors.New("the handshake got no turn in time")
+	errGone   = errors.New("the client left before its handshake had a turn")
+)
+
+// handshakeTurns is how many handshakes one port computes at a time.
+func handshakeTurns() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+
+// handshake is a connection's place in the queue of handshakes.
+type handshake struct {
+	// turns is the queue, from the client's first whole greeting until the server's reply, and nil otherwise.
+	turns    chan struct{}
+	deadline time.Time
+	// held is the queue while the connection has a turn in it.
+	held atomic.Pointer[chan struct{}]
+}
 
 // queueHandshakes returns settings under which TLS handshakes take turns on half
 // of the cores. Thousands at once would all finish late, and starve the clients
 // that are connected already.
 //
-// A turn lasts from a client's whole greeting to the server's reply. That is
-// where the key exchange and the signature are computed, and nothing in it
-// waits for the client, so a client that stalls holds up no other.
+// A turn lasts from a client's greeting to the server's reply. That is where the
+// key exchange and the signature are computed. No turn is held during a read or
+// a write, so a client that stalls holds up no other.
 func queueHandshakes(config *tls.Config, timeout time.Duration) *tls.Config {
-	gate := admit.NewGate(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
+	turns := make(chan struct{}, handshakeTurns())
 	queued := config.Clone()
 	queued.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		// A handshake that is begun has the other half of its time to finish.
-		ctx, cancel := context.WithTimeout(hello.Context(), timeout/2)
-		defer cancel()
 		c := unwrap(hello.Conn)
-		if err := gate.Enter(ctx, admit.Known, c.source, 1); err != nil {
-			return nil, fmt.Errorf("wait for a turn at the handshake: %w", err)
+		// A handshake that is begun has the other half of its time to finish.
+		c.handshake.turns, c.handshake.deadline = turns, time.Now().Add(timeout/2)
+		if err := c.awaitTurn(); err != nil {
+			return nil, err
 		}
-		c.turn.Store(gate)
 		if config.GetConfigForClient == nil {
 			return nil, nil
 		}
@@ -37,8 +58,70 @@ func queueHandshakes(config *tls.Config, timeout time.Duration) *tls.Config {
 	return queued
 }
 
-func (c *connection) endTurn() {
-	if gate := c.turn.Swap(nil); gate != nil {
-		gate.Leave(1)
+// Read makes a second greeting wait for a turn, as the first did.
+func (c *connection) Read(p []byte) (int, error) {
+	if c.handshake.turns == nil {
+		return c.Conn.Read(p)
 	}
+	c.endTurn()
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		return n, err
+	}
+	if err := c.awaitTurn(); err != nil {
+		return 0, err
+	}
+	return n, nil
+}
+
+// Write ends a turn. After a request for a second greeting it waits for another,
+// since a client may have sent both greetings at once.
+func (c *connection) Write(p []byte) (int, error) {
+	if c.handshake.turns == nil {
+		return c.Conn.Write(p)
+	}
+	hadTurn := c.endTurn()
+	if bytes.HasPrefix(p, []byte{handshakeRecord}) && !bytes.Contains(p, retryMark[:]) {
+		c.handshake.turns = nil
+	}
+	n, err := c.Conn.Write(p)
+	if err != nil || !hadTurn || c.handshake.turns == nil {
+		return n, err
+	}
+	return n, c.awaitTurn()
+}
+
+// awaitTurn waits in the address's own line first, so that one address cannot fill the port's.
+func (c *connection) awaitTurn() error {
+	turns := c.handshake.turns
+	late := time.NewTimer(time.Until(c.handshake.deadline))
+	defer late.Stop()
+	select {
+	case c.address.handshakes <- struct{}{}:
+	case <-late.C:
+		return errNoTurn
+	}
+	select {
+	case turns <- struct{}{}:
+	case <-late.C:
+		<-c.address.handshakes
+		return errNoTurn
+	}
+	c.handshake.held.Store(&turns)
+	if hungUp(c.Conn) {
+		c.endTurn()
+		return errGone
+	}
+	return nil
+}
+
+// endTurn reports whether the connection had a turn.
+func (c *connection) endTurn() bool {
+	turns := c.handshake.held.Swap(nil)
+	if turns == nil {
+		return false
+	}
+	<-*turns
+	<-c.address.handshakes
+	return true
 }

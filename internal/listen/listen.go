@@ -10,8 +10,6 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"kestrelgrid.example/assay/internal/keeper/admit"
 )
 
 const (
@@ -24,25 +22,17 @@ const (
 	defaultIdleTimeout   = time.Minute
 )
 
-// Limit returns room for the given number of connections, or for fewer if the process may not open that many files.
-func Limit(connections int64) *admit.Budget {
-	return admit.NewBudget(min(connections, max(openFileLimit()-spareFiles, Few)))
-}
-
 // Serve runs server on a plain TCP listener, with TLS if the server has a
 // TLSConfig. It returns nil once ctx ends or the server is shut down, and
 // closes the listener. The end of ctx also drops every connection.
-//
-// Past the limit, the address with the most connections loses the one that has
-// been idle longest. If it has none, [admit.Budget] decides who gives way.
-func Serve(ctx context.Context, server *http.Server, plain net.Listener, limit *admit.Budget) error {
+func Serve(ctx context.Context, server *http.Server, plain net.Listener, limit *Connections) error {
 	server.ReadHeaderTimeout = cmp.Or(server.ReadHeaderTimeout, server.ReadTimeout, defaultHeaderTimeout)
 	server.IdleTimeout = cmp.Or(server.IdleTimeout, defaultIdleTimeout)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, connectionKey{}, unwrap(conn))
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		unwrap(conn).hold.SetIdle(state == http.StateNew || state == http.StateIdle)
+		limit.setIdle(unwrap(conn), state == http.StateNew || state == http.StateIdle)
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	defer plain.Close()
@@ -64,16 +54,19 @@ func Serve(ctx context.Context, server *http.Server, plain net.Listener, limit *
 type connectionKey struct{}
 
 // SourceOf returns where the request with this context came from, or the zero value if not through Serve.
-func SourceOf(ctx context.Context) admit.Source {
+func SourceOf(ctx context.Context) Source {
 	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
 		return c.source
 	}
-	return admit.Source{}
+	return Source{}
 }
 
 // Exempt takes a connection of Serve out of the limit, once its client has
 // proved to be one of a known few.
-func Exempt(conn net.Conn) { unwrap(conn).hold.Release() }
+func Exempt(conn net.Conn) {
+	c := unwrap(conn)
+	c.limit.remove(c)
+}
 
 // ExemptRequest is Exempt for the connection that a request of Serve came on.
 func ExemptRequest(r *http.Request) { Exempt(r.Context().Value(connectionKey{}).(*connection)) }
