@@ -5,6 +5,8 @@
 // Each keeper dials each other keeper twice, for an urgent lane and a bulk lane,
 // so that a heartbeat never waits behind log entries. Messages in one lane
 // arrive in order, at most once. Any may be lost: Raft sends them again.
+// Openings' proofs have a pair of lanes of their own, so that the log never
+// waits behind them.
 package peer
 
 import (
@@ -41,11 +43,14 @@ type laneKind struct {
 	protocol    string
 	maxMessage  int
 	queuedBytes int
+	proofs      bool
 }
 
 var (
-	urgentLane = laneKind{"assay/1/urgent", MaxUrgentBytes, 4 << 20}
-	bulkLane   = laneKind{"assay/1/bulk", MaxBulkBytes, 128 << 20}
+	urgentLane      = laneKind{protocol: "assay/1/urgent", maxMessage: MaxUrgentBytes, queuedBytes: 4 << 20}
+	bulkLane        = laneKind{protocol: "assay/1/bulk", maxMessage: MaxBulkBytes, queuedBytes: 128 << 20}
+	urgentProofLane = laneKind{protocol: "assay/1/proofs-urgent", maxMessage: MaxUrgentBytes, queuedBytes: 4 << 20, proofs: true}
+	bulkProofLane   = laneKind{protocol: "assay/1/proofs-bulk", maxMessage: MaxBulkBytes, queuedBytes: 64 << 20, proofs: true}
 )
 
 // Config describes one keeper's end.
@@ -54,6 +59,8 @@ type Config struct {
 	// Deliver receives each message and owns it. Lanes call it concurrently,
 	// and while it blocks only that sender's lane waits.
 	Deliver func(from uint64, message []byte)
+	// DeliverProofs is Deliver for what SendProofs sends. If it is nil, there are no lanes for proofs.
+	DeliverProofs func(from uint64, message []byte)
 	// Handler serves the requests of members' Clients. It may be nil.
 	Handler http.Handler
 	// Logger hears when a peer is gained, lost or refused. It may be nil.
@@ -73,12 +80,12 @@ type Transport struct {
 
 // member is another keeper at one address. Its context ends when it is removed.
 type member struct {
-	id           uint64
-	address      string
-	ctx          context.Context
-	cancel       context.CancelFunc
-	urgent, bulk *queue
-	inbound      sync.Map // laneKind to the *reception that holds it
+	id      uint64
+	address string
+	ctx     context.Context
+	cancel  context.CancelFunc
+	lanes   map[laneKind]*queue
+	inbound sync.Map // laneKind to the *reception that holds it
 }
 
 // New returns a Transport with no members. It must be closed, by Close or by
@@ -113,12 +120,22 @@ func (t *Transport) SetMembers(addresses map[uint64]string) {
 		if t.closed || id == t.config.Identity.ID() || t.members[id] != nil {
 			continue
 		}
-		m := &member{id: id, address: address, urgent: newQueue(urgentLane), bulk: newQueue(bulkLane)}
+		m := &member{id: id, address: address, lanes: map[laneKind]*queue{}}
 		m.ctx, m.cancel = context.WithCancel(context.Background())
 		t.members[id] = m
-		t.workers.Go(func() { t.runLane(m, m.urgent) })
-		t.workers.Go(func() { t.runLane(m, m.bulk) })
+		for _, kind := range t.laneKinds() {
+			q := newQueue(kind)
+			m.lanes[kind] = q
+			t.workers.Go(func() { t.runLane(m, q) })
+		}
 	}
+}
+
+func (t *Transport) laneKinds() []laneKind {
+	if t.config.DeliverProofs == nil {
+		return []laneKind{urgentLane, bulkLane}
+	}
+	return []laneKind{urgentLane, bulkLane, urgentProofLane, bulkProofLane}
 }
 
 // Send queues a message, which must not be modified afterwards, and never
@@ -126,14 +143,23 @@ func (t *Transport) SetMembers(addresses map[uint64]string) {
 // member or could not be reached just now, the lane's queue is full, or the
 // message is over the lane's limit.
 func (t *Transport) Send(to uint64, message []byte, urgent bool) bool {
-	m := t.member(to)
-	if m == nil {
-		return false
-	}
 	if urgent {
-		return m.urgent.push(message)
+		return t.push(to, urgentLane, message)
 	}
-	return m.bulk.push(message)
+	return t.push(to, bulkLane, message)
+}
+
+// SendProofs is Send on the lanes for proofs.
+func (t *Transport) SendProofs(to uint64, message []byte, urgent bool) bool {
+	if urgent {
+		return t.push(to, urgentProofLane, message)
+	}
+	return t.push(to, bulkProofLane, message)
+}
+
+func (t *Transport) push(to uint64, kind laneKind, message []byte) bool {
+	m := t.member(to)
+	return m != nil && m.lanes[kind] != nil && m.lanes[kind].push(message)
 }
 
 // Close drops every member and waits until no call of Deliver is running.

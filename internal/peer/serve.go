@@ -18,17 +18,18 @@ import (
 func (t *Transport) Serve(ctx context.Context, listener net.Listener) error {
 	defer t.Close()
 	config := t.config.Identity.PeerServerConfig(func(id uint64) bool { return t.member(id) != nil })
-	config.NextProtos = []string{urgentLane.protocol, bulkLane.protocol, httpProtocol}
+	config.NextProtos = []string{httpProtocol}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(t.serveHTTP),
 		TLSConfig:         config,
 		ReadHeaderTimeout: dialTimeout, // bounds the handshake too
 		IdleTimeout:       2 * silence,
 		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelDebug),
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
-			urgentLane.protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { t.receive(conn, urgentLane) },
-			bulkLane.protocol:   func(_ *http.Server, conn *tls.Conn, _ http.Handler) { t.receive(conn, bulkLane) },
-		},
+		TLSNextProto:      map[string]func(*http.Server, *tls.Conn, http.Handler){},
+	}
+	for _, kind := range t.laneKinds() {
+		config.NextProtos = append(config.NextProtos, kind.protocol)
+		server.TLSNextProto[kind.protocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) { t.receive(conn, kind) }
 	}
 	// Only strangers count against the limit: a member is exempt once its handshake is done.
 	return listen.Serve(ctx, server, listener, listen.Limit(listen.Few))
@@ -72,6 +73,10 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 		old.(*reception).cancel()
 		<-old.(*reception).done
 	}
+	deliver := t.config.Deliver
+	if kind.proofs {
+		deliver = t.config.DeliverProofs
+	}
 	in := bufio.NewReaderSize(conn, bufferBytes)
 	for {
 		message, err := readFrame(in, kind.maxMessage)
@@ -79,7 +84,7 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 			t.config.Logger.Debug("peer's lane closed", "peer", m.id, "lane", kind.protocol, "error", err)
 			return
 		}
-		t.config.Deliver(m.id, message)
+		deliver(m.id, message)
 	}
 }
 
