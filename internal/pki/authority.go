@@ -48,6 +48,8 @@ func NewAuthority(network string) (*Authority, error) {
 		return nil, err
 	}
 	template := newTemplate("Assay CA "+network, authorityLife)
+	// An authority cannot be renewed, so one that is made on a fast clock must be valid at once.
+	template.NotBefore = time.Unix(0, 0)
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // ErrNotRenewal means that a certificate cannot take the place of a keeper's own.
@@ -33,7 +34,7 @@ func (a *Authority) Renew(certPEM []byte, id uint64) ([]byte, error) {
 func (i *Identity) CertPEM() []byte { return encodePEM(certBlock, i.pair.Load().Leaf.Raw) }
 
 // Renew checks a certificate, has it saved, and then uses it for new
-// connections. It must be for the same keeper and key, and expire no sooner.
+// connections. It must be for the same keeper and key, and be no step back.
 func (i *Identity) Renew(certPEM []byte, save func(certPEM []byte) error) error {
 	old := i.pair.Load()
 	leaf, err := parseCertificate(certPEM)
@@ -45,14 +46,26 @@ func (i *Identity) Renew(certPEM []byte, save func(certPEM []byte) error) error 
 		return fmt.Errorf("%w: %w", ErrNotRenewal, err)
 	}
 	key, ok := leaf.PublicKey.(*ecdsa.PublicKey)
-	if !ok || !key.Equal(old.Leaf.PublicKey) || id != i.id || leaf.NotAfter.Before(old.Leaf.NotAfter) {
-		return fmt.Errorf("%w: it has another key or name, or expires sooner", ErrNotRenewal)
+	if !ok || !key.Equal(old.Leaf.PublicKey) || id != i.id {
+		return fmt.Errorf("%w: it has another key or name", ErrNotRenewal)
+	}
+	if isStepBack(old.Leaf, leaf, time.Now()) {
+		return fmt.Errorf("%w: it expires sooner; check the date on both machines", ErrNotRenewal)
 	}
 	if err := save(certPEM); err != nil {
 		return err
 	}
 	i.pair.Store(&tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: old.PrivateKey, Leaf: leaf})
 	return nil
+}
+
+// isStepBack reports whether next expires sooner than old for no good reason.
+// The one good reason is that old was made on a fast clock, and next is valid now.
+func isStepBack(old, next *x509.Certificate, now time.Time) bool {
+	madeInTheFuture := old.NotBefore.Add(backdate).After(now)
+	validNow := !now.Before(next.NotBefore) && now.Before(next.NotAfter)
+	mends := madeInTheFuture && validNow
+	return next.NotAfter.Before(old.NotAfter) && !mends
 }
 
 func parseCertificate(certPEM []byte) (*x509.Certificate, error) {
