@@ -2,7 +2,6 @@ package main
 
 import (
 	"log/slog"
-	"os"
 	"os/signal"
 	"slices"
 	"syscall"
@@ -30,8 +29,9 @@ func spoolOutput(top *cobra.Command, args []string) (flush func()) {
 		return func() {}
 	}
 	signal.Ignore(syscall.SIGPIPE)
+	outFile, errFile := spool.StandardFiles()
 	report := func(lines uint64) { slog.Error("dropped output that was not read", "lines", lines) }
-	stdout, stderr := spool.New(os.Stdout, report), spool.New(os.Stderr, report)
+	stdout, stderr := spool.New(outFile, report), spool.New(errFile, report)
 	top.SetOut(stdout)
 	top.SetErr(stderr)
 	// The standard library's own messages, such as an HTTP server's, go to the default logger.
