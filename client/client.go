@@ -1,7 +1,7 @@
 // Package client calls an Assay network.
 //
-// A [Client] moves to another keeper when one is down, paused, cut off, slow or
-// overloaded. It uses the proxy that HTTPS_PROXY names. Every error is a *assayv1.Refusal, or the
+// A [Client] holds one connection, and moves to another keeper when its own is down, paused,
+// cut off or stays overloaded. It uses the proxy that HTTPS_PROXY names. Every error is a *assayv1.Refusal, or the
 // context's error; assayv1.ReasonOf tells refusals apart.
 package client
 
@@ -51,7 +51,7 @@ type Attempt struct {
 type Client struct {
 	cluster *cluster
 	options Options
-	grades  *grades
+	route   *route
 	// only is the one keeper that is asked, or 0 for any. It is asked once, unless patient is set.
 	only    uint64
 	patient bool
@@ -95,10 +95,7 @@ func New(network *pb.Network, options Options) (*Client, error) {
 
 // Share returns a client with other options that uses c's connections, so
 // options.Dial has no effect. It costs next to nothing.
-func (c *Client) Share(options Options) *Client {
-	c.cluster.shares.Add(1)
-	return c.cluster.client(options)
-}
+func (c *Client) Share(options Options) *Client { return c.cluster.client(options) }
 
 func (c *cluster) client(options Options) *Client {
 	if len(options.Spread) == 0 {
@@ -107,13 +104,13 @@ func (c *cluster) client(options Options) *Client {
 	if options.Patience <= 0 {
 		options.Patience = DefaultPatience
 	}
-	return &Client{cluster: c, options: options, grades: &grades{byKeeper: map[uint64]grade{}}}
+	return &Client{cluster: c, options: options, route: newRoute(c, options.Spread)}
 }
 
 // At returns a client that shares c's connections and makes each call once,
 // to the given keeper alone.
 func (c *Client) At(keeper uint64) *Client {
-	return &Client{cluster: c.cluster, options: c.options, grades: c.grades, only: keeper}
+	return &Client{cluster: c.cluster, options: c.options, route: c.route, only: keeper}
 }
 
 // PatientlyAt is At, but tries that keeper again for as long as Options.Patience says.
@@ -133,6 +130,6 @@ func (c *Client) Keepers() []*pb.Keeper { return c.cluster.members.Load().keeper
 // Close drops the idle connections of c and of all that share them.
 func (c *Client) Close() {
 	for _, e := range c.cluster.members.Load().endpoints {
-		e.transport.CloseIdleConnections()
+		e.closeIfIdle()
 	}
 }

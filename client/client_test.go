@@ -49,29 +49,16 @@ func TestCallLeavesAKeeperThatIsLostAndStaysAway(t *testing.T) {
 	}
 }
 
-func TestClientGoesBackToAKeeperThatIsWellAgain(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		network, mocks := startMocks(t, 2)
-		c, preferred := newClient(t, network, mocks, Options{})
-		preferred[0].cutOff.Store(true)
-		for limit := time.Now().Add(time.Minute); preferred[0].claims.Load() < 2; preferred[0].cutOff.Store(false) {
-			if err := claim(t, c); err != nil || time.Now().After(limit) {
-				t.Fatalf("still away: %v", err)
-			}
-			time.Sleep(100 * time.Millisecond)
-		}
-	})
-}
-
 func TestClientsSpreadEvenlyOverTheKeepersThatAreUp(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)
 		c, _ := newClient(t, network, mocks, Options{})
-		mocks[0].paused.Store(true)
-		c.cluster.members.Load().find(1).mark(silent)
+		lost := c.cluster.members.Load().find(1)
 		load := map[uint64]int{}
 		for i := range 4000 {
-			load[c.Share(Options{Spread: fmt.Append(nil, i)}).choose(nil, i%2 == 0).id]++
+			route := c.Share(Options{Spread: fmt.Append(nil, i)}).route
+			route.leave(lost)
+			load[route.current().id]++
 		}
 		for id := uint64(2); id <= 5; id++ {
 			if load[id] < 900 || load[id] > 1100 {
@@ -210,27 +197,6 @@ func TestHostsOfTheOpenEpochAreAllOfOneEpoch(t *testing.T) {
 	})
 }
 
-func TestCallThatWaitedOutAnElectionGoesToItsOwnKeeper(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		network, mocks := startMocks(t, 2)
-		var c *Client
-		var preferred []*mock
-		var last Attempt
-		c, preferred = newClient(t, network, mocks, Options{Observe: func(a Attempt) {
-			if last = a; a.Err != nil && a.Keeper == preferred[1].id {
-				mocks[0].cutOff.Store(false)
-				mocks[1].cutOff.Store(false)
-				c.cluster.members.Load().find(a.Keeper).mark(well) // as another client's call would
-			}
-		}})
-		mocks[0].cutOff.Store(true)
-		mocks[1].cutOff.Store(true)
-		if err := claim(t, c); err != nil || last.Keeper != preferred[0].id {
-			t.Errorf("keeper %d took the claim: %v", last.Keeper, err)
-		}
-	})
-}
-
 func TestManyCallsShareFewConnections(t *testing.T) {
 	const calls = 600 // a mock allows 250 a connection
 	virtual(t, func(t *testing.T) {
@@ -296,16 +262,4 @@ func countExport(t *testing.T, c *Client) (items int, _ error) {
 		items++
 	}
 	return items, nil
-}
-
-func TestPauseGrowsFurtherUnderOverloadThanInAnElection(t *testing.T) {
-	for reason, want := range map[pb.Reason]time.Duration{pb.Reason_REASON_OVERLOADED: 4 * time.Second, pb.Reason_REASON_UNAVAILABLE: longestPause} {
-		pause := firstPause
-		for range 5 {
-			pause = nextPause(pause, &pb.Refusal{Reason: reason, RetryAfterMs: 1000}, true)
-		}
-		if pause != want {
-			t.Errorf("after five refusals as %v the pause is %v, want %v", reason, pause, want)
-		}
-	}
 }

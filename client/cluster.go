@@ -18,16 +18,10 @@ type cluster struct {
 	networkID []byte
 	trust     *pki.Trust
 	dial      dialFunc
-	own       ownDelay
 
 	members  atomic.Pointer[members]
 	changing sync.Mutex
-	// shares counts the calls of Client.Share.
-	shares atomic.Int64
 }
-
-// shared reports whether each connection serves many clients, so that it is always worth its handshake.
-func (c *cluster) shared() bool { return c.shares.Load() > 1 }
 
 // members is one generation of the roster. It is immutable.
 type members struct {
@@ -60,7 +54,7 @@ func (c *cluster) learn(roster *pb.Roster) {
 	c.members.Store(next)
 	for _, e := range old.endpoints {
 		if next.find(e.id) == nil {
-			e.transport.CloseIdleConnections()
+			e.closeIfIdle()
 		}
 	}
 }
@@ -68,10 +62,10 @@ func (c *cluster) learn(roster *pb.Roster) {
 // membersOf keeps the endpoints of the keepers that stay.
 func (c *cluster) membersOf(network *pb.Network, old *members) *members {
 	next := &members{generation: max(network.GetGeneration(), 1), keepers: network.GetKeepers()}
-	for _, keeper := range next.keepers {
-		e := old.find(keeper.GetId())
+	for _, t := range keeperTargets(next.keepers, c.trust) {
+		e := old.find(t.id)
 		if e == nil {
-			e = newEndpoint(keeper, c.trust.KeeperConfig(keeper.GetId()), c.dial)
+			e = newEndpoint(t, c.dial)
 		}
 		next.endpoints = append(next.endpoints, e)
 	}

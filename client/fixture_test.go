@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -24,12 +26,15 @@ import (
 type mock struct {
 	assayv1connect.UnimplementedNodeServiceHandler
 	assayv1connect.UnimplementedRecordServiceHandler
-	id     uint64
-	signer protocol.Signer
-	server *http.Server
+	id          uint64
+	signer      protocol.Signer
+	server      *http.Server
+	certificate tls.Certificate
 	*wire
 
 	paused, cutOff, behind atomic.Bool
+	// delay is how long every call waits, that for the status too.
+	delay atomic.Int64
 	// pruned keepers hold no openings, and padding is the size of each item of an export.
 	pruned  bool
 	padding int
@@ -71,6 +76,7 @@ func startMocks(t *testing.T, n int) (*pb.Network, []*mock) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		m.certificate = must[tls.Certificate](t)(tls.X509KeyPair(cert, key))
 		mux := http.NewServeMux()
 		mux.Handle(assayv1connect.NewNodeServiceHandler(m))
 		mux.Handle(assayv1connect.NewRecordServiceHandler(m))
@@ -81,6 +87,7 @@ func startMocks(t *testing.T, n int) (*pb.Network, []*mock) {
 				if m.paused.Load() {
 					<-t.Context().Done()
 				}
+				time.Sleep(time.Duration(m.delay.Load()))
 				mux.ServeHTTP(w, r)
 			}),
 		}
@@ -119,7 +126,8 @@ func newClient(t *testing.T, network *pb.Network, mocks []*mock, options Options
 	}
 	c = must[*Client](t)(New(network, options))
 	t.Cleanup(c.Close)
-	for _, k := range c.candidates() {
+	c.route.current()
+	for _, k := range c.route.order {
 		preferred = append(preferred, mocks[k.id-1])
 	}
 	return c, preferred
@@ -135,6 +143,7 @@ func total(mocks []*mock, count func(*mock) *atomic.Int32) (sum int32) {
 
 func claimsOf(m *mock) *atomic.Int32      { return &m.claims }
 func dialsOf(m *mock) *atomic.Int32       { return &m.dials }
+func liveOf(m *mock) *atomic.Int32        { return &m.live }
 func connectionsOf(m *mock) *atomic.Int32 { return &m.connections }
 
 func refuse(refusal *pb.Refusal) error {

@@ -3,157 +3,136 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 )
 
 const (
-	// lookEvery is how often an attempt that is overdue is looked at.
-	lookEvery = time.Second
-	// attemptLimit is how long a keeper may take over one answer when there is no better one.
+	// lateAfter is how long an answer may be overdue, with nothing arriving, before its endpoint is probed.
+	lateAfter = time.Second
+	// longestProbeGap is the most that the time between one attempt's probes grows to.
+	longestProbeGap = 4 * time.Second
+	// attemptLimit is how long an endpoint that is alive may take over one answer, or over a dial.
+	// It outlasts a keeper's queue of handshakes.
 	attemptLimit = 30 * time.Second
-	// An attempt is probed for when it is firstProbe late, and again whenever it is probeGrowth times later.
-	firstProbe  = lookEvery / 2
-	probeGrowth = 3
-	// flowingBytes between two looks show a link that is busy, not a keeper that is slow.
-	flowingBytes = 8 << 10
+	// silenceLimit is how long a probe waits when the call may go to no other endpoint.
+	silenceLimit = 5 * time.Second
 )
 
 var (
-	errUnresponsive = errors.New("it does not answer, or has no quorum")
-	errLate         = errors.New("it is slow to answer")
+	errSilent   = errors.New("it does not answer")
+	errNotReady = errors.New("it has no quorum, or has fallen behind")
+	errLate     = errors.New("it is slow to answer")
 )
 
 // guard watches one attempt. A plain timeout would either be slow to leave a
 // paused keeper, or make the clients of a busy one send all again.
+// An attempt that is answered in time costs it one timer.
 type guard struct {
-	// ctx ends with errUnresponsive or errLate when the attempt should be given up.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	// unsubscribe stops listening for the keeper's silence.
-	unsubscribe func() bool
-	client      *Client
-	keeper      *endpoint
-	start       time.Time
-	// wait is how long the keeper may hold the attempt. It has no meaning for a stream.
+	// ctx is bound to the endpoint, and ends with the reason when the attempt is given up.
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	timer    *time.Timer
+	client   *Client
+	endpoint *endpoint
+	start    time.Time
+	// wait is how long the endpoint may hold the attempt. A stream may last for ever.
 	wait   time.Duration
 	stream bool
-	// wasEstablished and firstReceived describe the link at the start.
-	wasEstablished bool
-	firstReceived  int64
-	// probeAfter is the lateness at which the keeper is next probed. Only look uses it.
-	probeAfter time.Duration
-
-	mu     sync.Mutex
-	timer  *time.Timer
-	lookAt time.Time
-	// moved is the link's count at the last look, and busyAt when it had last grown by flowingBytes.
-	moved  int64
-	busyAt time.Time
 }
 
-// guard starts to watch an attempt. The caller must release it.
+// guard starts to watch an attempt. The caller must release it once.
 func (c *Client) guard(ctx context.Context, e *endpoint, wait time.Duration, stream bool) *guard {
-	g := &guard{
-		client: c, keeper: e, start: time.Now(), wait: wait, stream: stream,
-		wasEstablished: e.state().established(), firstReceived: e.received.Load(),
-	}
-	g.ctx, g.cancel = context.WithCancelCause(ctx)
-	// What one call finds out spares a long poll the rest of its wait.
-	g.unsubscribe = e.onSilence(func() {
-		if wait > 0 && c.only == 0 && c.hasBetter(e) {
-			g.cancel(errUnresponsive)
-		}
-	})
-	first := lookEvery
-	// A client in trouble does not sit out a long poll to learn that this keeper is gone too.
-	if g.wasEstablished && c.grades.untroubled() {
+	e.use()
+	g := &guard{client: c, endpoint: e, start: time.Now(), wait: wait, stream: stream}
+	g.ctx, g.cancel = context.WithCancelCause(e.bind(ctx))
+	first := lateAfter
+	if wait > 0 && e.connected() {
 		first += wait
-		g.probeAfter = firstProbe
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.lookAt = g.start.Add(first)
-	g.timer = time.AfterFunc(first, g.look)
+	g.timer = time.AfterFunc(first, func() { g.cancel(g.watch()) })
 	return g
 }
 
 func (g *guard) release() {
-	g.unsubscribe()
-	g.cancel(nil)
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	g.timer.Stop()
+	g.cancel(nil)
+	g.endpoint.release()
 }
 
-func (g *guard) look() {
-	g.measure()
-	if g.ctx.Err() != nil {
-		return
+// watch returns the reason to give the attempt up, or nil once the attempt has ended.
+func (g *guard) watch() error {
+	g.endpoint.use()
+	defer g.endpoint.release()
+	ctx, due := g.ctx, g.start.Add(g.wait)
+	if !g.stream {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, due.Add(attemptLimit), errLate)
+		defer cancel()
 	}
-	if reason := g.reasonToLeave(); reason != nil {
-		g.cancel(reason)
-		return
+	gap, wasUnready := lateAfter, false
+	for ctx.Err() == nil {
+		// On a slow link a probe would wait behind other answers, so any byte is a sign of life.
+		quiet := g.endpoint.quietFor()
+		if quiet < lateAfter && g.endpoint.connected() {
+			sleep(ctx, max(lateAfter-quiet, time.Until(due)))
+			continue
+		}
+		err := g.check(ctx)
+		// A keeper holds its calls through a short election, so it has to be unready twice.
+		unready := errors.Is(err, errNotReady)
+		if err != nil && (!unready || wasUnready) {
+			return err
+		}
+		wasUnready = unready
+		sleep(ctx, max(gap, time.Until(due.Add(lateAfter))))
+		gap = min(2*gap, longestProbeGap)
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.lookAt = time.Now().Add(lookEvery)
-	g.timer.Reset(lookEvery)
+	return context.Cause(ctx)
 }
 
-func (g *guard) reasonToLeave() error {
-	c, e, lateness := g.client, g.keeper, g.lateness()
-	switch {
-	case !e.state().established():
-		// Leaving costs nothing: no request has been sent, and the dial goes on.
-		if lateness > dialHold {
-			e.mark(silent)
-			return errUnresponsive
+// check returns errSilent or errNotReady if a probe shows it, and otherwise nil.
+func (g *guard) check(ctx context.Context) error {
+	e := g.endpoint
+	if g.client.only != 0 {
+		start := time.Now()
+		limited, cancel := context.WithTimeout(ctx, silenceLimit)
+		defer cancel()
+		_ = e.examine(limited) // a call to one keeper may be for one that is not ready
+		if ctx.Err() == nil && e.quietFor() >= silenceLimit && time.Since(start) >= silenceLimit {
+			return errSilent
 		}
-	case g.stream || c.only != 0:
-		// With no answer due, or no other keeper to compare, all that matters is that it is there.
-		if lateness > 0 && !e.alive() {
-			return errUnresponsive
+		return nil
+	}
+	if !e.contested.TryLock() {
+		return nil // the call that has the lock hangs up on a silent endpoint, which ends this one too
+	}
+	defer e.contested.Unlock()
+	return g.client.route.contest(ctx, e)
+}
+
+// examine returns once the endpoint has answered or failed, with errNotReady if it says so.
+// Of one that is being dialled it asks no more than the handshake.
+func (e *endpoint) examine(ctx context.Context) error {
+	if !e.connected() {
+		connection, err := e.reserve(ctx)
+		if err == nil {
+			connection.Release()
 		}
-	case c.grades.intolerable(lateness) && c.hasBetter(e):
-		if e.received.Load() == g.firstReceived {
-			e.mark(silent)
-		}
-		return errLate
-	case lateness >= g.probeAfter && (!c.grades.untroubled() || !c.hasBetter(e)):
-		// A client that would put up with a slow keeper still does not wait for one that is gone.
-		g.probeAfter = max(probeGrowth*lateness, firstProbe)
-		if !e.alive() && c.hasOther(e) {
-			return errUnresponsive
-		}
+		return nil // a failed dial fails the call by itself
+	}
+	ready, err := e.probe(ctx)
+	if err == nil && !ready {
+		return errNotReady
 	}
 	return nil
 }
 
-// measure notes what might make an answer late through no fault of the keeper's.
-func (g *guard) measure() {
-	g.mu.Lock()
-	lookAt := g.lookAt
-	g.mu.Unlock()
-	g.client.cluster.own.measure(lookAt)
-	moved := g.keeper.moved.Load()
-
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.moved > 0 && moved-g.moved >= flowingBytes {
-		g.busyAt = time.Now()
+// sleep returns after d, or when ctx ends.
+func sleep(ctx context.Context, d time.Duration) {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+	case <-timer.C:
 	}
-	g.moved = moved
-}
-
-// lateness returns how long the keeper has kept the attempt waiting: for a connection, or else for an answer.
-func (g *guard) lateness() time.Duration {
-	link := g.keeper.state()
-	late := time.Since(g.start)
-	if link.established() {
-		late = min(late, time.Since(link.establishedAt)) - g.wait
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return max(min(late, time.Since(g.busyAt))-g.client.cluster.own.delay(), 0)
 }

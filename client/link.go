@@ -1,190 +1,202 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
-	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// connectLimit is short because TCP repeats a lost greeting ever more rarely, and
-	// a fresh dial repeats it at once. It costs a keeper nothing until one arrives.
-	connectLimit = 3500 * time.Millisecond
-	// handshakeLimit outlasts a keeper's queue of handshakes, so that none is computed in vain.
-	handshakeLimit = 30 * time.Second
-	// lossLimit ends a connection on which the keeper's machine acknowledges nothing.
-	// A busy keeper still does, unless it reads nothing for so long that its buffer stays full.
-	lossLimit = 6 * time.Second
-	// Behind a proxy only a ping shows that a connection is dead. One is sent after pingAfter of silence.
+	// A connection that has been silent for pingAfter is pinged, and closed after as long again.
 	pingAfter = 15 * time.Second
-	pingLimit = 15 * time.Second
 	idleLimit = time.Minute
+	// maxFrame is HTTP/2's smallest. A connection keeps a buffer as large as its largest frame.
+	maxFrame = 16 << 10
 )
 
-type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
-
-// link is the way to one keeper: as a rule one connection, opened when a call needs it.
+// link is the way to one endpoint: one connection, and more only if that runs out of streams.
+// It dials when a call needs it, and hangs up when it has no user left.
 type link struct {
-	transport *http.Transport
-	dial      dialFunc
-	// moved counts the bytes sent and received, and received the latter alone.
-	moved, received atomic.Int64
+	address string
+	secure  *tls.Config
+	dial    dialFunc
+	// heardAt is when the last byte arrived, counted from born.
+	born    time.Time
+	heardAt atomic.Int64
 
-	mu  sync.Mutex
-	now linkState
-	// handshakeAt is when the newest connection's handshake began.
-	handshakeAt time.Time
-	// lost is set once a connection has ended, or a dial has failed.
-	lost bool
+	mu          sync.Mutex
+	users       int
+	connections []*http.ClientConn
+	// dialling is the one dial under way, or nil. It goes on if its call leaves.
+	dialling *pendingDial
 }
 
-// linkState is a link at one moment.
-type linkState struct {
-	// connections includes one that is being dialled.
-	connections int
-	// dialledAt and establishedAt are when the link last went from none to one, and finished that handshake.
-	dialledAt, establishedAt time.Time
-	// handshake is how long the newest one took.
-	handshake time.Duration
-	// regained is set if a connection had ended before it, or a dial had failed.
-	regained bool
-	// spread is a random factor for waits that follow from it, from a half to one.
-	spread float64
+type pendingDial struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+	// err is set before done is closed.
+	err error
 }
 
-// open means that a call would cause no dial.
-func (s linkState) open() bool { return s.connections > 0 }
-
-// established means that a call would wait for no dial.
-func (s linkState) established() bool { return !s.establishedAt.IsZero() }
-
-// newLink returns a link that calls greeted after each handshake.
-func newLink(secure *tls.Config, dial dialFunc, greeted func()) *link {
-	l := &link{dial: dial}
-	verify := secure.VerifyConnection
-	secure.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := verify(state); err != nil {
-			return err
-		}
-		l.noteHandshake()
-		greeted()
-		return nil
-	}
-	l.transport = &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         l.connect,
-		TLSClientConfig:     secure,
-		TLSHandshakeTimeout: handshakeLimit,
-		ForceAttemptHTTP2:   true,
-		// This allows one dial at a time, which goes on if its call leaves.
-		// A connection that is out of streams no longer counts.
-		MaxConnsPerHost: 1,
-		// Answers are mostly hashes, which do not compress.
-		DisableCompression: true,
-		IdleConnTimeout:    idleLimit,
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingLimit},
-	}
-	return l
-}
-
-// Do sends a request.
-func (l *link) Do(r *http.Request) (*http.Response, error) { return l.transport.RoundTrip(r) }
-
-func (l *link) state() linkState {
+// use keeps the link's connections open until the matching release.
+func (l *link) use() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.now
+	l.users++
 }
 
-func (l *link) connect(ctx context.Context, network, address string) (net.Conn, error) {
+func (l *link) release() {
 	l.mu.Lock()
-	l.now.connections++
-	if l.now.connections == 1 {
-		l.now.dialledAt = time.Now()
+	defer l.mu.Unlock()
+	l.users--
+	if l.users == 0 {
+		l.hangUpLocked()
 	}
-	l.mu.Unlock()
+}
 
-	conn, err := l.dialBriefly(ctx, network, address)
+// hangUp ends the link's dial and connections, and so every call on them.
+func (l *link) hangUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.hangUpLocked()
+}
+
+func (l *link) hangUpLocked() {
+	if l.dialling != nil {
+		l.dialling.cancel()
+	}
+	for _, connection := range l.connections {
+		go connection.Close() // which may wait for a full socket
+	}
+	l.connections, l.dialling = nil, nil
+}
+
+// closeIfIdle hangs up unless a call is under way on a connection.
+func (l *link) closeIfIdle() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	busy := slices.ContainsFunc(l.connections, func(c *http.ClientConn) bool { return c.InFlight() > 0 })
+	if !busy {
+		l.hangUpLocked()
+	}
+}
+
+// connected reports whether a connection has finished its handshake, and is still open.
+func (l *link) connected() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.connections = slices.DeleteFunc(l.connections, isClosed)
+	return len(l.connections) > 0
+}
+
+func isClosed(c *http.ClientConn) bool { return c.Err() != nil }
+
+// quietFor returns how long nothing has arrived.
+func (l *link) quietFor() time.Duration {
+	return time.Since(l.born) - time.Duration(l.heardAt.Load())
+}
+
+// Do sends a request to the link's address, whatever its URL says.
+func (l *link) Do(r *http.Request) (*http.Response, error) {
+	connection, err := l.reserve(r.Context())
 	if err != nil {
-		l.noteEnd()
 		return nil, err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.handshakeAt = time.Now()
-	return &meteredConn{Conn: conn, link: l}, nil
+	r.Host = l.address
+	return connection.RoundTrip(r)
 }
 
-func (l *link) dialBriefly(ctx context.Context, network, address string) (net.Conn, error) {
-	ctx, cancel := patientTimeout(ctx, connectLimit)
-	defer cancel()
-	conn, err := l.dial(ctx, network, address)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
-	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		// Keep-alives cover a connection that has nothing to send, as during a long poll.
-		keepAlive := net.KeepAliveConfig{Enable: true, Idle: lossLimit / 2, Interval: lossLimit / 6, Count: 3}
-		if err := errors.Join(tcp.SetKeepAliveConfig(keepAlive), limitRetransmission(tcp)); err != nil {
-			return nil, errors.Join(err, conn.Close())
+// reserve returns a connection on which the caller must make one request, or release it.
+func (l *link) reserve(ctx context.Context) (*http.ClientConn, error) {
+	for ctx.Err() == nil {
+		connection, dial := l.reserveOrDial()
+		if connection != nil {
+			return connection, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-dial.done:
+		}
+		if dial.err != nil {
+			return nil, dial.err
+		}
+		if !l.connected() {
+			return nil, net.ErrClosed
 		}
 	}
-	return conn, nil
+	return nil, ctx.Err()
 }
 
-func (l *link) noteHandshake() {
+func (l *link) reserveOrDial() (*http.ClientConn, *pendingDial) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.now.handshake = time.Since(l.handshakeAt)
-	l.now.regained = l.lost
-	l.now.spread = (1 + rand.Float64()) / 2
-	if !l.now.established() {
-		l.now.establishedAt = time.Now()
+	for _, connection := range l.connections {
+		if connection.Reserve() == nil {
+			return connection, nil
+		}
+	}
+	if l.dialling == nil {
+		// One deadline covers the name server, any proxy and the handshake.
+		ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
+		l.dialling = &pendingDial{cancel: cancel, done: make(chan struct{})}
+		go l.connect(ctx, l.dialling)
+	}
+	return nil, l.dialling
+}
+
+func (l *link) connect(ctx context.Context, dial *pendingDial) {
+	defer close(dial.done)
+	defer dial.cancel()
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: l.dialMetered, TLSClientConfig: l.secure.Clone(),
+		ForceAttemptHTTP2: true, IdleConnTimeout: idleLimit,
+		// Answers are mostly hashes, which do not compress.
+		DisableCompression: true,
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter, MaxReadFrameSize: maxFrame},
+	}
+	connection, err := transport.NewClientConn(ctx, "https", l.address)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wanted := l.dialling == dial
+	if wanted {
+		l.dialling = nil
+	}
+	switch {
+	case err != nil:
+		dial.err = err
+	case wanted:
+		l.connections = append(l.connections, connection)
+	default:
+		dial.err = net.ErrClosed
+		go connection.Close()
 	}
 }
 
-func (l *link) noteEnd() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.lost = true
-	l.now.connections--
-	if l.now.connections == 0 {
-		l.now = linkState{}
+func (l *link) dialMetered(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := dialPromptly(ctx, l.dial, network, address)
+	if err != nil {
+		return nil, err
 	}
+	return meteredConn{Conn: conn, link: l}, nil
 }
 
-// meteredConn tells its link of its traffic and its end.
+// meteredConn tells its link when bytes arrive.
 type meteredConn struct {
 	net.Conn
-	link  *link
-	ended sync.Once
+	link *link
 }
 
-func (c *meteredConn) Read(p []byte) (int, error) {
+func (c meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.link.received.Add(int64(n))
-	return c.note(n, err)
-}
-
-func (c *meteredConn) Write(p []byte) (int, error) { return c.note(c.Conn.Write(p)) }
-
-// note runs before any call learns of a failure, so that the call finds the link closed.
-func (c *meteredConn) note(n int, err error) (int, error) {
-	c.link.moved.Add(int64(n))
-	if err != nil {
-		c.ended.Do(c.link.noteEnd)
+	if n > 0 {
+		c.link.heardAt.Store(int64(time.Since(c.link.born)))
 	}
 	return n, err
-}
-
-func (c *meteredConn) Close() error {
-	c.ended.Do(c.link.noteEnd)
-	return c.Conn.Close()
 }

@@ -127,7 +127,6 @@ func TestEveryCallIsBackSoonAfterAHeal(t *testing.T) {
 func TestConnectionThatLosesEverythingIsReplacedEvenBehindAProxy(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 1)
-		mocks[0].proxied = true
 		c, _ := newClient(t, network, mocks, Options{})
 		err := claim(t, c)
 		mocks[0].cut.Store(true)
@@ -140,9 +139,8 @@ func TestConnectionThatLosesEverythingIsReplacedEvenBehindAProxy(t *testing.T) {
 
 func TestLongPollLeavesADeadConnectionBehindAProxyOnceAPingIsLost(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		const limit = pingAfter + pingLimit + time.Second
+		const limit = 2*pingAfter + time.Second
 		network, mocks := startMocks(t, 1)
-		mocks[0].proxied = true
 		c, _ := newClient(t, network, mocks, Options{})
 		err := claim(t, c)
 		mocks[0].cut.Store(true)
@@ -190,7 +188,7 @@ func TestClientDialsItsOwnKeeperAgainOnlyOnceAllIsCalm(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			preferred[0].cut.Store(false)
 		}
-		if away := time.Since(start); away < stayFor/2 || away > 2*stayFor {
+		if away := time.Since(start); away < returnAfter/2 || away > 2*returnAfter {
 			t.Errorf("it went back after %v of virtual time", away)
 		}
 	})
@@ -232,15 +230,23 @@ func tunnel(ctx context.Context, client net.Conn, dial dialFunc) {
 	_, _ = io.Copy(client, keeper)
 }
 
+// hasProxy reports whether HTTPS_PROXY is as given. If not, it runs the test in
+// a process where it is, since Go reads the variable once for each process.
+func hasProxy(t *testing.T, url string) bool {
+	if os.Getenv("HTTPS_PROXY") == url {
+		return true
+	}
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	again.Env = []string{"HTTPS_PROXY=" + url}
+	if output, err := again.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return false
+}
+
 func TestClientUsesTheProxyThatTheEnvironmentNames(t *testing.T) {
 	const proxy = "proxy.invalid:3128"
-	// Go reads the variable once for each process.
-	if os.Getenv("HTTPS_PROXY") != "http://"+proxy {
-		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		again.Env = []string{"HTTPS_PROXY=http://" + proxy}
-		if output, err := again.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, output)
-		}
+	if !hasProxy(t, "http://"+proxy) {
 		return
 	}
 	network, mocks := startMocks(t, 1)

@@ -2,100 +2,180 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 )
 
-// candidate is a keeper as one client sees it at one moment.
-type candidate struct {
-	*endpoint
-	linkState
-	// rank is a hash of the client's own, so the clients of a lost keeper spread evenly over the rest.
-	rank         uint64
-	health       health
-	reviewAt     time.Time
-	avoidedUntil time.Time
+const (
+	// A move costs a keeper a handshake. So a client that has just moved puts up with
+	// refusals for about firstStay, and for twice as long after each further move.
+	firstStay   = time.Second
+	longestStay = 4 * time.Second
+	// avoidFor is how long an endpoint that was found silent is passed over.
+	avoidFor = 10 * time.Second
+	// returnAfter is how long, at most, a client waits before it tries to go back to its first choice.
+	// By then the trouble that moved it, and perhaps all other clients, is over.
+	returnAfter = 2 * time.Minute
+)
+
+// route chooses the one endpoint that gets a client's calls, its home.
+type route struct {
+	cluster *cluster
+	spread  []byte
+
+	mu sync.Mutex
+	// order is the endpoints of members, the first choice first. The route is a user of home's link.
+	members *members
+	order   []*endpoint
+	home    *endpoint
+	// returnAt is when to try the first choice again, if that is not home.
+	returnAt time.Time
+	// stay is how long the client puts up with refusals, from refusedAt on. An answer resets both.
+	stay      time.Duration
+	stays     backoff.ExponentialBackOff
+	refusedAt time.Time
 }
 
-// candidates returns the keepers that may be called now, in the client's order of preference.
-func (c *Client) candidates() []candidate {
-	endpoints := c.cluster.members.Load().endpoints
-	all := make([]candidate, len(endpoints))
-	for i, e := range endpoints {
-		var input [64]byte
-		sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(input[:0], e.id), c.options.Spread...))
-		all[i] = candidate{
-			endpoint: e, linkState: e.state(),
-			rank: binary.BigEndian.Uint64(sum[:]), avoidedUntil: c.grades.avoidedUntil(e.id),
+func newRoute(cluster *cluster, spread []byte) *route {
+	stays := backoff.ExponentialBackOff{InitialInterval: firstStay, MaxInterval: longestStay, Multiplier: 2, RandomizationFactor: 0.25}
+	return &route{cluster: cluster, spread: spread, stays: stays}
+}
+
+// current returns the client's home.
+func (r *route) current() *endpoint {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.followRoster()
+	if r.home != r.order[0] && time.Now().After(r.returnAt) {
+		r.returnAt = time.Now().Add(jitter(returnAfter))
+		go r.returnTo(r.order[0])
+	}
+	return r.home
+}
+
+// followRoster ranks the endpoints by a hash of the client's own, so the clients of a lost one spread evenly over the rest.
+func (r *route) followRoster() {
+	members := r.cluster.members.Load()
+	if members == r.members {
+		return
+	}
+	rank := func(e *endpoint) uint64 {
+		sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, e.id), r.spread...))
+		return binary.BigEndian.Uint64(sum[:])
+	}
+	r.members = members
+	r.order = slices.SortedFunc(slices.Values(members.endpoints), func(a, b *endpoint) int { return cmp.Compare(rank(a), rank(b)) })
+	r.returnAt = time.Now().Add(jitter(returnAfter))
+	if !slices.Contains(r.order, r.home) {
+		r.setHome(r.order[0])
+	}
+}
+
+// returnTo makes an endpoint home if it is ready. Without this, a rolling restart would leave the keepers' loads uneven for good.
+func (r *route) returnTo(first *endpoint) {
+	first.use()
+	defer first.release()
+	ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
+	defer cancel()
+	ready, _ := first.probe(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if ready && slices.Contains(r.order, first) {
+		r.setHome(first)
+	}
+}
+
+// others returns the endpoints that follow e in the client's order, with those lately found silent last.
+func (r *route) others(e *endpoint) []*endpoint {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.othersLocked(e)
+}
+
+func (r *route) othersLocked(e *endpoint) []*endpoint {
+	r.followRoster()
+	at := slices.Index(r.order, e)
+	var heard, silent []*endpoint
+	for _, other := range slices.Concat(r.order[at+1:], r.order[:max(at, 0)]) {
+		if other.avoided() {
+			silent = append(silent, other)
+		} else {
+			heard = append(heard, other)
 		}
-		all[i].health, all[i].reviewAt = e.condition()
 	}
-	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(a.avoidedUntil.Compare(b.avoidedUntil), cmp.Compare(a.rank, b.rank))
-	})
-	if c.cluster.shared() || mayDial(all) {
-		return all
-	}
-	return slices.DeleteFunc(all, func(k candidate) bool { return !k.open() })
+	return append(heard, silent...)
 }
 
-// choose returns the best keeper that has not been tried, or nil if none is worth trying.
-//
-// After an election, the first keeper to answer would get the calls of all
-// clients that share the connections. So a call that has found every keeper
-// failing starts afresh, from its own first choice.
-func (c *Client) choose(tried []*endpoint, afresh bool) *endpoint {
-	candidates := c.candidates()
-	c.reviewPreferred(candidates)
-	// Trying a silent keeper takes seconds, in which the others may elect a leader.
-	if slices.ContainsFunc(candidates, func(k candidate) bool { return k.health != silent }) {
-		candidates = slices.DeleteFunc(candidates, func(k candidate) bool { return k.health == silent })
-	}
-	candidates = slices.DeleteFunc(candidates, func(k candidate) bool { return slices.Contains(tried, k.endpoint) })
-	switch {
-	case len(candidates) == 0:
-		return nil
-	case afresh:
-		return candidates[0].endpoint
-	}
-	return slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.health, b.health) }).endpoint
+func (e *endpoint) avoided() bool {
+	at := e.silentAt.Load()
+	return at != nil && time.Since(*at) < avoidFor
 }
 
-// reviewPreferred probes one keeper that the client would use if it were well, so that clients go back to their own.
-func (c *Client) reviewPreferred(candidates []candidate) {
-	var preferred []candidate
-	switch firstWell := slices.IndexFunc(candidates, func(k candidate) bool { return k.health == well }); {
-	case firstWell < 0 && slices.ContainsFunc(candidates, func(k candidate) bool { return k.health == failing }):
-		// Calls try the failing ones themselves.
-		preferred = slices.DeleteFunc(slices.Clone(candidates), func(k candidate) bool { return k.health != silent })
-	case firstWell > 0:
-		settled := candidates[firstWell].settled()
-		preferred = slices.DeleteFunc(slices.Clone(candidates[:firstWell]), func(k candidate) bool {
-			return !k.open() && !settled && !c.cluster.shared()
-		})
-	}
-	if len(preferred) > 0 {
-		slices.MinFunc(preferred, func(a, b candidate) int { return a.reviewAt.Compare(b.reviewAt) }).review()
+// noteAnswer notes that an endpoint has served a call.
+func (r *route) noteAnswer(e *endpoint) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.home == e {
+		r.stay, r.refusedAt = 0, time.Time{}
+		r.stays.Reset()
 	}
 }
 
-// hasBetter reports whether another keeper is well, and has not been found slow.
-func (c *Client) hasBetter(e *endpoint) bool {
-	return slices.ContainsFunc(c.candidates(), func(k candidate) bool {
-		return k.endpoint != e && k.health == well && k.avoidedUntil.IsZero()
-	})
+// noteRefusal leaves an endpoint that cannot serve, unless the client must stay for a while yet.
+func (r *route) noteRefusal(e *endpoint) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.home != e {
+		return
+	}
+	if r.refusedAt.IsZero() {
+		r.refusedAt = time.Now()
+	}
+	if time.Since(r.refusedAt) >= r.stay {
+		r.leaveLocked(e)
+	}
 }
 
-// hasOther reports whether leaving a keeper leads to one that is not silent, or to a fresh dial.
-func (c *Client) hasOther(e *endpoint) bool {
-	return slices.ContainsFunc(c.candidates(), func(k candidate) bool {
-		return k.endpoint != e && (k.health != silent || !k.open())
-	})
+// leave moves to the next endpoint, unless another call has left e already.
+func (r *route) leave(e *endpoint) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.leaveLocked(e)
 }
 
-// connected reports whether any keeper accepts connections.
-func (c *Client) connected() bool {
-	return slices.ContainsFunc(c.cluster.members.Load().endpoints, func(e *endpoint) bool { return e.state().open() })
+func (r *route) leaveLocked(e *endpoint) {
+	others := r.othersLocked(e)
+	if r.home == e && len(others) > 0 {
+		r.moveLocked(others[0])
+	}
+}
+
+// move is leave, to a given endpoint.
+func (r *route) move(from, to *endpoint) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.home == from && slices.Contains(r.order, to) {
+		r.moveLocked(to)
+	}
+}
+
+func (r *route) moveLocked(to *endpoint) {
+	r.setHome(to)
+	r.stay, r.refusedAt = r.stays.NextBackOff(), time.Time{}
+	r.returnAt = time.Now().Add(jitter(returnAfter))
+}
+
+// setHome lets the old home's connection close once its calls have ended.
+func (r *route) setHome(e *endpoint) {
+	e.use()
+	if r.home != nil {
+		r.home.release()
+	}
+	r.home = e
 }

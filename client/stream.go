@@ -133,9 +133,9 @@ func receive[Q proto.Message, R any, P interface {
 	stream, err := open(g.ctx, request)
 	if err == nil {
 		defer stream.Close()
-		defer g.release() // first, or Close would wait for the keeper to finish
+		defer g.cancel(nil) // first, or Close would wait for the keeper to finish
 		for err == nil && stream.Receive() {
-			e.mark(well)
+			c.route.noteAnswer(e)
 			attempt.Response = P(stream.Msg())
 			c.observe(attempt)
 			err = take(stream.Msg())

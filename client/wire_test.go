@@ -26,16 +26,15 @@ type wire struct {
 	closed   chan struct{}
 	close    func()
 
-	// dials counts the tries to connect, and connections those that got through.
-	dials, connections atomic.Int32
+	// dials counts the tries to connect, and connections those that got through, and live those not yet closed.
+	dials, connections, live atomic.Int32
 	// handshake is how long a new connection takes to carry its first bytes.
 	handshake time.Duration
 	// bytesPerSecond limits what the mock sends, unless it is 0.
 	bytesPerSecond int
-	// cut loses every packet. A connection that has lost one stays silent, as when a router forgets it,
-	// until the kernel gives it up. Behind a proxy the kernel sees no loss.
-	cut     atomic.Bool
-	proxied bool
+	// cut loses every packet. A connection that has lost one stays silent, as when a router
+	// forgets it. No kernel gives it up, as none would behind a proxy.
+	cut atomic.Bool
 }
 
 func newWire() *wire {
@@ -78,7 +77,11 @@ func (w *wire) dial(ctx context.Context) (net.Conn, error) {
 		return nil, syscall.ECONNREFUSED
 	}
 	w.connections.Add(1)
-	go w.carry(nearEnd, farEnd, w.handshake, 0)
+	w.live.Add(1)
+	go func() {
+		w.carry(nearEnd, farEnd, w.handshake, 0)
+		w.live.Add(-1)
+	}()
 	go w.carry(farEnd, nearEnd, 0, w.bytesPerSecond)
 	return near, nil
 }
@@ -103,9 +106,6 @@ func (w *wire) carry(from, to net.Conn, delay time.Duration, bytesPerSecond int)
 	for packet := range packets {
 		if bytesPerSecond > 0 {
 			time.Sleep(time.Duration(len(packet)) * time.Second / time.Duration(bytesPerSecond))
-		}
-		if !lost && w.cut.Load() && !w.proxied {
-			time.AfterFunc(lossLimit, func() { _ = from.Close() })
 		}
 		lost = lost || w.cut.Load()
 		if !lost {

@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,33 +22,6 @@ func overload(context.Context) error {
 	return refuse(&pb.Refusal{Reason: pb.Reason_REASON_OVERLOADED, RetryAfterMs: 1000})
 }
 
-func TestKeeperThatAnswersProbesAndIsSlowOnCallsIsLeft(t *testing.T) {
-	for name, test := range map[string]struct {
-		delay time.Duration
-		calls int32
-	}{
-		"a little late each time": {1800 * time.Millisecond, 2},
-		"very late once":          {20 * time.Second, 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			virtual(t, func(t *testing.T) {
-				network, mocks := startMocks(t, 3)
-				c, preferred := newClient(t, network, mocks, Options{})
-				preferred[0].onClaim = answerAfter(test.delay)
-				start := time.Now()
-				for range 10 {
-					if err := claim(t, c); err != nil {
-						t.Fatal(err)
-					}
-				}
-				if got := preferred[0].claims.Load(); got != test.calls || time.Since(start) > 6*time.Second {
-					t.Errorf("it got %d calls, want %d, and ten took %v of virtual time", got, test.calls, time.Since(start))
-				}
-			})
-		})
-	}
-}
-
 func TestSlowHandshakeDoesNotTieAClientToAKeeperThatRefuses(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
@@ -55,26 +31,6 @@ func TestSlowHandshakeDoesNotTieAClientToAKeeperThatRefuses(t *testing.T) {
 		start := time.Now()
 		if err := claim(t, c); err != nil || time.Since(start) > 6*time.Second {
 			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
-		}
-	})
-}
-
-func TestClientThatIsShortOfCoresBlamesNoKeeperUntilThatIsOver(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		network, mocks := startMocks(t, 1)
-		c, _ := newClient(t, network, mocks, Options{})
-		g := c.guard(t.Context(), c.choose(nil, false), 0, false)
-		g.release()
-		time.Sleep(5 * time.Second)
-		for _, step := range []struct{ timerLate, want time.Duration }{
-			{400 * time.Millisecond, 0},
-			{50 * time.Millisecond, time.Second},
-			{0, 5 * time.Second},
-		} {
-			c.cluster.own.measure(time.Now().Add(-step.timerLate))
-			if got := g.lateness(); got != step.want {
-				t.Errorf("after a timer %v late, the keeper is blamed for %v of 5s, want %v", step.timerLate, got, step.want)
-			}
 		}
 	})
 }
@@ -128,24 +84,6 @@ func TestLongPollLeavesAKeeperThatAnotherCallHasFoundSilent(t *testing.T) {
 	})
 }
 
-func TestCallsAreNotPassedAroundWhenEveryKeeperIsSlow(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		network, mocks := startMocks(t, 5)
-		for _, m := range mocks {
-			m.onClaim = answerAfter(3500 * time.Millisecond)
-		}
-		c, _ := newClient(t, network, mocks, Options{})
-		for range 10 {
-			if err := claim(t, c); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if total(mocks, claimsOf) != 11 || total(mocks, dialsOf) != 2 {
-			t.Errorf("ten calls took %d posts and %d dials", total(mocks, claimsOf), total(mocks, dialsOf))
-		}
-	})
-}
-
 func TestCallStaysWithASlowKeeperWhenThereIsNoOther(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 1)
@@ -160,15 +98,15 @@ func TestCallStaysWithASlowKeeperWhenThereIsNoOther(t *testing.T) {
 func TestOverloadedKeepersAreLeftForOneThatIsFree(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)
-		c, preferred := newClient(t, network, mocks, Options{})
+		c, preferred := newClient(t, network, mocks, Options{Patience: time.Minute})
 		preferred[0].onClaim, preferred[1].onClaim = overload, overload
 		for range 3 {
 			if err := claim(t, c); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if preferred[2].claims.Load() != 3 || total(mocks, claimsOf) != 5 {
-			t.Errorf("the free keeper got %d of %d posts", preferred[2].claims.Load(), total(mocks, claimsOf))
+		if preferred[2].claims.Load() != 3 || total(mocks, dialsOf) != 3 {
+			t.Errorf("the free keeper got %d posts, after %d dials", preferred[2].claims.Load(), total(mocks, dialsOf))
 		}
 	})
 }
@@ -203,10 +141,121 @@ func TestOverloadOfEveryKeeperIsWaitedOut(t *testing.T) {
 		if err := claim(t, c); pb.ReasonOf(err) != pb.Reason_REASON_OVERLOADED || len(attempts) < 5 {
 			t.Fatalf("after %d attempts: %v", len(attempts), err)
 		}
-		for i := 2; i < len(attempts); i++ {
+		for i := 1; i < len(attempts); i++ {
 			if gap := attempts[i].Start.Sub(attempts[i-1].End); gap < time.Second {
 				t.Errorf("attempt %d came %v after a refusal that asked for 1s", i+1, gap)
 			}
+		}
+	})
+}
+
+func TestNothingIsSentTwiceToKeepersThatAreSlowButAlive(t *testing.T) {
+	for name, slow := range map[string]func(*mock){
+		"on posts":      func(m *mock) { m.onClaim = answerAfter(20 * time.Second) },
+		"on every call": func(m *mock) { m.delay.Store(int64(8 * time.Second)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, 5)
+				for _, m := range mocks {
+					slow(m)
+				}
+				c, preferred := newClient(t, network, mocks, Options{})
+				for range 10 {
+					if err := claim(t, c); err != nil {
+						t.Fatal(err)
+					}
+				}
+				time.Sleep(time.Second)
+				if total(mocks, claimsOf) != 10 || preferred[0].claims.Load() != 10 || total(mocks, liveOf) != 1 {
+					t.Errorf("ten calls took %d posts, and left %d connections", total(mocks, claimsOf), total(mocks, liveOf))
+				}
+			})
+		})
+	}
+}
+
+func TestKeeperThatAnswersProbesAndNeverTheCallIsLeft(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].onClaim = answerAfter(10 * time.Minute)
+		start := time.Now()
+		if err := claim(t, c); err != nil || time.Since(start) > attemptLimit {
+			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
+		}
+	})
+}
+
+// A host makes several calls at once, and they must not keep each other with the keepers that are lost.
+func TestEveryCallLeavesTwoKeepersThatAreCutOff(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(seed, 1))
+				network, mocks := startMocks(t, 5)
+				c, preferred := newClient(t, network, mocks, Options{Patience: time.Hour})
+				must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest)))
+				preferred[0].cut.Store(true)
+				preferred[1].cut.Store(true)
+				election := time.Duration(random.IntN(3000)) * time.Millisecond
+				for _, m := range preferred[2:] {
+					m.cutOff.Store(true)
+					time.AfterFunc(election, func() { m.cutOff.Store(false) })
+				}
+				start := time.Now()
+				var calls sync.WaitGroup
+				for range 1 + random.IntN(4) {
+					at := time.Duration(random.IntN(6000)) * time.Millisecond
+					request := &pb.WatchRequest{WaitMs: []int64{0, 1000, 4000, 25_000}[random.IntN(4)]}
+					calls.Go(func() {
+						time.Sleep(at)
+						must[*pb.WatchResponse](t)(c.Watch(t.Context(), request))
+					})
+				}
+				err := claim(t, c)
+				calls.Wait()
+				if err != nil || time.Since(start) > 6*time.Second {
+					t.Errorf("the last call ended after %v of virtual time: %v", time.Since(start), err)
+				}
+			})
+		})
+	}
+}
+
+func TestClientWithoutAQuorumWaitsAsItIsToldOnOneConnection(t *testing.T) {
+	const told, outage = 2 * time.Second, 2 * time.Minute
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		for _, m := range mocks {
+			m.onClaim = func(context.Context) error {
+				return refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: told.Milliseconds()})
+			}
+		}
+		refusedAt := map[uint64]time.Time{}
+		c, _ := newClient(t, network, mocks, Options{Patience: outage, Observe: func(a Attempt) {
+			if gap := a.Start.Sub(refusedAt[a.Keeper]); gap < told {
+				t.Errorf("keeper %d was asked again after %v", a.Keeper, gap)
+			}
+			refusedAt[a.Keeper] = a.End
+		}})
+		err := claim(t, c)
+		time.Sleep(time.Second)
+		if !Retryable(err) || total(mocks, claimsOf) > 2*int32(outage/told) || total(mocks, liveOf) > 1 || len(refusedAt) != len(mocks) {
+			t.Errorf("%d posts to %d keepers left %d connections: %v", total(mocks, claimsOf), len(refusedAt), total(mocks, liveOf), err)
+		}
+	})
+}
+
+func TestRefusalsThatNameNoTimeAreRetriedEverMoreRarely(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		for _, m := range mocks {
+			m.cutOff.Store(true)
+		}
+		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute})
+		if err := claim(t, c); !Retryable(err) || total(mocks, claimsOf) > 80 || total(mocks, dialsOf) > 25 {
+			t.Errorf("%d posts and %d dials in a minute: %v", total(mocks, claimsOf), total(mocks, dialsOf), err)
 		}
 	})
 }

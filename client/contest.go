@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// headStart is how long a quiet endpoint has to answer before the client asks a rival.
+// Each further rival is asked twice as long after the one before.
+const headStart = 1500 * time.Millisecond
+
+// contest tells a silent endpoint from a slow one by comparison. It examines e, then probes ever more
+// rivals, and moves to a rival that answers while e has still sent nothing. It then returns errSilent.
+//
+// No timeout could do this. If all keepers are overloaded, or this process is short of
+// cores, a rival needs a handshake as well as an answer, and so e comes first.
+func (r *route) contest(ctx context.Context, e *endpoint) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	start, rivals := time.Now(), r.others(e)
+	heard := func() bool { return e.quietFor() < time.Since(start) && e.connected() }
+	examined := make(chan error, 1)
+	go func() { examined <- e.examine(ctx) }()
+
+	answered, down := make(chan *endpoint, len(rivals)), make(chan struct{}, len(rivals))
+	gap := headStart
+	next := time.NewTimer(gap)
+	defer next.Stop()
+	for asked := 0; ; {
+		select {
+		case err := <-examined:
+			return err
+		case winner := <-answered:
+			if heard() {
+				return nil
+			}
+			r.move(e, winner)
+			e.noteSilence()
+			return errSilent
+		case <-next.C:
+			gap *= 2
+		case <-down: // a rival that refuses connections holds up no other
+		}
+		if heard() {
+			return nil
+		}
+		next.Reset(gap)
+		if asked < len(rivals) {
+			rivals[asked].use()
+			defer rivals[asked].release()
+			go rivals[asked].challenge(ctx, answered, down)
+			asked++
+		}
+	}
+}
+
+// challenge probes an endpoint until it answers. It tells of the answer, and of the first failure.
+func (e *endpoint) challenge(ctx context.Context, answered chan<- *endpoint, down chan<- struct{}) {
+	for first := true; ctx.Err() == nil; first = false {
+		_, err := e.probe(ctx)
+		if err == nil {
+			answered <- e
+			return
+		}
+		if first {
+			down <- struct{}{}
+		}
+		sleep(ctx, jitter(redialEvery))
+	}
+}
+
+// noteSilence ends every call on the endpoint, long polls too, and has clients pass it over for a while.
+func (e *endpoint) noteSilence() {
+	e.silentAt.Store(new(time.Now()))
+	e.hangUp()
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Retryable reports whether the same request may succeed later.
+func Retryable(err error) bool {
+	reason := pb.ReasonOf(err)
+	return reason == pb.Reason_REASON_UNAVAILABLE || reason == pb.Reason_REASON_OVERLOADED
+}
+
+// judge turns an attempt's error into a refusal, or into the caller's own error.
+func (g *guard) judge(caller context.Context, err error) error {
+	e := g.endpoint
+	switch {
+	case err == nil:
+		return nil
+	case caller.Err() != nil:
+		return caller.Err()
+	case g.ctx.Err() != nil:
+		return e.unavailable(context.Cause(g.ctx))
+	case e.avoided() && !e.connected():
+		return e.unavailable(errSilent)
+	}
+	refusal := refusalOf(err)
+	if refusal.GetReason() != pb.Reason_REASON_UNAVAILABLE {
+		return refusal
+	}
+	return e.unavailable(refusal)
+}
+
+func (e *endpoint) unavailable(cause error) error {
+	refusal, _ := errors.AsType[*pb.Refusal](cause)
+	return &pb.Refusal{
+		Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: refusal.GetRetryAfterMs(),
+		Message: fmt.Sprintf("%s at %s is unavailable: %v", e.name, e.address, cause),
+	}
+}
+
+// refusalOf returns the refusal that a keeper sent, or the nearest one to an
+// error from the layers below it.
+func refusalOf(err error) *pb.Refusal {
+	if wire, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range wire.Details() {
+			value, _ := detail.Value() // a detail of an unknown type is no refusal
+			if refusal, ok := value.(*pb.Refusal); ok {
+				return refusal
+			}
+		}
+	}
+	reason := pb.Reason_REASON_UNAVAILABLE
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument:
+		if connect.IsWireError(err) { // otherwise the answer was cut short
+			reason = pb.Reason_REASON_MALFORMED
+		}
+	case connect.CodeResourceExhausted:
+		reason = pb.Reason_REASON_LIMIT
+	case connect.CodeUnimplemented:
+		return &pb.Refusal{
+			Reason:  pb.Reason_REASON_MALFORMED,
+			Message: fmt.Sprintf("the keeper does not know this call, so it runs another version of Assay: %v", err),
+		}
+	}
+	return &pb.Refusal{Reason: reason, Message: strings.TrimPrefix(err.Error(), "unavailable: ")}
+}

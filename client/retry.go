@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// The pause between a call's tries grows from firstPause to longestPause.
+	firstPause   = 50 * time.Millisecond
+	longestPause = 3 * time.Second
+	// overloadLimit is how long a call is refused as overloaded before the client tries another keeper.
+	// All keepers feed one log, so as a rule the others are as busy.
+	overloadLimit = 4 * time.Second
+)
+
+// Pause waits for half to all of d, so that clients which failed together do not return
+// together. If refusal asks for longer, it waits for that time and up to half as long again.
+func Pause(ctx context.Context, d time.Duration, refusal error) error {
+	asked := retryAfter(refusal)
+	sleep(ctx, max(jitter(d), asked+rand.N(asked/2+1)))
+	return ctx.Err()
+}
+
+// jitter returns half to all of d.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2+1) }
+
+func retryAfter(err error) time.Duration {
+	refusal, _ := errors.AsType[*pb.Refusal](err)
+	return time.Duration(min(max(refusal.GetRetryAfterMs(), 0), attemptLimit.Milliseconds())) * time.Millisecond
+}
+
+// failures is what a call remembers from its first failure on.
+type failures struct {
+	giveUpAt time.Time
+	pauses   backoff.ExponentialBackOff
+	// unpaused counts the tries since the last pause.
+	unpaused int
+	// leaveAt is when an overloaded endpoint is left, and overloadMoves how many the call has left.
+	leaveAt       time.Time
+	overloadMoves int
+}
+
+func newFailures(patience time.Duration) *failures {
+	return &failures{
+		giveUpAt: time.Now().Add(patience), leaveAt: time.Now().Add(overloadLimit),
+		pauses: backoff.ExponentialBackOff{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: backoff.DefaultMultiplier},
+	}
+}
+
+// failover runs try on one endpoint after another until it gives a final answer
+// or patience runs out. Progress, as in a stream, renews the patience.
+func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress bool, err error)) error {
+	var failed *failures
+	for {
+		e := c.next()
+		if e == nil {
+			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the network has no keeper %d", c.only)
+		}
+		wasConnected := e.connected()
+		progress, err := try(e)
+		if err == nil {
+			c.route.noteAnswer(e)
+		}
+		if !Retryable(err) || c.only != 0 && !c.patient {
+			return err
+		}
+		if failed == nil || progress {
+			failed = newFailures(c.options.Patience)
+		}
+		atOnce := c.only == 0 && c.reroute(e, wasConnected, err, failed)
+		if atOnce && failed.unpaused < len(c.cluster.members.Load().endpoints) {
+			failed.unpaused++
+			continue
+		}
+		if time.Now().After(failed.giveUpAt) {
+			return err
+		}
+		failed.unpaused = 0
+		if err := Pause(ctx, failed.pauses.NextBackOff(), err); err != nil {
+			return err
+		}
+	}
+}
+
+// next returns the endpoint for a call's next try, or nil if the one keeper that may be asked is unknown.
+func (c *Client) next() *endpoint {
+	if c.only == 0 {
+		return c.route.current()
+	}
+	e := c.cluster.members.Load().find(c.only)
+	if e != nil {
+		e.kept.Do(e.use)
+	}
+	return e
+}
+
+// reroute moves the client if a failure calls for it, and reports whether the next try needs no pause.
+func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *failures) (atOnce bool) {
+	switch {
+	case pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED:
+		if time.Now().After(failed.leaveAt) {
+			failed.overloadMoves++
+			failed.leaveAt = time.Now().Add(overloadLimit << failed.overloadMoves)
+			c.route.leave(e)
+		}
+		return false
+	case e.connected():
+		c.route.noteRefusal(e)
+	case wasConnected && !e.avoided():
+		// A broken connection says little of its keeper, and a dial will show at once if that is down.
+		return true
+	default:
+		c.route.leave(e)
+	}
+	return c.route.current() != e
+}
