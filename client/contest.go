@@ -6,7 +6,8 @@ import (
 )
 
 // headStart is how long a quiet endpoint has to answer before the client asks a rival.
-// Each further rival is asked twice as long after the one before.
+// Each further rival is asked twice as long after the one before, or four times as long while
+// the endpoint's handshake is pending: when handshakes queue, each further one adds to the cause.
 const headStart = 1500 * time.Millisecond
 
 // contest tells a silent endpoint from a slow one by comparison. It examines e, then probes ever more
@@ -39,6 +40,9 @@ func (r *route) contest(ctx context.Context, e *endpoint) error {
 			return errSilent
 		case <-next.C:
 			gap *= 2
+			if e.inHandshake() {
+				gap *= 2
+			}
 		case <-down: // a rival that refuses connections holds up no other
 		}
 		if heard() {

@@ -46,7 +46,7 @@ type mock struct {
 	open      atomic.Uint64
 }
 
-func must[T any](t *testing.T) func(T, error) T {
+func must[T any](t testing.TB) func(T, error) T {
 	return func(value T, err error) T {
 		t.Helper()
 		if err != nil {
@@ -65,7 +65,7 @@ func signedRoster(network *pb.Network, generation uint64, keepers ...*pb.Keeper)
 }
 
 // startMocks returns a network of n mock keepers.
-func startMocks(t *testing.T, n int) (*pb.Network, []*mock) {
+func startMocks(t testing.TB, n int) (*pb.Network, []*mock) {
 	authority := must[*pki.Authority](t)(pki.NewAuthority("test"))
 	network := &pb.Network{Name: "test", CaPem: string(authority.CertPEM), OperatorKey: protocol.Signer{Key: operatorKey}.Public()}
 	mocks := make([]*mock, n)

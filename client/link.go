@@ -39,6 +39,8 @@ type link struct {
 type pendingDial struct {
 	cancel context.CancelFunc
 	done   chan struct{}
+	// accepted is set once TCP has connected, so that only the handshake is left.
+	accepted atomic.Bool
 	// err is set before done is closed.
 	err error
 }
@@ -92,6 +94,13 @@ func (l *link) connected() bool {
 	defer l.mu.Unlock()
 	l.connections = slices.DeleteFunc(l.connections, isClosed)
 	return len(l.connections) > 0
+}
+
+// inHandshake reports whether the endpoint's machine has accepted a dial that is not finished.
+func (l *link) inHandshake() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.dialling != nil && l.dialling.accepted.Load()
 }
 
 func isClosed(c *http.ClientConn) bool { return c.Err() != nil }
@@ -153,8 +162,16 @@ func (l *link) reserveOrDial() (*http.ClientConn, *pendingDial) {
 func (l *link) connect(ctx context.Context, dial *pendingDial) {
 	defer close(dial.done)
 	defer dial.cancel()
+	dialMetered := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dialPromptly(ctx, l.dial, network, address)
+		if err != nil {
+			return nil, err
+		}
+		dial.accepted.Store(true)
+		return meteredConn{Conn: conn, link: l}, nil
+	}
 	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: l.dialMetered, TLSClientConfig: l.secure.Clone(),
+		Proxy: http.ProxyFromEnvironment, DialContext: dialMetered, TLSClientConfig: l.secure.Clone(),
 		ForceAttemptHTTP2: true, IdleConnTimeout: idleLimit,
 		// Answers are mostly hashes, which do not compress.
 		DisableCompression: true,
@@ -177,14 +194,6 @@ func (l *link) connect(ctx context.Context, dial *pendingDial) {
 		dial.err = net.ErrClosed
 		go connection.Close()
 	}
-}
-
-func (l *link) dialMetered(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := dialPromptly(ctx, l.dial, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return meteredConn{Conn: conn, link: l}, nil
 }
 
 // meteredConn tells its link when bytes arrive.
