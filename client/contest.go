@@ -5,10 +5,15 @@ import (
 	"time"
 )
 
-// headStart is how long a quiet endpoint has to answer before the client asks a rival.
-// Each further rival is asked twice as long after the one before, or four times as long while
-// the endpoint's handshake is pending: when handshakes queue, each further one adds to the cause.
-const headStart = 1500 * time.Millisecond
+const (
+	// headStart is how long a quiet endpoint has to answer before a client in calm times asks a rival.
+	// Each further rival is asked twice as long after the one before, or four times as long while
+	// the endpoint's handshake is pending: when handshakes queue, each further one adds to the cause.
+	headStart = 1500 * time.Millisecond
+	// An endpoint that turns out to be only slow gets no rival for trustFactor times as long as it took, up to longestTrust.
+	trustFactor  = 8
+	longestTrust = 15 * time.Second
+)
 
 // contest tells a silent endpoint from a slow one by comparison. It examines e, then probes ever more
 // rivals, and moves to a rival that answers while e has still sent nothing. It then returns errSilent.
@@ -20,12 +25,17 @@ func (r *route) contest(ctx context.Context, e *endpoint) error {
 	defer cancel()
 	start, rivals := time.Now(), r.others(e)
 	heard := func() bool { return e.quietFor() < time.Since(start) && e.connected() }
+	defer func() {
+		if heard() {
+			r.noteSlowAnswer(time.Since(start))
+		}
+	}()
 	examined := make(chan error, 1)
 	go func() { examined <- e.examine(ctx) }()
 
 	answered, down := make(chan *endpoint, len(rivals)), make(chan struct{}, len(rivals))
 	gap := headStart
-	next := time.NewTimer(gap)
+	next := time.NewTimer(r.firstRivalAfter())
 	defer next.Stop()
 	for asked := 0; ; {
 		select {
@@ -55,6 +65,23 @@ func (r *route) contest(ctx context.Context, e *endpoint) error {
 			go rivals[asked].challenge(ctx, answered, down)
 			asked++
 		}
+	}
+}
+
+// firstRivalAfter returns the head start. It is longer for a client that has just moved or
+// been kept waiting, since all others probably have too, and their dials would add to the trouble.
+func (r *route) firstRivalAfter() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(headStart+2*r.stay, time.Until(r.trustedUntil))
+}
+
+func (r *route) noteSlowAnswer(took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	until := time.Now().Add(min(trustFactor*took, longestTrust))
+	if until.After(r.trustedUntil) {
+		r.trustedUntil = until
 	}
 }
 

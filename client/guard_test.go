@@ -161,10 +161,15 @@ func TestNothingIsSentTwiceToKeepersThatAreSlowButAlive(t *testing.T) {
 					slow(m)
 				}
 				c, preferred := newClient(t, network, mocks, Options{})
+				var dials []int32
 				for range 10 {
 					if err := claim(t, c); err != nil {
 						t.Fatal(err)
 					}
+					dials = append(dials, total(mocks, dialsOf))
+				}
+				if dials[9] != dials[0] {
+					t.Errorf("the client went on dialling once it knew its keeper to be slow: %v", dials)
 				}
 				time.Sleep(time.Second)
 				if total(mocks, claimsOf) != 10 || preferred[0].claims.Load() != 10 || total(mocks, liveOf) != 1 {

@@ -40,6 +40,8 @@ type route struct {
 	stay      time.Duration
 	stays     backoff.ExponentialBackOff
 	refusedAt time.Time
+	// trustedUntil is when a contest may next ask a rival.
+	trustedUntil time.Time
 }
 
 func newRoute(cluster *cluster, spread []byte) *route {
