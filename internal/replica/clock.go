@@ -60,12 +60,17 @@ type recordTime struct {
 	agreed   bool // at the last tick
 }
 
-// agree moves to the median. Between two middle readings it moves as little
-// as it can, so that even one wrong clock of two moves nothing. With no
-// earlier time to go by, the two must be close.
-func (t *recordTime) agree(offsets []int64) bool {
+// agree moves record time forward if a majority of all voters' clocks are ahead
+// of it, and back if a majority are behind. With every clock read, that gives the
+// median. With fewer it moves as little as it can, so a minority of wrong clocks
+// moves nothing even if they are most of those read. With no earlier time to go
+// by, the two bounds must be close.
+func (t *recordTime) agree(offsets []int64, majority int) bool {
+	if len(offsets) < majority {
+		return false
+	}
 	slices.Sort(offsets)
-	low, high := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
+	low, high := offsets[len(offsets)-majority], offsets[majority-1]
 	if !t.known {
 		t.known, t.offsetMs = high-low <= MaxClockErrorMs, low
 	}
@@ -85,7 +90,7 @@ func (n *Node) readClocks() (nowMs int64, agreed bool) {
 			offsets = append(offsets, c.offsetMs)
 		}
 	}
-	agreed = len(offsets) >= n.majority() && n.time.agree(offsets)
+	agreed = n.time.agree(offsets, n.majority())
 	if !n.time.known {
 		return wall, false
 	}

@@ -38,6 +38,42 @@ func TestOneWrongClockMovesNothing(t *testing.T) {
 	}
 }
 
+func TestTwoWrongClocksOfFiveMoveNothingWhileOthersAreCutOff(t *testing.T) {
+	for _, skew := range []int64{15_000, -15_000} {
+		for _, wrong := range [][]uint64{{1, 2}, {2, 3}} {
+			for _, cutOff := range [][]uint64{{4, 5}, {1, 5}, {5}} {
+				t.Run(fmt.Sprintf("keepers %v off by %d ms, %v cut off", wrong, skew, cutOff), func(t *testing.T) {
+					c := running(t, 5)
+					for _, id := range wrong {
+						c.keepers[id].skewMs = skew
+					}
+					c.run(5 * time.Second)
+					for _, sides := range []sides{split(cutOff), nil} {
+						c.sides = sides
+						for range 10 {
+							c.run(time.Second)
+							c.expectTrueStamp(3)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestThreeKeepersOfFiveThatStartWithTwoWrongClocksWaitForTheRest(t *testing.T) {
+	c := running(t, 5)
+	c.stop(c.ids...)
+	for _, id := range []uint64{1, 2, 3} {
+		c.start(id)
+		must(0, c.keepers[id].Vouch())
+	}
+	c.keepers[1].skewMs, c.keepers[2].skewMs = 15_000, 15_000
+	c.expectStuck(3)
+	c.start(4, 5)
+	c.expectTrueStamp(3)
+}
+
 func TestStampsNeverGoBackAcrossLeadersAndRestarts(t *testing.T) {
 	c := running(t, 3)
 	first := c.commit(1)
