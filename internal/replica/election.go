@@ -217,10 +217,11 @@ func (n *Node) checkLeadership() {
 		return l.countsAs(l.standing)
 	})
 	stalled := n.ticks-n.writtenTick > diskTicks
-	if followed && !stalled {
+	blocked := n.electionWouldUnblock()
+	if followed && !stalled && !blocked {
 		return
 	}
-	n.cfg.Logger.Warn("resigning as leader", "has_quorum", followed, "disk_stalled", stalled)
+	n.cfg.Logger.Warn("resigning as leader", "has_quorum", followed, "disk_stalled", stalled, "to_count_late_disks", blocked)
 	n.resign()
 }
 

@@ -37,6 +37,9 @@ const (
 // one if the first reaches it inside a snapshot.
 const rejoinTicks = 20
 
+// lateDisksMs is how long a leader waits for the disks that it may count, once others would do.
+const lateDisksMs = 1000
+
 // phantom is a voter that never answers; see forgetProgress.
 const phantom = math.MaxUint64 - 2
 
@@ -172,17 +175,30 @@ func (n *Node) releaseAcks() {
 func (n *Node) safeIndex() uint64 {
 	safe := n.hard.GetCommit()
 	for _, candidate := range n.links {
-		if candidate.acked > safe && n.quorate(func(l *link) standing {
-			if l.acked < candidate.acked {
-				return wiped
-			}
-			// It may have acknowledged before it was trusted.
-			return min(l.countsAs(l.standing), restarted)
-		}) {
+		if candidate.acked > safe && n.coldQuorumHolds(candidate.acked, (*link).countsAs) {
 			safe = candidate.acked
 		}
 	}
 	return safe
+}
+
+// coldQuorumHolds reports whether a cold quorum has acknowledged an entry.
+func (n *Node) coldQuorumHolds(index uint64, countsAs func(*link, standing) standing) bool {
+	return n.quorate(func(l *link) standing {
+		if l.acked < index {
+			return wiped
+		}
+		// It may have acknowledged before it was trusted.
+		return min(countsAs(l, l.standing), restarted)
+	})
+}
+
+// electionWouldUnblock reports whether the leader's oldest entry is stuck only
+// because some of the disks that hold it came up after the leader campaigned.
+// They count in the next term.
+func (n *Node) electionWouldUnblock() bool {
+	asWitness := func(_ *link, s standing) standing { return s }
+	return n.lagMs() > lateDisksMs && n.coldQuorumHolds(n.intake.uncommitted[0].lastIndex, asWitness)
 }
 
 // forgetProgress makes a leader forget how much of the log a keeper holds.

@@ -133,6 +133,30 @@ func TestKeepersThatRestartUnderALeaderCountOnlyAfterAnElection(t *testing.T) {
 	}
 }
 
+// Keeper 4 helps to elect a leader, but can hold no entry until it is refilled.
+// Keeper 5 could, but it starts too late to count in that leader's term.
+func TestFourGoodDisksDoNotWaitForAnOldOneToBeRefilled(t *testing.T) {
+	c := running(t, 5)
+	c.backUp(4)
+	c.propose(1, "x")
+	for _, k := range c.keepers {
+		k.Compact(k.journal.snapshot())
+	}
+	c.run(time.Second)
+	c.stop(c.ids...)
+	c.divert = func(m Message) bool { return m.raft.GetType() == pb.MsgSnap }
+	c.start(1, 2, 3)
+	c.rollBack(4)
+	c.until("a leader", func() bool { return slices.ContainsFunc(c.ids, c.leads) })
+	c.expectStuck(1)
+	c.start(5)
+	c.commit(5)
+	if !c.keepers[4].Status().Recovering {
+		t.Fatal("the story needs keeper 4 to be unfilled")
+	}
+	c.expectSurvival()
+}
+
 func TestVouchingForAMajorityEndsTheWait(t *testing.T) {
 	c := running(t, 5)
 	c.propose(1, "x")
