@@ -28,7 +28,7 @@ func lastState(dir string) (*pb.Checkpoint, error) {
 	return b.Checkpoint()
 }
 
-func releasedBackup(t *testing.T) string { return filepath.Join(upgrade.Unpack(t, "backup"), "backup") }
+func releasedBackup(t *testing.T) string { return filepath.Join(upgrade.Unpack(t, 1, "backup"), "backup") }
 
 func currentBackup(t *testing.T) string {
 	dir := releasedBackup(t)
@@ -123,7 +123,7 @@ func TestOfTwoNetworksOneGetsANewVolume(t *testing.T) {
 }
 
 func TestAnyOneDeletedFileIsWrittenAgainByItsOwnNetworkOnly(t *testing.T) {
-	data := setup.Layout(filepath.Join(upgrade.Unpack(t, "waiting"), "net")).Data(1)
+	data := setup.Layout(filepath.Join(upgrade.Unpack(t, 1, "waiting"), "net")).Data(1)
 	other := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
 	for _, name := range []string{manifestFile, "network.json", "genesis.bin", "archive/0000000002.index"} {
 		for _, dir := range []string{releasedBackup(t), currentBackup(t)} {

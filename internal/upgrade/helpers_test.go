@@ -48,12 +48,19 @@ func glob(parts ...string) []string { return get(filepath.Glob(filepath.Join(par
 
 func epochName(number uint64) string { return fmt.Sprint("epoch-", number) }
 
-// unpackFolder unpacks a fixture that is one folder of the same name.
-func unpackFolder(t *testing.T, name string) string {
-	return filepath.Join(upgrade.Unpack(t, name), name)
+// eachFormat runs a test for every released format.
+func eachFormat(t *testing.T, test func(t *testing.T, format uint32)) {
+	for _, format := range upgrade.Formats {
+		t.Run(fmt.Sprint("format-", format), func(t *testing.T) { test(t, format) })
+	}
 }
 
-// stopped is the network as the first release left it in one phase.
+// unpackFolder unpacks a fixture that is one folder of the same name.
+func unpackFolder(t *testing.T, format uint32, name string) string {
+	return filepath.Join(upgrade.Unpack(t, format, name), name)
+}
+
+// stopped is the network as a release left it in one phase.
 type stopped struct {
 	layout setup.Layout
 	// epoch and atMs are from the last status that a client saw.
@@ -64,8 +71,8 @@ type stopped struct {
 	receipts []*pb.Receipt
 }
 
-func unpackPhase(t *testing.T, phase string) stopped {
-	dir := upgrade.Unpack(t, phase)
+func unpackPhase(t *testing.T, format uint32, phase string) stopped {
+	dir := upgrade.Unpack(t, format, phase)
 	s := stopped{layout: setup.Layout(filepath.Join(dir, "net")), epoch: new(pb.Epoch)}
 	var status struct {
 		Now   int64 `json:"now,string"`
@@ -79,7 +86,9 @@ func unpackPhase(t *testing.T, phase string) stopped {
 			s.seen = append(s.seen, readMessage(path, new(pb.Proof)))
 		}
 	}
-	for _, path := range glob(s.layout.Hosts(), "*", "receipts", "*.jsonl") {
+	// Since format 2, each network's receipts have a folder of their own.
+	folder := filepath.Join(s.layout.Hosts(), "*", "receipts")
+	for _, path := range append(glob(folder, "*.jsonl"), glob(folder, "*", "*.jsonl")...) {
 		receipts, _, err := audit.ReadReceipts(path)
 		check(t, err)
 		s.receipts = append(s.receipts, receipts...)
@@ -97,7 +106,7 @@ func exportBytes(t *testing.T, items iter.Seq2[*pb.ExportResponse, error]) []byt
 	return out.Bytes()
 }
 
-// expectReleasedExport compares an export with the first release's. That listed
+// expectReleasedExport compares an export with a release's. Format 1 listed
 // the keepers of whichever network file it had, where this build lists those
 // that the epoch began with. All else must be the same bytes.
 func expectReleasedExport(t *testing.T, got []byte, path string) {
@@ -138,7 +147,7 @@ func holds(got, old any) bool {
 	return reflect.DeepEqual(got, old)
 }
 
-// expectAnswer compares a run of JSON values with the first release's answer in a file.
+// expectAnswer compares a run of JSON values with a release's answer in a file.
 func expectAnswer(t *testing.T, got []byte, path string) {
 	t.Helper()
 	decode := func(text []byte) (values []any) {
@@ -150,7 +159,7 @@ func expectAnswer(t *testing.T, got []byte, path string) {
 		return values
 	}
 	if old := get(os.ReadFile(path)); !holds(decode(got), decode(old)) {
-		t.Errorf("got %s, but the first release answered %s", got, old)
+		t.Errorf("got %s, but the release answered %s", got, old)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,20 +19,31 @@ import (
 
 var exportsDir = flag.String("exports", "", "keep each upgraded network's exports under this `folder`")
 
-func TestAnOpenEpochFinishesAfterAnUpgrade(t *testing.T) {
-	for _, phase := range []string{"waiting", "challenge", "work", "sealed", "validation", "escalation"} {
-		// The short stop leaves an epoch in its phase, and the long one outlasts every window.
-		for length, down := range map[string]time.Duration{"short": time.Second, "long": 5 * 365 * 24 * time.Hour} {
-			t.Run(phase+"-"+length, func(t *testing.T) {
-				t.Parallel()
-				upgradeAndFinish(t, phase, down)
-			})
-		}
-	}
+// phases gives the phase in which each fixture was stopped. Format 1 has only those that are named after theirs.
+var phases = map[string]string{
+	"waiting": "waiting", "challenge": "challenge", "work": "work", "sealed": "sealed",
+	"validation": "validation", "voting": "validation", "escalation": "escalation", "undecided": "escalation",
 }
 
-func upgradeAndFinish(t *testing.T, phase string, down time.Duration) {
-	s := unpackPhase(t, phase)
+func TestAnOpenEpochFinishesAfterAnUpgrade(t *testing.T) {
+	eachFormat(t, func(t *testing.T, format uint32) {
+		for fixture := range phases {
+			if format == protocol.Version1 && fixture != phases[fixture] {
+				continue
+			}
+			// The short stop leaves an epoch in its phase, and the long one outlasts every window.
+			for length, down := range map[string]time.Duration{"short": time.Second, "long": 5 * 365 * 24 * time.Hour} {
+				t.Run(fixture+"-"+length, func(t *testing.T) {
+					t.Parallel()
+					upgradeAndFinish(t, format, fixture, down)
+				})
+			}
+		}
+	})
+}
+
+func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Duration) {
+	s, phase := unpackPhase(t, format, fixture), phases[fixture]
 	if pb.Word(s.epoch.GetPhase()) != phase || len(s.seen) != int(s.epoch.GetCounts().GetPassed()) {
 		t.Fatalf("the fixture has %d verdicts, and was stopped in %v", len(s.seen), s.epoch)
 	}
@@ -52,7 +65,7 @@ func upgradeAndFinish(t *testing.T, phase string, down time.Duration) {
 	for _, seen := range s.seen {
 		n.expectStillProven(seen)
 	}
-	n.expectAllAccepted(openEpoch)
+	n.expectAllAccepted(openEpoch, missedDuties(format, fixture)...)
 	n.expectAllAccepted(further)
 
 	for _, withOpenings := range []bool{true, false} {
@@ -60,7 +73,11 @@ func upgradeAndFinish(t *testing.T, phase string, down time.Duration) {
 		options.WithoutOpenings = !withOpenings
 		var receipts, proven int
 		for _, e := range cleanAudit(t, n.saveExports(further, withOpenings), options).Epochs {
-			if (e.Rules == protocol.Version) != (e.Number >= openEpoch) || e.Upgraded != (e.Number == openEpoch) {
+			rules := format
+			if e.Number >= openEpoch {
+				rules = protocol.Version
+			}
+			if e.Rules != rules || e.Upgraded != (e.Number == openEpoch && format < protocol.Version) {
 				t.Errorf("the audit reports %+v", e)
 			}
 			receipts += e.Receipts
@@ -77,8 +94,43 @@ func upgradeAndFinish(t *testing.T, phase string, down time.Duration) {
 	again.expectAllAccepted(further)
 }
 
-// expectAllAccepted wants every running host to keep its bond and its weight in a settled epoch, and to be paid.
-func (n *network) expectAllAccepted(number uint64) {
+// No host comes back to this epoch, so the keepers finish it from what the log holds.
+func TestAnOpenEpochWithCheatsFinishesAfterAnUpgrade(t *testing.T) {
+	s := unpackPhase(t, protocol.Version2, "cheating")
+	n := startKeepers(t, s.layout, s.atMs)
+	number := n.awaitUpgrade().GetNumber()
+	n.await("the epoch settles", func(s *pb.GetStatusResponse) bool {
+		n.wallMs.Store(max(n.wallMs.Load(), s.GetAppliedAt()+stepMs/2))
+		return s.GetEpoch().GetNumber() > number
+	})
+	cleanAudit(t, n.saveExports(number, true), audit.Options{Network: n.Network})
+	for h, err := range n.client.Hosts(n.ctx, number) {
+		check(t, err)
+		// Of the four false claims, host-15's is inflated and fake-3's is never opened.
+		name := h.GetName()
+		honest := !strings.HasPrefix(name, "fake-") && name != "host-15"
+		punished := !honest && name != "fake-3"
+		if isAccepted(h.GetClaim()) != honest || (h.GetPayout().GetBurnt() > 0) != punished {
+			t.Errorf("the epoch ends with %v", h)
+		}
+	}
+}
+
+func isAccepted(claim *pb.ClaimRecord) bool {
+	return protocol.Accepted(claim.GetVerdict().GetOutcome()) || protocol.Accepted(claim.GetResolution().GetOutcome())
+}
+
+// missedDuties returns the hosts that were away for a whole validation window. The upgrade from rules 1 excuses that.
+func missedDuties(format uint32, fixture string) []string {
+	if format == protocol.Version1 {
+		return nil
+	}
+	return map[string][]string{"escalation": {"erin"}, "undecided": {"erin", "alice"}}[fixture]
+}
+
+// expectAllAccepted wants every running host to keep its bond and its weight in a settled epoch,
+// and all but the idle ones to be paid.
+func (n *network) expectAllAccepted(number uint64, idle ...string) {
 	n.t.Helper()
 	accepted := 0
 	found, err := n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: number})
@@ -89,11 +141,16 @@ func (n *network) expectAllAccepted(number uint64) {
 	for h, err := range n.client.Hosts(n.ctx, number) {
 		check(n.t, err)
 		claim, p := h.GetClaim(), h.GetPayout()
-		if protocol.Accepted(claim.GetVerdict().GetOutcome()) || protocol.Accepted(claim.GetResolution().GetOutcome()) {
+		if isAccepted(claim) {
 			accepted++
 		}
-		if p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetReward() == 0 ||
-			p.GetSlotsDone() != p.GetSlotsOwed() || p.GetNextWeight() != claim.GetScore()*usualMs/workedMs {
+		weight := claim.GetScore() * usualMs / workedMs
+		if e.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND {
+			weight = (4*h.GetSeat().GetWeight() + weight) / 5
+		}
+		paid := p.GetReward() > 0 && p.GetSlotsDone() == p.GetSlotsOwed()
+		if p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetNextWeight() != weight ||
+			!paid && !slices.Contains(idle, h.GetName()) {
 			n.t.Errorf("in epoch %d, %s claimed %d and got %v", number, h.GetName(), claim.GetScore(), p)
 		}
 	}
@@ -109,7 +166,7 @@ func (n *network) saveExports(last uint64, withOpenings bool) string {
 		name, export = "exports", n.client.Export
 	}
 	if *exportsDir != "" {
-		root = filepath.Join(*exportsDir, filepath.Base(n.t.Name()))
+		root = filepath.Join(*exportsDir, strings.TrimPrefix(n.t.Name(), "TestAnOpenEpochFinishesAfterAnUpgrade/"))
 	}
 	dir := filepath.Join(root, name)
 	check(n.t, os.MkdirAll(dir, 0o755))

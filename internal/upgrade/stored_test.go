@@ -16,71 +16,78 @@ import (
 	"kestrelgrid.example/assay/internal/upgrade"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 func TestReleasedExportsAuditAsBefore(t *testing.T) {
-	ours := get(client.ReadNetwork(unpackPhase(t, "waiting").layout.Network()))
-	cheats := get(client.ReadNetwork(filepath.Join(unpackFolder(t, "cheats"), "network.json")))
-	for _, c := range []struct {
-		fixture, exports, report string
-		options                  audit.Options
-	}{
-		{"answers", "exports", "audit.json", audit.Options{Network: ours}},
-		{"answers", "pruned", "audit-pruned.json", audit.Options{Network: ours, WithoutOpenings: true}},
-		{"cheats", "exports", "audit.json", audit.Options{Network: cheats}},
-	} {
-		t.Run(c.fixture+"/"+c.exports, func(t *testing.T) {
-			t.Chdir(upgrade.Unpack(t, c.fixture)) // a report names its files
-			report := cleanAudit(t, c.fixture+"/"+c.exports, c.options)
-			expectAnswer(t, get(json.Marshal(report)), filepath.Join(c.fixture, c.report))
-			for _, e := range report.Epochs {
-				if e.Rules != protocol.Version1 || e.Upgraded {
-					t.Errorf("the audit reports %+v", e)
+	eachFormat(t, func(t *testing.T, format uint32) {
+		ours := get(client.ReadNetwork(unpackPhase(t, format, "waiting").layout.Network()))
+		cheats := get(client.ReadNetwork(filepath.Join(unpackFolder(t, format, "cheats"), "network.json")))
+		for _, c := range []struct {
+			fixture, exports, report string
+			options                  audit.Options
+		}{
+			{"answers", "exports", "audit.json", audit.Options{Network: ours}},
+			{"answers", "pruned", "audit-pruned.json", audit.Options{Network: ours, WithoutOpenings: true}},
+			{"cheats", "exports", "audit.json", audit.Options{Network: cheats}},
+		} {
+			t.Run(c.fixture+"/"+c.exports, func(t *testing.T) {
+				t.Chdir(upgrade.Unpack(t, format, c.fixture)) // a report names its files
+				report := cleanAudit(t, c.fixture+"/"+c.exports, c.options)
+				expectAnswer(t, get(json.Marshal(report)), filepath.Join(c.fixture, c.report))
+				for _, e := range report.Epochs {
+					if e.Rules != format || e.Upgraded {
+						t.Errorf("the audit reports %+v", e)
+					}
 				}
-			}
-		})
-	}
+			})
+		}
+	})
 }
 
 func TestReleasedProofsAndReceiptsAreBorneOut(t *testing.T) {
-	s, answers := unpackPhase(t, "waiting"), unpackFolder(t, "answers")
-	options := audit.Options{Network: get(client.ReadNetwork(s.layout.Network())), Receipts: s.receipts}
-	options.WithoutOpenings = true
-	for _, path := range glob(answers, "proofs", "*") {
-		options.Proofs = append(options.Proofs, readMessage(path, new(pb.Proof)))
-	}
-	for _, exports := range []string{"exports", "pruned"} {
-		for _, e := range cleanAudit(t, filepath.Join(answers, exports), options).Epochs {
-			// Each proof holds a verdict and a settlement.
-			if e.Receipts != len(scores) || e.Proven != 2 {
-				t.Errorf("%s: the audit reports %+v", exports, e)
+	eachFormat(t, func(t *testing.T, format uint32) {
+		s, answers := unpackPhase(t, format, "waiting"), unpackFolder(t, format, "answers")
+		options := audit.Options{Network: get(client.ReadNetwork(s.layout.Network())), Receipts: s.receipts}
+		options.WithoutOpenings = true
+		for _, path := range glob(answers, "proofs", "*") {
+			options.Proofs = append(options.Proofs, readMessage(path, new(pb.Proof)))
+		}
+		for _, exports := range []string{"exports", "pruned"} {
+			for _, e := range cleanAudit(t, filepath.Join(answers, exports), options).Epochs {
+				// Each proof holds a verdict and a settlement.
+				if e.Receipts != len(scores) || e.Proven != 2 {
+					t.Errorf("%s: the audit reports %+v", exports, e)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestKeepersAnswerForReleasedEpochsAsBefore(t *testing.T) {
-	s := unpackPhase(t, "waiting")
-	n := startKeepers(t, s.layout, s.atMs)
-	n.awaitUpgrade()
-	n.expectReleasedAnswers()
+	eachFormat(t, func(t *testing.T, format uint32) {
+		s := unpackPhase(t, format, "waiting")
+		n := startKeepers(t, s.layout, s.atMs)
+		n.awaitUpgrade()
+		n.expectReleasedAnswers(format)
+	})
 }
 
 func TestAnOutdatedHostIsToldToUpgrade(t *testing.T) {
-	s := unpackPhase(t, "work")
-	n := startKeepers(t, s.layout, s.atMs)
-	n.awaitUpgrade()
-	key := get(n.client.GetAccount(n.ctx, &pb.GetAccountRequest{Host: "alice"})).GetAccount().GetKey()
-	_, err := n.client.Watch(n.ctx, &pb.WatchRequest{Host: key, AfterRevision: 1, WaitMs: 1000, KnownGeneration: 2})
-	if pb.ReasonOf(err) != pb.Reason_REASON_OUTDATED || !strings.Contains(err.Error(), "upgrade assay") {
-		t.Errorf("a watch that names no rules gets %v", err)
-	}
+	eachFormat(t, func(t *testing.T, format uint32) {
+		s := unpackPhase(t, format, "work")
+		n := startKeepers(t, s.layout, s.atMs)
+		n.awaitUpgrade()
+		key := get(n.client.GetAccount(n.ctx, &pb.GetAccountRequest{Host: "alice"})).GetAccount().GetKey()
+		_, err := n.client.Watch(n.ctx, &pb.WatchRequest{Host: key, AfterRevision: 1, WaitMs: 1000, KnownGeneration: 2})
+		if pb.ReasonOf(err) != pb.Reason_REASON_OUTDATED || !strings.Contains(err.Error(), "upgrade assay") {
+			t.Errorf("a watch that names no rules gets %v", err)
+		}
+	})
 }
 
-// expectReleasedAnswers asks a held network all that the first release was asked.
-func (n *network) expectReleasedAnswers() {
-	t, answers := n.t, unpackFolder(n.t, "answers")
+// expectReleasedAnswers asks a held network all that the release of a format was asked.
+func (n *network) expectReleasedAnswers(format uint32) {
+	t, answers := n.t, unpackFolder(n.t, format, "answers")
 	watcher := proof.NewWatcher(n.Network)
 	watcher.Remember(get(proof.RecallHead(n.Network, string(get(os.ReadFile(filepath.Join(answers, "watch.head")))))))
 	for _, k := range n.GetKeepers() {

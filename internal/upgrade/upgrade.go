@@ -1,4 +1,4 @@
-// Package upgrade gives tests what the first release stored. Its own tests hold
+// Package upgrade gives tests what each release stored. Its own tests hold
 // this build to opening all of it. testdata/README.md describes the fixtures.
 package upgrade
 
@@ -6,17 +6,21 @@ import (
 	"archive/zip"
 	"bytes"
 	"embed"
+	"fmt"
 	"os"
 	"testing"
 )
 
-//go:embed testdata/*.zip
+//go:embed testdata/*/*.zip
 var fixtures embed.FS
 
+// Formats are the released formats, each of which has a folder of fixtures.
+var Formats = []uint32{1, 2}
+
 // Unpack writes a fixture into a new folder, which lasts as long as the test.
-func Unpack(t testing.TB, fixture string) string {
+func Unpack(t testing.TB, format uint32, fixture string) string {
 	t.Helper()
-	packed, err := fixtures.ReadFile("testdata/" + fixture + ".zip")
+	packed, err := fixtures.ReadFile(fmt.Sprintf("testdata/format-%d/%s.zip", format, fixture))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -37,9 +37,9 @@ export function scratch(): string {
   return folder;
 }
 
-/** Unpacks one of the archives of what the first release stored. */
-export function unpackReleased(archive: string, folder: string): void {
-  const zip = readFileSync(join(ROOT, "internal/upgrade/testdata", archive));
+/** Unpacks one of the archives of what a release stored. */
+export function unpackReleased(format: number, archive: string, folder: string): void {
+  const zip = readFileSync(join(ROOT, "internal/upgrade/testdata", `format-${format}`, archive));
   for (const [name, bytes] of Object.entries(unzipSync(zip, { filter: (file) => !file.name.endsWith("/") }))) {
     mkdirSync(dirname(join(folder, name)), { recursive: true });
     writeFileSync(join(folder, name), bytes);

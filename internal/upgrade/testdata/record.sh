@@ -1,13 +1,15 @@
 #!/bin/bash
-# Records what a build stores, and what it answers, as the zip files beside this script.
+# Records what a build stores, and what it answers, as zip files in a folder beside this script.
 # It needs jq, zip and the loopback ports from PORT to PORT+7. README.md describes the files.
 #
-#     record.sh ASSAY-BINARY [PORT]
+#     record.sh ASSAY-BINARY FORMAT [PORT]
 set -euo pipefail
 
 assay=$(realpath "$1")
-port=${2:-7410}
-out=$(dirname "$(realpath "$0")")
+port=${3:-7410}
+here=$(dirname "$(realpath "$0")")
+out=$here/format-$2
+mkdir -p "$out"
 work=$(mktemp -d)
 declare -A pids
 declare -A scores=([alice]=1600 [bob]=1200 [carol]=800 [dave]=600 [erin]=300)
@@ -34,28 +36,32 @@ start() {
 
 start_keepers() {
 	for id in "$@"; do start "keeper-$id" keeper --config "net/keeper-$id/keeper.toml"; done
-	"$assay" status --wait 60s >/dev/null
+	await '.number != null'
+}
+
+start_host() {
+	start "$1" host --dir "net/hosts/$1" --cores 1 --max-score "${2:-${scores[$1]}}"
 }
 
 start_hosts() {
-	for name in "${!scores[@]}"; do
-		start "$name" host --dir "net/hosts/$name" --cores 1 --max-score "${scores[$name]}"
-	done
+	for name in "${!scores[@]}"; do start_host "$name"; done
 }
 
 # await waits until the open epoch meets a jq condition.
 await() {
 	for _ in $(seq 1200); do
-		"$assay" status --json | jq -e ".epoch | $1" >/dev/null && return
+		"$assay" status --json 2>/dev/null | jq -e ".ready and (.epoch | $1)" >/dev/null && return
 		sleep 0.05
 	done
 	echo "gave up waiting for $1" >&2
 	exit 1
 }
 
-# A keeper reads its seed share each time it signs. Without it, the epoch stays in its brief phases.
+# Keepers that start without their seed shares keep the epoch in its brief phases.
 hide_shares() {
+	stop keeper-{1,2,3}
 	for file in net/keeper-*/keys/{share,handover}*; do mv "$file" "${file%/*}/hidden-${file##*/}"; done
+	start_keepers 1 2 3
 }
 
 return_shares() {
@@ -77,20 +83,23 @@ begin() {
 	start_hosts
 }
 
-# freeze notes what clients have seen of the open epoch, stops everything, and packs the folders.
+# freeze notes what clients have seen of the open epoch, stops everything, and packs the folders
+# under a name. That is also the phase, unless a second argument gives it.
 freeze() {
 	mkdir -p seen
 	"$assay" status --json >seen/status.json
-	if jq -e '.epoch.seal' seen/status.json >/dev/null; then
+	local phase=${2:-$1}
+	if jq -e '.epoch.counts.passed > 0' seen/status.json >/dev/null; then
 		for name in alice bob carol dave; do "$assay" verdict --epoch 3 --host "$name" --json >"seen/$name.json"; done
 	fi
 	stop
 	if compgen -G 'net/keeper-1/keys/hidden-*' >/dev/null; then return_shares; fi
-	jq -e ".epoch.phase == \"PHASE_${1^^}\"" seen/status.json >/dev/null
+	jq -e ".epoch.phase == \"PHASE_${phase^^}\"" seen/status.json >/dev/null
 	pack "$1" net seen
 }
 
 # Two epochs settle. Keeper 4 is removed during the first, and a credit and a debit fall in the second.
+# Erin's score rises in the second, so that rules 2 leave a part of its reward unpaid.
 mkdir "$work/held"
 cd "$work/held"
 echo name,weight,balance >hosts.csv
@@ -99,13 +108,19 @@ echo absent,200,1000000 >>hosts.csv
 "$assay" init --dir net --name fixture --deal --hosts hosts.csv --cost 16 --min-score 200 \
 	--work 6s --validation 8s --escalation 8s 127.0.0.1:{"$port",$((port + 2)),$((port + 4)),$((port + 6))} >/dev/null
 start_keepers 1 2 3 4
-start_hosts
-"$assay" hold --epoch 3 >/dev/null
+"$assay" status --wait 60s >/dev/null
+for name in alice bob carol dave; do start_host "$name"; done
+start_host erin 200
+"$assay" hold --epoch 2 >/dev/null
 await '.phase == "PHASE_WORK"'
 "$assay" keepers remove 4 >/dev/null
 stop keeper-4
 rm -r net/keeper-4
 await '.number == "2"'
+stop erin
+start_host erin
+"$assay" hold --epoch 3 >/dev/null
+await '.phase == "PHASE_WORK"'
 "$assay" credit --id invoice-1 alice 5000 >/dev/null
 "$assay" debit --id payout-1 bob 700 >/dev/null
 await '.number == "3" and .phase == "PHASE_WAITING"'
@@ -138,7 +153,7 @@ claim() {
 	begin "$1"
 	"$assay" release >/dev/null
 	await '.phase == "PHASE_WORK" and .counts.claims == 5'
-	stop erin
+	stop erin "${@:2}"
 }
 
 claim work
@@ -157,9 +172,27 @@ claim escalation
 await '.phase == "PHASE_ESCALATION"'
 freeze escalation
 
+# Alice stops too, and has a third of the weight. The other claims then have votes and no verdict.
+claim voting alice
+await '.counts.opened == 3 and (.counts.slots_voted | tonumber) > 150'
+freeze voting validation
+
+claim undecided alice
+await '.phase == "PHASE_ESCALATION"'
+freeze undecided escalation
+
 cd "$work"
-"$assay" run "$out/cheats.toml" --dir run >/dev/null 2>&1
+"$assay" run "$here/cheats.toml" --dir run >/dev/null 2>&1
 mkdir cheats
 cp -r run/exports run/network.json cheats
 "$assay" audit cheats/exports --network cheats/network.json --json >cheats/audit.json
 pack cheats cheats
+
+# The same scenario again, stopped in its second epoch once a cheat has been caught.
+mkdir -p "$work/cheating/seen"
+cd "$work/cheating"
+start run run "$here/cheats.toml" --dir net >/dev/null
+await '.number == "2" and .phase == "PHASE_VALIDATION" and .counts.failed + .counts.rejected > 0'
+"$assay" status --json >seen/status.json
+stop
+pack cheating seen net -x 'net/history/*' 'net/logs/*' 'net/exports/*' 'net/swarm*'
