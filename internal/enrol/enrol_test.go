@@ -91,3 +91,41 @@ func FuzzInvitation(f *testing.F) {
 		}
 	})
 }
+
+// crowded drops every other connection, as a port does that the hosts of a former keeper still call.
+type crowded struct{ net.Listener }
+
+func (l crowded) Accept() (net.Conn, error) {
+	dropped, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	_ = dropped.Close()
+	return l.Listener.Accept()
+}
+
+func TestAKeeperIsSetUpThoughItsPortDropsConnections(t *testing.T) {
+	c := keepertest.New(t, keepertest.Options{})
+	dir := t.TempDir()
+	home := enrol.Home{Dir: dir, Public: setup.Layout(dir), Data: t.TempDir()}
+	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
+	if listenErr != nil {
+		t.Fatal(listenErr)
+	}
+	candidate, err := enrol.NewCandidate(home, setup.Addresses{API: listener.Addr().String(), Peer: "127.0.0.1:1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	waited := make(chan error)
+	go func() {
+		_, err := candidate.Wait(t.Context(), crowded{listener})
+		waited <- err
+	}()
+	change := operator.Change{Join: &candidate.Invitation, Authority: c.Authority, Genesis: c.Genesis}
+	if _, _, err := c.AsOperator().ChangeKeepers(t.Context(), change); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-waited; err != nil {
+		t.Error(err)
+	}
+}

@@ -4,12 +4,17 @@
 package enrol
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"regexp"
 	"strings"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"kestrelgrid.example/assay/internal/pki"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -19,6 +24,9 @@ const (
 	dialTimeout = 10 * time.Second
 	// callTimeout allows for the genesis of a million hosts on a slow link.
 	callTimeout = 5 * time.Minute
+
+	retryPatience = 30 * time.Second
+	retryPause    = 50 * time.Millisecond
 )
 
 // Invitation lets its holder set up one waiting keeper, once.
@@ -50,5 +58,26 @@ func (i Invitation) Client() (assayv1connect.EnrolServiceClient, error) {
 	}
 	return assayv1connect.NewEnrolServiceClient(&http.Client{Timeout: callTimeout, Transport: &http.Transport{
 		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSClientConfig: secure, TLSHandshakeTimeout: dialTimeout, DisableKeepAlives: true,
-	}}, "https://"+i.Address), nil
+	}}, "https://"+i.Address, connect.WithInterceptors(connect.UnaryInterceptorFunc(retryDropped))), nil
+}
+
+// retryDropped repeats a call whose connection was dropped. A new keeper often has
+// the address of a former one, whose hosts may call it faster than it can turn them away.
+func retryDropped(call connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		giveUp := time.Now().Add(retryPatience)
+		for {
+			answer, err := call(ctx, request)
+			if !wasDropped(err) || time.Now().After(giveUp) {
+				return answer, err
+			}
+			time.Sleep(retryPause)
+		}
+	}
+}
+
+// wasDropped tells a broken connection from a port that is closed or has another code.
+func wasDropped(err error) bool {
+	socket, ok := errors.AsType[*net.OpError](err)
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || ok && (socket.Op == "read" || socket.Op == "write")
 }

@@ -28,8 +28,12 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// maxRequest holds the genesis of the most hosts that a network may have.
-const maxRequest = 256 << 20
+const (
+	// maxRequest holds the genesis of the most hosts that a network may have.
+	maxRequest = 256 << 20
+	// maxConnections leaves the operator time for its handshake, among hosts that still call this address.
+	maxConnections = 4096
+)
 
 // Candidate is a keeper that has made its keys and waits for the operator.
 type Candidate struct {
@@ -97,7 +101,7 @@ func (c *Candidate) Wait(ctx context.Context, listener net.Listener) (uint64, er
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	failed := make(chan error, 1)
-	go func() { failed <- listen.Serve(ctx, server, listener, listen.Limit(listen.Few)) }()
+	go func() { failed <- listen.Serve(ctx, server, listener, listen.Limit(maxConnections)) }()
 	select {
 	case err := <-failed:
 		return 0, cmp.Or(err, ctx.Err())
