@@ -38,15 +38,15 @@ func disksOf(status *pb.NetworkStatus) (disks []*pb.GetStatusResponse) {
 }
 
 // diskLag returns how long before the furthest of the disks one of them ends, and a sentence that says so.
-// The sentence is empty if none reaches further.
+// The sentence is empty for less than a second, by which sound disks differ when their keepers stop together.
 func diskLag(s *pb.GetStatusResponse, disks []*pb.GetStatusResponse) (time.Duration, string) {
 	furthest := slices.MaxFunc(disks, compareDisks)
-	if compareDisks(s, furthest) >= 0 {
+	gap := time.Duration(furthest.GetDiskStamp()-s.GetDiskStamp()) * time.Millisecond
+	if compareDisks(s, furthest) >= 0 || gap < time.Second {
 		return 0, ""
 	}
-	gap := time.Duration(max(furthest.GetDiskStamp()-s.GetDiskStamp(), 0)) * time.Millisecond
 	return gap, fmt.Sprintf("keeper %d's disk ends %v before keeper %d's. "+
-		"Unless it stopped that much earlier, it is an old copy", s.GetKeeper(), gap, furthest.GetKeeper())
+		"Unless it stopped that much earlier, it is an old copy", s.GetKeeper(), gap.Round(time.Second), furthest.GetKeeper())
 }
 
 // diskNotes warns of disks that may be old copies, while the record waits for

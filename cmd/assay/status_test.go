@@ -68,3 +68,16 @@ func TestStatusWarnsOfADiskThatIsAnOldCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusDoubtsNoDiskThatEndsAMomentBeforeAnother(t *testing.T) {
+	const now = 1_800_000_000_000
+	for earlyMs, want := range map[int64]string{0: "", 40: "", 2040: "keeper 1's disk ends 2s before keeper 2's"} {
+		got := strings.Join(diskNotes(&pb.NetworkStatus{Keepers: []*pb.NetworkStatus_Report{
+			{Status: &pb.GetStatusResponse{Keeper: 1, Recovering: true, DiskTerm: 2, DiskIndex: 7, DiskStamp: now - earlyMs}},
+			{Status: &pb.GetStatusResponse{Keeper: 2, Recovering: true, DiskTerm: 3, DiskIndex: 9, DiskStamp: now}},
+		}}), "\n")
+		if (got == "") != (want == "") || !strings.Contains(got, want) {
+			t.Errorf("for a disk that ends %d ms early, it says %q", earlyMs, got)
+		}
+	}
+}
