@@ -51,13 +51,10 @@ func (l *Ledger) NextTick() (stamp int64, wanted bool) {
 	if l.rules < protocol.Version {
 		return l.now, true // the entry upgrades the rules
 	}
-	switch e.Phase() {
-	case pb.Phase_PHASE_WORK, pb.Phase_PHASE_VALIDATION, pb.Phase_PHASE_ESCALATION:
-	case pb.Phase_PHASE_WAITING:
+	if e.Phase() == pb.Phase_PHASE_WAITING {
 		return e.summary.GetDueAt(), !l.held()
-	default:
-		return 0, false
 	}
+	// A phase that waits for shares needs ticks too. The next begins a round trip before the leader knows of it.
 	stamp = l.now + tickMs(e.params())
 	for _, due := range []int64{e.clock.sealAt, e.summary.GetMidpoint() + 1, e.summary.GetDeadline() + 1, e.clock.abandonAt, e.graceUntil} {
 		if due > l.now {

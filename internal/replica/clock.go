@@ -57,7 +57,10 @@ func (c *peerClock) take(b beat, monoMs int64) {
 type recordTime struct {
 	known    bool
 	offsetMs int64
-	agreed   bool // at the last tick
+
+	// At the last tick.
+	agreed bool
+	tripMs int64 // see roundTripMs
 }
 
 // agree moves record time forward if a majority of all voters' clocks are ahead
@@ -95,6 +98,21 @@ func (n *Node) readClocks() (nowMs int64, agreed bool) {
 		return wall, false
 	}
 	return mono + n.time.offsetMs, agreed
+}
+
+// roundTripMs is how long it takes to hear back from a majority, by the readings of their clocks.
+func (n *Node) roundTripMs() int64 {
+	trips := make([]int64, 0, 9)
+	for _, id := range n.voters() {
+		if l := n.link(id); l == n.self || l.clock.read && n.live(l) {
+			trips = append(trips, l.clock.tripMs)
+		}
+	}
+	if len(trips) < n.majority() {
+		return 0
+	}
+	slices.Sort(trips)
+	return trips[n.majority()-1]
 }
 
 // Now is the best estimate of record time, in Unix milliseconds.

@@ -153,6 +153,23 @@ func TestALeaderThatCannotCommitLeavesAGapInTheStamps(t *testing.T) {
 	}
 }
 
+func TestStampsKeepFlowingBetweenDistantKeepers(t *testing.T) {
+	c := running(t, 5)
+	c.delayMs = 400
+	c.run(10 * time.Second)
+	first := c.commit(1)
+	for range 200 {
+		c.propose(1, "tick")
+	}
+	previous := int64(0)
+	for e, err := range Entries(c.keepers[1].cfg.Log, first.Index+1, c.commit(1).Index) {
+		if gap := must(e, err).Stamp - previous; previous != 0 && gap > 50 {
+			t.Errorf("entry %d follows a gap of %d ms", e.Index, gap)
+		}
+		previous = e.Stamp
+	}
+}
+
 func TestTwoClocksThatNeverAgreedStampNothing(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.keepers[2].skewMs = -90_000

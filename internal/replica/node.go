@@ -177,6 +177,7 @@ func (n *Node) Tick() {
 			n.err = fmt.Errorf("the disk has finished no write for %v", deadDiskTicks*TickInterval)
 		}
 		_, n.time.agreed = n.readClocks()
+		n.time.tripMs = n.roundTripMs()
 		n.tickProgress()
 		if n.ticks%beatTicks == 1 {
 			n.sendBeats()

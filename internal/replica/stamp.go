@@ -5,9 +5,9 @@ import (
 )
 
 const (
-	// maxLagMs is how far stamping may run ahead of committing. The rules read
-	// a gap between stamps as an outage, so a leader that cannot commit must
-	// not go on stamping as if the record were up.
+	// maxLagMs is how far stamping may run ahead of committing, beyond one round
+	// trip. The rules read a gap between stamps as an outage, so a leader that
+	// cannot commit must not go on stamping as if the record were up.
 	maxLagMs = 500
 	// maxHeldBytes bounds the proposals that wait for a stamp. More are dropped.
 	maxHeldBytes = 128 << 20
@@ -47,7 +47,7 @@ func (n *Node) noteAppended(last *pb.Entry) {
 	n.intake.uncommitted = append(n.intake.uncommitted, appended{last.GetIndex(), mono})
 }
 
-// lagMs is the age of the leader's oldest uncommitted entry.
+// lagMs is how much longer than a round trip the leader's oldest entry has been uncommitted.
 func (n *Node) lagMs() int64 {
 	in := &n.intake
 	for len(in.uncommitted) > 0 && in.uncommitted[0].lastIndex <= n.hard.GetCommit() {
@@ -57,7 +57,7 @@ func (n *Node) lagMs() int64 {
 		return 0
 	}
 	_, mono := n.cfg.Clock()
-	return mono - in.uncommitted[0].monoMs
+	return mono - in.uncommitted[0].monoMs - n.time.tripMs
 }
 
 // stampHeld appends the held proposals, if commits keep up and the time is agreed.

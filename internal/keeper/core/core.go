@@ -62,9 +62,10 @@ type Core struct {
 	settled []*ledger.Epoch
 	broken  atomic.Bool
 
-	outbox      outbox
-	tasks       tasks
-	tick, share chore
+	outbox outbox
+	tasks  tasks
+	ticks  ticks
+	share  chore
 	// loggedShare is the last share of this keeper's that was applied, less its signature.
 	loggedShare atomic.Pointer[pb.Share]
 }

@@ -19,6 +19,11 @@ const (
 	MaxPause = 25 * time.Millisecond
 	// tickGap paces ticks whose stamps fall just short of the time wanted.
 	tickGap = 5 * time.Millisecond
+	// tickOverlap paces ticks while earlier ones are on their way. Were each to wait for the
+	// last, a round trip between distant keepers would leave a gap that reads as an outage.
+	tickOverlap = 50 * time.Millisecond
+	// maxTicksUnderWay cover a round trip of one second, past which nothing is logged.
+	maxTicksUnderWay = int32(time.Second / tickOverlap)
 	// shareGap paces a share that is still wanted after it was tried.
 	shareGap = 500 * time.Millisecond
 )
@@ -44,6 +49,32 @@ func (c *chore) begin(goal [3]uint64, now, gap time.Duration) bool {
 }
 
 func (c *chore) end(ledger.Result) { c.busy.Store(false) }
+
+// ticks paces the leader's empty entries, which show that the record is up.
+type ticks struct {
+	underWay atomic.Int32
+	// The last one began at lastAt, to reach the record time lastStamp.
+	lastAt    time.Duration
+	lastStamp int64
+}
+
+// begin reports whether a tick may start. If so, it is under way until end.
+func (t *ticks) begin(stamp int64, now time.Duration) bool {
+	underWay, gap := t.underWay.Load(), time.Duration(0)
+	if underWay > 0 {
+		gap = tickOverlap
+	} else if stamp == t.lastStamp {
+		gap = tickGap
+	}
+	if now < t.lastAt+gap || underWay >= maxTicksUnderWay {
+		return false
+	}
+	t.lastAt, t.lastStamp = now, stamp
+	t.underWay.Add(1)
+	return true
+}
+
+func (t *ticks) end(ledger.Result) { t.underWay.Add(-1) }
 
 // Step proposes all that is due: the leader's ticks, this keeper's shares,
 // submitted commands and rulings, and batches that may have been lost. Call it
@@ -73,8 +104,8 @@ func (c *Core) queueTick(view View) time.Duration {
 	if stamp > view.Record {
 		return time.Duration(min(stamp-view.Record, MaxPause.Milliseconds())) * time.Millisecond
 	}
-	if c.tick.begin([3]uint64{uint64(stamp)}, view.Now, tickGap) {
-		c.outbox.add(nil, c.tick.end)
+	if c.ticks.begin(stamp, view.Now) {
+		c.outbox.add(nil, c.ticks.end)
 	}
 	return tickGap
 }

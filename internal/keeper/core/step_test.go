@@ -77,3 +77,39 @@ func TestAJobThatIsGivenUpLogsNothingAndComesBackWhileItIsNeeded(t *testing.T) {
 		t.Errorf("there were %d jobs, or one is needed after the settlement", len(jobs))
 	}
 }
+
+// The log here takes longer to commit an entry than the gap that counts as an outage.
+func TestDistantKeepersLeaveNoOutageInTheRecord(t *testing.T) {
+	const roundTrip = 400 * time.Millisecond
+	group, shares, err := beacon.Deal([]uint64{1}, rand.NewChaCha8([32]byte{}))
+	roster := ledgertest.Roster(1, 1)
+	roster.Commits = get(group, err).Commits
+	params := ledgertest.Params()
+	params.WorkMs, params.ValidationMs, params.EscalationMs = 2000, 2000, 2000
+	host := &pb.Account{Key: ledgertest.Key("host").Public().(ed25519.PublicKey), Weight: 1}
+	c := get(core.New(core.Config{
+		ID: 1, Network: &pb.Network{GroupKey: group.Key()}, Archive: get(archive.Open(memdisk.New())),
+		Genesis: get(ledger.Genesis(params, roster, []*pb.Account{host}, 0)), Combine: ledger.CombineBLS,
+		Sign: func(_ *pb.Roster, message []byte) ([]byte, error) { return shares[0].Sign(message), nil },
+	}))
+	var log []replica.Entry
+	view := leading
+	for applied := 0; get(c.Epoch(1)).Summary().GetSeal() == nil; view.Now += time.Millisecond {
+		if view.Now > time.Minute {
+			t.Fatalf("the epoch never seals: %v", get(c.Epoch(1)).Summary())
+		}
+		view.Record = 1 + view.Now.Milliseconds()
+		for ; applied < len(log) && log[applied].Stamp+roundTrip.Milliseconds() <= view.Record; applied++ {
+			get(0, c.Apply(log[applied]))
+		}
+		get(c.Step(view, func(data []byte) error {
+			log = append(log, replica.Entry{Index: uint64(len(log) + 1), Stamp: view.Record, Data: data})
+			return nil
+		}))
+	}
+	for i := 1; i < len(log); i++ {
+		if gap := log[i].Stamp - log[i-1].Stamp; gap > 250 {
+			t.Errorf("entry %d follows a gap of %d ms", i+1, gap)
+		}
+	}
+}
