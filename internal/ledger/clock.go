@@ -43,13 +43,10 @@ func (v *View) NextTick() (stamp int64, wanted bool) {
 	if v.upgrading {
 		return v.now, true
 	}
-	switch v.phase() {
-	case pb.Phase_PHASE_WORK, pb.Phase_PHASE_VALIDATION, pb.Phase_PHASE_ESCALATION:
-	case pb.Phase_PHASE_WAITING:
+	if v.phase() == pb.Phase_PHASE_WAITING {
 		return v.summary.GetDueAt(), !v.held()
-	default:
-		return 0, false
 	}
+	// A phase that waits for shares needs ticks too. The next begins a round trip before the leader knows of it.
 	stamp = v.now + TickMs(v.params())
 	for _, due := range []int64{v.summary.GetSealAt(), v.summary.GetMidpoint() + 1, v.summary.GetDeadline() + 1, v.clock.abandonAt, v.clock.graceUntil} {
 		if due > v.now {

@@ -38,6 +38,42 @@ func TestOneWrongClockMovesNothing(t *testing.T) {
 	}
 }
 
+func TestTwoWrongClocksOfFiveMoveNothingWhileOthersAreCutOff(t *testing.T) {
+	for _, skew := range []int64{15_000, -15_000} {
+		for _, wrong := range [][]uint64{{1, 2}, {2, 3}} {
+			for _, cutOff := range [][]uint64{{4, 5}, {1, 5}, {5}} {
+				t.Run(fmt.Sprintf("keepers %v off by %d ms, %v cut off", wrong, skew, cutOff), func(t *testing.T) {
+					c := running(t, 5)
+					for _, id := range wrong {
+						c.keepers[id].skewMs = skew
+					}
+					c.run(5 * time.Second)
+					for _, sides := range []sides{split(cutOff), nil} {
+						c.sides = sides
+						for range 10 {
+							c.run(time.Second)
+							c.expectTrueStamp(3)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestThreeKeepersOfFiveThatStartWithTwoWrongClocksWaitForTheRest(t *testing.T) {
+	c := running(t, 5)
+	c.stop(c.ids...)
+	for _, id := range []uint64{1, 2, 3} {
+		c.start(id)
+		must(0, c.keepers[id].Vouch())
+	}
+	c.keepers[1].skewMs, c.keepers[2].skewMs = 15_000, 15_000
+	c.expectStuck(3)
+	c.start(4, 5)
+	c.expectTrueStamp(3)
+}
+
 func TestStampsNeverGoBackAcrossLeadersAndRestarts(t *testing.T) {
 	c := running(t, 3)
 	first := c.commit(1)
@@ -114,6 +150,23 @@ func TestALeaderThatCannotCommitLeavesAGapInTheStamps(t *testing.T) {
 	}
 	if kept != 20 {
 		t.Errorf("%d of 20 proposals outlasted the outage", kept)
+	}
+}
+
+func TestStampsKeepFlowingBetweenDistantKeepers(t *testing.T) {
+	c := running(t, 5)
+	c.delayMs = 400
+	c.run(10 * time.Second)
+	first := c.commit(1)
+	for range 200 {
+		c.propose(1, "tick")
+	}
+	previous := int64(0)
+	for e, err := range Entries(c.keepers[1].cfg.Log, first.Index+1, c.commit(1).Index) {
+		if gap := must(e, err).Stamp - previous; previous != 0 && gap > 50 {
+			t.Errorf("entry %d follows a gap of %d ms", e.Index, gap)
+		}
+		previous = e.Stamp
 	}
 }
 
