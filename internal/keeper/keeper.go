@@ -31,6 +31,7 @@ import (
 	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/peer"
+	"kestrelgrid.example/assay/internal/proofs"
 	"kestrelgrid.example/assay/internal/replica"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
@@ -83,6 +84,7 @@ type Keeper struct {
 	archive *archive.Archive
 	// archiving keeps this keeper's own archiving apart from copies from others.
 	archiving sync.Mutex
+	proofs    *proofs.Store
 	core      *core.Core
 	replica   Replica
 	peers     *peer.Transport
@@ -169,9 +171,12 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	if k.archive, err = archive.Open(data.Archive); err != nil {
 		return err
 	}
+	if err := k.openProofs(); err != nil {
+		return err
+	}
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
-		Combine: ledger.CombineBLS, Sign: k.signShare, FirstNonce: mathrand.Uint64(),
+		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.signShare, FirstNonce: mathrand.Uint64(),
 	})
 	if err != nil {
 		return err
@@ -191,7 +196,9 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	peerMux.Handle("/", k.archive.Handler())
 	peerMux.HandleFunc("GET "+handoverPath, k.serveHandover)
 	peerMux.HandleFunc("GET "+contactsPath, k.book.serveContacts)
-	k.peers = peer.New(peer.Config{Identity: k.identity.Identity, Deliver: k.replica.Deliver, Handler: peerMux, Logger: k.log})
+	k.peers = peer.New(peer.Config{
+		Identity: k.identity.Identity, Deliver: k.replica.Deliver, DeliverProofs: k.proofs.Deliver, Handler: peerMux, Logger: k.log,
+	})
 	if err := k.openProver(peerMux); err != nil {
 		return err
 	}
@@ -214,6 +221,7 @@ func (k *Keeper) networkID() string { return hex.EncodeToString(k.signer.Network
 // Close releases what Open took. Run does so itself.
 func (k *Keeper) Close() error {
 	k.peers.Close()
+	k.proofs.Close()
 	return errors.Join(k.prover.Close(), k.wal.Close())
 }
 
@@ -230,7 +238,7 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	k.events.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.archiveSettled, k.watchLeader, k.watchProgress, k.prover.Run, k.awaitHalt,
-		k.book.follow, k.book.askAround, k.followRoster, k.tendShares, k.takePosts,
+		k.book.follow, k.book.askAround, k.followRoster, k.tendShares, k.proofs.Run, k.gatherProofs, k.takePosts,
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },
 	} {

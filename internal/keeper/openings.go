@@ -14,9 +14,6 @@ const (
 	gatherPoll = 20 * time.Millisecond
 	// gatherPatience is how long an export waits for an epoch's proofs.
 	gatherPatience = 20 * time.Second
-
-	// refillingProofs is what a keeper's status says while core.RefillingProofs holds.
-	refillingProofs = "this keeper is fetching the proofs that its disk lacks; replace no other disk until it has them"
 )
 
 // openProofs opens the store of openings' proofs. It needs the archive, and sends nothing until the keeper runs.
@@ -30,6 +27,14 @@ func (k *Keeper) openProofs() error {
 		Send: func(to uint64, message []byte, urgent bool) bool { return k.peers.SendProofs(to, message, urgent) },
 	})
 	return err
+}
+
+// proofsNote is what the status says of a keeper that serves again, but may still lack proofs that it had.
+func (k *Keeper) proofsNote() string {
+	if !k.core.RefillingProofs() {
+		return ""
+	}
+	return "this keeper is fetching the proofs that its disk lacks; replace no other disk until it has them"
 }
 
 // gatherProofs completes each archived epoch with the proofs that only other keepers have.

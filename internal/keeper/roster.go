@@ -14,8 +14,9 @@ const (
 	changeAttempt = 2 * time.Second
 )
 
-// followRoster makes the log's members those of the ledger's roster.
+// followRoster makes the log's members those of the ledger's roster, once those have the proofs.
 func (k *Keeper) followRoster(ctx context.Context) error {
+	var handedOverTo []uint64
 	for pause(ctx, rosterInterval, nil) {
 		if k.wantedMembers() == nil {
 			continue
@@ -25,9 +26,19 @@ func (k *Keeper) followRoster(ctx context.Context) error {
 			k.log.Debug("cannot change the keepers yet", "reason", err)
 			continue
 		}
-		if ids := k.wantedMembers(); ids != nil {
-			k.changeMembers(ctx, ids)
+		ids := k.wantedMembers()
+		if ids == nil {
+			continue
 		}
+		if slices.Equal(ids, handedOverTo) {
+			k.changeMembers(ctx, ids)
+			continue
+		}
+		if err := k.handOverProofs(ctx); err != nil {
+			k.log.Info("cannot hand the proofs over to the next keepers yet", "to", ids, "reason", err)
+			continue
+		}
+		handedOverTo = ids
 	}
 	return nil
 }

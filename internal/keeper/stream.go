@@ -88,6 +88,11 @@ func (s recordService) Export(
 	if err := s.needArchived(ctx, r.GetEpoch()); err != nil {
 		return err
 	}
+	if !r.GetWithoutOpenings() {
+		if err := s.awaitProofs(ctx, r.GetEpoch()); err != nil {
+			return err
+		}
+	}
 	return s.core.Export(r.GetEpoch(), !r.GetWithoutOpenings(), func(item *pb.ExportResponse) error {
 		for _, message := range pb.SplitExportItem(item) {
 			if err := stream.Send(message); err != nil {

@@ -92,8 +92,8 @@ type fetcher struct {
 
 	mu     sync.Mutex
 	epochs []*wanted
-	// afterSearch holds what to call once no epoch is being searched for.
-	afterSearch []func()
+	// handovers wait for the refills.
+	handovers []*handover
 
 	// These belong to Step.
 	fetches             []*fetch
@@ -150,12 +150,7 @@ func (f *fetcher) step(now time.Duration, keepers Keepers) {
 	for _, w := range f.epochs {
 		f.start(w, now, keepers)
 	}
-	if !f.progress().Searching {
-		for _, then := range f.afterSearch {
-			then()
-		}
-		f.afterSearch = nil
-	}
+	f.handovers = slices.DeleteFunc(f.handovers, func(h *handover) bool { return h.start(now) })
 }
 
 // start begins as many fetches for an epoch as there is room for.

@@ -3,14 +3,19 @@ package proofs
 import (
 	"cmp"
 	"sync/atomic"
+	"time"
 )
 
-// handoverBytes is how much a handover saves at a time.
-const handoverBytes = 2 * windowBytes
+const (
+	// handoverBytes is how much a handover saves at a time.
+	handoverBytes = 2 * windowBytes
+	// handoverPatience is how long it waits for proofs that are on no keeper within reach.
+	handoverPatience = 30 * time.Second
+)
 
 // HandOver makes it safe to drop the keepers that have left the roster. It fetches
 // the logged proofs that this keeper lacks, and saves all of them again, on the
-// roster that Step is given. A proof that nobody has does not hold it up.
+// roster that Step is given. A proof that nobody has holds it up only for a while.
 // Done is called once, and must not block.
 func (s *Store) HandOver(done func(error)) {
 	f := &s.fetcher
@@ -19,13 +24,7 @@ func (s *Store) HandOver(done func(error)) {
 	for _, w := range f.epochs {
 		w.refill = true
 	}
-	f.afterSearch = append(f.afterSearch, func() {
-		h := &handover{store: s, done: done}
-		for _, w := range f.epochs {
-			h.left = append(h.left, epochDigests{w.epoch, w.logged})
-		}
-		s.reads.push(h.saveSome, 0)
-	})
+	f.handovers = append(f.handovers, &handover{store: s, done: done})
 	s.config.Wake()
 }
 
@@ -38,6 +37,22 @@ type handover struct {
 	store *Store
 	left  []epochDigests
 	done  func(error)
+	// givesUpAt is 0 until the first Step.
+	givesUpAt time.Duration
+}
+
+// start begins to save if the refills have ended, and reports whether it did. The caller holds the fetcher's lock.
+func (h *handover) start(now time.Duration) bool {
+	f := &h.store.fetcher
+	h.givesUpAt = cmp.Or(h.givesUpAt, now+handoverPatience)
+	if progress := f.progress(); progress.Searching || progress.Unfound > 0 && now < h.givesUpAt {
+		return false
+	}
+	for _, w := range f.epochs {
+		h.left = append(h.left, epochDigests{w.epoch, w.logged})
+	}
+	h.store.reads.push(h.saveSome, 0)
+	return true
 }
 
 // saveSome saves the next proofs, and has Read call it again when they are durable.

@@ -54,11 +54,11 @@ func (c *Core) refillAfterStart(view *ledger.View) {
 		c.config.Proofs.Refill(view.Number())
 	}
 	c.refill.epoch = cmp.Or(c.refill.epoch, view.Number())
-	c.refill.done.Store(c.gathering.examined.Load() >= c.refill.epoch-1 && !c.config.Proofs.Progress().Searching)
+	c.refill.done.Store(c.gathering.examined.Load() >= c.refill.epoch-1 && c.config.Proofs.Progress() == proofs.Progress{})
 }
 
-// RefillingProofs reports whether this keeper has yet to ask the others for proofs
-// that it may have lost before it started. Until it has, no other disk should be replaced.
+// RefillingProofs reports whether this keeper still lacks proofs that it may have
+// lost before it started. While it does, no other disk should be replaced.
 func (c *Core) RefillingProofs() bool { return !c.refill.done.Load() }
 
 // gathering is how far GatherProofs has come.
