@@ -4,6 +4,7 @@ package stage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -29,6 +30,9 @@ type Stage struct {
 func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses) (*Stage, error) {
 	if len(keepers) != s.Keepers {
 		return nil, fmt.Errorf("the scenario has %d keepers, but %d were given", s.Keepers, len(keepers))
+	}
+	if s.Relays > 0 {
+		return nil, errors.New("this build cannot start relays")
 	}
 	if empty, err := disk.IsEmpty(dir); err != nil {
 		return nil, err
