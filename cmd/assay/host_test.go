@@ -153,7 +153,7 @@ func TestHostLeavesWhetherOrNotItRunsAndJoinsAgain(t *testing.T) {
 	want("The key leaves when epoch", "leave", "--now")
 
 	awaitLog := startHost(t, flags...)
-	awaitLog("leaving: no new claim is made, and duties go on until nothing is unpaid")
+	awaitLog("leaving: no new claim is made, and the key is free when this epoch settles")
 	want("claims again", "join")
 	awaitLog("opened the claim")
 	want("is free", "leave")

@@ -1,57 +1,72 @@
 package host
 
 import (
+	"context"
 	"fmt"
-	"sync"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
-// BenchmarkHotValidator times a validator on two cores, from its start until
-// the record has its votes on 600 honest claims at production cost. That is
-// the most that 600 slots can bring. A check costs the same at any score, so
-// the claims are small to keep the set-up short.
-func BenchmarkHotValidator(b *testing.B) {
-	const claims = 600
-	production := protocol.DefaultParams()
-	for b.Loop() {
-		b.StopTimer()
-		net := ledgertest.New(b, ledgertest.Config{Weights: append([]uint64{1}, make([]uint64, claims)...), Tune: func(p *pb.Params) {
-			p.Cost, p.ValidationMs, p.MinScore = production.GetCost(), production.GetValidationMs(), puzzle.Samples
-		}})
-		outputs := make([][]byte, claims)
-		var group sync.WaitGroup
-		for i, h := range net.Hosts[1:] {
-			group.Go(func() { outputs[i] = h.Work(puzzle.Samples, puzzle.Samples) })
-		}
-		group.Wait()
-		for i, h := range net.Hosts[1:] {
-			net.Post(h.ClaimCommand(outputs[i]))
-		}
-		net.Seal()
-		for _, h := range net.Hosts[1:] {
-			h.Open()
-		}
-		net.Rule()
-		b.StartTimer()
-
-		r, start := serve(b, net), time.Now()
-		h := r.start(0, Plan{})
-		e := r.until(func(e *pb.Epoch) bool {
-			return e.GetCounts().GetPassed() == claims || e.GetPhase() != pb.Phase_PHASE_VALIDATION
+// BenchmarkValidator times a validator with 128 slots on as many claims, from the seed to its ballot.
+// The record answers at once, so all of the time is the host's own.
+func BenchmarkValidator(b *testing.B) {
+	for _, c := range []struct {
+		cost  uint32
+		cores int
+	}{{1, 1}, {1024, 1}, {65_536, 1}, {65_536, 8}} {
+		b.Run(fmt.Sprintf("cost=%d/cores=%d", c.cost, c.cores), func(b *testing.B) {
+			const claims = 100_000
+			params := protocol.DefaultParams()
+			params.Cost = c.cost
+			sealed := &pb.Epoch{
+				Rules: protocol.Version, Params: params, Deadline: math.MaxInt32,
+				Seal: &pb.Seal{Id: make([]byte, 32), Claims: claims, TotalWeight: claims},
+			}
+			api := instant{votes: make(chan int)}
+			h := New(Config{Key: ledgertest.Key("validator"), API: api, Pool: NewPool(c.cores)})
+			h.view.Store(&view{epoch: sealed, clock: clock{readAt: time.Now()}})
+			t := &term{host: h, log: h.log, epoch: sealed, counters: &h.counters, ctx: b.Context()}
+			b.ReportAllocs()
+			for b.Loop() {
+				v := newValidator(t, &view{epoch: sealed, standing: &pb.Standing{Seat: &pb.Seat{Weight: 1}}}, nil)
+				startRound(v, protocol.FirstRound)
+				for left := committee.Slots; left > 0; {
+					left -= <-api.votes
+				}
+				v.stop()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(h.counters.Samples.Load()), "ns/sample")
 		})
-		b.ReportMetric(100*time.Since(start).Seconds()/millis(production.GetValidationMs()).Seconds(), "%-of-window")
-		if h.stop(); e.GetCounts().GetPassed() != claims {
-			b.Fatalf("the window ended at %v", e.GetCounts())
-		}
-		b.ReportMetric(float64(h.Counters().Checks.Load()), "checks")
-		b.ReportMetric(float64(h.Counters().Ballots.Load()), "ballots")
 	}
+}
+
+// instant briefs any claim, and counts every vote.
+type instant struct {
+	API
+	votes chan int
+}
+
+func (instant) GetBriefs(_ context.Context, q *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
+	briefs := make([]byte, 0, len(q.GetClaims())*vote.BriefSize(q.GetRound()))
+	for _, claim := range q.GetClaims() {
+		briefs = (&vote.Brief{Claim: claim, Score: 1 << 20}).Append(briefs, q.GetRound())
+	}
+	return &pb.GetBriefsResponse{Briefs: briefs}, nil
+}
+
+func (i instant) PostBallot(_ context.Context, q *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
+	votes := len(q.GetBallot().GetVotes()) / vote.Size
+	i.votes <- votes
+	return &pb.PostBallotResponse{Receipt: &pb.Receipt{Fates: slices.Repeat([]pb.Fate{pb.Fate_FATE_COUNTED}, votes)}}, nil
 }
 
 // BenchmarkSelfCheck times what a host's check of its own samples adds between the seed and its opening.
@@ -62,13 +77,14 @@ func BenchmarkSelfCheck(b *testing.B) {
 	own := net.Hosts[0]
 	own.Claim(puzzle.Samples, puzzle.Samples)
 	net.Seal()
-	sealed, opening := net.Open().Summary(), own.OpeningCommand().GetOpening()
+	sealed, opening := net.View().Summary(), own.OpeningCommand().GetOpening()
+	picks := puzzle.Pick(opening.GetSealId(), own.Public(), puzzle.Samples)
 	for _, cores := range []int{1, 2, 8} {
 		b.Run(fmt.Sprint("cores=", cores), func(b *testing.B) {
 			h := New(Config{Network: own.Network, Key: own.Key, Pool: NewPool(cores)})
 			c := newClaimant(&term{host: h, epoch: sealed})
 			for b.Loop() {
-				if err := c.checkOwn(b.Context(), sealed, opening); err != nil {
+				if err := c.checkOwn(b.Context(), sealed, &picks, opening.GetOutputs()); err != nil {
 					b.Fatal(err)
 				}
 			}

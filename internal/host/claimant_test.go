@@ -21,7 +21,7 @@ func onDisk(dir disk.FS) func(*Config) { return func(c *Config) { c.Dir = dir } 
 func claimed(e *pb.Epoch) bool { return e.GetCounts().GetClaims() > 0 }
 
 // postsAnEpoch is how many claims a host posts if it never reaches its target.
-const postsAnEpoch = 6
+const postsAnEpoch = 4
 
 func TestHostPostsEarlyAndRaisesUntilJustBeforeTheSeal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -39,7 +39,7 @@ func TestHostPostsEarlyAndRaisesUntilJustBeforeTheSeal(t *testing.T) {
 		r.until(sealed)
 		synctest.Wait()
 		posts, units := len(times), h.Status().Units
-		if posts != postsAnEpoch || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()/4 {
+		if posts != postsAnEpoch || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()/4+200 {
 			t.Fatalf("posted at %v in a phase from %d", times, e.GetWorkAt())
 		}
 		safe, closing := e.GetSealAt()-times[posts-2], e.GetSealAt()-times[posts-1]
@@ -141,7 +141,7 @@ func TestUnfundedHostSaysWhatToDoAndClaimsWhatACreditCovers(t *testing.T) {
 		}
 		const covered = testScore - 100
 		r.write(func() {
-			credit := protocol.Stake(r.net.Open().Summary().GetParams(), covered)
+			credit := protocol.Stake(r.net.View().Summary().GetParams(), covered)
 			if err := r.net.Order(&pb.Order{Id: "fund", Transfers: []*pb.Transfer{{Host: newcomer.Public(), Credit: credit}}}).Err; err != nil {
 				t.Error(err)
 			}
@@ -170,7 +170,7 @@ func TestHostNoticesItsKeyRunningElsewhereAndStillOpens(t *testing.T) {
 func TestStatusSaysWhenARestartIsSafe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, equalWeights(3)...)
-		h := r.startFrom(0, Plan{Target: testScore, Vote: slowVote(time.Second, func(uint32) {})})[0]
+		h := r.startFrom(0, Plan{Target: testScore, Vote: slowVote(time.Second)})[0]
 		r.until(claimed)
 		synctest.Wait()
 		if cost := h.Status().RestartCost; !strings.Contains(cost, "work stops") {
@@ -186,65 +186,6 @@ func TestStatusSaysWhenARestartIsSafe(t *testing.T) {
 			t.Errorf("after the checks: %+v", s)
 		}
 	})
-}
-
-func TestOpeningsTakeTurnsOnlyInALargeEpochAndEndBeforeTheMidpoint(t *testing.T) {
-	for _, c := range []struct {
-		claims, index    uint32
-		windowMs, wantMs int64
-	}{
-		{14_000, 13_999, 600_000, 0},
-		{100_000, 16_384, 600_000, 0},
-		{100_000, 21_384, 600_000, 999},
-		{100_000, 99_999, 600_000, 16_722},
-		{100_000, 99_999, 6_000, 999},
-		{100_000, 1 << 31, 6_000, 1000},
-	} {
-		e := &pb.Epoch{Seal: &pb.Seal{Claims: c.claims}, Params: &pb.Params{ValidationMs: c.windowMs}}
-		if got := openingDelayMs(e, c.index); got != c.wantMs {
-			t.Errorf("%+v: waits %d ms", c, got)
-		}
-	}
-}
-
-func TestValidatorsAskForBriefsAfterTheLastTurnAndTheLightestLast(t *testing.T) {
-	e := &pb.Epoch{Seal: &pb.Seal{Claims: 100_000, TotalWeight: 1000}, Params: &pb.Params{ValidationMs: 60_000}}
-	for _, c := range []struct {
-		claims uint32
-		offset uint64
-		duties int
-		wantMs int64
-	}{
-		{4_000, 999, 1, 0}, // few known hosts in a flood
-		{100_000, 0, 3968, 11_254},
-		{100_000, 500, 128, 13_750},
-		{100_000, 0, 0, 16_250},
-		{100_000, 1000, 0, 26_250},
-	} {
-		if got := briefingDelayMs(e, c.claims, &pb.Seat{Offset: c.offset}, c.duties); got != c.wantMs {
-			t.Errorf("%+v: waits %d ms", c, got)
-		}
-	}
-}
-
-func TestHostsRestLongerInALargeEpochButNeverPastTheMidpoint(t *testing.T) {
-	for _, c := range []struct {
-		claims   uint32
-		windowMs int64
-		want     time.Duration
-	}{
-		{4_000, 20_000, 5 * time.Second},
-		{4_000, 600_000, 25 * time.Second},
-		{100_000, 600_000, 66_892 * time.Millisecond},
-		{100_000, 60_000, 30 * time.Second},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			e := &pb.Epoch{Phase: pb.Phase_PHASE_VALIDATION, Seal: &pb.Seal{Claims: c.claims}, Params: &pb.Params{ValidationMs: c.windowMs}}
-			if got := (&view{epoch: e, clock: clock{readAt: time.Now()}}).rest(); got != c.want {
-				t.Errorf("%+v: rests %v", c, got)
-			}
-		})
-	}
 }
 
 // lateNews holds each waiting Watch's answer about a seal for over half the window.

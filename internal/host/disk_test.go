@@ -128,8 +128,9 @@ func TestEachClaimsOutputsSurviveAPowerCutSoonAfter(t *testing.T) {
 			synctest.Wait()
 			dir.Crash(nil)
 			job := puzzle.NewJob(r.net.Operator.Network, c.GetEpoch(), c.GetChallenge(), c.GetHost())
+			salt := puzzle.NewSalt(r.net.Operator.Network, c.GetEpoch(), c.GetHost())
 			outputs, err := loadOutputs(dir, job)
-			if err != nil || len(outputs) == 0 || !bytes.Equal(puzzle.NewTree(outputs).Root(), c.GetRoot()) {
+			if err != nil || len(outputs) == 0 || !bytes.Equal(puzzle.Compact.NewTree(salt, outputs).Root(), c.GetRoot()) {
 				t.Errorf("a power cut at a claim of %d left %d bytes, %v", c.GetScore(), len(outputs), err)
 			}
 		}
@@ -171,7 +172,7 @@ func TestHostKeepsAReceiptOfEachBallotDurably(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := newRecord(t, equalWeights(3)...), memdisk.New()
 		r.startFrom(1, honest)
-		h := r.start(0, Plan{Vote: slowVote(time.Second, func(uint32) {})}, onDisk(dir), keepReceipts)
+		h := r.start(0, Plan{Vote: slowVote(time.Second)}, onDisk(dir), keepReceipts)
 		r.settle()
 		dir.Crash(nil)
 		kept := keptReceipts(t, dir, r.net.Operator.Network, 1)

@@ -16,6 +16,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 func TestHostDoesNotOpenAWrongSampleAndKeepsItsBond(t *testing.T) {
@@ -27,7 +28,7 @@ func TestHostDoesNotOpenAWrongSampleAndKeepsItsBond(t *testing.T) {
 			_, again := computed.LoadOrStore(unit, true)
 			return !again && unit%8 == 0
 		}
-		faulty := func(p puzzle.Puzzle) puzzle.Puzzle { return flipping(p, 5, firstRun) }
+		faulty := func(p puzzle.Puzzle) puzzle.Puzzle { return flipping(p, firstRun) }
 		h := r.start(0, Plan{Target: testScore, Work: faulty})
 		own := r.net.Hosts[0].In(r.settle())
 		if p := own.GetPayout(); own.GetClaim().GetOpenedAt() != 0 || p.GetBurnt() > 0 || p.GetSlotsDone() == 0 {
@@ -43,7 +44,7 @@ func TestFlipInTheSelfCheckDoesNotCostTheClaim(t *testing.T) {
 		r := newRecord(t, testScore)
 		var runs atomic.Int32
 		inSelfCheck := func(puzzle.Job, uint64) bool { return runs.Add(1) == testScore+40 }
-		faulty := func(p puzzle.Puzzle) puzzle.Puzzle { return flipping(p, 5, inSelfCheck) }
+		faulty := func(p puzzle.Puzzle) puzzle.Puzzle { return flipping(p, inSelfCheck) }
 		h := r.start(0, Plan{Target: testScore, Work: faulty})
 		r.wantPaid(r.settle(), 0, testScore)
 		if faults := h.Counters().Faults.Load(); faults != 1 {
@@ -69,104 +70,68 @@ func TestSelfCheckDoesNotQueueBehindOtherWork(t *testing.T) {
 	})
 }
 
-// checksWith makes a host check others' claims with a puzzle that flips a bit of its nth output.
-func checksWith(at int, nth int32) func(*Config) {
-	var runs atomic.Int32
-	return func(c *Config) {
-		c.newPuzzle = func(kind string, cost uint32) (puzzle.Puzzle, error) {
-			p, err := puzzle.New(kind, cost)
-			return flipping(p, at, func(puzzle.Job, uint64) bool { return runs.Add(1) == nth }), err
-		}
-	}
-}
-
-func TestFlippedBitInACheckCostsNothing(t *testing.T) {
-	for name, at := range map[string]int{"in a hint": 0, "under the digest": puzzle.OutputSize - 1} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				r := newRecord(t, equalWeights(3)...)
-				r.startFrom(1, honest)
-				h := r.start(0, Plan{}, checksWith(at, 40))
-				p := r.net.Hosts[0].In(r.settle()).GetPayout()
-				if p.GetBurnt() > 0 || p.GetSlotsDone() != p.GetSlotsOwed() || h.Counters().Faults.Load() != 1 {
-					t.Errorf("the payout is %v, and the log:\n%s", p, &h.log)
-				}
-			})
-		})
-	}
-}
-
-func TestBriefThatChangesDuringItsCheckCostsNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRecord(t, equalWeights(3)...)
-		r.startFrom(1, honest)
-		var once sync.Once
-		flip := func(_ context.Context, brief *protocol.Brief, check func() (uint64, error)) (uint64, error) {
-			once.Do(func() { brief[protocol.BriefSize-1] ^= 1 })
-			return check()
-		}
-		r.start(0, Plan{Target: testScore, Vote: flip})
-		r.wantPaid(r.settle(), 0, testScore)
+// flipOnce flips a bit in the output of the first sample that a host checks.
+func flipOnce() func(*Config) {
+	var once sync.Once
+	return afterStep(func(_ context.Context, checks []vote.Check) error {
+		once.Do(func() { checks[0].Into.At(slices.Collect(checks[0].Samples.Each())[0])[0] ^= 1 })
+		return nil
 	})
 }
 
-func TestSettingsThatChangeInMemoryLeadToNoAccusation(t *testing.T) {
-	net := ledgertest.New(t, ledgertest.Config{Weights: equalWeights(1)})
-	own := net.Hosts[0]
-	own.Claim(testScore, testScore)
-	net.Seal()
-	brief := protocol.NewBrief(0, protocol.Key(own.Public()), testScore, own.OpeningCommand().GetOpening().GetOutputs())
-	h, epoch := New(Config{Network: own.Network}), net.Open().Summary()
-	epoch = proto.CloneOf(epoch)
-	epoch.Params.Cost ^= 2
-	c := newChecker(&term{host: h, counters: &h.counters}, epoch)
-	if found, err := c.decide(t.Context(), h.config.Pool.lease(), brief); err == nil {
-		t.Errorf("the host voted %d", found.choice)
-	}
-}
-
-func TestChoiceThatChangesWhileItWaitsIsFoundAgain(t *testing.T) {
+func TestFlippedBitInACheckCostsOnlyTheSlotsOverIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, equalWeights(3)...)
 		r.startFrom(1, honest)
-		h := r.start(0, Plan{Target: testScore, Vote: slowVote(time.Second, func(uint32) {})})
-		r.until(sealed)
-		flipped := false
-		for !flipped {
-			time.Sleep(50 * time.Millisecond)
-			v := h.term.Load().validator.Load()
-			v.change(func() {
-				if flipped = len(v.boxes[0].votes) > 0; flipped {
-					v.boxes[0].votes[0].choice ^= 1
-				}
-			})
+		r.start(0, honest, flipOnce())
+		p := r.net.Hosts[0].In(r.settle()).GetPayout()
+		if lost := p.GetSlotsOwed() - p.GetSlotsDone(); p.GetBurnt() > 0 || p.GetReward() == 0 || lost == 0 || lost > vote.Window {
+			t.Errorf("the payout is %v", p)
 		}
-		r.wantPaid(r.settle(), 0, testScore)
-		h.log.want(t, `in="a ballot"`)
 	})
 }
 
-func TestBriefThatIsAlwaysAlteredCostsOnlyItsOwnSlots(t *testing.T) {
+// A keeper or relay that lies could otherwise have a host compute the very outputs that a cheat has opened.
+func TestBriefThatIsAlwaysAlteredLeadsToNoVoteAndFewRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRecord(t, equalWeights(8)...)
-		alter := &tap{after: func(_, response proto.Message) error {
+		r, ballots := newRecord(t, equalWeights(8)...), new(atomic.Int32)
+		alter := count[*pb.PostBallotRequest](ballots)
+		alter.after = func(_, response proto.Message) error {
 			answer, _ := response.(*pb.GetBriefsResponse)
-			for data := range slices.Chunk(answer.GetBriefs(), protocol.BriefSize) {
-				if brief := (*protocol.Brief)(data); brief.Claim() == 0 {
-					brief[protocol.BriefSize-1] ^= 1
-				}
+			for brief := range slices.Chunk(answer.GetBriefs(), vote.BriefSize(protocol.FirstRound)) {
+				brief[len(brief)-1] ^= 1
+			}
+			return nil
+		}
+		h := r.start(0, honest, alter.install)
+		r.startFrom(1, honest)
+		p := r.net.Hosts[0].In(r.settle()).GetPayout()
+		if p.GetBurnt() > 0 || p.GetReward() == 0 || h.Counters().Votes.Load() > 0 || ballots.Load() > 2*sweepsPerWindow {
+			t.Errorf("after %d ballots, the payout is %v", ballots.Load(), p)
+		}
+	})
+}
+
+func TestHostCastsNoVoteOnAFindingThatItsOwnRunRefutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore, 0)
+		var opened vote.Outputs
+		agrees := afterStep(func(_ context.Context, checks []vote.Check) error {
+			*checks[0].Into = opened
+			return nil
+		})
+		leak := &tap{before: func(request proto.Message) error {
+			if q, ok := request.(*pb.PostOpeningRequest); ok {
+				opened.SetOpened(q.GetOpening().GetOutputs())
 			}
 			return nil
 		}}
-		r.start(0, honest, alter.install)
-		r.startFrom(1, honest)
-		r.until(sealed)
-		var altered uint64
-		r.read(func() { altered = uint64(r.net.Hosts[0].Duties(protocol.FirstRound)[0].Slots) })
-		p := r.net.Hosts[0].In(r.settle()).GetPayout()
-		if p.GetBurnt() > 0 || p.GetNextWeight() != testScore || p.GetSlotsOwed()-p.GetSlotsDone() != altered {
-			t.Errorf("with %d slots on the altered claim, the payout is %v", altered, p)
+		h := r.start(0, Plan{}, agrees)
+		r.start(1, Plan{Target: testScore, Work: spoiled}, leak.install)
+		if p := r.net.Hosts[0].In(r.settle()).GetPayout(); p.GetBurnt() > 0 || h.Counters().Ballots.Load() > 0 {
+			t.Errorf("the host voted, and its payout is %v", p)
 		}
+		h.log.want(t, "is right here")
 	})
 }
 
@@ -208,7 +173,7 @@ func TestHostSignsNothingUnderAForgedSeal(t *testing.T) {
 func TestSealsRefusesASeedThatTheGroupDidNotSign(t *testing.T) {
 	net := ledgertest.New(t, ledgertest.Config{Weights: equalWeights(1)})
 	net.Seal()
-	e := net.Open().Summary()
+	e := net.View().Summary()
 	if err := matchSeal(net.Operator.Network, e); err != nil {
 		t.Fatal(err)
 	}
@@ -272,13 +237,13 @@ func TestHostPostsNothingWhileTheRulesAreNotItsOwn(t *testing.T) {
 		"refused at work":   {claimed, refuse, upgrade},
 		"refused at checks": {func(e *pb.Epoch) bool { return e.GetCounts().GetOpened() == 12 }, refuse, upgrade},
 		"newer":             {claimed, func(e *pb.Epoch) error { e.Rules++; return nil }, upgrade},
-		"older":             {claimed, func(e *pb.Epoch) error { e.Rules = 0; return nil }, "has upgraded the keepers"},
+		"older":             {claimed, func(e *pb.Epoch) error { e.Rules = 0; return nil }, `level=ERROR msg="the keepers must be upgraded"`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const target = 400_000
 				r, keeper := newRecord(t, equalWeights(12)...), newOtherRules(t, c.answer)
-				plan := Plan{Target: target, Work: slowWork, Vote: slowVote(4*time.Second, func(uint32) {})}
+				plan := Plan{Target: target, Work: slowWork, Vote: slowVote(4 * time.Second)}
 				h := r.start(0, plan, keeper.install, oneCore)
 				r.until(claimed)
 				r.startFrom(1, honest)

@@ -1,11 +1,13 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 const testScore = 512
@@ -63,21 +66,14 @@ func (r *record) startFrom(first int, plan Plan) (hosts []*running) {
 	return hosts
 }
 
-// wantEarned fails the test unless host i's claim was accepted, it did all its duties and it kept its bond.
-func (r *record) wantEarned(e *ledger.Epoch, i int, score uint64) {
+// wantPaid fails the test unless host i's claim was accepted, it did all its duties and it kept its bond.
+func (r *record) wantPaid(e ledger.Record, i int, score uint64) {
 	r.tb.Helper()
-	p, rate := r.net.Hosts[i].In(e).GetPayout(), e.Summary().GetParams().GetRewardPerUnit()
-	if p.GetEarned() != score*rate || p.GetBurnt() > 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
+	own := r.net.Hosts[i].In(e)
+	p := own.GetPayout()
+	want := reward(e.Summary().GetParams(), protocol.Pace(e.Summary(), score), p.GetWeight())
+	if own.GetClaim().GetScore() != score || p.GetReward() != want || p.GetBurnt() > 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
 		r.tb.Errorf("host %d should have a score of %d, its bond and all duties done, but its payout is %v", i, score, p)
-	}
-}
-
-// wantPaid is wantEarned where enough of the weight takes part for the score to become the host's weight.
-func (r *record) wantPaid(e *ledger.Epoch, i int, score uint64) {
-	r.tb.Helper()
-	r.wantEarned(e, i, score)
-	if weight := r.net.Hosts[i].In(e).GetPayout().GetNextWeight(); weight != score {
-		r.tb.Errorf("host %d has weight %d, want %d", i, weight, score)
 	}
 }
 
@@ -161,32 +157,22 @@ func (t *tap) GetBriefs(ctx context.Context, q *pb.GetBriefsRequest) (*pb.GetBri
 	return through(ctx, t, q, t.API.GetBriefs)
 }
 
-func (t *tap) GetOutputs(ctx context.Context, q *pb.GetOutputsRequest) (*pb.GetOutputsResponse, error) {
-	return through(ctx, t, q, t.API.GetOutputs)
-}
-
 // unitFunc is a puzzle made of a function.
 type unitFunc func(puzzle.Job, uint64) puzzle.Output
 
 func (f unitFunc) Unit(job puzzle.Job, i uint64) puzzle.Output { return f(job, i) }
 
-// spoil returns work in which one byte of every output is wrong.
-func spoil(at int) func(puzzle.Puzzle) puzzle.Puzzle {
-	return func(p puzzle.Puzzle) puzzle.Puzzle {
-		return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
-			output := p.Unit(job, i)
-			output[at]++
-			return output
-		})
-	}
+// spoiled returns work in which every output is wrong.
+func spoiled(p puzzle.Puzzle) puzzle.Puzzle {
+	return flipping(p, func(puzzle.Job, uint64) bool { return true })
 }
 
 // flipping returns a puzzle in which a bit of an output flips whenever flips says so.
-func flipping(p puzzle.Puzzle, at int, flips func(job puzzle.Job, unit uint64) bool) puzzle.Puzzle {
+func flipping(p puzzle.Puzzle, flips func(job puzzle.Job, unit uint64) bool) puzzle.Puzzle {
 	return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
 		output := p.Unit(job, i)
 		if flips(job, i) {
-			output[at] ^= 1
+			output[1] ^= 1
 		}
 		return output
 	})
@@ -219,18 +205,62 @@ func slowWork(p puzzle.Puzzle) puzzle.Puzzle {
 	})
 }
 
-type voter = func(context.Context, *protocol.Brief, func() (uint64, error)) (uint64, error)
-
-// slowVote takes the given virtual time over each check, and tells seen of it.
-func slowVote(delay time.Duration, seen func(claim uint32)) voter {
-	return func(ctx context.Context, brief *protocol.Brief, check func() (uint64, error)) (uint64, error) {
-		seen(brief.Claim())
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-		return check()
+// slowVote lets one check begin after each delay of virtual time.
+func slowVote(delay time.Duration) func(context.Context, *pb.Epoch, Check) (*vote.Outputs, error) {
+	return func(ctx context.Context, _ *pb.Epoch, _ Check) (*vote.Outputs, error) {
+		return nil, sleep(ctx, delay)
 	}
+}
+
+func sleep(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// afterStep shows each of a host's steps to a function once it is computed, while the host still holds its core.
+func afterStep(see func(context.Context, []vote.Check) error) func(*Config) {
+	return func(c *Config) {
+		c.newChecker = func(network []byte, sealed *pb.Epoch) (checker, error) {
+			honest, err := vote.NewChecker(network, sealed)
+			return watchedChecker{honest, see}, err
+		}
+	}
+}
+
+type watchedChecker struct {
+	checker
+	see func(context.Context, []vote.Check) error
+}
+
+func (w watchedChecker) Run(ctx context.Context, checks []vote.Check) error {
+	return cmp.Or(w.checker.Run(ctx, checks), w.see(ctx, checks))
+}
+
+func samplesIn(checks []vote.Check) (samples int) {
+	for _, check := range checks {
+		samples += check.Samples.Len()
+	}
+	return samples
+}
+
+// slowSamples makes each sample of a check take the given virtual time.
+func slowSamples(each time.Duration) func(*Config) {
+	return afterStep(func(ctx context.Context, checks []vote.Check) error {
+		return sleep(ctx, each*time.Duration(samplesIn(checks)))
+	})
+}
+
+// count returns a tap that counts the requests of one type.
+func count[Q proto.Message](into *atomic.Int32) *tap {
+	return &tap{before: func(request proto.Message) error {
+		if _, ok := request.(Q); ok {
+			into.Add(1)
+		}
+		return nil
+	}}
 }
 
 func sealed(e *pb.Epoch) bool { return e.GetSeal() != nil }

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"testing"
 
-	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 func savedFile(tb testing.TB, outputs []byte) []byte {
@@ -40,12 +40,17 @@ func FuzzLoadOutputs(f *testing.F) {
 }
 
 func FuzzUnpackBriefs(f *testing.F) {
-	f.Add(protocol.NewBrief(5, protocol.Key{}, 256, make([]byte, puzzle.Samples*puzzle.OutputSize))[:], uint32(9))
-	f.Add([]byte{1}, uint32(0))
-	f.Fuzz(func(t *testing.T, briefs []byte, done uint32) {
-		batch := []committee.Duty{{Claim: 0}, {Claim: 5}, {Claim: 9}}
-		got, err := unpack(nil, batch, &pb.GetBriefsResponse{Briefs: briefs, Done: []uint32{done}})
-		if err == nil && len(got.tasks)+len(got.unopened)+got.done != len(batch) {
+	brief := vote.Brief{Claim: 5, Score: 256, Listed: vote.Only(7)}
+	f.Add(brief.Append(nil, protocol.SecondRound), uint32(9), uint32(5), uint32(7), []byte("four"))
+	f.Add([]byte{1}, uint32(0), uint32(0), uint32(128), []byte{})
+	sealed := &pb.Epoch{Rules: protocol.Version, Params: protocol.DefaultParams(), Seal: &pb.Seal{Claims: 10, TotalWeight: 1}}
+	rules := vote.NewRound(sealed, protocol.SecondRound)
+	f.Fuzz(func(t *testing.T, briefs []byte, done, found, sample uint32, output []byte) {
+		batch := []duty{{{Claim: 0}}, {{Claim: 5}}, {{Claim: 9}}}
+		got, err := unpack(rules, batch, &pb.GetBriefsResponse{
+			Briefs: briefs, Done: []uint32{done}, Findings: []*pb.Finding{{Claim: found, Sample: sample, OpenedOutput: output}},
+		})
+		if err == nil && len(got.tasks)+len(got.notReady)+got.done != len(batch) {
 			t.Errorf("%+v does not account for each duty once", got)
 		}
 	})

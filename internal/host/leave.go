@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -140,7 +141,7 @@ func DepartureOf(now *pb.WatchResponse) Departure {
 	e, account := now.GetEpoch(), now.GetStanding().GetAccount()
 	return Departure{
 		Epoch: e.GetNumber(), In: millis(expectedDeadline(e, now.GetNow()) - now.GetNow()),
-		Held:   e.GetPhase() == pb.Phase_PHASE_WAITING && e.GetHoldEpoch() != 0 && e.GetNumber() >= e.GetHoldEpoch(),
+		Held:   e.GetPhase() == pb.Phase_PHASE_WAITING && protocol.Held(e),
 		Locked: account.GetBond() + account.GetStaked(), Done: holdsNothing(account),
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/disk/memdisk"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func leave(tb testing.TB, dir disk.FS) {
@@ -19,16 +20,16 @@ func leave(tb testing.TB, dir disk.FS) {
 }
 
 // departure returns the forecast for host 0.
-func (r *record) departure(atOnce bool) (d Departure) {
+func (r *record) departure() (d Departure) {
 	r.read(func() {
-		standing := r.net.Standing(r.net.Hosts[0].Public())
-		now := &pb.WatchResponse{Epoch: r.net.Open().Summary(), Standing: standing, Now: r.clock.now()}
-		d = ForecastDeparture(now, atOnce)
+		standing := r.net.View().Standing(r.net.Hosts[0].Public())
+		now := &pb.WatchResponse{Epoch: r.net.View().Summary(), Standing: standing, Now: r.clock.now()}
+		d = DepartureOf(now)
 	})
 	return d
 }
 
-// joinLate runs epoch 1 with 12 hosts. Host 0 is funded and has yet to start, so it will be paid an epoch behind.
+// joinLate runs epoch 1 with 12 hosts. Host 0 is funded and has yet to start.
 func joinLate(tb testing.TB) *record {
 	r := newRecord(tb, append([]uint64{0}, equalWeights(12)...)...)
 	r.startFrom(1, honest)
@@ -43,14 +44,14 @@ func TestLeavingCollectsAllPayAndFreesTheBondsWhenItSays(t *testing.T) {
 		at      func(*pb.Epoch) bool
 		restart bool
 		// The host claims in epoch 2, and is told to leave in epoch 3.
-		claims, lastEpoch uint64
+		claims uint64
 	}{
-		"between epochs":         {waiting, false, 1, 3},
-		"between epochs, down":   {waiting, true, 1, 3},
-		"with a claim":           {allClaimed, false, 2, 4},
-		"with a claim, down":     {allClaimed, true, 2, 4},
-		"with a sealed claim":    {sealed, false, 2, 4},
-		"after its checks, down": {allDecided, true, 2, 4},
+		"between epochs":         {waiting, false, 1},
+		"between epochs, down":   {waiting, true, 1},
+		"with a claim":           {allClaimed, false, 2},
+		"with a claim, down":     {allClaimed, true, 2},
+		"with a sealed claim":    {sealed, false, 2},
+		"after its checks, down": {allDecided, true, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -66,73 +67,26 @@ func TestLeavingCollectsAllPayAndFreesTheBondsWhenItSays(t *testing.T) {
 				if c.restart {
 					h = r.start(0, honest, onDisk(dir))
 				}
-				forecast, from := r.departure(false), time.Now()
+				forecast, from := r.departure(), time.Now()
 				last := r.settle()
-				if last.Number() < c.lastEpoch {
-					last = r.settle()
-				}
 				off := (time.Since(from) - forecast.In).Abs()
 				payout := r.net.Hosts[0].In(last).GetPayout()
-				if forecast.Epoch != c.lastEpoch || off > time.Second || !payout.GetLeft() {
+				if forecast.Epoch != 3 || off > time.Second || !payout.GetLeft() {
 					t.Errorf("the forecast %+v is off by %v, and the last payout is %v", forecast, off, payout)
 				}
 				r.settle()
-				want := ledgertest.Funds + c.claims*(testScore*params.GetRewardPerUnit()-params.GetFee())
-				if a := r.account(0); a.GetBalance() != want || !r.departure(false).Done || !h.Status().Gone {
+				want, weight := uint64(ledgertest.Funds), uint64(0)
+				for range c.claims {
+					want += reward(params, testScore, weight) - params.GetFee()
+					weight = protocol.NextWeight(weight, testScore)
+				}
+				if a := r.account(0); a.GetBalance() != want || !r.departure().Done || !h.Status().Gone {
 					t.Errorf("the account is %v, want a balance of %d; the status is %+v", a, want, h.Status())
 				}
 				h.log.wantCalm(t)
 			})
 		})
 	}
-}
-
-func TestHostWithNothingUnpaidLeavesInTheEpochOfItsLastClaim(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, dir := newRecord(t, equalWeights(2)...), memdisk.New()
-		r.start(0, honest, onDisk(dir))
-		r.start(1, honest)
-		r.settle()
-		r.until(func(e *pb.Epoch) bool { return e.GetCounts().GetClaims() == 2 })
-		leave(t, dir)
-		e := r.settle()
-		p := r.net.Hosts[0].In(e).GetPayout()
-		if !p.GetLeft() || p.GetReward() != p.GetEarned() || p.GetReward() == 0 || p.GetBond() > 0 {
-			t.Errorf("the payout is %v", p)
-		}
-		if rule := e.Summary().GetTableRule(); rule != pb.TableRule_TABLE_RULE_SCORES {
-			t.Errorf("half the weight left in good order, and the table was made by %v", rule)
-		}
-	})
-}
-
-// leaveDuringBlends returns a record in which host 0, a newcomer, leaves while a quarter of the weight is absent.
-func leaveDuringBlends(t *testing.T) *record {
-	r, dir := newRecord(t, append([]uint64{0}, equalWeights(4)...)...), memdisk.New()
-	founders := r.startFrom(1, honest)
-	r.settle()
-	founders[0].stop()
-	r.start(0, honest, onDisk(dir))
-	r.until(sealed)
-	leave(t, dir)
-	return r
-}
-
-// While much weight is absent, a newcomer's weight is a fraction of its score, and pays it slowly.
-func TestLeaverStaysForAsLongAsBlendedWeightPaysIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := leaveDuringBlends(t)
-		var paid, paidEpochs uint64
-		for !r.departure(false).Done {
-			if reward := r.net.Hosts[0].In(r.settle()).GetPayout().GetReward(); reward > 0 {
-				paid += reward
-				paidEpochs++
-			}
-		}
-		if earned := testScore * ledgertest.Params().GetRewardPerUnit(); paid < earned/2 {
-			t.Errorf("the host collected %d of %d, in %d epochs", paid, earned, paidEpochs)
-		}
-	})
 }
 
 func TestHostThatHasLeftJoinsAgain(t *testing.T) {
@@ -168,22 +122,11 @@ func TestHostMakesNoClaimAfterAGoodbyeFromElsewhere(t *testing.T) {
 	})
 }
 
-func TestLeavingAtOnceSaysWhatStaysUnpaid(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := joinLate(t)
-		r.start(0, honest)
-		e := r.until(sealed)
-		if d := r.departure(true); d.Epoch != 2 || d.Unpaid != testScore*e.GetParams().GetRewardPerUnit() {
-			t.Errorf("the forecast is %+v", d)
-		}
-	})
-}
-
 func TestDepartureSaysWhenItsEpochIsOnHold(t *testing.T) {
 	standing := &pb.Standing{Account: &pb.Account{Weight: 1, Bond: 1}}
 	for phase, held := range map[pb.Phase]bool{pb.Phase_PHASE_WAITING: true, pb.Phase_PHASE_WORK: false} {
 		e := &pb.Epoch{Number: 3, HoldEpoch: 3, Phase: phase, Params: ledgertest.Params()}
-		if d := ForecastDeparture(&pb.WatchResponse{Epoch: e, Standing: standing}, false); d.Held != held {
+		if d := DepartureOf(&pb.WatchResponse{Epoch: e, Standing: standing}); d.Held != held {
 			t.Errorf("in %v the forecast is %+v", phase, d)
 		}
 	}
@@ -208,18 +151,4 @@ func TestHostThatIsStoppedAtAnyPhaseBurnsNothing(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestLeaverIsToldBeforehandWhatABlendedWeightWillNotCollect(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := leaveDuringBlends(t)
-		var told, unpaid uint64
-		for d := r.departure(false); !d.Done; d = r.departure(false) {
-			told = d.Uncollected
-			unpaid = r.net.Hosts[0].In(r.settle()).GetPayout().GetUnpaid()
-		}
-		if unpaid == 0 || told != unpaid {
-			t.Errorf("it was told of %d in its last epoch, and left with %d unpaid", told, unpaid)
-		}
-	})
 }

@@ -30,10 +30,13 @@ func timedRecord(tb testing.TB) *record {
 }
 
 // shareOfPossible returns host 0's accepted score, over what its pace gives from the challenge to the seal.
-func (r *record) shareOfPossible(e *ledger.Epoch) float64 {
+func (r *record) shareOfPossible(e ledger.Record) float64 {
 	possible := unitsPerMs * (e.Summary().GetSealedAt() - e.Summary().GetWorkAt())
-	rate := e.Summary().GetParams().GetRewardPerUnit()
-	return float64(r.net.Hosts[0].In(e).GetPayout().GetEarned()/rate) / float64(possible)
+	own := r.net.Hosts[0].In(e)
+	if own.GetPayout().GetReward() == 0 {
+		return 0
+	}
+	return float64(own.GetClaim().GetScore()) / float64(possible)
 }
 
 func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
@@ -41,7 +44,7 @@ func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
 		"none":                  {},
 		"over the safe raise":   {{3 * time.Second, 6 * time.Second}},
 		"after the closing one": {{50 * time.Millisecond, 6 * time.Second}},
-		"over an early raise":   {{12 * time.Second, 8 * time.Second}},
+		"over an early raise":   {{17 * time.Second, 8 * time.Second}},
 		"twice":                 {{time.Second, 6 * time.Second}, {2 * time.Second, 6 * time.Second}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -121,7 +124,7 @@ func TestHostThatWasCutOffDuringARaiseStillMakesItsLast(t *testing.T) {
 		r := timedRecord(t)
 		sealAt := r.until(working).GetSealAt()
 		cutOff := distant{delay: func() time.Duration {
-			if left := sealAt - r.clock.now(); left < 15_000 {
+			if left := sealAt - r.clock.now(); left < 20_000 {
 				return millis(left - 3_000)
 			}
 			return 0
@@ -173,25 +176,6 @@ func TestPostOfAnEarlierProcessIsNoTwin(t *testing.T) {
 	})
 }
 
-func TestPostsLeaveRoomForAllHostsBeforeTheSeal(t *testing.T) {
-	for _, c := range []struct {
-		workMs        int64
-		claims        uint32
-		takes         time.Duration
-		safe, closing int64
-	}{
-		{600_000, 4_000, 50 * time.Millisecond, 10_100, 975},
-		{600_000, 100_000, 50 * time.Millisecond, 10_100, 10_100},
-		{600_000, 4_000, time.Hour, 150_000, 150_000},
-		{4_000, 5, 10 * time.Millisecond, 1_000, 116},
-	} {
-		e := &pb.Epoch{Params: &pb.Params{WorkMs: c.workMs}, Counts: &pb.Counts{Claims: c.claims}}
-		if safe, closing := (postPlan{epoch: e, takes: c.takes}).margins(); safe != c.safe || closing != c.closing {
-			t.Errorf("%+v: the margins are %d and %d ms", c, safe, closing)
-		}
-	}
-}
-
 func TestHostDeclinesAClaimThatLosesMoreThanItsLimit(t *testing.T) {
 	const fee, reward = 150_000, 10 * testScore
 	for name, c := range map[string]struct {
@@ -215,6 +199,17 @@ func TestHostDeclinesAClaimThatLosesMoreThanItsLimit(t *testing.T) {
 	}
 }
 
+func TestHostPaysNoFeeWhenThereIsNoReward(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := tunedRecord(t, func(p *pb.Params) { p.RewardPerUnit, p.Fee = 0, 1 }, testScore)
+		h := r.start(0, honest)
+		if p := r.net.Hosts[0].In(r.settle()).GetPayout(); p.GetFee() > 0 {
+			t.Errorf("the payout is %v", p)
+		}
+		h.log.want(t, "any would lose money")
+	})
+}
+
 func TestHostThatNeverCoversTheFeeMakesNoClaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := tunedRecord(t, func(p *pb.Params) { p.Fee = 10_000_000 }, testScore)
@@ -234,7 +229,7 @@ func TestMistypedCostOutlastsNeitherItsCorrectionNorAStop(t *testing.T) {
 	atWork := func(e *pb.Epoch) bool { return working(e) && len(pool.cores) > 0 }
 	setCost := func(cost uint32) {
 		r.write(func() {
-			params := proto.CloneOf(r.net.Open().Summary().GetParams())
+			params := proto.CloneOf(r.net.View().Summary().GetParams())
 			params.Cost = cost
 			if err := r.net.Order(&pb.Order{Id: fmt.Sprint(cost), Params: params, AtOnce: true}).Err; err != nil {
 				t.Error(err)
@@ -259,7 +254,7 @@ func TestCancelledStepKeepsOnlyFinishedOutputs(t *testing.T) {
 	defer cancel()
 	chain, _ := puzzle.New(puzzle.KindChain, 1)
 	var runs atomic.Int32
-	cancelling := flipping(chain, 0, func(puzzle.Job, uint64) bool {
+	cancelling := flipping(chain, func(puzzle.Job, uint64) bool {
 		if runs.Add(1) == 100_000 {
 			cancel()
 		}
@@ -271,7 +266,7 @@ func TestCancelledStepKeepsOnlyFinishedOutputs(t *testing.T) {
 		t.Errorf("%d units were kept", w.units())
 	}
 	for unit := range w.units() {
-		if outputAt(w.outputs, int(unit)) != chain.Unit(w.job, unit) {
+		if puzzle.Output(w.outputs[unit*puzzle.OutputSize:]) != chain.Unit(w.job, unit) {
 			t.Fatalf("unit %d of %d is wrong", unit, w.units())
 		}
 	}

@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -9,10 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // record serves the real rules as an API, with no network. In a synctest
@@ -83,14 +87,19 @@ func (r *record) outage(length time.Duration) {
 func (r *record) sleepUntil(at int64) { time.Sleep(millis(at - r.clock.now())) }
 
 func (r *record) account(i int) (a *pb.Account) {
-	r.read(func() { a = r.net.Standing(r.net.Hosts[i].Public()).GetAccount() })
+	r.read(func() { a = r.net.View().Standing(r.net.Hosts[i].Public()).GetAccount() })
 	return a
 }
 
+// tick plays keepers that leave all but their own two samples to the validators until the midpoint.
 func (r *record) tick() {
-	if !r.down {
-		r.net.Log()
-		r.net.Sign()
+	if r.down {
+		return
+	}
+	r.net.Log()
+	r.net.Sign()
+	r.net.RuleOn(vote.Spot())
+	if r.net.Now > r.net.View().Summary().GetMidpoint() {
 		r.net.Rule()
 	}
 }
@@ -103,7 +112,7 @@ func (r *record) read(f func()) {
 
 func (r *record) write(f func()) {
 	r.read(func() {
-		r.net.Now = r.clock.now()
+		r.net.Now = max(r.net.Now, r.clock.now())
 		f()
 		close(r.changed)
 		r.changed = make(chan struct{})
@@ -132,17 +141,18 @@ func (r *record) until(condition func(*pb.Epoch) bool) (e *pb.Epoch) {
 	r.tb.Helper()
 	ctx, cancel := context.WithTimeout(r.tb.Context(), time.Hour)
 	defer cancel()
-	if r.await(ctx, func() bool { e = r.net.Open().Summary(); return condition(e) }) != nil {
+	if r.await(ctx, func() bool { e = r.net.View().Summary(); return condition(e) }) != nil {
 		r.tb.Fatalf("still waiting in %v", e)
 	}
 	return e
 }
 
 // settle lets the open epoch run to its end.
-func (r *record) settle() (e *ledger.Epoch) {
+func (r *record) settle() (e ledger.Record) {
 	r.tb.Helper()
-	r.read(func() { e = r.net.Open() })
-	r.until(func(now *pb.Epoch) bool { return now.GetNumber() > e.Number() })
+	var number uint64
+	r.read(func() { number = r.net.View().Number() })
+	r.until(func(now *pb.Epoch) bool { e = r.net.Settled; return now.GetNumber() > number })
 	return e
 }
 
@@ -157,10 +167,10 @@ func (r *record) post(ctx context.Context, command *pb.Command) (result ledger.R
 func (r *record) Watch(ctx context.Context, q *pb.WatchRequest) (response *pb.WatchResponse, err error) {
 	end := r.clock.now() + q.GetWaitMs()
 	err = r.await(ctx, func() bool {
-		if r.net.Open().Revision() <= q.GetAfterRevision() && r.clock.now() < end {
+		if r.net.View().Summary().GetRevision() <= q.GetAfterRevision() && r.clock.now() < end {
 			return false
 		}
-		response = &pb.WatchResponse{Epoch: r.net.Open().Summary(), Now: r.clock.now(), Standing: r.net.Standing(q.GetHost())}
+		response = &pb.WatchResponse{Epoch: proto.CloneOf(r.net.View().Summary()), Now: r.clock.now(), Standing: r.net.View().Standing(q.GetHost())}
 		return true
 	})
 	return response, err
@@ -183,28 +193,16 @@ func (r *record) PostGoodbye(ctx context.Context, q *pb.PostGoodbyeRequest) (*pb
 	return new(pb.PostGoodbyeResponse), r.post(ctx, &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: q.GetGoodbye()}}).Err
 }
 
-func (r *record) GetBriefs(ctx context.Context, q *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
-	start, response := r.clock.now(), new(pb.GetBriefsResponse)
-	var refusal error
+func (r *record) GetBriefs(ctx context.Context, q *pb.GetBriefsRequest) (response *pb.GetBriefsResponse, refusal error) {
+	end := r.clock.now() + q.GetWaitMs()
 	err := r.await(ctx, func() bool {
-		var missing int
-		response.Briefs, response.Done, missing, refusal = r.net.Open().Briefs(q.GetRound(), q.GetValidator(), q.GetClaims())
-		waited := r.clock.now() - start
-		return missing == 0 || waited >= q.GetWaitMs() || waited >= q.GetLingerMs() && missing < len(q.GetClaims())
+		response, refusal = r.net.View().Briefs(q)
+		return refusal != nil || len(response.GetBriefs())+len(response.GetDone()) > 0 || r.clock.now() >= end
 	})
-	if err != nil {
-		return nil, err
-	}
-	return response, refusal
+	return response, cmp.Or(err, refusal)
 }
 
-func (r *record) GetOutputs(_ context.Context, q *pb.GetOutputsRequest) (_ *pb.GetOutputsResponse, err error) {
-	var outputs []byte
-	r.read(func() { outputs, err = r.net.Open().Outputs(q.GetClaim()) })
-	return &pb.GetOutputsResponse{Outputs: append([]byte(nil), outputs...)}, err
-}
-
-func (r *record) GetProgress(context.Context, *pb.GetProgressRequest) (response *pb.GetProgressResponse, _ error) {
-	r.read(func() { response = r.net.Open().Progress() })
-	return response, nil
+func (r *record) GetProgress(context.Context, *pb.GetProgressRequest) (response *pb.GetProgressResponse, err error) {
+	r.read(func() { response, err = r.net.View().Progress() })
+	return response, err
 }

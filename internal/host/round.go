@@ -127,7 +127,7 @@ func (r *round) close() {
 		return
 	}
 	r.stop()
-	if undone := r.unchecked - len(r.queue[rankUnopened]) - len(r.queue[rankFalse]); undone > 0 {
+	if undone := len(r.queue[rankWaiting]) + len(r.queue[rankDecided]); undone > 0 {
 		r.log.Warn("the deadline passed with checks undone", "checks", undone, "advice", adviceLate)
 	}
 	r.queue = queue{}

@@ -131,7 +131,7 @@ func (v *View) hasVoted(validator []byte, number uint32) (func(claim uint32) boo
 	}, nil
 }
 
-// Progress says which claims have a verdict, and which are before their second committee.
+// Progress says which claims are opened, which have a verdict, and which are before their second committee.
 func (v *View) Progress() (*pb.GetProgressResponse, error) {
 	if v.upgrading {
 		return nil, errUpgrading
@@ -140,8 +140,11 @@ func (v *View) Progress() (*pb.GetProgressResponse, error) {
 		return new(pb.GetProgressResponse), nil
 	}
 	claims := len(v.snapshot.claims)
-	decided, called := protocol.NewBitmap(claims), protocol.NewBitmap(claims)
+	opened, decided, called := protocol.NewBitmap(claims), protocol.NewBitmap(claims), protocol.NewBitmap(claims)
 	for claim := range uint32(claims) {
+		if v.voting.opened(claim) {
+			opened.Add(claim)
+		}
 		if v.voting.status(claim).verdict != nil {
 			decided.Add(claim)
 		}
@@ -149,5 +152,5 @@ func (v *View) Progress() (*pb.GetProgressResponse, error) {
 			called.Add(claim)
 		}
 	}
-	return &pb.GetProgressResponse{Decided: decided, Called: called}, nil
+	return &pb.GetProgressResponse{Opened: opened, Decided: decided, Called: called}, nil
 }

@@ -70,11 +70,11 @@ func TestProgressTellsOfLeavingAndThenFallsSilent(t *testing.T) {
 		s.Epoch = &pb.Epoch{Number: epoch, Phase: pb.Phase_PHASE_WORK}
 		p.show(t.Context(), s)
 	}
-	show(1, host.Status{Leaving: true, Account: &pb.Account{Weight: 300, Unpaid: 3000}})
+	show(1, host.Status{Leaving: true, Account: &pb.Account{Weight: 300}})
 	show(2, host.Status{Leaving: true, Gone: true})
 	show(3, host.Status{Leaving: true, Gone: true})
 	show(4, host.Status{})
-	wantAll(t, text.String(), "unpaid=3000", "reward=3000", "the key has left", "taking part again", "msg=working")
+	wantAll(t, text.String(), "leaving: no new claim", "reward=3000", "the key has left", "taking part again", "msg=working")
 	if strings.Contains(text.String(), "epoch=3") {
 		t.Errorf("a host that has left went on logging:\n%s", &text)
 	}

@@ -1,6 +1,7 @@
 package behaviour
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -14,14 +15,11 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
-
-// checked is the vote that the tests' stand-in for an honest check gives.
-const checked = 77
-
-func check() (uint64, error) { return checked, nil }
 
 func populate(t *testing.T, groups string) *scenario.Population {
 	path := filepath.Join(t.TempDir(), "scenario.toml")
@@ -48,8 +46,16 @@ func planOf(p *scenario.Population, b scenario.Behaviour, epoch uint64) host.Pla
 	return NewDirector(p).Script(Player{Host: first(p, b)}).Plan(epoch)
 }
 
-func briefOf(h scenario.Host) *protocol.Brief {
-	return protocol.NewBrief(3, protocol.Key(h.Key().Public().(ed25519.PublicKey)), h.Score, make([]byte, puzzle.Samples*puzzle.OutputSize))
+// checkOf returns a check of all samples of a host's claim.
+func checkOf(h scenario.Host, score uint64) host.Check {
+	return host.Check{Brief: vote.Brief{Host: protocol.Key(h.Key().Public().(ed25519.PublicKey)), Score: score}, Samples: vote.All()}
+}
+
+func sealed(number uint64) *pb.Epoch {
+	return &pb.Epoch{
+		Number: number, Rules: protocol.Version, Params: &pb.Params{Puzzle: puzzle.KindChain, Cost: 1},
+		Seal: &pb.Seal{Id: make([]byte, 32)},
+	}
 }
 
 func TestHostsAreHonestOutsideTheirEpochs(t *testing.T) {
@@ -67,23 +73,54 @@ func TestHostsAreHonestOutsideTheirEpochs(t *testing.T) {
 	}
 }
 
-func TestColludersBackCheatsAndTreatTheRestAsTold(t *testing.T) {
+func TestColludersVoteWithWhatTheirFriendsOpen(t *testing.T) {
+	p := populate(t, `{ behaviour = "collude", count = 2 },
+		{ behaviour = "inflate", count = 1, factor = 2.0 }, { behaviour = "fake", count = 1 }`)
+	e, inflater, fake := sealed(1), first(p, scenario.Inflate), first(p, scenario.Fake)
+
+	plan := planOf(p, scenario.Inflate, 1)
+	honest, _ := puzzle.New(puzzle.KindChain, 1)
+	work := make([]byte, plan.Target*puzzle.OutputSize)
+	job := puzzle.NewJob(nil, 1, nil, inflater.Key().Public().(ed25519.PublicKey))
+	player := Player{Host: fake, Signer: protocol.Signer{Key: fake.Key()}}
+	crowd, err := NewCrowd(nil, []Player{player})
+	if err := errors.Join(err, puzzle.Work(t.Context(), plan.Work(honest), job, 0, work)); err != nil {
+		t.Fatal(err)
+	}
+	for friend, tree := range map[scenario.Host]*puzzle.Tree{inflater: puzzle.Compact.NewTree(puzzle.Salt{}, work), fake: crowd.tree(player, e)} {
+		check := checkOf(friend, tree.Score())
+		check.Finding = new(pb.Finding)
+		opened, _ := tree.Open(puzzle.Pick(e.GetSeal().GetId(), check.Host[:], check.Score))
+		if outputs, err := planOf(p, scenario.Collude, 1).Vote(t.Context(), e, check); err != nil || !bytes.Equal(outputs[:], opened) {
+			t.Errorf("on %s: got %x, %v, want %x", friend.Name, outputs, err, opened)
+		}
+	}
+}
+
+func TestColludersTreatTheRestAsTold(t *testing.T) {
 	for onHonest, want := range map[string]struct {
-		choice uint64
+		checks bool
 		err    error
-	}{"honest": {checked, nil}, "abstain": {0, host.ErrAbstain}, "invalid": {protocol.Accuse(3), nil}} {
+	}{"honest": {true, nil}, "abstain": {true, errAbstain}, "invalid": {false, nil}} {
 		p := populate(t, `{ behaviour = "collude", count = 2, on_honest = "`+onHonest+`" },
-			{ behaviour = "inflate", count = 1, factor = 2.0, epochs = [1] }, { behaviour = "fake", count = 1 }`)
-		for _, b := range []scenario.Behaviour{scenario.Collude, scenario.Inflate, scenario.Fake} {
-			if choice, err := planOf(p, scenario.Collude, 1).Vote(t.Context(), briefOf(first(p, b)), check); choice != protocol.ChoiceValid || err != nil {
-				t.Errorf("%s, on %s: got %d, %v", onHonest, b, choice, err)
-			}
-		}
+			{ behaviour = "inflate", count = 1, factor = 2.0, epochs = [1] }`)
+		misvote := planOf(p, scenario.Collude, 2).Vote
 		for _, b := range []scenario.Behaviour{scenario.Honest, scenario.Inflate} {
-			if choice, err := planOf(p, scenario.Collude, 2).Vote(t.Context(), briefOf(first(p, b)), check); choice != want.choice || !errors.Is(err, want.err) {
-				t.Errorf("%s, on %s in epoch 2: got %d, %v", onHonest, b, choice, err)
+			if outputs, err := misvote(t.Context(), sealed(2), checkOf(first(p, b), 1000)); (outputs == nil) != want.checks || !errors.Is(err, want.err) {
+				t.Errorf("%s, on %s in epoch 2: got %x, %v", onHonest, b, outputs, err)
 			}
 		}
+		if outputs, err := misvote(t.Context(), sealed(2), checkOf(first(p, scenario.Collude), 1000)); outputs != nil || err != nil {
+			t.Errorf("%s, on its own group: got %x, %v", onHonest, outputs, err)
+		}
+	}
+}
+
+func TestLazyHostCopiesTheOneOutputThatItIsShown(t *testing.T) {
+	lazy := planOf(populate(t, `{ behaviour = "lazy", count = 1 }`), scenario.Lazy, 1).Vote
+	outputs, err := lazy(t.Context(), sealed(1), host.Check{Finding: &pb.Finding{Sample: 9, OpenedOutput: []byte("seen")}})
+	if err != nil || string(outputs.At(9)) != "seen" {
+		t.Errorf("got %x, %v", outputs, err)
 	}
 }
 
@@ -107,12 +144,12 @@ func TestEveryPrefixOfAnInflatedClaimIsPaddedAlike(t *testing.T) {
 func TestASlowHostChecksOneClaimAtATime(t *testing.T) {
 	p := populate(t, `{ behaviour = "slow", count = 1, check_delay = "50ms" }`)
 	synctest.Test(t, func(t *testing.T) {
-		vote, began := planOf(p, scenario.Slow, 1).Vote, time.Now()
+		misvote, began := planOf(p, scenario.Slow, 1).Vote, time.Now()
 		var votes sync.WaitGroup
 		for range 4 {
 			votes.Go(func() {
-				if choice, err := vote(context.Background(), nil, check); choice != checked || err != nil {
-					t.Errorf("got %d, %v", choice, err)
+				if outputs, err := misvote(context.Background(), nil, host.Check{}); outputs != nil || err != nil {
+					t.Errorf("got %x, %v", outputs, err)
 				}
 			})
 		}
