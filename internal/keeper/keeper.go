@@ -176,7 +176,7 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	}
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
-		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.signShare, FirstNonce: mathrand.Uint64(),
+		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.signShare, Workers: checkWorkers(), FirstNonce: mathrand.Uint64(),
 	})
 	if err != nil {
 		return err
@@ -237,7 +237,7 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	k.events.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
-		k.replica.Run, k.propose, k.archiveSettled, k.watchLeader, k.watchProgress, k.prover.Run, k.awaitHalt,
+		k.replica.Run, k.propose, k.runChecks, k.archiveSettled, k.watchLeader, k.watchProgress, k.prover.Run, k.awaitHalt,
 		k.book.follow, k.book.askAround, k.followRoster, k.tendShares, k.proofs.Run, k.gatherProofs, k.takePosts,
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

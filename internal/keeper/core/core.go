@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/archive"
+	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/proofs"
@@ -39,6 +40,8 @@ type Config struct {
 	// FirstNonce must be drawn at random at every start, so that a batch from
 	// before a restart is not taken for a new one.
 	FirstNonce uint64
+	// Workers is how many jobs the keeper runs at once.
+	Workers int
 }
 
 // Moment is what the replica and the clocks say at one moment.
@@ -68,6 +71,7 @@ type Core struct {
 	broken     atomic.Bool
 
 	outbox    outbox
+	planner   *checks.Planner
 	ticker    ticker
 	sharing   sharing
 	refill    refill
@@ -91,6 +95,7 @@ func New(config Config) (*Core, error) {
 		config: config, network: protocol.NetworkID(config.Network), store: epochs.NewStore(config.Archive), ledger: first,
 		outbox: outbox{keeper: config.ID, nonce: config.FirstNonce},
 	}
+	c.planner = c.newPlanner()
 	c.state.Store(&state{view: first.View()})
 	return c, nil
 }

@@ -1,0 +1,64 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/keeper/checks"
+)
+
+// jobRecheck is how often a job that is under way is checked for being needed.
+const jobRecheck = 250 * time.Millisecond
+
+// checkWorkers returns how many jobs run at once. It leaves one core to the log and the API, if there are several.
+func checkWorkers() int { return max(1, runtime.GOMAXPROCS(0)-1) }
+
+// runChecks runs the samples that fall to this keeper.
+func (k *Keeper) runChecks(ctx context.Context) error {
+	var workers errgroup.Group
+	// A job is chosen only once a worker is free, so that it holds no samples that votes have covered meanwhile.
+	busy := make(chan struct{}, checkWorkers())
+	for ctx.Err() == nil {
+		busy <- struct{}{}
+		applied := k.events.applied.wait()
+		job, wait, err := k.core.NextJob(k.moment())
+		if err != nil {
+			return cmp.Or(workers.Wait(), err)
+		}
+		if job != nil {
+			workers.Go(func() error {
+				k.runJob(ctx, job)
+				<-busy
+				return nil
+			})
+			continue
+		}
+		<-busy
+		if wait > 0 {
+			applied = nil
+		}
+		pause(ctx, cmp.Or(wait, time.Second), applied)
+	}
+	return workers.Wait()
+}
+
+// runJob runs a job until it is done or no longer needed. At a high cost, one can outlast its epoch.
+func (k *Keeper) runJob(ctx context.Context, job *checks.Job) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watch := time.AfterFunc(jobRecheck, func() {
+		for job.Needed() && ctx.Err() == nil {
+			pause(ctx, jobRecheck, nil)
+		}
+		cancel()
+	})
+	defer watch.Stop()
+	start := time.Now()
+	rulings := job.Run(ctx, func() time.Duration { return time.Since(start) })
+	k.metrics.reruns.Add(float64(rulings))
+	k.events.toPropose.send()
+}

@@ -1,0 +1,69 @@
+package checks
+
+import (
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+const (
+	// callDelay is about how long it takes for a call to reach validators and their ballots to come back.
+	callDelay = 500 * time.Millisecond
+	// secondCheckers is how many slots of a second committee check each listed sample.
+	secondCheckers = committee.SecondSlots * vote.SecondWindow / puzzle.Samples
+	// mostCalled bounds the claims of one command.
+	mostCalled = 1 << 15
+)
+
+// callSecondCommittees hands this keeper's costliest claims to second committees, so that those
+// and the keeper finish together. A sample costs validators 64 times what it costs a keeper,
+// so it does that only if the keeper alone would take longer than the first round did.
+func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
+	e, counts := p.epoch, view.Summary().GetCounts()
+	tooManySilent := counts.GetSlotsVoted()*secondCheckers < counts.GetSlots()*vote.SecondNeed
+	if e.calling || e.votesSeen == 0 || tooManySilent {
+		return
+	}
+	firstRound := e.votesTime / float64(e.votesSeen)
+	// These are the times that one sample adds. Every other keeper calls about as much as this one.
+	keeperCost := float64(e.sampleTime) / float64(p.config.Workers)
+	committeeCost := firstRound * secondCheckers * float64(max(len(now.Live), 1)) / (float64(counts.GetClaims()) * committee.Slots * vote.Window)
+	keeperTime, committeeTime := 0.0, float64(callDelay)
+	for _, t := range e.queue {
+		switch t.kind {
+		case knownHost, newcomer:
+			keeperTime += keeperCost * float64(t.samples.Len())
+		case called:
+			committeeTime += committeeCost * float64(t.samples.Len())
+		}
+	}
+	if keeperTime < firstRound {
+		return
+	}
+	call := &pb.Call{Epoch: view.Number(), Keeper: p.config.Keeper}
+	for _, t := range slices.Backward(e.queue) {
+		samples := float64(t.samples.Without(vote.Spot()).Len())
+		if t.kind >= called || !t.callable || samples == 0 {
+			continue
+		}
+		keeperTime, committeeTime = keeperTime-keeperCost*samples, committeeTime+committeeCost*samples
+		if committeeTime > keeperTime || len(call.GetClaims()) == mostCalled {
+			break
+		}
+		call.Claims = append(call.Claims, t.claim)
+	}
+	if len(call.GetClaims()) == 0 {
+		return
+	}
+	e.calling = true
+	p.config.Submit(&pb.Command{Kind: &pb.Command_Call{Call: call}}, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		e.calling = false
+	})
+}

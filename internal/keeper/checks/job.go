@@ -1,0 +1,124 @@
+package checks
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/vote"
+)
+
+const (
+	// A job takes about jobTime, or as long as it takes to fill the processor's lanes once.
+	jobTime        = 4 * time.Millisecond
+	mostJobSamples = 4096
+	// One part in this many of the estimate of a sample's time comes from the last job.
+	smoothing = 4
+)
+
+// Job is samples of one or more claims that this keeper has taken on.
+type Job struct {
+	planner *Planner
+	epoch   *epoch
+	view    *ledger.View
+	tasks   []task
+}
+
+// takeJob takes a whole number of lanes' worth of samples from the head of the queue, if there are that many.
+func (p *Planner) takeJob(view *ledger.View) *Job {
+	e, width := p.epoch, p.epoch.checker.Width()
+	room := width
+	if e.sampleTime > 0 {
+		room = max(min(int(jobTime/e.sampleTime), mostJobSamples)/width, 1) * width
+	}
+	var tasks []task
+	for room > 0 && len(e.queue) > 0 {
+		head := &e.queue[0]
+		// While its own rulings are slow to land, so are those of the keeper whose claim this is.
+		if head.kind == takenOver && e.underWay >= p.config.Workers {
+			break
+		}
+		head.samples = head.samples.Within(view.Cover(head.claim, p.config.Keeper).Uncovered)
+		taken := *head
+		taken.samples = lowest(head.samples, room)
+		head.samples = head.samples.Without(taken.samples)
+		if head.samples.Empty() {
+			e.queue = e.queue[1:]
+		}
+		if !taken.samples.Empty() {
+			c := &e.claims[taken.claim]
+			c.running, room, tasks = c.running.Union(taken.samples), room-taken.samples.Len(), append(tasks, taken)
+		}
+	}
+	if len(tasks) == 0 {
+		return nil
+	}
+	e.underWay += len(tasks)
+	return &Job{planner: p, epoch: e, view: view, tasks: tasks}
+}
+
+// lowest returns up to count of a set's samples.
+func lowest(samples vote.Samples, count int) (some vote.Samples) {
+	if samples.Len() <= count {
+		return samples
+	}
+	for sample := range samples.Each() {
+		if some.Len() == count {
+			break
+		}
+		some = some.Union(vote.Only(sample))
+	}
+	return some
+}
+
+// Needed reports whether any of the job's claims still waits for it.
+func (j *Job) Needed() bool {
+	return slices.ContainsFunc(j.tasks, func(t task) bool { return !j.view.Cover(t.claim, j.planner.config.Keeper).Final })
+}
+
+// Run computes the samples, under no lock, and submits a ruling for each claim. It returns how many.
+// If ctx ends first it returns 0, and the samples are due again. Clock gives monotonic time.
+func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int) {
+	checks, right, samples := make([]vote.Check, len(j.tasks)), make([]vote.Outputs, len(j.tasks)), 0
+	for i, t := range j.tasks {
+		brief, _ := j.view.Opened(t.claim)
+		checks[i] = vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples, Into: &right[i]}
+		samples += t.samples.Len()
+	}
+	start := clock()
+	if err := j.epoch.checker.Run(ctx, checks); err != nil {
+		for _, t := range j.tasks {
+			j.finish(t)
+		}
+		return 0
+	}
+	j.noteTime(clock()-start, samples)
+	for i, t := range j.tasks {
+		_, opened := j.view.Opened(t.claim)
+		ruling := vote.Rule(&pb.Ruling{Epoch: j.view.Number(), Claim: t.claim, Keeper: j.planner.config.Keeper}, t.samples, &right[i], opened)
+		j.planner.config.Submit(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}, func() { j.finish(t) })
+	}
+	return len(j.tasks)
+}
+
+func (j *Job) noteTime(took time.Duration, samples int) {
+	width := j.epoch.checker.Width()
+	each := max(took/time.Duration((samples+width-1)/width*width), 1)
+	j.planner.mu.Lock()
+	defer j.planner.mu.Unlock()
+	if e := j.epoch; e.sampleTime == 0 {
+		e.sampleTime = each
+	} else {
+		e.sampleTime += (each - e.sampleTime) / smoothing
+	}
+}
+
+func (j *Job) finish(t task) {
+	j.planner.mu.Lock()
+	defer j.planner.mu.Unlock()
+	c := &j.epoch.claims[t.claim]
+	c.running = c.running.Without(t.samples)
+	j.epoch.underWay--
+}

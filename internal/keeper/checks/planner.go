@@ -1,0 +1,131 @@
+// Package checks decides which samples a keeper runs, and when it calls second
+// committees. None of this is a rule of the record: any clean ruling counts.
+// It has no clock or goroutine. journal/keeper-checks.md has the reasons.
+package checks
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/vote"
+)
+
+const (
+	// The claims that are not final are looked at again after this, and a little more for each of them.
+	leastSurveyGap  = 2 * time.Millisecond
+	surveyGapAClaim = 500 * time.Nanosecond
+)
+
+// Config is what a Planner needs.
+type Config struct {
+	Keeper  uint64
+	Network []byte
+	// Workers is how many jobs run at once.
+	Workers int
+	// Submit queues a command for the log. It calls done once the command is applied or given up.
+	Submit func(command *pb.Command, done func())
+}
+
+// Moment is what a keeper knows of its surroundings.
+type Moment struct {
+	// Now is monotonic time.
+	Now time.Duration
+	// Live lists the keepers that it hears.
+	Live []uint64
+	// Behind is set while it is not applying entries as they come. A lack of votes then means nothing.
+	Behind bool
+}
+
+// Planner hands out one keeper's jobs. It is safe for concurrent use.
+type Planner struct {
+	config Config
+
+	mu    sync.Mutex
+	epoch *epoch
+}
+
+// New returns a planner.
+func New(config Config) *Planner { return &Planner{config: config} }
+
+// epoch is what a planner remembers of one sealed epoch.
+type epoch struct {
+	sealID  []byte
+	checker *vote.Checker
+	// seedSeen is when the planner first saw the seed, and lastBehind when its keeper was last behind.
+	seedSeen, lastBehind time.Duration
+	claims               []claim
+	// pending lists the claims that were not final at the last survey.
+	pending []uint32
+	// queue holds what that survey found to do, most urgent first.
+	queue []task
+
+	nextSurvey time.Duration
+	// idleAt is the entry at which a survey found no opened claim to follow, or 0.
+	idleAt uint64
+	// sampleTime is how long a sample has lately taken one worker. It is 0 until one has run.
+	sampleTime time.Duration
+	// votesSeen and votesTime give the mean time from the seed to a vote.
+	votesSeen int64
+	votesTime float64
+	// underWay counts the rulings that are being worked out or logged.
+	underWay int
+	calling  bool
+}
+
+// claim is what a planner has seen of one claim.
+type claim struct {
+	opened     bool
+	votes      uint8
+	openedSeen time.Duration
+	lastVote   time.Duration
+	// dueSince is when it came to need a keeper. It counts only while due is set.
+	due      bool
+	dueSince time.Duration
+	// running holds the samples whose ruling is under way.
+	running vote.Samples
+}
+
+// Next returns the most urgent job that is this keeper's to do now. If there is none, it says
+// how long to wait before asking again. A wait of 0 means until the next entry is applied.
+func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Duration, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if view.Upgrading() || view.Phase() < pb.Phase_PHASE_VALIDATION {
+		p.epoch = nil
+		return nil, 0, nil
+	}
+	if p.epoch == nil || !bytes.Equal(p.epoch.sealID, view.Summary().GetSeal().GetId()) {
+		if p.epoch, err = p.newEpoch(view, now.Now); err != nil {
+			return nil, 0, err
+		}
+	}
+	e := p.epoch
+	if now.Behind {
+		e.lastBehind = now.Now
+	}
+	if e.idleAt == view.Index() {
+		return nil, 0, nil
+	}
+	if now.Now >= e.nextSurvey {
+		p.survey(view, now)
+		p.callSecondCommittees(view, now)
+		e.nextSurvey = now.Now + leastSurveyGap + time.Duration(len(e.pending))*surveyGapAClaim
+	}
+	return p.takeJob(view), e.nextSurvey - now.Now, nil
+}
+
+func (p *Planner) newEpoch(view *ledger.View, now time.Duration) (*epoch, error) {
+	checker, err := vote.NewChecker(p.config.Network, view.Summary())
+	if err != nil {
+		return nil, err
+	}
+	seal := view.Summary().GetSeal()
+	e := &epoch{sealID: seal.GetId(), checker: checker, seedSeen: now, claims: make([]claim, seal.GetClaims())}
+	for index := range seal.GetClaims() {
+		e.pending = append(e.pending, index)
+	}
+	return e, nil
+}

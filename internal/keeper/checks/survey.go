@@ -1,0 +1,153 @@
+package checks
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/vote"
+)
+
+const (
+	// fewSamples is how many uncovered samples a keeper runs without waiting for more
+	// votes. With the two that it always runs, that is under a tenth of a claim's.
+	fewSamples = 8
+	// A tally has stalled once no vote has come for leastQuiet, and for this part of the time that its votes took.
+	leastQuiet      = 20 * time.Millisecond
+	leastQuietShare = 1.0 / 16
+	// However votes trickle in, keepers wait for them only this part of the validation window after an opening.
+	longestWaitDivisor = 8
+	// takeover is how long a claim is left to each keeper that is ranked ahead for it.
+	takeover = time.Second
+)
+
+// The kinds of task, most urgent first.
+const (
+	knownHost = iota
+	newcomer
+	// called is for a claim that its second committee may yet cover.
+	called
+	// takenOver is for another keeper's claim.
+	takenOver
+)
+
+// task is some samples of one claim that this keeper should run.
+type task struct {
+	claim    uint32
+	kind     uint8
+	callable bool
+	samples  vote.Samples
+}
+
+// survey looks at each claim that is not final, and queues the samples that are due, cheapest claim first.
+func (p *Planner) survey(view *ledger.View, now Moment) {
+	e := p.epoch
+	e.queue, e.idleAt = e.queue[:0], view.Index()
+	e.pending = slices.DeleteFunc(e.pending, func(index uint32) bool {
+		cover := view.Cover(index, p.config.Keeper)
+		if cover.OpenedAt != 0 {
+			e.idleAt = 0
+			p.follow(view, now, index, cover)
+		}
+		return cover.Final
+	})
+	slices.SortStableFunc(e.queue, func(a, b task) int {
+		byCost := cmp.Compare(a.samples.Len(), b.samples.Len())
+		if a.kind == takenOver && b.kind == takenOver {
+			// Their own keepers work from the other end.
+			return cmp.Or(-byCost, cmp.Compare(b.claim, a.claim))
+		}
+		return cmp.Or(cmp.Compare(a.kind, b.kind), byCost)
+	})
+}
+
+// follow notes what has happened to an opened claim, and queues what this keeper should run of it.
+func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover ledger.Cover) {
+	e, c := p.epoch, &p.epoch.claims[index]
+	e.note(c, cover, now.Now)
+	isKnown := index < view.Summary().GetSeal().GetKnownClaims()
+	samples := cover.Uncovered.Within(vote.Spot())
+	switch {
+	case !cover.Disputed.Empty():
+		samples = cover.Awaited // nothing else is worth running until that is settled
+	case !samples.Empty() && !isKnown:
+		// A claim with no work behind it costs only these.
+	case e.stalled(view, c, cover, now.Now):
+		samples = cover.Uncovered
+	}
+	if !c.due {
+		c.dueSince = now.Now
+	}
+	c.due = !samples.Empty()
+	t := task{claim: index, kind: newcomer, callable: cover.Callable && cover.Disputed.Empty(), samples: samples.Without(c.running)}
+	if t.samples.Empty() {
+		return
+	}
+	switch rank := p.rank(view, now.Live, index, cover); {
+	case rank > 0 && now.Now-c.dueSince < time.Duration(rank)*takeover:
+		return
+	case rank > 0:
+		t.kind = takenOver
+	case cover.Called:
+		t.kind = called
+	case isKnown:
+		t.kind = knownHost
+	}
+	e.queue = append(e.queue, t)
+}
+
+// note records a claim's opening and new votes.
+func (e *epoch) note(c *claim, cover ledger.Cover, now time.Duration) {
+	if !c.opened {
+		c.opened, c.openedSeen, c.lastVote = true, now, now
+	}
+	if votes := uint8(cover.Valid + cover.Invalid); votes > c.votes {
+		e.votesSeen += int64(votes - c.votes)
+		e.votesTime += float64(votes-c.votes) * float64(now-e.seedSeen)
+		c.votes, c.lastVote = votes, now
+	}
+}
+
+// stalled reports whether keepers should stop waiting for a claim's first committee. The fewer have voted, the
+// longer the silence must last: a pause after a few quick validators says little, and would cost keepers the most.
+func (e *epoch) stalled(view *ledger.View, c *claim, cover ledger.Cover, now time.Duration) bool {
+	longestWait := time.Duration(view.Summary().GetParams().GetValidationMs()) * time.Millisecond / longestWaitDivisor
+	if cover.ToCome == 0 || cover.Called || cover.Uncovered.Without(vote.Spot()).Len() <= fewSamples || now-c.openedSeen >= longestWait {
+		return true
+	}
+	if c.votes == 0 {
+		return false
+	}
+	silentAVote := float64(committee.Slots-int(c.votes)) / float64(c.votes)
+	share := max(leastQuietShare, silentAVote*silentAVote/2)
+	quiet := now - max(c.lastVote, e.lastBehind)
+	return quiet >= leastQuiet && float64(quiet) >= share*float64(c.lastVote-e.seedSeen+leastQuiet)
+}
+
+// rank returns how many live keepers come before this one for a claim. Every keeper
+// ranks them alike. In a dispute, only those that have yet to rule are counted.
+func (p *Planner) rank(view *ledger.View, live []uint64, index uint32, cover ledger.Cover) (rank int) {
+	own := affinity(view.Number(), index, p.config.Keeper)
+	for _, k := range view.Roster().GetKeepers() {
+		other := k.GetId()
+		if affinity(view.Number(), index, other) <= own || !slices.Contains(live, other) {
+			continue
+		}
+		if cover.Disputed.Empty() || !view.Cover(index, other).Awaited.Empty() {
+			rank++
+		}
+	}
+	return rank
+}
+
+// affinity is a rendezvous hash. For one claim, no two keepers' values are equal.
+func affinity(epoch uint64, claim uint32, keeper uint64) uint64 {
+	var h uint64
+	for _, part := range [...]uint64{epoch, uint64(claim), keeper, 0} {
+		h = (h ^ part) * 0x9e3779b97f4a7c15
+		h ^= h >> 32
+	}
+	return h
+}

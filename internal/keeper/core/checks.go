@@ -1,0 +1,31 @@
+package core
+
+import (
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper/checks"
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// behindEntries is how many committed entries may wait to be applied before a lack of votes means nothing.
+const behindEntries = 4
+
+func (c *Core) newPlanner() *checks.Planner {
+	return checks.New(checks.Config{
+		Keeper: c.config.ID, Network: c.network, Workers: max(c.config.Workers, 1),
+		Submit: func(command *pb.Command, done func()) {
+			c.outbox.add(command, func(ledger.Result) { done() })
+		},
+	})
+}
+
+// NextJob returns the samples that this keeper should run next. If there are none, it says how long to wait before
+// asking again, where 0 means until the next Apply. Both it and the job may leave commands for the next Step.
+func (c *Core) NextJob(now Moment) (job *checks.Job, wait time.Duration, err error) {
+	if now.Recovering {
+		return nil, MaxPause, nil
+	}
+	behind := !now.Ready() || now.Lagging || now.Commit > now.Applied+behindEntries
+	return c.planner.Next(c.View(), checks.Moment{Now: now.Now, Live: now.Live, Behind: behind})
+}
