@@ -29,7 +29,10 @@ const (
 	// On a busy machine the first ballots can take over a second.
 	allKilledLate = `fault = [{ epoch = 1, at = "seal+2500ms", action = "kill", target = "all", for = "200ms" }]`
 	absent        = `group = [{ behaviour = "cannot_open", count = 3 }, { behaviour = "leave", count = 2 }]`
-	captured      = `group = [{ behaviour = "lazy", count = 72 }, { behaviour = "fake", count = 5 }]`
+	// Of 128 slots, 85 vote on the average claim.
+	thinVotes = `group = [{ behaviour = "silent", count = 27 }]`
+	lazy      = `group = [{ behaviour = "lazy", count = 8 }]`
+	captured  = `group = [{ behaviour = "collude", count = 72 }, { behaviour = "fake", count = 5 }]`
 )
 
 // powerCut is no bug. It makes each restart lose what was not synced, which SIGKILL alone would keep.
@@ -60,12 +63,12 @@ var fewBallots = []patch{
 	{"internal/keeper/post.go", "// nodeService serves", "var tookClaims atomic.Bool\nvar tookBallots atomic.Int32\n\n// nodeService serves"},
 	{"internal/keeper/post.go", postClaim, "tookClaims.Store(true)\n" + postClaim},
 	{"internal/keeper/post.go", postBallot, "if tookClaims.Load() && tookBallots.Add(1) > 5 {\n<-ctx.Done()\nreturn nil, ctx.Err()\n}\n" + postBallot},
-	imports("internal/keeper/post.go", "sync/atomic"),
 }
 
 const (
-	postClaim  = "_, err := s.post(ctx, r.GetClaim()"
-	postBallot = "result, err := s.post(ctx, r.GetBallot()"
+	postClaim   = "result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Claim{"
+	postBallot  = "result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Ballot{"
+	postOpening = "result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Opening{"
 )
 
 func imports(file, path string) patch {
@@ -85,32 +88,38 @@ var bugs = []struct {
 		return committeeOf(e, claim, round)`},
 	}},
 	{"a late vote counts", rogues, "P2", "FLAW_LATE", []patch{
-		{"internal/ledger/ballot.go", "case e.votingClosed(b.GetRound()):", "case false:"},
+		{"internal/ledger/ballot.go", "case closed:", "case closed && false:"},
 	}},
 	{"a second vote counts", rogues, "P2", "two of its votes", []patch{
-		{"internal/ledger/duty.go", "case d.vote != protocol.SlotSilent:", "case false && d.vote != protocol.SlotSilent:"},
+		{"internal/ledger/ballot.go", "case votes.voted(b.round.Position(v.Slot)):", "case false:"},
 	}},
 	{"an outsider's vote counts", rogues, "P2", "it has no slot", []patch{
-		{"internal/ledger/duty.go", "return nil, pb.Fate_FATE_NOT_IN_COMMITTEE", "return &duty{claim: uint32(claim), slots: 1}, pb.Fate_FATE_COUNTED"},
+		{"internal/ledger/ballot.go", "case !holding.Has(place):", "case !holding.Has(place) && false:"},
+		// The slot's holder may have voted first.
+		{"internal/ledger/ballot.go", "case votes.voted(b.round.Position(v.Slot)):", "case false:"},
 	}},
 	{"signatures are not checked", rogues, "P2", "FLAW_FORGED", []patch{
 		{"protocol/signature.go", "return cofactored.VerifyWithOptions(key, hash, signature, signatureRule)", "return true"},
 	}},
-	{"85 slots pass a claim", steadyVotes, "P3", "85 slots valid", []patch{
-		{"internal/ledger/panel.go", "return t.valid >= t.quorum", "return t.valid >= t.quorum-1"},
+	{"any tag is valid", lazy, "P2", "an unchecked vote counts as valid", []patch{
+		{"internal/ledger/opening.go", "if given == right {", "if given != (vote.Tag{}) {"},
+	}},
+	{"85 slots pass a claim", thinVotes, "P3", "85 slots valid", []patch{
+		{"internal/ledger/verdict.go", "committee.Quorum(committee.Slots)", "committee.Quorum(committee.Slots) - 1"},
+	}},
+	{"any ruling covers every sample", thinVotes, "P3", "every sample covered", []patch{
+		{"internal/ledger/ruling.go", "to.byKeepers.Union(covers)", "vote.All().Union(covers)"},
 	}},
 	{"no verdict is said without a quorum", steadyVotes + cutOff, "P4", "gave none", []patch{
 		{"internal/keeper/records.go", "return lookUp(ctx, s.Keeper, r.GetEpoch(), read)", "return peek(ctx, s.Keeper, r.GetEpoch(), read)"},
 	}},
 	{"a ballot is acknowledged before it is committed", steadyVotes + cutOffAndKilled, "P5", "is not on the record", append([]patch{
-		{"internal/keeper/post.go", "\tif _, err := k.await(ctx, applied, nil); err != nil {", `	if b := p.command.GetBallot(); b != nil {
-		early := &pb.Receipt{Epoch: b.GetEpoch(), BallotHash: protocol.BallotHash(k.signer.Network, b)}
-		for range b.GetClaims() {
-			early.Fates = append(early.Fates, pb.Fate_FATE_COUNTED)
-		}
-		return ledger.Result{Receipt: early}, nil
+		{"internal/keeper/intake.go", "\tk.core.Submit(verified,", `	if who.ballot {
+		k.core.Submit(verified, func(ledger.Result) { k.intake.underWay.Return(who) })
+		finish()
+		return
 	}
-	if _, err := k.await(ctx, applied, nil); err != nil {`},
+	k.core.Submit(verified,`},
 	}, lostProposal...)},
 	{"a ballot is acknowledged before fsync", steadyVotes + allKilledLate, "P5", "is not on the record", append([]patch{
 		powerCut,
@@ -132,31 +141,37 @@ var bugs = []struct {
 		claim, err := claimOf(e, name)`},
 	}},
 	{"each keeper stamps openings by its own clock", "", "P7", "show different results", []patch{
-		{"internal/ledger/claim.go", "c.openedAt, c.outputs = l.now,", "c.openedAt, c.outputs = time.Now().UnixMilli(),"},
-		imports("internal/ledger/claim.go", "time"),
+		{"internal/ledger/opening.go", "openedAt.Store(l.now)", "openedAt.Store(time.Now().UnixMilli())"},
+		imports("internal/ledger/opening.go", "time"),
 	}},
 	{"keepers have no veto", captured, "P8", "the fake claim", []patch{
-		{"internal/ledger/verdict.go", "case t.saysValid() && c.cleared():", "case t.saysValid():"},
-		{"internal/ledger/verdict.go", "t.maySayValid() && !c.ruledFalse,", "t.maySayValid(),"},
+		{"internal/ledger/verdict.go", "case t.valid >= quorum && known.accepted:", "case t.valid >= quorum:"},
+		{"internal/ledger/verdict.go", ">= quorum && !known.ruledFalse,", ">= quorum,"},
+	}},
+	{"a host's record shows its opening", rogues, "P8", "GetHost revealed outputs", []patch{
+		{"internal/ledger/record.go", "Finding: v.finding(index, known),", "Finding: v.finding(index, known), BriefHash: v.voting.outputs[index][:],"},
+	}},
+	{"a keeper logs openings", "", "P8", ".log revealed outputs", []patch{
+		{"internal/keeper/post.go", postOpening, `s.log.Warn("opening", "outputs", r.GetOpening().GetOutputs())` + "\n" + postOpening},
+	}},
+	{"a silent host is paid for its checks", thinVotes, "P8", "was paid", []patch{
+		{"protocol/money.go", "if slotsOwed == 0 {", "if slotsDone == 0 {"},
 	}},
 	{"an epoch settles with a claim open", rogues, "P9", "still open", []patch{
-		{"internal/ledger/settle.go", " && e.open == 0", ""},
+		{"internal/ledger/settle.go", " && s.allClosed()", ""},
 	}},
 	{"abandonment burns the bond", absent, "P10", "burnt for OFFENCE_BAD_CLAIM (its claim: OUTCOME_ABANDONED)", []patch{
-		{"internal/ledger/settle.go", "case !m.claim.opened() && rules >= protocol.Version2:", "case false:"},
+		{"internal/ledger/settle.go", "case known.ruledFalse:", "case !known.accepted:"},
 	}},
 	{"an absent host's bond is booked as a fee", absent, "P10", "but is left with", []patch{
-		{"internal/ledger/pay.go", "p.Fee = l.epoch.params().GetFee()", `p.Fee = l.epoch.params().GetFee()
-		if !m.claim.opened() {
-			p.Fee = a.staked
-		}`},
+		{"internal/ledger/pay.go", "next.GetStaked()-claimBond)", "next.GetStaked())"},
 	}},
 	{"a bond leaves the account after its payout", absent, "P10", "the account of honest", []patch{
-		{"internal/ledger/pay.go", "= a.balance, a.bond, a.unpaid", `= a.balance, a.bond, a.unpaid
-	l.bank.burnt, a.bond = l.bank.burnt+a.bond, 0`},
+		{"internal/ledger/pay.go", "= next.GetBalance(), next.GetBond()", `= next.GetBalance(), next.GetBond()
+	l.totals.burnt, next.Bond = l.totals.burnt+next.GetBond(), 0`},
 	}},
 	{"a goodbye leaves the bond locked", absent, "P10", "is still locked", []patch{
-		{"internal/ledger/pay.go", "== 0 || p.GetLeft():", "== 0 && !p.GetLeft():"},
+		{"internal/ledger/pay.go", "if stays(p) && p.GetNextWeight() > 0 {", "if p.GetLeft() || p.GetNextWeight() > 0 {"},
 	}},
 }
 
@@ -183,6 +198,7 @@ func TestTheSameRunsPassWithoutTheBugs(t *testing.T) {
 		"cut off and killed": {steadyVotes + cutOffAndKilled, lostProposal},
 		"power cut":          {steadyVotes + allKilled, nil},
 		"late power cut":     {steadyVotes + allKilledLate, fewBallots},
+		"thin votes":         {thinVotes, nil},
 		"absent":             {absent, nil},
 		"captured":           {captured, nil},
 	} {

@@ -82,7 +82,7 @@ func TestEveryBehaviourMeetsItsFate(t *testing.T) {
 		"fakes abandoned":         {e.Fake.Abandoned, 2},
 		"fakes refused":           {e.Fake.Refused, 10},
 		"honest hosts punished":   {e.HonestHostsPunished, 0},
-		"cheats punished":         {e.CheatsPunished, 2 + 4 + 3 + 20},
+		"cheats punished":         {e.CheatsPunished, 4 + 3 + 20},
 		"keepers read back":       {e.KeepersReadBack, 3},
 	} {
 		if pair[0] != pair[1] {
