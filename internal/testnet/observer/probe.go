@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,9 +28,8 @@ const (
 	// The first sweep of an epoch follows its first fact, and the pause between two sweeps doubles.
 	firstSweepPause = 500 * time.Millisecond
 	// sweepLimit is how long streams are listened to.
-	sweepLimit   = 100 * time.Millisecond
-	probedAPage  = 8
-	envelopeSize = 5
+	sweepLimit  = 100 * time.Millisecond
+	probedAPage = 8
 )
 
 // readPrefixes begin the names of the calls that change nothing.
@@ -157,9 +157,9 @@ func callAbout(method protoreflect.MethodDescriptor, e *pb.Epoch, t target) requ
 	body, _ := proto.Marshal(message) // its only text is hex
 	r := request{path: fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()), contentType: unaryType, body: body}
 	if method.IsStreamingServer() {
-		envelope := make([]byte, envelopeSize)
-		binary.BigEndian.PutUint32(envelope[1:], uint32(len(body)))
-		r.contentType, r.body = streamType, append(envelope, body...)
+		const noFlags = 0
+		envelope := binary.BigEndian.AppendUint32([]byte{noFlags}, uint32(len(body)))
+		r.contentType, r.body = streamType, slices.Concat(envelope, body)
 	}
 	return r
 }
