@@ -2,6 +2,8 @@ package vote
 
 import (
 	"context"
+	"slices"
+	"sync"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -35,14 +37,20 @@ type Check struct {
 	Into    *Outputs
 }
 
+// scratch is the memory of one Run. For a cheap puzzle, allocating it would cost as much as the samples.
+type scratch struct {
+	units   []puzzle.Unit
+	outputs []puzzle.Output
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
 // Run computes the samples of several claims side by side, so that the
 // processor's lanes stay full. If ctx ends, it returns that error and sets no output.
 func (c *Checker) Run(ctx context.Context, checks []Check) error {
-	total := 0
-	for i := range checks {
-		total += checks[i].Samples.Len()
-	}
-	units := make([]puzzle.Unit, 0, total)
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	units := s.units[:0]
 	var samples [puzzle.Samples]int
 	var picks [puzzle.Samples]uint64
 	for i := range checks {
@@ -57,7 +65,8 @@ func (c *Checker) Run(ctx context.Context, checks []Check) error {
 			units = append(units, puzzle.Unit{Job: job, Index: pick})
 		}
 	}
-	outputs := make([]puzzle.Output, total)
+	s.units, s.outputs = units, slices.Grow(s.outputs[:0], len(units))
+	outputs := s.outputs[:len(units)]
 	if err := puzzle.Compute(ctx, c.puzzle, units, outputs); err != nil {
 		return err
 	}

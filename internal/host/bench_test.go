@@ -32,7 +32,7 @@ func BenchmarkValidator(b *testing.B) {
 				Seal: &pb.Seal{Id: make([]byte, 32), Claims: claims, TotalWeight: claims},
 			}
 			api := instant{votes: make(chan int)}
-			h := New(Config{Key: ledgertest.Key("validator"), API: api, Pool: NewPool(c.cores)})
+			h := New(Config{Key: ledgertest.Key("validator"), API: api, Seals: &Seals{verified: sealed.GetSeal().GetId()}, Pool: NewPool(c.cores)})
 			h.view.Store(&view{epoch: sealed, clock: clock{readAt: time.Now()}})
 			t := &term{host: h, log: h.log, epoch: sealed, counters: &h.counters, ctx: b.Context()}
 			b.ReportAllocs()

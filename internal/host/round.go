@@ -73,7 +73,7 @@ func (r *round) run() {
 }
 
 func (r *round) draw() []duty {
-	r.rules = vote.NewRound(r.sealed, r.number)
+	r.rules = r.host.config.Seals.round(r.sealed, r.number)
 	if r.rules == nil {
 		return nil
 	}

@@ -7,16 +7,19 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
-// Seals verifies the keepers' signature on each seal of a network. Hosts that
-// share one pay for that once between them.
+// Seals verifies the keepers' signature on each seal of a network, and works out its
+// rounds' windows. Hosts that share one pay for that once between them.
 type Seals struct {
 	verify func(*pb.Seal) error
 
 	mu sync.Mutex
 	// verified is the ID of the last seal that passed.
 	verified []byte
+	// rounds holds those that have been asked for under that seal.
+	rounds [protocol.SecondRound]*vote.Round
 }
 
 // NewSeals returns a verifier of the network's seals.
@@ -41,7 +44,21 @@ func (s *Seals) check(network []byte, e *pb.Epoch) error {
 		return err
 	}
 	s.verified = bytes.Clone(e.GetSeal().GetId())
+	clear(s.rounds[:])
 	return nil
+}
+
+// round returns vote.NewRound of an epoch that has passed check.
+func (s *Seals) round(sealed *pb.Epoch, number uint32) *vote.Round {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !bytes.Equal(s.verified, sealed.GetSeal().GetId()) {
+		return vote.NewRound(sealed, number)
+	}
+	if s.rounds[number-1] == nil {
+		s.rounds[number-1] = vote.NewRound(sealed, number)
+	}
+	return s.rounds[number-1]
 }
 
 // matchSeal refuses an epoch that does not hash to its seal's ID. Under

@@ -134,7 +134,7 @@ func (c *Crowd) tree(p Player, epoch *pb.Epoch) *puzzle.Tree {
 }
 
 func (c *Crowd) claim(ctx context.Context, p Player, epoch *pb.Epoch) error {
-	root := []byte(p.Signer.Public()) // any 32 bytes will do for a claim that is never opened
+	root := p.Signer.Public() // any 32 bytes will do for a claim that is never opened
 	if opens(p) {
 		root = c.tree(p, epoch).Root()
 	}
