@@ -2,15 +2,18 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/replica"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // auditor sees everything. It keeps the one true log, made of each entry as
@@ -20,11 +23,13 @@ type auditor struct {
 	ledger  *ledger.Ledger
 	entries map[uint64]logged
 	facts   []*pb.Fact
-	settled []*ledger.Epoch
+	settled []ledger.Record
 	// proposedMs is the true time at which each batch was first proposed.
 	proposedMs map[batchName]int64
-	// counted holds the choice of every vote that counted.
-	counted map[voteName]uint64
+	// counted holds the tag of every vote that counted.
+	counted map[voteName]vote.Tag
+	// opened holds the outputs that each claim was opened with.
+	opened map[claimName]*vote.Outputs
 }
 
 type logged struct {
@@ -34,17 +39,22 @@ type logged struct {
 
 type batchName struct{ keeper, nonce uint64 }
 
+type claimName struct {
+	epoch uint64
+	host  protocol.Key
+}
+
 type voteName struct {
-	epoch, claim uint64
-	round        uint32
-	validator    protocol.Key
+	epoch uint64
+	round uint32
+	place committee.Place
 }
 
 func newAuditor(w *world) (auditor, error) {
 	l, err := ledger.New(w.network, w.genesis, ledgertest.Combine)
 	return auditor{
 		w: w, ledger: l, entries: map[uint64]logged{},
-		proposedMs: map[batchName]int64{}, counted: map[voteName]uint64{},
+		proposedMs: map[batchName]int64{}, counted: map[voteName]vote.Tag{}, opened: map[claimName]*vote.Outputs{},
 	}, err
 }
 
@@ -61,10 +71,11 @@ func (a *auditor) proposed(p *process, data []byte) {
 	a.decode(data, batch)
 	if name := (batchName{batch.GetKeeper(), batch.GetNonce()}); a.proposedMs[name] == 0 {
 		a.proposedMs[name] = a.w.trueMs()
+		a.checkProofsSaved(p, batch)
 	}
 	for _, command := range batch.GetCommands() {
 		if share := command.GetShare(); share.GetPurpose() == pb.Purpose_PURPOSE_SEED {
-			if open := a.ledger.Open(); share.GetEpoch() >= open.Number() && open.Summary().GetSealedAt() == 0 {
+			if open := a.ledger.View(); share.GetEpoch() >= open.Number() && open.Summary().GetSealedAt() == 0 {
 				a.w.fail("P6", "keeper %d gave out its share of epoch %d's seed before the seal", p.id, share.GetEpoch())
 			}
 		}
@@ -73,8 +84,8 @@ func (a *auditor) proposed(p *process, data []byte) {
 
 // applying checks that all keepers apply the same entries in the same order.
 func (a *auditor) applying(p *process, e replica.Entry) {
-	if e.Index > a.ledger.Index() {
-		a.entries[e.Index] = logged{e, a.ledger.Index()}
+	if e.Index > a.ledger.View().Index() {
+		a.entries[e.Index] = logged{e, a.ledger.View().Index()}
 		a.checkDurable(p, e.Index)
 		a.extend(e)
 	}
@@ -86,7 +97,7 @@ func (a *auditor) applying(p *process, e replica.Entry) {
 func (a *auditor) restoring(p *process, index uint64, snapshot []byte) {
 	checkpoint := new(pb.Checkpoint)
 	a.decode(snapshot, checkpoint)
-	if index < p.applied || !slices.ContainsFunc(a.settled, func(e *ledger.Epoch) bool { return proto.Equal(e.After(), checkpoint) }) {
+	if index < p.applied || !slices.ContainsFunc(a.settled, func(e ledger.Record) bool { return proto.Equal(e.After(), checkpoint) }) {
 		a.w.fail("P7", "keeper %d goes from entry %d to a snapshot at %d that is old or wrong", p.id, p.applied, index)
 	}
 }
@@ -112,25 +123,31 @@ func (a *auditor) extend(e replica.Entry) {
 	entry := &pb.Entry{Index: e.Index, Stamp: e.Stamp, Batch: new(pb.Batch)}
 	a.decode(e.Data, entry.Batch)
 	a.checkStamp(entry)
-	open := a.ledger.Open()
-	phase := open.Phase()
+	before := a.ledger.View()
 	applied, err := a.ledger.Apply(entry)
 	if err != nil {
 		a.w.fail("P7", "the rules refuse the log: %v", err)
 		return
 	}
+	after := cmp.Or[ledger.Record](applied.Settled, a.ledger.View())
 	for i, command := range entry.GetBatch().GetCommands() {
-		if result := applied.Results[i]; command.GetBallot() != nil && result.Changes {
-			a.checkBallot(open, command.GetBallot(), result.Receipt, e.Stamp)
+		if !applied.Results[i].Changes {
+			continue
+		}
+		if o := command.GetOpening(); o != nil {
+			a.opened[claimName{o.GetEpoch(), protocol.Key(o.GetHost())}] = (*vote.Outputs)(o.GetOutputs())
+		}
+		if b := command.GetBallot(); b != nil {
+			a.checkBallot(after, b, applied.Results[i].Receipt, e.Stamp)
 		}
 	}
-	a.facts = append(a.facts[:open.Before().GetFactCount()], open.Facts()...)
-	if open.Phase() != phase {
-		a.w.note(open.Phase().String(), "epoch", open.Number(), "entry", e.Index, "stamp", e.Stamp-startMs)
+	a.facts = append(a.facts[:after.Before().GetFactCount()], after.Facts()...)
+	if after.Phase() != before.Phase() {
+		a.w.note(after.Phase().String(), "epoch", after.Number(), "entry", e.Index, "stamp", e.Stamp-startMs)
 	}
 	if applied.Settled != nil {
-		a.settled = append(a.settled, open)
-		a.checkSettlement(open)
+		a.settled = append(a.settled, after)
+		a.checkSettlement(after)
 	}
 }
 
@@ -151,12 +168,10 @@ func (a *auditor) answered(command *pb.Command, result ledger.Result) {
 			continue
 		}
 		a.w.counts["vote acknowledged"]++
-		if choice, found := a.counted[nameVote(ballot, i)]; !found || choice != ballot.GetChoices()[i] {
-			a.w.fail("P5", "the acknowledged vote %v is not on the record", nameVote(ballot, i))
+		v := a.w.sealed[ballot.GetEpoch()].round(ballot.GetRound()).At(ballot.GetVotes(), i)
+		name := voteName{ballot.GetEpoch(), ballot.GetRound(), v.Place}
+		if tag, found := a.counted[name]; !found || tag != v.Tag {
+			a.w.fail("P5", "the acknowledged vote %v is not on the record", name)
 		}
 	}
-}
-
-func nameVote(b *pb.Ballot, i int) voteName {
-	return voteName{b.GetEpoch(), b.GetClaims()[i], b.GetRound(), protocol.Key(b.GetValidator())}
 }

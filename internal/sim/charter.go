@@ -21,10 +21,12 @@ const (
 
 // charter is what is fixed when a network is founded.
 type charter struct {
-	network  *pb.Network
-	id       []byte
-	genesis  *pb.Checkpoint
-	founders []uint64
+	network      *pb.Network
+	id           []byte
+	genesis      *pb.Checkpoint
+	founders     []uint64
+	verifier     ledger.Verifier
+	keepOpenings uint64
 }
 
 func (w *world) trueMs() int64 { return startMs + w.now.Milliseconds() }
@@ -47,7 +49,8 @@ func (w *world) found() (err error) {
 		Version: protocol.Version, Name: "sim", Keepers: roster.GetKeepers(),
 		OperatorKey: w.operator.key.Public().(ed25519.PublicKey), GenesisHash: protocol.CheckpointHash(w.genesis),
 	}
-	w.id = protocol.NetworkID(w.network)
+	w.id, w.verifier = protocol.NetworkID(w.network), ledger.NewVerifier(w.network)
+	w.keepOpenings = pick[uint64](w, 1, 10, 10)
 	if w.auditor, err = newAuditor(w); err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (w *world) planFaults() {
 func (w *world) heal() {
 	w.note("calm")
 	w.calm, w.onElection = true, nil
-	w.operator.calmAt, w.operator.goal = w.now, w.auditor.ledger.Open().Number()
+	w.operator.calmAt, w.operator.goal = w.now, w.auditor.ledger.View().Number()
 	w.net = network{delay: w.net.delay}
 	for _, k := range w.keepers {
 		k.syncMax = usualSync
@@ -136,19 +136,25 @@ func (w *world) backUp(keepers ...*keeper) {
 	}
 }
 
-func (w *world) damaged() (count int) {
+func (w *world) count(matches func(*keeper) bool) (count int) {
 	for _, k := range w.keepers {
-		if k.damage != intact {
+		if matches(k) {
 			count++
 		}
 	}
 	return count
 }
 
+func (k *keeper) suffer(kind damage) { k.damage, k.lostProofs, k.everDamaged = kind, true, true }
+
+func (k *keeper) lostLog() bool { return k.damage != intact }
+
+func (k *keeper) lostData() bool { return k.lostLog() || k.lostProofs }
+
 // mayDamage keeps to what the record survives: a minority of bad disks, of
 // which at most one is old rather than empty.
 func (w *world) mayDamage(k *keeper, kind damage) bool {
-	if k.damage == intact && w.damaged() >= (w.operator.smallest-1)/2 {
+	if !k.lostData() && w.count((*keeper).lostData) >= (w.operator.smallest-1)/2 {
 		return false
 	}
 	return kind == wiped || !slices.ContainsFunc(w.keepers, func(other *keeper) bool { return other != k && other.damage == rolledBack })
@@ -165,7 +171,7 @@ func (w *world) wipeKeeper(k *keeper, downtime time.Duration) {
 		w.note("wipe", k.id)
 		k.stop(false, downtime)
 		k.disk.Wipe()
-		k.damage = wiped
+		k.suffer(wiped)
 	}
 }
 
@@ -180,7 +186,8 @@ func (w *world) rollBackKeeper(k *keeper, latest int, downtime time.Duration) {
 	if len(k.backups) > 0 && w.mayDamage(k, rolledBack) {
 		w.note("rollback", k.id)
 		k.stop(false, downtime)
-		k.disk, k.damage = pick(w, k.backups[max(0, len(k.backups)-latest):]...).Clone(), rolledBack
+		k.disk = pick(w, k.backups[max(0, len(k.backups)-latest):]...).Clone()
+		k.suffer(rolledBack)
 	}
 }
 

@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"fmt"
-	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -23,7 +20,7 @@ type manner int
 const (
 	prompt manner = iota
 	tardy         // votes within moments of the deadline, before or after
-	rogue         // also contradicts its votes, and votes on claims that do not exist
+	rogue         // also contradicts its votes, and votes on slots that it lacks and claims that do not exist
 	silent
 	fake // has no weight and does no work
 )
@@ -73,23 +70,21 @@ func (h *host) poll() {
 	h.next++
 	p := running[h.next%len(running)]
 	p.do(func() {
-		var commands []ledger.Verified
-		p.core.Read(func(l *ledger.Ledger) { commands = h.plan(l) })
-		for _, command := range commands {
+		for _, command := range h.plan(p.core.View()) {
 			p.post(command, func(result ledger.Result) { h.w.auditor.answered(command.Command(), result) })
 		}
 	})
 }
 
-func (h *host) plan(l *ledger.Ledger) (commands []ledger.Verified) {
-	standing := l.Standing(h.public())
-	switch l.Open().Phase() {
+func (h *host) plan(view *ledger.View) (commands []ledger.Verified) {
+	standing := view.Standing(h.public())
+	switch view.Phase() {
 	case pb.Phase_PHASE_WORK:
 		if standing.GetScore() == 0 {
-			commands = append(commands, h.claim(l.Open().Summary()))
+			commands = append(commands, h.claim(view.Summary()))
 		}
 	case pb.Phase_PHASE_VALIDATION, pb.Phase_PHASE_ESCALATION:
-		epoch := l.Open().Summary()
+		epoch := view.Summary()
 		if standing.GetScore() > 0 && !standing.GetOpened() {
 			commands = append(commands, h.opening(epoch))
 		}
@@ -98,11 +93,7 @@ func (h *host) plan(l *ledger.Ledger) (commands []ledger.Verified) {
 			break
 		}
 		for _, round := range []uint32{protocol.FirstRound, protocol.SecondRound} {
-			if ballot := h.ballot(l.Open(), epoch, round, standing.GetSeat()); ballot != nil {
-				commands = append(commands, h.once(fmt.Sprint(epoch.GetNumber(), round, ballot.GetClaims()), func() *pb.Command {
-					return &pb.Command{Kind: &pb.Command_Ballot{Ballot: h.signer().Ballot(ballot)}}
-				}))
-			}
+			commands = append(commands, h.ballots(view, round, standing.GetSeat())...)
 		}
 	}
 	return commands
@@ -113,7 +104,7 @@ func (h *host) once(name string, build func() *pb.Command) ledger.Verified {
 	command, known := h.signed[name]
 	if !known {
 		var err error
-		if command, err = ledger.Verify(h.w.network, build()); err != nil {
+		if command, err = h.w.verifier.Verify(build()); err != nil {
 			h.w.fail("fairness", "a command of %s was refused: %v", h.name, err)
 		}
 		h.signed[name] = command
@@ -138,7 +129,7 @@ func (h *host) claim(epoch *pb.Epoch) ledger.Verified {
 				copy(outputs[i*puzzle.OutputSize:], output[:])
 			}
 		}
-		tree := puzzle.NewTree(outputs)
+		tree := protocol.Layout(epoch).NewTree(puzzle.NewSalt(h.w.id, epoch.GetNumber(), h.public()), outputs)
 		h.trees[string(epoch.GetChallenge())] = tree
 		claim := &pb.Claim{Epoch: epoch.GetNumber(), Challenge: epoch.GetChallenge(), Score: h.score, Root: tree.Root()}
 		return &pb.Command{Kind: &pb.Command_Claim{Claim: h.signer().Claim(claim)}}
@@ -152,53 +143,4 @@ func (h *host) opening(epoch *pb.Epoch) ledger.Verified {
 		opening.Outputs, opening.Proof = tree.Open(puzzle.Pick(opening.GetSealId(), h.public(), h.score))
 		return &pb.Command{Kind: &pb.Command_Opening{Opening: h.signer().Opening(opening)}}
 	})
-}
-
-// ballot returns the votes that the host has yet to cast in a round, or nil.
-func (h *host) ballot(open *ledger.Epoch, epoch *pb.Epoch, round uint32, seat *pb.Seat) *pb.Ballot {
-	if round == protocol.SecondRound && epoch.GetCounts().GetCalled() == 0 {
-		return nil
-	}
-	var claims []uint32
-	for _, duty := range protocol.NewDraw(epoch.GetSeal(), epoch.GetParams(), round).Duties(committee.Seat{Offset: seat.GetOffset(), Weight: seat.GetWeight()}) {
-		claims = append(claims, duty.Claim)
-	}
-	briefs, _, _, err := open.Briefs(round, h.public(), claims)
-	if err != nil {
-		h.w.fail("fairness", "%s got no briefs: %v", h.name, err)
-	}
-	if len(briefs) == 0 {
-		return nil
-	}
-	var votes []protocol.Vote
-	for data := range slices.Chunk(briefs, protocol.BriefSize) {
-		brief := (*protocol.Brief)(data)
-		vote := brief.Vote(h.check(open, epoch, brief))
-		votes = append(votes, vote)
-		if h.manner == rogue {
-			noSuchClaim := protocol.Vote{Claim: uint64(epoch.GetSeal().GetClaims()), Choice: vote.Choice}
-			votes = append(votes, brief.Vote(protocol.Accuse(0)), noSuchClaim)
-		}
-	}
-	return protocol.SetVotes(&pb.Ballot{Epoch: epoch.GetNumber(), Round: round, SealId: epoch.GetSeal().GetId(), Seat: seat}, votes...)
-}
-
-// check knows who did the work, so it recomputes only a fake's samples.
-func (h *host) check(open *ledger.Epoch, epoch *pb.Epoch, brief *protocol.Brief) uint64 {
-	if h.w.hostOf(brief.Host()).manner != fake {
-		return protocol.ChoiceValid
-	}
-	outputs, err := open.Outputs(brief.Claim())
-	if err != nil {
-		h.w.fail("fairness", "%s got no outputs: %v", h.name, err)
-		return protocol.ChoiceValid
-	}
-	work, job := h.puzzle(epoch, brief.Host())
-	picks := puzzle.Pick(epoch.GetSeal().GetId(), brief.Host(), brief.Score())
-	sample, _, _ := puzzle.FirstWrong(work, job, picks, outputs, 0, puzzle.Samples)
-	return protocol.Accuse(sample)
-}
-
-func (w *world) hostOf(key []byte) *host {
-	return w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return bytes.Equal(h.public(), key) })]
 }

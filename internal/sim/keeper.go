@@ -35,6 +35,8 @@ type keeper struct {
 	log     *wal.Log // as last opened
 	backups []*memdisk.Disk
 	damage  damage
+	// lostProofs lasts from damage until the keeper has its proofs again, and everDamaged for good.
+	lostProofs, everDamaged bool
 	// failing is set while the disk is meant to give errors.
 	failing bool
 	syncMax time.Duration
@@ -95,8 +97,11 @@ func (p *process) open() error {
 	if p.archive, err = archive.Open(folder); err != nil {
 		return err
 	}
+	if err := p.openProofs(); err != nil {
+		return err
+	}
 	p.core, err = core.New(core.Config{
-		ID: p.id, Network: w.network, Genesis: w.genesis, Archive: p.archive, KeepOpenings: 1,
+		ID: p.id, Network: w.network, Genesis: w.genesis, Archive: p.archive, KeepOpenings: w.keepOpenings, Proofs: p.proofs,
 		Combine: ledgertest.Combine, Sign: sign, FirstNonce: w.rand.Uint64(),
 	})
 	if err != nil {

@@ -49,11 +49,11 @@ func (w *world) changeKeepers() {
 		members = append(members, uint64(i+1))
 	}
 	slices.Sort(members)
-	if w.damaged() > (len(members)-1)/2 {
+	if w.count((*keeper).lostData) > (len(members)-1)/2 {
 		return
 	}
 	signer := protocol.Signer{Network: w.id, Key: o.key}
-	order, err := ledger.Verify(w.network, &pb.Command{Kind: &pb.Command_Order{
+	order, err := w.verifier.Verify(&pb.Command{Kind: &pb.Command_Order{
 		Order: signer.Order(&pb.Order{Id: "keepers", Epoch: 1, Roster: newRoster(2, members)}),
 	}})
 	if err != nil {
@@ -83,34 +83,42 @@ func (w *world) operate() {
 	if o.order == nil && !slices.ContainsFunc(o.members, w.behind) {
 		for _, id := range o.members {
 			w.checkArchive(w.keepers[id-1].process)
+			w.checkProofs(w.keepers[id-1].process)
 		}
 		w.finished = true
 	} else if w.now > o.calmAt+calmLimit {
 		for _, p := range w.running() {
-			w.note("stuck", p.node.Status(), p.core.Position())
+			w.note("stuck", p.node.Status(), p.core.Position(), p.proofs.Progress())
 		}
-		w.fail("progress", "epoch %d is not settled on all of keepers %v; the record is in %v", o.goal, o.members, w.auditor.ledger.Open().Phase())
+		w.blameLostProofs()
+		w.fail("progress", "epoch %d is not settled on all of keepers %v; the record is in %v", o.goal, o.members, w.auditor.ledger.View().Phase())
 	}
 }
 
 func (w *world) behind(id uint64) bool {
 	p := w.keepers[id-1].process
-	return p == nil || p.node.Status().Waiting != "" || p.core.Position().Archived < w.operator.goal
+	return p == nil || p.node.Status().Waiting != "" || p.core.Position().Archived < w.operator.goal || p.lacksProofs()
 }
 
-// pressChange moves the log's members, then the roster, and then switches
-// off some of the keepers that left. The rest stay on as a nuisance.
+// pressChange does as keepers do: it changes the roster, hands the proofs over, and
+// moves the log's members. It then switches off some of the keepers that left. The
+// rest stay on as a nuisance.
 func (w *world) pressChange(p *process) {
 	o := &w.operator
 	if o.order == nil {
 		return
 	}
+	if p.core.View().Roster().GetGeneration() == 1 {
+		p.post(*o.order, func(ledger.Result) {})
+		return
+	}
+	if p.handover != handedOver {
+		p.handOver()
+		return
+	}
 	if reached, err := p.node.ChangeMembers(o.members); err != nil {
 		w.fail("progress", "keeper %d refused the change of keepers: %v", p.id, err)
 	} else if !reached {
-		return
-	}
-	if p.post(*o.order, func(ledger.Result) {}); w.auditor.ledger.Roster().GetGeneration() == 1 {
 		return
 	}
 	w.note("keepers changed")
@@ -132,7 +140,7 @@ func (w *world) vouchIfAsked() {
 	}) {
 		return
 	}
-	if w.damaged() == 0 && !w.operator.changed {
+	if w.count((*keeper).lostLog) == 0 && !w.operator.changed {
 		w.fail("progress", "the record asks for an operator though no disk was lost")
 	}
 	w.note("operator needed")

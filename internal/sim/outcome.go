@@ -1,24 +1,18 @@
 package sim
 
 import (
-	"slices"
+	"bytes"
 
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
-// seated returns the key in each slot of a claim's committee.
-func seated(e *ledger.Epoch, summary *pb.Epoch, round uint32, claim uint64) (keys []protocol.Key) {
-	for _, row := range protocol.NewDraw(summary.GetSeal(), summary.GetParams(), round).Committee(e.Table(), int(claim)) {
-		keys = append(keys, protocol.Key(e.Table().Row(int(row)).ID))
-	}
-	return keys
-}
-
 // checkBallot checks each vote that the rules counted against P2.
-func (a *auditor) checkBallot(e *ledger.Epoch, b *pb.Ballot, receipt *pb.Receipt, stamp int64) {
-	summary := e.Summary()
+func (a *auditor) checkBallot(e ledger.Record, b *pb.Ballot, receipt *pb.Receipt, stamp int64) {
+	summary, sealed := e.Summary(), a.w.sealedEpoch(e)
 	deadline := summary.GetDeadline()
 	if b.GetRound() == protocol.SecondRound {
 		deadline = summary.GetSecondDeadline() // zero until the first has passed
@@ -27,23 +21,23 @@ func (a *auditor) checkBallot(e *ledger.Epoch, b *pb.Ballot, receipt *pb.Receipt
 		if a.w.counts[fate.String()]++; fate != pb.Fate_FATE_COUNTED {
 			continue
 		}
-		name := nameVote(b, i)
+		v := sealed.round(b.GetRound()).At(b.GetVotes(), i)
+		name := voteName{b.GetEpoch(), b.GetRound(), v.Place}
 		_, repeated := a.counted[name]
-		a.counted[name] = b.GetChoices()[i]
+		a.counted[name] = v.Tag
 		switch {
 		case repeated:
 			a.w.fail("P2", "the vote %v counted twice", name)
 		case deadline != 0 && stamp > deadline:
 			a.w.fail("P2", "the vote %v counted %d ms after the deadline", name, stamp-deadline)
-		case name.claim >= uint64(summary.GetSeal().GetClaims()) || !slices.Contains(seated(e, summary, name.round, name.claim), name.validator):
+		case v.Claim >= summary.GetSeal().GetClaims() || !bytes.Equal(sealed.committee(name.round, v.Claim)[v.Slot], b.GetValidator()):
 			a.w.fail("P2", "the vote %v counted from outside the committee", name)
 		}
 	}
 }
 
 // checkSettlement checks what an epoch did to each host.
-func (a *auditor) checkSettlement(e *ledger.Epoch) {
-	summary := e.Summary()
+func (a *auditor) checkSettlement(e ledger.Record) {
 	for _, h := range a.w.hosts {
 		var record *pb.HostRecord
 		if position, found := e.Find(h.name); found {
@@ -65,24 +59,37 @@ func (a *auditor) checkSettlement(e *ledger.Epoch) {
 		}
 		if claim != nil {
 			a.w.counts[claim.GetVerdict().GetOutcome().String()]++
-			a.checkVotes(e, summary, protocol.FirstRound, claim.GetIndex(), claim.GetFirstVotes())
-			a.checkVotes(e, summary, protocol.SecondRound, claim.GetIndex(), claim.GetSecondVotes())
+			a.checkVotes(e, record, protocol.FirstRound, vote.All(), claim.GetFirstVotes())
+			a.checkVotes(e, record, protocol.SecondRound, vote.ParseSamples(claim.GetListed()), claim.GetSecondVotes())
 		}
 	}
 }
 
-// checkVotes checks that a committee's slots hold exactly the counted votes.
-func (a *auditor) checkVotes(e *ledger.Epoch, summary *pb.Epoch, round, claim uint32, votes []byte) {
-	if len(votes) == 0 {
+// checkVotes checks that a committee's slots hold exactly the counted votes, each marked as its tag deserves.
+func (a *auditor) checkVotes(e ledger.Record, host *pb.HostRecord, round uint32, listed vote.Samples, votes []byte) {
+	claim, sealed := host.GetClaim(), a.w.sealedEpoch(e)
+	if round == protocol.SecondRound && claim.GetCalledAt() == 0 {
 		return
 	}
-	for slot, key := range seated(e, summary, round, uint64(claim)) {
-		want, voted := a.counted[voteName{e.Number(), uint64(claim), round, key}]
-		if voted && want == protocol.ChoiceValid {
+	for slot, validator := range sealed.committee(round, claim.GetIndex()) {
+		place := committee.Place{Claim: claim.GetIndex(), Slot: uint16(slot)}
+		tag, voted := a.counted[voteName{e.Number(), round, place}]
+		var got, want byte
+		switch {
+		case !voted:
+			want = protocol.SlotSilent
+		case claim.GetOpenedAt() == 0 || round == protocol.FirstRound && claim.GetOpenedAt() > e.Summary().GetMidpoint():
+			want = protocol.SlotEarly
+		case tag == sealed.tag(round, validator, place, listed, a.opened[claimName{e.Number(), protocol.Key(host.GetKey())}]):
 			want = protocol.SlotValid
+		default:
+			want = protocol.SlotInvalid
 		}
-		if uint64(votes[slot]) != want {
-			a.w.fail("P5", "slot %d of claim %d in epoch %d holds %d, not %d", slot, claim, e.Number(), votes[slot], want)
+		if len(votes) > 0 {
+			got = votes[slot]
+		}
+		if got != want {
+			a.w.fail("P5", "slot %d of claim %d in round %d of epoch %d holds %d, not %d", slot, place.Claim, round, e.Number(), got, want)
 		}
 	}
 }

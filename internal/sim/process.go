@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/disk/memdisk"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/proofs"
 	"kestrelgrid.example/assay/internal/replica"
 )
 
@@ -20,18 +21,20 @@ type process struct {
 	node    *replica.Node
 	core    *core.Core
 	archive *archive.Archive
+	proofs  *proofs.Store
 	started time.Duration
 
 	paused bool
 	held   []func() // what became due during the pause
 
 	// Each worker is busy while its queue is not empty or its flag is set.
-	writes                     []replica.Write
-	batches                    []replica.Batch
-	writing, waking, archiving bool
-	reads                      []pendingRead
+	writes                                       []replica.Write
+	batches                                      []replica.Batch
+	writing, waking, archiving, storing, stirred bool
+	reads                                        []pendingRead
 
-	applied uint64 // the last entry or snapshot that the core was given
+	handover handoverState
+	applied  uint64 // the last entry or snapshot that the core was given
 }
 
 type pendingRead struct {
@@ -98,6 +101,7 @@ func (p *process) dispatch() {
 func (p *process) tick() {
 	p.node.Tick()
 	p.step()
+	p.storeProofsSoon()
 	p.later(replica.TickInterval, p.tick)
 }
 
@@ -140,11 +144,14 @@ func (p *process) archiveSettled() {
 
 // step lets the core propose what is due and start its rulings.
 func (p *process) step() {
-	view := core.View{Status: p.node.Status(), Now: p.w.now - p.started, Record: p.node.Now()}
-	if !view.Recovering {
+	now := core.Moment{Status: p.node.Status(), Now: p.w.now - p.started, Record: p.node.Now()}
+	if !now.Recovering {
 		p.damage = intact
 	}
-	pause, err := p.core.Step(view, func(data []byte) error {
+	if !p.core.RefillingProofs() {
+		p.lostProofs = false
+	}
+	pause, err := p.core.Step(now, func(data []byte) error {
 		p.w.auditor.proposed(p, data)
 		return p.node.Propose(data)
 	})
@@ -159,7 +166,7 @@ func (p *process) step() {
 			p.step()
 		})
 	}
-	for job, ok := p.core.NextJob(view); ok; job, ok = p.core.NextJob(view) {
+	for job, ok := p.core.NextJob(now); ok; job, ok = p.core.NextJob(now) {
 		p.later(p.w.between(0, 20*time.Millisecond), func() {
 			job.Run()
 			p.step()
@@ -169,7 +176,7 @@ func (p *process) step() {
 
 // post submits a client's command. Clients learn most results by polling.
 func (p *process) post(command ledger.Verified, done func(ledger.Result)) {
-	if p.core.Preview(command.Command()).Changes {
+	if p.core.View().Preview(command.Command()).Changes {
 		p.core.Submit(command, done)
 		p.step()
 	}

@@ -24,7 +24,7 @@ func (w *world) read() {
 		if err != nil {
 			return
 		}
-		index, facts := w.auditor.ledger.Index(), len(w.auditor.facts)
+		index, facts := w.auditor.ledger.View().Index(), len(w.auditor.facts)
 		p.reads = append(p.reads, pendingRead{number, func() {
 			w.counts["quorum read"]++
 			if p.applied < index {

@@ -1,7 +1,7 @@
 // Package sim runs whole networks in virtual time, on one goroutine each.
 //
-// The keepers are the real replica.Node, wal, core, ledger and archive. Hosts,
-// clocks, the network and the disks are simulated, and the threshold signature
+// The keepers are the real replica.Node, wal, core, ledger, proof store and archive.
+// Hosts, clocks, the network and the disks are simulated, and the threshold signature
 // is replaced by a hash. A seed decides everything, so a run replays exactly.
 //
 // A schedule is a storm of faults and then a calm. Safety is checked
@@ -42,7 +42,7 @@ type Result struct {
 // Run plays the schedule of a seed, and returns a *Violation if it breaks a
 // promise. If trace is not nil, it gets a line for all that happens.
 func Run(seed uint64, trace io.Writer) (Result, error) {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, sealed: map[uint64]*sealedEpoch{}}
 	if err := w.found(); err != nil {
 		return Result{}, err
 	}
@@ -70,6 +70,7 @@ type world struct {
 	charter
 	keepers  []*keeper // by ID, from 1
 	hosts    []*host
+	sealed   map[uint64]*sealedEpoch
 	net      network
 	auditor  auditor
 	operator operator
