@@ -1,11 +1,13 @@
 package core_test
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"iter"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/proofs"
 	"kestrelgrid.example/assay/internal/replica"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -49,6 +52,7 @@ func newRecord(tb testing.TB) *record {
 	for _, h := range r.net.Hosts {
 		h.Open()
 	}
+	r.net.Log(&pb.Command{Kind: &pb.Command_Opening{Opening: &pb.Opening{Epoch: 1, ProofDigest: make([]byte, 32)}}}) // too late to count
 	r.net.Vote(r.net.Hosts, protocol.FirstRound, r.net.Honest)
 	r.settled = r.net.Settle()
 	r.entries = slices.DeleteFunc(r.entries, func(e *pb.Entry) bool { return e.GetIndex() > r.settled.After().GetIndex() })
@@ -70,15 +74,53 @@ func (r *record) Compact(_ uint64, snapshot []byte) error {
 	return nil
 }
 
-func (r *record) newCore(folder disk.FS) *core.Core {
-	return get(core.New(core.Config{
-		ID: 1, Network: r.net.Network, Genesis: r.start, Archive: get(archive.Open(folder)), KeepOpenings: 1, Combine: ledgertest.Combine,
-		Sign: func(*pb.Roster, []byte) ([]byte, error) { return []byte("partial"), nil },
+// keeper is a core with its proof store. Nothing that the store sends to other keepers arrives.
+type keeper struct {
+	*core.Core
+	proofs *proofs.Store
+	// sent holds the last message for each other keeper.
+	sent map[uint64][]byte
+}
+
+func newKeeper(config core.Config, folder disk.FS) keeper {
+	k := keeper{sent: map[uint64][]byte{}}
+	config.ID, config.Archive = 1, get(archive.Open(folder))
+	k.proofs = get(proofs.Open(proofs.Config{
+		ID: 1, Dir: memdisk.New(), Archive: config.Archive, Wake: func() {},
+		Send: func(to uint64, message []byte, _ bool) bool {
+			k.sent[to] = message
+			return true
+		},
 	}))
+	config.Proofs = k.proofs
+	k.Core = get(core.New(config))
+	return k
+}
+
+func (r *record) newCore(folder disk.FS) keeper {
+	return newKeeper(core.Config{
+		Network: r.net.Network, Genesis: r.start, KeepOpenings: 1, Combine: ledgertest.Combine,
+		Sign: func(*pb.Roster, []byte) ([]byte, error) { return []byte("partial"), nil },
+	}, folder)
+}
+
+// gather gives a keeper the record's proofs, and has it archive them.
+func (r *record) gather(k keeper) {
+	for _, entry := range r.entries {
+		for _, command := range r.net.WithProofs(entry).GetBatch().GetCommands() {
+			if o := command.GetOpening(); len(o.GetProof()) > 0 {
+				k.proofs.Save(o.GetEpoch(), proofs.Digest(o.GetProofDigest()), o.GetProof(), func(error) {})
+			}
+		}
+	}
+	for now := time.Duration(0); get(k.GatherProofs()) > 0; now += time.Second {
+		k.proofs.Step(now, proofs.Keepers{Roster: []uint64{1}})
+		get(0, errors.Join(k.proofs.Read(), k.proofs.Write()))
+	}
 }
 
 // replay applies the whole record, and calls after with each entry.
-func (r *record) replay(c *core.Core, after func(replica.Entry)) *core.Core {
+func (r *record) replay(c keeper, after func(replica.Entry)) keeper {
 	for entry, err := range r.Entries(0, 1<<63) {
 		get(0, c.Apply(get(entry, err)))
 		if after != nil {
@@ -88,7 +130,7 @@ func (r *record) replay(c *core.Core, after func(replica.Entry)) *core.Core {
 	return c
 }
 
-func (r *record) export(c *core.Core) (items []*pb.ExportResponse, err error) {
+func (r *record) export(c keeper) (items []*pb.ExportResponse, err error) {
 	err = c.Export(r.settled.Number(), true, func(item *pb.ExportResponse) error {
 		items = append(items, item)
 		return nil
@@ -100,9 +142,13 @@ func TestExportHoldsTheWholeEpochInOrder(t *testing.T) {
 	r := newRecord(t)
 	c := r.replay(r.newCore(memdisk.New()), nil)
 	get(c.Archive(r))
+	if _, err := r.export(c); pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || !get(c.LacksProofs(r.settled.Number())) {
+		t.Errorf("before the proofs are gathered, an export gives %v", err)
+	}
+	r.gather(c)
 	want := []proto.Message{r.net.Network, r.start}
 	for _, entry := range r.entries {
-		want = append(want, entry)
+		want = append(want, r.net.WithProofs(entry))
 	}
 	want = append(want, r.settled.Summary())
 	for _, fact := range r.settled.Facts() {
@@ -144,6 +190,7 @@ func TestLogIsCompactedOnlyOnceTheArchiveIsDurable(t *testing.T) {
 		} else {
 			get(r.replay(c, nil).Archive(r))
 		}
+		r.gather(c)
 		if _, err := r.export(c); err != nil || c.Position().Archived != r.settled.Number() {
 			t.Fatalf("after a power cut at change %d, it is at %+v and export gives %v", changes, c.Position(), err)
 		}
@@ -210,7 +257,9 @@ func FuzzLog(f *testing.F) {
 // FuzzStoredEpoch replaces one value of an archived epoch, under a right checksum.
 func FuzzStoredEpoch(f *testing.F) {
 	r, good := newRecord(f), memdisk.New()
-	get(r.replay(r.newCore(good), nil).Archive(r))
+	original := r.replay(r.newCore(good), nil)
+	get(original.Archive(r))
+	r.gather(original)
 	source, number := get(archive.Open(good)), r.settled.Number()
 	f.Add(uint16(0), []byte{})
 	for at := range uint16(24) {
@@ -225,7 +274,9 @@ func FuzzStoredEpoch(f *testing.F) {
 			}
 			return old
 		}
-		w := get(get(archive.Open(folder)).Begin(number))
+		target := get(archive.Open(folder))
+		get(0, target.Copy(t.Context(), source.Source(), archive.File{Epoch: number, Part: archive.Proofs}))
+		w := get(target.Begin(number))
 		for row, err := range source.Scan(number, nil) {
 			get(0, cmp.Or(err, w.Put(row.Key, swap(row.Value))))
 		}
@@ -252,3 +303,63 @@ func FuzzStoredEpoch(f *testing.F) {
 }
 
 func failure[T any](_ T, err error) error { return err }
+
+func TestAnOpeningIsProposedOnlyOnceAMajorityHasItsProof(t *testing.T) {
+	r := newRecord(t)
+	k := r.newCore(memdisk.New())
+	host := r.net.Hosts[0]
+	host.Claim(256, 256)
+	r.net.Seal()
+	opening := get(ledger.NewVerifier(r.net.Network).Verify(host.OpeningCommand()))
+	k.Submit(opening, func(ledger.Result) {})
+	proposed := func() (found bool) {
+		get(k.Step(core.Moment{Status: replica.Status{Leader: 2}, Now: time.Second}, func(data []byte) error {
+			found = found || bytes.Contains(data, opening.Command().GetOpening().GetProofDigest())
+			if bytes.Contains(data, opening.Proof()) {
+				t.Error("the proof is in the log")
+			}
+			return nil
+		}))
+		get(0, k.proofs.Write())
+		return found
+	}
+	proposed()
+	if want := protocol.Majority(len(k.View().Roster().GetKeepers())) - 1; want == 0 || len(k.sent) != want {
+		t.Fatalf("the proof went to %d other keepers, want %d", len(k.sent), want)
+	}
+	for id, message := range k.sent {
+		if proposed() {
+			t.Fatalf("it was proposed before keeper %d had the proof", id)
+		}
+		other := get(proofs.Open(proofs.Config{ID: id, Dir: memdisk.New(), Send: func(_ uint64, answer []byte, _ bool) bool {
+			k.proofs.Deliver(id, answer)
+			return true
+		}}))
+		other.Deliver(1, message)
+		get(0, other.Write())
+	}
+	if !proposed() {
+		t.Error("it was never proposed")
+	}
+}
+
+func TestAnEpochWithoutItsProofsStillHasItsOutputs(t *testing.T) {
+	r, folder := newRecord(t), memdisk.New()
+	k := r.replay(r.newCore(folder), nil)
+	get(k.Archive(r))
+	r.gather(k)
+	get(0, get(archive.Open(folder)).Prune(r.settled.Number()+1))
+	if _, err := r.export(k); pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND || get(k.LacksProofs(r.settled.Number())) {
+		t.Errorf("an export with openings gives %v", err)
+	}
+	var entries []*pb.Entry
+	get(0, k.Export(r.settled.Number(), false, func(item *pb.ExportResponse) error {
+		if item.GetEntry() != nil {
+			entries = append(entries, item.GetEntry())
+		}
+		return nil
+	}))
+	if !slices.EqualFunc(entries, r.entries, func(a, b *pb.Entry) bool { return proto.Equal(a, b) }) {
+		t.Error("the entries are not those of the log")
+	}
+}

@@ -46,28 +46,40 @@ func (s *sender) expect(want int, now time.Duration, term uint64) (batches []*pb
 }
 
 var (
-	aBallot   = &pb.Command{Kind: &pb.Command_Ballot{Ballot: &pb.Ballot{Epoch: 1}}}
-	anOpening = &pb.Command{Kind: &pb.Command_Opening{Opening: &pb.Opening{Proof: make([]byte, maxBatchBytes/2)}}}
+	aBallot      = &pb.Command{Kind: &pb.Command_Ballot{Ballot: &pb.Ballot{Epoch: 1}}}
+	aLargeBallot = &pb.Command{Kind: &pb.Command_Ballot{Ballot: &pb.Ballot{Votes: make([]byte, maxBatchBytes/2)}}}
 )
 
-func TestBurstSharesBatchesWithBallotsAheadOfOpenings(t *testing.T) {
+func TestALoneCommandGoesAtOnceAndABurstSharesBatches(t *testing.T) {
 	s := newSender(t)
 	s.submit(aBallot)
 	s.expect(1, 0, 1)
 	for range 4 {
-		s.submit(anOpening)
 		s.submit(aBallot)
+		s.submit(aLargeBallot)
 	}
 	s.expect(0, batchGap/2, 1)
-	batches := s.expect(3, batchGap, 1)
-	if first := batches[0].GetCommands(); len(first) != 4 || first[0].GetBallot() == nil {
+	if first := s.expect(2, batchGap, 1)[0].GetCommands(); len(first) != 4 {
 		t.Errorf("the first batch has %d commands", len(first))
+	}
+}
+
+func TestBatchIsRepeatedOnlyOnceThoseAheadOfItStopLanding(t *testing.T) {
+	s := newSender(t)
+	for range 6 {
+		s.submit(aLargeBallot)
+	}
+	batches := s.expect(3, 0, 1)
+	s.land(batches[0].GetNonce(), make([]ledger.Result, 2))
+	s.expect(0, patience, 1)
+	s.land(batches[2].GetNonce(), make([]ledger.Result, 2))
+	if again := s.expect(1, 2*patience, 1)[0]; again.GetNonce() != batches[1].GetNonce() {
+		t.Error("it repeated another batch than the lost one")
 	}
 }
 
 func TestBatchIsProposedUntilAppliedAndAnsweredOnce(t *testing.T) {
 	s := newSender(t)
-	s.submit(nil)
 	s.submit(aBallot)
 	s.expect(0, 0, 0)
 	s.refusal = replica.ErrOverloaded
@@ -76,18 +88,18 @@ func TestBatchIsProposedUntilAppliedAndAnsweredOnce(t *testing.T) {
 	s.expect(1, 2, 1)
 	s.expect(0, 3, 1)
 	s.expect(1, 4, 2)
-	s.expect(0, lightPatience, 2)
-	batch := s.expect(1, lightPatience+4, 2)[0]
+	s.expect(0, patience, 2)
+	batch := s.expect(1, patience+4, 2)[0]
 
-	s.land(&pb.Batch{Keeper: 2, Nonce: batch.GetNonce()}, nil)
+	s.land(batch.GetNonce()+1, []ledger.Result{{}})
 	if len(s.results) > 0 {
 		t.Fatal("it answered before its own batch was applied")
 	}
-	s.land(batch, []ledger.Result{{Changes: true}})
-	s.land(batch, []ledger.Result{{}})
+	s.land(batch.GetNonce(), []ledger.Result{{Changes: true}})
+	s.land(batch.GetNonce(), []ledger.Result{{}})
 	s.expect(0, time.Hour, 3)
-	if len(s.results) != 2 || !s.results[0].Changes {
-		t.Errorf("the ballot and the tick got %v", s.results)
+	if len(s.results) != 1 || !s.results[0].Changes {
+		t.Errorf("the ballot got %v", s.results)
 	}
 }
 
@@ -96,18 +108,18 @@ func TestBatchIsNotRepeatedWhileItMayOnlyBeUnapplied(t *testing.T) {
 	s.submit(aBallot)
 	s.expect(1, 0, 1)
 	s.commit, s.applied = 10, 5
-	s.expect(0, 2*lightPatience, 1)
+	s.expect(0, 2*patience, 1)
 	s.commit, s.applied = 20, 10
-	s.expect(1, 3*lightPatience, 1)
+	s.expect(1, 3*patience, 1)
 }
 
 func TestBatchThatIsNeverAppliedIsGivenUp(t *testing.T) {
 	s := newSender(t)
-	s.submit(anOpening)
+	s.submit(aLargeBallot)
 	batch := s.expect(1, 0, 1)[0]
-	s.expect(0, lightPatience, 1)
+	s.expect(0, patience-1, 1)
 	s.expect(0, submitLife, 1)
-	s.land(batch, []ledger.Result{{Changes: true}})
+	s.land(batch.GetNonce(), []ledger.Result{{Changes: true}})
 	if len(s.results) != 1 || pb.ReasonOf(s.results[0].Err) != pb.Reason_REASON_UNAVAILABLE {
 		t.Errorf("got %v", s.results)
 	}

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/archive"
 	"kestrelgrid.example/assay/internal/disk/memdisk"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -20,22 +18,29 @@ import (
 
 var leading = core.Moment{Status: replica.Status{Leader: 1, Term: 1, Live: []uint64{1}}}
 
-func TestAShareThatReachesTheLogDamagedIsReportedAndSentAgain(t *testing.T) {
+// newSoleKeeper returns the one keeper of a network. Each share that it signs passes through tamper.
+func newSoleKeeper(params *pb.Params, tamper func(partial []byte)) keeper {
 	group, shares, err := beacon.Deal([]uint64{1}, rand.NewChaCha8([32]byte{}))
 	roster := ledgertest.Roster(1, 1)
 	roster.Commits = get(group, err).Commits
 	host := &pb.Account{Key: ledgertest.Key("host").Public().(ed25519.PublicKey), Weight: 1}
-	damage := byte(1)
-	c := get(core.New(core.Config{
-		ID: 1, Network: &pb.Network{GroupKey: group.Key()}, Archive: get(archive.Open(memdisk.New())),
-		Genesis: get(ledger.Genesis(ledgertest.Params(), roster, []*pb.Account{host}, 0)), Combine: ledger.CombineBLS,
+	return newKeeper(core.Config{
+		Network: &pb.Network{GroupKey: group.Key()}, Combine: ledger.CombineBLS,
+		Genesis: get(ledger.Genesis(params, roster, []*pb.Account{host}, 0)),
 		Sign: func(_ *pb.Roster, message []byte) ([]byte, error) {
 			partial := shares[0].Sign(message)
-			partial[20] ^= damage
-			damage = 0
+			tamper(partial)
 			return partial, nil
 		},
-	}))
+	}, memdisk.New())
+}
+
+func TestAShareThatReachesTheLogDamagedIsReportedAndSentAgain(t *testing.T) {
+	damage := byte(1)
+	c := newSoleKeeper(ledgertest.Params(), func(partial []byte) {
+		partial[20] ^= damage
+		damage = 0
+	})
 	view, index, reports := leading, uint64(0), 0
 	for range 5 {
 		view.Now += time.Second
@@ -54,26 +59,33 @@ func TestAShareThatReachesTheLogDamagedIsReportedAndSentAgain(t *testing.T) {
 	}
 }
 
-func TestAJobThatIsGivenUpLogsNothingAndComesBackWhileItIsNeeded(t *testing.T) {
-	r := newRecord(t)
-	c := r.newCore(memdisk.New())
-	givenUp, giveUp := context.WithCancel(t.Context())
-	giveUp()
-	var jobs []core.Job
-	r.replay(c, func(replica.Entry) {
-		job, ok := c.NextJob(leading)
-		if !ok {
-			return
+// The log here takes longer to commit an entry than the gap that counts as an outage.
+func TestDistantKeepersLeaveNoOutageInTheRecord(t *testing.T) {
+	const roundTrip = 400 * time.Millisecond
+	params := ledgertest.Params()
+	params.WorkMs, params.ValidationMs, params.EscalationMs = 2000, 2000, 2000
+	c := newSoleKeeper(params, func([]byte) {})
+	var log []replica.Entry
+	now := leading
+	for applied := 0; get(c.Epoch(1)).Summary().GetSeal() == nil; now.Now += time.Millisecond {
+		if now.Now > time.Minute {
+			t.Fatalf("the epoch never seals: %v", get(c.Epoch(1)).Summary())
 		}
-		if !job.Needed() || job.RunContext(givenUp) {
-			t.Fatal("a new job is not needed, or gives a ruling although it is given up")
+		now.Record = 1 + now.Now.Milliseconds()
+		for ; applied < len(log) && log[applied].Stamp+roundTrip.Milliseconds() <= now.Record; applied++ {
+			get(0, c.Apply(log[applied]))
 		}
-		if _, ok := c.NextJob(leading); !ok {
-			t.Error("the job did not come back")
+		get(c.Step(now, func(data []byte) error {
+			log = append(log, replica.Entry{Index: uint64(len(log) + 1), Stamp: now.Record, Data: data})
+			return nil
+		}))
+	}
+	for i := 1; i < len(log); i++ {
+		if gap := log[i].Stamp - log[i-1].Stamp; gap > 250 {
+			t.Errorf("entry %d follows a gap of %d ms", i+1, gap)
 		}
-		jobs = append(jobs, job)
-	})
-	if len(jobs) == 0 || jobs[0].Needed() {
-		t.Errorf("there were %d jobs, or one is needed after the settlement", len(jobs))
+	}
+	if most := 2 * now.Record / ledger.TickMs(params); int64(len(log)) > most {
+		t.Errorf("the log has %d entries, want at most %d", len(log), most)
 	}
 }

@@ -13,39 +13,26 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// interloper is a lock that lets something happen each time before it is taken.
-type interloper func()
-
-func (i interloper) Lock() { i() }
-func (interloper) Unlock() {}
-
-func TestAHostIsReadAtOneMomentWhateverHappensBetweenLocks(t *testing.T) {
+func TestAnEpochInMemoryRefusesWhatIsNotThere(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{256}, 4)})
 	claimant := n.Hosts[0]
 	claimant.Claim(256, 256)
+	if _, err := epochs.InMemory(n.Open()).Host(claimant.Name); pb.ReasonOf(err) != pb.Reason_REASON_NOT_SEALED {
+		t.Errorf("before the seal, a host gives %v", err)
+	}
 	n.Seal()
-	events := []func(){
-		func() {}, func() {}, func() { claimant.Open() }, // the committee sits after the slots were located
-		func() {}, func() {}, func() { n.Vote(n.Hosts[:2], protocol.FirstRound, n.Honest) },
-		func() {}, func() { n.Vote(n.Hosts[2:], protocol.FirstRound, n.Honest) }, n.Rule,
+	e := epochs.InMemory(n.Open())
+	if got, err := e.Host(claimant.Name); err != nil || !proto.Equal(got, claimant.In(n.Open())) {
+		t.Errorf("read %v, %v", got, err)
 	}
-	e := epochs.InMemory(n.Open(), interloper(func() {
-		events[0]()
-		events = events[1:]
-	}))
-	var got *pb.HostRecord
-	for len(events) > 0 {
-		var err error
-		if got, err = e.Host(claimant.Name); err != nil || !proto.Equal(got, claimant.In(n.Open())) || len(got.GetClaim().GetFirstVotes()) == 0 {
-			t.Fatalf("read %v, %v; the ledger has %v", got, err, claimant.In(n.Open()))
-		}
-	}
-	if got.GetClaim().GetVerdict().GetOutcome() != pb.Outcome_OUTCOME_PASSED {
-		t.Errorf("the last read is %v", got)
+	_, noHost := e.Host("nobody")
+	_, noClaim := e.Claimants([]uint32{0, 1})
+	if pb.ReasonOf(noHost) != pb.Reason_REASON_NOT_FOUND || pb.ReasonOf(noClaim) != pb.Reason_REASON_NOT_FOUND {
+		t.Errorf("an unknown host gives %v, and an unknown claim %v", noHost, noClaim)
 	}
 }
 
-// The race detector checks here that locating slots reads nothing that Apply writes.
+// The race detector checks here that a reader needs no lock.
 func TestHostsCanBeReadWhileVotesAreApplied(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{256}, 40)})
 	for _, h := range n.Hosts {
@@ -55,8 +42,7 @@ func TestHostsCanBeReadWhileVotesAreApplied(t *testing.T) {
 	for _, h := range n.Hosts {
 		h.Open()
 	}
-	var lock sync.RWMutex
-	e := epochs.InMemory(n.Open(), lock.RLocker())
+	e := epochs.InMemory(n.Open())
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		for silent := true; silent; {
@@ -69,9 +55,7 @@ func TestHostsCanBeReadWhileVotesAreApplied(t *testing.T) {
 		}
 	})
 	for i := range n.Hosts {
-		lock.Lock()
 		n.Vote(n.Hosts[i:i+1], protocol.FirstRound, n.Honest)
-		lock.Unlock()
 	}
 	reader.Wait()
 }
