@@ -42,7 +42,7 @@ func TestBackupGrowsWithARunningKeeperAndRestoresOnlyWhereItIsSafe(t *testing.T)
 	get(0, b.Close())
 	b = get(Open(dir))
 	defer b.Close()
-	if last := get(b.Checkpoint()); last.GetEpoch() != 3 || len(get(b.archive.Files())) != 5 {
+	if last := get(b.Checkpoint()); last.GetEpoch() != 3 || len(get(b.archive.Files())) != 6 {
 		t.Errorf("the backup ends before epoch %d, and holds %v", last.GetEpoch(), get(b.archive.Files()))
 	}
 

@@ -131,6 +131,8 @@ func (s *saver) newBatch(proofs []unsaved, now time.Duration) *batch {
 	return b
 }
 
+func copiesNeeded(roster []uint64) int { return protocol.Majority(len(roster)) }
+
 // advance reports whether a batch has ended, and otherwise sends the copies that it needs.
 func (s *saver) advance(b *batch, now time.Duration, roster []uint64) (ended bool) {
 	copies := 0
@@ -140,7 +142,7 @@ func (s *saver) advance(b *batch, now time.Duration, roster []uint64) (ended boo
 		}
 	}
 	switch {
-	case copies >= protocol.Majority(len(roster)):
+	case copies >= copiesNeeded(roster):
 		s.end(b, nil)
 	case now >= b.expires:
 		s.end(b, errGivenUp)
@@ -160,7 +162,7 @@ func (s *saver) end(b *batch, err error) {
 
 // place sends a batch to keepers with room, until a majority has it or is about to.
 func (s *saver) place(b *batch, now time.Duration, roster []uint64) {
-	needed := protocol.Majority(len(roster))
+	needed := copiesNeeded(roster)
 	candidates := make([]uint64, 0, protocol.MaxKeepers)
 	for _, keeper := range roster {
 		switch l := s.links.to(keeper); {

@@ -27,6 +27,8 @@ type charter struct {
 	founders     []uint64
 	verifier     ledger.Verifier
 	keepOpenings uint64
+	// jobTime is the longest that a keeper takes over a job. Slow keepers call second committees.
+	jobTime time.Duration
 }
 
 func (w *world) trueMs() int64 { return startMs + w.now.Milliseconds() }
@@ -51,6 +53,7 @@ func (w *world) found() (err error) {
 	}
 	w.id, w.verifier = protocol.NetworkID(w.network), ledger.NewVerifier(w.network)
 	w.keepOpenings = pick[uint64](w, 1, 10, 10)
+	w.jobTime = pick(w, 20*time.Millisecond, 20*time.Millisecond, 300*time.Millisecond)
 	if w.auditor, err = newAuditor(w); err != nil {
 		return err
 	}

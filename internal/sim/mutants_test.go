@@ -31,10 +31,17 @@ var mutants = []struct{ name, file, right, wrong string }{
 	{"stamp while nothing commits", "replica/stamp.go", "n.lagMs() <= maxLagMs && ", ""},
 	{"never resend a snapshot", "replica/node.go", "n.retrySnapshots()", ""},
 	{"replay entries kept before a snapshot", "replica/node.go", "Applied: n.members[0].index,", ""},
-	{"count a late vote", "ledger/ballot.go", "case e.votingClosed(b.GetRound()):", "case false:"},
-	{"count a vote twice in one ballot", "ledger/ballot.go", "case repeated:", "case repeated && false:"},
+	{"count a late vote", "ledger/ballot.go", "case closed:", "case closed && false:"},
+	{"count a slot's vote twice", "ledger/ballot.go", "case votes.voted(b.round.Position(v.Slot)):", "case false:"},
+	{"count a vote on another's slot", "ledger/ballot.go", "case !holding.Has(place):", "case !holding.Has(place) && false:"},
+	{"take any tag as valid", "ledger/ballot.go", "markOf(b.vote(i).Tag, tags[0])", "valid"},
 	{"give out the seed before the seal", "ledger/beacon.go", "	case pb.Phase_PHASE_SEALED:", "	case pb.Phase_PHASE_SEALED, pb.Phase_PHASE_WORK:"},
 	{"ignore outages", "ledger/clock.go", "l.noteOutage(from, stamp)", "_ = from"},
+	{"save a proof on one keeper", "proofs/save.go", "protocol.Majority(len(roster))", "min(1, protocol.Majority(len(roster)))"},
+	{"acknowledge a proof without fsync", "proofs/files.go", "if err := w.Sync(); err != nil {", "if _, err := w.Size(); err != nil {"},
+	{"leave a file of proofs unnamed", "proofs/files.go", "return e, f.dir.Sync()", "return e, nil"},
+	{"never refill a lost disk's proofs", "keeper/core/proofs.go", "c.refill.epoch == 0 &&", "false &&"},
+	{"drop keepers with no handover", "proofs/handover.go", "if len(proofs) == 0 {", "if true {"},
 }
 
 // TestPlantedBugsAreCaught rebuilds the simulation with each bug, and expects

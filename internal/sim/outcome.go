@@ -59,6 +59,9 @@ func (a *auditor) checkSettlement(e ledger.Record) {
 		}
 		if claim != nil {
 			a.w.counts[claim.GetVerdict().GetOutcome().String()]++
+			if len(claim.GetSecondVotes()) > 0 {
+				a.w.counts["second committee"]++
+			}
 			a.checkVotes(e, record, protocol.FirstRound, vote.All(), claim.GetFirstVotes())
 			a.checkVotes(e, record, protocol.SecondRound, vote.ParseSamples(claim.GetListed()), claim.GetSecondVotes())
 		}

@@ -28,10 +28,10 @@ type process struct {
 	held   []func() // what became due during the pause
 
 	// Each worker is busy while its queue is not empty or its flag is set.
-	writes                                       []replica.Write
-	batches                                      []replica.Batch
-	writing, waking, archiving, storing, stirred bool
-	reads                                        []pendingRead
+	writes                                                 []replica.Write
+	batches                                                []replica.Batch
+	writing, waking, archiving, storing, stirred, checking bool
+	reads                                                  []pendingRead
 
 	handover handoverState
 	applied  uint64 // the last entry or snapshot that the core was given
@@ -166,12 +166,33 @@ func (p *process) step() {
 			p.step()
 		})
 	}
-	for job, ok := p.core.NextJob(now); ok; job, ok = p.core.NextJob(now) {
-		p.later(p.w.between(0, 20*time.Millisecond), func() {
-			job.Run()
-			p.step()
-		})
+	if !p.checking {
+		p.check(now)
 	}
+}
+
+// check starts the keeper's next job, if it has one.
+func (p *process) check(now core.Moment) {
+	job, _, err := p.core.NextJob(now)
+	if err != nil {
+		p.halt(err)
+	}
+	if job == nil {
+		return
+	}
+	p.checking = true
+	start := p.w.now
+	p.later(p.w.between(0, p.w.jobTime), func() {
+		// The job reads the clock before its work and after, with no virtual time in between.
+		readings := []time.Duration{start, p.w.now}
+		job.Run(context.Background(), func() time.Duration {
+			reading := readings[0]
+			readings = readings[len(readings)-1:]
+			return reading
+		})
+		p.checking = false
+		p.step()
+	})
 }
 
 // post submits a client's command. Clients learn most results by polling.

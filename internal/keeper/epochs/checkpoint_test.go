@@ -144,7 +144,7 @@ func TestAnExportDoesNotDependOnTheAgeOfTheNetworkFile(t *testing.T) {
 	h := playHistory(t, 0, 1)
 	s, _ := h.store(1)
 	export := func(network *pb.Network) (all []byte) {
-		get(0, s.Export(network, 1, true, func(item *pb.ExportResponse) (err error) {
+		get(0, s.Export(network, 1, false, func(item *pb.ExportResponse) (err error) {
 			all, err = proto.MarshalOptions{}.MarshalAppend(all, item)
 			return err
 		}))
