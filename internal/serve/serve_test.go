@@ -76,7 +76,7 @@ func (f *fixture) connect(window int) *http.Client {
 		TLSClientConfig: get(pki.ClientConfig(f.ca)), ForceAttemptHTTP2: true,
 		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: window},
 	}}
-	get(0, get(web.Head(f.url+livePath)).Body.Close())
+	get(0, get(web.Head(f.url+livePath)).Body.Close()) //nolint:bodyclose // it is closed here
 	return web
 }
 
