@@ -97,7 +97,7 @@ func TestOneKeyCannotFillTheLogWithCopies(t *testing.T) {
 	for _, item := range get(exportOf(t, c, 1, 1)) {
 		batch, openings := item.GetEntry().GetBatch(), 0
 		for _, command := range batch.GetCommands() {
-			if proto.Equal(command.GetOpening(), opening.GetOpening()) {
+			if bytes.Equal(command.GetOpening().GetSignature(), opening.GetOpening().GetSignature()) {
 				openings++
 			}
 		}

@@ -52,6 +52,9 @@ func (h *Host) Ballot(e *pb.Epoch, spared ...uint32) *pb.PostBallotRequest {
 	watched, err := leader.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: h.Public()})
 	c.must(err)
 	seat, round := watched.GetStanding().GetSeat(), vote.NewRound(e, protocol.FirstRound)
+	if seat == nil {
+		return nil
+	}
 	places := round.Places(committee.Seat{Offset: seat.GetOffset(), Weight: seat.GetWeight()}, nil)
 	places = slices.DeleteFunc(places, func(p committee.Place) bool {
 		return !protocol.Bitmap(progress.GetOpened()).Has(p.Claim) || slices.Contains(spared, p.Claim)
