@@ -1,8 +1,11 @@
 package main
 
 import (
+	"encoding/hex"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 func fileHolding(t *testing.T, text string) string {
@@ -28,8 +32,8 @@ func TestAnOutsiderChecksAnEpochFromEndToEnd(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	e := c.Seal(c.Hosts...)
+	expectOn(t, c, verdictCommand(), exitBadInput, "no verdict yet", "--host", "host-0")
 	c.Open(e, c.Hosts...)
-	expectOn(t, c, verdictCommand(), exitBadInput, "", "--host", "host-0")
 	posted, err := c.Client.PostBallot(t.Context(), c.Hosts[0].Ballot(e))
 	if err != nil {
 		t.Fatal(err)
@@ -52,14 +56,14 @@ func TestAnOutsiderChecksAnEpochFromEndToEnd(t *testing.T) {
 	expectOn(t, c, verdictCommand(), exitBadAnswer, "", "--verify", fileHolding(t, strings.Replace(proven, "PASSED", "FAILED", 1)))
 	expectOn(t, c, verdictCommand(), exitBadInput, "", "--verify", export)
 	receipt := fileHolding(t, protojson.Format(posted.GetReceipt()))
-	if out := expectOn(t, c, auditCommand(), 0, "1 receipts and 2 proven facts", folder, "--receipt", receipt, "--proof", fileHolding(t, proven)); strings.Contains(out, "Not checked") {
+	if out := expectOn(t, c, auditCommand(), 0, fmt.Sprintf("1 receipts and %d proven facts", strings.Count(proven, "OUTCOME_")), folder, "--receipt", receipt, "--proof", fileHolding(t, proven)); strings.Contains(out, "Not checked") {
 		t.Errorf("it leaves something unchecked:\n%s", out)
 	}
 	expectOn(t, c, auditCommand(), exitBadInput, "", export, "--receipt", fileHolding(t, ""))
 	torn := fileHolding(t, `{"epoch":"1","ballot_h`+protojson.Format(posted.GetReceipt()))
 	expectOn(t, c, auditCommand(), 0, "1 torn or damaged receipts", export, "--receipt", torn)
 	expectOn(t, c, auditCommand(), exitBadInput, "", pruned)
-	expectOn(t, c, auditCommand(), 0, "false ruling there would go unnoticed", pruned, "--without-openings")
+	expectOn(t, c, auditCommand(), 0, "votes and rulings fit the export's outputs", pruned, "--without-openings")
 	whole, err := os.ReadFile(export)
 	if err != nil {
 		t.Fatal(err)
@@ -67,14 +71,35 @@ func TestAnOutsiderChecksAnEpochFromEndToEnd(t *testing.T) {
 	expectOn(t, c, auditCommand(), exitBadAnswer, `"detail": "item`, fileHolding(t, string(whole[:len(whole)-1])), "--json")
 }
 
+func TestAnAcceptanceIsProvenBeforeTheVerdictAndRevealsNoOutput(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts...)
+	c.RunUntil("keepers have covered every claim", func(e *pb.Epoch) bool { return e.GetCounts().GetAccepted() == 4 })
+	said := expectOn(t, c, verdictCommand(), 0, "Acceptance: accepted", "--host", "host-0") +
+		expectOn(t, c, resultsCommand(), 0, "(accepted)", "--epoch", "1") +
+		expectOn(t, c, explainCommand(), 0, "keepers ran 128", "--host", "host-0")
+	for output := range slices.Chunk(c.Hosts[0].Opening(e).GetOpening().GetOutputs(), puzzle.ShortSize) {
+		if strings.Contains(said, hex.EncodeToString(output)) {
+			t.Errorf("the output %x is in:\n%s", output, said)
+		}
+	}
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+	expectOn(t, c, verdictCommand(), 0, "none wrong.\nEpoch 1 is settled", "--epoch", "1", "--host", "host-0")
+}
+
 func TestWatchLeavesEvidenceOfASecondHistory(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	c.Play()
 	state := filepath.Join(t.TempDir(), "head")
-	expectOn(t, c, watchCommand(), 0, "One history of 5 facts", "--once", "--state", state)
+	// A claim has a fact more if it is accepted before its verdict.
+	first := int64(c.Epoch().GetFirstFact())
+	expectOn(t, c, watchCommand(), 0, fmt.Sprintf("One history of %d facts", first), "--once", "--state", state)
 	c.Play()
-	expectOn(t, c, watchCommand(), 0, "One history of 10 facts", "--once", "--state", state)
+	second := int64(c.Epoch().GetFirstFact())
+	expectOn(t, c, watchCommand(), 0, fmt.Sprintf("One history of %d facts", second), "--once", "--state", state)
 
 	identity, err := c.Layout.Keys(1).Identity(c.Network)
 	if err != nil {
@@ -87,8 +112,8 @@ func TestWatchLeavesEvidenceOfASecondHistory(t *testing.T) {
 		}
 		return fileHolding(t, head)
 	}
-	evidence := expectOn(t, c, watchCommand(), exitBadAnswer, "smaller", "--once", "--state", signed(7))
-	expectOn(t, c, watchCommand(), 0, "keeper 1 signed a tree of 7 facts", "--verify", fileHolding(t, evidence))
-	expectOn(t, c, watchCommand(), exitUnavailable, "", "--once", "--state", signed(11))
+	evidence := expectOn(t, c, watchCommand(), exitBadAnswer, "smaller", "--once", "--state", signed(first+1))
+	expectOn(t, c, watchCommand(), 0, fmt.Sprintf("keeper 1 signed a tree of %d facts", first+1), "--verify", fileHolding(t, evidence))
+	expectOn(t, c, watchCommand(), exitUnavailable, "", "--once", "--state", signed(second+1))
 	expectOn(t, c, watchCommand(), exitBadInput, "", "--once", "--state", fileHolding(t, "some notes"))
 }

@@ -61,7 +61,8 @@ func TestOnlyAHostThatLostItsBondIsShownAsBurnt(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	fake, absent, honest := s.Hosts[0], s.Hosts[1], s.Hosts[2:]
-	tree, working := puzzle.NewTree(make([]byte, keepertest.Score*puzzle.OutputSize)), s.Epoch()
+	working := s.Epoch()
+	tree := puzzle.Compact.NewTree(puzzle.NewSalt(fake.Network, 1, fake.Public()), make([]byte, keepertest.Score*puzzle.OutputSize))
 	claim := &pb.Claim{Epoch: 1, Challenge: working.GetChallenge(), Score: tree.Score(), Root: tree.Root()}
 	s.must(s.Client.PostClaim(t.Context(), &pb.PostClaimRequest{Claim: fake.Signer.Claim(claim)}))
 	e := s.Seal(s.Hosts[1:]...)

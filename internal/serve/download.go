@@ -104,7 +104,11 @@ func (d download) measure(ctx context.Context, epoch uint64) (file measure, err 
 
 func (d download) writeFile(ctx context.Context, to io.Writer, epoch uint64) error {
 	out := bufio.NewWriterSize(to, 64*kib)
-	if err := d.write(out, d.allHosts(ctx, epoch)); err != nil {
+	hosts := results.WithEarned(d.allHosts(ctx, epoch), func(uint64) (*pb.Epoch, error) {
+		summary, err := guarded(ctx, d.Server, api.RecordServiceGetEpochProcedure, d.config.Record.GetEpoch, &pb.GetEpochRequest{Epoch: epoch})
+		return summary.GetEpoch(), err
+	})
+	if err := d.write(out, hosts); err != nil {
 		return err
 	}
 	return out.Flush()
