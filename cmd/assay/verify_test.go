@@ -76,7 +76,8 @@ func TestAnAcceptanceIsProvenBeforeTheVerdictAndRevealsNoOutput(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{})
 	e := c.Seal(c.Hosts...)
 	c.Open(e, c.Hosts...)
-	c.RunUntil("keepers have covered every claim", func(e *pb.Epoch) bool { return e.GetCounts().GetAccepted() == 4 })
+	c.RunPast(e.GetMidpoint())
+	c.Until("keepers have covered every claim", func() bool { return c.Epoch().GetCounts().GetAccepted() == 4 })
 	said := expectOn(t, c, verdictCommand(), 0, "Acceptance: accepted", "--host", "host-0") +
 		expectOn(t, c, resultsCommand(), 0, "(accepted)", "--epoch", "1") +
 		expectOn(t, c, explainCommand(), 0, "keepers ran 128", "--host", "host-0")

@@ -292,6 +292,18 @@ func (c *Cluster) RunTo(epoch uint64, phase pb.Phase) (open *pb.Epoch) {
 	return open
 }
 
+// RunPast moves the clock, with no outage, until the record's time has passed a stamp.
+func (c *Cluster) RunPast(stamp int64) {
+	c.t.Helper()
+	c.Until(fmt.Sprint("the record passes ", stamp), func() bool {
+		applied := c.Leader().GetAppliedAt()
+		if applied <= stamp {
+			c.wallMs.Store(max(c.wallMs.Load(), applied+stepMs))
+		}
+		return applied > stamp
+	})
+}
+
 // Epoch returns the open epoch as a quorum has it.
 func (c *Cluster) Epoch() *pb.Epoch {
 	c.t.Helper()
