@@ -1,8 +1,10 @@
 package explorer
 
 import (
+	"encoding/hex"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
@@ -10,10 +12,14 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/explain"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/odds"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 func TestPagesTellWhatTheRecordHolds(t *testing.T) {
@@ -26,14 +32,14 @@ func TestPagesTellWhatTheRecordHolds(t *testing.T) {
 	s.expect("/", http.StatusOK, "Epoch 2 work", "to the seal", "1 of 1 keeper up", "here is epoch 1")
 	s.expect("/epochs", http.StatusOK, "Epoch 2 0 0 0 0 – work", "Epoch 1 12 11 1 2")
 	s.expect("/escalations", http.StatusOK, "host-0 ? undecided – abandoned", "host-1 ? undecided ↑ upheld (rerun)", "1 to 2 of 2")
-	s.expect("/hosts/host-0", http.StatusOK, "0 weight", "Epoch 1 – abandoned 256")
+	s.expect("/hosts/host-0", http.StatusOK, "204 weight", "Epoch 1 – abandoned 256")
 	s.expect("/epochs/1/hosts/host-0", http.StatusOK, "That is no offence", "It lost no bond")
 	s.expect("/epochs/1/hosts/host-0", http.StatusOK, "No committee has sat", "It did not open its samples")
 	s.expect("/keepers", http.StatusOK, "Keeper 1 ✓ leader")
 
-	escalated := s.expect("/epochs/1/hosts/host-1", http.StatusOK, "86 of 128 slots", "342 of 512 slots", "A keeper re-ran every sample")
-	if got := strings.Count(escalated, `<a class="square waiting"`); got != committee.Slots+committee.SecondSlots {
-		t.Errorf("two silent committees are drawn as %d silent slots", got)
+	escalated := s.expect("/epochs/1/hosts/host-1", http.StatusOK, "86 of 128 slots", "128 run by a keeper", "Acceptance", "Keepers re-ran the samples")
+	if got := strings.Count(escalated, `<a class="square waiting"`); got != committee.Slots {
+		t.Errorf("a silent committee is drawn as %d silent slots", got)
 	}
 	valid := strings.Count(string(s.record(1, s.Hosts[5]).GetClaim().GetFirstVotes()), "\xff")
 	passed := s.expect("/epochs/1/hosts/host-5", http.StatusOK, fmt.Sprintf("host-0 %d not voted", committee.Slots-valid))
@@ -54,6 +60,46 @@ func TestPagesTellWhatTheRecordHolds(t *testing.T) {
 			}
 		}
 		s.expect(fmt.Sprintf("/epochs/1/hosts?q=%.8x", h.Public()), http.StatusOK, fmt.Sprintf("256 256 %d of %d 1 to 1 of 1", voted, slots))
+	}
+}
+
+func TestASecondCommitteeIsDrawnWithTheSlotsThatWereAsked(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
+	host := n.Hosts[0]
+	host.Claim(256, 256)
+	n.Seal()
+	host.Open()
+	n.RuleOn(vote.Only(70).Complement())
+	n.Call(0)
+	n.Vote(n.Hosts, protocol.SecondRound, n.Honest)
+	e, record := n.Open().Summary(), host.In(n.Open())
+	slots := slices.Repeat([]*pb.Slot{{Key: host.Public()}}, committee.SecondSlots)
+	w := httptest.NewRecorder()
+	err := templates.ExecuteTemplate(w, "claim", claimView{
+		Epoch: e, Host: record, Cover: newCover(explain.CoverOf(e, record.GetClaim())),
+		Panels: []panel{newPanel(e, record.GetClaim(), n.Round(protocol.SecondRound), slots)},
+	})
+	for _, phrase := range []string{"accepted, verdict to come", "64 valid 448 with no sample to check", "1 covered by the second committee K 127 run"} {
+		if text := textOf(w); err != nil || !strings.Contains(text, phrase) {
+			t.Errorf("%q is not in %s (%v)", phrase, text, err)
+		}
+	}
+}
+
+func TestAnAcceptanceShowsBeforeTheVerdictAndNoPageHasAnOutput(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, keepertest.Options{})
+	e := s.Seal(s.Hosts...)
+	s.Open(e, s.Hosts[0])
+	s.RunPast(e.GetMidpoint())
+	s.Until("keepers have covered the claim", func() bool { return s.Epoch().GetCounts().GetAccepted() == 1 })
+	for _, path := range []string{"/", "/epochs/1/hosts?show=accepted", "/epochs/1/hosts/host-0", "/hosts/host-0"} {
+		page := s.expect(path, http.StatusOK, "accepted, verdict to come")
+		for output := range slices.Chunk(s.Hosts[0].Opening(e).GetOpening().GetOutputs(), puzzle.ShortSize) {
+			if strings.Contains(page, hex.EncodeToString(output)) {
+				t.Errorf("%s has the output %x", path, output)
+			}
+		}
 	}
 }
 

@@ -59,6 +59,9 @@ func (h *Host) Ballot(e *pb.Epoch, spared ...uint32) *pb.PostBallotRequest {
 	places = slices.DeleteFunc(places, func(p committee.Place) bool {
 		return !protocol.Bitmap(progress.GetOpened()).Has(p.Claim) || slices.Contains(spared, p.Claim)
 	})
+	if len(places) == 0 {
+		return nil
+	}
 	briefs := h.briefs(leader, e, places)
 	ballot := &pb.Ballot{Epoch: e.GetNumber(), Round: protocol.FirstRound, SealId: e.GetSeal().GetId(), Seat: seat}
 	ballot.Votes = h.votes(e, round, places, briefs)
