@@ -69,6 +69,8 @@ func (n *Node) applyMembers(e *pb.Entry) error {
 		return fmt.Errorf("entry %d: %w", e.GetIndex(), err)
 	}
 	n.addMembership(e.GetIndex(), n.raft.ApplyConfChange(change))
+	// This commit index must be durable. Without it, a restart would wait for keepers that have been switched off.
+	n.queueWrite(Write{promise: true})
 	n.cfg.Logger.Info("the keepers changed", "members", n.voters(), "joining", n.learners())
 	return nil
 }

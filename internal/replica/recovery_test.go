@@ -289,3 +289,14 @@ func TestEntriesKeptForASlowFollowerAreNotAppliedTwice(t *testing.T) {
 	c.start(1)
 	c.expectSurvival()
 }
+
+// No entry follows the change here, so nothing else would write its commit index.
+func TestAChangeOfKeepersOutlastsARestartWithoutThoseThatLeft(t *testing.T) {
+	c := running(t, 5)
+	stay := []uint64{1, 2, 3}
+	c.until("the keepers to change", func() bool { return must(c.keepers[1].ChangeMembers(stay)) })
+	c.run(time.Second)
+	c.stop(c.ids...)
+	c.start(stay...)
+	c.until("the record to run again", func() bool { return c.keepers[1].Status().Waiting == "" })
+}

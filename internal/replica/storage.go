@@ -95,7 +95,7 @@ func latestStamp(log *wal.Log, snapshot *pb.Snapshot, last uint64) (int64, error
 // Write is disk work, with the promises that may be made once it is durable.
 type Write struct {
 	hard    *pb.HardState // the latest, whether or not it changed
-	promise bool          // the term or the vote changed
+	promise bool          // the term, the vote or the members changed
 	install *pb.Snapshot
 	entries []*pb.Entry
 	whole   bool
