@@ -10,7 +10,7 @@ With one committee this is exact: walk round the ring, remembering who holds the
 
 ## The options
 
-Against 49.9% of the weight:
+Against 49.9% of the weight, with 40 of a second committee's 64 slots covering a sample:
 
 | method | padded by 1% | 5% | 10% | 20% | 100% |
 | --- | --- | --- | --- | --- | --- |
@@ -30,3 +30,16 @@ The command makes 100,000 draws from a fixed seed, in 0.15 s. The first seed tha
 A second committee adds little below half the weight, and much above it. Its 40 of 64 is 62.5%, so an attacker with more than that covers most samples there. Against 55% of the weight, 10% of padding passes 5.1e-5 of the time with one committee and 3.4e-4 with two. Against 71% it is 4.8e-3 and 0.64.
 
 All figures take each slot to fall to the attacker independently, with a chance equal to its share. In the real draw one committee's slots are independent but their chances differ, and the shuffle of positions mixes them.
+
+## 41 of 64, not 40
+
+The starting design had 40. The published 3.4e-5 then held only by sampling, so the threshold was varied. These are for 10% of padding.
+
+| valid slots of 64 | half the weight: bound | sampled | 55%, sampled | 71%, sampled | keepers' samples after a second committee, at 30% silent | at 35% |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40 | 4.05e-5 | 3.20e-5 | 3.5e-4 | 0.64 | 7.2 | 26 |
+| **41** | **2.99e-5** | 2.58e-5 | 1.8e-4 | 0.55 | 10.2 | 34 |
+| 42 | 2.49e-5 | 2.29e-5 | 1.1e-4 | 0.44 | 14.4 | 42 |
+| 43 | 2.25e-5 | 2.15e-5 | 7.9e-5 | 0.32 | 19.7 | 51 |
+
+41 is the least that proves the published figure. It costs keepers 3 more samples of each called claim in the brief's own case. Going on to 43 would double their share for a gain that lies outside the promise.

@@ -57,7 +57,7 @@ func TestExtremesOfWorkAndWeight(t *testing.T) {
 }
 
 func TestKeepersSamplesRiseWithSilence(t *testing.T) {
-	for silent, want := range map[float64][2]float64{0: {2, 2}, 0.05: {3, 2}, 0.1: {9, 2}, 0.2: {35, 2}, 0.3: {70, 7}, 1: {128, 128}} {
+	for silent, want := range map[float64][2]float64{0: {2, 2}, 0.05: {3, 2}, 0.1: {9, 2}, 0.2: {35, 2}, 0.3: {70, 10}, 1: {128, 128}} {
 		alone, withSecond := KeeperSamples(silent)
 		if got := [2]float64{math.Round(alone), math.Round(withSecond)}; got != want {
 			t.Errorf("%v silent: got %v, want %v", silent, got, want)

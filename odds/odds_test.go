@@ -32,7 +32,7 @@ func TestPublishedFigures(t *testing.T) {
 		{"1% of padding against 49.9%", Accepted(1/1.01, 0.499), 0.31, 0.01},
 		{"5% of padding against 49.9%", Accepted(1/1.05, 0.499), 0.0036, 1e-4},
 		{"10% of padding against 49.9%", Accepted(1/1.1, 0.499), 2.0e-5, 1e-6},
-		{"the same with a second committee, at most", AcceptedWithSecond(1/1.1, 0.499), 3.9e-5, 1e-6},
+		{"the same with a second committee, at most", AcceptedWithSecond(1/1.1, 0.499), 2.9e-5, 1e-6},
 		{"10% of padding against 71%", Accepted(1/1.1, 0.71), 4.8e-3, 1e-4},
 		{"10% of padding passes every sample", Accepted(1/1.1, 0), 5e-6, 1e-6},
 		{"no work is accepted", Accepted(0, 1), 0, 0},

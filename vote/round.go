@@ -27,8 +27,9 @@ const (
 
 	// SecondWindow is how many samples lie in the window of a slot of a second committee.
 	SecondWindow = 16
-	// SecondNeed is how many of a sample's 64 slots in a second committee cover it.
-	SecondNeed = 40
+	// SecondNeed is how many of a sample's 64 slots in a second committee cover it. It is
+	// the least for which the odds in docs/security.md are proven, and not only sampled.
+	SecondNeed = 41
 
 	// secondSlotsASample is how many slots of a second committee have the same window.
 	secondSlotsASample = committee.SecondSlots / puzzle.Samples

@@ -63,9 +63,10 @@ func BenchmarkEpoch(b *testing.B) {
 			b.StopTimer()
 			restart(n, claims)
 			n.Log(slices.Concat(openings, rulings, ballots)...)
-			n.RunTo(n.Open().Summary().GetDeadline())
+			deadline := n.Open().Summary().GetDeadline()
+			n.RunTo(deadline - 2000)
 			b.StartTimer()
-			n.Now++
+			n.Now = deadline + 1
 			n.Log()
 			settled = n.Settled
 		}
