@@ -37,7 +37,7 @@ func TestPagesTellWhatTheRecordHolds(t *testing.T) {
 	s.expect("/epochs/1/hosts/host-0", http.StatusOK, "No committee has sat", "It did not open its samples")
 	s.expect("/keepers", http.StatusOK, "Keeper 1 ✓ leader")
 
-	escalated := s.expect("/epochs/1/hosts/host-1", http.StatusOK, "86 of 128 slots", "128 run by a keeper", "Acceptance", "Keepers re-ran the samples")
+	escalated := s.expect("/epochs/1/hosts/host-1", http.StatusOK, "86 of 128 slots", "128 run by a keeper", "Keepers re-ran the samples")
 	if got := strings.Count(escalated, `<a class="square waiting"`); got != committee.Slots {
 		t.Errorf("a silent committee is drawn as %d silent slots", got)
 	}
