@@ -63,7 +63,7 @@ is ready, votes and holds its seed share in time. Only then is it safe to stop o
 	return cmd
 }
 
-// allWell reports whether the keepers are all there, and no change among them is under way.
+// allWell reports whether the keepers are all there and wait for nothing, and no change among them is under way.
 func allWell(status *pb.NetworkStatus) bool {
 	var ids []uint64
 	for _, report := range status.GetKeepers() {
@@ -71,7 +71,7 @@ func allWell(status *pb.NetworkStatus) bool {
 	}
 	return !slices.ContainsFunc(status.GetKeepers(), func(report *pb.NetworkStatus_Report) bool {
 		s := report.GetStatus()
-		return !s.GetReady() || !s.GetHoldsShare() || !slices.Equal(s.GetMembers(), ids)
+		return !s.GetReady() || s.GetWaiting() != "" || !s.GetHoldsShare() || !slices.Equal(s.GetMembers(), ids)
 	})
 }
 

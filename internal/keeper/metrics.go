@@ -99,6 +99,8 @@ func epochGauges(k *Keeper) []gauge {
 		}},
 		{"carried_epochs", "Settlements in a row that carried old weights over, as much weight was absent.",
 			func() float64 { return float64(open().GetCarriedEpochs()) }},
+		{"unfound_proofs", "Proofs that it lacks, and that no keeper within reach had.",
+			func() float64 { return float64(k.proofs.Progress().Unfound) }},
 		{"archived_epoch", "The last epoch in the archive.", func() float64 { return float64(k.archived.Load()) }},
 	}
 }
