@@ -79,7 +79,7 @@ func play(assay string, flooded bool) (o outcome, err error) {
 	}
 	defer os.RemoveAll(dir)
 	file, stage, report := filepath.Join(dir, "scenario.toml"), filepath.Join(dir, "stage"), filepath.Join(dir, "report.json")
-	run := exec.Command(assay, "run", file, "--dir", stage, "--report", report)
+	run := exec.Command(assay, "run", file, "--dir", stage, "--report", report, "--pprof")
 	run.Env = append(os.Environ(), fmt.Sprintf("GOMEMLIMIT=%dMiB", *limitMiB))
 	progress, err := run.StderrPipe()
 	if err = errors.Join(err, os.WriteFile(file, scenario, 0o600), run.Start()); err != nil {
@@ -92,6 +92,7 @@ func play(assay string, flooded bool) (o outcome, err error) {
 	var answers int
 	beside.Go(func() error { return watchKeepers(ctx, stage, &peakMiB) })
 	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		log.Print(lines.Text())
 		if flooded && strings.Contains(lines.Text(), "epoch 2 work") {
 			beside.Go(func() error { return floodKeepers(ctx, filepath.Join(stage, "network.json"), &answers) })
 		}
