@@ -81,7 +81,6 @@ type Hold struct {
 // NewMemory returns a memory with nothing taken.
 func NewMemory(capacity int64) *Memory {
 	m := &Memory{cores: coresOfOneAddress(), addresses: map[string]*address{}, byKey: map[Key]*Client{}}
-	m.pace.restart(time.Now())
 	m.Resize(capacity)
 	return m
 }

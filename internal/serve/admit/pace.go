@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -9,39 +10,36 @@ const (
 	// shortestRetry and longestRetry bound how long a refused client is told to wait.
 	shortestRetry = 250 * time.Millisecond
 	longestRetry  = 20 * time.Second
-	// A rate is measured over at least settlingTime, and mostly over the last memoryTime.
-	settlingTime = time.Second
-	memoryTime   = 4 * time.Second
+	// A rate is mostly that of the last memoryTime, and is trusted after settlingTime without a pause in the work.
+	memoryTime   = time.Second
+	settlingTime = 2 * memoryTime
 )
 
 // pace measures how fast work really finishes, and tells refused clients to
 // return at that rate. Its owner guards it.
 type pace struct {
-	// finished counts what has finished since the given time.
-	finished float64
-	since    time.Time
+	// finished counts what had finished at finishedAt, each less by a factor of e for every memoryTime of its age.
+	finished   float64
+	finishedAt time.Time
+	// busySince is when the work last began after a pause.
+	busySince time.Time
 	// lastTurn is when the client that was refused last is to return.
 	lastTurn time.Time
 }
 
-// restart forgets the rate, which says nothing of capacity after a time without work.
-func (p *pace) restart(now time.Time) { p.finished, p.since = 0, now }
-
-func (p *pace) finish(now time.Time) {
-	p.finished++
-	if measured := now.Sub(p.since); measured > memoryTime {
-		p.finished *= float64(memoryTime/2) / float64(measured)
-		p.since = now.Add(-memoryTime / 2)
-	}
+// lately returns about how many have finished in the last memoryTime.
+func (p *pace) lately(now time.Time) float64 {
+	return p.finished * math.Exp(-float64(max(now.Sub(p.finishedAt), 0))/float64(memoryTime))
 }
+
+func (p *pace) finish(now time.Time) { p.finished, p.finishedAt = p.lately(now)+1, now }
 
 // timeFor returns how long n more would take, or 0 if it is too early to tell.
 func (p *pace) timeFor(n int, now time.Time) time.Duration {
-	measured := now.Sub(p.since)
-	if measured < settlingTime {
+	if now.Sub(p.busySince) < settlingTime {
 		return 0
 	}
-	return time.Duration(float64(n) / max(p.finished, 1) * float64(min(measured, memoryTime)))
+	return time.Duration(float64(n) / max(p.lately(now), 1) * float64(memoryTime))
 }
 
 // nextTurn returns how long a refused client is to wait: at least for least, and until

@@ -22,17 +22,22 @@ const (
 	// longestWait is how long an item may expect to wait. It is well short of a client's patience,
 	// so that what has been uploaded is finished, and not given up and sent again.
 	longestWait = 10 * time.Second
+	// firstFlight is how many items may be under way when none has finished lately.
+	firstFlight = 512
 )
 
 // Queue hands items to workers in batches, fairly, and only as fast as earlier ones finish.
 // An item is under way from Take until Finish, and those under way cost at most about the window.
+// They also number at most firstFlight more than finished in the last second. So whatever comes
+// after the queue gets about a second's backlog, be it fast or slow, and the rest waits here.
 type Queue[T any] struct {
 	mu sync.Mutex
 	// ready wakes a worker when there may be an item to take.
-	ready   sync.Cond
-	room    int64
-	turn    int
-	classes [Newcomer + 1]struct {
+	ready    sync.Cond
+	room     int64
+	underWay int
+	turn     int
+	classes  [Newcomer + 1]struct {
 		line
 		length int
 		held   bool
@@ -66,7 +71,7 @@ func (q *Queue[T]) Push(item T, cost int64, class Class, from Source) (_ *Ticket
 		ahead += own.length
 	}
 	if q.idle() {
-		q.pace.restart(now)
+		q.pace.busySince = now
 	}
 	if q.pace.timeFor(ahead, now) > longestWait {
 		return nil, q.pace.nextTurn(longestWait/2, now)
@@ -93,7 +98,7 @@ func (q *Queue[T]) HoldNewcomers(held bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.idle() {
-		q.pace.restart(time.Now())
+		q.pace.busySince = time.Now()
 	}
 	q.classes[Newcomer].held = held
 	q.wake()
@@ -126,6 +131,7 @@ func (q *Queue[T]) take(ctx context.Context, limit int) (batch []*Ticket[T]) {
 		ticket := q.classes[class].pop().(*Ticket[T])
 		q.left(ticket)
 		q.room -= ticket.cost
+		q.underWay++
 		batch = append(batch, ticket)
 	}
 	q.wake()
@@ -138,6 +144,7 @@ func (q *Queue[T]) Finish(ticket *Ticket[T]) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.room += ticket.cost
+	q.underWay--
 	q.pace.finish(now)
 	q.wake()
 }
@@ -161,7 +168,9 @@ func (q *Queue[T]) waiting(class Class) bool {
 func (q *Queue[T]) idle() bool { return !q.waiting(Known) && !q.waiting(Newcomer) }
 
 // open reports whether an item may be taken. The last one may overshoot the window, so none is too large to pass.
-func (q *Queue[T]) open() bool { return q.room > 0 && !q.idle() }
+func (q *Queue[T]) open() bool {
+	return q.room > 0 && !q.idle() && (q.underWay < firstFlight || q.underWay < firstFlight+int(q.pace.lately(time.Now())))
+}
 
 func (q *Queue[T]) wake() {
 	if q.open() {

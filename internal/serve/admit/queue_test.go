@@ -97,6 +97,31 @@ func TestNoMoreThanTheWindowIsUnderWay(t *testing.T) {
 	}
 }
 
+func TestAsManyAreUnderWayAsFinishInASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 2000
+		q := NewQueue[int](1 << 40)
+		for i := range 20 * rate {
+			q.Push(i, 1, Known, Source{})
+		}
+		underWay := q.take(t.Context(), 1<<30)
+		if len(underWay) != firstFlight {
+			t.Fatalf("%d went at once", len(underWay))
+		}
+		for range 5 * rate {
+			time.Sleep(time.Second / rate)
+			q.Finish(underWay[0])
+			underWay = underWay[1:]
+			if q.open() {
+				underWay = append(underWay, q.take(t.Context(), 1<<30)...)
+			}
+		}
+		if more := len(underWay) - firstFlight; more < 0.95*rate || more > rate {
+			t.Errorf("at %d a second, %d more are under way than at first", rate, more)
+		}
+	})
+}
+
 // Clients come at a multiple of the capacity for 20 s, and return when they are told to.
 func TestOverloadedQueueKeepsItsRateBoundsTheWaitAndRecovers(t *testing.T) {
 	const capacity, seconds = 200, 20
