@@ -1516,8 +1516,9 @@ type KeeperUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False at the seal, and true once 99% of the claims are final.
 	Final bool `protobuf:"varint,1,opt,name=final,proto3" json:"final,omitempty"`
-	// The CPU time of its process so far.
+	// The CPU time of its process so far, and when that started.
 	CpuUs         int64 `protobuf:"varint,2,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	StartedUs     int64 `protobuf:"varint,3,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1562,6 +1563,13 @@ func (x *KeeperUsage) GetFinal() bool {
 func (x *KeeperUsage) GetCpuUs() int64 {
 	if x != nil {
 		return x.CpuUs
+	}
+	return 0
+}
+
+func (x *KeeperUsage) GetStartedUs() int64 {
+	if x != nil {
+		return x.StartedUs
 	}
 	return 0
 }
@@ -1819,10 +1827,12 @@ const file_history_proto_rawDesc = "" +
 	"\bReceived\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1a\n" +
 	"\bclaimant\x18\x02 \x01(\fR\bclaimant\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent\":\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\"Y\n" +
 	"\vKeeperUsage\x12\x14\n" +
 	"\x05final\x18\x01 \x01(\bR\x05final\x12\x15\n" +
-	"\x06cpu_us\x18\x02 \x01(\x03R\x05cpuUs\"M\n" +
+	"\x06cpu_us\x18\x02 \x01(\x03R\x05cpuUs\x12\x1d\n" +
+	"\n" +
+	"started_us\x18\x03 \x01(\x03R\tstartedUs\"M\n" +
 	"\aResults\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12*\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x14.assay.v1.HostRecordR\x05hosts\"O\n" +

@@ -22,7 +22,10 @@ const (
 	microsecondsInASecond      = 1e6
 )
 
-var cpuMetric = regexp.MustCompile(`(?m)^process_cpu_seconds_total (\S+)$`)
+var (
+	cpuMetric   = regexp.MustCompile(`(?m)^process_cpu_seconds_total (\S+)$`)
+	startMetric = regexp.MustCompile(`(?m)^process_start_time_seconds (\S+)$`)
+)
 
 // meter reads every keeper's CPU time at each seal, and again once 99% of the epoch's claims are final.
 func (o *observer) meter(ctx context.Context) {
@@ -76,13 +79,22 @@ func (o *observer) readUsage(ctx context.Context, reads *sync.WaitGroup, epoch u
 		reads.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, meterLimit)
 			defer cancel()
-			found := cpuMetric.FindSubmatch(o.web.fetch(ctx, keeper, request{path: metricsPath}))
-			if found == nil {
+			page := o.web.fetch(ctx, keeper, request{path: metricsPath})
+			usage := &history.KeeperUsage{Final: final, CpuUs: microseconds(cpuMetric, page), StartedUs: microseconds(startMetric, page)}
+			if usage.GetStartedUs() == 0 {
 				return
 			}
-			seconds, _ := strconv.ParseFloat(string(found[1]), 64)
-			usage := &history.KeeperUsage{Final: final, CpuUs: int64(seconds * microsecondsInASecond)}
 			o.record.Write(&history.Event{AtUs: o.record.Now(), Epoch: epoch, Keeper: keeper, Kind: &history.Event_KeeperUsage{KeeperUsage: usage}})
 		})
 	}
+}
+
+// microseconds returns a metric that is in seconds, or 0 if the page lacks it.
+func microseconds(metric *regexp.Regexp, page []byte) int64 {
+	found := metric.FindSubmatch(page)
+	if found == nil {
+		return 0
+	}
+	seconds, _ := strconv.ParseFloat(string(found[1]), 64)
+	return int64(seconds * microsecondsInASecond)
 }

@@ -3,6 +3,7 @@ package report
 import (
 	"math"
 
+	"kestrelgrid.example/assay/internal/testnet/history"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -13,16 +14,22 @@ func (s settled) keeperSampleShare() float64 {
 	return math.Round(share*1e4) / 1e4
 }
 
-// keeperCPUPerClaim leaves out a keeper that did not answer both times, or whose count began again in between.
+// keeperCPUPerClaim leaves out a keeper that did not answer both times, and what one used before a restart.
 func (s settled) keeperCPUPerClaim() float64 {
-	atSeal := map[uint64]int64{}
+	atSeal := map[uint64]*history.KeeperUsage{}
+	for _, e := range s.events.KeeperUsages {
+		if !e.GetKeeperUsage().GetFinal() {
+			atSeal[e.GetKeeper()] = e.GetKeeperUsage()
+		}
+	}
 	var sumUs int64
 	for _, e := range s.events.KeeperUsages {
-		usage := e.GetKeeperUsage()
-		if !usage.GetFinal() {
-			atSeal[e.GetKeeper()] = usage.GetCpuUs()
-		} else if before, read := atSeal[e.GetKeeper()]; read {
-			sumUs += max(usage.GetCpuUs()-before, 0)
+		switch before, after := atSeal[e.GetKeeper()], e.GetKeeperUsage(); {
+		case before == nil || !after.GetFinal():
+		case before.GetStartedUs() == after.GetStartedUs():
+			sumUs += max(after.GetCpuUs()-before.GetCpuUs(), 0)
+		default:
+			sumUs += after.GetCpuUs()
 		}
 	}
 	return float64(sumUs/int64(max(s.summary.GetSeal().GetClaims(), 1))) / usPerMs

@@ -45,6 +45,13 @@ func TestAnAcceptedClaimIsFinalBeforeItsVerdict(t *testing.T) {
 	same(t, "final, verdict", [2]float64{e.HonestFinalS.Max, e.HonestVerdictS.Max}, [2]float64{0.055, 0.205})
 }
 
+func TestARestartedKeeperCountsItsCPUTimeFromTheRestart(t *testing.T) {
+	h := historytest.New(t)
+	restarted := h.Epochs[0].KeeperUsages[1].GetKeeperUsage()
+	restarted.StartedUs, restarted.CpuUs = 1, 3*(historytest.Fake+1)*historytest.KeeperCPUUs
+	same(t, "for each host", New(h).Epochs[0].KeeperCPUMSPerHost, 0.5)
+}
+
 func TestHarmToHonestHostsIsCounted(t *testing.T) {
 	h := historytest.New(t)
 	_, hosts := h.Epochs[0].Settled()
