@@ -28,7 +28,7 @@ func TestShuttingOutAllButOnePercentBurnsNothingAndHandsNobodyTheTable(t *testin
 			for i, want := range []struct {
 				accepted int
 				rule     string
-			}{{1, "blend_shares"}, {100, "scores"}, {1, "blend"}, {1, "blend_shares"}} {
+			}{{1, "blend_shares"}, {100, "blend"}, {1, "blend"}, {1, "blend"}} {
 				e := r.Epochs[i]
 				if accepted(e) != want.accepted || e.TableRule != want.rule || e.HonestHostsPunished > 0 {
 					t.Errorf("epoch %d: %d accepted, %d punished, and the rule %q; want %+v",
