@@ -48,14 +48,16 @@ func (r *route) contest(ctx context.Context, e *endpoint) error {
 			r.move(e, winner)
 			e.noteSilence()
 			return errSilent
-		case <-next.C:
+		case due := <-next.C:
+			// A timer that is noticed late shows that this process is short of cores, and may not have read the answer.
+			sleep(ctx, trustAfter(time.Since(due)))
 			gap *= 2
 			if e.inHandshake() {
 				gap *= 2
 			}
 		case <-down: // a rival that refuses connections holds up no other
 		}
-		if heard() {
+		if heard() || ctx.Err() != nil {
 			return nil
 		}
 		next.Reset(gap)
@@ -76,10 +78,12 @@ func (r *route) firstRivalAfter() time.Duration {
 	return max(headStart+2*r.stay, time.Until(r.trustedUntil))
 }
 
+func trustAfter(delay time.Duration) time.Duration { return min(trustFactor*delay, longestTrust) }
+
 func (r *route) noteSlowAnswer(took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	until := time.Now().Add(min(trustFactor*took, longestTrust))
+	until := time.Now().Add(trustAfter(took))
 	if until.After(r.trustedUntil) {
 		r.trustedUntil = until
 	}
