@@ -23,3 +23,7 @@ Removing the newest keeper leaves no trace in the IDs. So the network file state
 
 **What is left.** A client whose file still lists a removed keeper may call it. If that keeper lies about being
 ready, the client has no reason to ask another. Asking a second keeper at each start would double the connections.
+
+**Later.** A keeper refused any renewal that expired sooner, so that an old one could not be played again. A certificate made on a clock a year fast
+could then not be mended for a year. The keeper now makes one exception, by its own clock: the old certificate was made in the future, and the new one is valid now.
+Dropping the rule would have let an operator's slow clock install an expired certificate. A new authority is valid from 1970, since it cannot be renewed at all.

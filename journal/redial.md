@@ -92,3 +92,5 @@ We have no trace of the first sighting, on separate machines, so that it had thi
 
 Hosts are back within 3 s of the last keeper. The keepers' own return is slow on a starved machine: with 600 hosts it took 1.1 s.
 Hosts that ask again every 0.4 s during the election probably add to that. A longer pause there is the next thing to try.
+
+**Later.** The grades and the pacer are gone: see [contest.md](contest.md).
