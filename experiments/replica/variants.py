@@ -16,6 +16,11 @@ Edit = tuple[str, str, str]
 TRUST = ("replica/node.go", "n.self.standing = restarted", "n.self.standing = vouched")
 NO_STAGGER = ("replica/election.go", "ticks += staggerTicks", "ticks += 0")
 RANDOM = ("replica/election.go", "n.election.jitter = 0", "n.election.jitter = n.rand.Int64N(electionTicks)")
+NO_WINDOW = ("replica/stamp.go", "minWindowBytes = 4 << 20", "minWindowBytes = 1 << 30")
+REPEATS = ("replica/node.go", "case n.isUnderWay(p):", "")
+WHOLE = ("replica/link.go", "m.GetEntries(), to.wantsWhole)", "m.GetEntries(), ^keeperSet(0))")
+LEADER_ONLY = ("replica/copies.go", "(n.live(l) || l.id == n.leader)", "l.id == n.leader")
+PROPOSER_ONLY = ("replica/link.go", "m.GetEntries(), to.wantsWhole)", "m.GetEntries(), ^setOf(to.id))")
 # Five keepers, no lost disk and no operator, so that trusting every disk is safe.
 DOWNTIME = [
     ("sim/faults.go", "if k.damage == intact && w.damaged() >=", "if true || w.damaged() >="),
@@ -36,6 +41,14 @@ GROUPS: dict[str, tuple[str, dict[str, list[Edit]]]] = {
         "a message a proposal": [("replica/runner.go", "size < maxMessageBytes;", "count < 1;")],
         "one append in flight": [("replica/node.go", "maxInflightCount  = 1024", "maxInflightCount = 1")],
         "4 MiB in flight": [("replica/node.go", "maxInflightBytes  = 32 << 20", "maxInflightBytes = 4 << 20")],
+    }),
+    "links": ("./internal/replica -run NONE -bench Links -benchtime 1x", {
+        "kept": [],
+        "no window": [NO_WINDOW],
+        "one backlog for large proposals": [("replica/copies.go", "&n.intake.copied", "&n.intake.own")],
+        "no check for repeats": [REPEATS],
+        "every entry whole": [WHOLE, LEADER_ONLY],
+        "a name for the proposer only": [PROPOSER_ONLY, LEADER_ONLY],
     }),
     "outage": ("./internal/replica -run NONE -bench Outage -benchtime 200x", {
         "kept": [],

@@ -134,7 +134,7 @@ func (n *Node) changeRole(role raft.StateType, leader uint64) {
 	if leader != n.leader {
 		n.cfg.Logger.Info("the leader changed", "leader", leader, "term", n.hard.GetTerm())
 		n.restartReads()
-		n.intake = intake{}
+		n.intake = intake{named: map[uint64]namedEntry{}}
 	}
 	before := n.role
 	n.role, n.leader = role, leader

@@ -17,8 +17,10 @@ const (
 	formatProposal = 1 // the stamp, then the proposal
 	formatRejoin   = 2 // an incarnation
 	formatSnapshot = 3 // a stamp no earlier than its entries', then the state
+	formatName     = 4 // the stamp, then a copyName; it is only ever sent, never stored
 
 	prefixSize = 1 + 8
+	nameSize   = 3 * 8
 )
 
 func frame(format byte, w uint64, payload []byte) []byte {
@@ -46,6 +48,21 @@ func newProposal(data []byte) (*pb.Entry, error) {
 
 func setStamp(proposal *pb.Entry, stamp int64) {
 	binary.BigEndian.PutUint64(proposal.Data[1:], uint64(stamp))
+}
+
+// stampOfEntry takes a proposal, or the name of one.
+func stampOfEntry(e *pb.Entry) int64 { return int64(word(e.GetData()[1:], 0)) }
+
+func frameName(stamp int64, name copyName) []byte {
+	return frame(formatName, uint64(stamp), appendWords(nil, name.keeper, name.incarnation, name.number))
+}
+
+func nameOf(e *pb.Entry) (copyName, bool) {
+	_, name, ok := unframe(formatName, e.GetData())
+	if !ok || len(name) != nameSize || e.GetType() != pb.EntryNormal {
+		return copyName{}, false
+	}
+	return copyName{word(name, 0), word(name, 1), word(name, 2)}, true
 }
 
 func proposalOf(e *pb.Entry) (Entry, bool) {

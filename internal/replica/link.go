@@ -19,6 +19,9 @@ type link struct {
 	witness  bool
 	clock    peerClock
 	progress peerProgress
+	copies   copies
+	// wantsWhole has the keepers whose copies it asks the leader not to name.
+	wantsWhole keeperSet
 
 	// On a candidate.
 	granted  bool
@@ -51,6 +54,7 @@ func (n *Node) hear(from *link, m Message) {
 	if from.incarnation != m.sender {
 		*from = link{id: from.id, incarnation: m.sender}
 		n.forgetProgress(from.id)
+		n.filling.forget(from.id)
 		if from.id == n.leader {
 			n.loseLeader()
 		}
@@ -80,6 +84,9 @@ func (n *Node) sendRaft(m *pb.Message) {
 	if m.GetType() == pb.MsgSnap {
 		to.resendTick = n.ticks + snapshotPatience(m.GetSnapshot())
 	}
+	if m.GetType() == pb.MsgApp {
+		m.Entries = n.nameCopies(m.GetEntries(), to.wantsWhole)
+	}
 	if to.incarnation != 0 {
 		n.send(to.id, Message{kind: kindRaft, raft: m})
 	}
@@ -97,7 +104,7 @@ func (n *Node) sendBeat(to *link) {
 	wall, mono := n.cfg.Clock()
 	n.send(to.id, Message{kind: kindBeat, beat: beat{
 		wallMs: wall, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
-		pace: n.pace(),
+		pace: n.pace(), wantsWhole: n.wantsWhole(),
 	}})
 }
 
@@ -106,6 +113,7 @@ func (n *Node) takeBeat(from *link, b beat) {
 	first := !from.clock.heard
 	from.clock.take(b, mono)
 	from.progress.pace, from.progress.toldMs = b.pace, b.echoMs
+	from.wantsWhole = b.wantsWhole
 	if first {
 		n.sendBeat(from) // so that clocks can be read before the first election ends
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const messageVersion = 2
+const messageVersion = 3
 
 type messageKind byte
 
@@ -17,12 +18,15 @@ const (
 	kindBeat messageKind = iota + 1
 	kindRaft
 	kindMembers
+	kindCopy
 )
 
 const (
 	// headerSize covers the version, kind, standing and both incarnations.
 	headerSize = 3 + 8 + 8
-	beatSize   = 7 * 8
+	beatSize   = 8 * 8
+	// maxUrgentBytes of small proposals in one message may pass bulk data.
+	maxUrgentBytes = 64 << 10
 )
 
 // Message passes between keepers. It may be lost, delayed, repeated or
@@ -39,6 +43,9 @@ type Message struct {
 	beat    beat
 	raft    *pb.Message
 	members []uint64
+	copy    proposalCopy
+	// encoded is set on a copy that is being sent.
+	encoded []byte
 }
 
 // beat is what every keeper regularly tells every other.
@@ -48,20 +55,21 @@ type beat struct {
 	// echoMs is the sentMs of the receiver's latest beat plus the time for
 	// which the sender has held it, or negative if there was none.
 	echoMs     int64
-	installing bool // the sender is busy with a snapshot
+	installing bool      // the sender is busy with a snapshot
+	wantsWhole keeperSet // those whose copies it has lately lacked
 	pace       pace
 }
 
 func (b beat) appendTo(data []byte) []byte {
 	data = appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bit(b.installing))
-	return appendWords(data, b.pace.applied, uint64(b.pace.lostMs), bit(b.pace.lagging))
+	return appendWords(data, b.pace.applied, uint64(b.pace.lostMs), bit(b.pace.lagging), uint64(b.wantsWhole))
 }
 
 func decodeBeat(body []byte) beat {
 	return beat{
 		wallMs: int64(word(body, 0)), sentMs: int64(word(body, 1)), echoMs: int64(word(body, 2)),
-		installing: word(body, 3) != 0,
-		pace:       pace{applied: word(body, 4), lostMs: int64(word(body, 5)), lagging: word(body, 6) != 0},
+		installing: word(body, 3) != 0, wantsWhole: keeperSet(word(body, 7)),
+		pace: pace{applied: word(body, 4), lostMs: int64(word(body, 5)), lagging: word(body, 6) != 0},
 	}
 }
 
@@ -76,25 +84,34 @@ func bit(set bool) uint64 {
 // are never urgent, however small, because they must stay in order.
 func (m Message) Urgent() bool {
 	t := m.raft.GetType()
-	return t != pb.MsgApp && t != pb.MsgProp && t != pb.MsgSnap
+	return m.kind != kindCopy && t != pb.MsgApp && t != pb.MsgSnap && sizeOf(m.raft.GetEntries()) <= maxUrgentBytes
 }
 
-// Encode returns the bytes to send.
+// Encode returns the bytes to send. Several messages may share them, so they must not be modified.
 func (m Message) Encode() ([]byte, error) {
-	size := beatSize
-	if m.kind == kindRaft {
-		size = proto.Size(m.raft)
+	switch {
+	case m.encoded != nil:
+		return m.encoded, nil
+	case m.kind == kindCopy:
+		return m.encodeCopy(), nil
+	case m.kind == kindRaft:
+		return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(m.header(proto.Size(m.raft)), m.raft)
+	case m.kind == kindMembers:
+		return appendWords(m.header(0), m.members...), nil
 	}
-	data := append(make([]byte, 0, headerSize+size), messageVersion, byte(m.kind), byte(m.standing))
-	data = appendWords(data, m.sender, m.receiver)
-	switch m.kind {
-	case kindRaft:
-		return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(data, m.raft)
-	case kindMembers:
-		return appendWords(data, m.members...), nil
-	default:
-		return m.beat.appendTo(data), nil
-	}
+	return m.beat.appendTo(m.header(beatSize)), nil
+}
+
+// header leaves room for a body of the given size.
+func (m Message) header(bodySize int) []byte {
+	data := append(make([]byte, 0, headerSize+bodySize), messageVersion, byte(m.kind), byte(m.standing))
+	return appendWords(data, m.sender, m.receiver)
+}
+
+// encodeCopy lays a copy out as its entry, with its number where the stamp will be.
+func (m Message) encodeCopy() []byte {
+	head := appendWords(append(m.header(0), formatProposal), m.copy.number)
+	return bytes.Join([][]byte{head, m.copy.data[prefixSize:]}, nil)
 }
 
 // DecodeMessage parses what one keeper sent another. It keeps no reference
@@ -129,6 +146,9 @@ func (m *Message) decodeBody(body []byte) error {
 			m.members = append(m.members, word(body, i))
 		}
 		return checkMembers(m.members)
+	case m.kind == kindCopy && len(body) > prefixSize && body[0] == formatProposal:
+		m.copy = proposalCopy{number: word(body[1:], 0), data: bytes.Clone(body)}
+		return nil
 	case m.kind == kindRaft:
 		m.raft = &pb.Message{}
 		if err := proto.Unmarshal(body, m.raft); err != nil {

@@ -25,6 +25,7 @@ func traffic(t testing.TB) (samples [][]byte) {
 	}
 	c.settle()
 	c.commit(2)
+	c.propose(2, large("a")[:2*maxSmallBytes])
 	must(c.keepers[2].Read())
 	must(c.keepers[2].ChangeMembers([]uint64{2, 3}))
 	c.wipe(3)

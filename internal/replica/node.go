@@ -92,6 +92,7 @@ type Node struct {
 	election  election
 	progress  progress
 	intake    intake
+	filling   filling
 	reads     reads
 	snapshots snapshots
 	time      recordTime
@@ -191,6 +192,7 @@ func (n *Node) Tick() {
 			n.tickElection()
 		}
 		n.fadeSlack()
+		n.tickCopies()
 		n.tickReads()
 	})
 }
@@ -203,6 +205,10 @@ func (n *Node) Step(m Message) {
 			return
 		}
 		n.hear(from, m)
+		if m.kind == kindCopy { // it is meant for any run of any keeper
+			n.takeCopy(from, m.copy)
+			return
+		}
 		if m.receiver != n.self.incarnation {
 			return
 		}
@@ -232,13 +238,27 @@ func (n *Node) Propose(data []byte) error {
 }
 
 func (n *Node) propose(proposals []*pb.Entry) {
+	if n.leader == raft.None {
+		return
+	}
 	n.input(func() {
-		switch n.leader {
-		case raft.None:
-		case n.cfg.ID:
-			n.hold(proposals)
-		default:
-			n.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(n.cfg.ID), Entries: proposals})
+		leading := n.leader == n.cfg.ID
+		var small []*pb.Entry
+		for _, p := range proposals {
+			switch {
+			case !isLarge(p):
+				small = append(small, p)
+			case n.isUnderWay(p):
+			case leading:
+				n.hold(&n.intake.own, copyName{}, p)
+			default:
+				n.sendCopies(p)
+			}
+		}
+		if leading {
+			n.hold(&n.intake.small, copyName{}, small...)
+		} else if len(small) > 0 {
+			n.append(small) // Raft passes them on to the leader
 		}
 	})
 }
@@ -324,6 +344,9 @@ func (n *Node) drain() {
 		if ready.SoftState != nil {
 			n.changeRole(ready.RaftState, ready.Lead)
 		}
+		if n.role == raft.StateLeader && len(ready.Entries) > 0 {
+			n.noteAppended(ready.Entries[len(ready.Entries)-1])
+		}
 		for _, m := range ready.Messages {
 			switch m.GetType() {
 			case pb.MsgStorageAppend:
@@ -349,9 +372,6 @@ func (n *Node) queueAppend(m *pb.Message, promise bool) {
 		if entry, ok := proposalOf(e); ok {
 			n.stamp = max(n.stamp, entry.Stamp)
 		}
-	}
-	if n.role == raft.StateLeader && len(w.entries) > 0 {
-		n.noteAppended(w.entries[len(w.entries)-1])
 	}
 	for _, r := range m.GetResponses() {
 		if r.GetType() == pb.MsgStorageAppendResp {

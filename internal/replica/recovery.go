@@ -99,7 +99,7 @@ func (n *Node) route(from *link, as standing, m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgProp:
 		if leading {
-			n.hold(m.GetEntries())
+			n.hold(&n.intake.small, copyName{}, m.GetEntries()...)
 		}
 	case pb.MsgReadIndex:
 		if leading && n.self.standing == current {
@@ -121,7 +121,11 @@ func (n *Node) route(from *link, as standing, m *pb.Message) {
 		if m.GetTerm() >= n.hard.GetTerm() {
 			n.election.hearLeader(m.GetTerm())
 		}
-		n.step(m)
+		if m.GetType() == pb.MsgApp {
+			n.takeAppend(m)
+		} else {
+			n.step(m)
+		}
 	case pb.MsgTimeoutNow, pb.MsgReadIndexResp:
 		n.step(m)
 	}

@@ -32,7 +32,7 @@ type Config struct {
 	Log     *wal.Log
 	Machine Machine
 	// Send carries a message to another keeper's Deliver, or drops it. It
-	// must not block, and owns data.
+	// must not block. It may keep data, but not modify it.
 	Send func(to uint64, data []byte, urgent bool)
 	// Clock is the wall clock; time.Now if nil.
 	Clock  func() time.Time

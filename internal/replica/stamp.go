@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -10,19 +12,47 @@ const (
 	// cannot commit must not go on stamping as if the record were up.
 	maxLagMs = 500
 	// maxHeldBytes bounds the proposals that wait for a stamp. More are dropped.
-	maxHeldBytes = 128 << 20
+	maxHeldBytes = 256 << 20
+
+	// A backlog may have as many bytes stamped and uncommitted as it had committed in the
+	// last windowMs and one round trip, and at least minWindowBytes. So most of a burst waits
+	// before the log, where a small proposal can pass it, and stamps keep flowing.
+	windowMs       = 200
+	minWindowBytes = 4 << 20
 )
 
 // intake is a leader's proposals on their way to being committed.
 type intake struct {
-	held        [][]*pb.Entry // not stamped yet
-	heldBytes   int
-	uncommitted []appended // oldest first
+	// Large proposals are the leader's own, which wait for its link, or copied by a follower. Neither waits behind the other.
+	small, own, copied backlog
+	heldBytes          int
+	// stamping is set while Raft is given proposals.
+	stamping held
+	// Oldest first. The committed ones are those that still count for the windows.
+	uncommitted, committed []span
+	// named has entries by their index, modulo maxNamedEntries.
+	named map[uint64]namedEntry
 }
 
-type appended struct {
+// backlog is one sort of proposal.
+type backlog struct {
+	held                             []held // not stamped yet, oldest first
+	uncommittedBytes, committedBytes int
+}
+
+// held is some small proposals, or a large one.
+type held struct {
+	entries []*pb.Entry
+	name    copyName
+	backlog *backlog
+}
+
+// span is entries that were appended together.
+type span struct {
 	lastIndex uint64
-	monoMs    int64
+	monoMs    int64 // when they were appended, or committed
+	backlog   *backlog
+	bytes     int
 }
 
 func sizeOf(entries []*pb.Entry) (size int) {
@@ -33,47 +63,85 @@ func sizeOf(entries []*pb.Entry) (size int) {
 }
 
 // hold keeps proposals until they can be stamped. Those who made the ones that it drops propose them again.
-func (n *Node) hold(proposals []*pb.Entry) {
+func (n *Node) hold(b *backlog, name copyName, proposals ...*pb.Entry) {
 	in, size := &n.intake, sizeOf(proposals)
 	if in.heldBytes+size > maxHeldBytes {
 		n.cfg.Logger.Warn("dropped proposals", "count", len(proposals), "reason", ErrOverloaded)
 	} else if size > 0 {
-		in.held, in.heldBytes = append(in.held, proposals), in.heldBytes+size
+		b.held = append(b.held, held{proposals, name, b})
+		in.heldBytes += size
 	}
 }
 
+// noteAppended comes before the appends that carry an entry to the followers.
 func (n *Node) noteAppended(last *pb.Entry) {
+	in := &n.intake
 	_, mono := n.cfg.Clock()
-	n.intake.uncommitted = append(n.intake.uncommitted, appended{last.GetIndex(), mono})
+	s := span{last.GetIndex(), mono, cmp.Or(in.stamping.backlog, &in.small), sizeOf(in.stamping.entries)}
+	s.backlog.uncommittedBytes += s.bytes
+	in.uncommitted = append(in.uncommitted, s)
+	if name := in.stamping.name; name != (copyName{}) {
+		in.named[s.lastIndex%maxNamedEntries] = namedEntry{s.lastIndex, name}
+	}
+	in.stamping = held{}
+}
+
+// noteCommitted brings the leader's spans up to date.
+func (n *Node) noteCommitted(monoMs int64) {
+	in := &n.intake
+	for len(in.uncommitted) > 0 && in.uncommitted[0].lastIndex <= n.hard.GetCommit() {
+		s := in.uncommitted[0]
+		s.monoMs = monoMs
+		s.backlog.uncommittedBytes -= s.bytes
+		s.backlog.committedBytes += s.bytes
+		in.uncommitted, in.committed = in.uncommitted[1:], append(in.committed, s)
+	}
+	for len(in.committed) > 0 && monoMs-in.committed[0].monoMs > windowMs+n.time.tripMs {
+		s := in.committed[0]
+		s.backlog.committedBytes -= s.bytes
+		in.committed = in.committed[1:]
+	}
 }
 
 // lagMs is how much longer than a round trip the leader's oldest entry has been uncommitted.
 func (n *Node) lagMs() int64 {
-	in := &n.intake
-	for len(in.uncommitted) > 0 && in.uncommitted[0].lastIndex <= n.hard.GetCommit() {
-		in.uncommitted = in.uncommitted[1:]
-	}
-	if len(in.uncommitted) == 0 {
+	_, mono := n.cfg.Clock()
+	n.noteCommitted(mono)
+	if len(n.intake.uncommitted) == 0 {
 		return 0
 	}
-	_, mono := n.cfg.Clock()
-	return mono - in.uncommitted[0].monoMs - n.time.tripMs
+	return mono - n.intake.uncommitted[0].monoMs - n.time.tripMs
+}
+
+// nextBacklog returns one whose first proposals may be stamped now, or nil.
+func (in *intake) nextBacklog() *backlog {
+	for _, b := range []*backlog{&in.small, &in.own, &in.copied} {
+		if len(b.held) > 0 && b.uncommittedBytes < max(b.committedBytes, minWindowBytes) {
+			return b
+		}
+	}
+	return nil
 }
 
 // stampHeld appends the held proposals, if commits keep up and the time is agreed.
 func (n *Node) stampHeld() {
 	in := &n.intake
-	for n.lagMs() <= maxLagMs && len(in.held) > 0 {
+	for n.lagMs() <= maxLagMs && in.nextBacklog() != nil {
 		now, agreed := n.readClocks()
 		if !agreed {
 			return
 		}
-		proposals := in.held[0]
-		in.held[0], in.held, in.heldBytes = nil, in.held[1:], in.heldBytes-sizeOf(proposals)
-		for _, p := range proposals {
+		b := in.nextBacklog()
+		next := b.held[0]
+		b.held[0] = held{}
+		b.held = b.held[1:]
+		in.heldBytes -= sizeOf(next.entries)
+		for _, p := range next.entries {
 			setStamp(p, max(now, n.stamp))
 		}
-		n.append(proposals)
+		in.stamping = next
+		n.append(next.entries)
 		n.drain()
+		in.stamping = held{} // Raft may have refused them
 	}
 }
