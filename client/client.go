@@ -104,7 +104,7 @@ func (c *cluster) client(options Options) *Client {
 	if options.Patience <= 0 {
 		options.Patience = DefaultPatience
 	}
-	return &Client{cluster: c, options: options, route: newRoute(c, options.Spread)}
+	return &Client{cluster: c, options: options, route: &route{cluster: c, spread: options.Spread}}
 }
 
 // At returns a client that shares c's connections and makes each call once,

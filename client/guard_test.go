@@ -259,8 +259,30 @@ func TestRefusalsThatNameNoTimeAreRetriedEverMoreRarely(t *testing.T) {
 			m.cutOff.Store(true)
 		}
 		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute})
-		if err := claim(t, c); !Retryable(err) || total(mocks, claimsOf) > 80 || total(mocks, dialsOf) > 25 {
+		if err := claim(t, c); !Retryable(err) || total(mocks, claimsOf) > 100 || total(mocks, dialsOf) > 40 {
 			t.Errorf("%d posts and %d dials in a minute: %v", total(mocks, claimsOf), total(mocks, dialsOf), err)
 		}
 	})
+}
+
+func TestClientFindsTheMajorityAfterOneStayWithEachOtherKeeper(t *testing.T) {
+	const outage, limit = 5 * time.Second, 2 * (stayAfterMove + longestPause)
+	for first := range 5 {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, 5)
+				for _, m := range mocks {
+					m.cutOff.Store(true)
+				}
+				for i := range 3 {
+					time.AfterFunc(outage, func() { mocks[(first+i)%5].cutOff.Store(false) })
+				}
+				c, _ := newClient(t, network, mocks, Options{Patience: time.Minute})
+				back := time.Now().Add(outage)
+				if err := claim(t, c); err != nil || time.Since(back) > limit {
+					t.Errorf("%v of virtual time after the outage: %v", time.Since(back), err)
+				}
+			})
+		})
+	}
 }

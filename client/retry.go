@@ -15,6 +15,8 @@ const (
 	// The pause between a call's tries grows from firstPause to longestPause.
 	firstPause   = 50 * time.Millisecond
 	longestPause = 3 * time.Second
+	// pauseGrowth keeps a pause near a quarter of the trouble so far, so hosts are back soon after a short outage.
+	pauseGrowth = 1.25
 	// overloadLimit is how long a call is refused as overloaded before the client tries another keeper.
 	// All keepers feed one log, so as a rule the others are as busy.
 	overloadLimit = 4 * time.Second
@@ -50,7 +52,7 @@ type failures struct {
 func newFailures(patience time.Duration) *failures {
 	return &failures{
 		giveUpAt: time.Now().Add(patience), leaveAt: time.Now().Add(overloadLimit),
-		pauses: backoff.ExponentialBackOff{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: backoff.DefaultMultiplier},
+		pauses: backoff.ExponentialBackOff{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: pauseGrowth},
 	}
 }
 

@@ -8,15 +8,13 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/cenkalti/backoff/v5"
 )
 
 const (
 	// A move costs a keeper a handshake. So a client that has just moved puts up with
-	// refusals for about firstStay, and for twice as long after each further move.
-	firstStay   = time.Second
-	longestStay = 4 * time.Second
+	// refusals for stayAfterMove,
+	// which outlasts most elections. It does not grow, or hosts would be slow to find the majority that serves after an outage.
+	stayAfterMove = 1200 * time.Millisecond
 	// avoidFor is how long an endpoint that was found silent is passed over.
 	avoidFor = 10 * time.Second
 	// returnAfter is how long, at most, a client waits before it tries to go back to its first choice.
@@ -38,15 +36,9 @@ type route struct {
 	returnAt time.Time
 	// stay is how long the client puts up with refusals, from refusedAt on. An answer resets both.
 	stay      time.Duration
-	stays     backoff.ExponentialBackOff
 	refusedAt time.Time
 	// trustedUntil is when a contest may next ask a rival.
 	trustedUntil time.Time
-}
-
-func newRoute(cluster *cluster, spread []byte) *route {
-	stays := backoff.ExponentialBackOff{InitialInterval: firstStay, MaxInterval: longestStay, Multiplier: 2, RandomizationFactor: 0.25}
-	return &route{cluster: cluster, spread: spread, stays: stays}
 }
 
 // current returns the client's home.
@@ -125,7 +117,6 @@ func (r *route) noteAnswer(e *endpoint) {
 	defer r.mu.Unlock()
 	if r.home == e {
 		r.stay, r.refusedAt = 0, time.Time{}
-		r.stays.Reset()
 	}
 }
 
@@ -169,7 +160,7 @@ func (r *route) move(from, to *endpoint) {
 
 func (r *route) moveLocked(to *endpoint) {
 	r.setHome(to)
-	r.stay, r.refusedAt = r.stays.NextBackOff(), time.Time{}
+	r.stay, r.refusedAt = stayAfterMove, time.Time{}
 	r.returnAt = time.Now().Add(jitter(returnAfter))
 }
 

@@ -41,7 +41,7 @@ One client and five mock keepers in virtual time; the median of 40 runs, and the
 | `one-dial`: no brief dials beside the first | 5.5 | 10, 2 | 49, 13, 1.0 | 3.0 |
 
 The floor for ten posts is 10 tries and no connection. Backing off costs about a second at the end of a long outage, and holding one connection in place of five
-costs a handshake every 4 s while it lasts. We meant to delete the brief dials, but without them the test of several calls after a heal took up to 5.9 s, against its limit of 3.
+costs a handshake at each move while it lasts. We meant to delete the brief dials, but without them the test of several calls after a heal took up to 5.9 s, against its limit of 3.
 
 ## The storm
 
@@ -72,6 +72,23 @@ computes no handshake for a client that has hung up.
 
 In `gray.toml` the four epochs' p99 was 1.13, 1.13, 3.17 and 41.2 s before, and 1.54, 1.19, 2.88 and 42.2 s at 00b202b on a busier machine. In `leader-dies.toml`, runs in turn
 gave 2.75 and 1.59 s before, and 2.25 and 1.56 s at 00b202b.
+
+## The stay that grew
+
+Up to here, the time that a client stayed with a keeper that refused it doubled with each move, up to 4 s. Three of 24 soak schedules then failed at a load average of 300, each with
+one or two hosts that missed a seal. One had no fault of a keeper before its seal, and passed when played again. But seed 18 failed again, where 5291f35 passed.
+In it a majority restarts, and two keepers come back late. A host that landed on those two sat out both stays, and the work phase was 5 s. Our cases had all healed every keeper at once.
+
+| stay | no quorum for 4 s, then three keepers serve: median and worst s to find one | no quorum for a minute: tries, new connections |
+| --- | --- | --- |
+| 5291f35, which asks all five | 0.1, 0.4 | 1,011, 4 |
+| doubles up to 4 s | 0.7, 12.9 | 50, 13 |
+| doubles up to 2 s | 1.3, 7.3 | 58, 21 |
+| 1 s | 1.4, 4.8 | 65, 28 |
+| **1.2 s, and pauses that grow by a quarter in place of a half** | 0.9, 3.5 | 72, 29 |
+
+With a stay of 1 s, seeds 17 and 18 passed three times of three. The last row's worst in 1,800 runs of a 5 s outage was 6.2 s. That is the price of one connection and a fourteenth of the
+retries. A refusal that named a keeper that serves would remove it, and is the next thing to try.
 
 ## What a call and a host cost
 
