@@ -62,6 +62,8 @@ on different threads, which were not equally loaded, so only large differences m
 | 4 | `timeout` | 4,812 | 3.93 | 21.6 |
 | 5 | 5291f35 | 4,458 | 2.49 | 10.5 |
 | 5 | **and a longer one when the client's own timer is late** | 5,955; 5,383 | 2.31; 2.88 | 4.5; 4.5 |
+| 6 | 5291f35, at a load average over 200 | 5,269 | 2.38 | 4.1 |
+| 6 | and a stay of 1 s that does not grow (below) | 5,985 | 2.89 | 3.8 |
 
 **We thought that comparison needed no memory.** It does keep posts from being sent twice, but every late call began afresh and dialled a rival, which nearly doubled the connections.
 **We also thought that it made the client's own delay harmless.** A count by cause showed that most rivals were asked while the client's first TCP dial, on loopback, had not yet returned.
