@@ -15,8 +15,12 @@ import (
 
 	"kestrelgrid.example/assay/internal/backup"
 	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
+
+// streamGarbage is the garbage that may gather in a command that reads a whole epoch and keeps little of it.
+const streamGarbage = 64 << 20
 
 // exported describes an export that was written.
 type exported struct {
@@ -43,6 +47,7 @@ func exportCommand() *cobra.Command {
 	from := cmd.Flags().String("from-backup", "", "read a backup `folder`, and ask no keeper")
 	cobra.CheckErr(cmd.MarkFlagRequired("epoch"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		headroom.Reserve(streamGarbage)
 		items, done, err := exportItems(cmd.Context(), network, *from, result.Epoch, withoutOpenings)
 		if err != nil {
 			return err

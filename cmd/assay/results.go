@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/internal/headroom"
 	"kestrelgrid.example/assay/internal/results"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -35,6 +36,7 @@ func resultsCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
+		headroom.Reserve(streamGarbage)
 		hosts, write := c.Hosts(cmd.Context(), *epoch), printResults
 		if cmd.Flags().Changed("host") {
 			hosts = c.History(cmd.Context(), *host)

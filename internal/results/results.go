@@ -5,11 +5,11 @@ import (
 	"encoding/csv"
 	"encoding/hex"
 	"encoding/json"
-	"fmt"
 	"io"
 	"iter"
 	"reflect"
 	"regexp"
+	"strconv"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -99,7 +99,7 @@ func WriteCSV(w io.Writer, hosts Hosts) error {
 		row.Name = asText(row.Name)
 		values := reflect.ValueOf(row)
 		for i := range cells {
-			cells[i] = fmt.Sprint(values.Field(i).Interface())
+			cells[i] = cell(values.Field(i))
 		}
 		return out.Write(cells)
 	})
@@ -108,6 +108,16 @@ func WriteCSV(w io.Writer, hosts Hosts) error {
 	}
 	out.Flush()
 	return out.Error()
+}
+
+func cell(value reflect.Value) string {
+	switch value.Kind() {
+	case reflect.String:
+		return value.String()
+	case reflect.Bool:
+		return strconv.FormatBool(value.Bool())
+	}
+	return strconv.FormatUint(value.Uint(), 10)
 }
 
 // formulaStart matches where a spreadsheet could see a formula begin: at the
