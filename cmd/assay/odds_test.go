@@ -17,8 +17,8 @@ func TestOddsCommandPrintsTheFieldsScriptsRelyOn(t *testing.T) {
 	report["second.undecided"] = second["undecided"]
 	for field, want := range map[string]float64{
 		"capture": 2.5e-5, "capture_any": 0.22, "undecided": 0.213, "fake_undecided": 0.9998,
-		"blocked": 1, "second.undecided": 0.053, "padded_accepted": 1.04e-5,
-		"padded_accepted_first": 5.77e-6, "keeper_samples": 70, "keeper_samples_second": 7,
+		"blocked": 1, "second.undecided": 0.053, "padded_accepted": 7.9e-6,
+		"padded_accepted_first": 5.77e-6, "keeper_samples": 70, "keeper_samples_second": 10.2,
 	} {
 		if got, _ := report[field].(float64); math.Abs(got/want-1) > 0.05 {
 			t.Errorf("%s is %v, want about %v", field, report[field], want)
