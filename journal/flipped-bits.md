@@ -1,5 +1,7 @@
 # One flipped bit costs no bond
 
+> **Later:** Under rules 3 a wrong vote is no offence, so [only the check of its own opening is left](slots-and-lanes.md#the-self-checks-that-went).
+
 Rules 2 ask a host to re-run its own samples before it opens. But a host makes about 115 checks for each
 opening, and one wrong bit in any of them was a false accusation, which burns two bonds. So we followed
 a bit through each place where it can flip.

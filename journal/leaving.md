@@ -1,5 +1,9 @@
 # Leaving, and a host's own limits
 
+> **Later:** Rules 3 owe nothing later, so a host says goodbye in the open epoch, and the forecasts of unpaid reward are gone.
+> The default `--max-loss` is now 0. At the production fee the old default could never apply, and hosts paid fees for a reward that
+> had been set to 0 by mistake. Hosts of a network that charges a fee and pays in weight alone now have to say so.
+
 ## When to say goodbye
 
 Weight is paid as it serves, so a goodbye in the epoch of the last claim gives up one epoch's reward for

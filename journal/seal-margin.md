@@ -1,5 +1,7 @@
 # How close to the seal a host works
 
+> **Later:** The fixed rate of 5 posts a millisecond gave way to [margins that each host measures](#margins-from-what-was-measured).
+
 The first host stopped 10 s before a production seal and made its last raise. Rules 2 move `seal_at`
 after an outage. Whatever time the shipped host leaves unused goes to a host that is patched to use it,
 so the aim was to leave next to none, with or without outages.
@@ -55,3 +57,29 @@ estimate that openings use. It was not measured for claims.
   fall below the score on the record and stop. Only machines of nearly equal speed compete: nine that
   are 1% apart seal 0.970 (`twins-post-early.patch`). A host that has seen a twin now drops its early
   posts, and they seal 0.993.
+
+## Margins from what was measured
+
+The margins above assume 5,000 posts a second, and the safe one does not grow at all. Once keepers need more than 10 s for everyone's
+post, the rest miss the seal, fall back on an early claim, and load the keepers just as the openings begin.
+
+A host cannot learn the keepers' rate from posts that are spread out. So there are now two early posts in place of four, and all hosts make
+them at the same moment. A host's wait is then its place in the queue, and it makes its last posts three times that long before the seal.
+This orders the hosts with no word between them. It takes the shorter of its two waits, so that one outage does not count. The shorter of
+two waits is twice as likely to be near 0, and so a factor of 3 leaves the keepers a third of their rate to spare.
+A host makes the closing raise only if that fits after all the safe ones.
+
+These figures are from a model, not from keepers: `TestLastPostsFitBeforeTheSealAtAnyRateOfTheKeepers` plays the real plan against a queue
+of fixed rate, with a work phase of 10 minutes. The old plan is `experiments/host/fixed-rate-posts.patch`. A share is that of the phase which a host claims.
+
+| hosts, posts a second | fixed rate: posts a host, late posts, mean and least share | measured (kept): the same |
+| --- | --- | --- |
+| 4,000, 5,000 | 6, 0, 0.998, 0.998 | 4, 0, 0.998, 0.996 |
+| 100,000, 50,000 | 5, 0, 0.983, 0.983 | 4, 0, 0.996, 0.990 |
+| 100,000, 10,000 | 5, 0, 0.983, 0.983 | 3.6, 0, 0.976, 0.933 |
+| 100,000, 5,000 | 5, 48,951, 0.915, 0.813 | 3.3, 0, 0.955, 0.883 |
+| 1,000,000, 50,000 | 5, 489,456, 0.915, 0.813 | 3.3, 0, 0.955, 0.883 |
+
+The old plan wins where the burst just fits its 10 s, as the third row shows: the spare third is paid for in work. The new one's least share
+falls to whoever was last in the queue twice. The margin is at most a quarter of the phase, which is enough while all hosts' posts take
+up to a twelfth of it.

@@ -1,5 +1,7 @@
 # The host as a validator
 
+> **Later:** Rules 3 replaced the lanes, the lingering and the turns at opening: see [the validator under rules 3](slots-and-lanes.md).
+
 > **Later:** The way to leave a keeper, by a probe and a new transport, caused [a storm of redials](redial.md) and was replaced.
 
 A host has about 115 duties. A check takes 14 µs at cost 4 and 0.1 to 0.7 s at production cost, and
