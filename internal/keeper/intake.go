@@ -26,7 +26,11 @@ const (
 	verifyBatch = 64
 )
 
-var errKeyBusy = serve.Overloaded(100*time.Millisecond, "this key has too many posts under way")
+var (
+	errKeyBusy = serve.Overloaded(100*time.Millisecond, "this key has too many posts under way")
+	// The wait is a small part of the queue's, so that the keeper is not left idle if it becomes faster.
+	errQueueFull = serve.Overloaded(3*time.Second, "this keeper has more posts waiting than it can finish soon")
+)
 
 // intake takes clients' posts to the log. It is the one place that sets their pace.
 type intake struct {

@@ -133,12 +133,12 @@ func (k *Keeper) playRound(ctx context.Context, posts []*post) error {
 	tickets := make([]*admit.Ticket[*post], 0, len(posts))
 	for _, p := range posts {
 		p.round = all
-		ticket, retryAfter := k.intake.queueOf(p).Push(p, int64(proto.Size(p.command)), p.class, from)
+		ticket := k.intake.queueOf(p).Push(p, int64(proto.Size(p.command)), p.class, from)
 		if ticket != nil {
 			tickets = append(tickets, ticket)
 			continue
 		}
-		p.result.Err = serve.Overloaded(retryAfter, "this keeper has more posts waiting than it can finish soon")
+		p.result.Err = errQueueFull
 		p.finish()
 	}
 	if len(tickets) == 0 {

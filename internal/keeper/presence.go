@@ -23,7 +23,7 @@ const leaderGrace = time.Second
 // shortestRetry and longestRetry bound how long clients are told to wait while the keeper is out of service.
 const (
 	shortestRetry = 50 * time.Millisecond
-	longestRetry  = 2 * time.Second
+	longestRetry  = time.Second
 )
 
 // presence says whether this keeper is in some state, such as in service, and tells waiters when that ends.

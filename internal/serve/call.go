@@ -10,6 +10,8 @@ import (
 	"kestrelgrid.example/assay/internal/serve/admit"
 )
 
+var errNoRoom = Overloaded(time.Second, "this server has no room for more calls, or for more of this client's")
+
 // call is what the server holds for one request.
 type call struct {
 	server     *Server
@@ -64,11 +66,10 @@ func (c *call) admit(r *http.Request) error {
 }
 
 func (c *call) grow(bytes int64) error {
-	granted, retryAfter := c.hold.Grow(bytes)
-	if granted {
+	if c.hold.Grow(bytes) {
 		return nil
 	}
-	return Overloaded(retryAfter, "this server has no room for more calls, or for more of this client's")
+	return errNoRoom
 }
 
 // turnAway refuses a call unread. A client that leaves so many refusals unread that there is no room for more is cut off.

@@ -198,8 +198,7 @@ func TestCallsGetTheMemoryThatTheRecordLeaves(t *testing.T) {
 		s.fitCalls(record)
 		hold := s.memory.Connect("a", nil).NewHold()
 		defer hold.Release()
-		granted, _ := hold.Grow(100 * mib)
-		return granted
+		return hold.Grow(100 * mib)
 	}
 	if !fits(100*mib) || fits(500*mib) {
 		t.Error("a large call must fit beside a small record, and not beside a large one")

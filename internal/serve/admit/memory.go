@@ -32,8 +32,6 @@ const (
 	keyRoom   = 1 << 20
 	// StallTime is how long a hold may wait for its client before it counts as stalled.
 	StallTime = 5 * time.Second
-	// strangerRetry is how long a stranger waits after finding no room.
-	strangerRetry = time.Second
 	// Stalled holds are evicted from a pool that is fuller than this. One address fills at most 38%.
 	evictAbove = 0.5
 )
@@ -64,7 +62,6 @@ type Memory struct {
 	holds      list.List
 	addresses  map[string]*address
 	byKey      map[Key]*Client
-	pace       pace
 }
 
 // Hold is one call's part of a Memory.
@@ -119,19 +116,12 @@ func (m *Memory) fullness(pool Pool) float64 { return float64(m.used[pool]) / fl
 // NewHold returns a hold of nothing, which the caller must Release.
 func (c *Client) NewHold() *Hold { return &Hold{client: c} }
 
-// Grow adds to a hold. If there is no room, it returns when to try again.
-func (h *Hold) Grow(bytes int64) (granted bool, retryAfter time.Duration) {
+// Grow adds to a hold, and reports whether there was room.
+func (h *Hold) Grow(bytes int64) bool {
 	m := h.client.memory
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if h.take(FirstCalls, bytes) || h.take(KnownHosts, bytes) || h.take(Shared, bytes) {
-		return true, 0
-	}
-	if h.client.known.Load() == 0 {
-		// A stranger gets no turn, or a flood would put off the turns of known hosts.
-		return false, strangerRetry
-	}
-	return false, m.pace.nextTurn(0, time.Now())
+	return h.take(FirstCalls, bytes) || h.take(KnownHosts, bytes) || h.take(Shared, bytes)
 }
 
 // GrowToRefuse adds the room for a refusal, and reports whether there was any.
@@ -170,14 +160,11 @@ func (h *Hold) add(pool Pool, bytes int64) {
 
 // Release gives back all that is held.
 func (h *Hold) Release() {
-	m, now := h.client.memory, time.Now()
+	m := h.client.memory
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if h.place == nil {
 		return
-	}
-	if h.held[Refusals] == 0 {
-		m.pace.finish(now)
 	}
 	for pool := range pools {
 		h.add(pool, -h.held[pool])

@@ -19,7 +19,7 @@ const (
 func fill(c *Client) (holds []*Hold) {
 	for {
 		h := c.NewHold()
-		if granted, _ := h.Grow(call); !granted {
+		if !h.Grow(call) {
 			return holds
 		}
 		holds = append(holds, h)
@@ -124,7 +124,7 @@ func TestSlowUploadsStillFinishAtFourTimesTheLoad(t *testing.T) {
 				var evicted atomic.Bool
 				h := m.Connect(fmt.Sprint(i), func() { evicted.Store(true) }).NewHold()
 				m.EvictStalled()
-				if granted, _ := h.Grow(8 * call); granted {
+				if h.Grow(8 * call) {
 					h.AwaitClient()
 					uploads.Go(func() {
 						time.Sleep(uploadTime)

@@ -2,29 +2,22 @@ package admit
 
 import (
 	"math"
-	"math/rand/v2"
 	"time"
 )
 
 const (
-	// shortestRetry and longestRetry bound how long a refused client is told to wait.
-	shortestRetry = 250 * time.Millisecond
-	longestRetry  = 20 * time.Second
 	// A rate is mostly that of the last memoryTime, and is trusted after settlingTime without a pause in the work.
 	memoryTime   = time.Second
-	settlingTime = 2 * memoryTime
+	settlingTime = 5 * memoryTime
 )
 
-// pace measures how fast work really finishes, and tells refused clients to
-// return at that rate. Its owner guards it.
+// pace measures how fast work really finishes. Its owner guards it.
 type pace struct {
 	// finished counts what had finished at finishedAt, each less by a factor of e for every memoryTime of its age.
 	finished   float64
 	finishedAt time.Time
 	// busySince is when the work last began after a pause.
 	busySince time.Time
-	// lastTurn is when the client that was refused last is to return.
-	lastTurn time.Time
 }
 
 // lately returns about how many have finished in the last memoryTime.
@@ -40,15 +33,4 @@ func (p *pace) timeFor(n int, now time.Time) time.Duration {
 		return 0
 	}
 	return time.Duration(float64(n) / max(p.lately(now), 1) * float64(memoryTime))
-}
-
-// nextTurn returns how long a refused client is to wait: at least for least, and until
-// after those refused before it. Clients past longestRetry are spread over its second half.
-func (p *pace) nextTurn(least time.Duration, now time.Time) time.Duration {
-	wait := max(p.lastTurn.Sub(now)+p.timeFor(1, now), least, shortestRetry)
-	if wait > longestRetry {
-		return longestRetry - rand.N(longestRetry/2)
-	}
-	p.lastTurn = now.Add(wait)
-	return wait
 }

@@ -19,9 +19,9 @@ const (
 const (
 	// newcomerTurn gives newcomers one turn in this many, so that they never starve.
 	newcomerTurn = 8
-	// longestWait is how long an item may expect to wait. It is well short of a client's patience,
+	// longestWait is how long an item may expect to wait. It is short of a client's patience,
 	// so that what has been uploaded is finished, and not given up and sent again.
-	longestWait = 10 * time.Second
+	longestWait = 20 * time.Second
 	// firstFlight is how many items may be under way when none has finished lately.
 	firstFlight = 512
 )
@@ -61,8 +61,8 @@ func NewQueue[T any](window int64) *Queue[T] {
 	return q
 }
 
-// Push adds an item. If it would wait too long at the present rate, Push returns no ticket, and when to try again.
-func (q *Queue[T]) Push(item T, cost int64, class Class, from Source) (_ *Ticket[T], retryAfter time.Duration) {
+// Push adds an item. If it would wait too long at the present rate, Push returns nil.
+func (q *Queue[T]) Push(item T, cost int64, class Class, from Source) *Ticket[T] {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -74,13 +74,13 @@ func (q *Queue[T]) Push(item T, cost int64, class Class, from Source) (_ *Ticket
 		q.pace.busySince = now
 	}
 	if q.pace.timeFor(ahead, now) > longestWait {
-		return nil, q.pace.nextTurn(longestWait/2, now)
+		return nil
 	}
 	ticket := &Ticket[T]{Item: item, cost: cost, class: class}
 	ticket.place = own.push(from, ticket)
 	own.length++
 	q.wake()
-	return ticket, 0
+	return ticket
 }
 
 // Withdraw removes an item that no worker has taken yet, and otherwise does nothing.

@@ -71,7 +71,7 @@ func TestQueueIsFair(t *testing.T) {
 
 func TestHeldNewcomersWaitAndWithdrawnItemsNeverCome(t *testing.T) {
 	q := queued(arrival{"n", 2, Newcomer, Source{}}, arrival{"k", 9, Known, Source{}})
-	gone, _ := q.Push("x", 1, Known, Source{"b", 1})
+	gone := q.Push("x", 1, Known, Source{"b", 1})
 	q.Withdraw(gone)
 	q.Withdraw(gone)
 	q.HoldNewcomers(true)
@@ -122,7 +122,7 @@ func TestAsManyAreUnderWayAsFinishInASecond(t *testing.T) {
 	})
 }
 
-// Clients come at a multiple of the capacity for 20 s, and return when they are told to.
+// Clients come at a multiple of the capacity for 20 s, and return 3 s after a refusal.
 func TestOverloadedQueueKeepsItsRateBoundsTheWaitAndRecovers(t *testing.T) {
 	const capacity, seconds = 200, 20
 	for _, multiple := range []int{1, 2, 4} {
@@ -134,13 +134,9 @@ func TestOverloadedQueueKeepsItsRateBoundsTheWaitAndRecovers(t *testing.T) {
 			for i := range clients {
 				go func() {
 					time.Sleep(time.Duration(i) * time.Second / time.Duration(capacity*multiple))
-					for {
-						ticket, retryAfter := q.Push(time.Now(), 1, Known, Source{})
-						if ticket != nil {
-							return
-						}
+					for q.Push(time.Now(), 1, Known, Source{}) == nil {
 						refusals.Add(1)
-						time.Sleep(retryAfter)
+						time.Sleep(3 * time.Second)
 					}
 				}()
 			}
@@ -157,10 +153,10 @@ func TestOverloadedQueueKeepsItsRateBoundsTheWaitAndRecovers(t *testing.T) {
 			stop()
 			rate := float64(clients) / time.Since(start).Seconds()
 			t.Logf("%d times: %.0f a second, longest wait %v, %d refusals for %d", multiple, rate, longest, refusals.Load(), clients)
-			if rate < 0.95*capacity || longest > longestWait+time.Second || refusals.Load() > 2*int64(clients) {
+			if rate < 0.95*capacity || longest > longestWait+time.Second {
 				t.Fail()
 			}
-			if ticket, _ := q.Push(time.Now(), 1, Known, Source{}); ticket == nil {
+			if q.Push(time.Now(), 1, Known, Source{}) == nil {
 				t.Error("it still refuses once the load has gone")
 			}
 		})
