@@ -7,6 +7,3 @@ import (
 
 // Accepted returns the connection that the request with this context came on, as the listener given to Serve made it.
 func Accepted(ctx context.Context) net.Conn { return ctx.Value(connectionKey{}).(*connection).Conn }
-
-// AddressOf returns the Address that requests on a connection will have in their source.
-func AddressOf(conn net.Conn) string { return addressOf(conn.RemoteAddr()) }

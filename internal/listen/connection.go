@@ -41,7 +41,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		l.accepted++
-		c := &connection{Conn: conn, limit: l.limit, source: Source{Address: addressOf(conn.RemoteAddr()), Connection: l.accepted}}
+		c := &connection{Conn: conn, limit: l.limit, source: Source{Address: AddressOf(conn.RemoteAddr()), Connection: l.accepted}}
 		evicted := l.limit.add(c)
 		if evicted != nil {
 			_ = evicted.Conn.Close()
@@ -58,7 +58,8 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
-func addressOf(remote net.Addr) string {
+// AddressOf returns the Address of the requests that come from a remote end.
+func AddressOf(remote net.Addr) string {
 	parsed, _ := netip.ParseAddrPort(remote.String()) // any other kind of address shares the zero one
 	address := parsed.Addr().Unmap()
 	if address.Is6() {

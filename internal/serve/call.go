@@ -39,7 +39,7 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 	from := listen.Accepted(ctx).(*connection)
 	c := &call{
 		server: s, limits: s.limitsOf(r.URL.Path), connection: from,
-		source: admit.Source(listen.SourceOf(ctx)), hold: from.client.NewHold(),
+		source: listen.SourceOf(ctx), hold: from.client.NewHold(),
 	}
 	defer c.releaseOnceSent(w, r)
 	from.client.Charge(callWork + c.limits.ExtraWork)

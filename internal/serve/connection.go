@@ -31,7 +31,7 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 	c := &connection{Conn: conn}
 	c.open, c.closed = context.WithCancel(context.Background())
-	c.client = l.memory.Connect(listen.AddressOf(conn), c.hangUp)
+	c.client = l.memory.Connect(listen.AddressOf(conn.RemoteAddr()), c.hangUp)
 	return c, nil
 }
 

@@ -1,15 +1,14 @@
 // Package admit shares a server's memory, cores and log among its clients.
 package admit
 
-import "container/list"
+import (
+	"container/list"
+
+	"kestrelgrid.example/assay/internal/listen"
+)
 
 // Source is where a request comes from.
-type Source struct {
-	// Address is an IPv4 address or an IPv6 /64.
-	Address string
-	// Connection tells the connections from one address apart.
-	Connection uint64
-}
+type Source = listen.Source
 
 // line is a fair queue: addresses take turns, and so do the connections of one
 // address. It is a tree in which each node serves its children in turn.

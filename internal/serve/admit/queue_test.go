@@ -54,10 +54,10 @@ func TestQueueIsFair(t *testing.T) {
 		want     string
 	}{
 		"a quiet connection passes a backlog from its own address": {
-			[]arrival{{"n", 6, Known, Source{"a", 1}}, {"h", 2, Known, Source{"a", 2}}}, "nhnhnnnn",
+			[]arrival{{"n", 6, Known, Source{Address: "a", Connection: 1}}, {"h", 2, Known, Source{Address: "a", Connection: 2}}}, "nhnhnnnn",
 		},
 		"more connections buy an address no more turns": {
-			[]arrival{{"1", 2, Known, Source{"a", 1}}, {"2", 2, Known, Source{"a", 2}}, {"h", 3, Known, Source{"b", 3}}}, "1h2h1h2",
+			[]arrival{{"1", 2, Known, Source{Address: "a", Connection: 1}}, {"2", 2, Known, Source{Address: "a", Connection: 2}}, {"h", 3, Known, Source{Address: "b", Connection: 3}}}, "1h2h1h2",
 		},
 		"known hosts go first, but newcomers do not starve": {
 			[]arrival{{"n", 3, Newcomer, Source{}}, {"k", 15, Known, Source{}}}, strings.Repeat("kkkkkkkn", 2) + "kn",
@@ -71,7 +71,7 @@ func TestQueueIsFair(t *testing.T) {
 
 func TestHeldNewcomersWaitAndWithdrawnItemsNeverCome(t *testing.T) {
 	q := queued(arrival{"n", 2, Newcomer, Source{}}, arrival{"k", 9, Known, Source{}})
-	gone := q.Push("x", 1, Known, Source{"b", 1})
+	gone := q.Push("x", 1, Known, Source{Address: "b", Connection: 1})
 	q.Withdraw(gone)
 	q.Withdraw(gone)
 	q.HoldNewcomers(true)
