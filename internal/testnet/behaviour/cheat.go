@@ -83,7 +83,11 @@ func (c colluder) outputsOf(work puzzle.Puzzle, sealed *pb.Epoch, check host.Che
 	picks := puzzle.Pick(sealed.GetSeal().GetId(), check.Host[:], check.Score)
 	job := puzzle.NewJob(c.network, sealed.GetNumber(), sealed.GetChallenge(), check.Host[:])
 	outputs := new(vote.Outputs)
-	for sample := range check.Samples.Each() {
+	samples := check.Samples
+	if check.Finding != nil {
+		samples = vote.All() // the check has only the wrong sample, and a valid tag needs a whole window
+	}
+	for sample := range samples.Each() {
 		output := work.Unit(job, picks[sample])
 		outputs.Set(sample, output[:])
 	}

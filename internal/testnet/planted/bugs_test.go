@@ -54,7 +54,6 @@ func (o *outbox) add(command *pb.Command, done func(ledger.Result)) {
 		done(ledger.Result{Err: errGivenUp})
 		return
 	}`},
-	imports("internal/keeper/core/outbox.go", "sync/atomic"),
 }
 
 // fewBallots is no bug. Until its first restart a keeper takes five ballots and holds
@@ -156,6 +155,9 @@ var bugs = []struct {
 	}},
 	{"a silent host is paid for its checks", thinVotes, "P8", "was paid", []patch{
 		{"protocol/money.go", "if slotsOwed == 0 {", "if slotsDone == 0 {"},
+	}},
+	{"backers keep their bonds", captured, "P8", "where OFFENCE_BACKED_FALSE_CLAIM is due", []patch{
+		{"internal/ledger/settle.go", "case isValid && checks.Has(", "case false && checks.Has("},
 	}},
 	{"an epoch settles with a claim open", rogues, "P9", "still open", []patch{
 		{"internal/ledger/settle.go", " && s.allClosed()", ""},

@@ -44,6 +44,7 @@ func rightOutcomes(r *run, result *Result) {
 	}
 	for rec := range r.settled(new(Result)) {
 		checkNextTable(r, rec, result)
+		checkOffences(r, rec, result)
 		checkRewards(r, rec, result)
 	}
 	checkSecrecy(r, result)

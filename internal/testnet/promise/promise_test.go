@@ -264,6 +264,10 @@ func TestP8CatchesWrongOutcomes(t *testing.T) {
 		}},
 		{"a change of cost is ignored", "epoch 2: the weight 1000 of", func(p patient) { p.summary.Params.Cost *= 2 }},
 		{"a silent host is paid in full", "host-1 was paid", func(p patient) { p.hosts[historytest.Silent].Payout.Reward = p.hosts[2].GetPayout().GetReward() }},
+		{"a backer goes free", "where OFFENCE_BACKED_FALSE_CLAIM is due", func(p patient) {
+			p.claim(historytest.Fake).FirstVotes = bytes.Repeat([]byte{protocol.SlotValid}, 128)
+		}},
+		{"a fake keeps a weight", "keeps a reward or a weight", func(p patient) { p.hosts[historytest.Fake].Payout.NextWeight = 1 }},
 		{"a duty is not credited", "host-2 is said to have done", func(p patient) { p.hosts[2].Payout.SlotsDone-- }},
 		{"a host is made to leave", "said to have left", func(p patient) { p.hosts[2].Payout.Left = true }},
 		{"a host that left keeps its weight", "still has weight", func(p patient) {

@@ -12,14 +12,22 @@ import (
 const noticeDivisor = 4
 
 // duties counts the slots that one validator owed, and those of them that voted valid.
-type duties struct{ owed, done atomic.Uint32 }
+type duties struct {
+	owed, done atomic.Uint32
+	// backed says that it voted valid over the wrong sample of a false claim.
+	backed atomic.Bool
+}
 
 // countDuties adds a claim's slots to their holders' duties.
 func (h *hearing) countDuties() {
 	notice := h.summary.GetParams().GetValidationMs() / noticeDivisor
 	for _, s := range h.sittings {
 		calledLate := h.claim.GetCalledAt() == 0 || h.claim.GetCalledAt() > h.summary.GetDeadline()-notice
-		if !s.marked || h.claim.GetRuledFalse() || s.Number == protocol.SecondRound && calledLate {
+		if h.claim.GetRuledFalse() {
+			h.noteBackers(s)
+			continue
+		}
+		if !s.marked || s.Number == protocol.SecondRound && calledLate {
 			continue
 		}
 		for slot, row := range s.rows {
@@ -30,6 +38,33 @@ func (h *hearing) countDuties() {
 			if valid || !h.summary.GetDutiesExcused() && !s.Checks(uint16(slot), s.listed).Empty() {
 				h.duties[row].owed.Add(1)
 			}
+		}
+	}
+}
+
+func (h *hearing) noteBackers(s *sitting) {
+	wrong := int(h.claim.GetFinding().GetSample())
+	for slot, row := range s.rows {
+		if s.mark(slot) == protocol.SlotValid && s.Checks(uint16(slot), s.listed).Has(wrong) {
+			h.duties[row].backed.Store(true)
+		}
+	}
+}
+
+// checkOffences requires that a host is punished if, and only if, it backed a false claim or made one.
+func checkOffences(r *run, rec *record, result *Result) {
+	for _, h := range rec.hosts {
+		due := pb.Offence_OFFENCE_UNSPECIFIED
+		if row, seated := rec.table.Find(h.GetKey()); seated && rec.duties[row].backed.Load() {
+			due = pb.Offence_OFFENCE_BACKED_FALSE_CLAIM
+		} else if h.GetClaim().GetRuledFalse() {
+			due = pb.Offence_OFFENCE_BAD_CLAIM
+		}
+		switch payout := h.GetPayout(); {
+		case payout.GetOffence() != due:
+			result.broken(rec.Number, "%s has %v, where %v is due", r.label(h.GetKey()), payout.GetOffence(), due)
+		case due != pb.Offence_OFFENCE_UNSPECIFIED && (payout.GetReward() > 0 || payout.GetNextWeight() > 0 && !rec.stands()):
+			result.broken(rec.Number, "%s has %v, and keeps a reward or a weight", r.label(h.GetKey()), due)
 		}
 	}
 }
