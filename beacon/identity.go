@@ -42,7 +42,7 @@ func (id Identity) exchangeKey() hpke.PrivateKey {
 }
 
 func (id Identity) decrypt(info, ciphertext []byte) ([]byte, error) {
-	return hpke.Open(id.exchangeKey(), hpke.HKDFSHA256(), hpke.AES128GCM(), info, ciphertext)
+	return id.Decrypter(info)(ciphertext)
 }
 
 // encryptTo encrypts to the holder of a public identity.

@@ -112,6 +112,7 @@ type Keeper struct {
 	readers *admit.Gate
 	metrics *metrics
 	server  *serve.Server
+	uplink  *uplinkService
 	// halts carries the first damage that a request came upon.
 	halts chan error
 }
@@ -122,6 +123,8 @@ func Open(config Config) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
+	var relays *pb.RelayList
+	config.Network, relays = splitRelays(config.Network)
 	k := &Keeper{
 		config: config, identity: identity, log: cmp.Or(config.Logger, slog.Default()).With("keeper", identity.ID()),
 		signer:  protocol.Signer{Network: protocol.NetworkID(config.Network), Key: identity.Signing},
@@ -140,6 +143,7 @@ func Open(config Config) (*Keeper, error) {
 	if err := k.assemble(data); err != nil {
 		return nil, errors.Join(explain(err), data.Log.Close())
 	}
+	k.serveRelays(relays)
 	return k, nil
 }
 

@@ -25,12 +25,19 @@ func waitOf(ms int64) time.Duration {
 	return time.Duration(min(max(ms, 0), serve.MaxWait.Milliseconds())) * time.Millisecond
 }
 
-func (s nodeService) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+func checkWatch(r *pb.WatchRequest) error {
 	if n := len(r.GetHost()); n != 0 && n != len(protocol.Key{}) {
-		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "a host's key has %d bytes, not %d", len(protocol.Key{}), n)
+		return pb.Refuse(pb.Reason_REASON_MALFORMED, "a host's key has %d bytes, not %d", len(protocol.Key{}), n)
 	}
 	if len(r.GetHost()) > 0 && r.GetRules() < protocol.Version {
-		return nil, protocol.ErrOutdatedHost
+		return protocol.ErrOutdatedHost
+	}
+	return nil
+}
+
+func (s nodeService) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	if err := checkWatch(r); err != nil {
+		return nil, err
 	}
 	if err := s.awaitRevision(ctx, r.GetAfterRevision(), waitOf(r.GetWaitMs())); err != nil {
 		return nil, err
@@ -39,11 +46,18 @@ func (s nodeService) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 	if err != nil {
 		return nil, err
 	}
-	answer := &pb.WatchResponse{Epoch: view.Summary(), Now: s.replica.Now(), Standing: view.Standing(r.GetHost())}
+	answer := s.watched(view, r)
+	answer.Epoch, answer.Now = view.Summary(), s.replica.Now()
+	return answer, nil
+}
+
+// watched returns the part of an answer to Watch that depends on who asks.
+func (k *Keeper) watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchResponse {
+	answer := &pb.WatchResponse{Standing: view.Standing(r.GetHost()), Relays: k.uplink.relaysAfter(r.GetKnownRelays())}
 	if view.Roster().GetGeneration() != r.GetKnownGeneration() {
 		answer.Roster = view.Roster()
 	}
-	return answer, nil
+	return answer
 }
 
 // awaitRevision returns once the open epoch's revision is above the given one, or the wait is over.
@@ -78,13 +92,20 @@ func inOpenEpoch[T any](ctx context.Context, k *Keeper, number uint64, read func
 	})
 }
 
+func checkBriefs(r *pb.GetBriefsRequest) error {
+	if claims := len(r.GetClaims()); claims > protocol.MaxVotes {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "a call may ask for %d briefs, not %d; split it", protocol.MaxVotes, claims)
+	}
+	return nil
+}
+
 // GetBriefs waits until it has a brief, or all claims are done. Claims become done one by one,
 // and to return for each would cost a validator that awaits a second committee hundreds of calls.
 func (s nodeService) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
-	claims := len(r.GetClaims())
-	if claims > protocol.MaxVotes {
-		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "a call may ask for %d briefs, not %d; split it", protocol.MaxVotes, claims)
+	if err := checkBriefs(r); err != nil {
+		return nil, err
 	}
+	claims := len(r.GetClaims())
 	changes := s.events.applied
 	if r.GetRound() == protocol.SecondRound {
 		changes = s.events.called

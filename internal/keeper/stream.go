@@ -16,16 +16,21 @@ const factsGap = 5 * time.Millisecond
 
 const factsPerMessage = 512
 
+// checkCursor refuses a cursor past the next fact, once a quorum has confirmed that.
+func (k *Keeper) checkCursor(ctx context.Context, cursor uint64) error {
+	_, err := confirmed(ctx, k, func() (none any, _ error) {
+		if made := k.announced.Load().facts; cursor > made {
+			return none, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "the cursor is %d, and the record has only %d facts", cursor, made)
+		}
+		return none, nil
+	})
+	return err
+}
+
 // StreamFacts starts with an empty message, which shows that the stream is open.
 func (s recordService) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, stream *connect.ServerStream[pb.StreamFactsResponse]) error {
-	check := func() (uint64, error) {
-		if made := s.announced.Load().facts; r.GetCursor() > made {
-			return 0, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "the cursor is %d, and the record has only %d facts", r.GetCursor(), made)
-		}
-		return r.GetCursor(), nil
-	}
-	cursor, err := confirmed(ctx, s.Keeper, check)
-	if err != nil {
+	cursor := r.GetCursor()
+	if err := s.checkCursor(ctx, cursor); err != nil {
 		return err
 	}
 	if err := stream.Send(new(pb.StreamFactsResponse)); err != nil {

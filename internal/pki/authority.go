@@ -78,14 +78,18 @@ func (a *Authority) Sign(publicPEM []byte, id uint64, hosts []string) (certPEM [
 	if id == 0 {
 		return nil, errors.New("keeper IDs start at 1")
 	}
+	return a.certify(publicPEM, KeeperName(id), hosts, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+}
+
+func (a *Authority) certify(publicPEM []byte, name string, hosts []string, uses ...x509.ExtKeyUsage) (certPEM []byte, err error) {
 	public, err := parsePublicKey(publicPEM)
 	if err != nil {
 		return nil, err
 	}
-	template := newTemplate(KeeperName(id), keeperLife)
+	template := newTemplate(name, keeperLife)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
-	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	template.DNSNames = []string{KeeperName(id)}
+	template.ExtKeyUsage = uses
+	template.DNSNames = []string{name}
 	for _, host := range hosts {
 		switch ip := net.ParseIP(host); {
 		case ip != nil:

@@ -22,6 +22,8 @@ type Client struct {
 	throttle *throttle
 	// known is how many keys have it as their latest connection.
 	known atomic.Int64
+	// relay is set on a relay's connection, whose share does not depend on the keys that post through it.
+	relay atomic.Bool
 
 	// The memory's lock guards the rest.
 	keys   map[Key]struct{}
@@ -85,6 +87,9 @@ func (m *Memory) leave(a *address) {
 
 // Recognize moves a known key's room and cores to this connection, on which a post with its signature has come.
 func (c *Client) Recognize(key Key) {
+	if c.relay.Load() {
+		return
+	}
 	m := c.memory
 	m.mu.Lock()
 	defer m.mu.Unlock()

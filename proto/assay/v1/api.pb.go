@@ -34,7 +34,9 @@ type WatchRequest struct {
 	// The roster is left out if it is of this generation.
 	KnownGeneration uint64 `protobuf:"varint,4,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
 	// The version of the rules that the host follows. With `host` set, an older one is told to upgrade.
-	Rules         uint32 `protobuf:"varint,5,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules uint32 `protobuf:"varint,5,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The list of relays is left out unless it is of a later generation than this.
+	KnownRelays   uint64 `protobuf:"varint,6,opt,name=known_relays,json=knownRelays,proto3" json:"known_relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *WatchRequest) GetKnownGeneration() uint64 {
 func (x *WatchRequest) GetRules() uint32 {
 	if x != nil {
 		return x.Rules
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetKnownRelays() uint64 {
+	if x != nil {
+		return x.KnownRelays
 	}
 	return 0
 }
@@ -205,9 +214,10 @@ type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Record time when the answer was made.
-	Now           int64     `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
-	Standing      *Standing `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
-	Roster        *Roster   `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
+	Now           int64      `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	Standing      *Standing  `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
+	Roster        *Roster    `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
+	Relays        *RelayList `protobuf:"bytes,5,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +276,13 @@ func (x *WatchResponse) GetStanding() *Standing {
 func (x *WatchResponse) GetRoster() *Roster {
 	if x != nil {
 		return x.Roster
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetRelays() *RelayList {
+	if x != nil {
+		return x.Relays
 	}
 	return nil
 }
@@ -2691,13 +2708,14 @@ var File_assay_v1_api_proto protoreflect.FileDescriptor
 
 const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\"\xa3\x01\n" +
+	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\"\xc6\x01\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\fR\x04host\x12)\n" +
 	"\x10known_generation\x18\x04 \x01(\x04R\x0fknownGeneration\x12\x14\n" +
-	"\x05rules\x18\x05 \x01(\rR\x05rules\"\xd8\x01\n" +
+	"\x05rules\x18\x05 \x01(\rR\x05rules\x12!\n" +
+	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\"\xd8\x01\n" +
 	"\bStanding\x12+\n" +
 	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -2706,12 +2724,13 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"claimIndex\x12\x16\n" +
 	"\x06opened\x18\x05 \x01(\bR\x06opened\x12\"\n" +
 	"\x04seat\x18\x06 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleaving\"\xa2\x01\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\"\xcf\x01\n" +
 	"\rWatchResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12.\n" +
 	"\bstanding\x18\x03 \x01(\v2\x12.assay.v1.StandingR\bstanding\x12(\n" +
-	"\x06roster\x18\x04 \x01(\v2\x10.assay.v1.RosterR\x06roster\"9\n" +
+	"\x06roster\x18\x04 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12+\n" +
+	"\x06relays\x18\x05 \x01(\v2\x13.assay.v1.RelayListR\x06relays\"9\n" +
 	"\x10PostClaimRequest\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\"\x13\n" +
 	"\x11PostClaimResponse\"A\n" +
@@ -2957,19 +2976,20 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*Seat)(nil),                 // 46: assay.v1.Seat
 	(*Epoch)(nil),                // 47: assay.v1.Epoch
 	(*Roster)(nil),               // 48: assay.v1.Roster
-	(*Claim)(nil),                // 49: assay.v1.Claim
-	(*Opening)(nil),              // 50: assay.v1.Opening
-	(*Ballot)(nil),               // 51: assay.v1.Ballot
-	(*Receipt)(nil),              // 52: assay.v1.Receipt
-	(*Goodbye)(nil),              // 53: assay.v1.Goodbye
-	(*Order)(nil),                // 54: assay.v1.Order
-	(*Finding)(nil),              // 55: assay.v1.Finding
-	(*Fact)(nil),                 // 56: assay.v1.Fact
-	(*HostRecord)(nil),           // 57: assay.v1.HostRecord
-	(*PastOrder)(nil),            // 58: assay.v1.PastOrder
-	(*Network)(nil),              // 59: assay.v1.Network
-	(*Checkpoint)(nil),           // 60: assay.v1.Checkpoint
-	(*Entry)(nil),                // 61: assay.v1.Entry
+	(*RelayList)(nil),            // 49: assay.v1.RelayList
+	(*Claim)(nil),                // 50: assay.v1.Claim
+	(*Opening)(nil),              // 51: assay.v1.Opening
+	(*Ballot)(nil),               // 52: assay.v1.Ballot
+	(*Receipt)(nil),              // 53: assay.v1.Receipt
+	(*Goodbye)(nil),              // 54: assay.v1.Goodbye
+	(*Order)(nil),                // 55: assay.v1.Order
+	(*Finding)(nil),              // 56: assay.v1.Finding
+	(*Fact)(nil),                 // 57: assay.v1.Fact
+	(*HostRecord)(nil),           // 58: assay.v1.HostRecord
+	(*PastOrder)(nil),            // 59: assay.v1.PastOrder
+	(*Network)(nil),              // 60: assay.v1.Network
+	(*Checkpoint)(nil),           // 61: assay.v1.Checkpoint
+	(*Entry)(nil),                // 62: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	45, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -2977,84 +2997,85 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	47, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
 	48, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	49, // 5: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	50, // 6: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	51, // 7: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	52, // 8: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	53, // 9: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	54, // 10: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	55, // 11: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	47, // 12: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	48, // 13: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	47, // 14: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	44, // 15: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	47, // 16: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	45, // 17: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	45, // 18: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	56, // 19: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	56, // 20: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	56, // 21: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	31, // 22: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	57, // 23: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	57, // 24: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	57, // 25: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	56, // 26: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	45, // 27: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	58, // 28: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	59, // 29: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	60, // 30: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	61, // 31: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	47, // 32: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	56, // 33: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	57, // 34: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	60, // 35: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	42, // 36: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	18, // 37: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 38: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 39: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 40: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 41: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 42: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	11, // 43: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13, // 44: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	15, // 45: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	17, // 46: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	22, // 47: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	24, // 48: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	26, // 49: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	28, // 50: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	30, // 51: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	33, // 52: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	35, // 53: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	37, // 54: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	39, // 55: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	41, // 56: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 57: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 58: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 59: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 60: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 61: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 62: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	12, // 63: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14, // 64: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	16, // 65: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 66: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 67: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 68: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 69: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	29, // 70: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	32, // 71: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	34, // 72: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	36, // 73: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	38, // 74: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	40, // 75: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	43, // 76: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 77: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	58, // [58:78] is the sub-list for method output_type
-	38, // [38:58] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	49, // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
+	50, // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	51, // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	52, // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	53, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	54, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	55, // 11: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	56, // 12: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	47, // 13: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	48, // 14: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	47, // 15: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	44, // 16: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	47, // 17: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	45, // 18: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	45, // 19: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	57, // 20: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	57, // 21: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	57, // 22: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	31, // 23: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	58, // 24: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	58, // 25: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	58, // 26: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	57, // 27: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	45, // 28: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	59, // 29: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	60, // 30: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	61, // 31: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	62, // 32: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	47, // 33: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	57, // 34: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	58, // 35: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	61, // 36: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	42, // 37: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	18, // 38: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 39: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 40: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 41: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 42: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 43: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	11, // 44: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13, // 45: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	15, // 46: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	17, // 47: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	22, // 48: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	24, // 49: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	26, // 50: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	28, // 51: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	30, // 52: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	33, // 53: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	35, // 54: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	37, // 55: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	39, // 56: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	41, // 57: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 58: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 59: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 60: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 61: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 62: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 63: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	12, // 64: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14, // 65: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	16, // 66: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 67: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 68: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 69: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 70: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	29, // 71: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	32, // 72: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	34, // 73: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	36, // 74: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	38, // 75: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	40, // 76: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	43, // 77: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 78: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	59, // [59:79] is the sub-list for method output_type
+	39, // [39:59] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }

@@ -639,7 +639,9 @@ type Network struct {
 	CaPem   string    `protobuf:"bytes,6,opt,name=ca_pem,json=caPem,proto3" json:"ca_pem,omitempty"`
 	Keepers []*Keeper `protobuf:"bytes,7,rep,name=keepers,proto3" json:"keepers,omitempty"`
 	// The generation of the roster that keepers lists. Absent means 1. Clients follow only later ones.
-	Generation    uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
+	// If it lists any, clients call these in place of the keepers. It is no part of the record, or of an export.
+	Relays        *RelayList `protobuf:"bytes,9,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +732,141 @@ func (x *Network) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Network) GetRelays() *RelayList {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+// The relays that the operator runs.
+type RelayList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each change. Everyone follows the highest that they have seen.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// In ascending order of ID.
+	Relays []*Relay `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
+	// The operator's.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayList) Reset() {
+	*x = RelayList{}
+	mi := &file_assay_v1_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayList) ProtoMessage() {}
+
+func (x *RelayList) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayList.ProtoReflect.Descriptor instead.
+func (*RelayList) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayList) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RelayList) GetRelays() []*Relay {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *RelayList) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// One relay.
+type Relay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Named in its certificate, and never used again.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// HOST:PORT of its API.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The SHA-256 of the token by which keepers know it.
+	TokenHash     []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_assay_v1_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Relay) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Relay) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Relay) GetTokenHash() []byte {
+	if x != nil {
+		return x.TokenHash
+	}
+	return nil
+}
+
 // One record keeper.
 type Keeper struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -748,7 +885,7 @@ type Keeper struct {
 
 func (x *Keeper) Reset() {
 	*x = Keeper{}
-	mi := &file_assay_v1_record_proto_msgTypes[1]
+	mi := &file_assay_v1_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +897,7 @@ func (x *Keeper) String() string {
 func (*Keeper) ProtoMessage() {}
 
 func (x *Keeper) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[1]
+	mi := &file_assay_v1_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +910,7 @@ func (x *Keeper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
 func (*Keeper) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{1}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Keeper) GetId() uint64 {
@@ -828,7 +965,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_assay_v1_record_proto_msgTypes[2]
+	mi := &file_assay_v1_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +977,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[2]
+	mi := &file_assay_v1_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +990,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{2}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Roster) GetGeneration() uint64 {
@@ -909,7 +1046,7 @@ type Params struct {
 
 func (x *Params) Reset() {
 	*x = Params{}
-	mi := &file_assay_v1_record_proto_msgTypes[3]
+	mi := &file_assay_v1_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1058,7 @@ func (x *Params) String() string {
 func (*Params) ProtoMessage() {}
 
 func (x *Params) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[3]
+	mi := &file_assay_v1_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1071,7 @@ func (x *Params) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Params.ProtoReflect.Descriptor instead.
 func (*Params) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Params) GetPuzzle() string {
@@ -1051,7 +1188,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_assay_v1_record_proto_msgTypes[4]
+	mi := &file_assay_v1_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1200,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[4]
+	mi := &file_assay_v1_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1213,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Account) GetKey() []byte {
@@ -1149,7 +1286,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_assay_v1_record_proto_msgTypes[5]
+	mi := &file_assay_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1298,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[5]
+	mi := &file_assay_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1311,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Totals) GetCredited() uint64 {
@@ -1224,7 +1361,7 @@ type PastOrder struct {
 
 func (x *PastOrder) Reset() {
 	*x = PastOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[6]
+	mi := &file_assay_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1373,7 @@ func (x *PastOrder) String() string {
 func (*PastOrder) ProtoMessage() {}
 
 func (x *PastOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[6]
+	mi := &file_assay_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1386,7 @@ func (x *PastOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastOrder.ProtoReflect.Descriptor instead.
 func (*PastOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PastOrder) GetId() string {
@@ -1287,7 +1424,7 @@ type TableOrigin struct {
 
 func (x *TableOrigin) Reset() {
 	*x = TableOrigin{}
-	mi := &file_assay_v1_record_proto_msgTypes[7]
+	mi := &file_assay_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1436,7 @@ func (x *TableOrigin) String() string {
 func (*TableOrigin) ProtoMessage() {}
 
 func (x *TableOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[7]
+	mi := &file_assay_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1449,7 @@ func (x *TableOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
 func (*TableOrigin) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableOrigin) GetParams() *Params {
@@ -1361,7 +1498,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1510,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1523,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -1509,7 +1646,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1658,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1671,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -1599,7 +1736,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1748,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1761,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -1701,7 +1838,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1850,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1863,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -1768,7 +1905,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1917,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1930,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -1885,7 +2022,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2034,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2047,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -1951,7 +2088,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2100,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2113,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -2049,7 +2186,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2198,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2211,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -2152,7 +2289,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2301,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2314,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -2214,7 +2351,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2363,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2376,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -2280,7 +2417,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2429,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2442,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -2371,7 +2508,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2520,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2533,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -2451,7 +2588,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2600,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2613,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Order) GetId() string {
@@ -2562,7 +2699,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2711,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2724,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2736,7 +2873,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2885,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2898,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -2804,7 +2941,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2953,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2966,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -2875,7 +3012,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3024,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3037,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -3010,7 +3147,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3159,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3172,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -3148,7 +3285,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3297,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3310,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -3322,7 +3459,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3471,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3484,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -3481,7 +3618,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3630,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3643,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -3549,7 +3686,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3698,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3711,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -3657,7 +3794,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3806,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3819,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -3854,7 +3991,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +4003,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4016,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -4097,7 +4234,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4246,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4259,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -4150,7 +4287,7 @@ var File_assay_v1_record_proto protoreflect.FileDescriptor
 
 const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x15assay/v1/record.proto\x12\bassay.v1\"\xfd\x01\n" +
+	"\x15assay/v1/record.proto\x12\bassay.v1\"\xaa\x02\n" +
 	"\aNetwork\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -4161,7 +4298,19 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\akeepers\x18\a \x03(\v2\x10.assay.v1.KeeperR\akeepers\x12\x1e\n" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
-	"generation\"\x83\x01\n" +
+	"generation\x12+\n" +
+	"\x06relays\x18\t \x01(\v2\x13.assay.v1.RelayListR\x06relays\"r\n" +
+	"\tRelayList\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12'\n" +
+	"\x06relays\x18\x02 \x03(\v2\x0f.assay.v1.RelayR\x06relays\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"P\n" +
+	"\x05Relay\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\"\x83\x01\n" +
 	"\x06Keeper\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -4593,7 +4742,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),           // 0: assay.v1.Fate
 	(Scope)(0),          // 1: assay.v1.Scope
@@ -4605,90 +4754,94 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(TableRule)(0),      // 7: assay.v1.TableRule
 	(Reason)(0),         // 8: assay.v1.Reason
 	(*Network)(nil),     // 9: assay.v1.Network
-	(*Keeper)(nil),      // 10: assay.v1.Keeper
-	(*Roster)(nil),      // 11: assay.v1.Roster
-	(*Params)(nil),      // 12: assay.v1.Params
-	(*Account)(nil),     // 13: assay.v1.Account
-	(*Totals)(nil),      // 14: assay.v1.Totals
-	(*PastOrder)(nil),   // 15: assay.v1.PastOrder
-	(*TableOrigin)(nil), // 16: assay.v1.TableOrigin
-	(*Checkpoint)(nil),  // 17: assay.v1.Checkpoint
-	(*Claim)(nil),       // 18: assay.v1.Claim
-	(*Opening)(nil),     // 19: assay.v1.Opening
-	(*Seat)(nil),        // 20: assay.v1.Seat
-	(*Ballot)(nil),      // 21: assay.v1.Ballot
-	(*Goodbye)(nil),     // 22: assay.v1.Goodbye
-	(*Receipt)(nil),     // 23: assay.v1.Receipt
-	(*Ruling)(nil),      // 24: assay.v1.Ruling
-	(*Call)(nil),        // 25: assay.v1.Call
-	(*Finding)(nil),     // 26: assay.v1.Finding
-	(*Share)(nil),       // 27: assay.v1.Share
-	(*Transfer)(nil),    // 28: assay.v1.Transfer
-	(*Order)(nil),       // 29: assay.v1.Order
-	(*Command)(nil),     // 30: assay.v1.Command
-	(*Batch)(nil),       // 31: assay.v1.Batch
-	(*Entry)(nil),       // 32: assay.v1.Entry
-	(*Seal)(nil),        // 33: assay.v1.Seal
-	(*Fact)(nil),        // 34: assay.v1.Fact
-	(*Payout)(nil),      // 35: assay.v1.Payout
-	(*ClaimRecord)(nil), // 36: assay.v1.ClaimRecord
-	(*RefusedVote)(nil), // 37: assay.v1.RefusedVote
-	(*HostRecord)(nil),  // 38: assay.v1.HostRecord
-	(*Counts)(nil),      // 39: assay.v1.Counts
-	(*Epoch)(nil),       // 40: assay.v1.Epoch
-	(*Refusal)(nil),     // 41: assay.v1.Refusal
+	(*RelayList)(nil),   // 10: assay.v1.RelayList
+	(*Relay)(nil),       // 11: assay.v1.Relay
+	(*Keeper)(nil),      // 12: assay.v1.Keeper
+	(*Roster)(nil),      // 13: assay.v1.Roster
+	(*Params)(nil),      // 14: assay.v1.Params
+	(*Account)(nil),     // 15: assay.v1.Account
+	(*Totals)(nil),      // 16: assay.v1.Totals
+	(*PastOrder)(nil),   // 17: assay.v1.PastOrder
+	(*TableOrigin)(nil), // 18: assay.v1.TableOrigin
+	(*Checkpoint)(nil),  // 19: assay.v1.Checkpoint
+	(*Claim)(nil),       // 20: assay.v1.Claim
+	(*Opening)(nil),     // 21: assay.v1.Opening
+	(*Seat)(nil),        // 22: assay.v1.Seat
+	(*Ballot)(nil),      // 23: assay.v1.Ballot
+	(*Goodbye)(nil),     // 24: assay.v1.Goodbye
+	(*Receipt)(nil),     // 25: assay.v1.Receipt
+	(*Ruling)(nil),      // 26: assay.v1.Ruling
+	(*Call)(nil),        // 27: assay.v1.Call
+	(*Finding)(nil),     // 28: assay.v1.Finding
+	(*Share)(nil),       // 29: assay.v1.Share
+	(*Transfer)(nil),    // 30: assay.v1.Transfer
+	(*Order)(nil),       // 31: assay.v1.Order
+	(*Command)(nil),     // 32: assay.v1.Command
+	(*Batch)(nil),       // 33: assay.v1.Batch
+	(*Entry)(nil),       // 34: assay.v1.Entry
+	(*Seal)(nil),        // 35: assay.v1.Seal
+	(*Fact)(nil),        // 36: assay.v1.Fact
+	(*Payout)(nil),      // 37: assay.v1.Payout
+	(*ClaimRecord)(nil), // 38: assay.v1.ClaimRecord
+	(*RefusedVote)(nil), // 39: assay.v1.RefusedVote
+	(*HostRecord)(nil),  // 40: assay.v1.HostRecord
+	(*Counts)(nil),      // 41: assay.v1.Counts
+	(*Epoch)(nil),       // 42: assay.v1.Epoch
+	(*Refusal)(nil),     // 43: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
-	10, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
-	10, // 1: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
-	12, // 2: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
-	12, // 3: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	11, // 4: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	13, // 5: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	14, // 6: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	15, // 7: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	16, // 8: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	20, // 9: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 10: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 11: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	2,  // 12: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	28, // 13: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	12, // 14: assay.v1.Order.params:type_name -> assay.v1.Params
-	11, // 15: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	18, // 16: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	19, // 17: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	21, // 18: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	24, // 19: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	27, // 20: assay.v1.Command.share:type_name -> assay.v1.Share
-	29, // 21: assay.v1.Command.order:type_name -> assay.v1.Order
-	22, // 22: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	25, // 23: assay.v1.Command.call:type_name -> assay.v1.Call
-	30, // 24: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	31, // 25: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 26: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 27: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 28: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	24, // 29: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	34, // 30: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	34, // 31: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	34, // 32: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	26, // 33: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 34: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	20, // 35: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	36, // 36: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	35, // 37: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	37, // 38: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 39: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	12, // 40: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	33, // 41: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	39, // 42: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 43: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	8,  // 44: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	12, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
+	10, // 1: assay.v1.Network.relays:type_name -> assay.v1.RelayList
+	11, // 2: assay.v1.RelayList.relays:type_name -> assay.v1.Relay
+	12, // 3: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
+	14, // 4: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
+	14, // 5: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	13, // 6: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	15, // 7: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	16, // 8: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	17, // 9: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	18, // 10: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	22, // 11: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 12: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 13: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	2,  // 14: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	30, // 15: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	14, // 16: assay.v1.Order.params:type_name -> assay.v1.Params
+	13, // 17: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	20, // 18: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	21, // 19: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	23, // 20: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	26, // 21: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	29, // 22: assay.v1.Command.share:type_name -> assay.v1.Share
+	31, // 23: assay.v1.Command.order:type_name -> assay.v1.Order
+	24, // 24: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	27, // 25: assay.v1.Command.call:type_name -> assay.v1.Call
+	32, // 26: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	33, // 27: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	3,  // 28: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	4,  // 29: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	5,  // 30: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	26, // 31: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	36, // 32: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	36, // 33: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	36, // 34: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	28, // 35: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 36: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	22, // 37: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	38, // 38: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	37, // 39: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	39, // 40: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	6,  // 41: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	14, // 42: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	35, // 43: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	41, // 44: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	7,  // 45: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	8,  // 46: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -4696,8 +4849,8 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[20].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[21].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[22].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[23].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -4713,7 +4866,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

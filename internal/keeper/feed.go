@@ -1,0 +1,147 @@
+package keeper
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/relay/marks"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// feedGap is the least time between two messages of a feed, unless the epoch's revision rises.
+	feedGap          = 25 * time.Millisecond
+	claimsPerMessage = 16384
+	// Marks are kept for this many times as long as they took to make, which bounds their share of a core.
+	marksRest = 10
+)
+
+// feed is what one relay has been sent.
+type feed struct {
+	*uplinkService
+	rosterGeneration, relaysGeneration uint64
+	sealID                             []byte
+	claims                             uint32
+	// marks is nil until all claims have been sent.
+	marks marks.Marks
+}
+
+func (s *uplinkService) Follow(ctx context.Context, r *pb.FollowRequest, stream *connect.ServerStream[pb.FollowResponse]) error {
+	if err := s.adopt(r.GetRelays()); err != nil {
+		return err
+	}
+	f := &feed{uplinkService: s, sealID: r.GetSealId(), claims: r.GetClaims()}
+	for {
+		revised, applied := s.events.revised.wait(), s.events.applied.wait()
+		if err := s.recognize(ctx, r.GetToken()); err != nil {
+			return err
+		}
+		message, err := f.next()
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(message); err != nil {
+			return err
+		}
+		if len(message.GetScores()) > 0 {
+			continue
+		}
+		if _, err := s.await(ctx, revised, time.After(feedGap)); err != nil {
+			return err
+		}
+		if _, err := s.await(ctx, applied, time.After(envelope.FeedBeat-feedGap)); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *feed) next() (*pb.FollowResponse, error) {
+	view, err := f.viewInService()
+	if err != nil {
+		return nil, err
+	}
+	message := &pb.FollowResponse{Epoch: view.Summary(), Facts: f.announced.Load().facts, Relays: f.relaysAfter(f.relaysGeneration)}
+	f.relaysGeneration = max(f.relaysGeneration, message.GetRelays().GetGeneration())
+	if roster := view.Roster(); roster.GetGeneration() != f.rosterGeneration {
+		message.Roster, f.rosterGeneration = roster, roster.GetGeneration()
+	}
+	seal := message.GetEpoch().GetSeal()
+	if !bytes.Equal(seal.GetId(), f.sealID) {
+		f.sealID, f.claims, f.marks = seal.GetId(), 0, nil
+	}
+	switch {
+	case f.claims < seal.GetClaims():
+		f.addClaims(view, message)
+	case seal != nil:
+		err = f.addMarks(view, message)
+	}
+	return message, err
+}
+
+func (f *feed) addClaims(view *ledger.View, message *pb.FollowResponse) {
+	count := min(message.GetEpoch().GetSeal().GetClaims()-f.claims, claimsPerMessage)
+	message.Hosts, message.Scores = make([]byte, 0, int(count)*len(protocol.Key{})), make([]uint64, count)
+	for i := range count {
+		brief := view.Brief(f.claims+i, protocol.FirstRound)
+		message.Hosts, message.Scores[i] = append(message.Hosts, brief.Host[:]...), brief.Score
+	}
+	f.claims += count
+}
+
+func (f *feed) addMarks(view *ledger.View, message *pb.FollowResponse) error {
+	now, err := f.uplinkService.marks.of(view)
+	if err != nil {
+		return err
+	}
+	if f.marks == nil {
+		f.marks = marks.New(message.GetEpoch().GetSeal().GetClaims())
+	}
+	message.Marks, f.marks = now.Since(f.marks), now
+	return nil
+}
+
+// marksCache shares among all feeds the marks, which take a pass over all claims.
+type marksCache struct {
+	mu         sync.Mutex
+	sealID     []byte
+	index      uint64
+	freshUntil time.Time
+	marks      marks.Marks
+}
+
+// of returns the marks of a sealed epoch as of a view, or a little earlier.
+func (c *marksCache) of(view *ledger.View) (marks.Marks, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	seal, start := view.Summary().GetSeal(), time.Now()
+	if bytes.Equal(c.sealID, seal.GetId()) && (c.index >= view.Index() || start.Before(c.freshUntil)) {
+		return c.marks, nil
+	}
+	progress, err := view.Progress()
+	if err != nil {
+		return nil, err
+	}
+	made := marks.New(seal.GetClaims())
+	copy(made.Of(marks.Opened), progress.GetOpened())
+	copy(made.Of(marks.Decided), progress.GetDecided())
+	copy(made.Of(marks.Called), progress.GetCalled())
+	briefed, waiting := made.Of(marks.Briefed), made.Of(marks.Waiting)
+	for claim := range seal.GetClaims() {
+		switch view.Need(claim, protocol.FirstRound) {
+		case ledger.NeedEarlyVotes, ledger.NeedVotes:
+			briefed.Add(claim)
+		case ledger.NeedWait:
+			waiting.Add(claim)
+		}
+	}
+	c.sealID, c.index, c.marks = seal.GetId(), view.Index(), made
+	c.freshUntil = time.Now().Add(marksRest * time.Since(start))
+	return made, nil
+}

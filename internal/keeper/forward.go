@@ -1,0 +1,249 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/serve/admit"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+const (
+	// revisionWait bounds how long a batch waits for this keeper to have what its relay has seen on another.
+	revisionWait = time.Second
+	// questionWork is what a client is charged for unsealing one question, and signing its answer.
+	questionWork = 100 * time.Microsecond
+)
+
+func (s *uplinkService) Forward(ctx context.Context, r *pb.ForwardRequest, stream *connect.ServerStream[pb.ForwardResponse]) error {
+	if err := s.recognize(ctx, r.GetToken()); err != nil {
+		return err
+	}
+	if count := len(r.GetQuestions()); count > envelope.MaxBatch {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "a batch may have %d questions, not %d", envelope.MaxBatch, count)
+	}
+	if err := s.awaitRevision(ctx, max(r.GetRevision(), 1)-1, revisionWait); err != nil {
+		return err
+	}
+	return s.answerAll(ctx, r.GetQuestions(), stream.Send)
+}
+
+// Ask answers a batch of one, for a client that does not trust what lies between it and this keeper.
+func (s *uplinkService) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskResponse, error) {
+	if kind, _ := envelope.KindOf(r.GetQuestion()); kind != envelope.Opening {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "a keeper takes only an opening as a question; make other calls directly")
+	}
+	if err := serve.Spend(ctx, questionWork); err != nil {
+		return nil, err
+	}
+	reply := new(pb.AskResponse)
+	err := s.answerAll(ctx, []*pb.Question{r.GetQuestion()}, func(part *pb.ForwardResponse) error {
+		reply.Answer, reply.Attestation = part.GetItems()[0].GetAnswer(), part.GetAttestation()
+		return nil
+	})
+	return reply, err
+}
+
+// batch is some questions that are being answered.
+type batch struct {
+	*uplinkService
+	view      *ledger.View
+	questions []*pb.Question
+	sending   sync.Mutex
+	send      func(*pb.ForwardResponse) error
+}
+
+// part gathers the answers that get one signature.
+type part struct {
+	items []*pb.ForwardResponse_Item
+	// watched is set if an answer needs the open epoch.
+	watched bool
+	// retry is why a question was left out. Its relay asks again, so that its host need not.
+	retry error
+}
+
+func (p *part) add(question int, response proto.Message, err error, knownKey []byte) {
+	switch pb.ReasonOf(err) {
+	case pb.Reason_REASON_UNSPECIFIED, pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_OVERLOADED:
+		if err != nil {
+			p.retry = err
+			return
+		}
+	}
+	p.items = append(p.items, &pb.ForwardResponse_Item{Question: uint32(question), Answer: envelope.NewAnswer(response, err), KnownKey: knownKey})
+}
+
+// relayedPost is a question that is a post.
+type relayedPost struct {
+	question int
+	*post
+}
+
+// answerAll sends answers as they are ready: polls at once, each class of posts together, and look-ups one by one.
+// So newcomers that are held back, or a slow look-up, delay nobody else.
+func (s *uplinkService) answerAll(ctx context.Context, questions []*pb.Question, send func(*pb.ForwardResponse) error) error {
+	view, err := s.viewInService()
+	if err != nil {
+		return err
+	}
+	b := &batch{uplinkService: s, view: view, questions: questions, send: send}
+	var group errgroup.Group
+	var atOnce part
+	posts := map[admit.Class][]relayedPost{}
+	for i, q := range questions {
+		kind, err := envelope.KindOf(q)
+		switch {
+		case err != nil:
+			atOnce.add(i, nil, err, nil)
+		case kind == envelope.Post || kind == envelope.Opening:
+			command, err := b.commandOf(q)
+			if err != nil {
+				atOnce.add(i, nil, err, nil)
+				continue
+			}
+			p := s.newPost(view, command)
+			posts[p.class] = append(posts[p.class], relayedPost{i, p})
+		case kind == envelope.LookUp || !b.poll(i, &atOnce):
+			group.Go(func() error { return b.lookUp(ctx, i) })
+		}
+	}
+	for _, class := range posts {
+		group.Go(func() error { return b.post(ctx, class) })
+	}
+	err = b.finish(&atOnce)
+	return cmp.Or(err, group.Wait())
+}
+
+// finish signs a part and sends it.
+func (b *batch) finish(p *part) (err error) {
+	if len(p.items) == 0 {
+		return p.retry
+	}
+	attestation := &pb.Attestation{Keeper: b.ID(), Now: b.replica.Now()}
+	if p.watched {
+		attestation.Epoch, err = proto.Marshal(b.view.Summary())
+		if err != nil {
+			return err
+		}
+	}
+	envelope.Attest(b.signer, attestation, envelope.NewTree(b.questions, p.items))
+	b.sending.Lock()
+	defer b.sending.Unlock()
+	return cmp.Or(b.send(&pb.ForwardResponse{Items: p.items, Attestation: attestation}), p.retry)
+}
+
+// poll answers a question from the batch's view, and reports whether it could. The relay has done any waiting.
+func (b *batch) poll(question int, into *part) bool {
+	q := b.questions[question]
+	if q.GetProcedure() == api.NodeServiceWatchProcedure {
+		r := new(pb.WatchRequest)
+		err := decodeRequest(q.GetRequest(), r)
+		into.add(question, b.watched(b.view, r), cmp.Or(err, checkWatch(r)), nil)
+		into.watched = true
+		return true
+	}
+	// A refusal needs a quorum read, so it is left to a look-up.
+	r := new(pb.GetBriefsRequest)
+	if decodeRequest(q.GetRequest(), r) != nil || r.GetEpoch() != b.view.Number() || checkBriefs(r) != nil {
+		return false
+	}
+	briefs, err := b.view.Briefs(r)
+	if err == nil {
+		into.add(question, briefs, nil, nil)
+	}
+	return err == nil
+}
+
+func (b *batch) lookUp(ctx context.Context, question int) error {
+	q := b.questions[question]
+	response, err := b.lookUps[q.GetProcedure()](ctx, q.GetRequest())
+	var alone part
+	alone.add(question, response, b.haltIfCorrupt(err), nil)
+	return b.finish(&alone)
+}
+
+func (b *batch) post(ctx context.Context, posts []relayedPost) error {
+	commands := make([]*pb.Command, len(posts))
+	for i, p := range posts {
+		commands[i] = p.command
+	}
+	results, err := b.postAll(ctx, commands)
+	if err != nil {
+		return err
+	}
+	var answers part
+	for i, result := range results {
+		var knownKey []byte
+		if result.Changes && posts[i].class == admit.Known {
+			knownKey = posts[i].signer[:]
+		}
+		answers.add(posts[i].question, b.responseTo(commands[i], result), result.Err, knownKey)
+	}
+	return b.finish(&answers)
+}
+
+// responseTo returns the response to a post, or nil if it is empty.
+func (b *batch) responseTo(command *pb.Command, result ledger.Result) proto.Message {
+	switch {
+	case result.Err != nil:
+		return nil
+	case command.GetBallot() != nil:
+		return &pb.PostBallotResponse{Receipt: b.signer.Receipt(b.ID(), result.Receipt)}
+	case command.GetOrder() != nil:
+		return &pb.PostOrderResponse{Repeated: !result.Changes}
+	}
+	return nil
+}
+
+func (b *batch) commandOf(q *pb.Question) (*pb.Command, error) {
+	switch q.GetProcedure() {
+	case api.NodeServicePostClaimProcedure:
+		r := new(pb.PostClaimRequest)
+		err := decodeRequest(q.GetRequest(), r)
+		return &pb.Command{Kind: &pb.Command_Claim{Claim: r.GetClaim()}}, err
+	case api.NodeServicePostBallotProcedure:
+		r := new(pb.PostBallotRequest)
+		err := decodeRequest(q.GetRequest(), r)
+		return &pb.Command{Kind: &pb.Command_Ballot{Ballot: r.GetBallot()}}, err
+	case api.NodeServicePostGoodbyeProcedure:
+		r := new(pb.PostGoodbyeRequest)
+		err := decodeRequest(q.GetRequest(), r)
+		return &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: r.GetGoodbye()}}, err
+	case api.NodeServicePostOrderProcedure:
+		r := new(pb.PostOrderRequest)
+		err := decodeRequest(q.GetRequest(), r)
+		return &pb.Command{Kind: &pb.Command_Order{Order: r.GetOrder()}}, err
+	}
+	if q.GetSealedTo() == 0 {
+		return nil, envelope.ErrUnsealed
+	}
+	// This refusal must not be final: a relay could bring it about by passing the question to another keeper.
+	if q.GetSealedTo() != b.ID() {
+		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the opening is sealed to keeper %d, not to keeper %d", q.GetSealedTo(), b.ID())
+	}
+	request, err := b.unseal(q.GetRequest())
+	if err != nil {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "the opening is not sealed to the identity that keeper %d has", b.ID())
+	}
+	r := new(pb.PostOpeningRequest)
+	err = decodeRequest(request, r)
+	return &pb.Command{Kind: &pb.Command_Opening{Opening: r.GetOpening()}}, err
+}
+
+// decodeRequest drops unknown fields, which no signature covers and which would otherwise let anyone pad the log.
+func decodeRequest(data []byte, request proto.Message) error {
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, request); err != nil {
+		return pb.Refuse(pb.Reason_REASON_MALFORMED, "the request cannot be decoded: %v", err)
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package envelope
+
+import (
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+// docs/relays.md states these values.
+const (
+	kib = 1 << 10
+
+	// MaxBatch is the most questions in one batch.
+	MaxBatch = 512
+	// MaxRequest is the size of the largest request, which is an order.
+	MaxRequest = 2048 * kib
+	// FactsWait is the longest that a relay holds a question for facts while there is no new one.
+	FactsWait = 5 * time.Second
+	// FeedBeat is the longest that a keeper's feed to a relay is silent.
+	FeedBeat = 250 * time.Millisecond
+)
+
+// Kind groups the questions that take about equally long, and so can share a batch.
+type Kind int
+
+// The kinds of question.
+const (
+	// Poll is answered at once from the keeper's memory.
+	Poll Kind = iota
+	// Post waits for the log, and an Opening for the proof store too.
+	Post
+	Opening
+	// LookUp may wait for a quorum or a disk.
+	LookUp
+)
+
+func (k Kind) String() string { return [...]string{"polls", "posts", "openings", "look-ups"}[k] }
+
+// rule is a procedure's kind, and its largest request.
+type rule struct {
+	kind    Kind
+	largest int
+}
+
+var lookUp = rule{LookUp, 4 * kib}
+
+var rules = map[string]rule{
+	api.NodeServiceWatchProcedure:            {Poll, kib},
+	api.NodeServiceGetBriefsProcedure:        {Poll, 24 * kib},
+	api.NodeServicePostClaimProcedure:        {Post, kib},
+	api.NodeServicePostGoodbyeProcedure:      {Post, kib},
+	api.NodeServicePostBallotProcedure:       {Post, 64 * kib},
+	api.NodeServicePostOrderProcedure:        {Post, MaxRequest},
+	api.NodeServicePostOpeningProcedure:      {Opening, 256 * kib},
+	api.NodeServiceGetProgressProcedure:      lookUp,
+	api.RecordServiceGetStatusProcedure:      lookUp,
+	api.RecordServiceGetEpochProcedure:       lookUp,
+	api.RecordServiceGetAccountProcedure:     lookUp,
+	api.RecordServiceGetAccountsProcedure:    lookUp,
+	api.RecordServiceGetVerdictProcedure:     lookUp,
+	api.RecordServiceGetCommitteeProcedure:   lookUp,
+	api.RecordServiceGetHostProcedure:        lookUp,
+	api.RecordServiceListHostsProcedure:      lookUp,
+	api.RecordServiceListHistoryProcedure:    lookUp,
+	api.RecordServiceStreamFactsProcedure:    lookUp,
+	api.ProofServiceGetProofProcedure:        lookUp,
+	api.ProofServiceGetHeadProcedure:         lookUp,
+	api.ProofServiceGetPrefixProcedure:       lookUp,
+	api.OperatorServiceGetSettingsProcedure:  lookUp,
+	api.OperatorServiceListAccountsProcedure: lookUp,
+}
+
+// KindOf returns a question's kind, or refuses one that no keeper answers.
+func KindOf(q *pb.Question) (Kind, error) {
+	r, found := rules[q.GetProcedure()]
+	switch {
+	case !found:
+		return 0, pb.Refuse(pb.Reason_REASON_MALFORMED, "%.80q cannot be called through a relay", q.GetProcedure())
+	case len(q.GetNonce()) != nonceSize:
+		return 0, pb.Refuse(pb.Reason_REASON_MALFORMED, "a question's nonce has %d bytes, not %d", nonceSize, len(q.GetNonce()))
+	case len(q.GetRequest()) > r.largest:
+		return 0, pb.Refuse(pb.Reason_REASON_LIMIT, "the request is too large: %s may have %d bytes", q.GetProcedure(), r.largest)
+	case q.GetSealedTo() != 0 && r.kind != Opening:
+		return 0, pb.Refuse(pb.Reason_REASON_MALFORMED, "only an opening may be sealed")
+	}
+	return r.kind, nil
+}
+
+// ErrUnsealed refuses an opening whose outputs a relay could read, and pass to validators that have done no work.
+var ErrUnsealed = pb.Refuse(pb.Reason_REASON_MALFORMED, "an opening that passes through a relay must be sealed to a keeper")

@@ -1,0 +1,36 @@
+package serve
+
+import (
+	"context"
+	"time"
+
+	"kestrelgrid.example/assay/internal/relay/envelope"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+// RelayLimits bounds the calls of the relay service and the uplink service.
+func RelayLimits() map[string]*Limits {
+	// A list of relays has up to a thousand entries.
+	const largestList = 512 * kib
+	return map[string]*Limits{
+		api.RelayServiceAskProcedure: {Name: "questions", MaxBody: envelope.MaxRequest + kib, DecodedPerByte: 3},
+		api.UplinkServiceForwardProcedure: {
+			Name: "batches", MaxBody: 2 * envelope.MaxRequest, DecodedPerByte: 4, Stream: true, Timeout: answerTimeout,
+		},
+		api.UplinkServiceFollowProcedure:      {Name: "feeds", MaxBody: largestList, ExtraBytes: 4 * mib, Stream: true},
+		api.UplinkServiceOfferRelaysProcedure: {Name: "lists of relays", MaxBody: largestList, DecodedPerByte: 64, ExtraWork: time.Millisecond},
+	}
+}
+
+// RecognizeRelay says that a call carried a listed relay's token. Its connection then has the room and cores of many hosts.
+func RecognizeRelay(ctx context.Context) {
+	if c := callOf(ctx); c != nil {
+		c.connection.client.RecognizeRelay()
+	}
+}
+
+// IsKnown reports whether a call came on a connection that has been recognized.
+func IsKnown(ctx context.Context) bool {
+	c := callOf(ctx)
+	return c != nil && c.connection.client.Known()
+}
