@@ -12,18 +12,25 @@ func call[R proto.Message](ctx context.Context, c *Client, request proto.Message
 	send func(context.Context, *endpoint) (R, error)) (R, error) {
 	wait := time.Duration(max(waitMs, 0)) * time.Millisecond
 	var answer R
-	err := c.failover(ctx, func(e *endpoint) (bool, error) {
-		g := c.guard(ctx, e, wait, false)
-		defer g.release()
-		response, err := send(g.ctx, e)
-		err = g.judge(ctx, err)
-		if err == nil {
-			answer = response
-		}
-		c.observe(Attempt{Keeper: e.id, Request: request, Response: response, Err: err, Start: g.start})
+	err := c.failover(ctx, func(e *endpoint) (_ bool, err error) {
+		answer, err = attempt(ctx, c, e, request, wait, send)
 		return false, err
 	})
 	return answer, err
+}
+
+// attempt sends a request to one endpoint.
+func attempt[R proto.Message](ctx context.Context, c *Client, e *endpoint, request proto.Message, wait time.Duration,
+	send func(context.Context, *endpoint) (R, error)) (none R, _ error) {
+	g := c.guard(ctx, e, wait, false)
+	defer g.release()
+	response, err := send(context.WithValue(g.ctx, boundGuard{}, g), e)
+	err = g.judge(ctx, err)
+	c.observe(Attempt{Keeper: e.keeper(), Request: request, Response: response, Err: err, Start: g.start})
+	if err != nil {
+		return none, err
+	}
+	return response, nil
 }
 
 func (c *Client) observe(a Attempt) {

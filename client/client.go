@@ -3,6 +3,9 @@
 // A [Client] holds one connection, and moves to another keeper when its own is down, paused,
 // cut off or stays overloaded. It uses the proxy that HTTPS_PROXY names. Every error is a *assayv1.Refusal, or the
 // context's error; assayv1.ReasonOf tells refusals apart.
+//
+// If the network has relays, a client calls those in place of the keepers, and accepts only answers that a keeper
+// has signed for the very call. Exports, progress and first-round briefs are the exceptions: see docs/relays.md.
 package client
 
 import (
@@ -36,10 +39,16 @@ type Options struct {
 	Observe func(Attempt)
 	// Dial opens TCP connections, for example through a proxy.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Direct calls the keepers even if the network has relays, for a caller that can reach their ports.
+	Direct bool
+	// SealOpenings encrypts openings to the keeper, as is always done through a relay. It
+	// costs both ends a key exchange, and is worth that only if something between them can read TLS.
+	SealOpenings bool
 }
 
 // Attempt is one request to one keeper, or one message of a stream.
 type Attempt struct {
+	// Keeper is 0 if the request went to a relay.
 	Keeper uint64
 	// Response is nil if Err is set. An observer must change neither message.
 	Request, Response proto.Message
@@ -52,6 +61,7 @@ type Client struct {
 	cluster *cluster
 	options Options
 	route   *route
+	witness *witness
 	// only is the one keeper that is asked, or 0 for any. It is asked once, unless patient is set.
 	only    uint64
 	patient bool
@@ -90,11 +100,11 @@ func New(network *pb.Network, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the network file's ca_pem: %w", err)
 	}
-	return newCluster(network, trust, options.Dial).client(options), nil
+	return newCluster(network, trust, options).client(options), nil
 }
 
 // Share returns a client with other options that uses c's connections, so
-// options.Dial has no effect. It costs next to nothing.
+// options.Dial and options.Direct have no effect. It costs next to nothing.
 func (c *Client) Share(options Options) *Client { return c.cluster.client(options) }
 
 func (c *cluster) client(options Options) *Client {
@@ -108,9 +118,9 @@ func (c *cluster) client(options Options) *Client {
 }
 
 // At returns a client that shares c's connections and makes each call once,
-// to the given keeper alone.
+// to the given keeper alone, and never through a relay.
 func (c *Client) At(keeper uint64) *Client {
-	return &Client{cluster: c.cluster, options: c.options, route: c.route, only: keeper}
+	return &Client{cluster: c.cluster, options: c.options, route: c.route, witness: c.witness, only: keeper}
 }
 
 // PatientlyAt is At, but tries that keeper again for as long as Options.Patience says.
@@ -129,7 +139,7 @@ func (c *Client) Keepers() []*pb.Keeper { return c.cluster.members.Load().keeper
 
 // Close drops the idle connections of c and of all that share them.
 func (c *Client) Close() {
-	for _, e := range c.cluster.members.Load().endpoints {
+	for _, e := range c.cluster.members.Load().all() {
 		e.closeIfIdle()
 	}
 }

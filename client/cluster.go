@@ -2,8 +2,10 @@ package client
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,24 +20,30 @@ type cluster struct {
 	networkID []byte
 	trust     *pki.Trust
 	dial      dialFunc
+	// direct is set if the keepers are called even where there are relays.
+	direct bool
+	// soughtAt is when a keeper was last asked for the list of relays.
+	soughtAt atomic.Pointer[time.Time]
 
 	members  atomic.Pointer[members]
 	changing sync.Mutex
 }
 
-// members is one generation of the roster. It is immutable.
+// members is one generation of the roster, and one of the list of relays. It is immutable.
 type members struct {
 	generation uint64
 	keepers    []*pb.Keeper
-	endpoints  []*endpoint
+	relays     *pb.RelayList
+	// direct are the keepers' endpoints. Calls are routed among endpoints: the relays', or else the same.
+	direct, endpoints []*endpoint
 }
 
-func newCluster(network *pb.Network, trust *pki.Trust, dial dialFunc) *cluster {
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
+func newCluster(network *pb.Network, trust *pki.Trust, options Options) *cluster {
+	c := &cluster{network: network, networkID: protocol.NetworkID(network), trust: trust, dial: options.Dial, direct: options.Direct}
+	if c.dial == nil {
+		c.dial = new(net.Dialer).DialContext
 	}
-	c := &cluster{network: network, networkID: protocol.NetworkID(network), trust: trust, dial: dial}
-	c.members.Store(c.membersOf(network, new(members)))
+	c.members.Store(c.membersOf(max(network.GetGeneration(), 1), network.GetKeepers(), network.GetRelays(), new(members)))
 	return c
 }
 
@@ -50,30 +58,50 @@ func (c *cluster) learn(roster *pb.Roster) {
 	if roster.GetGeneration() <= old.generation {
 		return
 	}
-	next := c.membersOf(WithRoster(c.network, roster), old)
+	c.replace(old, c.membersOf(roster.GetGeneration(), WithRoster(c.network, roster).GetKeepers(), old.relays, old))
+}
+
+// replace puts the next members in force. The caller holds the lock.
+func (c *cluster) replace(old, next *members) {
 	c.members.Store(next)
-	for _, e := range old.endpoints {
-		if next.find(e.id) == nil {
+	staying := next.all()
+	for _, e := range old.all() {
+		if !slices.Contains(staying, e) {
 			e.closeIfIdle()
 		}
 	}
 }
 
-// membersOf keeps the endpoints of the keepers that stay.
-func (c *cluster) membersOf(network *pb.Network, old *members) *members {
-	next := &members{generation: max(network.GetGeneration(), 1), keepers: network.GetKeepers()}
-	for _, t := range keeperTargets(next.keepers, c.trust) {
-		e := old.find(t.id)
-		if e == nil {
-			e = newEndpoint(t, c.dial)
+// membersOf keeps the endpoints that stay.
+func (c *cluster) membersOf(generation uint64, keepers []*pb.Keeper, relays *pb.RelayList, old *members) *members {
+	next, existing := &members{generation: generation, keepers: keepers, relays: relays}, old.all()
+	endpointOf := func(t target) *endpoint {
+		if i := slices.IndexFunc(existing, func(e *endpoint) bool { return e.id == t.id && e.relay == t.relay }); i >= 0 {
+			return existing[i]
 		}
-		next.endpoints = append(next.endpoints, e)
+		return &endpoint{link: link{target: t, trust: c.trust, dial: c.dial, born: time.Now()}}
+	}
+	for _, keeper := range keepers {
+		next.direct = append(next.direct, endpointOf(target{id: keeper.GetId(), address: keeper.GetAddress()}))
+	}
+	if c.direct || len(relays.GetRelays()) == 0 {
+		next.endpoints = next.direct
+		return next
+	}
+	for _, relay := range relays.GetRelays() {
+		next.endpoints = append(next.endpoints, endpointOf(target{id: relay.GetId(), relay: true, address: relay.GetAddress()}))
 	}
 	return next
 }
 
+// all returns every endpoint, some perhaps twice.
+func (m *members) all() []*endpoint { return slices.Concat(m.direct, m.endpoints) }
+
+// relayed reports whether calls are routed among relays.
+func (m *members) relayed() bool { return m.endpoints[0].relay }
+
 func (m *members) find(keeper uint64) *endpoint {
-	for _, e := range m.endpoints {
+	for _, e := range m.direct {
 		if e.id == keeper {
 			return e
 		}

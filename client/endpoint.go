@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/relay/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -19,43 +20,48 @@ import (
 // maxAnswer bounds one message. The largest is an export's checkpoint.
 const maxAnswer = 256 << 20
 
-// target says where an endpoint is, and how it proves itself. Routing and retries know no more of it.
+// target says which keeper or relay an endpoint is, and where.
 type target struct {
-	// id is unique among a client's endpoints, and is what Client.At takes.
 	id      uint64
-	name    string
+	relay   bool
 	address string
-	secure  *tls.Config
 }
 
-// keeperTargets returns a target for each keeper, which only that keeper's certificate satisfies.
-func keeperTargets(keepers []*pb.Keeper, trust *pki.Trust) []target {
-	targets := make([]target, len(keepers))
-	for i, keeper := range keepers {
-		id := keeper.GetId()
-		secure := trust.KeeperConfig(id)
-		// All that a client sends is public or sealed already, so a post-quantum exchange would protect nothing.
-		secure.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
-		targets[i] = target{id: id, name: fmt.Sprint("keeper ", id), address: keeper.GetAddress(), secure: secure}
+func (t target) name() string {
+	if t.relay {
+		return fmt.Sprint("relay ", t.id)
 	}
-	return targets
+	return fmt.Sprint("keeper ", t.id)
+}
+
+// keeper returns the keeper's ID, or 0 for a relay.
+func (t target) keeper() uint64 {
+	if t.relay {
+		return 0
+	}
+	return t.id
+}
+
+// secure returns settings that only the target's own certificate satisfies.
+func (t target) secure(trust *pki.Trust) *tls.Config {
+	config := trust.KeeperConfig(t.id)
+	if t.relay {
+		config = trust.RelayConfig(t.id)
+	}
+	// All that a client sends is public or sealed already, so a post-quantum exchange would protect nothing.
+	config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+	return config
 }
 
 // endpoint is one server of the API.
 type endpoint struct {
 	link
-	id   uint64
-	name string
 	// contested is held by the one call that looks for an endpoint to take this one's place.
 	contested sync.Mutex
 	// kept makes the endpoint a user of its own link once Client.At has asked for it. The link then closes only when idle for long.
 	kept sync.Once
 	// silentAt is when another endpoint last answered while this one did not.
 	silentAt atomic.Pointer[time.Time]
-}
-
-func newEndpoint(t target, dial dialFunc) *endpoint {
-	return &endpoint{id: t.id, name: t.name, link: link{address: t.address, secure: t.secure, dial: dial, born: time.Now()}}
 }
 
 // All endpoints share these services, and so their buffers: a process may have thousands of clients.
@@ -66,8 +72,19 @@ var (
 	recordService  = assayv1connect.NewRecordServiceClient(boundEndpoint{}, "https://endpoint.invalid", serviceOptions)
 )
 
-func (*endpoint) node() assayv1connect.NodeServiceClient     { return nodeService }
-func (*endpoint) record() assayv1connect.RecordServiceClient { return recordService }
+func (e *endpoint) node() assayv1connect.NodeServiceClient {
+	if e.relay {
+		return envelope.Caller(askKeeper)
+	}
+	return nodeService
+}
+
+func (e *endpoint) record() assayv1connect.RecordServiceClient {
+	if e.relay {
+		return relayedRecord{askKeeper, plainRecord{recordService}}
+	}
+	return recordService
+}
 
 // boundEndpoint is the key of a context's endpoint, and the HTTP client that sends to it.
 type boundEndpoint struct{}
@@ -82,7 +99,7 @@ func (e *endpoint) bind(ctx context.Context) context.Context {
 
 // probe asks for the endpoint's status, which it gives without the log. An error means that no answer came.
 func (e *endpoint) probe(ctx context.Context) (ready bool, err error) {
-	status, err := e.record().GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
+	status, err := recordService.GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
 	if connect.IsWireError(err) {
 		return connect.CodeOf(err) == connect.CodeResourceExhausted, nil
 	}

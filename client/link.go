@@ -2,13 +2,14 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrelgrid.example/assay/internal/pki"
 )
 
 const (
@@ -22,9 +23,9 @@ const (
 // link is the way to one endpoint: one connection, and more only if that runs out of streams.
 // It dials when a call needs it, and hangs up when it has no user left.
 type link struct {
-	address string
-	secure  *tls.Config
-	dial    dialFunc
+	target
+	trust *pki.Trust
+	dial  dialFunc
 	// heardAt is when the last byte arrived, counted from born.
 	born    time.Time
 	heardAt atomic.Int64
@@ -171,7 +172,7 @@ func (l *link) connect(ctx context.Context, dial *pendingDial) {
 		return meteredConn{Conn: conn, link: l}, nil
 	}
 	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: dialMetered, TLSClientConfig: l.secure.Clone(),
+		Proxy: http.ProxyFromEnvironment, DialContext: dialMetered, TLSClientConfig: l.secure(l.trust),
 		ForceAttemptHTTP2: true, IdleConnTimeout: idleLimit,
 		// Answers are mostly hashes, which do not compress.
 		DisableCompression: true,

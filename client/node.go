@@ -5,17 +5,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/relay/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
 
-// Watch waits for the open epoch to change. The client follows any roster in the answer.
+// Watch waits for the open epoch to change. The client follows any roster or list of relays in the answer.
 func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	return call(ctx, c, r, r.GetWaitMs(), func(ctx context.Context, e *endpoint) (*pb.WatchResponse, error) {
-		response, err := e.node().Watch(ctx, r)
+		request := proto.CloneOf(r)
+		request.KnownRelays = c.Relays().GetGeneration()
+		response, err := e.node().Watch(ctx, request)
 		c.cluster.learn(response.GetRoster())
+		c.cluster.learnRelays(response.GetRelays())
 		return response, err
 	})
 }
@@ -30,6 +37,9 @@ func (c *Client) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.Pos
 // PostOpening opens a sealed claim.
 func (c *Client) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostOpeningResponse, error) {
+		if c.options.SealOpenings {
+			return envelope.Caller(askKeeper).PostOpening(ctx, r)
+		}
 		return e.node().PostOpening(ctx, r)
 	})
 }
@@ -43,7 +53,15 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 
 // GetBriefs returns what a validator needs to check claims.
 func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
+	if c.only == 0 && c.cluster.members.Load().relayed() && r.GetRound() == protocol.SecondRound {
+		if none := c.witness.awaitCalls(ctx, r.GetEpoch(), time.Duration(r.GetWaitMs())*time.Millisecond); none {
+			return new(pb.GetBriefsResponse), nil
+		}
+	}
 	return call(ctx, c, r, r.GetWaitMs(), func(ctx context.Context, e *endpoint) (*pb.GetBriefsResponse, error) {
+		if e.relay {
+			return briefsThroughRelay(ctx, r)
+		}
 		return e.node().GetBriefs(ctx, r)
 	})
 }
@@ -51,6 +69,9 @@ func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Get
 // GetProgress says which claims of the open epoch still need votes.
 func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetProgressResponse, error) {
+		if e.relay {
+			return callRelay(ctx, guardOf(ctx), 0, nodeService.GetProgress, r)
+		}
 		return e.node().GetProgress(ctx, r)
 	})
 }
@@ -60,6 +81,7 @@ func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb
 func (c *Client) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostBallotResponse, error) {
 		response, err := e.node().PostBallot(ctx, r)
+		judgeBriefs(ctx, response.GetReceipt(), err)
 		if err != nil {
 			return nil, err
 		}

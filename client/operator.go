@@ -8,7 +8,11 @@ import (
 )
 
 func (e *endpoint) operator() assayv1connect.OperatorServiceClient {
-	return assayv1connect.NewOperatorServiceClient(e, "https://"+e.address)
+	service := assayv1connect.NewOperatorServiceClient(e, "https://"+e.address)
+	if e.relay {
+		return relayedOperator{askKeeper, plainOperator{service}}
+	}
+	return service
 }
 
 // GetSettings returns the roster, the open epoch and the next epoch's settings, confirmed by a quorum.

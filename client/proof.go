@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"kestrelgrid.example/assay/internal/relay/envelope"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -103,5 +104,8 @@ func (c *Client) GetPrefix(ctx context.Context, r *pb.GetPrefixRequest) (*pb.Get
 const maxProofAnswer = 64 << 10
 
 func (c *Client) proofs(e *endpoint) assayv1connect.ProofServiceClient {
+	if e.relay {
+		return envelope.Caller(askKeeper)
+	}
 	return assayv1connect.NewProofServiceClient(e, "https://"+e.address, connect.WithReadMaxBytes(maxProofAnswer))
 }

@@ -41,13 +41,17 @@ func (e *endpoint) unavailable(cause error) error {
 	refusal, _ := errors.AsType[*pb.Refusal](cause)
 	return &pb.Refusal{
 		Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: refusal.GetRetryAfterMs(),
-		Message: fmt.Sprintf("%s at %s is unavailable: %v", e.name, e.address, cause),
+		Message: fmt.Sprintf("%s at %s is unavailable: %v", e.name(), e.address, cause),
 	}
 }
 
 // refusalOf returns the refusal that a keeper sent, or the nearest one to an
 // error from the layers below it.
 func refusalOf(err error) *pb.Refusal {
+	// A wrapped one is a check that failed here, and is no keeper's word.
+	if refusal, ok := err.(*pb.Refusal); ok { //nolint:errorlint // as said above
+		return refusal
+	}
 	if wire, ok := errors.AsType[*connect.Error](err); ok {
 		for _, detail := range wire.Details() {
 			value, _ := detail.Value() // a detail of an unknown type is no refusal

@@ -82,6 +82,9 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 			continue
 		}
 		if time.Now().After(failed.giveUpAt) {
+			if e.relay && pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE {
+				go c.cluster.seekRelays()
+			}
 			return err
 		}
 		failed.unpaused = 0

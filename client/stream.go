@@ -37,6 +37,10 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 		}
 		follow := func(e *endpoint) (bool, error) {
 			request := &pb.StreamFactsRequest{Cursor: cursor}
+			if e.relay {
+				err := c.pollFacts(ctx, e, &cursor, take)
+				return cursor > request.GetCursor(), err
+			}
 			err := receive(ctx, c, e, request, e.record().StreamFacts, take)
 			if err == nil {
 				err = e.unavailable(errors.New("it ended the stream"))
@@ -129,7 +133,7 @@ func receive[Q proto.Message, R any, P interface {
 	open func(context.Context, Q) (*connect.ServerStreamForClient[R], error), take func(P) error) error {
 	g := c.guard(ctx, e, 0, true)
 	defer g.release()
-	attempt := Attempt{Keeper: e.id, Request: request, Start: time.Now()}
+	attempt := Attempt{Keeper: e.keeper(), Request: request, Start: time.Now()}
 	stream, err := open(g.ctx, request)
 	if err == nil {
 		defer stream.Close()

@@ -51,15 +51,26 @@ func (n *networkFile) readWithGenesis(path string) (*pb.Network, *pb.Checkpoint,
 // update makes the file list a roster's keepers.
 func (n *networkFile) update(network *pb.Network, roster *pb.Roster) error {
 	next := client.WithRoster(network, roster)
+	// The relays may have changed since the file was read.
+	if now, err := n.read(); err == nil {
+		next.Relays = now.GetRelays()
+	}
 	return setup.WriteNetwork(n.path, next, next.GetKeepers())
 }
 
 // connect returns a client of the network. Its errors may be returned as they
 // are: main gives those of an unavailable network their exit code.
-func (n *networkFile) connect() (*client.Client, error) {
+func (n *networkFile) connect() (*client.Client, error) { return n.connectWith(client.Options{}) }
+
+// connectDirectly is connect for a caller that can reach the keepers, and must not depend on relays.
+func (n *networkFile) connectDirectly() (*client.Client, error) {
+	return n.connectWith(client.Options{Direct: true})
+}
+
+func (n *networkFile) connectWith(options client.Options) (*client.Client, error) {
 	network, err := n.read()
 	if err != nil {
 		return nil, err
 	}
-	return client.New(network, client.Options{})
+	return client.New(network, options)
 }

@@ -28,7 +28,7 @@ started, and exits when the last epoch has been read back.`,
 		if config.Scenario, err = scenario.Load(play.scenario); err != nil {
 			return err
 		}
-		if config.Client, err = network.connect(); err != nil {
+		if config.Client, err = network.connectDirectly(); err != nil {
 			return err
 		}
 		if *wait {

@@ -26,7 +26,7 @@ func operatorFlags(cmd *cobra.Command) *operating {
 // run returns a RunE that connects as the operator.
 func (f *operating) run(act func(*cobra.Command, operator.Operator, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		c, err := f.network.connect()
+		c, err := f.network.connectDirectly()
 		if err != nil {
 			return err
 		}

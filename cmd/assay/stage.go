@@ -73,7 +73,7 @@ func stageReleaseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			c, err := client.New(st.Network, client.Options{})
+			c, err := client.New(st.Network, client.Options{Direct: true})
 			if err != nil {
 				return err
 			}

@@ -154,7 +154,7 @@ func (b *batch) poll(question int, into *part) bool {
 	}
 	// A refusal needs a quorum read, so it is left to a look-up.
 	r := new(pb.GetBriefsRequest)
-	if decodeRequest(q.GetRequest(), r) != nil || r.GetEpoch() != b.view.Number() || checkBriefs(r) != nil {
+	if decodeRequest(q.GetRequest(), r) != nil || r.GetEpoch() != b.view.Number() || serve.CheckBriefs(r) != nil {
 		return false
 	}
 	briefs, err := b.view.Briefs(r)

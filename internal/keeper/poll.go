@@ -21,10 +21,6 @@ const (
 	seatWork  = time.Microsecond
 )
 
-func waitOf(ms int64) time.Duration {
-	return time.Duration(min(max(ms, 0), serve.MaxWait.Milliseconds())) * time.Millisecond
-}
-
 func checkWatch(r *pb.WatchRequest) error {
 	if n := len(r.GetHost()); n != 0 && n != len(protocol.Key{}) {
 		return pb.Refuse(pb.Reason_REASON_MALFORMED, "a host's key has %d bytes, not %d", len(protocol.Key{}), n)
@@ -39,7 +35,7 @@ func (s nodeService) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 	if err := checkWatch(r); err != nil {
 		return nil, err
 	}
-	if err := s.awaitRevision(ctx, r.GetAfterRevision(), waitOf(r.GetWaitMs())); err != nil {
+	if err := s.awaitRevision(ctx, r.GetAfterRevision(), serve.WaitOf(r.GetWaitMs())); err != nil {
 		return nil, err
 	}
 	view, err := s.viewInService()
@@ -92,17 +88,10 @@ func inOpenEpoch[T any](ctx context.Context, k *Keeper, number uint64, read func
 	})
 }
 
-func checkBriefs(r *pb.GetBriefsRequest) error {
-	if claims := len(r.GetClaims()); claims > protocol.MaxVotes {
-		return pb.Refuse(pb.Reason_REASON_LIMIT, "a call may ask for %d briefs, not %d; split it", protocol.MaxVotes, claims)
-	}
-	return nil
-}
-
 // GetBriefs waits until it has a brief, or all claims are done. Claims become done one by one,
 // and to return for each would cost a validator that awaits a second committee hundreds of calls.
 func (s nodeService) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
-	if err := checkBriefs(r); err != nil {
+	if err := serve.CheckBriefs(r); err != nil {
 		return nil, err
 	}
 	claims := len(r.GetClaims())
@@ -110,7 +99,7 @@ func (s nodeService) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb
 	if r.GetRound() == protocol.SecondRound {
 		changes = s.events.called
 	}
-	end := time.Now().Add(waitOf(r.GetWaitMs()))
+	end := time.Now().Add(serve.WaitOf(r.GetWaitMs()))
 	for gap := firstRecheck; ; gap = min(2*gap, lastRecheck) {
 		changed, lookedAt := changes.wait(), time.Now()
 		answer, err := s.briefs(ctx, r)

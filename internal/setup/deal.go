@@ -21,6 +21,8 @@ type Plan struct {
 	Name string
 	// Keepers get the IDs 1, 2 and so on.
 	Keepers []Addresses
+	// Relays are the addresses of the first relays, if any. Only Deal sets them up.
+	Relays []string
 	// Genesis returns the first checkpoint once the roster is known, as ledger.Genesis does.
 	Genesis func(*pb.Roster) (*pb.Checkpoint, error)
 }
@@ -70,6 +72,12 @@ func Deal(dir string, plan Plan) (*Dealt, error) {
 		}
 		folder := layout.Keys(k.GetId())
 		err = errors.Join(folder.SaveCertificate(certificate), folder.SaveShare(FirstGeneration, shares[i]), Found(layout.Data(k.GetId()), dealt.Network, k.GetId()))
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(plan.Relays) > 0 {
+		dealt.Network.Relays, err = layout.AddRelays(dealt.Operator, dealt.Authority, nil, plan.Relays)
 		if err != nil {
 			return nil, err
 		}

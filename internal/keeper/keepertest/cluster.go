@@ -86,7 +86,7 @@ func New(t testing.TB, options Options) *Cluster {
 	var err error
 	c.Dealt, err = setup.Deal(dir, plan)
 	c.must(err)
-	c.Client, err = client.New(c.Network, client.Options{Patience: patience})
+	c.Client, err = client.New(c.Network, client.Options{Patience: patience, Direct: true})
 	c.must(err)
 	t.Cleanup(c.Client.Close)
 	for _, h := range c.Hosts {

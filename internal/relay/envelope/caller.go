@@ -132,3 +132,8 @@ func (c Caller) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.
 func (c Caller) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	return call[pb.ListAccountsResponse](ctx, c, api.OperatorServiceListAccountsProcedure, r)
 }
+
+// NextFacts returns the next message of StreamFacts. It is empty if no fact is made within FactsWait.
+func (c Caller) NextFacts(ctx context.Context, r *pb.StreamFactsRequest) (*pb.StreamFactsResponse, error) {
+	return call[pb.StreamFactsResponse](ctx, c, api.RecordServiceStreamFactsProcedure, r)
+}

@@ -97,7 +97,7 @@ func (r *runner) prepare(dir string) (err error) {
 		return err
 	}
 	// The watchdog, not the client, decides when the network has been away too long.
-	r.client, err = client.New(r.Network, client.Options{Patience: r.patience()})
+	r.client, err = client.New(r.Network, client.Options{Patience: r.patience(), Direct: true})
 	return err
 }
 

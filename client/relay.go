@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/relay/envelope"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+// At a relay, the services' calls become questions, and only a keeper's signed answer counts.
+// Streams have no such form, and stay as they are.
+type (
+	relayedRecord struct {
+		envelope.Caller
+		plainRecord
+	}
+	relayedOperator struct {
+		envelope.Caller
+		plainOperator
+	}
+	plainRecord   struct{ api.RecordServiceClient }
+	plainOperator struct{ api.OperatorServiceClient }
+)
+
+var relayService = api.NewRelayServiceClient(boundEndpoint{}, "https://endpoint.invalid", serviceOptions)
+
+// boundGuard is the key of a context's guard.
+type boundGuard struct{}
+
+func guardOf(ctx context.Context) *guard { return ctx.Value(boundGuard{}).(*guard) }
+
+// askKeeper is the envelope.Caller of every attempt. It makes a call a question, and checks the answer.
+func askKeeper(ctx context.Context, procedure string, request, response proto.Message) error {
+	g := guardOf(ctx)
+	question, err := envelope.NewQuestion(procedure, request)
+	if err != nil {
+		return err
+	}
+	if procedure == api.NodeServicePostOpeningProcedure {
+		return g.askSealed(ctx, question, response)
+	}
+	return g.ask(ctx, question, g.wait, response)
+}
+
+var errKeeperGone = errors.New("it reaches no keeper that can open a sealed post")
+
+// askSealed seals a question to one keeper after another, in random order, until the relay reaches one.
+func (g *guard) askSealed(ctx context.Context, question *pb.Question, response proto.Message) error {
+	keepers := g.client.Keepers()
+	for _, i := range rand.Perm(len(keepers)) {
+		if !g.endpoint.relay && keepers[i].GetId() != g.endpoint.id {
+			continue
+		}
+		sealed, err := envelope.Seal(g.client.cluster.networkID, question, keepers[i])
+		if err != nil {
+			continue // the network file gives this keeper no identity
+		}
+		err = g.ask(ctx, sealed, 0, response)
+		if !errors.Is(err, errKeeperGone) {
+			return err
+		}
+	}
+	return errKeeperGone
+}
+
+func (g *guard) ask(ctx context.Context, question *pb.Question, wait time.Duration, response proto.Message) error {
+	c := g.client.cluster
+	known := c.members.Load()
+	request := &pb.AskRequest{Question: question, KnownGeneration: known.generation, KnownRelays: known.relays.GetGeneration()}
+	start := time.Now()
+	reply, err := callRelay(ctx, g, wait, relayService.Ask, request)
+	if err != nil {
+		return err
+	}
+	c.learn(reply.GetRoster())
+	c.learnRelays(reply.GetRelays())
+	if reply.GetKeeperGone() {
+		return errKeeperGone
+	}
+	if err := envelope.Check(c.networkID, g.client.Keepers(), question, reply); err != nil {
+		return g.distrust(err)
+	}
+	now := g.client.witness.noteTime(reply.GetAttestation().GetNow(), start)
+	err = envelope.Read(reply.GetAnswer(), reply.GetAttestation(), response)
+	if watched, isWatch := response.(*pb.WatchResponse); isWatch && err == nil {
+		g.judgeNews(watched, now, time.Since(start))
+	}
+	return err
+}
+
+// callRelay makes a call that a relay may hold for wait. It leaves a relay that takes much longer, since
+// nothing tells a dropped call from a slow one. No error that it returns is final, as none is signed.
+func callRelay[Q, R any](ctx context.Context, g *guard, wait time.Duration, send func(context.Context, Q) (R, error), request Q) (none R, _ error) {
+	// The time runs from the handshake on: if that is slow, a further one at another relay would only add to the cause.
+	if !g.endpoint.connected() {
+		connection, err := g.endpoint.reserve(ctx)
+		if err != nil {
+			return none, err
+		}
+		connection.Release()
+	}
+	patience := g.client.witness.patience()
+	// A deadline would be sent to the relay, which could then end the call before it is found late.
+	limited, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(wait+patience, func() { cancel(errLate) }).Stop()
+	response, err := send(limited, request)
+	if err == nil {
+		return response, nil
+	}
+	if ctx.Err() == nil && limited.Err() != nil {
+		return none, g.distrust(errLate)
+	}
+	refusal := refusalOf(err)
+	if !Retryable(refusal) {
+		refusal.Reason = pb.Reason_REASON_UNAVAILABLE
+	}
+	refusal.RetryAfterMs = min(refusal.GetRetryAfterMs(), patience.Milliseconds())
+	return none, refusal
+}
+
+// distrust leaves the attempt's relay for good reason, and returns that reason. The relay becomes the client's last choice.
+func (g *guard) distrust(reason error) error {
+	if g.endpoint.relay && g.client.route.demote(g.endpoint) {
+		g.client.witness.noteMove()
+	}
+	return reason
+}
+
+// judgeNews leaves a relay that has sat on an answer to Watch, or on the question while there was news.
+// The answer is true all the same. Its time becomes the client's own reading, so that a delay sets no host's clock back.
+func (g *guard) judgeNews(watched *pb.WatchResponse, now int64, took time.Duration) {
+	e, askedAt, newsAt := watched.GetEpoch(), now-took.Milliseconds(), watched.GetNow()
+	if begun := max(e.GetWorkAt(), e.GetSeedAt()); begun > askedAt {
+		newsAt = min(newsAt, begun)
+	}
+	watched.Now = now
+	g.client.witness.noteEpoch(e)
+	if now-newsAt > g.client.witness.patience().Milliseconds() {
+		_ = g.distrust(errLate)
+	}
+}
+
+// pollFacts hands take each answer to a question for the facts from a cursor on, which take must move.
+func (c *Client) pollFacts(ctx context.Context, e *endpoint, cursor *uint64, take func(*pb.StreamFactsResponse) error) error {
+	for {
+		request := &pb.StreamFactsRequest{Cursor: *cursor}
+		response, err := attempt(ctx, c, e, request, envelope.FactsWait, func(ctx context.Context, _ *endpoint) (*pb.StreamFactsResponse, error) {
+			return envelope.Caller(askKeeper).NextFacts(ctx, request)
+		})
+		if err != nil {
+			return err
+		}
+		c.route.noteAnswer(e)
+		if err := take(response); err != nil {
+			return err
+		}
+	}
+}

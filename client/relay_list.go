@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// seekEvery is how often, at most, a client that no relay serves asks a keeper whether the relays have changed.
+const seekEvery = 30 * time.Second
+
+// Relays returns the newest signed list of relays that the client has been shown, or nil if the network never had any.
+func (c *Client) Relays() *pb.RelayList { return c.cluster.members.Load().relays }
+
+// Learn follows a later roster, if the operator has signed it.
+func (c *Client) Learn(roster *pb.Roster) { c.cluster.learn(roster) }
+
+// OfferRelays gives one keeper a list of relays, and returns the latest that it has. [Client.At] chooses the keeper.
+func (c *Client) OfferRelays(ctx context.Context, r *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.OfferRelaysResponse, error) {
+		response, err := offerRelays(ctx, e, r)
+		c.cluster.learnRelays(response.GetRelays())
+		return response, err
+	})
+}
+
+func offerRelays(ctx context.Context, e *endpoint, r *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
+	return api.NewUplinkServiceClient(e, "https://"+e.address, serviceOptions).OfferRelays(ctx, r)
+}
+
+// learnRelays follows a later list of relays, if the operator has signed it.
+func (c *cluster) learnRelays(list *pb.RelayList) {
+	later := func(m *members) bool { return list.GetGeneration() > m.relays.GetGeneration() }
+	if !later(c.members.Load()) || protocol.CheckRelays(c.network, list) != nil {
+		return
+	}
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	if old := c.members.Load(); later(old) {
+		c.replace(old, c.membersOf(old.generation, old.keepers, list, old))
+	}
+}
+
+// seekRelays asks a keeper for the list, in case all relays that the client knows are gone. Keepers' ports may well be closed to it.
+func (c *cluster) seekRelays() {
+	last, now := c.soughtAt.Load(), time.Now()
+	if last != nil && now.Sub(*last) < seekEvery || !c.soughtAt.CompareAndSwap(last, &now) {
+		return
+	}
+	keepers := c.members.Load().direct
+	e := keepers[rand.N(len(keepers))]
+	e.use()
+	defer e.release()
+	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
+	defer cancel()
+	response, _ := offerRelays(ctx, e, new(pb.OfferRelaysRequest))
+	c.learnRelays(response.GetRelays())
+}
+
+// demote makes an endpoint the last choice until the members change, and leaves it. It reports whether that was home.
+func (r *route) demote(e *endpoint) (moved bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	moved = r.home == e
+	r.leaveLocked(e)
+	if at := slices.Index(r.order, e); at >= 0 {
+		r.order = append(slices.Delete(r.order, at, at+1), e)
+	}
+	return moved
+}

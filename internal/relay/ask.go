@@ -1,0 +1,97 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/serve/admit"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+// The pause before a question is sent to the keepers again grows from firstPause to longestPause.
+const (
+	firstPause   = 50 * time.Millisecond
+	longestPause = 500 * time.Millisecond
+)
+
+// Ask passes a question to a keeper, and adds any roster or list of relays that the client lacks.
+func (r *Relay) Ask(ctx context.Context, request *pb.AskRequest) (*pb.AskResponse, error) {
+	reply, err := r.ask(ctx, request.GetQuestion())
+	if err != nil {
+		return nil, err
+	}
+	now := r.state.Load()
+	if now.roster.GetGeneration() > request.GetKnownGeneration() {
+		reply.Roster = now.roster
+	}
+	if now.relays.GetGeneration() > request.GetKnownRelays() {
+		reply.Relays = now.relays
+	}
+	return reply, nil
+}
+
+// ask tries keepers until one answers. It waits out their overload itself, so the client uploads nothing twice.
+func (r *Relay) ask(ctx context.Context, q *pb.Question) (*pb.AskResponse, error) {
+	kind, err := envelope.KindOf(q)
+	if err != nil {
+		return nil, err
+	}
+	if kind == envelope.Opening && q.GetSealedTo() == 0 {
+		return nil, envelope.ErrUnsealed
+	}
+	if err := r.hold(ctx, q); err != nil {
+		return nil, err
+	}
+	var giveUpAt time.Time
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		lanes := r.lanes[kind]
+		if kind == envelope.Opening {
+			u := r.uplinkTo(q.GetSealedTo())
+			if r.gone(u) {
+				return &pb.AskResponse{KeeperGone: true}, nil
+			}
+			lanes = u.openings
+		}
+		result := lanes.of(ctx).pass(ctx, q)
+		if len(result.knownKey) == len(admit.Key{}) {
+			serve.Recognize(ctx, admit.Key(result.knownKey))
+		}
+		switch {
+		case result.err == nil:
+			return result.reply, nil
+		case giveUpAt.IsZero() || connect.CodeOf(result.err) == connect.CodeResourceExhausted:
+			giveUpAt = time.Now().Add(grace)
+		case time.Now().After(giveUpAt):
+			return nil, unavailable(result.err)
+		}
+		if err := client.Pause(ctx, pause, nil); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// hold does a long poll's waiting, so that keepers hear of it only when there is news or its time is over.
+func (r *Relay) hold(ctx context.Context, q *pb.Question) (err error) {
+	// A request that cannot be decoded waits for nothing, and a keeper refuses it.
+	switch q.GetProcedure() {
+	case api.NodeServiceWatchProcedure:
+		watch := new(pb.WatchRequest)
+		_ = proto.Unmarshal(q.GetRequest(), watch)
+		revised := func(s *state) bool { return watch.GetAfterRevision() == 0 || s.announced > watch.GetAfterRevision() }
+		_, err = r.await(ctx, &r.revised, serve.WaitOf(watch.GetWaitMs()), 0, revised)
+	case api.RecordServiceStreamFactsProcedure:
+		facts := new(pb.StreamFactsRequest)
+		_ = proto.Unmarshal(q.GetRequest(), facts)
+		_, err = r.await(ctx, &r.facts, envelope.FactsWait, 0, func(s *state) bool { return s.facts != facts.GetCursor() })
+	default:
+		err = r.health()
+	}
+	return err
+}

@@ -1,0 +1,183 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/serve/admit"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// batchBytes is the size at which a batch is sent without waiting for more.
+const batchBytes = 512 << 10
+
+// laneLimits bounds the lanes of each kind. docs/relays.md states these values.
+var laneLimits = [...]struct {
+	// window is the most questions that a lane has at the keepers. So it sends no faster than they finish.
+	window int
+	// gap is the least time between two batches that are not full. A question in quiet times waits for nothing.
+	gap time.Duration
+}{
+	envelope.Poll:    {window: 4096, gap: 10 * time.Millisecond},
+	envelope.Post:    {window: 2048, gap: 10 * time.Millisecond},
+	envelope.Opening: {window: 512, gap: 20 * time.Millisecond},
+	envelope.LookUp:  {window: 64, gap: time.Millisecond},
+}
+
+// lanePair keeps known hosts' connections apart from strangers', so that no flood can fill their window.
+type lanePair struct{ known, strangers *lane }
+
+func (r *Relay) newLanePair(kind envelope.Kind, choose func() *uplink) lanePair {
+	newLane := func() *lane {
+		return &lane{relay: r, kind: kind, choose: choose, window: admit.NewGate(laneLimits[kind].window)}
+	}
+	return lanePair{known: newLane(), strangers: newLane()}
+}
+
+// of returns the lane for a call.
+func (p lanePair) of(ctx context.Context) *lane {
+	if serve.IsKnown(ctx) {
+		return p.known
+	}
+	return p.strangers
+}
+
+// lane gathers questions into batches. Those that wait for its window take turns by address and
+// connection. Nothing bounds them but the server's memory, which refuses a call before it is uploaded.
+type lane struct {
+	relay  *Relay
+	kind   envelope.Kind
+	choose func() *uplink
+	window *admit.Gate
+
+	mu     sync.Mutex
+	next   []ticket
+	bytes  int
+	sentAt time.Time
+}
+
+// ticket is one question in a batch, and where its outcome goes.
+type ticket struct {
+	question *pb.Question
+	done     chan outcome
+}
+
+type outcome struct {
+	reply *pb.AskResponse
+	// knownKey is the known host that signed a new post, if any.
+	knownKey []byte
+	err      error
+}
+
+// pass sends a question to a keeper once.
+func (l *lane) pass(ctx context.Context, question *pb.Question) outcome {
+	if err := l.window.Enter(ctx, serve.SourceOf(ctx)); err != nil {
+		return outcome{err: err}
+	}
+	t := ticket{question: question, done: make(chan outcome, 1)}
+	l.add(t)
+	select {
+	case result := <-t.done:
+		return result
+	case <-ctx.Done():
+		return outcome{err: ctx.Err()}
+	}
+}
+
+func (l *lane) add(t ticket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.next = append(l.next, t)
+	l.bytes += len(t.question.GetRequest())
+	switch {
+	case len(l.next) == envelope.MaxBatch || l.bytes >= batchBytes:
+		go l.send(l.takeLocked())
+	case len(l.next) == 1:
+		time.AfterFunc(laneLimits[l.kind].gap-time.Since(l.sentAt), func() { l.send(l.take()) })
+	}
+}
+
+func (l *lane) take() []ticket {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.takeLocked()
+}
+
+func (l *lane) takeLocked() []ticket {
+	batch := l.next
+	l.next, l.bytes, l.sentAt = nil, 0, time.Now()
+	return batch
+}
+
+var (
+	errUnanswered = errors.New("the keeper left a question unanswered")
+	errStrayItem  = errors.New("the keeper's answers do not fit the batch")
+)
+
+// send gives every ticket of a batch its outcome. A ticket holds its place in the window until then, even if its client has left.
+func (l *lane) send(batch []ticket) {
+	if len(batch) == 0 {
+		return
+	}
+	u := l.choose()
+	u.underWay.Add(int64(len(batch)))
+	finish := func(i uint32, result outcome) {
+		if batch[i].done == nil {
+			return
+		}
+		u.underWay.Add(-1)
+		l.window.Leave()
+		batch[i].done <- result
+		batch[i].done = nil
+	}
+	request := &pb.ForwardRequest{
+		Token: l.relay.identity.Token, Revision: l.relay.state.Load().epoch.GetRevision(), Questions: make([]*pb.Question, len(batch)),
+	}
+	for i, t := range batch {
+		request.Questions[i] = t.question
+	}
+	err := l.forward(u, request, finish)
+	if err != nil && !connect.IsWireError(err) {
+		u.note(unreachable)
+	}
+	l.relay.metrics.noteBatch(l.kind, len(batch), err)
+	for i := range batch {
+		finish(uint32(i), outcome{err: cmp.Or(err, errUnanswered)})
+	}
+}
+
+func (l *lane) forward(u *uplink, request *pb.ForwardRequest, finish func(uint32, outcome)) error {
+	service := u.quick
+	if l.kind == envelope.Opening {
+		service = u.bulk
+	}
+	stream, err := service.Forward(*u.calls.Load(), request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	stray := func(item *pb.ForwardResponse_Item) bool { return int(item.GetQuestion()) >= len(request.GetQuestions()) }
+	for stream.Receive() {
+		u.heard.Add(1)
+		items := stream.Msg().GetItems()
+		if len(items) == 0 || slices.ContainsFunc(items, stray) {
+			return errStrayItem
+		}
+		tree := envelope.NewTree(request.GetQuestions(), items)
+		for position, item := range items {
+			reply := &pb.AskResponse{
+				Answer: item.GetAnswer(), Attestation: stream.Msg().GetAttestation(), Position: uint32(position), Path: tree.Path(position),
+			}
+			finish(item.GetQuestion(), outcome{reply: reply, knownKey: item.GetKnownKey()})
+		}
+	}
+	return stream.Err()
+}

@@ -1,0 +1,74 @@
+package relay
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/relay/envelope"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// plainService is the keepers' own API at a relay, for tools such as curl. Its answers are unsigned.
+type plainService struct {
+	envelope.Caller
+	relay *Relay
+}
+
+// callPlainly makes a call a question, and returns the answer without its signature.
+func (r *Relay) callPlainly(ctx context.Context, procedure string, request, response proto.Message) error {
+	question, err := envelope.NewQuestion(procedure, request)
+	if err != nil {
+		return err
+	}
+	reply, err := r.ask(ctx, question)
+	if err != nil {
+		return err
+	}
+	return envelope.Read(reply.GetAnswer(), reply.GetAttestation(), response)
+}
+
+// GetStatus is the relay's own, by which clients tell whether it serves. Its keeper is 0.
+func (p plainService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	now := p.relay.state.Load()
+	return &pb.GetStatusResponse{Ready: now.trouble == "", Waiting: now.trouble, Epoch: now.epoch, NetworkId: p.relay.networkID()}, nil
+}
+
+// StreamFacts starts with an empty message, as a keeper does.
+func (p plainService) StreamFacts(ctx context.Context, request *pb.StreamFactsRequest, stream *connect.ServerStream[pb.StreamFactsResponse]) error {
+	if err := stream.Send(new(pb.StreamFactsResponse)); err != nil {
+		return err
+	}
+	for cursor := request.GetCursor(); ; {
+		next, err := p.NextFacts(ctx, &pb.StreamFactsRequest{Cursor: cursor})
+		if err != nil {
+			return err
+		}
+		if len(next.GetFacts()) == 0 {
+			continue
+		}
+		if err := stream.Send(next); err != nil {
+			return err
+		}
+		cursor += uint64(len(next.GetFacts()))
+	}
+}
+
+func (p plainService) Export(ctx context.Context, request *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
+	export := p.relay.exporter.Export
+	if request.GetWithoutOpenings() {
+		export = p.relay.exporter.ExportWithoutOpenings
+	}
+	for item, err := range export(ctx, request.GetEpoch()) {
+		if err != nil {
+			return err
+		}
+		for _, message := range pb.SplitExportItem(item) {
+			if err := stream.Send(message); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+// Package relay holds hosts' connections in the keepers' place. It passes calls on in batches, and
+// serves what all hosts read from a copy that one keeper feeds. It has no record, and nobody trusts
+// it: package envelope says how clients check what it passes back.
+package relay
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/serve"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// grace is how long a relay holds its calls while no keeper serves it. An election ends
+// sooner, and then no host has to move: every other relay would have been waiting too.
+const grace = 3 * time.Second
+
+// Config is what a relay needs.
+type Config struct {
+	Network *pb.Network
+	Keys    keys.Folder
+	// Memory is the limit of the whole process in bytes; headroom.DefaultLimit if 0.
+	Memory int64
+	Logger *slog.Logger
+	// OnRoster, if set, is told of each later roster.
+	OnRoster func(*pb.Roster)
+}
+
+// Relay is one relay.
+type Relay struct {
+	config   Config
+	identity *keys.Relay
+	trust    *pki.Trust
+	log      *slog.Logger
+
+	keepers atomic.Pointer[[]*uplink]
+	// lanes take the questions that any keeper can answer.
+	lanes [envelope.LookUp + 1]lanePair
+	// exporter calls the keepers for exports, which are too large for batches.
+	exporter *client.Client
+
+	state                  atomic.Pointer[state]
+	revised, marked, facts signal
+	// serving is closed once the relay is first ready.
+	serving chan struct{}
+
+	metrics *metrics
+	server  *serve.Server
+	running sync.WaitGroup
+}
+
+// Open checks a relay's keys against the network file.
+func Open(config Config) (*Relay, error) {
+	identity, err := config.Keys.Relay(config.Network)
+	if err != nil {
+		return nil, fmt.Errorf("read the relay's keys: %w", err)
+	}
+	if protocol.FindRelay(config.Network.GetRelays(), identity.ID) == nil {
+		return nil, fmt.Errorf("the network file does not list relay %d; copy the file that `assay relays add` wrote", identity.ID)
+	}
+	r := &Relay{config: config, identity: identity, serving: make(chan struct{})}
+	r.log = cmp.Or(config.Logger, slog.Default()).With("relay", identity.ID)
+	if r.trust, err = pki.NewTrust([]byte(config.Network.GetCaPem())); err != nil {
+		return nil, err
+	}
+	if r.exporter, err = client.New(config.Network, client.Options{Direct: true}); err != nil {
+		return nil, err
+	}
+	r.keepers.Store(new([]*uplink))
+	r.state.Store(&state{relays: config.Network.GetRelays(), trouble: "no keeper has fed it yet"})
+	for kind := range r.lanes {
+		r.lanes[kind] = r.newLanePair(envelope.Kind(kind), r.leastBusy)
+	}
+	r.metrics = newMetrics(r)
+	plain := plainService{Caller: r.callPlainly, relay: r}
+	r.server = serve.New(serve.Config{
+		Network: r.networkID(), TLS: identity.TLS, Memory: config.Memory, Node: plain, Record: plain, Proof: plain,
+		OpenEpoch: func() uint64 { return r.state.Load().epoch.GetNumber() }, Health: r.health, Logger: r.log,
+		Metrics: prometheus.WrapRegistererWithPrefix(metricsPrefix, r.metrics.registry), Gatherer: r.metrics.registry,
+	})
+	r.server.Handle(api.NewRelayServiceHandler(r, r.server.Options(serve.RelayLimits())))
+	return r, nil
+}
+
+// ID returns the relay's ID.
+func (r *Relay) ID() uint64 { return r.identity.ID }
+
+// Serving returns a channel that is closed once a keeper has first fed the relay.
+func (r *Relay) Serving() <-chan struct{} { return r.serving }
+
+// Run serves a plain TCP listener until ctx ends, and closes it.
+func (r *Relay) Run(ctx context.Context, listener net.Listener) error {
+	r.log.Info("starting", "network", r.config.Network.GetName(), "api", listener.Addr())
+	defer r.exporter.Close()
+	defer r.running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.connectTo(ctx, r.config.Network.GetKeepers())
+	r.running.Go(func() { r.follow(ctx) })
+	return r.server.Run(ctx, listener)
+}
+
+func (r *Relay) networkID() string { return hex.EncodeToString(protocol.NetworkID(r.config.Network)) }
+
+// health says why the relay cannot serve, or returns nil.
+func (r *Relay) health() error {
+	if trouble := r.state.Load().trouble; trouble != "" {
+		return unavailable(trouble)
+	}
+	return nil
+}
+
+func unavailable(why any) error {
+	return &pb.Refusal{
+		Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: envelope.FeedBeat.Milliseconds(),
+		Message: fmt.Sprint("this relay is not served by the keepers: ", why),
+	}
+}

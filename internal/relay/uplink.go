@@ -1,0 +1,166 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/relay/envelope"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+const (
+	probeEvery = 200 * time.Millisecond
+	// silenceLimit is how long a keeper may send nothing at all before its batches go to the others.
+	silenceLimit = 1500 * time.Millisecond
+	// dialLimit bounds a handshake, and the wait for the answer to a ping.
+	dialLimit = 10 * time.Second
+)
+
+// condition is what the last contact with a keeper showed, from best to worst.
+type condition int32
+
+const (
+	ready condition = iota
+	// unready keepers have no leader, or have fallen behind. They may still hold a batch through an election.
+	unready
+	unreachable
+)
+
+var errSilent = errors.New("it does not answer")
+
+// uplink is the way to one keeper.
+type uplink struct {
+	id uint64
+	// Openings have a connection of their own, so that nothing waits behind their proofs.
+	quick, bulk api.UplinkServiceClient
+	record      api.RecordServiceClient
+	// openings takes those that are sealed to this keeper.
+	openings lanePair
+	close    context.CancelFunc
+
+	known atomic.Int32
+	// underWay counts the questions that it has been sent and has not answered.
+	underWay atomic.Int64
+	// heard counts its messages.
+	heard atomic.Int64
+	// calls is the parent of every call's context. It ends, and is replaced, when the keeper is found silent.
+	calls atomic.Pointer[context.Context]
+}
+
+// connectTo makes the uplinks those of the given keepers. It keeps those that stay.
+func (r *Relay) connectTo(ctx context.Context, keepers []*pb.Keeper) {
+	old := *r.keepers.Load()
+	var next []*uplink
+	for _, keeper := range keepers {
+		u := r.uplinkTo(keeper.GetId())
+		if u == nil {
+			u = r.newUplink(ctx, keeper)
+		}
+		next = append(next, u)
+	}
+	r.keepers.Store(&next)
+	for _, u := range old {
+		if !slices.Contains(next, u) {
+			u.close()
+		}
+	}
+}
+
+func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
+	quick, bulk := r.newHTTPClient(keeper.GetId()), r.newHTTPClient(keeper.GetId())
+	url, plain := "https://"+keeper.GetAddress(), connect.WithAcceptCompression("gzip", nil, nil)
+	u := &uplink{
+		id: keeper.GetId(), record: api.NewRecordServiceClient(quick, url, plain),
+		quick: api.NewUplinkServiceClient(quick, url, plain), bulk: api.NewUplinkServiceClient(bulk, url, plain),
+	}
+	u.note(unreachable)
+	u.openings = r.newLanePair(envelope.Opening, func() *uplink { return u })
+	ctx, u.close = context.WithCancel(ctx)
+	endCalls := u.renewCalls(ctx)
+	r.running.Go(func() {
+		defer quick.CloseIdleConnections()
+		defer bulk.CloseIdleConnections()
+		for ctx.Err() == nil {
+			if silent := u.probe(ctx); silent {
+				endCalls(errSilent)
+				endCalls = u.renewCalls(ctx)
+			}
+			_ = client.Pause(ctx, probeEvery, nil) // the loop notices the end of ctx
+		}
+	})
+	return u
+}
+
+func (r *Relay) newHTTPClient(keeper uint64) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: r.trust.KeeperConfig(keeper), TLSHandshakeTimeout: dialLimit,
+		ForceAttemptHTTP2: true, MaxConnsPerHost: 1, DisableCompression: true,
+		DialContext: (&net.Dialer{Timeout: silenceLimit}).DialContext,
+		HTTP2:       &http.HTTP2Config{SendPingTimeout: dialLimit, PingTimeout: dialLimit},
+	}}
+}
+
+func (u *uplink) renewCalls(ctx context.Context) context.CancelCauseFunc {
+	calls, end := context.WithCancelCause(ctx)
+	u.calls.Store(&calls)
+	return end
+}
+
+// probe notes the keeper's condition, and reports whether it is silent. A busy keeper that still sends answers is not.
+func (u *uplink) probe(ctx context.Context) (silent bool) {
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	defer cancel()
+	before := u.heard.Load()
+	status, err := u.record.GetStatus(ctx, new(pb.GetStatusRequest))
+	late := connect.CodeOf(err) == connect.CodeDeadlineExceeded
+	switch {
+	case late && u.heard.Load() > before:
+		return false
+	case status.GetReady() || connect.CodeOf(err) == connect.CodeResourceExhausted:
+		u.note(ready)
+	case err == nil:
+		u.note(unready)
+	default:
+		u.note(unreachable)
+	}
+	return late
+}
+
+func (u *uplink) note(c condition) { u.known.Store(int32(c)) }
+
+func (u *uplink) condition() condition { return condition(u.known.Load()) }
+
+// uplinkTo returns the uplink to a keeper of the roster, or nil.
+func (r *Relay) uplinkTo(keeper uint64) *uplink {
+	for _, u := range *r.keepers.Load() {
+		if u.id == keeper {
+			return u
+		}
+	}
+	return nil
+}
+
+// leastBusy returns, of the keepers in the best condition, one with the fewest questions under way.
+func (r *Relay) leastBusy() *uplink {
+	keepers := *r.keepers.Load()
+	first := rand.N(len(keepers))
+	return slices.MinFunc(slices.Concat(keepers[first:], keepers[:first]), func(a, b *uplink) int {
+		return cmp.Or(cmp.Compare(a.condition(), b.condition()), cmp.Compare(a.underWay.Load(), b.underWay.Load()))
+	})
+}
+
+// gone reports whether an opening that is sealed to a keeper would be better sealed to another.
+func (r *Relay) gone(u *uplink) bool {
+	return u == nil || u.condition() != ready && (u.condition() == unreachable || r.leastBusy().condition() == ready)
+}
