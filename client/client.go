@@ -114,7 +114,7 @@ func (c *cluster) client(options Options) *Client {
 	if options.Patience <= 0 {
 		options.Patience = DefaultPatience
 	}
-	return &Client{cluster: c, options: options, route: &route{cluster: c, spread: options.Spread}}
+	return &Client{cluster: c, options: options, route: &route{cluster: c, spread: options.Spread}, witness: new(witness)}
 }
 
 // At returns a client that shares c's connections and makes each call once,

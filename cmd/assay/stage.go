@@ -32,6 +32,7 @@ The scenario's faults, changes and network conditions are left for you to cause.
 	dir := cmd.Flags().String("dir", "", "the new `folder`")
 	keepers := cmd.Flags().StringSlice("keeper", nil,
 		fmt.Sprintf("each keeper's `HOST[:PORT]`, in order (default port %d); peers use the next port", stage.DefaultPort))
+	relays := cmd.Flags().StringSlice("relay", nil, "each relay's `HOST:PORT`, if the scenario has relays")
 	asJSON := jsonFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -45,7 +46,7 @@ The scenario's faults, changes and network conditions are left for you to cause.
 				return fmt.Errorf("--keeper: %w", err)
 			}
 		}
-		st, err := stage.Prepare(*dir, s, addresses)
+		st, err := stage.Prepare(*dir, s, addresses, *relays...)
 		if err != nil {
 			return err
 		}

@@ -23,6 +23,8 @@ type Report struct {
 	HostCPUWaitS    float64 `json:"host_cpu_wait_s"`
 	KeeperPeakRSSMB float64 `json:"keeper_peak_rss_mb"`
 	KeeperCPUS      float64 `json:"keeper_cpu_s"`
+	RelayPeakRSSMB  float64 `json:"relay_peak_rss_mb,omitempty"`
+	RelayCPUS       float64 `json:"relay_cpu_s,omitempty"`
 	// These two leave out processes that were killed or are still running.
 	HostPeakRSSMB float64 `json:"host_peak_rss_mb"`
 	HostCPUS      float64 `json:"host_cpu_s"`

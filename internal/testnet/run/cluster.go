@@ -37,8 +37,8 @@ type cluster struct {
 	keeperCommand []string
 	fail          func(error) // ends the run
 
-	keepers, hosts []*fault.Member
-	pipes          closers
+	keepers, relays, hosts []*fault.Member
+	pipes                  closers
 }
 
 func (c *cluster) spec(name string, args []string, nice int) process.Spec {
@@ -52,6 +52,18 @@ func (c *cluster) startKeeper(ctx context.Context, id uint64, args []string) err
 	}
 	c.keepers = append(c.keepers, m)
 	return nil
+}
+
+// startRelay starts a relay, and waits until it serves.
+func (c *cluster) startRelay(ctx context.Context, id uint64, args []string) error {
+	spec := c.spec(pki.RelayName(id), args, 0)
+	spec.Env = shareOfCores(c.Scenario.Relays)
+	node, err := process.StartNode(pki.RelayName(id), spec, c.fail)
+	if err != nil {
+		return err
+	}
+	c.relays = append(c.relays, &fault.Member{Node: node})
+	return node.Ready(ctx)
 }
 
 // startHosts starts n host processes, a few at a time, and waits until all are ready.

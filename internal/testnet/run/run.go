@@ -34,7 +34,7 @@ type Config struct {
 	// temporary folder is used, and is kept only if the run goes wrong.
 	Dir      string
 	Progress io.Writer
-	// Profile makes each keeper serve profiles, at an address that Progress is told.
+	// Profile makes each keeper and relay serve profiles, at an address that Progress is told.
 	Profile bool
 	// EqualPriority runs hosts at the keepers' priority, and not below it.
 	EqualPriority bool
@@ -93,7 +93,13 @@ func (r *runner) prepare(dir string) (err error) {
 			return err
 		}
 	}
-	if r.Stage, err = stage.Prepare(dir, r.Scenario, addresses); err != nil {
+	relays := make([]string, r.Scenario.Relays)
+	for i := range relays {
+		if err := r.ports.reserve(&relays[i]); err != nil {
+			return err
+		}
+	}
+	if r.Stage, err = stage.Prepare(dir, r.Scenario, addresses, relays...); err != nil {
 		return err
 	}
 	// The watchdog, not the client, decides when the network has been away too long.
@@ -119,7 +125,7 @@ func (r *runner) playAndStop(parent context.Context) (*report.Report, error) {
 	// Whatever ended the run first is the reason; later errors only follow from it.
 	err = cmp.Or(context.Cause(ctx), err)
 	r.silence()
-	hosts, keepers := stop(parent, r.hosts), stop(parent, r.keepers)
+	hosts, relays, keepers := stop(parent, r.hosts), stop(parent, r.relays), stop(parent, r.keepers)
 	if parent.Err() != nil {
 		return nil, context.Cause(parent)
 	}
@@ -131,6 +137,8 @@ func (r *runner) playAndStop(parent context.Context) (*report.Report, error) {
 	result.HostProcesses = len(r.hosts)
 	result.HostPeakRSSMB = float64(hosts.PeakRSSBytes / megabyte)
 	result.KeeperPeakRSSMB = float64(keepers.PeakRSSBytes / megabyte)
+	result.RelayPeakRSSMB = float64(relays.PeakRSSBytes / megabyte)
+	result.RelayCPUS = relays.CPU.Round(10 * time.Millisecond).Seconds()
 	result.KeeperCPUS = keepers.CPU.Round(10 * time.Millisecond).Seconds()
 	result.KeeperCPUWaitS = keepers.CPUWait.Round(10 * time.Millisecond).Seconds()
 	result.HostCPUWaitS = hosts.CPUWait.Round(10 * time.Millisecond).Seconds()
@@ -153,7 +161,7 @@ func (r *runner) play(ctx context.Context) error {
 	}
 	go func() {
 		player := fault.Player{
-			Scenario: r.Scenario, Keepers: r.keepers, Hosts: r.hosts[:population.Targets()],
+			Scenario: r.Scenario, Keepers: r.keepers, Relays: r.relays, Hosts: r.hosts[:population.Targets()],
 			Crowds: r.hosts[population.Targets():], Monitor: r.monitor, Say: r.say,
 		}
 		if err := cmp.Or(player.Play(ctx), r.checkMajority()); err != nil {
@@ -194,14 +202,9 @@ func (r *runner) startNetwork(ctx context.Context, population *scenario.Populati
 		return err
 	}
 	for _, k := range r.Network.GetKeepers() {
-		args := r.KeeperArgs(k.GetId())
-		if r.Profile {
-			var address string
-			if err := r.ports.reserve(&address); err != nil {
-				return err
-			}
-			args = append(args, "--pprof", address)
-			r.say("keeper %d serves profiles at http://%s/debug/pprof/", k.GetId(), address)
+		args, err := r.profiled(fmt.Sprint("keeper ", k.GetId()), r.KeeperArgs(k.GetId()))
+		if err != nil {
+			return err
 		}
 		if err := r.startKeeper(ctx, k.GetId(), args); err != nil {
 			return err
@@ -210,11 +213,33 @@ func (r *runner) startNetwork(ctx context.Context, population *scenario.Populati
 	if err := r.awaitKeepers(ctx); err != nil {
 		return err
 	}
+	for _, relay := range r.Network.GetRelays().GetRelays() {
+		args, err := r.profiled(fmt.Sprint("relay ", relay.GetId()), r.RelayArgs(relay.GetId()))
+		if err != nil {
+			return err
+		}
+		if err := r.startRelay(ctx, relay.GetId(), args); err != nil {
+			return err
+		}
+	}
 	nice := hostNice
 	if r.EqualPriority {
 		nice = 0
 	}
 	return r.startHosts(ctx, population.Processes(), nice)
+}
+
+// profiled returns a server's arguments, with a port for its profiler if the run wants that.
+func (r *runner) profiled(name string, args []string) ([]string, error) {
+	if !r.Profile {
+		return args, nil
+	}
+	var address string
+	if err := r.ports.reserve(&address); err != nil {
+		return nil, err
+	}
+	r.say("%s serves profiles at http://%s/debug/pprof/", name, address)
+	return append(args, "--pprof", address), nil
 }
 
 // awaitKeepers waits until every keeper that no fault holds down has a leader and has caught up.

@@ -3,6 +3,7 @@ package stage
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,6 +32,7 @@ func ParseAddresses(text string) (setup.Addresses, error) {
 // Script holds the shell commands that play a stage, in the order of their use.
 type Script struct {
 	Keepers  []string `json:"keepers"`
+	Relays   []string `json:"relays"`
 	Swarms   []string `json:"swarms"`
 	Observer string   `json:"observer"`
 	Release  string   `json:"release"`
@@ -41,12 +43,16 @@ type Script struct {
 func (st *Stage) Script(program string) Script {
 	line := func(args ...string) string { return shellescape.QuoteCommand(append([]string{program}, args...)) }
 	script := Script{
+		Relays:   []string{},
 		Observer: line(st.ObserverArgs()...),
 		Release:  line("stage", "release", string(st.Folder)),
 		Check:    line("check", st.Folder.History()),
 	}
 	for _, k := range st.Network.GetKeepers() {
 		script.Keepers = append(script.Keepers, line(st.KeeperArgs(k.GetId())...))
+	}
+	for _, relay := range st.Network.GetRelays().GetRelays() {
+		script.Relays = append(script.Relays, line(st.RelayArgs(relay.GetId())...))
 	}
 	for i := range st.Scenario.Populate().Processes() {
 		script.Swarms = append(script.Swarms, line(st.SwarmArgs(i)...))
@@ -55,7 +61,7 @@ func (st *Stage) Script(program string) Script {
 }
 
 func (s Script) String() string {
-	return fmt.Sprintf(`# 1. Start each keeper on its own machine. The same line restarts it.
+	return fmt.Sprintf(`# 1. Start each keeper on its own machine, and any relays. The same line restarts it.
 %s
 
 # 2. Start the hosts, on any machines. Each line prints "ready".
@@ -70,5 +76,5 @@ func (s Script) String() string {
 # 5. When the observer has exited, stop the hosts with SIGTERM, copy every machine's
 #    history files into one folder, and check the promises.
 %s
-`, strings.Join(s.Keepers, "\n"), strings.Join(s.Swarms, "\n"), s.Observer, s.Release, s.Check)
+`, strings.Join(slices.Concat(s.Keepers, s.Relays), "\n"), strings.Join(s.Swarms, "\n"), s.Observer, s.Release, s.Check)
 }

@@ -4,7 +4,6 @@ package stage
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 
@@ -27,12 +26,12 @@ type Stage struct {
 
 // Prepare deals a network for a scenario into dir, which must be empty or
 // missing. Epoch 1 is held until Release.
-func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses) (*Stage, error) {
+func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses, relays ...string) (*Stage, error) {
 	if len(keepers) != s.Keepers {
 		return nil, fmt.Errorf("the scenario has %d keepers, but %d were given", s.Keepers, len(keepers))
 	}
-	if s.Relays > 0 {
-		return nil, errors.New("this build cannot start relays")
+	if len(relays) != s.Relays {
+		return nil, fmt.Errorf("the scenario has %d relays, but %d were given", s.Relays, len(relays))
 	}
 	if empty, err := disk.IsEmpty(dir); err != nil {
 		return nil, err
@@ -42,6 +41,7 @@ func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses) (*Stag
 	dealt, err := setup.Deal(dir, setup.Plan{
 		Name:    "testnet",
 		Keepers: keepers,
+		Relays:  relays,
 		Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
 			return ledger.Genesis(s.Params(), roster, s.Populate().Accounts(), 1)
 		},
@@ -72,6 +72,11 @@ func (st *Stage) KeeperArgs(id uint64) []string {
 		args = append(args, "--keep-openings", strconv.FormatUint(epochs, 10))
 	}
 	return args
+}
+
+// RelayArgs returns the arguments that start or restart a relay.
+func (st *Stage) RelayArgs(id uint64) []string {
+	return []string{"relay", "--network", st.Layout.Network(), "--keys", string(st.Layout.Relay(id))}
 }
 
 // SwarmArgs returns the arguments that start or restart a host process.
