@@ -111,6 +111,6 @@ func Serve(ctx context.Context, listener net.Listener, c *client.Client) error {
 		Handler: New(ctx, c), MaxHeaderBytes: 16 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 2*pageTimeout + 10*time.Second, IdleTimeout: time.Minute,
 	}
-	const mostConnections = 1024
-	return listen.Serve(ctx, server, listener, listen.Limit(mostConnections))
+	// Over plain HTTP, each request under way has a connection of its own.
+	return listen.Serve(ctx, server, listener, listen.Limit(maxViewers))
 }
