@@ -3,20 +3,43 @@ package proofs
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/peer"
 	"kestrelgrid.example/assay/internal/pki"
 )
 
+// slowListener holds all its connections together to a link's speed.
+type slowListener struct {
+	net.Listener
+	link *rate.Limiter
+}
+
+func (l slowListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return slowConn{conn, l.link}, err
+}
+
+type slowConn struct {
+	net.Conn
+	link *rate.Limiter
+}
+
+func (c slowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), c.link.Burst())])
+	time.Sleep(c.link.ReserveN(time.Now(), n).Delay())
+	return n, err
+}
+
 // startStores runs stores as keepers do: on the machine's disk, over TLS on loopback.
-func startStores(tb testing.TB, size int) (stores []*Store) {
+func startStores(tb testing.TB, size int, bytesASecond rate.Limit) (stores []*Store) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	var keepers Keepers
@@ -41,7 +64,7 @@ func startStores(tb testing.TB, size int) (stores []*Store) {
 		cert, key, err := authority.Issue(id, nil)
 		identity := must(pki.LoadIdentity(authority.CertPEM, cert, must(key, err)))
 		transport = peer.New(peer.Config{Identity: identity, DeliverProofs: store.Deliver})
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		listener := slowListener{must(net.Listen("tcp", "127.0.0.1:0")), rate.NewLimiter(bytesASecond, 1<<20)}
 		addresses[id], stores, transports = listener.Addr().String(), append(stores, store), append(transports, transport)
 		running.Go(func() { must(0, transport.Serve(ctx, listener)) })
 		running.Go(func() { must(0, store.Run(ctx)) })
@@ -92,36 +115,44 @@ func saveAll(tb testing.TB, stores []*Store, count, size, underWay int) {
 	saving.Wait()
 }
 
-func TestStoresSaveOverTheKeepersConnections(t *testing.T) {
-	stores := startStores(t, 3)
-	saveAll(t, stores, 3000, 1000, 100)
-	copies := 0
+func countCopies(stores []*Store) (copies int) {
 	for _, store := range stores {
 		store.files.mu.RLock()
 		copies += len(store.files.epochs[epoch].index)
 		store.files.mu.RUnlock()
 	}
-	if copies < 2*3000 {
+	return copies
+}
+
+func TestStoresSaveOverTheKeepersConnections(t *testing.T) {
+	stores := startStores(t, 3, rate.Inf)
+	saveAll(t, stores, 3000, 1000, 100)
+	if copies := countCopies(stores); copies < 2*3000 {
 		t.Errorf("3,000 proofs have %d copies", copies)
 	}
 }
 
 // BenchmarkBurst saves one epoch's proofs on five keepers that share a disk.
 func BenchmarkBurst(b *testing.B) {
-	for _, burst := range []struct{ count, size int }{{100_000, 7 << 10}, {50_000, 15 << 10}} {
-		b.Run(fmt.Sprint(burst.count, "x", burst.size), func(b *testing.B) {
-			stores := startStores(b, 5)
+	for _, burst := range []struct {
+		name        string
+		count, size int
+		link        rate.Limit
+	}{{"loopback", 100_000, 7 << 10, rate.Inf}, {"gigabit", 50_000, 15 << 10, 125e6}} {
+		b.Run(burst.name, func(b *testing.B) {
+			stores := startStores(b, 5, burst.link)
 			saveAll(b, stores, len(stores), burst.size, 1)
 			for b.Loop() {
 				saveAll(b, stores, burst.count, burst.size, 2000)
 			}
+			b.ReportMetric(float64(countCopies(stores))/float64(b.N*burst.count), "copies")
 		})
 	}
 }
 
 // BenchmarkLoneProof saves one proof at a time.
 func BenchmarkLoneProof(b *testing.B) {
-	stores := startStores(b, 5)
+	stores := startStores(b, 5, rate.Inf)
 	saveAll(b, stores, len(stores), 7<<10, 1)
 	for b.Loop() {
 		saveAll(b, stores[:1], 1, 7<<10, 1)
