@@ -55,7 +55,7 @@ func TestProofsAreGatheredWhileAKeeperIsDownAndByThatKeeperLater(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: 8})
 	e := c.Seal(c.Hosts...)
 	for i, h := range c.Hosts {
-		get(0, c.Client.At(uint64(i%3+1)).PostOpening(t.Context(), h.Opening(e)))
+		get(c.Client.At(uint64(i%3+1)).PostOpening(t.Context(), h.Opening(e)))
 	}
 	c.Stop(1)
 	c.Leader()
@@ -74,9 +74,9 @@ func TestProofsPassToAKeeperThatReplacesTheOnlyOne(t *testing.T) {
 	c.Open(e, c.Hosts...)
 	c.Change(0, 2)
 	c.Start(2)
-	c.Until("keeper 2 votes", func() bool { return len(c.Status(2).GetMembers()) == 2 && c.Status(2).GetReady() })
+	awaitMembers(c, []uint64{1, 2}, 1, 2)
 	c.Change(1, 0)
-	c.Until("keeper 1 has left", func() bool { return slices.Equal(c.Status(2).GetMembers(), []uint64{2}) })
+	awaitMembers(c, []uint64{2}, 2)
 	c.Stop(1)
 	c.Vote(e, c.Hosts...)
 	c.RunTo(2, pb.Phase_PHASE_WORK)

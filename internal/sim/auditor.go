@@ -30,6 +30,8 @@ type auditor struct {
 	counted map[voteName]vote.Tag
 	// opened holds the outputs that each claim was opened with.
 	opened map[claimName]*vote.Outputs
+	// proofs holds those of the open epoch's openings.
+	proofs []loggedProof
 }
 
 type logged struct {
@@ -136,6 +138,7 @@ func (a *auditor) extend(e replica.Entry) {
 		}
 		if o := command.GetOpening(); o != nil {
 			a.opened[claimName{o.GetEpoch(), protocol.Key(o.GetHost())}] = (*vote.Outputs)(o.GetOutputs())
+			a.proofs = append(a.proofs, loggedProof{o.GetProofDigest(), a.w.now})
 		}
 		if b := command.GetBallot(); b != nil {
 			a.checkBallot(after, b, applied.Results[i].Receipt, e.Stamp)
@@ -146,7 +149,7 @@ func (a *auditor) extend(e replica.Entry) {
 		a.w.note(after.Phase().String(), "epoch", after.Number(), "entry", e.Index, "stamp", e.Stamp-startMs)
 	}
 	if applied.Settled != nil {
-		a.settled = append(a.settled, after)
+		a.settled, a.proofs = append(a.settled, after), nil
 		a.checkSettlement(after)
 	}
 }

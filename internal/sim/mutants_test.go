@@ -38,12 +38,13 @@ var mutants = []struct{ name, file, right, wrong string }{
 	{"count a slot's vote twice", "ledger/ballot.go", "case votes.voted(b.round.Position(v.Slot)):", "case false:"},
 	{"count a vote on another's slot", "ledger/ballot.go", "case !holding.Has(place):", "case !holding.Has(place) && false:"},
 	{"take any tag as valid", "ledger/ballot.go", "markOf(b.vote(i).Tag, tags[0])", "valid"},
-	{"give out the seed before the seal", "ledger/beacon.go", "	case pb.Phase_PHASE_SEALED:", "	case pb.Phase_PHASE_SEALED, pb.Phase_PHASE_WORK:"},
+	{"give out the seed before the seal", "ledger/beacon.go", "	case pb.Phase_PHASE_SEALED:", "	case pb.Phase_PHASE_WORK: share.Purpose = pb.Purpose_PURPOSE_SEED\n	case pb.Phase_PHASE_SEALED:"},
 	{"ignore outages", "ledger/clock.go", "l.noteOutage(from, stamp)", "_ = from"},
 	{"save a proof on one keeper", "proofs/save.go", "protocol.Majority(len(roster))", "min(1, protocol.Majority(len(roster)))"},
 	{"acknowledge a proof without fsync", "proofs/files.go", "if err := w.Sync(); err != nil {", "if _, err := w.Size(); err != nil {"},
 	{"leave a file of proofs unnamed", "proofs/files.go", "return e, f.dir.Sync()", "return e, nil"},
 	{"never refill a lost disk's proofs", "keeper/core/proofs.go", "c.refill.epoch == 0 &&", "false &&"},
+	{"end a refill before the log is applied", "keeper/core/proofs.go", "now.Applied < c.refill.commit", "false"},
 	{"drop keepers with no handover", "proofs/handover.go", "if len(proofs) == 0 {", "if true {"},
 }
 

@@ -148,8 +148,9 @@ func (p *process) step() {
 	if !now.Recovering {
 		p.damage = intact
 	}
-	if !p.core.RefillingProofs() {
+	if p.lostProofs && !p.core.RefillingProofs() {
 		p.lostProofs = false
+		p.w.auditor.checkRefilled(p)
 	}
 	pause, err := p.core.Step(now, func(data []byte) error {
 		p.w.auditor.proposed(p, data)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/proofs"
@@ -90,6 +91,7 @@ func (p *process) handOver() {
 	if err != nil {
 		return
 	}
+	began := p.w.now
 	p.reads = append(p.reads, pendingRead{number, func() {
 		if p.handover != notHandedOver {
 			return
@@ -99,6 +101,7 @@ func (p *process) handOver() {
 			p.handover = notHandedOver
 			if err == nil {
 				p.w.note("proofs handed over", p.id)
+				p.w.auditor.checkHandedOver(p, began)
 				p.handover = handedOver
 			}
 		})
@@ -132,6 +135,33 @@ func (a *auditor) checkProofsSaved(p *process, batch *pb.Batch) {
 		copies := a.w.count(func(k *keeper) bool { return k.everDamaged || k.mentions(o.GetProofDigest()) })
 		if copies < protocol.Majority(a.w.operator.smallest) {
 			a.w.fail("P5", "keeper %d proposes an opening whose proof is on %d disks", p.id, copies)
+		}
+	}
+}
+
+type loggedProof struct {
+	digest []byte
+	at     time.Duration
+}
+
+// checkRefilled checks that a keeper which says it has its proofs again has all that were logged before it started.
+func (a *auditor) checkRefilled(p *process) {
+	for _, proof := range a.proofs {
+		if proof.at < p.started && !p.mentions(proof.digest) {
+			a.w.fail("P5", "keeper %d has ended its refill without a proof", p.id)
+		}
+	}
+}
+
+// checkHandedOver checks that a majority of the new keepers has every proof that was logged before a handover began.
+func (a *auditor) checkHandedOver(p *process, began time.Duration) {
+	members := a.w.operator.members
+	for _, proof := range a.proofs {
+		copies := a.w.count(func(k *keeper) bool {
+			return slices.Contains(members, k.id) && (k.everDamaged || k.mentions(proof.digest))
+		})
+		if proof.at < began && copies < protocol.Majority(len(members)) {
+			a.w.fail("P5", "keeper %d has handed a proof over to only %d keepers", p.id, copies)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (c *Core) stepProofs(now Moment, view *ledger.View) (pause time.Duration) {
 		c.config.Proofs.Refill(view.Number())
 	}
 	if now.Ready() && !c.refill.done.Load() {
-		c.refillAfterStart(view)
+		c.refillAfterStart(now, view)
 	}
 	return c.config.Proofs.Step(now.Now, keepers)
 }
@@ -43,13 +43,17 @@ func (c *Core) stepProofs(now Moment, view *ledger.View) (pause time.Duration) {
 // refill is how far a keeper has come in getting back the proofs that it may have
 // lost. Nothing tells it that its disk is an old one, so it does that at every start.
 type refill struct {
-	// epoch is the one that was open when it caught up, or 0 until then.
-	epoch uint64
+	// commit is how far the log reached when it caught up, and epoch the one that was open once it had applied that. Each is 0 until then.
+	commit, epoch uint64
 	done  atomic.Bool
 }
 
 // refillAfterStart leaves settled epochs to GatherProofs, and an epoch that had no openings yet to nobody.
-func (c *Core) refillAfterStart(view *ledger.View) {
+func (c *Core) refillAfterStart(now Moment, view *ledger.View) {
+	c.refill.commit = cmp.Or(c.refill.commit, now.Commit)
+	if now.Applied < c.refill.commit {
+		return
+	}
 	if c.refill.epoch == 0 && view.Phase() >= pb.Phase_PHASE_VALIDATION {
 		c.config.Proofs.Refill(view.Number())
 	}
