@@ -3,8 +3,11 @@ package ledger_test
 import (
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -23,7 +26,7 @@ func BenchmarkEpoch(b *testing.B) {
 	}
 	n := ledgertest.New(b, ledgertest.Config{Weights: weights})
 	n.Stalled = true
-	var claims, openings, ballots, rulings []*pb.Command
+	var claims, openings, rulings []*pb.Command
 	for _, h := range n.Hosts {
 		claims = append(claims, h.ClaimCommand(h.Work(256, 256)))
 	}
@@ -31,14 +34,12 @@ func BenchmarkEpoch(b *testing.B) {
 	n.Seal()
 	for _, h := range n.Hosts {
 		openings = append(openings, h.OpeningCommand())
-		for votes := range slices.Chunk(h.Votes(protocol.FirstRound, n.Honest), protocol.MaxVotes) {
-			ballots = append(ballots, h.BallotCommand(h.BallotOf(protocol.FirstRound, votes...)))
-		}
 	}
 	n.Log(openings...)
 	for claim := range uint32(hosts) {
 		rulings = append(rulings, n.Ruling(claim, 1, vote.Spot()))
 	}
+	ballots := ballotsOf(n)
 	for name, commands := range map[string][]*pb.Command{
 		"openings first": slices.Concat(openings, rulings, ballots),
 		"ballots first":  slices.Concat(ballots, openings, rulings),
@@ -74,6 +75,23 @@ func BenchmarkEpoch(b *testing.B) {
 			b.Fatal("the epoch did not settle")
 		}
 	})
+}
+
+// ballotsOf returns every host's ballots. It makes them on all cores, so every claim must have been checked already.
+func ballotsOf(n *ledgertest.Net) []*pb.Command {
+	byHost := make([][]*pb.Command, len(n.Hosts))
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, h := range n.Hosts {
+		workers.Go(func() error {
+			for votes := range slices.Chunk(h.Votes(protocol.FirstRound, n.Honest), protocol.MaxVotes) {
+				byHost[i] = append(byHost[i], h.BallotCommand(h.BallotOf(protocol.FirstRound, votes...)))
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // none fails
+	return slices.Concat(byHost...)
 }
 
 // restart plays the network again up to the same seed.

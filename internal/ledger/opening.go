@@ -61,8 +61,7 @@ func (s *state) planOpening(o *pb.Opening) (plan, error) {
 }
 
 func (l *Ledger) open(index uint32, outputs []byte) {
-	l.voting.outputs[index].SetOpened(outputs)
-	l.voting.claims[index].openedAt.Store(l.now)
+	l.voting.open(index, outputs, l.now)
 	l.counts().Opened++
 	if l.hasCommittee(index) {
 		l.counts().Slots += committee.Slots

@@ -97,8 +97,7 @@ func (l *Ledger) inheritVoting(h rules2.Handover) {
 		}
 		index := old.GetIndex()
 		if outputs := h.Claims[m.key].Outputs; outputs != nil {
-			l.voting.outputs[index].SetOpened(outputs)
-			l.voting.claims[index].openedAt.Store(old.GetOpenedAt())
+			l.voting.open(index, outputs, old.GetOpenedAt())
 		}
 		first, _ := l.voting.panel(index, protocol.FirstRound)
 		validSlots, invalidSlots := protocol.CountSlots(old.GetFirstVotes())
