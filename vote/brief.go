@@ -60,7 +60,7 @@ func (r *Round) BriefsHash(votes []byte, briefOf func(claim uint32) Brief) []byt
 	count := len(votes) / Size
 	joined := make([]byte, 0, count*BriefSize(r.Number))
 	for i, last := 0, uint32(0); i < count; i++ {
-		claim := r.At(votes, i).Claim
+		claim := r.PlaceAt(votes, i).Claim
 		if i == 0 || claim != last {
 			brief := briefOf(claim)
 			joined = brief.Append(joined, r.Number)

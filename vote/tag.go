@@ -76,12 +76,17 @@ func (r *Round) Append(votes []byte, v Vote) []byte {
 }
 
 // At returns the i-th of a ballot's votes. Its claim may not exist.
-func (r *Round) At(votes []byte, i int) Vote {
-	encoded := votes[i*Size:][:Size]
-	place, size := binary.BigEndian.Uint32(encoded), uint32(r.Size())
+func (r *Round) At(votes []byte, i int) Vote { return Vote{r.PlaceAt(votes, i), TagAt(votes, i)} }
+
+// PlaceAt returns the slot of the i-th of a ballot's votes.
+func (r *Round) PlaceAt(votes []byte, i int) committee.Place {
+	place, size := binary.BigEndian.Uint32(votes[i*Size:]), uint32(r.Size())
 	// Both sizes are powers of two.
-	return Vote{committee.Place{Claim: place >> bits.TrailingZeros32(size), Slot: uint16(place & (size - 1))}, Tag(encoded[4:])}
+	return committee.Place{Claim: place >> bits.TrailingZeros32(size), Slot: uint16(place & (size - 1))}
 }
+
+// TagAt returns the tag of the i-th of a ballot's votes.
+func TagAt(votes []byte, i int) Tag { return Tag(votes[i*Size+4:]) }
 
 // blockMessage is the longest message that fits one block of SHA-256.
 const blockMessage = 55
@@ -101,14 +106,16 @@ func (t *Tagger) Add(r *Round, key *Key, p committee.Place, listed Samples, outp
 	if t.taken {
 		t.tags, t.taken = t.tags[:0], false
 	}
-	var buffer [len(key) + 4 + SecondWindow*puzzle.ShortSize]byte
-	message := outputs.appendTo(r.appendPlace(append(buffer[:0], key[:]...), p), r.Checks(p.Slot, listed))
-	if len(message) == blockMessage {
-		t.blocks, t.waits = append(t.blocks, [blockMessage]byte(message)), append(t.waits, len(t.tags))
-		t.tags = append(t.tags, Tag{})
+	checks := r.Checks(p.Slot, listed)
+	write := func(to []byte) []byte { return outputs.appendTo(r.appendPlace(append(to, key[:]...), p), checks) }
+	if len(key)+4+checks.Len()*puzzle.ShortSize == blockMessage {
+		t.blocks = append(t.blocks, [blockMessage]byte{})
+		write(t.blocks[len(t.blocks)-1][:0])
+		t.waits, t.tags = append(t.waits, len(t.tags)), append(t.tags, Tag{})
 		return
 	}
-	sum := sha256.Sum256(message)
+	var buffer [len(key) + 4 + SecondWindow*puzzle.ShortSize]byte
+	sum := sha256.Sum256(write(buffer[:0]))
 	t.tags = append(t.tags, tagOf(sum[:]))
 }
 
@@ -127,9 +134,8 @@ func (t *Tagger) Tags() []Tag {
 }
 
 // tagOf sets the last bit, so that no hash is the zero tag.
-func tagOf(sum []byte) Tag {
-	tag := Tag(sum)
-	tag[len(tag)-1] |= 1
+func tagOf(sum []byte) (tag Tag) {
+	binary.BigEndian.PutUint64(tag[:], binary.BigEndian.Uint64(sum)|1)
 	return tag
 }
 

@@ -19,7 +19,13 @@ const (
 	commandsAWorker = 8
 )
 
-var taggers = sync.Pool{New: func() any { return new(vote.Tagger) }}
+// marker is the room in which votes are marked.
+type marker struct {
+	vote.Tagger
+	places []committee.Place
+}
+
+var markers = sync.Pool{New: func() any { return new(marker) }}
 
 // voter is what the record notes of a validator's ballots.
 type voter struct {
@@ -53,10 +59,12 @@ type ballot struct {
 	key   vote.Key
 	// fates has FATE_COUNTED for each vote on a slot that the validator holds.
 	fates []pb.Fate
-	marks []mark
+	// places and marks are those of the first votes, up to any on a claim that does not exist.
+	places []committee.Place
+	marks  []mark
 }
 
-func (b *ballot) vote(i int) vote.Vote { return b.round.At(b.GetVotes(), i) }
+func (b *ballot) tag(i int) vote.Tag { return vote.TagAt(b.GetVotes(), i) }
 
 // readBallots reads and marks an entry's ballots on all cores. It leaves nil for any other command.
 func (l *Ledger) readBallots(commands []*pb.Command) []*ballot {
@@ -99,17 +107,18 @@ func (s *state) readBallot(posted *pb.Ballot) (*ballot, error) {
 	count := len(posted.GetVotes()) / vote.Size
 	b := &ballot{
 		Ballot: posted, hash: [32]byte(protocol.BallotHash(s.network, posted)), row: row,
-		round: round, key: round.Key(posted.GetValidator()), fates: make([]pb.Fate, count),
+		round: round, key: round.Key(posted.GetValidator()), fates: make([]pb.Fate, count), places: make([]committee.Place, 0, count),
 	}
 	holding := round.Holding(seat)
 	for i := range b.fates {
-		switch place := b.vote(i).Place; {
-		case int(place.Claim) >= len(s.voting.claims):
+		place := round.PlaceAt(posted.GetVotes(), i)
+		if int(place.Claim) >= len(s.voting.claims) {
 			b.fates[i] = pb.Fate_FATE_NO_SUCH_CLAIM
-		case !holding.Has(place):
+			continue
+		}
+		b.places, b.fates[i] = append(b.places, place), pb.Fate_FATE_COUNTED
+		if !holding.Has(place) {
 			b.fates[i] = pb.Fate_FATE_NOT_IN_COMMITTEE
-		default:
-			b.fates[i] = pb.Fate_FATE_COUNTED
 		}
 	}
 	return b, nil
@@ -139,21 +148,27 @@ func (s *state) round(number uint32) (*vote.Round, error) {
 
 // markVotes holds each vote that may count against its claim's opening, where there is one.
 func (s *state) markVotes(b *ballot) {
-	tagger := taggers.Get().(*vote.Tagger)
-	defer taggers.Put(tagger)
-	b.marks = make([]mark, len(b.fates))
-	for i, fate := range b.fates {
-		if place := b.vote(i).Place; fate == pb.Fate_FATE_COUNTED && s.voting.opened(place.Claim) {
-			if votes, listed := s.voting.panel(place.Claim, b.round.Number); votes != nil {
-				tagger.Add(b.round, &b.key, place, listed, &s.voting.outputs[place.Claim])
-				b.marks[i] = invalid // until its tag is known
-			}
+	m := markers.Get().(*marker)
+	defer markers.Put(m)
+	b.marks, m.places = make([]mark, len(b.places)), m.places[:0]
+	for i, place := range b.places {
+		if b.fates[i] != pb.Fate_FATE_COUNTED || !s.voting.opened(place.Claim) {
+			continue
+		}
+		if b.round.Number == protocol.FirstRound || s.voting.status(place.Claim).second != nil {
+			b.marks[i], m.places = invalid, append(m.places, place) // until its tag is known
 		}
 	}
-	tags := tagger.Tags()
+	if b.round.Number == protocol.FirstRound {
+		s.voting.fetchOutputs(m.places)
+	}
+	for _, place := range m.places {
+		m.Add(b.round, &b.key, place, s.voting.listed(place.Claim, b.round.Number), &s.voting.outputs[place.Claim])
+	}
+	tags := m.Tags()
 	for i := range b.marks {
 		if b.marks[i] != unmarked {
-			b.marks[i], tags = markOf(b.vote(i).Tag, tags[0]), tags[1:]
+			b.marks[i], tags = markOf(b.tag(i), tags[0]), tags[1:]
 		}
 	}
 }
@@ -196,11 +211,11 @@ func (s *state) planBallot(b *ballot) (plan, error) {
 func (s *state) judgeVotes(b *ballot) (counted int) {
 	round := b.round.Number
 	closed := s.votingClosed(round)
-	for i, fate := range b.fates {
-		if fate != pb.Fate_FATE_COUNTED {
+	s.voting.fetchClaims(b.places)
+	for i, v := range b.places {
+		if b.fates[i] != pb.Fate_FATE_COUNTED {
 			continue
 		}
-		v := b.vote(i)
 		votes, listed := s.voting.panel(v.Claim, round)
 		switch {
 		case votes == nil, round == protocol.FirstRound && s.clock.pastMidpoint && !s.hasCommittee(v.Claim):
@@ -209,7 +224,7 @@ func (s *state) judgeVotes(b *ballot) (counted int) {
 			b.fates[i] = pb.Fate_FATE_NOT_CALLED
 		case votes.voted(b.round.Position(v.Slot)):
 			b.fates[i] = pb.Fate_FATE_DUPLICATE
-		case v.Tag == vote.Tag{} && !s.voting.status(v.Claim).ruledFalse:
+		case b.tag(i) == vote.Tag{} && !s.voting.status(v.Claim).ruledFalse:
 			b.fates[i] = pb.Fate_FATE_DAMAGED_BRIEF
 		case closed:
 			b.fates[i] = pb.Fate_FATE_LATE
@@ -231,7 +246,7 @@ func (v *voter) noteRefused(b *ballot) {
 	refused := slices.Clone(v.refusedVotes())
 	for i, fate := range b.fates {
 		if fate != pb.Fate_FATE_COUNTED && len(refused) < maxRefusedVotes {
-			refused = append(refused, &pb.RefusedVote{Round: b.round.Number, Claim: uint64(b.vote(i).Claim), Fate: fate})
+			refused = append(refused, &pb.RefusedVote{Round: b.round.Number, Claim: uint64(b.round.PlaceAt(b.GetVotes(), i).Claim), Fate: fate})
 		}
 	}
 	v.refused.Store(&refused)
@@ -242,22 +257,23 @@ func (l *Ledger) countVotes(b *ballot) {
 	if b.marks == nil || !first && slices.Contains(b.marks, unmarked) {
 		l.markVotes(b) // the seed or the call was in this very entry
 	}
-	if first {
+	if first && l.early.byClaim != nil && slices.Contains(b.marks, unmarked) {
 		l.early.keys[b.row] = b.key
+		l.early.fetchPanels(b.places)
 	}
 	var marked uint64
-	for i, fate := range b.fates {
-		if fate != pb.Fate_FATE_COUNTED {
+	for i, v := range b.places {
+		if b.fates[i] != pb.Fate_FATE_COUNTED {
 			continue
 		}
-		v, m := b.vote(i), b.marks[i]
+		m := b.marks[i]
 		votes, _ := l.voting.panel(v.Claim, b.round.Number)
-		if v.Tag == (vote.Tag{}) {
+		if b.tag(i) == (vote.Tag{}) {
 			m = invalid
 		}
 		votes.set(b.round.Position(v.Slot), m)
 		if m == unmarked {
-			l.early.keep(v, b.row)
+			l.early.keep(v, b.tag(i), b.row)
 			continue
 		}
 		marked++

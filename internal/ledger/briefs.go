@@ -98,8 +98,7 @@ func (v *View) Briefs(r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 
 // Brief returns a sealed claim's brief in a round. In the second, it lists no sample until the claim is called.
 func (v *View) Brief(claim, round uint32) vote.Brief {
-	_, listed := v.voting.panel(claim, round)
-	return v.snapshot.brief(claim, listed)
+	return v.snapshot.brief(claim, v.voting.listed(claim, round))
 }
 
 // Finding returns the wrong sample of a sealed claim, or nil if it is not false.

@@ -25,7 +25,7 @@ type earlyPanel [committee.Slots]struct {
 	row int32
 }
 
-func (e *earlyVotes) keep(v vote.Vote, row int32) {
+func (e *earlyVotes) keep(v committee.Place, tag vote.Tag, row int32) {
 	p := e.byClaim[v.Claim]
 	if p == nil {
 		if last := len(e.spare) - 1; last >= 0 {
@@ -35,7 +35,7 @@ func (e *earlyVotes) keep(v vote.Vote, row int32) {
 		}
 		e.byClaim[v.Claim] = p
 	}
-	p[v.Slot].tag, p[v.Slot].row = v.Tag, row
+	p[v.Slot].tag, p[v.Slot].row = tag, row
 }
 
 func (s *state) planOpening(o *pb.Opening) (plan, error) {
@@ -73,11 +73,11 @@ func (l *Ledger) open(index uint32, outputs []byte) {
 // markEarlyVotes marks the votes that were waiting for the openings of this entry.
 func (l *Ledger) markEarlyVotes() {
 	inParallel(len(l.toMark), claimsAWorker, func(from, to int) {
-		tagger := taggers.Get().(*vote.Tagger)
-		defer taggers.Put(tagger)
+		m := markers.Get().(*marker)
+		defer markers.Put(m)
 		for _, index := range l.toMark[from:to] {
 			if early := l.early.byClaim[index]; early != nil {
-				l.markPanel(index, early, tagger)
+				l.markPanel(index, early, &m.Tagger)
 			}
 		}
 	})
@@ -93,17 +93,24 @@ func (l *Ledger) markEarlyVotes() {
 // markPanel marks one claim's early votes, and leaves their panel empty.
 func (l *Ledger) markPanel(index uint32, early *earlyPanel, tagger *vote.Tagger) {
 	round := l.voting.rounds[0]
+	l.early.fetchKeys(early)
 	for slot := range early {
 		if v := &early[slot]; v.tag != (vote.Tag{}) {
 			tagger.Add(round, &l.early.keys[v.row], committee.Place{Claim: index, Slot: uint16(slot)}, vote.All(), &l.voting.outputs[index])
 		}
 	}
-	tags, first := tagger.Tags(), panel(l.voting.claims[index].first[:])
+	// The marks are gathered first, as each change to the claim's own takes a locked instruction.
+	var marked [len(claim{}.first)]uint64
+	tags := tagger.Tags()
 	for slot := range early {
 		if v := &early[slot]; v.tag != (vote.Tag{}) {
-			first.set(round.Position(uint16(slot)), markOf(v.tag, tags[0]))
+			word, bit := bitOf(round.Position(uint16(slot)), markOf(v.tag, tags[0]))
+			marked[word] |= bit
 			tags, v.tag = tags[1:], vote.Tag{}
 		}
+	}
+	for word, bits := range marked {
+		l.voting.claims[index].first[word].Or(bits)
 	}
 }
 

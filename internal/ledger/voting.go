@@ -131,15 +131,32 @@ func (v *voting) panel(claim, round uint32) (panel, vote.Samples) {
 	return nil, vote.Samples{}
 }
 
-func (p panel) set(position int, m mark) { p[position/64*marks+int(m)].Or(1 << (position % 64)) }
+// listed returns the samples that a claim's committee is asked for.
+func (v *voting) listed(claim, round uint32) vote.Samples {
+	if round == protocol.FirstRound {
+		return vote.All()
+	}
+	_, listed := v.panel(claim, round)
+	return listed
+}
+
+// bitOf returns where a panel keeps a position's mark.
+func bitOf(position int, m mark) (word uint, bit uint64) {
+	return uint(position)/64*marks + uint(m), 1 << (uint(position) % 64)
+}
+
+func (p panel) set(position int, m mark) {
+	word, bit := bitOf(position, m)
+	p[word].Or(bit)
+}
 
 func (p panel) has(position int, m mark) bool {
-	return p[position/64*marks+int(m)].Load()>>(position%64)&1 != 0
+	word, bit := bitOf(position, m)
+	return p[word].Load()&bit != 0
 }
 
 func (p panel) voted(position int) bool {
-	words := p[position/64*marks:][:marks]
-	return (words[unmarked].Load()|words[valid].Load()|words[invalid].Load())>>(position%64)&1 != 0
+	return p.has(position, unmarked) || p.has(position, valid) || p.has(position, invalid)
 }
 
 func (p panel) count(m mark) (slots int) {
