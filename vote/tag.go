@@ -4,9 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -66,13 +68,13 @@ func (r *Round) Key(validator []byte) Key {
 	return Key(sum[:])
 }
 
-func (r *Round) appendPlace(to []byte, p committee.Place) []byte {
-	return binary.BigEndian.AppendUint32(to, p.Claim*uint32(r.Size())+uint32(p.Slot))
+func (r *Round) placeNumber(p committee.Place) uint32 {
+	return p.Claim*uint32(r.Size()) + uint32(p.Slot)
 }
 
 // Append adds a vote to the votes of a ballot.
 func (r *Round) Append(votes []byte, v Vote) []byte {
-	return append(r.appendPlace(votes, v.Place), v.Tag[:]...)
+	return append(binary.BigEndian.AppendUint32(votes, r.placeNumber(v.Place)), v.Tag[:]...)
 }
 
 // At returns the i-th of a ballot's votes. Its claim may not exist.
@@ -106,17 +108,31 @@ func (t *Tagger) Add(r *Round, key *Key, p committee.Place, listed Samples, outp
 	if t.taken {
 		t.tags, t.taken = t.tags[:0], false
 	}
-	checks := r.Checks(p.Slot, listed)
-	write := func(to []byte) []byte { return outputs.appendTo(r.appendPlace(append(to, key[:]...), p), checks) }
-	if len(key)+4+checks.Len()*puzzle.ShortSize == blockMessage {
-		t.blocks = append(t.blocks, [blockMessage]byte{})
-		write(t.blocks[len(t.blocks)-1][:0])
-		t.waits, t.tags = append(t.waits, len(t.tags)), append(t.tags, Tag{})
+	// Nearly every tag is of a first-round window that does not wrap round, and those are written in place.
+	const header, window = len(key) + 4, Window * puzzle.ShortSize
+	if from := r.Position(p.Slot) * puzzle.ShortSize; r.Number == protocol.FirstRound && from+window <= len(outputs) && header+window == blockMessage {
+		block := t.nextBlock()
+		*(*Key)(block[:]) = *key
+		binary.BigEndian.PutUint32(block[len(key):], r.placeNumber(p))
+		*(*[blockMessage - header]byte)(block[header:]) = [blockMessage - header]byte(outputs[from:])
 		return
 	}
-	var buffer [len(key) + 4 + SecondWindow*puzzle.ShortSize]byte
-	sum := sha256.Sum256(write(buffer[:0]))
+	var buffer [header + SecondWindow*puzzle.ShortSize]byte
+	message := binary.BigEndian.AppendUint32(append(buffer[:0], key[:]...), r.placeNumber(p))
+	message = outputs.appendTo(message, r.Checks(p.Slot, listed))
+	if len(message) == blockMessage {
+		copy(t.nextBlock()[:], message)
+		return
+	}
+	sum := sha256.Sum256(message)
 	t.tags = append(t.tags, tagOf(sum[:]))
+}
+
+// nextBlock returns the room for a message whose tag is the next one.
+func (t *Tagger) nextBlock() *[blockMessage]byte {
+	t.waits, t.tags = append(t.waits, len(t.tags)), append(t.tags, Tag{})
+	t.blocks = slices.Grow(t.blocks, 1)[:len(t.blocks)+1]
+	return &t.blocks[len(t.blocks)-1]
 }
 
 // Tags returns the tags asked for since the last call, in order. They last until the next Add.
@@ -124,7 +140,7 @@ func (t *Tagger) Tags() []Tag {
 	if t.taken {
 		return nil
 	}
-	t.sums = append(t.sums[:0], make([][16]byte, len(t.blocks))...)
+	t.sums = slices.Grow(t.sums[:0], len(t.blocks))[:len(t.blocks)]
 	puzzle.HashBlocks(t.blocks, t.sums)
 	for i, place := range t.waits {
 		t.tags[place] = tagOf(t.sums[i][:])

@@ -1,8 +1,8 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
@@ -15,23 +15,15 @@ const (
 	// maxRefusedVotes bounds how many of a validator's refused votes the record
 	// notes in an epoch. Past it, a ballot in which nothing counts is not logged.
 	maxRefusedVotes = 64
-	// commandsAWorker is how many commands make a piece of work worth handing to another core.
-	commandsAWorker = 8
+	// ballotsAWorker is how many ballots make a piece of work worth handing to another core.
+	ballotsAWorker = 32
 )
-
-// marker is the room in which votes are marked.
-type marker struct {
-	vote.Tagger
-	places []committee.Place
-}
-
-var markers = sync.Pool{New: func() any { return new(marker) }}
 
 // voter is what the record notes of a validator's ballots.
 type voter struct {
 	refused atomic.Pointer[[]*pb.RefusedVote]
-	// junk is its logged votes that were refused, less those that counted. It is capped,
-	// or each slot could carry a full ballot into the log and into keepers' memory.
+	// junk is its logged votes that were refused, less those that counted. Keepers cap it,
+	// or each slot could carry a full ballot into the log and into their memory.
 	junk atomic.Int64
 }
 
@@ -50,44 +42,36 @@ type loggedBallot struct {
 	fates []pb.Fate
 }
 
-// ballot is a ballot as far as it can be judged from the seal and the openings, whatever other ballots do.
+// ballot is a ballot whose validator and seat have been checked.
 type ballot struct {
 	*pb.Ballot
-	hash  [32]byte
-	row   int32
-	round *vote.Round
-	key   vote.Key
-	// fates has FATE_COUNTED for each vote on a slot that the validator holds.
+	hash    [32]byte
+	row     int32
+	round   *vote.Round
+	holding committee.Holding
+	key     vote.Key
+	// fates has an item for each vote. They are filled in as the votes are judged.
 	fates []pb.Fate
-	// places and marks are those of the first votes, up to any on a claim that does not exist.
-	places []committee.Place
-	marks  []mark
 }
+
+func (b *ballot) place(i int) committee.Place { return b.round.PlaceAt(b.GetVotes(), i) }
 
 func (b *ballot) tag(i int) vote.Tag { return vote.TagAt(b.GetVotes(), i) }
 
-// readBallots reads and marks an entry's ballots on all cores. It leaves nil for any other command.
-func (l *Ledger) readBallots(commands []*pb.Command) []*ballot {
-	ballots := make([]*ballot, len(commands))
-	if !slices.ContainsFunc(commands, func(c *pb.Command) bool { return c.GetBallot() != nil }) {
-		return ballots
-	}
-	inParallel(len(commands), commandsAWorker, func(from, to int) {
-		for i := from; i < to; i++ {
-			if commands[i].GetBallot() == nil || checkShape(commands[i]) != nil {
-				continue
-			}
-			if b, err := l.readBallot(commands[i].GetBallot()); err == nil {
-				l.markVotes(b)
-				ballots[i] = b
-			}
+func (b *ballot) counted() (votes int) {
+	for _, fate := range b.fates {
+		if fate == pb.Fate_FATE_COUNTED {
+			votes++
 		}
-	})
-	return ballots
+	}
+	return votes
 }
 
-// readBallot finds which of a ballot's slots its validator holds.
+// readBallot checks all of a ballot but its votes.
 func (s *state) readBallot(posted *pb.Ballot) (*ballot, error) {
+	if err := checkBallotShape(posted); err != nil {
+		return nil, err
+	}
 	if err := s.needSeal(posted.GetEpoch(), posted.GetSealId()); err != nil {
 		return nil, err
 	}
@@ -100,28 +84,14 @@ func (s *state) readBallot(posted *pb.Ballot) (*ballot, error) {
 		return nil, pb.Refuse(pb.Reason_REASON_DRIFTED, "the sealed table gives this validator weight %d at offset %d, not %d at %d; fetch the seat again",
 			seat.Weight, seat.Offset, given.GetWeight(), given.GetOffset())
 	}
-	round, err := s.round(posted.GetRound())
-	if err != nil {
-		return nil, err
+	round := s.voting.rounds[posted.GetRound()-1]
+	if round == nil {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no second committees", s.number())
 	}
-	count := len(posted.GetVotes()) / vote.Size
-	b := &ballot{
-		Ballot: posted, hash: [32]byte(protocol.BallotHash(s.network, posted)), row: row,
-		round: round, key: round.Key(posted.GetValidator()), fates: make([]pb.Fate, count), places: make([]committee.Place, 0, count),
-	}
-	holding := round.Holding(seat)
-	for i := range b.fates {
-		place := round.PlaceAt(posted.GetVotes(), i)
-		if int(place.Claim) >= len(s.voting.claims) {
-			b.fates[i] = pb.Fate_FATE_NO_SUCH_CLAIM
-			continue
-		}
-		b.places, b.fates[i] = append(b.places, place), pb.Fate_FATE_COUNTED
-		if !holding.Has(place) {
-			b.fates[i] = pb.Fate_FATE_NOT_IN_COMMITTEE
-		}
-	}
-	return b, nil
+	return &ballot{
+		Ballot: posted, hash: [32]byte(protocol.BallotHash(s.network, posted)), row: row, round: round,
+		holding: round.Holding(seat), key: round.Key(posted.GetValidator()), fates: make([]pb.Fate, len(posted.GetVotes())/vote.Size),
+	}, nil
 }
 
 // rowOf returns the row of the weight table that a key holds.
@@ -136,103 +106,28 @@ func (s *state) rowOf(key []byte) (int32, error) {
 	return a.row, nil
 }
 
-func (s *state) round(number uint32) (*vote.Round, error) {
-	if err := checkRound(number); err != nil {
-		return nil, err
+// fateOf judges the i-th vote of a ballot, which is on the given place.
+func (s *state) fateOf(b *ballot, i int, p committee.Place) pb.Fate {
+	if int(p.Claim) >= len(s.voting.claims) {
+		return pb.Fate_FATE_NO_SUCH_CLAIM
 	}
-	if s.voting.rounds[number-1] == nil {
-		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no second committees", s.number())
-	}
-	return s.voting.rounds[number-1], nil
-}
-
-// markVotes holds each vote that may count against its claim's opening, where there is one.
-func (s *state) markVotes(b *ballot) {
-	m := markers.Get().(*marker)
-	defer markers.Put(m)
-	b.marks, m.places = make([]mark, len(b.places)), m.places[:0]
-	for i, place := range b.places {
-		if b.fates[i] != pb.Fate_FATE_COUNTED || !s.voting.opened(place.Claim) {
-			continue
-		}
-		if b.round.Number == protocol.FirstRound || s.voting.status(place.Claim).second != nil {
-			b.marks[i], m.places = invalid, append(m.places, place) // until its tag is known
-		}
-	}
-	if b.round.Number == protocol.FirstRound {
-		s.voting.fetchOutputs(m.places)
-	}
-	for _, place := range m.places {
-		m.Add(b.round, &b.key, place, s.voting.listed(place.Claim, b.round.Number), &s.voting.outputs[place.Claim])
-	}
-	tags := m.Tags()
-	for i := range b.marks {
-		if b.marks[i] != unmarked {
-			b.marks[i], tags = markOf(b.tag(i), tags[0]), tags[1:]
-		}
-	}
-}
-
-func (s *state) planBallot(b *ballot) (plan, error) {
-	counted := s.judgeVotes(b)
-	receipt := &pb.Receipt{Epoch: s.number(), BallotHash: b.hash[:], Fates: b.fates}
-	// This comes after the judging, or a reader could take a ballot that is being applied for its own duplicate.
-	if found, logged := s.voting.ballots.Load(b.hash); logged {
-		earlier := found.(*loggedBallot)
-		receipt.Index, receipt.Stamp, receipt.Fates = earlier.index, earlier.stamp, slices.Clone(earlier.fates)
-		if earlier.fates == nil {
-			receipt.Fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_COUNTED}, len(b.fates))
-		}
-		return plan{receipt: receipt}, nil
-	}
-	voter, refused := &s.voting.voters[b.row], len(b.fates)-counted
-	if counted == 0 && len(voter.refusedVotes()) == maxRefusedVotes {
-		return plan{receipt: receipt}, nil
-	}
-	if refused > 0 && voter.junk.Load() > protocol.MaxVotes {
-		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", s.number())
-	}
-	return plan{receipt: receipt, change: func(l *Ledger) {
-		receipt.Index, receipt.Stamp = l.index, l.now
-		logged := &loggedBallot{index: l.index, stamp: l.now}
-		if refused > 0 {
-			logged.fates = slices.Clone(b.fates)
-		}
-		l.voting.ballots.Store(b.hash, logged)
-		voter.junk.Add(int64(refused - counted))
-		if refused > 0 {
-			voter.noteRefused(b)
-		}
-		l.countVotes(b)
-	}}, nil
-}
-
-// judgeVotes gives each vote on a slot of the validator's its fate, and returns how many count.
-func (s *state) judgeVotes(b *ballot) (counted int) {
 	round := b.round.Number
-	closed := s.votingClosed(round)
-	s.voting.fetchClaims(b.places)
-	for i, v := range b.places {
-		if b.fates[i] != pb.Fate_FATE_COUNTED {
-			continue
-		}
-		votes, listed := s.voting.panel(v.Claim, round)
-		switch {
-		case votes == nil, round == protocol.FirstRound && s.clock.pastMidpoint && !s.hasCommittee(v.Claim):
-			b.fates[i] = pb.Fate_FATE_NOT_CALLED
-		case round == protocol.SecondRound && b.round.Checks(v.Slot, listed).Empty():
-			b.fates[i] = pb.Fate_FATE_NOT_CALLED
-		case votes.voted(b.round.Position(v.Slot)):
-			b.fates[i] = pb.Fate_FATE_DUPLICATE
-		case b.tag(i) == vote.Tag{} && !s.voting.status(v.Claim).ruledFalse:
-			b.fates[i] = pb.Fate_FATE_DAMAGED_BRIEF
-		case closed:
-			b.fates[i] = pb.Fate_FATE_LATE
-		default:
-			counted++
-		}
+	votes, listed := s.voting.panel(p.Claim, round)
+	switch {
+	case !b.holding.Has(p):
+		return pb.Fate_FATE_NOT_IN_COMMITTEE
+	case round == protocol.FirstRound && s.clock.pastMidpoint && !s.hasCommittee(p.Claim):
+		return pb.Fate_FATE_NOT_CALLED
+	case round == protocol.SecondRound && b.round.Checks(p.Slot, listed).Empty():
+		return pb.Fate_FATE_NOT_CALLED
+	case votes.voted(b.round.Position(p.Slot)):
+		return pb.Fate_FATE_DUPLICATE
+	case b.tag(i) == vote.Tag{} && !s.voting.status(p.Claim).ruledFalse:
+		return pb.Fate_FATE_DAMAGED_BRIEF
+	case s.votingClosed(round):
+		return pb.Fate_FATE_LATE
 	}
-	return counted
+	return pb.Fate_FATE_COUNTED
 }
 
 func (s *state) votingClosed(round uint32) bool {
@@ -246,44 +141,127 @@ func (v *voter) noteRefused(b *ballot) {
 	refused := slices.Clone(v.refusedVotes())
 	for i, fate := range b.fates {
 		if fate != pb.Fate_FATE_COUNTED && len(refused) < maxRefusedVotes {
-			refused = append(refused, &pb.RefusedVote{Round: b.round.Number, Claim: uint64(b.round.PlaceAt(b.GetVotes(), i).Claim), Fate: fate})
+			refused = append(refused, &pb.RefusedVote{Round: b.round.Number, Claim: uint64(b.place(i).Claim), Fate: fate})
 		}
 	}
 	v.refused.Store(&refused)
 }
 
-func (l *Ledger) countVotes(b *ballot) {
-	first := b.round.Number == protocol.FirstRound
-	if b.marks == nil || !first && slices.Contains(b.marks, unmarked) {
-		l.markVotes(b) // the seed or the call was in this very entry
-	}
-	if first && l.early.byClaim != nil && slices.Contains(b.marks, unmarked) {
-		l.early.keys[b.row] = b.key
-		l.early.fetchPanels(b.places)
-	}
-	var marked uint64
-	for i, v := range b.places {
-		if b.fates[i] != pb.Fate_FATE_COUNTED {
-			continue
+// runBallots carries out the commands at the given places, which are ballots, and then reviews all that the entry has changed.
+func (l *Ledger) runBallots(commands []*pb.Command, at []int, results []Result) {
+	ballots := make([]*ballot, len(at))
+	inParallel(len(at), ballotsAWorker, func(from, to int) {
+		for n := from; n < to; n++ {
+			result := &results[at[n]]
+			b, err := l.readBallot(commands[at[n]].GetBallot())
+			if err != nil {
+				result.Err = err
+				continue
+			}
+			result.Receipt = l.firstReceipt(b)
+			if result.Receipt == nil {
+				ballots[n] = b
+			}
 		}
-		m := b.marks[i]
-		votes, _ := l.voting.panel(v.Claim, b.round.Number)
-		if b.tag(i) == (vote.Tag{}) {
-			m = invalid
-		}
-		votes.set(b.round.Position(v.Slot), m)
-		if m == unmarked {
-			l.early.keep(v, b.tag(i), b.row)
-			continue
-		}
-		marked++
-		c := &l.voting.claims[v.Claim]
-		c.patience--
-		if c.patience <= 0 || m == invalid {
-			l.touch(v.Claim)
+	})
+	l.count(slices.DeleteFunc(slices.Clone(ballots), func(b *ballot) bool { return b == nil }))
+	for n, b := range ballots {
+		if b != nil {
+			results[at[n]] = l.logBallot(b)
 		}
 	}
-	if first {
-		l.counts().SlotsVoted += marked
+}
+
+// firstReceipt returns the receipt that a ballot got when it was logged, or nil if it has not been.
+func (s *state) firstReceipt(b *ballot) *pb.Receipt {
+	found, logged := s.voting.ballots.Load(b.hash)
+	if !logged {
+		return nil
 	}
+	earlier, receipt := found.(*loggedBallot), s.receipt(b)
+	receipt.Index, receipt.Stamp, receipt.Fates = earlier.index, earlier.stamp, slices.Clone(earlier.fates)
+	if earlier.fates == nil {
+		receipt.Fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_COUNTED}, len(b.fates))
+	}
+	return receipt
+}
+
+func (s *state) receipt(b *ballot) *pb.Receipt {
+	return &pb.Receipt{Epoch: s.number(), BallotHash: b.hash[:], Fates: b.fates}
+}
+
+// notWorthLogging returns the receipt of a judged ballot in which nothing counts, if it is
+// a repeat or its validator's record has no room to note it. Otherwise it returns nil.
+func (s *state) notWorthLogging(b *ballot) *pb.Receipt {
+	if receipt := s.firstReceipt(b); receipt != nil {
+		return receipt
+	}
+	if len(s.voting.voters[b.row].refusedVotes()) == maxRefusedVotes {
+		return s.receipt(b)
+	}
+	return nil
+}
+
+// logBallot notes a ballot whose votes have been judged and counted.
+func (l *Ledger) logBallot(b *ballot) Result {
+	counted := b.counted()
+	if counted == 0 {
+		if receipt := l.notWorthLogging(b); receipt != nil {
+			return Result{Receipt: receipt}
+		}
+	}
+	voter, refused, logged := &l.voting.voters[b.row], len(b.fates)-counted, &loggedBallot{index: l.index, stamp: l.now}
+	if refused > 0 {
+		logged.fates = slices.Clone(b.fates)
+		voter.noteRefused(b)
+	}
+	voter.junk.Add(int64(refused - counted))
+	l.voting.ballots.Store(b.hash, logged)
+	receipt := l.receipt(b)
+	receipt.Index, receipt.Stamp = l.index, l.now
+	return Result{Changes: true, Receipt: receipt}
+}
+
+// previewBallot also refuses two kinds of ballot that the log would take: those
+// that rest on other briefs than the record's, and those that only fill it.
+func (v *View) previewBallot(posted *pb.Ballot) Result {
+	b, err := v.readBallot(posted)
+	if err != nil {
+		return Result{Err: err}
+	}
+	if receipt := v.firstReceipt(b); receipt != nil {
+		return Result{Receipt: receipt}
+	}
+	// For a validator in good standing, one vote that counts is reason enough.
+	limited := v.voting.voters[b.row].junk.Load() > protocol.MaxVotes
+	for i := range b.fates {
+		b.fates[i] = v.fateOf(b, i, b.place(i))
+		if b.fates[i] == pb.Fate_FATE_COUNTED && !limited {
+			break
+		}
+	}
+	counted := b.counted()
+	if counted == 0 {
+		if receipt := v.notWorthLogging(b); receipt != nil {
+			return Result{Receipt: receipt}
+		}
+	}
+	switch {
+	case limited && counted < len(b.fates):
+		return Result{Err: pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", v.number())}
+	case !v.restsOnRecord(b):
+		return Result{Err: pb.Refuse(pb.Reason_REASON_DRIFTED, "the ballot rests on briefs that are not the record's; fetch them again")}
+	}
+	return Result{Changes: true}
+}
+
+func (v *View) restsOnRecord(b *ballot) bool {
+	v.snapshot.fetchClaims(b)
+	want := b.round.BriefsHash(b.GetVotes(), func(claim uint32) vote.Brief {
+		if int(claim) >= len(v.snapshot.claims) {
+			return vote.Brief{Claim: claim}
+		}
+		return v.Brief(claim, b.round.Number)
+	})
+	return bytes.Equal(want, b.GetBriefsHash())
 }

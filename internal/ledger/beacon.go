@@ -59,20 +59,20 @@ func (s *state) wantedShare(keeper uint64) *pb.Share {
 	return share
 }
 
-func (s *state) planShare(share *pb.Share) (plan, error) {
+func (s *state) planShare(share *pb.Share) (change, error) {
 	keeper := share.GetKeeper()
 	_, given := s.signing.partials[keeper]
 	if given || share.GetGeneration() != s.roster.GetGeneration() || !s.isKeeper(keeper) || s.hasSigned(share) {
-		return plan{}, nil
+		return nil, nil
 	}
 	message := protocol.BeaconMessage(s.network, share)
 	switch want := s.wantedShare(keeper); {
 	case want != nil && bytes.Equal(message, protocol.BeaconMessage(s.network, want)):
-		return plan{change: func(l *Ledger) { l.addPartial(share, message) }}, nil
+		return func(l *Ledger) { l.addPartial(share, message) }, nil
 	case bytes.Equal(s.signing.dissent[keeper], message):
-		return plan{}, nil
+		return nil, nil
 	}
-	return plan{change: func(l *Ledger) { l.noteDissent(share, message) }}, nil
+	return func(l *Ledger) { l.noteDissent(share, message) }, nil
 }
 
 // hasSigned reports whether the record is past the signature that a share is part of.

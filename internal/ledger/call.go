@@ -14,15 +14,15 @@ const (
 	claimsWokenAMs         = 50
 )
 
-func (s *state) planCall(call *pb.Call) (plan, error) {
+func (s *state) planCall(call *pb.Call) (change, error) {
 	if err := s.needEpoch(call.GetEpoch()); err != nil {
-		return plan{}, err
+		return nil, err
 	}
 	callable := func(claim uint32) bool { return !s.listable(claim).Empty() }
 	if !s.isKeeper(call.GetKeeper()) || !slices.ContainsFunc(call.GetClaims(), callable) {
-		return plan{}, nil
+		return nil, nil
 	}
-	return plan{change: func(l *Ledger) {
+	return func(l *Ledger) {
 		for _, claim := range call.GetClaims() {
 			if listed := l.listable(claim); !listed.Empty() {
 				l.voting.change(claim, func(to *status) { to.second = &secondCommittee{calledAt: l.now, listed: listed} })
@@ -30,7 +30,7 @@ func (s *state) planCall(call *pb.Call) (plan, error) {
 				l.touch(claim)
 			}
 		}
-	}}, nil
+	}, nil
 }
 
 // listable returns the samples for which a claim can be called now.

@@ -119,7 +119,8 @@ func (l *Ledger) advanceValidation() {
 		return
 	}
 	// The early votes that are left are void.
-	l.clock.pastMidpoint, l.early.byClaim, l.early.spare = true, nil, nil
+	l.clock.pastMidpoint = true
+	clear(l.early.byClaim)
 	l.reviewAll()
 }
 

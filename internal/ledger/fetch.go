@@ -20,23 +20,28 @@ func (v *voting) fetchClaims(places []committee.Place) {
 	runtime.KeepAlive(sum)
 }
 
-// fetchOutputs reads both ends of the windows of first-round slots, whose claims must be opened.
-func (v *voting) fetchOutputs(places []committee.Place) {
+// fetchTargets reads both ends of each first-round slot's window, or the place where its early vote will go.
+func (l *Ledger) fetchTargets(places []committee.Place) {
 	const size, last = uint(len(vote.Outputs{})), (vote.Window - 1) * puzzle.ShortSize
 	var sum byte
-	round := v.rounds[0]
+	v := l.voting
 	for i := range places {
-		outputs, first := &v.outputs[places[i].Claim], uint(round.Position(places[i].Slot))*puzzle.ShortSize
-		sum += outputs[first%size] + outputs[(first+last)%size]
+		claim, slot := places[i].Claim, places[i].Slot%committee.Slots
+		if v.opened(claim) {
+			outputs, first := &v.outputs[claim], uint(v.rounds[0].Position(slot))*puzzle.ShortSize
+			sum += outputs[first%size] + outputs[(first+last)%size]
+		} else if early := l.early.byClaim[claim]; early != nil {
+			sum += early[slot].tag[0] + byte(early[slot].row)
+		}
 	}
 	runtime.KeepAlive(sum)
 }
 
-func (e *earlyVotes) fetchPanels(places []committee.Place) {
-	var sum int32
-	for i := range places {
-		if p := e.byClaim[places[i].Claim]; p != nil {
-			sum += p[places[i].Slot%committee.Slots].row
+func (s *snapshot) fetchClaims(b *ballot) {
+	var sum uint64
+	for i := range b.fates {
+		if claim := b.place(i).Claim; int(claim) < len(s.claims) {
+			sum += uint64(s.claims[claim].host[0]) + s.claims[claim].score
 		}
 	}
 	runtime.KeepAlive(sum)

@@ -30,8 +30,8 @@ type Ledger struct {
 	orders    []*pb.PastOrder
 	factsHash []byte
 	early     earlyVotes
-	// toMark and toReview list the claims to be dealt with at the end of the entry.
-	toMark, toReview []uint32
+	// touched lists the claims that commands other than ballots have changed in the entry being applied.
+	touched []uint32
 	// fault is set if the entry being applied shows that the ledger cannot go on.
 	fault error
 }
@@ -87,8 +87,8 @@ func (l *Ledger) publish() {
 }
 
 // Apply runs one entry: first the upgrade, if its version is a later one, then what
-// its stamp brings about, then its commands, then the review of the claims that they
-// touched, then the settlement if one is due. The commands must have passed Verify.
+// its stamp brings about, then its commands with the ballots last, then the review of the claims
+// that they touched, then the settlement if one is due. The commands must have passed Verify.
 // After an error the ledger must not be used.
 func (l *Ledger) Apply(entry *pb.Entry) (applied Applied, err error) {
 	version := entry.GetBatch().GetVersion()
@@ -118,8 +118,6 @@ func (l *Ledger) apply(entry *pb.Entry) (Applied, error) {
 	}
 	l.advance(entry.GetStamp())
 	applied := Applied{Results: l.run(entry.GetBatch())}
-	l.markEarlyVotes()
-	l.reviewTouched()
 	l.announceCalls()
 	if l.readyToSettle() {
 		settled, err := l.settle()
@@ -128,7 +126,7 @@ func (l *Ledger) apply(entry *pb.Entry) (Applied, error) {
 	return applied, l.fault
 }
 
-// run carries out a batch's commands in order.
+// run carries out a batch's commands, and reviews the claims that they change.
 func (l *Ledger) run(batch *pb.Batch) []Result {
 	commands := batch.GetCommands()
 	results := make([]Result, len(commands))
@@ -136,45 +134,37 @@ func (l *Ledger) run(batch *pb.Batch) []Result {
 		for i := range results {
 			results[i].Err = protocol.ErrOutdatedHost
 		}
-		return results
+		commands = nil
 	}
-	ballots := l.readBallots(commands)
+	var ballots []int
 	for i, cmd := range commands {
-		p, err := l.plan(cmd, ballots[i])
-		if p.change != nil {
-			p.change(l)
+		if cmd.GetBallot() != nil {
+			ballots = append(ballots, i)
+			continue
 		}
-		results[i] = Result{Err: err, Changes: p.change != nil, Receipt: p.receipt}
+		change, err := l.plan(cmd)
+		if change != nil {
+			change(l)
+		}
+		results[i] = Result{Err: err, Changes: change != nil}
 	}
+	l.runBallots(commands, ballots, results)
 	return results
 }
 
-// plan is a checked command that has not yet changed anything.
-type plan struct {
-	// change is nil if there is nothing to do.
-	change  func(*Ledger)
-	receipt *pb.Receipt
-}
+// change carries out a command that has been checked. It is nil if there is nothing to do.
+type change func(*Ledger)
 
-// plan checks a command. If it is a ballot that has been read already, that reading is given.
-func (s *state) plan(cmd *pb.Command, reading *ballot) (plan, error) {
-	if reading != nil {
-		return s.planBallot(reading)
-	}
+// plan checks any command but a ballot, and changes nothing.
+func (s *state) plan(cmd *pb.Command) (change, error) {
 	if err := checkShape(cmd); err != nil {
-		return plan{}, err
+		return nil, err
 	}
 	switch kind := cmd.GetKind().(type) {
 	case *pb.Command_Claim:
 		return s.planClaim(kind.Claim)
 	case *pb.Command_Opening:
 		return s.planOpening(kind.Opening)
-	case *pb.Command_Ballot:
-		b, err := s.readBallot(kind.Ballot)
-		if err != nil {
-			return plan{}, err
-		}
-		return s.planBallot(b)
 	case *pb.Command_Ruling:
 		return s.planRuling(kind.Ruling)
 	case *pb.Command_Call:

@@ -12,25 +12,25 @@ import (
 // orderExpired reports whether an order signed or carried out in one epoch is too old in another.
 func orderExpired(then, now uint64) bool { return now-then > protocol.OrderEpochs }
 
-func (s *state) planOrder(o *pb.Order) (plan, error) {
+func (s *state) planOrder(o *pb.Order) (change, error) {
 	// This comes first: a reader that finds the order's own transfers carried out then finds its ID too.
 	refusal := cmp.Or(s.checkTransfers(o.GetTransfers()), s.checkRoster(o.GetRoster()))
 	epoch, content, past := s.number(), protocol.OrderContentHash(o), s.ordersByID.get(o.GetId())
 	switch {
 	case past != nil && bytes.Equal(past.GetContentHash(), content):
-		return plan{}, nil
+		return nil, nil
 	case past != nil:
-		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d", o.GetId(), past.GetEpoch())
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d", o.GetId(), past.GetEpoch())
 	case o.GetEpoch() > epoch:
-		return plan{}, s.needEpoch(o.GetEpoch())
+		return nil, s.needEpoch(o.GetEpoch())
 	case orderExpired(o.GetEpoch(), epoch):
-		return plan{}, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the order was signed over %d epochs ago", protocol.OrderEpochs)
+		return nil, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the order was signed over %d epochs ago", protocol.OrderEpochs)
 	case len(o.GetReplacesParams()) > 0 && !bytes.Equal(o.GetReplacesParams(), protocol.ParamsHash(s.nextParams)):
-		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "the settings have changed since this order was made from them; make it again")
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the settings have changed since this order was made from them; make it again")
 	case refusal != nil:
-		return plan{}, refusal
+		return nil, refusal
 	}
-	return plan{change: func(l *Ledger) { l.carryOut(o, &pb.PastOrder{Id: o.GetId(), ContentHash: content, Epoch: epoch}) }}, nil
+	return func(l *Ledger) { l.carryOut(o, &pb.PastOrder{Id: o.GetId(), ContentHash: content, Epoch: epoch}) }, nil
 }
 
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {

@@ -43,21 +43,21 @@ func (e *evidence) findDispute(sample int) int {
 	return slices.IndexFunc(e.disputes, func(d dispute) bool { return d.sample == sample })
 }
 
-func (s *state) planRuling(r *pb.Ruling) (plan, error) {
+func (s *state) planRuling(r *pb.Ruling) (change, error) {
 	if err := s.needEpoch(r.GetEpoch()); err != nil {
-		return plan{}, err
+		return nil, err
 	}
 	if !s.awaitsCover(r.GetClaim()) || !s.isKeeper(r.GetKeeper()) {
-		return plan{}, nil
+		return nil, nil
 	}
 	known, clean, sample := s.voting.status(r.GetClaim()), vote.ParseSamples(r.GetClean()), int(r.GetSample())
 	awaited := known.awaited(r.GetKeeper())
 	covers, confirms := clean.Without(known.disputed).Without(known.byKeepers), clean.Within(awaited)
 	accuses := r.GetWrong() && (awaited.Has(sample) || known.findDispute(sample) < 0)
 	if covers.Empty() && confirms.Empty() && !accuses {
-		return plan{}, nil
+		return nil, nil
 	}
-	return plan{change: func(l *Ledger) {
+	return func(l *Ledger) {
 		l.voting.change(r.GetClaim(), func(to *status) {
 			to.rulings, to.byKeepers = append(slices.Clip(to.rulings), r), to.byKeepers.Union(covers)
 			for right := range confirms.Each() {
@@ -72,7 +72,7 @@ func (s *state) planRuling(r *pb.Ruling) (plan, error) {
 			l.counts().KeeperSamples++
 		}
 		l.touch(r.GetClaim())
-	}}, nil
+	}, nil
 }
 
 // awaitsCover reports whether a claim exists, is opened, and is neither accepted nor false.

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"slices"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -14,24 +13,13 @@ import (
 var quorum = committee.Quorum(committee.Slots)
 
 // touch has a claim reviewed at the end of the entry.
-func (l *Ledger) touch(index uint32) {
-	if c := &l.voting.claims[index]; !c.queued {
-		c.queued, l.toReview = true, append(l.toReview, index)
-	}
-}
-
-func (l *Ledger) reviewTouched() {
-	slices.Sort(l.toReview)
-	for _, index := range l.toReview {
-		l.voting.claims[index].queued = false
-		l.review(index)
-	}
-	l.toReview = l.toReview[:0]
-}
+func (l *Ledger) touch(index uint32) { l.touched = append(l.touched, index) }
 
 func (l *Ledger) reviewAll() {
 	for index := range uint32(len(l.voting.claims)) {
-		l.review(index)
+		if l.hasNews(index) {
+			l.review(index)
+		}
 	}
 }
 
@@ -68,16 +56,39 @@ func (s *state) tally(index, round uint32) tally {
 	return t
 }
 
+// outlook is a claim as its votes and rulings now make it.
+type outlook struct {
+	status
+	first     tally
+	uncovered vote.Samples
+}
+
+func (s *state) outlook(index uint32, was *status) outlook {
+	o := outlook{*was, s.tally(index, protocol.FirstRound), s.uncovered(index, was)}
+	o.accepted = was.accepted || o.uncovered.Empty() && !was.ruledFalse
+	return o
+}
+
+// hasNews reports whether a review would change a claim. If not, it sets the claim's patience. Any core may call it.
+func (s *state) hasNews(index uint32) bool {
+	was := s.voting.status(index)
+	if was.closed() {
+		s.voting.claims[index].patience = math.MaxInt32
+		return false
+	}
+	is := s.outlook(index, was)
+	s.voting.claims[index].patience = int32(is.patience(is.first, is.uncovered))
+	if is.verdict == nil {
+		return is.accepted != was.accepted || s.judge(index, &is.status, is.first) != conclusion{}
+	}
+	return s.resolve(index, &is.status) != conclusion{}
+}
+
 // review draws every conclusion that a claim's state now allows, so each is written the moment it is certain.
 func (l *Ledger) review(index uint32) {
-	c, was := &l.voting.claims[index], l.voting.status(index)
-	if was.closed() {
-		c.patience = math.MaxInt32
-		return
-	}
-	is, first := *was, l.tally(index, protocol.FirstRound)
-	uncovered := l.uncovered(index, was)
-	is.accepted = was.accepted || uncovered.Empty() && !is.ruledFalse
+	was := l.voting.status(index)
+	o := l.outlook(index, was)
+	is, first := o.status, o.first
 	if is.verdict == nil {
 		is.verdict = l.conclude(index, l.judge(index, &is, first), first)
 	}
@@ -90,11 +101,8 @@ func (l *Ledger) review(index uint32) {
 			is.acceptance = l.conclude(index, conclusion{pb.Outcome_OUTCOME_ACCEPTED, pb.Basis_BASIS_COVERED}, first)
 		}
 	}
-	if is.accepted != was.accepted || is.verdict != was.verdict || is.resolution != was.resolution {
-		changed := is
-		l.voting.statuses[index].Store(&changed)
-	}
-	c.patience = int32(is.patience(first, uncovered))
+	l.voting.statuses[index].Store(&is)
+	l.voting.claims[index].patience = int32(is.patience(first, o.uncovered))
 }
 
 // patience returns a number of valid votes, such that fewer cannot change a claim's outcome.

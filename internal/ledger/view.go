@@ -67,30 +67,16 @@ func (v *View) Standing(key []byte) *pb.Standing {
 }
 
 // Preview says what a command would do if no other came first. It checks no signature, so it
-// can turn away hopeless requests before they cost anything. It also refuses a ballot that
-// rests on other briefs than the record's, which the log itself does not look at.
+// can turn away hopeless requests before they cost anything.
 func (v *View) Preview(cmd *pb.Command) Result {
 	if v.upgrading {
 		return Result{Err: errUpgrading}
 	}
-	p, err := v.plan(cmd, nil)
-	if p.change == nil {
-		return Result{Err: err, Receipt: p.receipt}
+	if b := cmd.GetBallot(); b != nil {
+		return v.previewBallot(b)
 	}
-	if b := cmd.GetBallot(); b != nil && !v.restsOnRecord(b) {
-		return Result{Err: pb.Refuse(pb.Reason_REASON_DRIFTED, "the ballot rests on briefs that are not the record's; fetch them again")}
-	}
-	return Result{Changes: true}
-}
-
-func (v *View) restsOnRecord(b *pb.Ballot) bool {
-	want := v.voting.rounds[b.GetRound()-1].BriefsHash(b.GetVotes(), func(claim uint32) vote.Brief {
-		if int(claim) >= len(v.snapshot.claims) {
-			return vote.Brief{Claim: claim}
-		}
-		return v.Brief(claim, b.GetRound())
-	})
-	return bytes.Equal(want, b.GetBriefsHash())
+	change, err := v.plan(cmd)
+	return Result{Err: err, Changes: change != nil}
 }
 
 // Cover is what keepers need to know of a claim to choose the samples that they run.

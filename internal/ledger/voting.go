@@ -20,9 +20,6 @@ type voting struct {
 	claims   []claim
 	outputs  []vote.Outputs
 	statuses []atomic.Pointer[status]
-	// openings has a bit for each opened claim. Other cores read this, and not claims, whose
-	// lines would otherwise move to them and back to the applying core for every vote.
-	openings []atomic.Uint64
 	// voters is by row of the weight table.
 	voters []voter
 	// ballots holds a *loggedBallot for each ballot's hash.
@@ -33,10 +30,9 @@ type voting struct {
 type claim struct {
 	first    [marks * committee.Slots / 64]atomic.Uint64
 	openedAt atomic.Int64
-	// The rest is for the applying goroutine alone. patience is how many more
-	// valid votes can come before one of them could change the claim's outcome.
+	// patience is how many more valid votes can come before one of them could
+	// change the claim's outcome. Unlike the rest, it is for Apply alone.
 	patience int32
-	queued   bool
 }
 
 // status is the rest of what is known of a claim. It is replaced whole.
@@ -66,7 +62,7 @@ func (l *Ledger) beginVoting() {
 	l.voting = &voting{
 		rounds: [2]*vote.Round{vote.NewRound(l.summary, protocol.FirstRound), vote.NewRound(l.summary, protocol.SecondRound)},
 		claims: make([]claim, claims), outputs: make([]vote.Outputs, claims), statuses: make([]atomic.Pointer[status], claims),
-		openings: make([]atomic.Uint64, (claims+63)/64), voters: make([]voter, l.table.Len()),
+		voters: make([]voter, l.table.Len()),
 	}
 	l.early = earlyVotes{byClaim: make([]*earlyPanel, claims), keys: make([]vote.Key, l.table.Len())}
 }
@@ -84,12 +80,11 @@ func (v *voting) change(claim uint32, edit func(*status)) {
 	v.statuses[claim].Store(&s)
 }
 
-func (v *voting) opened(claim uint32) bool { return v.openings[claim/64].Load()>>(claim%64)&1 != 0 }
+func (v *voting) opened(claim uint32) bool { return v.claims[claim].openedAt.Load() != 0 }
 
 func (v *voting) open(claim uint32, outputs []byte, stamp int64) {
 	v.outputs[claim].SetOpened(outputs)
 	v.claims[claim].openedAt.Store(stamp)
-	v.openings[claim/64].Or(1 << (claim % 64))
 }
 
 // final reports whether it is known for good whether the claim is accepted.

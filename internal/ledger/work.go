@@ -28,9 +28,9 @@ func (l *Ledger) restartWork() {
 	l.enter(pb.Phase_PHASE_CHALLENGE)
 }
 
-func (s *state) planClaim(posted *pb.Claim) (plan, error) {
+func (s *state) planClaim(posted *pb.Claim) (change, error) {
 	if err := s.needWork(posted); err != nil {
-		return plan{}, err
+		return nil, err
 	}
 	a := s.bank.of(posted.GetHost())
 	h, stake := a.read(), protocol.Stake(s.params(), posted.GetScore())
@@ -40,15 +40,15 @@ func (s *state) planClaim(posted *pb.Claim) (plan, error) {
 	}
 	switch funds := h.balance + h.staked; {
 	case h.claims(posted.GetScore(), posted.GetRoot()):
-		return plan{}, nil
+		return nil, nil
 	case posted.GetScore() <= h.score:
-		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", h.score)
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", h.score)
 	case h.posts >= protocol.MaxRaises:
-		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in each quarter of the work phase; the score of %d stands", protocol.MaxRaises, h.score)
+		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in each quarter of the work phase; the score of %d stands", protocol.MaxRaises, h.score)
 	case funds < stake:
-		return plan{}, pb.Refuse(pb.Reason_REASON_UNFUNDED, "a score of %d needs %d for fee and bond, and this key has %d; ask the operator for credit", posted.GetScore(), stake, funds)
+		return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED, "a score of %d needs %d for fee and bond, and this key has %d; ask the operator for credit", posted.GetScore(), stake, funds)
 	}
-	return plan{change: func(l *Ledger) {
+	return func(l *Ledger) {
 		if h.score == 0 {
 			l.counts().Claims++
 		}
@@ -57,7 +57,7 @@ func (s *state) planClaim(posted *pb.Claim) (plan, error) {
 			to.score, to.root = posted.GetScore(), [32]byte(posted.GetRoot())
 			to.posts, to.postsQuarter = h.posts+1, h.postsQuarter
 		})
-	}}, nil
+	}, nil
 }
 
 // needWork refuses a claim that is not for the work phase now running.
@@ -80,13 +80,13 @@ func (s *state) needWork(posted *pb.Claim) error {
 
 // planGoodbye notes that a key leaves at settlement. A key with neither weight
 // nor a claim has nothing to leave, and so cannot use goodbyes to fill the log.
-func (s *state) planGoodbye(g *pb.Goodbye) (plan, error) {
+func (s *state) planGoodbye(g *pb.Goodbye) (change, error) {
 	if err := s.needEpoch(g.GetEpoch()); err != nil {
-		return plan{}, err
+		return nil, err
 	}
 	a := s.bank.of(g.GetHost())
 	if h := a.read(); a == nil || a.weight == 0 && h.score == 0 || h.leaving {
-		return plan{}, nil
+		return nil, nil
 	}
-	return plan{change: func(*Ledger) { a.change(func(h *holding) { h.leaving = true }) }}, nil
+	return func(*Ledger) { a.change(func(h *holding) { h.leaving = true }) }, nil
 }
