@@ -86,7 +86,7 @@ class Machine:
 
     def keeper(self, name: str, index: int) -> None:
         address = self.plan["keepers"][index]
-        profiler = f"127.0.0.1:{int(address.split(':')[1]) + PROFILER_PORT}"
+        profiler = profiler_of(address)
         line = f"{self.script['keepers'][index]} --pprof {profiler}"
         process = self.start(name, line, len(self.mine))
         self.wait_for(name, lambda: get(f"https://{address}/readyz"))
@@ -97,7 +97,7 @@ class Machine:
         def sample() -> bool:
             nonlocal process
             state = keeper_state(address)
-            if "sealed_at" not in figures and (state.get("phase", 0) >= SEALED or state.get("epoch", 0) > 1):
+            if "sealed_at" not in figures and is_sealed(state):
                 figures["sealed_at"] = time.time()
                 self.save_profile(profiler, f"profile?seconds={PROFILE_SECONDS}", f"{name}.cpu.prof")
                 if self.args.kill == "leader" and samples[-1].get("leader") == index + 1:
@@ -143,12 +143,16 @@ class Machine:
 
     def relay(self, name: str, index: int) -> None:
         self.wait_for("the keepers", lambda: self.marked("keeper-1.ready"))
-        line = self.script["relays"][index]
+        profiler = profiler_of(self.plan["relays"][index])
+        memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * 3 // 4 // len(self.mine)
+        line = f"{self.script['relays'][index]} --pprof {profiler} --memory {memory >> 20}MiB"
         process = self.start(name, line, len(self.mine))
         await_ready(name, process)
         self.tell(f"{name}.ready")
-        if self.args.kill == "relay" and index == 0:
-            self.wait_for("the seal", lambda: keeper_state(self.plan["keepers"][0]).get("phase", 0) >= SEALED, 0.2)
+        if index == 0 and (self.args.profile or self.args.kill == "relay"):
+            self.wait_for("the seal", lambda: is_sealed(keeper_state(self.plan["keepers"][0])), SAMPLE_PAUSE)
+            self.save_profile(profiler, f"profile?seconds={PROFILE_SECONDS}", f"{name}.cpu.prof")
+        if index == 0 and self.args.kill == "relay":
             process = self.kill_and_restart(name, line, process)
         self.wait_for("the end of the run", lambda: self.marked("observed"))
         self.tell(f"{name}.json", usage(process.pid))
@@ -201,6 +205,14 @@ class Machine:
         for name in names:
             path = drop.FOLDER / f"{name}.{suffix}"
             self.wait_for(path.name, lambda: path.exists() and path.stat().st_size, 0.1)
+
+
+def profiler_of(address: str) -> str:
+    return f"127.0.0.1:{int(address.split(':')[1]) + PROFILER_PORT}"
+
+
+def is_sealed(state: Sample) -> bool:
+    return state.get("phase", 0) >= SEALED or state.get("epoch", 0) > 1
 
 
 def await_ready(name: str, process: Process) -> None:

@@ -25,9 +25,10 @@ type Member struct {
 	Clock  *skew.File // a keeper's, if the scenario moves it
 
 	// The rest exist if the scenario needs them. Links are the paths on which it dials each keeper, by ID.
-	Links map[uint64]*proxy.Link
-	Log   *process.LogPipe
-	Parts *stall.Switch
+	Links      map[uint64]*proxy.Link
+	RelayLinks []*proxy.Link
+	Log        *process.LogPipe
+	Parts      *stall.Switch
 }
 
 // Player plays faults.

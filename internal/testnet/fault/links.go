@@ -15,6 +15,11 @@ func (p *Player) impair(f scenario.Fault, victims []*Member) (undo func() error)
 	var lifts []func()
 	for _, from := range slices.Concat(p.Keepers, p.Hosts, p.Crowds) {
 		fromVictim := slices.Contains(victims, from)
+		for _, link := range from.RelayLinks {
+			if fromVictim {
+				lifts = append(lifts, link.Impose(condition))
+			}
+		}
 		for _, to := range p.Keepers {
 			if from != to && reaches(f.Action, from, fromVictim, slices.Contains(victims, to)) {
 				lifts = append(lifts, from.Links[to.Keeper].Impose(condition))

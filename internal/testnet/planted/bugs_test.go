@@ -114,6 +114,7 @@ var bugs = []struct {
 	}},
 	{"a ballot is acknowledged before it is committed", steadyVotes + cutOffAndKilled, "P5", "is not on the record", append([]patch{
 		{"internal/keeper/intake.go", "\tk.core.Submit(verified,", `	if who.ballot {
+		p.result.Receipt.Index = 1
 		k.core.Submit(verified, func(ledger.Result) { k.intake.underWay.Return(who) })
 		finish()
 		return

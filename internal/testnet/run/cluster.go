@@ -38,6 +38,7 @@ type cluster struct {
 	fail          func(error) // ends the run
 
 	keepers, relays, hosts []*fault.Member
+	relayAddresses         []string
 	pipes                  closers
 }
 
@@ -125,7 +126,7 @@ func shareOfCores(processes int) (env []string) {
 	return []string{fmt.Sprint("GOMAXPROCS=", min(max(2*cores/processes, 2), cores))}
 }
 
-// route gives a member a proxied link to each other keeper, if a fault or a
+// route gives a member a proxied link to each other keeper, and a host one to each relay, if a fault or a
 // lasting condition needs one, and returns the arguments that make it dial them.
 func (c *cluster) route(ctx context.Context, m *fault.Member) (args []string, err error) {
 	s, isHost := c.Scenario, m.Keeper == 0
@@ -141,20 +142,39 @@ func (c *cluster) route(ctx context.Context, m *fault.Member) (args []string, er
 		if k.GetId() == m.Keeper {
 			continue
 		}
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		target, flag := k.GetPeerAddress(), fmt.Sprint("--peer=", k.GetId())
+		if isHost {
+			target, flag = k.GetAddress(), "--route="+k.GetAddress()
+		}
+		link, address, err := c.link(ctx, target, lasting)
 		if err != nil {
 			return nil, err
 		}
-		target, arg := k.GetPeerAddress(), fmt.Sprintf("--peer=%d=%s", k.GetId(), listener.Addr())
-		if isHost {
-			target, arg = k.GetAddress(), fmt.Sprintf("--route=%s=%s", k.GetAddress(), listener.Addr())
+		m.Links[k.GetId()], args = link, append(args, flag+"="+address)
+	}
+	if !isHost {
+		return args, nil
+	}
+	for _, target := range c.relayAddresses {
+		link, address, err := c.link(ctx, target, lasting)
+		if err != nil {
+			return nil, err
 		}
-		link := new(proxy.Link)
-		link.Impose(lasting)
-		go func() { c.fail(link.Serve(ctx, listener, target)) }()
-		m.Links[k.GetId()], args = link, append(args, arg)
+		m.RelayLinks, args = append(m.RelayLinks, link), append(args, "--route="+target+"="+address)
 	}
 	return args, nil
+}
+
+// link starts a proxy to a target, and returns the address at which it listens.
+func (c *cluster) link(ctx context.Context, target string, lasting proxy.Condition) (*proxy.Link, string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, "", err
+	}
+	link := new(proxy.Link)
+	link.Impose(lasting)
+	go func() { c.fail(link.Serve(ctx, listener, target)) }()
+	return link, listener.Addr().String(), nil
 }
 
 // stop ends the members together, by force once ctx ends, and returns their highest peak of memory and total CPU time.

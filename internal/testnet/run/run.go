@@ -59,8 +59,12 @@ type runner struct {
 // down or stalls, it returns the error together with any report that the
 // history so far allows.
 func Play(ctx context.Context, config Config) (result *report.Report, err error) {
-	if err := config.Scenario.CheckOpenFiles(process.OpenFileLimit()); err != nil {
+	asked := config.Scenario
+	if config.Scenario, err = asked.FitOpenFiles(process.OpenFileLimit()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotStarted, err)
+	}
+	if relays := config.Scenario.Relays; relays != asked.Relays {
+		fmt.Fprintf(config.Progress, "The keepers may not open enough files here for every host's connection, so %d relays hold them.\n", relays)
 	}
 	dir := config.Dir
 	if dir == "" {
@@ -93,13 +97,13 @@ func (r *runner) prepare(dir string) (err error) {
 			return err
 		}
 	}
-	relays := make([]string, r.Scenario.Relays)
-	for i := range relays {
-		if err := r.ports.reserve(&relays[i]); err != nil {
+	r.relayAddresses = make([]string, r.Scenario.Relays)
+	for i := range r.relayAddresses {
+		if err := r.ports.reserve(&r.relayAddresses[i]); err != nil {
 			return err
 		}
 	}
-	if r.Stage, err = stage.Prepare(dir, r.Scenario, addresses, relays...); err != nil {
+	if r.Stage, err = stage.Prepare(dir, r.Scenario, addresses, r.relayAddresses...); err != nil {
 		return err
 	}
 	// The watchdog, not the client, decides when the network has been away too long.

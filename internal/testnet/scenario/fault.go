@@ -115,6 +115,8 @@ func (f Fault) check(s *Scenario) error {
 		return errors.New(`the target "relay" needs relays`)
 	case f.Target.Kind == Relay && a != Kill && a != Pause && a != Starve:
 		return fmt.Errorf("a relay takes kill, pause or starve, not %s", a)
+	case a == Isolate && !f.OnHosts() && s.Relays > 0:
+		return errors.New("a keeper cannot be isolated from relays; use partition, or no relays")
 	case a.SpoilsDisk() && !f.Target.oneKeeper():
 		return fmt.Errorf("%s takes one keeper, not %q", a, f.Target)
 	case a == Skew && f.By.Duration == 0:

@@ -5,8 +5,9 @@ import "fmt"
 // spareFiles is what a process needs for its own files, and for the hosts that an uneven spread brings it.
 const spareFiles = 1000
 
-// CheckOpenFiles refuses a scenario whose connections do not fit processes that may each open limit files.
-func (s *Scenario) CheckOpenFiles(limit int) error {
+// FitOpenFiles returns the scenario for processes that may each open limit files. If it has no relays, and
+// its keepers cannot hold the hosts' connections, it is given enough. Any other shortfall is an error.
+func (s *Scenario) FitOpenFiles(limit int) (*Scenario, error) {
 	population := s.Populate()
 	connections := population.Processes()
 	if s.OwnConnections {
@@ -14,18 +15,21 @@ func (s *Scenario) CheckOpenFiles(limit int) error {
 	}
 	room := max(limit-spareFiles, limit/2, 1)
 	needed := (connections + room - 1) / room
-	servers, kind := s.Keepers, "keepers"
-	if s.Relays > 0 {
-		servers, kind = s.Relays, "relays"
+	fitted := *s
+	if s.Relays == 0 && s.Keepers < needed {
+		fitted.Relays = needed + 1 // one may fail
 	}
-	problem := fmt.Sprintf("hosts make %d connections, and a process may open %d files here", connections, limit)
+	var remedy string
 	switch {
-	case servers < needed:
-		return fmt.Errorf("%s, so %d %s cannot hold them: set relays = %d, or own_connections = false", problem, servers, kind, needed+1)
+	case fitted.Relays > 0 && fitted.Relays < needed:
+		remedy = fmt.Sprintf("%d relays cannot hold them: set relays = %d", s.Relays, needed+1)
 	case population.Processes() < needed:
-		return fmt.Errorf("%s, so %d swarms cannot hold them: set swarms = %d, or own_connections = false", problem, s.Swarms, needed)
+		remedy = fmt.Sprintf("%d swarms cannot hold them: set swarms = %d", s.Swarms, needed)
 	case s.NeedsLinks(true) && 2*connections > room:
-		return fmt.Errorf("%s, so the runner cannot put delays or faults on them: use fewer hosts, or set own_connections = false", problem)
+		remedy = "the runner cannot put delays or faults on them: use fewer hosts"
+	default:
+		return &fitted, nil
 	}
-	return nil
+	return nil, fmt.Errorf("hosts make %d connections, and a process may open %d files here, so %s, or set own_connections = false",
+		connections, limit, remedy)
 }

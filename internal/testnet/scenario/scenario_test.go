@@ -88,16 +88,21 @@ func TestAFileSavedOnWindowsIsRead(t *testing.T) {
 	}
 }
 
-func TestConnectionsThatCannotFitAreRefused(t *testing.T) {
+func TestConnectionsThatKeepersCannotHoldGetRelaysOrAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"swarms = 24":                                    "5 keepers cannot hold them: set relays = 7",
-		"swarms = 24\nrelays = 5":                        "5 relays cannot hold them",
-		"swarms = 24\nrelays = 6":                        "<nil>",
-		"swarms = 2\nrelays = 6":                         "set swarms = 6",
-		"swarms = 2\nown_connections = false":            "<nil>",
-		"swarms = 6\nrelays = 6\nnetwork = {loss = 0.1}": "the runner cannot",
+		"swarms = 24":                         "with 7 relays",
+		"swarms = 24\nkeepers = 7":            "with 0 relays",
+		"swarms = 24\nrelays = 5":             "5 relays cannot hold them: set relays = 7",
+		"swarms = 24\nrelays = 6":             "with 6 relays",
+		"swarms = 2":                          "set swarms = 6",
+		"swarms = 2\nown_connections = false": "with 0 relays",
+		"swarms = 6\nnetwork = {loss = 0.1}":  "the runner cannot",
 	} {
-		got := fmt.Sprint(mustParse(t, text+"\n[hosts]\ncount = 100000").CheckOpenFiles(20_000))
+		fitted, err := mustParse(t, text+"\n[hosts]\ncount = 100000").FitOpenFiles(20_000)
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = fmt.Sprintf("with %d relays", fitted.Relays)
+		}
 		if !strings.Contains(got, want) {
 			t.Errorf("with %q got %s, want %q", text, got, want)
 		}
@@ -146,6 +151,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		`not "hosts:20"`:                    tenHosts + fault("seal", "kill", "hosts:20"),
 		"needs relays":                      tenHosts + fault("seal", "kill", "relay"),
 		"a relay takes":                     "relays = 1\n" + tenHosts + fault("seal", "wipe", "relay"),
+		"cannot be isolated":                "relays = 1\n" + tenHosts + fault("seal", "isolate", "leader"),
 		"no keeper 6":                       tenHosts + fault("seal", "kill", "keeper:6"),
 		"wipe takes one keeper":             tenHosts + fault("seal", "wipe", "majority"),
 		"skew needs by":                     tenHosts + fault("seal", "skew", "leader"),
