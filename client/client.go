@@ -65,6 +65,8 @@ type Client struct {
 	// only is the one keeper that is asked, or 0 for any. It is asked once, unless patient is set.
 	only    uint64
 	patient bool
+	// named is the one keeper that relays are to ask, or 0 for any.
+	named uint64
 }
 
 // Open returns a client for the network file at path.

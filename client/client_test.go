@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/vote"
 )
 
 func claim(t *testing.T, c *Client) error {
@@ -121,7 +122,7 @@ func TestReceiptThatProvesNothingIsNotReturned(t *testing.T) {
 				network, mocks := startMocks(t, 2)
 				c, preferred := newClient(t, network, mocks, Options{})
 				preferred[0].onReceipt = func(r *pb.Receipt) { spoil(preferred[0], r) }
-				response, err := c.PostBallot(t.Context(), &pb.PostBallotRequest{Ballot: &pb.Ballot{Claims: []uint64{4}}})
+				response, err := c.PostBallot(t.Context(), &pb.PostBallotRequest{Ballot: &pb.Ballot{Votes: make([]byte, vote.Size)}})
 				if err != nil || response.GetReceipt().GetKeeper() != preferred[1].id {
 					t.Errorf("got %v, %v", response, err)
 				}

@@ -79,7 +79,7 @@ func (c *cluster) membersOf(generation uint64, keepers []*pb.Keeper, relays *pb.
 		if i := slices.IndexFunc(existing, func(e *endpoint) bool { return e.id == t.id && e.relay == t.relay }); i >= 0 {
 			return existing[i]
 		}
-		return &endpoint{link: link{target: t, trust: c.trust, dial: c.dial, born: time.Now()}}
+		return c.newEndpoint(t)
 	}
 	for _, keeper := range keepers {
 		next.direct = append(next.direct, endpointOf(target{id: keeper.GetId(), address: keeper.GetAddress()}))
@@ -89,9 +89,13 @@ func (c *cluster) membersOf(generation uint64, keepers []*pb.Keeper, relays *pb.
 		return next
 	}
 	for _, relay := range relays.GetRelays() {
-		next.endpoints = append(next.endpoints, endpointOf(target{id: relay.GetId(), relay: true, address: relay.GetAddress()}))
+		next.endpoints = append(next.endpoints, endpointOf(relayTarget(relay)))
 	}
 	return next
+}
+
+func (c *cluster) newEndpoint(t target) *endpoint {
+	return &endpoint{link: link{target: t, trust: c.trust, dial: c.dial, born: time.Now()}}
 }
 
 // all returns every endpoint, some perhaps twice.

@@ -25,6 +25,8 @@ func (g *guard) judge(caller context.Context, err error) error {
 		return nil
 	case caller.Err() != nil:
 		return caller.Err()
+	case errors.Is(err, errKeeperGone):
+		return err
 	case g.ctx.Err() != nil:
 		return e.unavailable(context.Cause(g.ctx))
 	case e.avoided() && !e.connected():

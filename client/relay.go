@@ -45,10 +45,25 @@ func askKeeper(ctx context.Context, procedure string, request, response proto.Me
 	if procedure == api.NodeServicePostOpeningProcedure {
 		return g.askSealed(ctx, question, response)
 	}
+	question.Keeper = g.client.named
 	return g.ask(ctx, question, g.wait, response)
 }
 
-var errKeeperGone = errors.New("it reaches no keeper that can open a sealed post")
+var (
+	errKeeperGone = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the relay cannot reach that keeper, or the keeper is not ready")
+	errNoOpener   = errors.New("it reaches no keeper to which an opening can be sealed")
+)
+
+// Via is At for a caller that may not reach the keepers' ports: if the network has relays, its
+// calls go through those. A keeper that is not ready then cannot be told from one that is down.
+func (c *Client) Via(keeper uint64) *Client {
+	if !c.cluster.members.Load().relayed() {
+		return c.At(keeper)
+	}
+	via := *c
+	via.named = keeper
+	return &via
+}
 
 // askSealed seals a question to one keeper after another, in random order, until the relay reaches one.
 func (g *guard) askSealed(ctx context.Context, question *pb.Question, response proto.Message) error {
@@ -66,7 +81,7 @@ func (g *guard) askSealed(ctx context.Context, question *pb.Question, response p
 			return err
 		}
 	}
-	return errKeeperGone
+	return errNoOpener
 }
 
 func (g *guard) ask(ctx context.Context, question *pb.Question, wait time.Duration, response proto.Message) error {
@@ -80,7 +95,7 @@ func (g *guard) ask(ctx context.Context, question *pb.Question, wait time.Durati
 	}
 	c.learn(reply.GetRoster())
 	c.learnRelays(reply.GetRelays())
-	if reply.GetKeeperGone() {
+	if reply.GetKeeperGone() && question.GetKeeper() != 0 {
 		return errKeeperGone
 	}
 	if err := envelope.Check(c.networkID, g.client.Keepers(), question, reply); err != nil {

@@ -14,8 +14,26 @@ import (
 // seekEvery is how often, at most, a client that no relay serves asks a keeper whether the relays have changed.
 const seekEvery = 30 * time.Second
 
+func relayTarget(relay *pb.Relay) target {
+	return target{id: relay.GetId(), relay: true, address: relay.GetAddress()}
+}
+
 // Relays returns the newest signed list of relays that the client has been shown, or nil if the network never had any.
 func (c *Client) Relays() *pb.RelayList { return c.cluster.members.Load().relays }
+
+// ProbeRelay returns why a listed relay does not serve, or nil if it says that it does.
+func (c *Client) ProbeRelay(ctx context.Context, relay *pb.Relay) error {
+	e := c.cluster.newEndpoint(relayTarget(relay))
+	defer e.hangUp()
+	status, err := recordService.GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
+	switch {
+	case err != nil:
+		return refusalOf(err)
+	case !status.GetReady():
+		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper serves it: %.200q", status.GetWaiting())
+	}
+	return nil
+}
 
 // Learn follows a later roster, if the operator has signed it.
 func (c *Client) Learn(roster *pb.Roster) { c.cluster.learn(roster) }

@@ -70,7 +70,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		if err == nil {
 			c.route.noteAnswer(e)
 		}
-		if !Retryable(err) || c.only != 0 && !c.patient {
+		if !Retryable(err) || c.only != 0 && !c.patient || errors.Is(err, errKeeperGone) {
 			return err
 		}
 		if failed == nil || progress {

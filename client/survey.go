@@ -24,7 +24,7 @@ func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkS
 		status.Keepers = append(status.Keepers, report)
 		asking.Go(func() {
 			var err error
-			if report.Status, err = c.At(k.GetId()).GetStatus(limited, new(pb.GetStatusRequest)); errors.Is(err, context.DeadlineExceeded) {
+			if report.Status, err = c.Via(k.GetId()).GetStatus(limited, new(pb.GetStatusRequest)); errors.Is(err, context.DeadlineExceeded) {
 				report.Error = fmt.Sprintf("keeper %d at %s gave no answer in %v", k.GetId(), k.GetAddress(), timeout)
 			} else if err != nil {
 				report.Error = err.Error()

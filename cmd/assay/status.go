@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -36,12 +37,11 @@ is ready, votes and holds its seed share in time. Only then is it safe to stop o
 	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait up to this `long` for every keeper to be well")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := network.connect()
+		c, status, err := firstSurvey(cmd.Context(), network)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		status := c.Survey(cmd.Context(), statusTimeout)
 		for start := time.Now(); !allWell(status) && time.Since(start) < *wait; status = c.Survey(cmd.Context(), statusTimeout) {
 			if err := client.Pause(cmd.Context(), statusInterval, nil); err != nil {
 				return err
@@ -61,6 +61,29 @@ is ready, votes and holds its seed share in time. Only then is it safe to stop o
 		return err
 	}
 	return cmd
+}
+
+// firstSurvey asks the keepers directly, since only then does one that is not ready say why. If none answers, it asks through any relays.
+func firstSurvey(ctx context.Context, network *networkFile) (*client.Client, *pb.NetworkStatus, error) {
+	c, err := network.connectDirectly()
+	if err != nil {
+		return nil, nil, err
+	}
+	status := c.Survey(ctx, statusTimeout)
+	if status.GetEpoch() != nil || len(c.Relays().GetRelays()) == 0 {
+		return c, status, nil
+	}
+	relayed, err := network.connect()
+	if err != nil {
+		return nil, nil, err
+	}
+	second := relayed.Survey(ctx, statusTimeout)
+	if second.GetEpoch() == nil {
+		relayed.Close()
+		return c, status, nil
+	}
+	c.Close()
+	return relayed, second, nil
 }
 
 // allWell reports whether the keepers are all there and wait for nothing, and no change among them is under way.

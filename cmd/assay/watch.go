@@ -96,7 +96,7 @@ func (w *watch) round(ctx context.Context) error {
 	reached := int64(-1)
 	for pass := range 2 {
 		for _, keeper := range w.client.Network().GetKeepers() {
-			head, err := w.watcher.Check(ctx, keeper, w.client.At(keeper.GetId()))
+			head, err := w.watcher.Check(ctx, keeper, w.client.Via(keeper.GetId()))
 			switch {
 			case err == nil:
 				reached = max(reached, head.N)

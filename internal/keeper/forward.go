@@ -105,8 +105,8 @@ func (s *uplinkService) answerAll(ctx context.Context, questions []*pb.Question,
 		switch {
 		case err != nil:
 			atOnce.add(i, nil, err, nil)
-		case kind == envelope.Post || kind == envelope.Opening:
-			command, err := b.commandOf(q)
+		case kind != envelope.Poll && kind != envelope.LookUp:
+			command, err := b.commandOf(ctx, q)
 			if err != nil {
 				atOnce.add(i, nil, err, nil)
 				continue
@@ -205,7 +205,7 @@ func (b *batch) responseTo(command *pb.Command, result ledger.Result) proto.Mess
 	return nil
 }
 
-func (b *batch) commandOf(q *pb.Question) (*pb.Command, error) {
+func (b *batch) commandOf(ctx context.Context, q *pb.Question) (*pb.Command, error) {
 	switch q.GetProcedure() {
 	case api.NodeServicePostClaimProcedure:
 		r := new(pb.PostClaimRequest)
@@ -220,16 +220,19 @@ func (b *batch) commandOf(q *pb.Question) (*pb.Command, error) {
 		err := decodeRequest(q.GetRequest(), r)
 		return &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: r.GetGoodbye()}}, err
 	case api.NodeServicePostOrderProcedure:
+		if err := serve.HoldOrder(ctx, len(q.GetRequest())); err != nil {
+			return nil, err
+		}
 		r := new(pb.PostOrderRequest)
 		err := decodeRequest(q.GetRequest(), r)
 		return &pb.Command{Kind: &pb.Command_Order{Order: r.GetOrder()}}, err
 	}
-	if q.GetSealedTo() == 0 {
+	if q.GetKeeper() == 0 {
 		return nil, envelope.ErrUnsealed
 	}
 	// This refusal must not be final: a relay could bring it about by passing the question to another keeper.
-	if q.GetSealedTo() != b.ID() {
-		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the opening is sealed to keeper %d, not to keeper %d", q.GetSealedTo(), b.ID())
+	if q.GetKeeper() != b.ID() {
+		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the opening is sealed to keeper %d, not to keeper %d", q.GetKeeper(), b.ID())
 	}
 	request, err := b.unseal(q.GetRequest())
 	if err != nil {

@@ -43,7 +43,7 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question) (*pb.AskResponse, error
 	if err != nil {
 		return nil, err
 	}
-	if kind == envelope.Opening && q.GetSealedTo() == 0 {
+	if kind == envelope.Opening && q.GetKeeper() == 0 {
 		return nil, envelope.ErrUnsealed
 	}
 	if err := r.hold(ctx, q); err != nil {
@@ -51,15 +51,15 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question) (*pb.AskResponse, error
 	}
 	var giveUpAt time.Time
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		lanes := r.lanes[kind]
-		if kind == envelope.Opening {
-			u := r.uplinkTo(q.GetSealedTo())
+		lanes := r.lanes
+		if q.GetKeeper() != 0 {
+			u := r.uplinkTo(q.GetKeeper())
 			if r.gone(u) {
 				return &pb.AskResponse{KeeperGone: true}, nil
 			}
-			lanes = u.openings
+			lanes = u.lanes
 		}
-		result := lanes.of(ctx).pass(ctx, q)
+		result := lanes.of(ctx, kind).pass(ctx, q)
 		if len(result.knownKey) == len(admit.Key{}) {
 			serve.Recognize(ctx, admit.Key(result.knownKey))
 		}

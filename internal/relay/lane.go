@@ -29,25 +29,31 @@ var laneLimits = [...]struct {
 	envelope.Poll:    {window: 4096, gap: 10 * time.Millisecond},
 	envelope.Post:    {window: 2048, gap: 10 * time.Millisecond},
 	envelope.Opening: {window: 512, gap: 20 * time.Millisecond},
+	envelope.Order:   {window: 1},
 	envelope.LookUp:  {window: 64, gap: time.Millisecond},
 }
 
-// lanePair keeps known hosts' connections apart from strangers', so that no flood can fill their window.
-type lanePair struct{ known, strangers *lane }
+// lanes has two lanes for each kind. Known hosts' connections have their own, so that no flood can fill their window.
+type lanes [len(laneLimits)]struct{ known, strangers *lane }
 
-func (r *Relay) newLanePair(kind envelope.Kind, choose func() *uplink) lanePair {
-	newLane := func() *lane {
-		return &lane{relay: r, kind: kind, choose: choose, window: admit.NewGate(laneLimits[kind].window)}
+// newLanes returns lanes whose batches go to the keeper that choose returns.
+func (r *Relay) newLanes(choose func() *uplink) *lanes {
+	all := new(lanes)
+	for kind, limits := range laneLimits {
+		newLane := func() *lane {
+			return &lane{relay: r, kind: envelope.Kind(kind), choose: choose, window: admit.NewGate(limits.window)}
+		}
+		all[kind].known, all[kind].strangers = newLane(), newLane()
 	}
-	return lanePair{known: newLane(), strangers: newLane()}
+	return all
 }
 
 // of returns the lane for a call.
-func (p lanePair) of(ctx context.Context) *lane {
+func (l *lanes) of(ctx context.Context, kind envelope.Kind) *lane {
 	if serve.IsKnown(ctx) {
-		return p.known
+		return l[kind].known
 	}
-	return p.strangers
+	return l[kind].strangers
 }
 
 // lane gathers questions into batches. Those that wait for its window take turns by address and
@@ -156,7 +162,7 @@ func (l *lane) send(batch []ticket) {
 
 func (l *lane) forward(u *uplink, request *pb.ForwardRequest, finish func(uint32, outcome)) error {
 	service := u.quick
-	if l.kind == envelope.Opening {
+	if l.kind == envelope.Opening || l.kind == envelope.Order {
 		service = u.bulk
 	}
 	stream, err := service.Forward(*u.calls.Load(), request)
@@ -164,7 +170,9 @@ func (l *lane) forward(u *uplink, request *pb.ForwardRequest, finish func(uint32
 		return err
 	}
 	defer stream.Close()
-	stray := func(item *pb.ForwardResponse_Item) bool { return int(item.GetQuestion()) >= len(request.GetQuestions()) }
+	stray := func(item *pb.ForwardResponse_Item) bool {
+		return int(item.GetQuestion()) >= len(request.GetQuestions())
+	}
 	for stream.Receive() {
 		u.heard.Add(1)
 		items := stream.Msg().GetItems()

@@ -50,7 +50,7 @@ type Relay struct {
 
 	keepers atomic.Pointer[[]*uplink]
 	// lanes take the questions that any keeper can answer.
-	lanes [envelope.LookUp + 1]lanePair
+	lanes *lanes
 	// exporter calls the keepers for exports, which are too large for batches.
 	exporter *client.Client
 
@@ -83,9 +83,7 @@ func Open(config Config) (*Relay, error) {
 	}
 	r.keepers.Store(new([]*uplink))
 	r.state.Store(&state{relays: config.Network.GetRelays(), trouble: "no keeper has fed it yet"})
-	for kind := range r.lanes {
-		r.lanes[kind] = r.newLanePair(envelope.Kind(kind), r.leastBusy)
-	}
+	r.lanes = r.newLanes(r.leastBusy)
 	r.metrics = newMetrics(r)
 	plain := plainService{Caller: r.callPlainly, relay: r}
 	r.server = serve.New(serve.Config{

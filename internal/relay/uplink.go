@@ -14,7 +14,6 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/relay/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -42,12 +41,12 @@ var errSilent = errors.New("it does not answer")
 // uplink is the way to one keeper.
 type uplink struct {
 	id uint64
-	// Openings have a connection of their own, so that nothing waits behind their proofs.
+	// Openings and orders have a connection of their own, so that nothing small waits behind them.
 	quick, bulk api.UplinkServiceClient
 	record      api.RecordServiceClient
-	// openings takes those that are sealed to this keeper.
-	openings lanePair
-	close    context.CancelFunc
+	// lanes take the questions that name this keeper.
+	lanes *lanes
+	close context.CancelFunc
 
 	known atomic.Int32
 	// underWay counts the questions that it has been sent and has not answered.
@@ -85,7 +84,7 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 		quick: api.NewUplinkServiceClient(quick, url, plain), bulk: api.NewUplinkServiceClient(bulk, url, plain),
 	}
 	u.note(unreachable)
-	u.openings = r.newLanePair(envelope.Opening, func() *uplink { return u })
+	u.lanes = r.newLanes(func() *uplink { return u })
 	ctx, u.close = context.WithCancel(ctx)
 	endCalls := u.renewCalls(ctx)
 	r.running.Go(func() {
@@ -160,7 +159,7 @@ func (r *Relay) leastBusy() *uplink {
 	})
 }
 
-// gone reports whether an opening that is sealed to a keeper would be better sealed to another.
+// gone reports whether a question that names a keeper would be better put to another.
 func (r *Relay) gone(u *uplink) bool {
 	return u == nil || u.condition() != ready && (u.condition() == unreachable || r.leastBusy().condition() == ready)
 }

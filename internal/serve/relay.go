@@ -29,6 +29,11 @@ func RecognizeRelay(ctx context.Context) {
 	}
 }
 
+// HoldOrder takes the room to decode an order of the given size that came inside a batch.
+func HoldOrder(ctx context.Context, size int) error {
+	return callOf(ctx).grow(int64(size) * orders.DecodedPerByte)
+}
+
 // IsKnown reports whether a call came on a connection that has been recognized.
 func IsKnown(ctx context.Context) bool {
 	c := callOf(ctx)

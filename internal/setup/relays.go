@@ -16,13 +16,19 @@ import (
 func (l Layout) Relay(id uint64) keys.Folder { return keys.Folder(l.path(pki.RelayName(id))) }
 
 // AddRelays writes the key folders of new relays, and returns the signed list that follows from a given one.
-// A relay's ID is the generation that it adds, so no ID is ever used twice.
+// A relay's ID is the generation that it adds, so no ID is ever used twice. An address that is listed keeps its relay.
 func (l Layout) AddRelays(operator protocol.Signer, authority *pki.Authority, list *pb.RelayList, addresses []string) (*pb.RelayList, error) {
-	if err := checkRelayAddresses(list, addresses); err != nil {
+	if err := checkRelayAddresses(addresses); err != nil {
 		return nil, err
 	}
 	next := &pb.RelayList{Generation: list.GetGeneration(), Relays: slices.Clone(list.GetRelays())}
 	for _, address := range addresses {
+		if slices.ContainsFunc(next.GetRelays(), func(r *pb.Relay) bool { return r.GetAddress() == address }) {
+			continue
+		}
+		if len(next.GetRelays()) == protocol.MaxRelays {
+			return nil, fmt.Errorf("a network has at most %d relays", protocol.MaxRelays)
+		}
 		next.Generation++
 		id := next.GetGeneration()
 		hosts, err := Addresses{API: address}.Hosts()
@@ -31,31 +37,20 @@ func (l Layout) AddRelays(operator protocol.Signer, authority *pki.Authority, li
 		}
 		tokenHash, err := l.Relay(id).GenerateRelay(authority, id, hosts)
 		if err != nil {
-			return nil, fmt.Errorf("write the keys of relay %d: %w", id, err)
+			return nil, fmt.Errorf("write the keys of relay %d, whose folder must be new: %w", id, err)
 		}
 		next.Relays = append(next.Relays, &pb.Relay{Id: id, Address: address, TokenHash: tokenHash})
 	}
 	return operator.Relays(next), nil
 }
 
-func checkRelayAddresses(list *pb.RelayList, addresses []string) error {
-	if count := len(list.GetRelays()) + len(addresses); count > protocol.MaxRelays {
-		return fmt.Errorf("a network has at most %d relays, not %d", protocol.MaxRelays, count)
-	}
-	taken := map[string]bool{}
-	for _, relay := range list.GetRelays() {
-		taken[relay.GetAddress()] = true
-	}
+func checkRelayAddresses(addresses []string) error {
 	for _, address := range addresses {
 		host, port, _ := net.SplitHostPort(address) // a mistake leaves both empty
 		number, err := strconv.ParseUint(port, 10, 16)
 		if err != nil || number == 0 || !pki.IsHost(host) {
 			return fmt.Errorf("%q is not HOST:PORT with a port from 1 to 65535", address)
 		}
-		if taken[address] {
-			return fmt.Errorf("a relay is listed at %s already", address)
-		}
-		taken[address] = true
 	}
 	return nil
 }

@@ -42,7 +42,7 @@ func NewQuestion(procedure string, request proto.Message) (*pb.Question, error) 
 // Seal returns a question in a form that only one keeper can read.
 func Seal(network []byte, q *pb.Question, to *pb.Keeper) (*pb.Question, error) {
 	sealed, err := beacon.Encrypt(to.GetIdentity(), sealInfo(network), q.GetRequest())
-	return &pb.Question{Procedure: q.GetProcedure(), Request: sealed, Nonce: q.GetNonce(), SealedTo: to.GetId()}, err
+	return &pb.Question{Procedure: q.GetProcedure(), Request: sealed, Nonce: q.GetNonce(), Keeper: to.GetId()}, err
 }
 
 // Unsealer returns the function by which a keeper reads the requests that are sealed to it.
@@ -87,7 +87,7 @@ func Read(answer *pb.Answer, attestation *pb.Attestation, response proto.Message
 
 // Leaf binds an answer to every byte of its question.
 func Leaf(q *pb.Question, a *pb.Answer) Hash {
-	asked := canon.New("question").Text(q.GetProcedure()).Bytes(q.GetNonce()).Uint(q.GetSealedTo()).SumAfter(q.GetRequest())
+	asked := canon.New("question").Text(q.GetProcedure()).Bytes(q.GetNonce()).Uint(q.GetKeeper()).SumAfter(q.GetRequest())
 	tag := "response"
 	if a.GetRefused() {
 		tag = "refusal"
@@ -110,6 +110,9 @@ func Check(network []byte, keepers []*pb.Keeper, q *pb.Question, reply *pb.AskRe
 	path, a := reply.GetPath(), reply.GetAttestation()
 	if len(path)%len(Hash{}) != 0 || len(path) > maxDepth*len(Hash{}) {
 		return fmt.Errorf("the answer's path has %d bytes", len(path))
+	}
+	if q.GetKeeper() != 0 && q.GetKeeper() != a.GetKeeper() {
+		return fmt.Errorf("its answer is not from keeper %d", q.GetKeeper())
 	}
 	root := climb(Leaf(q, reply.GetAnswer()), reply.GetPosition(), path)
 	key := protocol.FindKeeper(keepers, a.GetKeeper()).GetKey()

@@ -31,11 +31,15 @@ const (
 	// Post waits for the log, and an Opening for the proof store too.
 	Post
 	Opening
+	// Order is a post that may be large, and far larger once decoded.
+	Order
 	// LookUp may wait for a quorum or a disk.
 	LookUp
 )
 
-func (k Kind) String() string { return [...]string{"polls", "posts", "openings", "look-ups"}[k] }
+func (k Kind) String() string {
+	return [...]string{"polls", "posts", "openings", "orders", "look-ups"}[k]
+}
 
 // rule is a procedure's kind, and its largest request.
 type rule struct {
@@ -51,7 +55,7 @@ var rules = map[string]rule{
 	api.NodeServicePostClaimProcedure:        {Post, kib},
 	api.NodeServicePostGoodbyeProcedure:      {Post, kib},
 	api.NodeServicePostBallotProcedure:       {Post, 64 * kib},
-	api.NodeServicePostOrderProcedure:        {Post, MaxRequest},
+	api.NodeServicePostOrderProcedure:        {Order, MaxRequest},
 	api.NodeServicePostOpeningProcedure:      {Opening, 256 * kib},
 	api.NodeServiceGetProgressProcedure:      lookUp,
 	api.RecordServiceGetStatusProcedure:      lookUp,
@@ -81,8 +85,6 @@ func KindOf(q *pb.Question) (Kind, error) {
 		return 0, pb.Refuse(pb.Reason_REASON_MALFORMED, "a question's nonce has %d bytes, not %d", nonceSize, len(q.GetNonce()))
 	case len(q.GetRequest()) > r.largest:
 		return 0, pb.Refuse(pb.Reason_REASON_LIMIT, "the request is too large: %s may have %d bytes", q.GetProcedure(), r.largest)
-	case q.GetSealedTo() != 0 && r.kind != Opening:
-		return 0, pb.Refuse(pb.Reason_REASON_MALFORMED, "only an opening may be sealed")
 	}
 	return r.kind, nil
 }

@@ -32,8 +32,8 @@ type Question struct {
 	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// 16 random bytes, so that no earlier answer fits.
 	Nonce []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// If set, the request is encrypted to this keeper. That of an opening must be.
-	SealedTo      uint64 `protobuf:"varint,4,opt,name=sealed_to,json=sealedTo,proto3" json:"sealed_to,omitempty"`
+	// If set, only this keeper may answer. An opening must name one, and its request is encrypted to that keeper.
+	Keeper        uint64 `protobuf:"varint,4,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,9 +89,9 @@ func (x *Question) GetNonce() []byte {
 	return nil
 }
 
-func (x *Question) GetSealedTo() uint64 {
+func (x *Question) GetKeeper() uint64 {
 	if x != nil {
-		return x.SealedTo
+		return x.Keeper
 	}
 	return 0
 }
@@ -289,7 +289,7 @@ type AskResponse struct {
 	// The answer's place in the tree, and its siblings from the leaf up, at 32 bytes each.
 	Position uint32 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	Path     []byte `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
-	// In place of an answer: the keeper to which the question is sealed cannot be reached. Seal it to another.
+	// In place of an answer: the keeper that the question names cannot be reached.
 	KeeperGone bool `protobuf:"varint,5,opt,name=keeper_gone,json=keeperGone,proto3" json:"keeper_gone,omitempty"`
 	// Present if they are later than the client's. The operator has signed both.
 	Roster        *Roster    `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
@@ -867,12 +867,12 @@ var File_assay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_assay_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x14assay/v1/relay.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\"u\n" +
+	"\x14assay/v1/relay.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\"p\n" +
 	"\bQuestion\x12\x1c\n" +
 	"\tprocedure\x18\x01 \x01(\tR\tprocedure\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x1b\n" +
-	"\tsealed_to\x18\x04 \x01(\x04R\bsealedTo\"<\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x16\n" +
+	"\x06keeper\x18\x04 \x01(\x04R\x06keeper\"<\n" +
 	"\x06Answer\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x18\n" +
 	"\arefused\x18\x02 \x01(\bR\arefused\"k\n" +

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestADelayedReadingSetsNoClockBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w witness
+		read := func(readingMs int64, took time.Duration) int64 {
+			askedAt := time.Now()
+			time.Sleep(took)
+			return w.noteTime(readingMs, askedAt)
+		}
+		// The second reading was held for 20 s. The third is prompt, and shows that this machine's clock runs fast.
+		got := []int64{read(1_000, 0), read(1_000, 20*time.Second), read(20_000, 0), read(50_000, time.Second)}
+		if want := []int64{1_000, 21_000, 20_000, 50_000}; !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	})
+}
+
+func TestARelayThatSitsOnNewsIsLeft(t *testing.T) {
+	const now, took = 100_000, 25 * time.Second
+	for name, test := range map[string]struct {
+		signedAt, seedAt int64
+		left             bool
+	}{
+		"no news":              {signedAt: now, seedAt: 1},
+		"fresh news":           {signedAt: now, seedAt: now - 100},
+		"it held the answer":   {signedAt: now - 20_000, seedAt: 1, left: true},
+		"it held the question": {signedAt: now, seedAt: now - 20_000, left: true},
+	} {
+		list := &pb.RelayList{Relays: []*pb.Relay{{Id: 1}, {Id: 2}}}
+		c := newCluster(&pb.Network{Relays: list}, nil, Options{}).client(Options{})
+		home := c.route.current()
+		epoch := &pb.Epoch{SealedAt: 1, SeedAt: test.seedAt, Params: &pb.Params{ValidationMs: 40_000}}
+		(&guard{client: c, endpoint: home}).judgeNews(&pb.WatchResponse{Epoch: epoch, Now: test.signedAt}, now, took)
+		if left := c.route.current() != home; left != test.left {
+			t.Errorf("%s: left is %v", name, left)
+		}
+	}
+}
+
+func TestTheFirstCallEndsTheWaitForOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w witness
+		w.noteEpoch(&pb.Epoch{Number: 1})
+		if !w.awaitCalls(t.Context(), 1, time.Second) || w.awaitCalls(t.Context(), 2, time.Second) {
+			t.Error("only epoch 1 is known to have no call")
+		}
+		time.AfterFunc(time.Second, func() { w.noteEpoch(&pb.Epoch{Number: 1, Counts: &pb.Counts{Called: 1}}) })
+		if w.awaitCalls(t.Context(), 1, time.Minute) {
+			t.Error("the call was missed")
+		}
+		w.noteEpoch(&pb.Epoch{Number: 2})
+		time.Sleep(epochLife + 1)
+		if w.awaitCalls(t.Context(), 2, time.Second) {
+			t.Error("an old reading was trusted")
+		}
+	})
+}
+
+func TestOnlyTheOperatorsLaterListIsFollowed(t *testing.T) {
+	operator := protocol.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	network := &pb.Network{OperatorKey: operator.Public()}
+	operator.Network = protocol.NetworkID(network)
+	list := func(generation uint64) *pb.RelayList {
+		return operator.Relays(&pb.RelayList{Generation: generation, Relays: []*pb.Relay{{Id: 1, Address: "a:1", TokenHash: make([]byte, 32)}}})
+	}
+	c, forged := newCluster(network, nil, Options{}).client(Options{}), list(3)
+	forged.Relays[0].Address = "b:1"
+	for _, offered := range []*pb.RelayList{list(2), list(1), forged} {
+		c.cluster.learnRelays(offered)
+	}
+	if generation := c.Relays().GetGeneration(); generation != 2 {
+		t.Errorf("it follows generation %d", generation)
+	}
+}
