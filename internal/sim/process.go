@@ -116,6 +116,12 @@ func (p *process) persist() {
 }
 
 func (p *process) apply() {
+	if p.w.chance(0.2) {
+		p.step() // on a real keeper, Step can come between a commit and its Apply
+	}
+	if p.process != p {
+		return
+	}
 	batches := p.batches
 	p.batches = nil
 	for _, b := range batches {
