@@ -1,5 +1,7 @@
 # Changing settings safely
 
+> **Later:** The forecast took weight for speed, which locked every host out once. It now [reads scores](#scores-in-place-of-weights).
+
 Three things went wrong on a running network. Two `assay params` at once both exited 0, and one change was lost. `--fee 150000` left one host able to pay, and the others lost their weight. `--validation 168h` could not be taken back for a week.
 
 ## Two changes at once
@@ -38,3 +40,18 @@ The forecast takes weight for speed. It is too gloomy for a host that caps its o
 Fixed ranges cannot work, since trials use windows of 100 ms and production 10 minutes. A plain factor of ten against the present value refuses both 4 s to 1 minute, which is ordinary in a trial, and the way back from a forced 168 hours. So a value is doubted only if it is over ten times from the next, open and measuring settings alike; growth only past an hour; and shrinking only from an hour or less. `TestUndoingAMistakeIsNeverRefused` holds every listed mistake to that.
 
 A lower fee or bond is never doubted. It costs the operator something, but the next order ends it. A higher reward is, since what has been paid stays paid.
+
+## Scores in place of weights
+
+`params --min-score 65536` once exited 0 and left an epoch with no claim. Hosts scored 50,000, but their weights were blends with older scores. Under rules 3 every weight is such a blend, and genesis weights are in any unit.
+
+| Source of a host's speed | Why, or why not |
+| --- | --- |
+| Its weight | Wrong both ways: too high for a host that has slowed, and a fifth of the truth for a newcomer. |
+| The minimum score, until it has scored | Safe, but every rise of the cost before the first settlement would need `--force`. |
+| A last score kept in each account | One read, but a change to the stored format for one command's sake. |
+| Its newest accepted claim, with that epoch's settings (chosen) | No new state. The weight stands in only for a host with no claim in the open epoch or the four before, and the command says how many those are. |
+
+Only the last was built. A dry run over 100,000 hosts went from 0.4 s to 1.8 s, as it now lists an epoch's hosts. It lists up to five if some host with weight has been absent.
+
+`--reward-per-unit 0` passed because the guard allowed a loss as large as the default fee, as hosts did. Both allowances are gone. One host that would newly pay more than it earns is enough to need `--force`, whatever its weight: a lockout costs a host its income, but this takes its money.

@@ -1,6 +1,6 @@
 # The explorer: many viewers, no stale "no verdict", and no cost to voting
 
-> **Later:** The cost to voting was measured again [on a quiet machine](speed.md#final-figures).
+> **Later:** The cost to voting was measured again [on a quiet machine](speed.md#final-figures). Search, phones and focus are in [a page of their own](explorer-use.md).
 
 The three demands pull against each other. Many viewers call for a cache, a cache shows "no verdict" after there is
 one, and a quorum read for each viewer lets viewers load the keepers.
