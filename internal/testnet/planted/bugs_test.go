@@ -113,8 +113,11 @@ var bugs = []struct {
 		{"internal/keeper/records.go", "return lookUp(ctx, s.Keeper, r.GetEpoch(), read)", "return peek(ctx, s.Keeper, r.GetEpoch(), read)"},
 	}},
 	{"a ballot is acknowledged before it is committed", steadyVotes + cutOffAndKilled, "P5", "is not on the record", append([]patch{
-		{"internal/keeper/intake.go", "\tk.core.Submit(verified,", `	if who.ballot {
-		p.result.Receipt.Index = 1
+		{"internal/keeper/intake.go", "\tk.core.Submit(verified,", `	if b := p.command.GetBallot(); b != nil {
+		p.result.Receipt = &pb.Receipt{Epoch: b.GetEpoch(), BallotHash: protocol.BallotHash(k.signer.Network, b), Index: 1}
+		for range len(b.GetVotes()) / 12 {
+			p.result.Receipt.Fates = append(p.result.Receipt.Fates, pb.Fate_FATE_COUNTED)
+		}
 		k.core.Submit(verified, func(ledger.Result) { k.intake.underWay.Return(who) })
 		finish()
 		return
