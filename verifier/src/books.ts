@@ -3,7 +3,7 @@ import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { isBlsKey, threshold } from "./bls.js";
 import { demand } from "./errors.js";
-import { MAX_INT64, hex, same } from "./frame.js";
+import { MAX_INT64, hex, least, same } from "./frame.js";
 import { chainFact, checkpointHash, networkId } from "./hashes.js";
 import { checkParams } from "./limits.js";
 import { Timetable } from "./timetable.js";
@@ -14,7 +14,7 @@ const MAX_KEEPERS = 64;
 /** For how many epochs an order may be carried out after it is signed, and its ID is then kept. */
 export const ORDER_EPOCHS = 1440n;
 
-/** Whether a host recently held weight. */
+/** Whether a host recently had a claim accepted, or under rules 1 and 2 held weight. */
 export function isKnown(account: pb.Account, epoch: bigint): boolean {
   return account.weightedEpoch !== 0n && account.weightedEpoch + KNOWN_EPOCHS > epoch;
 }
@@ -41,6 +41,8 @@ export class Books {
   readonly facts: pb.Fact[] = [];
   /** The keys that have said goodbye, in hex. */
   readonly leaving = new Set<string>();
+  /** What an upgrade to rules 3 has paid each account, by key in hex. */
+  readonly backPay = new Map<string, bigint>();
   /** The version of the rules in force. */
   rules: number;
   params: pb.Params;
@@ -61,6 +63,7 @@ export class Books {
     checkParams(start.version, params);
     const usesVersion2 = start.dueAt !== 0n || tableOrigin || accounts.some((account) => account.unpaid > 0n);
     demand(start.version > 1 || !usesVersion2, "it has a field that version 1 lacks");
+    demand(start.version < 3 || accounts.every(({ unpaid }) => unpaid === 0n), "it has an unpaid reward");
     demand(roster && isRoster(roster, network.groupKey), "its roster is no group with the network's key");
     demand(
       accounts.every(
@@ -107,6 +110,14 @@ export class Books {
     return account;
   }
 
+  /** Pays as much of a reward as there is room for, and returns that. */
+  reward(account: pb.Account, due: bigint): bigint {
+    const paid = least(due, this.room);
+    account.balance += paid;
+    this.totals.rewarded += paid;
+    return paid;
+  }
+
   isKeeper(id: bigint): boolean {
     return this.roster.keepers.some((keeper) => keeper.id === id);
   }
@@ -125,8 +136,7 @@ export class Books {
   close(): pb.Checkpoint {
     const epoch = this.epoch + 1n;
     const accounts = [...this.accounts.values()]
-      .map((a) => ({ ...a, weightedEpoch: a.weight > 0n ? epoch : a.weightedEpoch }))
-      .filter((a) => a.balance > 0n || a.bond > 0n || isKnown(a, epoch))
+      .filter((a) => a.balance > 0n || a.bond > 0n || a.weight > 0n || isKnown(a, epoch))
       .sort((a, b) => Buffer.compare(a.key, b.key));
     const orders = [...this.orders.values()].filter((order) => order.epoch + ORDER_EPOCHS >= epoch);
     const { credited, debited, rewarded, fees, burnt } = this.totals;

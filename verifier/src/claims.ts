@@ -1,13 +1,24 @@
 // Claims in the work phase, and the choice of those that are sealed.
 import type * as pb from "../gen/assay/v1/record_pb.js";
 import { isKnown, type Books } from "./books.js";
-import { H, hex } from "./frame.js";
+import { H, greatest, hex } from "./frame.js";
 import { MAX_SCORE } from "./puzzle.js";
 
 const MAX_POSTS_PER_QUARTER = 8;
+/** An unopened claim pays at least one of this many parts of its reward. */
+const UNOPENED_FEE_PARTS = 10n;
 
 export function bondOf(params: pb.Params, score: bigint): bigint {
   return params.bondFixed + params.bondPerUnit * score;
+}
+
+export function unopenedFee({ fee, rewardPerUnit }: pb.Params, score: bigint): bigint {
+  return greatest(fee, (rewardPerUnit * score) / UNOPENED_FEE_PARTS);
+}
+
+/** The free balance that a claim locks under the given rules. */
+export function stakeOf(rules: number, params: pb.Params, score: bigint): bigint {
+  return (rules < 3 ? params.fee : unopenedFee(params, score)) + bondOf(params, score);
 }
 
 /** The sealed list, and how it came about. */
@@ -38,11 +49,15 @@ export class Pool {
     const quarter = rules === 1 ? 0n : (4n * (now - workAt)) / params.workMs;
     const posts = last?.quarter === quarter ? last.posts : 0;
     if (posts >= MAX_POSTS_PER_QUARTER || (last && claim.score <= last.claim.score)) return;
-    const stake = params.fee + bondOf(params, claim.score);
+    const stake = stakeOf(rules, params, claim.score);
     if (account.balance + account.staked < stake) return;
     account.balance += account.staked - stake;
     account.staked = stake;
     this.posted.set(key, { claim, quarter, posts: posts + 1 });
+  }
+
+  forgetPostCounts(): void {
+    for (const posted of this.posted.values()) posted.posts = 0;
   }
 
   refundAll(): void {

@@ -70,12 +70,20 @@ export class Draw {
 
   /** The row that holds each slot of a claim's committee. */
   committee(claim: number): Int32Array {
+    return this.holders(claim, [...Array(this.slots).keys()]);
+  }
+
+  holder(claim: number, slot: number): number {
+    return at(this.holders(claim, [slot]), 0);
+  }
+
+  private holders(claim: number, slots: number[]): Int32Array {
     const { total } = this.table;
     const strata = BigInt(this.claims) * BigInt(this.slots);
-    const positions = Array.from({ length: this.slots }, (_, slot) => this.position(claim, slot));
+    const positions = slots.map((slot) => this.position(claim, slot));
     const blocks = this.encrypt(1, positions);
-    return Int32Array.from(positions, (k, slot) => {
-      const jitter = below(blocks.readBigUInt64BE(16 * slot), total);
+    return Int32Array.from(positions, (k, i) => {
+      const jitter = below(blocks.readBigUInt64BE(16 * i), total);
       return this.table.rowAt((BigInt(k) * total + jitter) / strata);
     });
   }

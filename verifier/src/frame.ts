@@ -7,6 +7,7 @@ export type Field = Uint8Array | string | bigint | number;
 export const EMPTY: Uint8Array = new Uint8Array();
 export const HASH_BYTES = 32;
 export const MAX_INT64 = 2n ** 63n - 1n;
+export const MAX_UINT64 = 2n ** 64n - 1n;
 
 export function sha256(...parts: Uint8Array[]): Buffer {
   return hash("sha256", Buffer.concat(parts), "buffer");
@@ -42,7 +43,7 @@ export function list<T>(items: readonly T[], fields: (item: T) => Field | Field[
 }
 
 /** The protocol's `{braces}`: the fields, or none if each is empty or 0. */
-export function optional(...fields: (Uint8Array | bigint | number)[]): Field[] {
+export function optional(...fields: Field[]): Field[] {
   return fields.some((field) => (field instanceof Uint8Array ? field.length : field)) ? fields : [];
 }
 

@@ -19,13 +19,14 @@ export function openingHash(network: Bytes, o: pb.Opening): Bytes {
 
 export function ballotHash(network: Bytes, b: pb.Ballot): Bytes {
   const seat = [b.seat?.offset ?? 0, b.seat?.weight ?? 0];
+  if (b.votes.length > 0) return H("votes", network, b.epoch, b.round, b.sealId, b.validator, seat, b.briefsHash, b.votes);
   const votes = [b.claims, b.choices, b.checks].map((items) => [items.length, ...items]);
   return H("ballot", network, b.epoch, b.round, b.sealId, b.validator, seat, ...votes, optional(b.briefsHash));
 }
 
-/** One hash of the brief hashes of a ballot's votes. */
-export function briefsHash(briefHashes: readonly Bytes[]): Bytes {
-  return H("briefs", Buffer.concat(briefHashes));
+/** One hash of a ballot's briefs, or under rules 2 of its votes' brief hashes. */
+export function briefsHash(briefs: readonly Bytes[]): Bytes {
+  return H("briefs", Buffer.concat(briefs));
 }
 
 export function goodbyeHash(network: Bytes, g: pb.Goodbye): Bytes {
@@ -109,6 +110,7 @@ export function chainFact(network: Bytes, chain: Bytes, f: pb.Fact): Bytes {
 
 export function chainPayout(chain: Bytes, key: Bytes, p: pb.Payout): Bytes {
   const duty = [p.slotsOwed, p.slotsDone, p.offence, p.offenceClaim];
-  const since2 = optional(p.earned, p.unpaid, Number(p.left));
+  const since3 = optional(p.pace, p.weight, p.backPay);
+  const since2 = optional(p.earned, p.unpaid, Number(p.left), ...since3);
   return H("payout", chain, key, p.fee, p.reward, p.burnt, p.nextWeight, duty, p.balance, p.bond, since2);
 }

@@ -4,9 +4,10 @@ import { isUsableKey } from "./ed25519.js";
 import { BadInput, demand } from "./errors.js";
 import { MAX_SCORE, isPuzzle } from "./puzzle.js";
 
-const LATEST_VERSION = 2;
+const LATEST_VERSION = 3;
 const WEEK_MS = 604_800_000n;
 const MAX_TEXT_BYTES = 128;
+export const MAX_VOTES = 4096;
 const MAX_TRANSFERS = 10_000;
 
 export function checkVersion(what: string, version: number): void {

@@ -1,16 +1,13 @@
-// Units of work, the samples of a claim, and the check of its opening.
+// Units of work, the samples of a claim, and their outputs in an opening.
 import { createCipheriv } from "node:crypto";
 import { argon2id } from "@noble/hashes/argon2.js";
-import { H, at, below, same, sha256, u32, u64 } from "./frame.js";
+import { H, at, below, same, sha256, u64 } from "./frame.js";
 
 export const SAMPLES = 128;
-export const SPOT_SAMPLES = 8;
 export const MAX_SCORE = 2n ** 40n;
-const OUTPUT_BYTES = 16;
-const NODE_BYTES = 24;
+export const OUTPUT_BYTES = 16;
+export const SHORT_BYTES = 4;
 const MAX_ARGON_KIB = 262_144;
-const LEAF = Uint8Array.of(0);
-const BRANCH = Uint8Array.of(1);
 
 export interface Puzzle {
   puzzle: string;
@@ -52,75 +49,27 @@ export function picksOf(sealId: Uint8Array, host: Uint8Array, score: bigint): nu
   return Array.from({ length: SAMPLES }, (_, s) => Number(below(stream.readBigUInt64BE(8 * s), score)));
 }
 
-/** The output that an opening shows for one sample. */
-export function openedOutput(outputs: Uint8Array, sample: number): Uint8Array {
-  return outputs.subarray(sample * OUTPUT_BYTES, (sample + 1) * OUTPUT_BYTES);
+/** One sample's short output, from the outputs of either layout. */
+export function shortOutput(outputs: Uint8Array, sample: number): Uint8Array {
+  const start = (sample * outputs.length) / SAMPLES;
+  return outputs.subarray(start, start + SHORT_BYTES);
 }
 
-/** Where the tree splits a range of over two units. */
-export function middle(lo: number, hi: number): number {
-  let half = 2;
-  while (2 * half < hi - lo) half *= 2;
-  return lo + half;
+/** Returns a function that computes the right short output of one of a claim's samples. */
+export function shortRunner(puzzle: Puzzle, job: Uint8Array, claim: Pick<Opened, "sealId" | "host" | "score">) {
+  const picks = picksOf(claim.sealId, claim.host, claim.score);
+  return (sample: number) => unitOutput(puzzle, job, at(picks, sample)).subarray(0, SHORT_BYTES);
 }
 
-/** Whether the outputs and the proof lead to the root. It does not re-run any work. */
-export function provesRoot({ sealId, host, score, root, outputs, proof }: Opened): boolean {
-  if (score < 1n || score > MAX_SCORE || outputs.length !== SAMPLES * OUTPUT_BYTES) return false;
-  const picks = picksOf(sealId, host, score);
+/** The opened output of each picked unit, unless the outputs have another size or samples of one unit differ. */
+export function shownOutputs(opened: Opened, outputBytes: number): Map<number, Uint8Array> | undefined {
+  const { sealId, host, score, outputs } = opened;
+  if (score < 1n || score > MAX_SCORE || outputs.length !== SAMPLES * outputBytes) return undefined;
   const shown = new Map<number, Uint8Array>();
-  for (const [sample, unit] of picks.entries()) {
-    const output = openedOutput(outputs, sample);
-    if (!same(shown.get(unit) ?? output, output)) return false;
+  for (const [sample, unit] of picksOf(sealId, host, score).entries()) {
+    const output = outputs.subarray(sample * outputBytes, (sample + 1) * outputBytes);
+    if (!same(shown.get(unit) ?? output, output)) return undefined;
     shown.set(unit, output);
   }
-
-  let read = 0;
-  const take = (bytes: number) => proof.subarray(read, (read += bytes));
-  const output = (unit: number) => shown.get(unit) ?? take(OUTPUT_BYTES);
-  const node = (lo: number, hi: number, picked: number[]): Uint8Array => {
-    if (picked.length === 0) return take(NODE_BYTES);
-    if (hi - lo === 1) return sha256(LEAF, output(lo)).subarray(0, NODE_BYTES);
-    if (hi - lo === 2) return sha256(LEAF, output(lo), output(lo + 1)).subarray(0, NODE_BYTES);
-    const mid = middle(lo, hi);
-    const [left, right] = [picked.filter((unit) => unit < mid), picked.filter((unit) => unit >= mid)];
-    return sha256(BRANCH, node(lo, mid, left), node(mid, hi, right)).subarray(0, NODE_BYTES);
-  };
-  const top = node(0, Number(score), [...shown.keys()]);
-  return read === proof.length && same(H("root", score, top), root);
-}
-
-/** Re-runs the samples from `from` up to `to`, and returns the first wrong one with its right output. */
-export function firstWrong(
-  puzzle: Puzzle,
-  job: Uint8Array,
-  opened: Opened,
-  from: number,
-  to: number,
-): { sample: number; right: Uint8Array } | undefined {
-  const picks = picksOf(opened.sealId, opened.host, opened.score);
-  for (let sample = from; sample < to; sample++) {
-    const right = unitOutput(puzzle, job, at(picks, sample));
-    if (!same(right, openedOutput(opened.outputs, sample))) return { sample, right };
-  }
-  return undefined;
-}
-
-export function briefOf(claim: number, host: Uint8Array, score: bigint, outputs: Uint8Array): Uint8Array {
-  const firstBytes = Uint8Array.from({ length: SAMPLES }, (_, s) => at(outputs, s * OUTPUT_BYTES));
-  return Buffer.concat([u32(claim), host, u64(score), H("outputs", outputs), firstBytes]);
-}
-
-export function hashBrief(brief: Uint8Array): Uint8Array {
-  return H("brief", brief);
-}
-
-/** What rules 1 keep of a brief's hash. */
-export function checkOf(briefHash: Uint8Array): number {
-  return Buffer.from(briefHash).readUInt32BE(0);
-}
-
-/** Whether an opening's outputs and proof were left out of the export. */
-export function isPruned({ outputs, proof }: Opened): boolean {
-  return outputs.length === 0 && proof.length === 0;
+  return shown;
 }

@@ -1,26 +1,27 @@
 // Applies an epoch's log entries, from the checkpoint before it to its settlement.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
-import { NO_BRIEF, castBallot, checkBallot } from "./ballots.js";
+import { checkBallot } from "./ballots.js";
 import type { Books } from "./books.js";
 import { Pool, type Selection } from "./claims.js";
 import { Court } from "./court.js";
 import { Table } from "./draw.js";
 import { signedBy } from "./ed25519.js";
-import { BadInput, Discrepancy, demand, within } from "./errors.js";
-import { greatest, hex, least, same } from "./frame.js";
+import { Discrepancy, demand, within } from "./errors.js";
+import { greatest, hex, same } from "./frame.js";
 import * as hashes from "./hashes.js";
 import { checkOrder, checkVersion } from "./limits.js";
+import { checkProof, isWide } from "./openings.js";
 import { carryOut } from "./orders.js";
-import { isPruned, provesRoot } from "./puzzle.js";
-import { applyRuling, changeKeepers } from "./rulings.js";
-import { settle } from "./settlement.js";
+import { checkBallot as checkOldBallot } from "./rules2/ballots.js";
+import { Court as OldCourt } from "./rules2/court.js";
+import { checkRuling } from "./rulings.js";
+import { Sealed } from "./sealed.js";
 import { Shares } from "./shares.js";
 import { countsOf } from "./summary.js";
+import { inheritVotes, payBack, raiseFee } from "./upgrade.js";
 
-/** The upgrade raises the fee to the reward of this many units, or of fewer if the least score is below the full one. */
-const FEE_UNITS = 1600n;
-const FULL_FEE_SCORE = 16_384n;
+export type AnyCourt = Court | OldCourt;
 
 /** All that follows from an epoch's entries. */
 export interface Recount {
@@ -33,8 +34,8 @@ export interface Recount {
 type Stage =
   | { phase: "waiting" | "challenge" }
   | { phase: "work"; lost: bigint; sealAt: bigint }
-  | { phase: "sealed"; seal: pb.Seal; selection: Selection; excused: boolean }
-  | { phase: "court"; court: Court };
+  | { phase: "sealed"; seal: pb.Seal; selection: Selection }
+  | { phase: "court"; court: AnyCourt };
 
 export class Replay {
   /** Set by the entry that settles the epoch. */
@@ -72,27 +73,49 @@ export class Replay {
     demand(stamp >= books.now, "its stamp goes back");
     this.version = batch?.version || 1;
     checkVersion(`entry ${index}`, this.version);
-    if (this.version > books.rules) this.upgrade(stamp);
+    if (this.version >= 2 && books.rules === 1) this.upgradeToRules2(stamp);
+    if (this.version === 3 && books.rules === 2) this.upgradeToRules3(stamp);
     const since = books.now;
     books.index = index;
     books.now = stamp;
     this.chargeAnyOutage(since);
     this.advance();
     batch?.commands.forEach(({ kind }, i) => within(`command ${i} (${kind.case})`, () => this.run(kind)));
-    if (this.stage.phase === "court" && this.stage.court.canSettle) this.finish(this.stage.court);
+    if (this.stage.phase !== "court") return;
+    const { court } = this.stage;
+    if (court instanceof Court) court.endEntry();
+    if (court.canSettle) this.finish(court);
   }
 
-  private upgrade(stamp: bigint): void {
+  /** Whether the batch's commands are refused, because the rules have moved past its version. */
+  private get outdated(): boolean {
+    return this.books.rules === 3 && this.version < 3;
+  }
+
+  private upgradeToRules2(stamp: bigint): void {
     const { books, stage, summary } = this;
-    books.rules = this.version;
+    books.rules = 2;
     summary.upgradedAt = stamp;
     books.timetable.dueAt = summary.workAt;
     if (stage.phase === "work") summary.sealAt = stage.sealAt;
-    if (stage.phase === "sealed") stage.excused = true;
-    if (stage.phase === "court") stage.court.dutiesExcused = true;
-    const { fee, rewardPerUnit, minScore } = books.nextParams;
-    const leastFee = (rewardPerUnit * FEE_UNITS * least(minScore, FULL_FEE_SCORE)) / FULL_FEE_SCORE;
-    books.nextParams = { ...books.nextParams, fee: greatest(fee, leastFee) };
+    if (stage.phase === "sealed") summary.dutiesExcused = true;
+    if (stage.phase === "court") stage.court.sealed.deadlines.dutiesExcused = true;
+    raiseFee(books);
+  }
+
+  private upgradeToRules3(stamp: bigint): void {
+    const { books, stage, summary } = this;
+    books.rules = 3;
+    summary.upgradedAt = stamp;
+    summary.carriedEpochs = books.origin.carriedEpochs = 0;
+    payBack(books);
+    this.shares.clear();
+    this.pool.forgetPostCounts();
+    if (stage.phase === "waiting" || stage.phase === "challenge") return;
+    summary.dutiesExcused = summary.wideOpenings = true;
+    if (stage.phase !== "court" || stage.court instanceof Court) return;
+    summary.inheritedVotes = stage.court.sealed.deadlines.dutiesExcused = true;
+    stage.court = inheritVotes(stage.court);
   }
 
   private chargeAnyOutage(lastStamp: bigint): void {
@@ -103,7 +126,7 @@ export class Replay {
     const since = waiting ? greatest(lastStamp, timetable.dueAt) : lastStamp;
     if (now - since <= timetable.outageMs) return;
     if (books.rules > 1) timetable.extendGrace(now, now - since);
-    if (stage.phase === "court") stage.court.chargeOutage(since);
+    if (stage.phase === "court") stage.court.sealed.deadlines.chargeOutage(since);
     if (stage.phase !== "work") return;
     stage.lost += now - since;
     stage.sealAt = greatest(stage.sealAt, now + books.params.workMs / 4n);
@@ -132,6 +155,7 @@ export class Replay {
     this.pool.refundAll();
     this.summary.attempt++;
     this.summary.workAt = 0n;
+    this.summary.dutiesExcused = this.summary.wideOpenings = false;
     this.enter({ phase: "challenge" });
   }
 
@@ -151,7 +175,7 @@ export class Replay {
       knownClaims: selection.known,
     });
     summary.sealedAt = books.now;
-    this.enter({ phase: "sealed", seal, selection, excused: false });
+    this.enter({ phase: "sealed", seal, selection });
   }
 
   private run(kind: pb.Command["kind"]): void {
@@ -163,7 +187,9 @@ export class Replay {
       case "ballot":
         return this.ballot(kind.value);
       case "ruling":
-        return this.inCourt(kind.value.epoch, (court) => applyRuling(court, kind.value));
+        return this.ruling(kind.value);
+      case "call":
+        return this.call(kind.value);
       case "share":
         return this.share(kind.value);
       case "order":
@@ -178,7 +204,7 @@ export class Replay {
   private claim(claim: pb.Claim): void {
     const { books } = this;
     this.demandSignature(claim.host, hashes.claimHash(books.networkId, claim), claim.signature);
-    if (claim.epoch < books.epoch) return;
+    if (claim.epoch < books.epoch || this.outdated) return;
     demand(
       claim.epoch === books.epoch && this.challenges.has(hex(claim.challenge)),
       "the log never made its challenge",
@@ -189,18 +215,30 @@ export class Replay {
 
   private opening(opening: pb.Opening): void {
     this.demandSignature(opening.host, hashes.openingHash(this.books.networkId, opening), opening.signature);
-    const pruned = isPruned(opening);
-    if (pruned && !this.briefHashes) throw new BadInput("it was exported without openings: give --without-openings");
-    demand(pruned || provesRoot(opening), `its proof does not lead to the root of host ${hex(opening.host)}`);
-    const briefHash = pruned ? (this.briefHashes?.get(hex(opening.host)) ?? NO_BRIEF) : undefined;
-    this.inCourt(opening.epoch, (court) => court.open(opening, briefHash));
+    checkProof(this.books, this.version, opening, this.briefHashes !== undefined);
+    this.inCourt(opening.epoch, (court) => {
+      demand(court instanceof OldCourt || isWide(opening) === this.summary.wideOpenings, "it is in another layout");
+      court.open(opening);
+    });
   }
 
   private ballot(ballot: pb.Ballot): void {
     const hash = hashes.ballotHash(this.books.networkId, ballot);
     this.demandSignature(ballot.validator, hash, ballot.signature);
-    checkBallot(this.version, ballot);
-    this.inCourt(ballot.epoch, (court) => castBallot(court, ballot, hash));
+    if (this.version < 3) checkOldBallot(this.version, ballot);
+    else checkBallot(ballot);
+    this.inCourt(ballot.epoch, (court) => court.cast(ballot, hash));
+  }
+
+  private ruling(ruling: pb.Ruling): void {
+    if (this.version < 3) demand(ruling.clean.length === 0, "it has a field of a later version");
+    else checkRuling(ruling);
+    this.inCourt(ruling.epoch, (court) => court.rule(ruling));
+  }
+
+  private call(call: pb.Call): void {
+    demand(this.version >= 3, `version ${this.version} has no call`);
+    this.inCourt(call.epoch, (court) => court instanceof Court && court.call(call));
   }
 
   private goodbye(goodbye: pb.Goodbye): void {
@@ -209,12 +247,12 @@ export class Replay {
     demand(this.version > 1, "version 1 has no goodbye");
     this.demandSignature(host, hashes.goodbyeHash(books.networkId, goodbye), signature);
     const takesPart = books.accounts.get(hex(host))?.weight || this.pool.has(host);
-    if (epoch === books.epoch && takesPart) books.leaving.add(hex(host));
+    if (epoch === books.epoch && takesPart && !this.outdated) books.leaving.add(hex(host));
   }
 
-  /** Runs a command that needs the seed, unless it is left over from an earlier epoch. */
-  private inCourt(epoch: bigint, run: (court: Court) => void): void {
-    if (epoch < this.books.epoch) return;
+  /** Runs a command that needs the seed, unless it is left over from an earlier epoch or version. */
+  private inCourt(epoch: bigint, run: (court: AnyCourt) => void): void {
+    if (epoch < this.books.epoch || this.outdated) return;
     demand(epoch === this.books.epoch && this.stage.phase === "court", `epoch ${epoch} has no seed yet`);
     run(this.stage.court);
   }
@@ -229,10 +267,11 @@ export class Replay {
       const hash = hashes.orderedRosterHash(networkId, roster);
       within("its roster", () => this.demandSignature(network.operatorKey, hash, roster.signature));
     }
-    if (!carryOut(books, order)) return;
+    const carriedOut = !this.outdated && carryOut(books, order);
+    if (!carriedOut) return;
     if (order.atOnce) this.applyAtOnce(books.nextParams);
     if (roster) this.shares.clear();
-    if (roster && this.stage.phase === "court") changeKeepers(this.stage.court);
+    if (roster && this.stage.phase === "court") this.stage.court.changeKeepers();
     if (this.stage.phase !== "waiting" || books.onHold) return;
     // Only a hold keeps an epoch waiting past its time, so this order has ended one.
     if (timetable.dueAt < books.now) timetable.dueAt = 0n;
@@ -246,6 +285,7 @@ export class Replay {
       if (stage.phase === "court") stage.court.hasten();
       return;
     }
+    if (books.rules >= 3 && same(hashes.paramsHash(params), hashes.paramsHash(books.params))) return;
     books.params = params;
     books.timetable.adopt(params);
     books.timetable.dueAt = 0n;
@@ -255,14 +295,15 @@ export class Replay {
   private share(share: pb.Share): void {
     const { books, stage, summary } = this;
     demand(share.purpose === pb.Purpose.CHALLENGE || share.purpose === pb.Purpose.SEED, "it has no purpose");
-    if (this.isPast(share)) return;
+    if (this.outdated || this.isPast(share)) return;
     if (!this.isExpected(share)) return this.shares.addDissent(share);
     const signature = this.shares.add(share);
     if (!signature) return;
     if (stage.phase === "sealed") {
       stage.seal.seed = signature;
       stage.seal.id = hashes.sealId(books.networkId, stage.seal);
-      this.enter({ phase: "court", court: new Court(books, this.table, stage.seal, stage) });
+      const sealed = new Sealed(books, this.table, stage.seal, stage.selection, summary.dutiesExcused);
+      this.enter({ phase: "court", court: books.rules < 3 ? new OldCourt(sealed, this.briefHashes) : new Court(sealed) });
       return;
     }
     this.challenges.add(hex(signature));
@@ -288,32 +329,25 @@ export class Replay {
     return stage.phase === "sealed" && same(stateHash, hashes.snapshotHash(books.networkId, stage.seal));
   }
 
-  private finish(court: Court): void {
+  private finish(court: AnyCourt): void {
     const { books, summary } = this;
+    const { seal, deadlines } = court.sealed;
+    const { seedAt, midpoint, deadline, secondDeadline, dutiesExcused } = deadlines;
     // Under rules 1 `seal_at` never moves, so every pace is the score.
-    const { hosts, table } = settle(court, summary.sealAt - summary.workAt);
-    books.origin = table.origin();
+    const settlement = court.settle(summary.sealAt - summary.workAt, summary.wideOpenings);
+    const { hosts } = settlement;
+    books.origin = settlement.origin;
     const epoch: pb.Epoch = {
       ...summary,
+      ...{ seal, seedAt, midpoint, deadline, secondDeadline, dutiesExcused },
+      ...settlement.summary,
       phase: pb.Phase.SETTLED,
       revision: books.index,
       params: books.params,
-      seal: court.seal,
-      seedAt: court.seedAt,
-      midpoint: court.midpoint,
-      deadline: court.deadline,
-      secondDeadline: court.secondDeadline,
       settledAt: books.now,
-      counts: countsOf(court),
-      dutiesExcused: court.dutiesExcused,
+      counts: countsOf(court.sealed, hosts),
       holdEpoch: books.holdEpoch,
-      ...(books.rules > 1 && {
-        rules: books.rules,
-        dueAt: books.timetable.dueAt,
-        tableRule: table.rule,
-        stayingWeight: table.stayingWeight,
-        backedWeight: table.backedWeight,
-      }),
+      ...(books.rules > 1 && { rules: books.rules, dueAt: books.timetable.dueAt }),
     };
     this.result = { epoch, facts: books.facts, hosts, after: books.close() };
   }

@@ -2,77 +2,75 @@
 import { Scope, type Ruling } from "../gen/assay/v1/record_pb.js";
 import type { Court } from "./court.js";
 import { demand } from "./errors.js";
-import { at, hex, same } from "./frame.js";
-import { SAMPLES, SPOT_SAMPLES, firstWrong, isPruned, jobOf, openedOutput } from "./puzzle.js";
-import type { Dispute, Trial } from "./trial.js";
+import { at, same } from "./frame.js";
+import { SAMPLES, jobOf, shortOutput, shortRunner } from "./puzzle.js";
+import { SAMPLES_BYTES, decodeSamples } from "./samples.js";
+import type { Sealed } from "./sealed.js";
+import type { Trial } from "./trial.js";
 
-/** The samples that a ruling covers, from the first up to the last's successor. */
-export function samplesOf({ scope, sample }: Ruling): [number, number] {
-  if (scope === Scope.SPOT) return [0, SPOT_SAMPLES];
-  if (scope === Scope.ALL) return [0, SAMPLES];
-  demand(scope === Scope.SAMPLE && sample < SAMPLES, `it has scope ${scope} and sample ${sample}`);
-  return [sample, sample + 1];
+/** How many keepers must agree to end a dispute, if the roster has that many. */
+const AGREEMENT = 2;
+
+/** Checks the form of a ruling. */
+export function checkRuling({ clean, wrong, sample, scope, rightOutput, openedOutput }: Ruling): void {
+  demand(clean.length === SAMPLES_BYTES, `its set of clean samples has ${clean.length} bytes`);
+  demand(wrong ? sample < SAMPLES : sample === 0, `it names sample ${sample}`);
+  const old = scope !== Scope.UNSPECIFIED || rightOutput.length + openedOutput.length > 0;
+  demand(!old, "it has a field of an older version");
 }
 
 /** Takes a ruling of this epoch. One that its re-run shows false is a discrepancy, whether or not it would count. */
 export function applyRuling(court: Court, ruling: Ruling): void {
+  const { books } = court.sealed;
   const trial = court.trials[ruling.claim];
   demand(trial, "there is no such claim");
-  rerun(court, trial, ruling);
-  if (!court.books.isKeeper(ruling.keeper) || !counts(court, trial, ruling)) return;
-  trial.rulings.push(ruling);
-  if (ruling.wrong || ruling.scope === Scope.SAMPLE) hear(court, trial, trial.dispute(ruling.sample), ruling);
-  else if (ruling.scope === Scope.SPOT) trial.cleanSpot = true;
-  else trial.cleanAll = true;
-  court.review(trial);
-}
+  rerun(court.sealed, trial, ruling);
+  if (!books.isKeeper(ruling.keeper) || trial.accepted || trial.isFalse) return;
 
-/** Forgets the old keepers' words on disputes that have not ended. */
-export function changeKeepers(court: Court): void {
-  for (const trial of court.trials) trial.disputes.forEach((dispute) => dispute.words.clear());
-  court.reviewAll();
-}
-
-function rerun({ books, seal }: Court, { opened }: Trial, ruling: Ruling): void {
-  demand(opened, "the claim is not opened");
-  const [from, to] = samplesOf(ruling);
-  if (isPruned(opened)) return demand(ruling.sample < to, `it names sample ${ruling.sample}, which it does not cover`);
-  const job = jobOf(books.networkId, books.epoch, seal.challenge, opened.host);
-  const wrong = firstWrong(books.params, job, opened, from, to);
-  if (!wrong) return demand(!ruling.wrong, `it calls sample ${ruling.sample} wrong, but the re-run is clean`);
-  demand(ruling.wrong, `it is clean, but sample ${wrong.sample} is wrong`);
-  demand(ruling.sample === wrong.sample, `it names sample ${ruling.sample}, but the first wrong is ${wrong.sample}`);
-  const shown = openedOutput(opened.outputs, wrong.sample);
-  demand(
-    same(ruling.rightOutput, wrong.right) && same(ruling.openedOutput, shown),
-    `it misquotes sample ${wrong.sample}, which was opened as ${hex(shown)} and should be ${hex(wrong.right)}`,
+  const keepers = books.roster.keepers.length;
+  const changes = decodeSamples(ruling.clean).map((sample) =>
+    trial.disputes.has(sample) ? hear(trial, sample, ruling.keeper, false, keepers) : cover(trial, sample),
   );
-}
-
-function counts(court: Court, trial: Trial, { wrong, scope, sample, keeper }: Ruling): boolean {
-  if (trial.isFalse) return false;
-  if (wrong || scope === Scope.SAMPLE) {
-    const dispute = trial.dispute(sample);
-    return !dispute.ruledRight && !dispute.words.has(keeper) && (wrong || trial.waits(dispute));
+  if (ruling.wrong && !trial.ruledRight.has(ruling.sample)) {
+    trial.coveredByKeepers.delete(ruling.sample);
+    changes.push(hear(trial, ruling.sample, ruling.keeper, true, keepers));
   }
-  if (trial.waiting.some((dispute) => dispute.everWrong)) return false;
-  return scope === Scope.SPOT ? !trial.cleanSpot : !trial.cleanAll && court.rerunDue(trial);
+  if (!changes.includes(true)) return;
+  trial.rulings.push(ruling);
+  court.changed.add(trial);
 }
 
-function hear(court: Court, trial: Trial, dispute: Dispute, { keeper, wrong }: Ruling): void {
-  const { words } = dispute;
-  const keepers = court.books.roster.keepers.length;
+function rerun({ books, seal }: Sealed, { opened }: Trial, { clean, wrong, sample }: Ruling): void {
+  demand(opened, "the claim is not opened");
+  const run = shortRunner(books.params, jobOf(books.networkId, books.epoch, seal.challenge, opened.host), opened);
+  const isRight = (s: number) => same(run(s), shortOutput(opened.outputs, s));
+  for (const s of decodeSamples(clean)) demand(isRight(s), `it is clean, but sample ${s} is wrong`);
+  demand(!wrong || !isRight(sample), `it calls sample ${sample} wrong, but the re-run is clean`);
+}
+
+/** Has keepers cover a sample, and returns whether that is new. */
+function cover({ coveredByKeepers }: Trial, sample: number): boolean {
+  const isNew = !coveredByKeepers.has(sample);
+  coveredByKeepers.add(sample);
+  return isNew;
+}
+
+/** Takes a keeper's word in a sample's dispute, which it opens if need be. Returns whether the word is new. */
+function hear(trial: Trial, sample: number, keeper: bigint, wrong: boolean, keepers: number): boolean {
+  const words = trial.disputes.get(sample) ?? new Map<bigint, boolean>();
+  if (words.has(keeper)) return false;
   words.set(keeper, wrong);
-  dispute.everWrong ||= wrong;
+  trial.disputes.set(sample, words);
   const agreeing = [...words.values()].filter((word) => word === wrong).length;
-  if (agreeing < Math.min(2, keepers)) {
+  if (agreeing < Math.min(AGREEMENT, keepers)) {
     if (words.size === keepers) words.delete(at([...words.keys()], 0));
-    return;
-  }
-  if (wrong) {
+  } else if (wrong) {
     trial.isFalse = true;
-    return;
+    trial.wrongSample = sample;
+  } else {
+    trial.disputes.delete(sample);
+    trial.ruledRight.add(sample);
+    trial.coveredByKeepers.add(sample);
   }
-  dispute.ruledRight = true;
-  for (const accuser of dispute.accusers) court.convict(accuser, trial);
+  return true;
 }

@@ -1,148 +1,108 @@
-// Offences, payouts and the host records of a settled epoch.
+// Duties, offences and payouts.
 import { create } from "@bufbuild/protobuf";
-import * as pb from "../gen/assay/v1/record_pb.js";
+import { Offence, PayoutSchema } from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
-import { bondOf } from "./claims.js";
+import { bondOf, unopenedFee } from "./claims.js";
 import type { Court } from "./court.js";
-import { EMPTY, MAX_INT64, at, greatest, hex, least } from "./frame.js";
-import { chainPayout } from "./hashes.js";
-import { checkOf } from "./puzzle.js";
-import { VALID, type Trial, type Validator } from "./trial.js";
-import { NextTable, type Standing } from "./weights.js";
+import { at, greatest, hex, least } from "./frame.js";
+import { paceOf, reward } from "./money.js";
+import { VALID, type Member, type Settlement } from "./sealed.js";
+import type { Trial } from "./trial.js";
+import { weigh, type Standing } from "./weights.js";
 
 /** What a row of the weight table did with its slots. */
 interface Conduct {
   owed: number;
   done: number;
-  /** The lowest false claim on which it voted valid. */
+  /** The lowest false claim whose wrong sample it vouched for. */
   backed?: number;
 }
 
-/** A claimant, a validator or both. */
-interface Party extends Standing {
-  account: pb.Account;
+interface Party extends Member, Standing {
   trial?: Trial;
-  validator?: Validator;
-  payout: pb.Payout;
 }
 
-/** Pays every claimant and validator, and records the settlement. Their records are in order of key. */
-export function settle(court: Court, workedMs: bigint): { hosts: pb.HostRecord[]; table: NextTable } {
-  const { books } = court;
+/** Pays every claimant and validator, and records the settlement. */
+export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): Settlement {
+  const { sealed, trials } = court;
+  const { books, deadlines } = sealed;
+  const { params } = books;
   const conduct = conductByRow(court);
-  const keys = [...new Set([...court.claimants.keys(), ...court.validators.keys()])].sort();
-  const parties = keys.map((key): Party => {
-    const [trial, validator] = [court.claimants.get(key), court.validators.get(key)];
-    const account = books.account(Buffer.from(key, "hex"));
-    const { owed, done, backed }: Conduct = validator ? at(conduct, validator.row) : { owed: 0, done: 0 };
-    const [offence, offenceClaim] = offenceOf(books.rules, trial, validator?.falseOn, backed);
-    const duty = { slotsOwed: BigInt(court.dutiesExcused ? done : owed), slotsDone: BigInt(done) };
-    const payout = create(pb.PayoutSchema, { offence, offenceClaim, left: books.leaving.has(key), ...duty });
-    const innocent = offence === pb.Offence.UNSPECIFIED;
-    const score = innocent && trial?.accepted ? trial.claim.score : 0n;
-    return { account, trial, validator, payout, weight: account.weight, score, stays: innocent && !payout.left };
+  const parties = sealed.members.map((member): Party => {
+    const key = hex(member.account.key);
+    const trial = trials[member.claim ?? -1];
+    const { owed, done, backed } = conduct[member.row ?? -1] ?? { owed: 0, done: 0 };
+    const payout = create(PayoutSchema, {
+      slotsOwed: BigInt(deadlines.dutiesExcused ? done : owed),
+      slotsDone: BigInt(done),
+      offence: offenceOf(trial, backed),
+      offenceClaim: backed,
+      left: books.leaving.has(key),
+      backPay: books.backPay.get(key),
+    });
+    const innocent = payout.offence === Offence.UNSPECIFIED;
+    if (innocent && trial?.accepted) payout.pace = paceOf(trial.claim.score, params.workMs, workedMs);
+    if (trial?.opened) payout.fee = params.fee;
+    else if (trial && !wideOpenings) payout.fee = unopenedFee(params, trial.claim.score);
+    return { ...member, trial, payout, tableWeight: member.account.weight, stays: innocent && !payout.left };
   });
 
-  const table = new NextTable(books, workedMs, parties);
+  const table = weigh(books, parties);
   for (const party of parties) {
-    party.payout.nextWeight = party.account.weight = table.weightOf(party);
-    settleStake(books, table, party);
-    payReward(books, table, party);
-    party.payout.balance = party.account.balance;
-    party.payout.bond = party.account.bond;
+    const { account, payout } = party;
+    settleStake(books, party);
+    payout.earned = params.rewardPerUnit * payout.pace;
+    const due = reward(params.rewardPerUnit, payout.pace, payout.weight, payout.slotsDone, payout.slotsOwed);
+    payout.reward = books.reward(account, due);
+    payout.balance = account.balance;
+    payout.bond = account.bond;
+    account.weight = payout.nextWeight;
+    if (payout.pace > 0n) account.weightedEpoch = books.epoch + 1n;
   }
-  const digest = parties.reduce((chain, { account, payout }) => chainPayout(chain, account.key, payout), EMPTY);
-  books.record({ outcome: pb.Outcome.SETTLED, digest });
-  return { hosts: parties.map((party) => hostRecord(court, party)), table };
+  const records = trials.map((trial) => trial.record(params));
+  return { ...table, hosts: sealed.recordSettlement(parties, records) };
 }
 
-function conductByRow(court: Court): Conduct[] {
-  const conduct = court.table.rows.map((): Conduct => ({ owed: 0, done: 0 }));
-  for (const { first, second, isFalse, index } of court.trials) {
-    first?.rows.forEach((row, slot) => {
-      at(conduct, row).owed++;
-      if (first.votes[slot] !== 0) at(conduct, row).done++;
-    });
-    for (const committee of isFalse ? [first, second] : []) {
+function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct[] {
+  const conduct = sealed.table.rows.map((): Conduct => ({ owed: 0, done: 0 }));
+  if (inheritedVotes) return conduct;
+  const lastOwedCall = sealed.deadlines.deadline - sealed.books.timetable.validationMs / 4n;
+  for (const { index, first, second, hasFirstCommittee, calledAt, wrongSample } of trials) {
+    const committees = [
+      { committee: first, owed: hasFirstCommittee },
+      { committee: second, owed: calledAt <= lastOwedCall },
+    ];
+    for (const { committee, owed } of committees) {
       committee?.rows.forEach((row, slot) => {
-        if (committee.votes[slot] === VALID) at(conduct, row).backed ??= index;
+        const [holder, checks, valid] = [at(conduct, row), committee.checks(slot), committee.votes[slot] === VALID];
+        if (wrongSample !== undefined) {
+          if (valid && checks.includes(wrongSample)) holder.backed ??= index;
+        } else if (owed && checks.length > 0) {
+          holder.owed++;
+          holder.done += Number(valid);
+        }
       });
     }
   }
   return conduct;
 }
 
-function offenceOf(rules: number, trial?: Trial, falselyAccused?: number, backed?: number): [pb.Offence, number] {
-  if (falselyAccused !== undefined) return [pb.Offence.FALSE_ACCUSATION, falselyAccused];
-  if (backed !== undefined) return [pb.Offence.BACKED_FALSE_CLAIM, backed];
-  if (trial && !trial.accepted && (trial.opened || rules === 1)) return [pb.Offence.BAD_CLAIM, 0];
-  return [trial?.isFalse ? pb.Offence.FORFEIT : pb.Offence.UNSPECIFIED, 0];
+function offenceOf(trial: Trial | undefined, backed: number | undefined): Offence {
+  if (backed !== undefined) return Offence.BACKED_FALSE_CLAIM;
+  return trial?.isFalse ? Offence.BAD_CLAIM : Offence.UNSPECIFIED;
 }
 
 /** Takes the fee, burns what an offence costs, locks one bond behind the next weight, and frees the rest. */
-function settleStake({ params, totals }: Books, table: NextTable, { account, trial, payout, score }: Party): void {
-  const { offence } = payout;
-  const votedFalsely = offence === pb.Offence.FALSE_ACCUSATION || offence === pb.Offence.BACKED_FALSE_CLAIM;
-  const staked = trial ? bondOf(params, trial.claim.score) : 0n;
-  const claimBond = offence === pb.Offence.UNSPECIFIED ? staked : 0n;
-  const oldBond = votedFalsely ? 0n : account.bond;
-  payout.fee = trial ? params.fee : 0n;
-  payout.burnt = staked - claimBond + account.bond - oldBond;
+function settleStake({ params, totals }: Books, { account, trial, payout, stays }: Party): void {
+  const claimBond = trial ? bondOf(params, trial.claim.score) : 0n;
+  if (payout.offence !== Offence.UNSPECIFIED) payout.burnt += claimBond;
+  if (payout.offence === Offence.BACKED_FALSE_CLAIM) payout.burnt += account.bond;
   totals.fees += payout.fee;
   totals.burnt += payout.burnt;
 
-  if (payout.nextWeight === 0n || payout.left) account.bond = 0n;
-  else if (table.rule === pb.TableRule.SCORES) account.bond = claimBond;
-  else account.bond = score > 0n ? greatest(claimBond, oldBond) : oldBond;
-  account.balance += claimBond + oldBond - account.bond;
+  const larger = payout.pace > 0n ? greatest(claimBond, account.bond) : account.bond;
+  const locked = stays && payout.nextWeight > 0n ? least(larger, bondOf(params, payout.nextWeight)) : 0n;
+  account.balance += account.staked + account.bond - payout.fee - payout.burnt - locked;
+  account.bond = locked;
   account.staked = 0n;
-}
-
-function payReward(books: Books, table: NextTable, party: Party): void {
-  const { account, payout } = party;
-  if (payout.offence !== pb.Offence.UNSPECIFIED) {
-    account.unpaid = 0n;
-    return;
-  }
-  const earned = party.score * books.params.rewardPerUnit;
-  const total = least(account.unpaid + earned, MAX_INT64);
-  const due = table.dueOf(party, total, earned);
-  const reward = payout.slotsOwed === 0n ? due : (due * payout.slotsDone) / payout.slotsOwed;
-  payout.reward = least(reward, books.room);
-  payout.earned = books.rules === 1 ? 0n : earned;
-  payout.unpaid = account.unpaid = payout.left ? 0n : total - due;
-  account.balance += payout.reward;
-  books.totals.rewarded += payout.reward;
-}
-
-function hostRecord({ books, table, selection }: Court, { account, trial, validator, payout }: Party): pb.HostRecord {
-  const row = validator && at(table.rows, validator.row);
-  return create(pb.HostRecordSchema, {
-    epoch: books.epoch,
-    key: account.key,
-    name: selection.names.get(hex(account.key)),
-    seat: row && { offset: row.offset, weight: row.weight },
-    claim: trial && claimRecord(books, trial),
-    payout,
-    refusedVotes: validator?.noted,
-  });
-}
-
-function claimRecord({ params, rules }: Books, trial: Trial): pb.ClaimRecord {
-  const briefHash = trial.opened?.briefHash;
-  return create(pb.ClaimRecordSchema, {
-    index: trial.index,
-    score: trial.claim.score,
-    root: trial.claim.root,
-    bond: bondOf(params, trial.claim.score),
-    openedAt: trial.opened?.at,
-    calledAt: trial.second && trial.escalatedAt,
-    firstVotes: trial.first?.votes,
-    secondVotes: trial.second?.votes,
-    rulings: trial.rulings,
-    ruledFalse: trial.isFalse,
-    verdict: trial.verdict,
-    resolution: trial.resolution,
-    ...(rules === 1 ? { check: briefHash && checkOf(briefHash) } : { briefHash }),
-  });
 }

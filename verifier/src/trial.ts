@@ -1,113 +1,106 @@
-// What is known of one sealed claim, and of one validator.
-import { Outcome, type Claim, type Fact, type RefusedVote, type Ruling } from "../gen/assay/v1/record_pb.js";
-import { quorum } from "./draw.js";
-import type { Opened } from "./puzzle.js";
+// What is known of one sealed claim: its committees' votes, and what covers its samples.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import { at, same } from "./frame.js";
+import { SAMPLES, shortOutput } from "./puzzle.js";
+import { FIRST_VOTED_SAMPLE, type Round, type Vote } from "./round.js";
+import { ALL_SAMPLES, encodeSamples, type Samples } from "./samples.js";
+import { SealedClaim, VALID } from "./sealed.js";
 
-/** The byte of a valid vote in a claim's record. */
-export const VALID = 255;
-
-/** A row of the weight table, and what it did in the epoch. */
-export class Validator {
-  /** The claims that it accused, in order. */
-  readonly accused: Trial[] = [];
-  /** Its first refused votes. */
-  readonly noted: RefusedVote[] = [];
-  refusedLessCounted = 0;
-  /** The claim on which it first became a false accuser. */
-  falseOn?: number;
-
-  constructor(readonly row: number) {}
-}
+/** The other bytes of a vote in a claim's record. */
+export const INVALID = 254;
+export const UNMARKED = 253;
 
 /** The slots of one round, and their votes. */
 export class Committee {
   readonly votes: Uint8Array;
-  readonly quorum: number;
   valid = 0;
   invalid = 0;
+  /** For each sample, how many valid slots check it. */
+  private readonly support = new Uint8Array(SAMPLES);
 
-  constructor(readonly rows: Int32Array) {
+  constructor(
+    readonly round: Round,
+    /** The row of the weight table that holds each slot. */
+    readonly rows: Int32Array,
+    readonly listed: Samples,
+  ) {
     this.votes = new Uint8Array(rows.length);
-    this.quorum = quorum(rows.length);
   }
 
   get silent(): number {
     return this.rows.length - this.valid - this.invalid;
   }
 
-  /** Fills all of a row's slots with its choice. */
-  fill(row: number, choice: number): void {
-    for (let slot = this.rows.indexOf(row); slot >= 0; slot = this.rows.indexOf(row, slot + 1)) {
-      this.votes[slot] = choice === 0 ? VALID : choice;
-      if (choice === 0) this.valid++;
-      else this.invalid++;
-    }
+  checks(slot: number): Samples {
+    return this.round.checks(slot, this.listed);
   }
-}
 
-/** A disagreement over one sample. */
-export class Dispute {
-  readonly accusers: Validator[] = [];
-  /** Whether the sample is wrong, by each keeper that has ruled, earliest first. */
-  readonly words = new Map<bigint, boolean>();
-  everWrong = false;
-  ruledRight = false;
+  covers(sample: number): boolean {
+    return sample >= FIRST_VOTED_SAMPLE && at(this.support, sample) >= this.round.need;
+  }
+
+  /** Marks a vote, which was made with the given key, against the opened outputs. */
+  mark({ claim, slot, tag }: Vote, key: Uint8Array, opened: Uint8Array): void {
+    const samples = this.checks(slot);
+    const outputs = samples.map((sample) => shortOutput(opened, sample));
+    if (!same(tag, this.round.tag(key, claim, slot, outputs))) {
+      this.votes[slot] = INVALID;
+      this.invalid++;
+      return;
+    }
+    this.votes[slot] = VALID;
+    this.valid++;
+    for (const sample of samples) this.support[sample] = at(this.support, sample) + 1;
+  }
 }
 
 /** A sealed claim on its way to an outcome. */
-export class Trial {
-  readonly disputes = new Map<number, Dispute>();
-  /** The rulings that counted. */
-  readonly rulings: Ruling[] = [];
-  opened?: Opened & { at: bigint; briefHash: Uint8Array };
-  first?: Committee;
+export class Trial extends SealedClaim {
+  /** Whether it was opened in time. Only then is `first` its first committee. */
+  hasFirstCommittee = false;
   second?: Committee;
-  escalatedAt?: bigint;
-  /** Once it is escalated, when the keepers stop waiting for its second committee. */
-  rerunAt?: bigint;
-  cleanSpot = false;
-  cleanAll = false;
-  isFalse = false;
-  verdict?: Fact;
-  resolution?: Fact;
+  calledAt = 0n;
+  /** The votes that came before the opening, each with its validator's key for tags. */
+  readonly early: [Vote, Uint8Array][] = [];
+  readonly coveredByKeepers = new Set<number>();
+  /** For each disputed sample, each keeper's word on whether it is wrong, earliest first. */
+  readonly disputes = new Map<number, Map<bigint, boolean>>();
+  /** The samples whose dispute has ended as right. */
+  readonly ruledRight = new Set<number>();
+  wrongSample?: number;
+  accepted = false;
+  acceptance?: pb.Fact;
+  /** What rules 2 had recorded of its votes, if it was upgraded from them. */
+  inherited?: Pick<pb.ClaimRecord, "secondVotes" | "briefHash">;
 
   constructor(
-    readonly index: number,
-    readonly claim: Claim,
-  ) {}
-
-  committee(round: number): Committee | undefined {
-    return round === 1 ? this.first : this.second;
+    index: number,
+    claim: pb.Claim,
+    readonly first: Committee,
+  ) {
+    super(index, claim);
   }
 
-  dispute(sample: number): Dispute {
-    const dispute = this.disputes.get(sample) ?? new Dispute();
-    this.disputes.set(sample, dispute);
-    return dispute;
+  get uncovered(): Samples {
+    return ALL_SAMPLES.filter((sample) => {
+      const vouched = this.coveredByKeepers.has(sample) || this.first.covers(sample) || this.second?.covers(sample);
+      return !vouched || this.disputes.has(sample);
+    });
   }
 
-  waits(dispute: Dispute): boolean {
-    if (this.isFalse || dispute.ruledRight) return false;
-    return dispute.everWrong || dispute.accusers.some((accuser) => accuser.falseOn === undefined);
-  }
-
-  get waiting(): Dispute[] {
-    return [...this.disputes.values()].filter((dispute) => this.waits(dispute));
-  }
-
-  get cleared(): boolean {
-    return this.cleanSpot && !this.isFalse && this.waiting.length === 0;
-  }
-
-  get undecided(): boolean {
-    return this.verdict?.outcome === Outcome.UNDECIDED;
-  }
-
-  get closed(): boolean {
-    return this.verdict !== undefined && (!this.undecided || this.resolution !== undefined);
-  }
-
-  get accepted(): boolean {
-    return this.verdict?.outcome === Outcome.PASSED || this.resolution?.outcome === Outcome.UPHELD;
+  override record(params: pb.Params): pb.ClaimRecord {
+    const { first, second, opened, wrongSample: sample } = this;
+    const record = { ...super.record(params), ...this.inherited, calledAt: this.calledAt, acceptance: this.acceptance };
+    if (this.hasFirstCommittee || this.early.length > 0) record.firstVotes = first.votes;
+    if (second) {
+      record.secondVotes = second.votes;
+      record.listed = encodeSamples(second.listed);
+    }
+    if (opened && sample !== undefined) {
+      const openedOutput = shortOutput(opened.outputs, sample);
+      record.finding = create(pb.FindingSchema, { claim: this.index, sample, openedOutput });
+    }
+    return record;
   }
 }

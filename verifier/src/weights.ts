@@ -1,118 +1,78 @@
-// The next weight table, and how much of each key's reward it makes due.
+// The next weight table.
 import { create } from "@bufbuild/protobuf";
-import { TableOriginSchema, TableRule, type TableOrigin } from "../gen/assay/v1/record_pb.js";
+import { TableOriginSchema, TableRule, type Params, type Payout } from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
-import { greatest, least } from "./frame.js";
+import { MAX_UINT64, greatest, least } from "./frame.js";
+import { nextWeight } from "./money.js";
+import { MAX_SCORE } from "./puzzle.js";
+import type { Settlement } from "./sealed.js";
 
-/** Scores become the weights if they back this many tenths of the weight that stays. */
-const BACKED_TENTHS = 9n;
-/** A blend moves a weight one of this many steps towards its score. */
-const BLEND_STEPS = 5n;
-/** A blend of shares first scales the weights up to at least this mean. */
-const MEAN_SCALED_WEIGHT = 1024n;
-/** In a blend of shares, all scores together are worth at least one of this many parts of the weight. */
+const MAX_BLENDED_TOTAL = 2n ** 62n - 1n;
+/** In unknown units, the keys with a pace are taken to hold at least one of this many parts of the weight. */
 const WORTH_PARTS = 128n;
-const MAX_UINT64 = 2n ** 64n - 1n;
+/** A weight with no pace is dropped once it falls under one of this many parts of the least score. */
+const DUST_PARTS = 16n;
 
-/** A claimant or validator, as the table sees it. */
+/** A claimant or validator, as the table sees it. Its payout comes with its pace. */
 export interface Standing {
-  weight: bigint;
-  /** That of its accepted claim, or 0 if it has none or has an offence. */
-  score: bigint;
+  tableWeight: bigint;
   /** It has no offence and does not leave. */
   stays: boolean;
+  payout: Payout;
 }
 
-export class NextTable {
-  readonly rule: TableRule;
-  readonly stayingWeight: bigint;
-  readonly backedWeight: bigint;
-  private readonly otherUnits: boolean;
-  private readonly scores: bigint;
-  private readonly factor: bigint;
-  private readonly worth: bigint;
-
-  constructor(
-    private readonly books: Books,
-    /** How long the work phase lasted, which outages can make longer than its window. */
-    private readonly workedMs: bigint,
-    standings: readonly Standing[],
-  ) {
-    const { params, origin } = books;
-    const staying = standings.filter(({ stays }) => stays);
-    const sum = (part: (standing: Standing) => bigint) => staying.reduce((total, one) => total + part(one), 0n);
-    const old = origin.params;
-    this.otherUnits = old?.puzzle !== params.puzzle || old.cost !== params.cost || old.workMs !== params.workMs;
-    this.scores = sum(({ score }) => this.paceOf(score));
-    this.stayingWeight = sum(({ weight }) => weight);
-    this.backedWeight = sum(({ weight, score }) =>
-      this.otherUnits && score > 0n ? weight : least(weight, this.paceOf(score)),
-    );
-
-    const scaledTotal = sum(({ weight }) => (weight > 0n ? MEAN_SCALED_WEIGHT : 0n));
-    this.factor = this.stayingWeight === 0n ? 0n : (scaledTotal + this.stayingWeight - 1n) / this.stayingWeight;
-    this.worth = greatest(this.backedWeight * this.factor, (this.stayingWeight * this.factor) / WORTH_PARTS);
-
-    this.rule = this.chooseRule();
+/** Fills in `weight` and `nextWeight` of every payout. */
+export function weigh({ params, origin }: Books, all: readonly Standing[]): Omit<Settlement, "hosts"> {
+  const totalPace = sum(all, ({ payout }) => payout.pace);
+  const [rule, convert] = conversion(params, origin.params, all, totalPace);
+  const blends = rule !== TableRule.STANDS;
+  const cap = least(MAX_SCORE, MAX_BLENDED_TOTAL / BigInt(all.length));
+  for (const { tableWeight, stays, payout } of all) {
+    payout.weight = blends && tableWeight > 0n ? greatest(least(convert(tableWeight), cap), 1n) : tableWeight;
+    const kept = origin.carriedEpochs > 0 ? 0n : payout.weight;
+    if (stays) payout.nextWeight = blends ? blend(params, kept, payout.pace) : kept;
   }
 
-  weightOf({ weight, score, stays }: Standing): bigint {
-    if (this.rule === TableRule.STANDS) return stays || this.stayingWeight === 0n ? weight : 0n;
-    if (!stays) return 0n;
-    const pace = this.paceOf(score);
-    if (this.rule === TableRule.SCORES) return pace;
-    const [from, to] =
-      this.rule === TableRule.BLEND ? [weight, pace] : [weight * this.factor, (pace * this.worth) / this.scores];
-    const blended = ((BLEND_STEPS - 1n) * from + to) / BLEND_STEPS;
-    return score > 0n ? greatest(blended, 1n) : blended;
-  }
+  const empty = all.every(({ payout }) => payout.nextWeight === 0n);
+  if (empty) for (const { payout } of all) payout.nextWeight = payout.weight;
+  const staying = all.filter(({ stays }) => stays);
+  return {
+    origin: create(TableOriginSchema, {
+      params: blends ? params : origin.params,
+      carriedEpochs: empty ? origin.carriedEpochs + 1 : 0,
+    }),
+    summary: {
+      tableRule: empty ? TableRule.STANDS : rule,
+      stayingWeight: sum(staying, ({ payout }) => payout.weight),
+      backedWeight: sum(staying, ({ payout }) => least(payout.weight, payout.pace)),
+      totalPace,
+    },
+  };
+}
 
-  /** The part of a key's unpaid total, of which `earned` is new, that is due now. */
-  dueOf(standing: Standing, total: bigint, earned: bigint): bigint {
-    if (this.paysAtOnce) return total;
-    const { params, origin } = this.books;
-    const served = this.serving(standing) * params.rewardPerUnit;
-    const clearsArrears = !this.otherUnits && origin.carriedEpochs === 0;
-    const arrears = clearsArrears ? least(greatest(total - earned - served, 0n), served) : 0n;
-    const carriedOver = this.rule !== TableRule.SCORES && standing.stays;
-    const atStake = carriedOver ? this.weightOf(standing) * params.rewardPerUnit : 0n;
-    const kept = least(((BLEND_STEPS - 1n) * (total - earned)) / BLEND_STEPS, atStake);
-    return least(total - kept, served + arrears);
+/** How the table's weights become weights in this epoch's units. */
+function conversion(
+  params: Params,
+  was: Params | undefined,
+  all: readonly Standing[],
+  totalPace: bigint,
+): [TableRule, (weight: bigint) => bigint] {
+  if (was?.puzzle === params.puzzle) {
+    const atThisCost = (weight: bigint) => least((weight * BigInt(was.cost)) / BigInt(params.cost), MAX_UINT64);
+    return [TableRule.BLEND, (weight) => (atThisCost(weight) * params.workMs) / was.workMs];
   }
+  if (totalPace === 0n) return [TableRule.STANDS, (weight) => weight];
+  const paced = sum(all, ({ tableWeight, payout }) => (payout.pace > 0n ? tableWeight : 0n));
+  const worth = greatest(greatest(paced, sum(all, ({ tableWeight }) => tableWeight) / WORTH_PARTS), 1n);
+  return [TableRule.BLEND_SHARES, (weight) => (weight * totalPace) / worth];
+}
 
-  /** Where the next weights come from. */
-  origin(): TableOrigin {
-    const { params, origin } = this.books;
-    if (this.rule === TableRule.SCORES) return create(TableOriginSchema, { params });
-    const carriedEpochs = origin.carriedEpochs + 1;
-    if (this.rule === TableRule.BLEND_SHARES) return create(TableOriginSchema, { carriedEpochs });
-    return { ...origin, carriedEpochs };
-  }
+function blend({ minScore }: Params, weight: bigint, pace: bigint): bigint {
+  const next = nextWeight(weight, pace);
+  if (pace > 0n) return greatest(next, 1n);
+  return next < minScore / DUST_PARTS ? 0n : next;
+}
 
-  /** The score that a work phase of the usual length would have given. */
-  private paceOf(score: bigint): bigint {
-    return score === 0n ? 0n : greatest((score * this.books.params.workMs) / this.workedMs, 1n);
-  }
-
-  private chooseRule(): TableRule {
-    if (this.scores === 0n) return TableRule.STANDS;
-    if (this.books.rules === 1 || this.backedWeight * 10n >= this.stayingWeight * BACKED_TENTHS)
-      return TableRule.SCORES;
-    return this.otherUnits ? TableRule.BLEND_SHARES : TableRule.BLEND;
-  }
-
-  // Rules 1 keep no origin, so their weights are always in other units and pay is always at once.
-  private get paysAtOnce(): boolean {
-    const { params, origin } = this.books;
-    if (this.rule !== TableRule.SCORES) return this.otherUnits && origin.carriedEpochs === 0;
-    return this.otherUnits || origin.params?.rewardPerUnit !== params.rewardPerUnit;
-  }
-
-  /** The units of work that a key's weight served in this epoch. */
-  private serving({ weight, score }: Standing): bigint {
-    if (this.rule === TableRule.STANDS && this.otherUnits) return score;
-    const units = least((weight * this.workedMs) / this.books.params.workMs, MAX_UINT64);
-    if (this.rule !== TableRule.BLEND_SHARES) return units;
-    return (least(units * this.factor, MAX_UINT64) * this.scores) / this.worth;
-  }
+function sum(all: readonly Standing[], part: (standing: Standing) => bigint): bigint {
+  return all.reduce((total, standing) => total + part(standing), 0n);
 }

@@ -4,8 +4,7 @@ import { create } from "@bufbuild/protobuf";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { RosterSchema, type Roster } from "../../gen/assay/v1/record_pb.js";
-import { EMPTY, H, at, hex, sha256 } from "../../src/frame.js";
-import { middle } from "../../src/puzzle.js";
+import { H, at, hex } from "../../src/frame.js";
 import { SUITE, threshold } from "../../src/bls.js";
 
 const bls = bls12_381.shortSignatures;
@@ -76,25 +75,5 @@ export class Group {
       skew * keeper,
     );
     return bls.sign(bls.hash(message, SUITE), Fr.toBytes(share)).toBytes();
-  }
-}
-
-/** The outputs of a claim, right or wrong, with their tree. */
-export class Work {
-  constructor(readonly outputs: Uint8Array[]) {}
-
-  get root(): Uint8Array {
-    return H("root", this.outputs.length, this.node(0, this.outputs.length));
-  }
-
-  prove(picks: number[], lo = 0, hi = this.outputs.length): Uint8Array {
-    if (!picks.some((unit) => lo <= unit && unit < hi)) return this.node(lo, hi);
-    if (hi - lo <= 2) return this.outputs.slice(lo, hi).find((_, i) => !picks.includes(lo + i)) ?? EMPTY;
-    return Buffer.concat([this.prove(picks, lo, middle(lo, hi)), this.prove(picks, middle(lo, hi), hi)]);
-  }
-
-  private node(lo: number, hi: number): Uint8Array {
-    if (hi - lo <= 2) return sha256(Uint8Array.of(0), ...this.outputs.slice(lo, hi)).subarray(0, 24);
-    return sha256(Uint8Array.of(1), this.node(lo, middle(lo, hi)), this.node(middle(lo, hi), hi)).subarray(0, 24);
   }
 }

@@ -1,15 +1,21 @@
 // Invents a network and its logs at random. They reach what real runs seldom do: stamps that fall exactly
 // on a deadline, orders and upgrades in mid-epoch, refused votes past their limits, and replaced claims.
-import { create } from "@bufbuild/protobuf";
+import { clone, create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
+import { Court } from "../../src/court.js";
 import type { Item } from "../../src/export.js";
-import { at, greatest } from "../../src/frame.js";
+import { EMPTY, at, greatest } from "../../src/frame.js";
 import { snapshotHash } from "../../src/hashes.js";
+import type { AnyCourt } from "../../src/replay.js";
+import { Court as OldCourt } from "../../src/rules2/court.js";
+import { inheritVotes } from "../../src/upgrade.js";
 import * as hosts from "./hosts.js";
 import * as keepers from "./keepers.js";
 import { order, orderAtOnce, release } from "./operator.js";
 import { PHASES, Reach, phaseOf, type Phase } from "./reach.js";
 import { Scene, type Kind } from "./scene.js";
+import * as voting from "./voting.js";
+import * as voting2 from "./voting2.js";
 
 const FIRST_STAMP = 1_800_000_000_000n;
 
@@ -27,26 +33,32 @@ export interface Plan {
   seed: number;
   /** The version that the network is founded under. */
   version: number;
-  /** The phase in which it is upgraded, from its second epoch on. */
-  upgradeIn?: Phase;
+  /** The version that it is upgraded to from its second epoch on, and the phase in which. */
+  upgrade?: { to: number; in: Phase };
   pruned?: boolean;
 }
 
-/** Of every ten seeds, six are upgraded, each in its own phase, one stays under rules 1, and three begin under 2. */
-export function planOf(seed: number): Plan {
-  const place = seed % 10;
-  return { seed, version: place <= PHASES.length ? 1 : 2, upgradeIn: PHASES[place], pruned: seed % 3 === 0 };
+/**
+ * Of every ten seeds, six are upgraded to the latest version, each in its own phase. To rules 3, one in three of
+ * those comes from rules 1. The rest begin under the latest version, apart from one that stays under rules 1.
+ */
+export function planOf(seed: number, latest: number): Plan {
+  const [phase, pruned] = [PHASES[seed % 10], seed % 3 === 0];
+  if (phase) return { seed, version: latest === 2 || seed % 30 >= 20 ? 1 : 2, upgrade: { to: latest, in: phase }, pruned };
+  return { seed, version: latest === 2 && seed % 10 === PHASES.length ? 1 : latest, pruned };
 }
 
 export class Invention {
   readonly scene: Scene;
-  readonly reach = new Reach();
+  readonly reach: Reach;
   private readonly firstEpoch: bigint;
   /** The commands made so far for batches of each version. */
   private readonly posted: Kind[][] = [];
 
   constructor(private readonly plan: Plan) {
-    this.scene = new Scene(plan.seed, plan.version, plan.pruned ?? false);
+    const lastRules = plan.upgrade?.to ?? plan.version;
+    this.scene = new Scene(plan.seed, plan.version, !!plan.pruned && lastRules < 3);
+    this.reach = new Reach(Math.max(lastRules, 2));
     this.firstEpoch = this.scene.books.epoch;
   }
 
@@ -54,12 +66,12 @@ export class Invention {
   nextExport(visit?: (entry: pb.Entry) => void): Item[] {
     const { scene } = this;
     const { books, replay } = scene;
-    const entries: Item[] = [];
+    const entries: pb.Entry[] = [];
     while (!replay.result) {
       const entry = this.nextEntry();
       visit?.(entry);
       this.reach.watch(scene, entry, () => replay.apply(entry));
-      entries.push({ case: "entry", value: entry });
+      entries.push(entry);
     }
     const { epoch, facts, hosts, after } = replay.result;
     scene.openEpoch(after);
@@ -69,7 +81,7 @@ export class Invention {
         value: { ...books.network, version: after.version, keepers: books.start.roster?.keepers ?? [] },
       },
       { case: "before", value: books.start },
-      ...entries,
+      ...entries.map((entry): Item => ({ case: "entry", value: this.exported(entry, epoch) })),
       { case: "epoch", value: epoch },
       ...facts.map((value): Item => ({ case: "fact", value })),
       ...hosts.map((value): Item => ({ case: "host", value })),
@@ -90,11 +102,24 @@ export class Invention {
 
   private nextVersion(): number {
     const { dice, books, replay } = this.scene;
+    const { upgrade } = this.plan;
     // Batches of keepers that are not upgraded yet may follow the upgrade.
-    if (books.rules > 1) return books.start.version === 1 && dice.oneIn(8) ? 1 : 2;
+    if (books.rules > books.start.version) return dice.oneIn(8) ? books.start.version : books.rules;
     const phase = phaseOf(replay);
-    if (phase !== this.plan.upgradeIn || books.epoch === this.firstEpoch) return 1;
-    return dice.oneIn(UPGRADE_ODDS[phase]) ? 2 : 1;
+    if (phase !== upgrade?.in || books.rules === upgrade.to || books.epoch === this.firstEpoch) return books.rules;
+    return dice.oneIn(UPGRADE_ODDS[phase]) ? upgrade.to : books.rules;
+  }
+
+  /** Leaves out what an export lacks of an entry's openings. */
+  private exported(entry: pb.Entry, { number, rules }: pb.Epoch): pb.Entry {
+    const copy = clone(pb.EntrySchema, entry);
+    for (const { kind } of copy.batch?.commands ?? []) {
+      if (kind.case !== "opening") continue;
+      const late = kind.value.proofDigest.length > 0 && kind.value.epoch !== number;
+      if (late || this.plan.pruned) kind.value.proof = EMPTY;
+      if (this.plan.pruned && rules < 3) kind.value.outputs = EMPTY;
+    }
+    return copy;
   }
 
   /** Mostly multiples of 50 ms, so that stamps often fall exactly on a deadline. */
@@ -146,13 +171,24 @@ export class Invention {
       for (let n = 0; n < 2; n++) fresh.push(hosts.claim(scene, dice.pick(scene.hosts), dice.below(6)));
       if (dice.oneIn(odds.eager)) fresh.push(hosts.claim(scene, at(scene.hosts, 1), 8));
     }
-    if (stage.phase === "court" && stage.court.trials.length > 0) {
-      const { court } = stage;
-      for (let n = 0; n < 2; n++) {
-        if (dice.oneIn(odds.opening)) fresh.push(hosts.opening(scene, court));
-        if (dice.oneIn(odds.ballot)) fresh.push(hosts.ballot(scene, court));
-        if (dice.oneIn(odds.ruling) || court.isOver(2)) fresh.push(keepers.ruling(scene, court));
-      }
+    if (stage.phase === "court" && stage.court.trials.length > 0) fresh.push(...this.courtCommands(stage.court));
+    return fresh;
+  }
+
+  private courtCommands(present: AnyCourt): (Kind | undefined)[] {
+    const { scene } = this;
+    const { dice, odds, version } = scene;
+    // The batch that upgrades an epoch already follows the new rules. An outdated one only repeats old votes.
+    const court = version === 3 && present instanceof OldCourt ? inheritVotes(present) : present;
+    if (version < 3 && court instanceof Court) return [];
+    const ballot = () => (court instanceof Court ? voting.ballot(scene, court) : voting2.ballot(scene, court));
+    const ruling = () => (court instanceof Court ? voting.ruling(scene, court) : voting2.ruling(scene, court));
+    const fresh: (Kind | undefined)[] = [];
+    for (let n = 0; n < 2; n++) {
+      if (dice.oneIn(odds.opening)) fresh.push(hosts.opening(scene, court.sealed));
+      if (dice.oneIn(odds.ballot)) fresh.push(ballot());
+      if (dice.oneIn(odds.ruling) || court.sealed.deadlines.isOver(2)) fresh.push(ruling());
+      if (court instanceof Court && dice.oneIn(odds.call)) fresh.push(voting.call(scene, court));
     }
     return fresh;
   }

@@ -3,7 +3,10 @@ import * as pb from "../../gen/assay/v1/record_pb.js";
 import { blsSignedBy, keeperKey } from "../../src/bls.js";
 import { hex, same } from "../../src/frame.js";
 import { paramsHash, shareMessage } from "../../src/hashes.js";
+import { MAX_SCORE } from "../../src/puzzle.js";
 import type { Recount, Replay } from "../../src/replay.js";
+import { VALID } from "../../src/sealed.js";
+import { UNMARKED } from "../../src/trial.js";
 import type { Scene } from "./scene.js";
 
 export const PHASES = ["waiting", "challenge", "work", "sealed", "validation", "escalation"] as const;
@@ -11,10 +14,10 @@ export type Phase = (typeof PHASES)[number];
 
 export function phaseOf({ stage }: Replay): Phase {
   if (stage.phase !== "court") return stage.phase;
-  return stage.court.isOver(1) ? "escalation" : "validation";
+  return stage.court.sealed.deadlines.isOver(1) ? "escalation" : "validation";
 }
 
-/** An entry that was applied under rules 2, and how things stood before it. */
+/** An entry that was applied under rules 2 or 3, and how things stood before it. */
 interface Step extends Pick<Scene, "books" | "replay"> {
   commands: pb.Command["kind"][];
   was: { rules: number; phase: Phase; now: bigint; onHold: boolean; orders: Set<string>; nextParams: Uint8Array };
@@ -48,7 +51,7 @@ const inEachPhase = (name: string, test: (step: Step) => unknown) =>
   Object.fromEntries(PHASES.map((phase) => [`${name} in ${phase}`, (s: Step) => s.was.phase === phase && test(s)]));
 
 const IN_AN_ENTRY: Record<string, (step: Step) => unknown> = {
-  ...inEachPhase("an upgrade", ({ was }) => was.rules === 1),
+  ...inEachPhase("an upgrade", ({ was, books }) => was.rules < books.rules),
   ...inEachPhase("an order at once", (step) => leadingOrder(step)?.atOnce && leadingOrder(step)?.done),
   ...inEachPhase("grace", ({ books, was }) => books.now > was.now + 250n && books.timetable.graceEnd > books.now),
   "an order made from the next params": (step) => replaces(step, true),
@@ -56,8 +59,8 @@ const IN_AN_ENTRY: Record<string, (step: Step) => unknown> = {
   "the end of a hold": ({ books, was }) => was.phase === "waiting" && was.onHold && !books.onHold,
   "a wait to be due": ({ books, was }) => was.phase === "waiting" && !was.onHold && books.now < books.timetable.dueAt,
   "a damaged share": hasDamagedShare,
-  "a batch of version 1 with a ballot": ({ commands }) =>
-    commands.some((c) => c.case === "ballot" && c.value.checks.length),
+  "a ballot of an older version": ({ commands, books }) =>
+    commands.some((c) => c.case === "ballot" && (books.rules === 2 ? c.value.checks : c.value.claims).length),
   "all that may be held": ({ books }) => books.room === 0n,
 };
 
@@ -68,7 +71,9 @@ const table = (rule: pb.TableRule, same: boolean) => (result: Recount, start: pb
   result.epoch.tableRule === rule && sameUnits(result, start) === same;
 const anyHost = (test: (host: pb.HostRecord) => unknown) => (result: Recount) => result.hosts.some(test);
 
-const IN_A_SETTLEMENT: Record<string, (result: Recount, start: pb.Checkpoint) => unknown> = {
+type Situations = Record<string, (result: Recount, start: pb.Checkpoint) => unknown>;
+
+const UNDER_RULES_2: Situations = {
   "scores, in the same units": table(pb.TableRule.SCORES, true),
   "scores, in other units": table(pb.TableRule.SCORES, false),
   "stands, in the same units": table(pb.TableRule.STANDS, true),
@@ -92,16 +97,69 @@ const IN_A_SETTLEMENT: Record<string, (result: Recount, start: pb.Checkpoint) =>
   "a damaged ballot": anyHost(({ refusedVotes }) => refusedVotes.some(({ fate }) => fate === pb.Fate.DAMAGED_BRIEF)),
 };
 
+const anyClaim = (test: (claim: pb.ClaimRecord, epoch: pb.Epoch) => unknown) => (result: Recount) =>
+  result.hosts.some(({ claim }) => claim && test(claim, result.epoch));
+const refused = (round: number, fates: pb.Fate[]): Situations =>
+  Object.fromEntries(
+    fates.map((fate) => [
+      `${pb.Fate[fate]} in round ${round}`,
+      anyHost(({ refusedVotes }) => refusedVotes.some((vote) => vote.round === round && vote.fate === fate)),
+    ]),
+  );
+const { NO_SUCH_CLAIM, NOT_IN_COMMITTEE, NOT_CALLED, DUPLICATE, DAMAGED_BRIEF, LATE } = pb.Fate;
+const FATES = [NO_SUCH_CLAIM, NOT_IN_COMMITTEE, NOT_CALLED, DUPLICATE, DAMAGED_BRIEF, LATE];
+
+const UNDER_RULES_3: Situations = {
+  ...refused(1, FATES),
+  ...refused(2, FATES),
+  "an acceptance, then a pass": anyClaim((c) => c.acceptance && c.verdict?.outcome === pb.Outcome.PASSED),
+  "an acceptance, then upheld": anyClaim((c) => c.acceptance && c.resolution),
+  "a pass with no acceptance": anyClaim((c) => !c.acceptance && c.verdict?.outcome === pb.Outcome.PASSED),
+  "a failed claim": anyClaim((c) => c.verdict?.outcome === pb.Outcome.FAILED),
+  "a deadlock": anyClaim((c) => c.verdict?.basis === pb.Basis.DEADLOCK),
+  "a rejected claim": anyClaim((c) => c.resolution?.outcome === pb.Outcome.REJECTED),
+  "upheld by a second committee": anyClaim((c) => c.resolution?.basis === pb.Basis.SECOND_COMMITTEE),
+  "upheld by keepers after a call": anyClaim((c) => c.calledAt && c.resolution?.basis === pb.Basis.RERUN),
+  "a call too late to be owed": anyClaim((c, epoch) => c.calledAt > epoch.deadline),
+  "early votes that are void": anyClaim((c) => c.openedAt && c.firstVotes.includes(UNMARKED)),
+  "a fee for an unopened claim": ({ epoch, hosts }) => hosts.some((h) => (h.payout?.fee ?? 0) > (epoch.params?.fee ?? 0)),
+  "a backed false claim": anyHost(({ payout }) => payout?.offence === pb.Offence.BACKED_FALSE_CLAIM),
+  "a pace below the score": anyHost(({ claim, payout }) => claim && payout?.pace && payout.pace < claim.score),
+  "a goodbye": anyHost(({ payout }) => payout?.left),
+  "back pay": anyHost(({ payout }) => payout?.backPay),
+  "a weight at its cap": anyHost(({ payout }) => payout?.weight === MAX_SCORE),
+  "a blend in the same units": table(pb.TableRule.BLEND, true),
+  "a blend in other units": table(pb.TableRule.BLEND, false),
+  "blend shares": table(pb.TableRule.BLEND_SHARES, false),
+  "stands, in unknown units": ({ epoch, after }) => epoch.tableRule === pb.TableRule.STANDS && !origin(after),
+  "a table that would be empty": ({ after }) => after.tableOrigin?.carriedEpochs,
+  "a table that is no longer carried": ({ epoch, after }) => epoch.carriedEpochs && !after.tableOrigin?.carriedEpochs,
+  "new votes on a wide opening": anyClaim((c, e) => e.wideOpenings && !e.inheritedVotes && c.firstVotes.includes(VALID)),
+  "inherited votes that pass": anyClaim(
+    ({ verdict }, e) => e.inheritedVotes && verdict?.outcome === pb.Outcome.PASSED && verdict.stamp >= e.upgradedAt,
+  ),
+  "an inherited call": anyClaim((c, epoch) => epoch.inheritedVotes && c.calledAt),
+  "an inherited false claim": anyClaim((c) => c.ruledFalse && !c.finding),
+};
+
+const inASettlement = (rules: number) => (rules === 2 ? UNDER_RULES_2 : UNDER_RULES_3);
+
 const POSTS_PER_QUARTER = 8;
 const NINTH_POST = "a ninth post in a quarter";
 const POST_AFTER_EIGHT = "a post that follows eight in other quarters";
 
-export const RULES = [...Object.keys(IN_AN_ENTRY), ...Object.keys(IN_A_SETTLEMENT), NINTH_POST, POST_AFTER_EIGHT];
+/** What the invented logs of some rules must reach. */
+export function situations(rules: number): string[] {
+  return [...Object.keys(IN_AN_ENTRY), ...Object.keys(inASettlement(rules)), NINTH_POST, POST_AFTER_EIGHT];
+}
 
 export class Reach {
   readonly reached = new Set<string>();
   /** How often each host's stake has risen, by challenge and host, and by those and the quarter. */
   private readonly posts = new Map<string, number>();
+
+  /** It notes only what happens under the given rules. */
+  constructor(private readonly rules: number) {}
 
   /** Has an entry applied, and notes what it reached. */
   watch({ books, replay }: Scene, entry: pb.Entry, apply: () => void): void {
@@ -110,10 +168,10 @@ export class Reach {
     const was = { rules, now, onHold, orders, phase: phaseOf(replay), nextParams: paramsHash(books.nextParams) };
     const stakes = new Map([...books.accounts].map(([key, account]) => [key, account.staked]));
     apply();
-    if (books.rules === 1) return;
+    if (books.rules !== this.rules) return;
     const step = { books, replay, was, commands: entry.batch?.commands.map(({ kind }) => kind) ?? [] };
     this.note(IN_AN_ENTRY, step);
-    if (replay.result) this.note(IN_A_SETTLEMENT, replay.result, books.start);
+    if (replay.result) this.note(inASettlement(books.rules), replay.result, books.start);
     if (replay.stage.phase === "work") this.notePosts(step, stakes);
   }
 

@@ -2,20 +2,20 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { Books } from "../../src/books.js";
-import { at, hex, same } from "../../src/frame.js";
+import { at, same } from "../../src/frame.js";
 import { checkpointHash } from "../../src/hashes.js";
-import { firstWrong, jobOf, type Opened } from "../../src/puzzle.js";
+import type { Opened } from "../../src/puzzle.js";
 import { Replay } from "../../src/replay.js";
-import type { Trial } from "../../src/trial.js";
-import { Dice, Group, newSigner, type Signer, type Work } from "./cast.js";
+import { Dice, Group, newSigner, type Signer } from "./cast.js";
 import { inventStart } from "./start.js";
+import type { Work } from "./work.js";
 
 export type Kind = pb.Command["kind"];
 
 const NEVER = 1e9;
 
 /** One in how many chances brings a claim, a lie, an outage and so on. They are drawn anew each epoch. */
-function drawOdds(dice: Dice) {
+function drawOdds(dice: Dice, version: number) {
   const odds = (...choices: number[]) => dice.pick(choices);
   const always = {
     order: odds(25, 25, 100),
@@ -28,6 +28,9 @@ function drawOdds(dice: Dice) {
     flood: odds(10, NEVER, NEVER, NEVER),
     /** A claim by the one host that posts so often that it meets the limit. */
     eager: odds(1, NEVER),
+    /** A call, and a ruling on all that a claim still needs while votes could cover it. */
+    call: version < 3 ? NEVER : odds(2, 8, NEVER),
+    rerun: version < 3 ? 4 : odds(4, 40, NEVER),
   };
   // Scores become the weights only if nearly all hosts claim, open and vote honestly.
   if (dice.oneIn(2)) return { ...always, claim: 1, padding: NEVER, opening: 1, ballot: 1, lie: NEVER };
@@ -54,7 +57,7 @@ export class Scene {
     seed: number,
     /** That of the batch being made. */
     public version: number,
-    /** Openings are left out of its exports, so its keepers can rule falsely. */
+    /** Outputs are left out of its exports, so its keepers can rule falsely. */
     readonly pruned: boolean,
   ) {
     const dice = (this.dice = new Dice(seed));
@@ -72,13 +75,13 @@ export class Scene {
     const network = create(pb.NetworkSchema, { version, name: "invented", keepers: roster.keepers, ...keys });
     this.books = new Books(network, start);
     this.replay = new Replay(this.books, this.briefHashes);
-    this.odds = drawOdds(dice);
+    this.odds = drawOdds(dice, version);
   }
 
   openEpoch(start: pb.Checkpoint): void {
     this.books = new Books(this.books.network, start);
     this.replay = new Replay(this.books, this.briefHashes);
-    this.odds = drawOdds(this.dice);
+    this.odds = drawOdds(this.dice, start.version);
   }
 
   group(generation: bigint): Group {
@@ -89,14 +92,5 @@ export class Scene {
   signer(key: Uint8Array): Signer {
     const index = this.hosts.findIndex((host) => same(host.key, key));
     return at(this.hosts, index);
-  }
-
-  /** The first wrong sample of an opened claim in the given range. */
-  rerun({ opened }: Trial, from: number, to: number) {
-    const { params, networkId, epoch } = this.books;
-    const whole = opened && this.openings.get(hex(opened.host));
-    return (
-      whole && firstWrong(params, jobOf(networkId, epoch, this.replay.summary.challenge, whole.host), whole, from, to)
-    );
   }
 }

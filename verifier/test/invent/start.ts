@@ -8,12 +8,15 @@ import type { Dice, Signer } from "./cast.js";
 /** How far short of a limit on funds a late start is. */
 const ROOM = 3000n;
 
+/** Settings that an older table may have been made under. The last make its weights too large for 64 bits. */
+const OTHER_UNITS = [{}, { puzzle: "argon2id" }, { workMs: 604_800_000n }, { cost: 2 ** 31, workMs: 604_800_000n }];
+
 /** Params that mostly measure work in the same units as each other. */
 export function inventParams(dice: Dice, version: number): pb.Params {
   return create(pb.ParamsSchema, {
     puzzle: "sha256-chain",
     cost: dice.oneIn(8) ? 2 : 1,
-    minScore: dice.oneIn(20) ? 20_000n : dice.pick([3n, 9n]),
+    minScore: dice.oneIn(20) ? 20_000n : dice.pick(version < 3 ? [3n, 9n] : [3n, 9n, 50n]),
     maxClaims: dice.pick([4, 16, 100, 100]),
     workMs: dice.oneIn(6) ? 3000n : 2000n,
     validationMs: dice.pick([600n, 2000n, 3000n, 3000n]),
@@ -48,7 +51,7 @@ export function inventStart(dice: Dice, version: number, hosts: Signer[], roster
   );
   for (const account of accounts.filter(({ weight }) => weight > 0n)) {
     account.bond = dice.pick([0n, 50n, 400n]);
-    if (version > 1) account.unpaid = dice.pick([0n, 0n, 500n, 5000n, MAX_INT64 - 10n]);
+    if (version === 2) account.unpaid = dice.pick([0n, 0n, 500n, 5000n, MAX_INT64 - 10n]);
   }
   if (dice.oneIn(2)) at(accounts, 0).balance += MAX_INT64 - ROOM - held();
   // Under rules 2 the totals are about to wrap around.
@@ -57,6 +60,7 @@ export function inventStart(dice: Dice, version: number, hosts: Signer[], roster
   if (version > 1) {
     const origin = { params, carriedEpochs: dice.pick([0, 2]) };
     start.tableOrigin = create(pb.TableOriginSchema, origin);
+    if (version >= 3) start.tableOrigin.params = { ...params, ...dice.pick(OTHER_UNITS) };
   }
   return start;
 }

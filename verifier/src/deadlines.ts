@@ -1,0 +1,78 @@
+// The times of a sealed epoch, which all versions of the rules share.
+import type { Books } from "./books.js";
+import { least } from "./frame.js";
+
+export class Deadlines {
+  readonly seedAt: bigint;
+  midpoint: bigint;
+  deadline: bigint;
+  /** 0 until the deadline has passed. */
+  secondDeadline = 0n;
+  passed = { midpoint: false, deadline: false, secondDeadline: false, abandonment: false };
+  private abandonAt = 0n;
+  private lost = 0n;
+
+  constructor(
+    private readonly books: Books,
+    public dutiesExcused: boolean,
+  ) {
+    this.seedAt = books.now;
+    this.midpoint = books.now + books.timetable.validationMs / 2n;
+    this.deadline = books.now + books.timetable.validationMs;
+  }
+
+  /** Whether only open claims can still keep the epoch from settling. */
+  get allowSettlement(): boolean {
+    return this.passed.deadline && this.books.now >= this.books.timetable.graceEnd;
+  }
+
+  /** Whether a round's deadline has passed. */
+  isOver(round: number): boolean {
+    return round === 1 ? this.passed.deadline : this.passed.secondDeadline;
+  }
+
+  /** Charges an outage that lasted from the given stamp until now. */
+  chargeOutage(since: bigint): void {
+    const { now, timetable } = this.books;
+    if (this.passed.deadline) {
+      this.abandonAt += now - since;
+    } else {
+      this.lost += least(now, this.deadline) - since;
+      this.dutiesExcused ||= this.lost > timetable.validationMs / 50n;
+    }
+  }
+
+  /** Brings every time that is still to come within the timetable's windows, counted from now. */
+  hasten(): void {
+    const { now } = this.books;
+    const { validationMs, escalationMs } = this.books.timetable;
+    if (this.passed.deadline) {
+      this.abandonAt = least(this.abandonAt, now + escalationMs / 2n);
+      this.secondDeadline = least(this.secondDeadline, this.abandonAt);
+    } else {
+      this.dutiesExcused ||= now + validationMs < this.deadline;
+      this.midpoint = least(this.midpoint, now + validationMs / 2n);
+      this.deadline = least(this.deadline, now + validationMs);
+    }
+  }
+
+  /** Moves to the present stamp, and says which times that passes. */
+  advance(): Deadlines["passed"] {
+    const { now, timetable } = this.books;
+    const was = this.passed;
+    const deadline = now > this.deadline;
+    if (deadline && !was.deadline) this.secondDeadline = this.abandonAt = now + timetable.escalationMs / 2n;
+    this.passed = {
+      midpoint: now > this.midpoint,
+      deadline,
+      secondDeadline: deadline && now > this.secondDeadline,
+      abandonment: was.abandonment || (deadline && now >= this.abandonAt && now >= timetable.graceEnd),
+    };
+    return {
+      midpoint: this.passed.midpoint && !was.midpoint,
+      deadline: deadline && !was.deadline,
+      secondDeadline: this.passed.secondDeadline && !was.secondDeadline,
+      abandonment: this.passed.abandonment && !was.abandonment,
+    };
+  }
+}

@@ -1,0 +1,20 @@
+// The formulas for pace, pay and the next weight.
+import { greatest, least } from "./frame.js";
+
+/** Checking earns one of this many parts of the pay, and a weight moves one such part of the way to its pace. */
+const PARTS = 5n;
+
+/** The score that a work phase of the usual length would have given. */
+export function paceOf(score: bigint, workMs: bigint, workedMs: bigint): bigint {
+  return score === 0n ? 0n : greatest((score * workMs) / workedMs, 1n);
+}
+
+export function nextWeight(weight: bigint, pace: bigint): bigint {
+  return ((PARTS - 1n) * weight + pace) / PARTS;
+}
+
+export function reward(rate: bigint, pace: bigint, weight: bigint, slotsDone: bigint, slotsOwed: bigint): bigint {
+  const forAllSlots = rate * least(weight, pace);
+  const forChecking = slotsOwed === 0n ? forAllSlots : (forAllSlots * slotsDone) / slotsOwed;
+  return ((PARTS - 1n) * rate * pace + forChecking) / PARTS;
+}

@@ -1,0 +1,42 @@
+// What the upgrades to rules 2 and 3 do to the books and to votes already cast.
+import type { Books } from "./books.js";
+import { Court } from "./court.js";
+import { at, greatest, least } from "./frame.js";
+import type { Court as OldCourt } from "./rules2/court.js";
+
+/** Rules 2 raise the fee to the reward of this many units, or of fewer if the least score is below the full one. */
+const FEE_UNITS = 1600n;
+const FULL_FEE_SCORE = 16_384n;
+
+export function raiseFee(books: Books): void {
+  const { fee, rewardPerUnit, minScore } = books.nextParams;
+  const leastFee = (rewardPerUnit * FEE_UNITS * least(minScore, FULL_FEE_SCORE)) / FULL_FEE_SCORE;
+  books.nextParams = { ...books.nextParams, fee: greatest(fee, leastFee) };
+}
+
+/** Pays what rules 2 had left unpaid. */
+export function payBack(books: Books): void {
+  for (const [key, account] of [...books.accounts].sort(([a], [b]) => (a < b ? -1 : 1))) {
+    books.backPay.set(key, books.reward(account, account.unpaid));
+    account.unpaid = 0n;
+  }
+}
+
+/** Carries an epoch whose voting has begun over to rules 3. */
+export function inheritVotes(old: OldCourt): Court {
+  const court = new Court(old.sealed, true);
+  for (const trial of court.trials) {
+    const was = at(old.trials, trial.index);
+    const { opened, rulings, isFalse, accepted, verdict, resolution, first } = was;
+    const { calledAt, secondVotes, briefHash } = was.record(old.sealed.books.params);
+    Object.assign(trial, { opened, rulings, isFalse, accepted, verdict, resolution, calledAt });
+    trial.inherited = { secondVotes, briefHash };
+    court.changed.add(trial);
+    if (!first) continue;
+    trial.hasFirstCommittee = true;
+    trial.first.votes.set(first.votes);
+    trial.first.valid = first.valid;
+    trial.first.invalid = first.invalid;
+  }
+  return court;
+}
