@@ -41,7 +41,7 @@ var hashers = map[string]hasher{
 	"payout":     signed(func(id []byte, p *pb.Payout) []byte { return ChainPayout(nil, id, p) }),
 }
 
-func TestHashesAndBriefsMatchVectors(t *testing.T) {
+func TestHashesMatchVectors(t *testing.T) {
 	var v struct {
 		Note    string
 		Network vectors.Hex
@@ -50,12 +50,8 @@ func TestHashesAndBriefsMatchVectors(t *testing.T) {
 			Message json.RawMessage
 			Hash    vectors.Hex
 		}
-		Brief struct {
-			Claim, Check               uint32
-			Score                      uint64
-			Host, Outputs, Brief, Hash vectors.Hex
-			BriefsHash                 vectors.Hex `json:"briefs_hash"`
-		}
+		// Brief is of rules 2, whose package checks it.
+		Brief json.RawMessage
 	}
 	if err := vectors.Load("protocol.json", &v); err != nil || len(v.Hashes) < len(hashers) {
 		t.Fatalf("%d vectors: %v", len(v.Hashes), err)
@@ -64,14 +60,6 @@ func TestHashesAndBriefsMatchVectors(t *testing.T) {
 		if got, err := hashers[c.Kind](v.Network, c.Message); err != nil || !bytes.Equal(got, c.Hash) {
 			t.Errorf("%s: hash %x, error %v", c.Kind, got, err)
 		}
-	}
-	b := NewBrief(v.Brief.Claim, Key(v.Brief.Host), v.Brief.Score, v.Brief.Outputs)
-	if !bytes.Equal(b[:], v.Brief.Brief) || b.Hash().Check() != v.Brief.Check || b.Claim() != v.Brief.Claim || b.Score() != v.Brief.Score {
-		t.Errorf("brief %x with check %d", b[:], b.Hash().Check())
-	}
-	ballot := SetVotes(new(pb.Ballot), b.Vote(ChoiceValid), Vote{})
-	if b.Hash() != BriefHash(v.Brief.Hash) || !bytes.Equal(ballot.GetBriefsHash(), v.Brief.BriefsHash) {
-		t.Errorf("brief hash %x, briefs hash %x", b.Hash(), ballot.GetBriefsHash())
 	}
 }
 

@@ -23,7 +23,9 @@ export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array): void
   const row = court.sealed.rowOf(ballot);
   const round = court.rounds[ballot.round - 1]?.round;
   demand(round, "the epoch has no second committees");
-  const votes = round.decodeVotes(ballot.votes).map((vote) => ({ ...vote, fate: fateOf(court, round.number, row, vote) }));
+  const votes = round
+    .decodeVotes(ballot.votes)
+    .map((vote) => ({ ...vote, fate: fateOf(court, round.number, row, vote) }));
   const taken = court.sealed.takeBallot(hash, row, round.number, votes);
   if (!taken) return;
 

@@ -19,7 +19,8 @@ export function openingHash(network: Bytes, o: pb.Opening): Bytes {
 
 export function ballotHash(network: Bytes, b: pb.Ballot): Bytes {
   const seat = [b.seat?.offset ?? 0, b.seat?.weight ?? 0];
-  if (b.votes.length > 0) return H("votes", network, b.epoch, b.round, b.sealId, b.validator, seat, b.briefsHash, b.votes);
+  if (b.votes.length > 0)
+    return H("votes", network, b.epoch, b.round, b.sealId, b.validator, seat, b.briefsHash, b.votes);
   const votes = [b.claims, b.choices, b.checks].map((items) => [items.length, ...items]);
   return H("ballot", network, b.epoch, b.round, b.sealId, b.validator, seat, ...votes, optional(b.briefsHash));
 }

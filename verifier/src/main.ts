@@ -44,7 +44,8 @@ async function recount(path: string, networkFile: string, withoutOpenings: boole
   const network = networkFile ? await readNetwork(networkFile) : undefined;
   const report: Report = { ok: true, epochs: [], unchecked: [] };
   if (!network) report.unchecked.push("that the keys are your network's: give --network");
-  if (withoutOpenings) report.unchecked.push("the proofs of pruned openings, and under rules 1 and 2 the rulings on them");
+  if (withoutOpenings)
+    report.unchecked.push("the proofs of pruned openings, and under rules 1 and 2 the rulings on them");
   try {
     for await (const verified of verifyPath(path, { network, withoutOpenings })) {
       report.epochs.push(describe(verified));

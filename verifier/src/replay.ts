@@ -80,7 +80,9 @@ export class Replay {
     books.now = stamp;
     this.chargeAnyOutage(since);
     this.advance();
-    batch?.commands.forEach(({ kind }, i) => within(`command ${i} (${kind.case})`, () => this.run(kind)));
+    const commands = (batch?.commands ?? []).map(({ kind }, i) => ({ kind, i, last: kind.case === "ballot" }));
+    if (books.rules >= 3) commands.sort((a, b) => Number(a.last) - Number(b.last));
+    for (const { kind, i } of commands) within(`command ${i} (${kind.case})`, () => this.run(kind));
     if (this.stage.phase !== "court") return;
     const { court } = this.stage;
     if (court instanceof Court) court.endEntry();
@@ -303,7 +305,10 @@ export class Replay {
       stage.seal.seed = signature;
       stage.seal.id = hashes.sealId(books.networkId, stage.seal);
       const sealed = new Sealed(books, this.table, stage.seal, stage.selection, summary.dutiesExcused);
-      this.enter({ phase: "court", court: books.rules < 3 ? new OldCourt(sealed, this.briefHashes) : new Court(sealed) });
+      this.enter({
+        phase: "court",
+        court: books.rules < 3 ? new OldCourt(sealed, this.briefHashes) : new Court(sealed),
+      });
       return;
     }
     this.challenges.add(hex(signature));

@@ -1,7 +1,7 @@
 // One round of voting: what each slot checks, its tag, and how votes and briefs are encoded.
 import { EMPTY, H, at, sha256, u32, u64 } from "./frame.js";
 import { SAMPLES } from "./puzzle.js";
-import { encodeSamples, type Samples } from "./samples.js";
+import { ALL_SAMPLES, SAMPLES_BYTES, decodeSamples, encodeSamples, type Samples } from "./samples.js";
 
 /** Only a keeper can cover the samples below this one. */
 export const FIRST_VOTED_SAMPLE = 2;
@@ -9,6 +9,9 @@ export const VOTE_BYTES = 12;
 const PLACE_BYTES = 4;
 const KEY_BYTES = 15;
 export const ZERO_TAG: Uint8Array = new Uint8Array(VOTE_BYTES - PLACE_BYTES);
+
+/** Where a brief's parts start, after the claim's index. */
+const BRIEF = { host: 4, score: 36, listed: 44 };
 
 /** A committee's slots, the samples in a slot's window, and the valid slots that cover a sample. */
 const FIRST = { slots: 128, width: 9, need: 7 };
@@ -88,6 +91,19 @@ export class Round {
 
   encodeBrief({ claim, host, score, listed }: Brief): Uint8Array {
     return Buffer.concat([u32(claim), host, u64(score), this.number === 1 ? EMPTY : encodeSamples(listed)]);
+  }
+
+  decodeBriefs(briefs: Uint8Array): Brief[] {
+    const size = BRIEF.listed + (this.number === 1 ? 0 : SAMPLES_BYTES);
+    return Array.from({ length: briefs.length / size }, (_, i) => {
+      const brief = Buffer.from(briefs.subarray(i * size, (i + 1) * size));
+      return {
+        claim: brief.readUInt32BE(0),
+        host: brief.subarray(BRIEF.host, BRIEF.score),
+        score: brief.readBigUInt64BE(BRIEF.score),
+        listed: this.number === 1 ? ALL_SAMPLES : decodeSamples(brief.subarray(BRIEF.listed)),
+      };
+    });
   }
 
   private place(claim: number, slot: number): Uint8Array {

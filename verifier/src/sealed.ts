@@ -10,6 +10,7 @@ import { EMPTY, at, hex, same } from "./frame.js";
 import { chainPayout } from "./hashes.js";
 
 const MAX_NOTED = 64;
+/** Only under rules 1 and 2. */
 const MAX_REFUSED_LESS_COUNTED = 4096;
 
 /** The byte of a valid vote in a claim's record. */
@@ -120,13 +121,18 @@ export class Sealed {
   }
 
   /** Takes a ballot and notes its refused votes, unless it is a repeat or past a limit. Returns whether it did. */
-  takeBallot(hash: Uint8Array, row: number, round: number, votes: { claim: number | bigint; fate: pb.Fate }[]): boolean {
+  takeBallot(
+    hash: Uint8Array,
+    row: number,
+    round: number,
+    votes: { claim: number | bigint; fate: pb.Fate }[],
+  ): boolean {
     const refusals = at(this.refusals, row);
     const refused = votes.filter(({ fate }) => fate !== pb.Fate.COUNTED);
     const counted = votes.length - refused.length;
     if (this.ballots.has(hex(hash))) return false;
     if (counted === 0 && refusals.noted.length >= MAX_NOTED) return false;
-    if (refused.length > 0 && refusals.excess > MAX_REFUSED_LESS_COUNTED) return false;
+    if (this.books.rules < 3 && refused.length > 0 && refusals.excess > MAX_REFUSED_LESS_COUNTED) return false;
     this.ballots.add(hex(hash));
     refusals.excess += refused.length - counted;
     for (const { claim, fate } of refused.slice(0, MAX_NOTED - refusals.noted.length)) {

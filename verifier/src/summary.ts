@@ -20,7 +20,9 @@ export function countsOf({ books, table, selection, deadlines }: Sealed, hosts: 
     rejected: facts(pb.Outcome.REJECTED),
     abandoned: facts(pb.Outcome.ABANDONED),
     called: sum(({ calledAt }) => calledAt > 0n),
-    slots: BigInt(sum(({ openedAt, firstVotes }) => openedAt > 0n && openedAt <= deadlines.midpoint && firstVotes.length)),
+    slots: BigInt(
+      sum(({ openedAt, firstVotes }) => openedAt > 0n && openedAt <= deadlines.midpoint && firstVotes.length),
+    ),
     slotsVoted: BigInt(sum(({ firstVotes }) => firstVotes.filter((vote) => vote !== 0 && vote !== UNMARKED).length)),
     validators: table.rows.length,
     keeperSamples: BigInt(sum(({ rulings }) => rulings.reduce((n, ruling) => n + samplesIn(ruling), 0))),

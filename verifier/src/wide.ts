@@ -32,4 +32,3 @@ export function provesWideRoot(opened: Opened): boolean {
   const top = node(0, Number(score), [...shown.keys()]);
   return read === proof.length && same(H("root", score, top), root);
 }
-

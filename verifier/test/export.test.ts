@@ -7,6 +7,7 @@ import * as pb from "../gen/assay/v1/record_pb.js";
 import { BadInput, Discrepancy } from "../src/errors.js";
 import { Reader, readItems, type Item } from "../src/export.js";
 import { at, hex, sha256, u64 } from "../src/frame.js";
+import { decodeSamples, encodeSamples } from "../src/samples.js";
 import { verifyExport } from "../src/verify.js";
 import { assay, scratch, verifier, writeExport } from "./project.js";
 
@@ -101,9 +102,9 @@ const planted: [string, RegExp, (items: Item[]) => unknown][] = [
       (start.params ?? assert.fail()).maxClaims = 0;
     },
   ],
-  ["a wrong version", /version 1, but settles under rules 2/, (x) => (first(only(x, "network")).version = 1)],
+  ["a wrong version", /version 1, but settles under rules 3/, (x) => (first(only(x, "network")).version = 1)],
   ["a wrong seed", /^the summary: in seal.seed/, (x) => flip(first(only(x, "epoch")).seal?.seed ?? assert.fail())],
-  ["a forged vote", /\(ballot\): it is not signed/, (x) => (first(logged(x, "ballot")).choices[0] = 129n)],
+  ["a forged vote", /\(ballot\): it is not signed/, (x) => flip(first(logged(x, "ballot")).votes.subarray(-1))],
   ["a forged claim", /\(claim\): it is not signed/, (x) => first(logged(x, "claim")).score++],
   ["a forged order", /\(order\): it is not signed/, (x) => (first(logged(x, "order")).holdEpoch = 99n)],
   [
@@ -111,21 +112,28 @@ const planted: [string, RegExp, (items: Item[]) => unknown][] = [
     /\(claim\): the log never made its challenge/,
     (x) => logged(x, "share").forEach(({ partial }) => flip(partial)),
   ],
+  ["an altered digest", /\(opening\): .* logged digest/, (x) => flip(first(logged(x, "opening")).proofDigest)],
   ["an altered output", /\(opening\): its proof/, (x) => flip(first(logged(x, "opening")).outputs)],
   [
     "right work ruled wrong",
     /\(ruling\): .* is clean/,
-    (x) => (first(logged(x, "ruling"), (r) => !r.wrong).wrong = true),
+    (x) => {
+      const ruling = first(logged(x, "ruling"), (r) => !r.wrong);
+      Object.assign(ruling, { wrong: true, sample: at(decodeSamples(ruling.clean), 0), clean: encodeSamples([]) });
+    },
   ],
   [
     "wrong work ruled right",
     /\(ruling\): it is clean/,
-    (x) => (first(logged(x, "ruling"), (r) => r.wrong).wrong = false),
+    (x) => {
+      const ruling = first(logged(x, "ruling"), (r) => r.wrong);
+      Object.assign(ruling, { wrong: false, sample: 0, clean: encodeSamples([ruling.sample]) });
+    },
   ],
   [
     "a misquoted output",
-    /\(ruling\): it misquotes/,
-    (x) => flip(first(logged(x, "ruling"), (r) => r.wrong).rightOutput),
+    /^host \w+: in claim.finding.opened_output/,
+    (x) => flip(first(only(x, "host"), (host) => host.claim?.finding).claim?.finding?.openedOutput ?? assert.fail()),
   ],
   ["a stamp that goes back", /stamp goes back/, (x) => (at(only(x, "entry"), 9).stamp = 1n)],
   [
@@ -188,10 +196,10 @@ test("bad input exits 2 with one line of reason", async () => {
   writeFileSync(cut, readFileSync(join(exports, "epoch-1")).subarray(0, 50_000));
   writeFileSync(empty, "");
   writeExport(early, items.slice(0, -9));
-  for (const opening of logged(items, "opening")) opening.outputs = opening.proof = new Uint8Array();
+  for (const opening of logged(items, "opening")) opening.proof = new Uint8Array();
   writeExport(pruned, items);
   const later = join(folder, "later");
-  first(only(items, "network")).version = 3;
+  first(only(items, "network")).version = 4;
   writeExport(later, items);
   for (const path of [cut, early, pruned, later, empty, networkFile, folder, join(folder, "absent")]) {
     const { status, stderr } = verifier(path);

@@ -53,7 +53,7 @@ test("released networks verify across an upgrade in each phase, after a short st
       const whole = recount(join(networks, name, "exports"), network);
       assert.deepEqual(
         whole.map(({ rules }) => rules),
-        [format, format, 2, 2],
+        [format, format, 3, 3],
         name,
       );
       assert.deepEqual(recount(join(networks, name, "pruned"), network, "--without-openings"), whole, name);

@@ -4,13 +4,18 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { Court } from "../src/court.js";
 import { EMPTY, at } from "../src/frame.js";
 import * as hashes from "../src/hashes.js";
+import { VOTE_BYTES } from "../src/round.js";
+import { Court as OldCourt } from "../src/rules2/court.js";
+import { encodeSamples } from "../src/samples.js";
 import { newSigner } from "./invent/cast.js";
-import * as hosts from "./invent/hosts.js";
 import { Invention } from "./invent/invention.js";
 import { signOrder } from "./invent/operator.js";
 import type { Kind, Scene } from "./invent/scene.js";
+import * as voting from "./invent/voting.js";
+import * as voting2 from "./invent/voting2.js";
 import { assay, scratch, verifier, writeExport } from "./project.js";
 
 const IDENTITY = Uint8Array.of(1, ...new Uint8Array(31));
@@ -37,14 +42,58 @@ function goodbye(epochsAhead: bigint, stranger = false): Maker {
   };
 }
 
+/** A ballot in the form of another version than its batch's. */
 function ballotOfVersion(version: number): Maker {
   return (scene) => {
     const { stage } = scene.replay;
     if (stage.phase !== "court") return undefined;
+    const { sealed } = stage.court;
     scene.version = version;
-    return hosts.ballot(scene, stage.court);
+    return version < 3 ? voting2.ballot(scene, new OldCourt(sealed)) : voting.ballot(scene, new Court(sealed));
   };
 }
+
+/** Makes a command about the first claim that is accepted and closed, which no sound command can change. */
+function onClosedClaim(make: (scene: Scene, court: Court, opened: pb.Opening, claim: number) => Kind): Maker {
+  return (scene) => {
+    const { stage } = scene.replay;
+    const court = stage.phase === "court" && stage.court instanceof Court ? stage.court : undefined;
+    const trial = court?.trials.find(({ opened, accepted, closed }) => opened && accepted && closed);
+    return court && trial?.opened && make(scene, court, trial.opened, trial.index);
+  };
+}
+
+function ballot(change: (ballot: pb.Ballot) => Partial<pb.Ballot>): Maker {
+  return onClosedClaim((scene, court) => {
+    const { value: made } = voting.ballot(scene, court);
+    const value = { ...made, ...change(made) };
+    const signature = scene.signer(value.validator).sign(hashes.ballotHash(scene.books.networkId, value));
+    return { case: "ballot", value: { ...value, signature } };
+  });
+}
+
+function opening(change: (opening: pb.Opening) => Partial<pb.Opening>): Maker {
+  return onClosedClaim((_, __, opened) => ({ case: "opening", value: { ...opened, ...change(opened) } }));
+}
+
+function ruling(fields: Partial<pb.Ruling>): Maker {
+  return onClosedClaim(({ books: { epoch } }, _, __, claim) => {
+    const value = create(pb.RulingSchema, { epoch, claim, keeper: 1n, clean: encodeSamples([0]) });
+    return { case: "ruling", value: { ...value, ...fields } };
+  });
+}
+
+function call(fields: Partial<pb.Call>): Maker {
+  return onClosedClaim(({ books: { epoch, roster } }, _, __, claim) => {
+    const value = create(pb.CallSchema, { epoch, keeper: at(roster.keepers, 0).id, claims: [claim] });
+    return { case: "call", value: { ...value, ...fields } };
+  });
+}
+
+const callBeforeTheSeed: Maker = ({ books: { epoch } }) => ({
+  case: "call",
+  value: create(pb.CallSchema, { epoch, keeper: 1n, claims: [0] }),
+});
 
 /** Changed shares of the challenge, from one keeper or from all. */
 function shares(keepers: "one" | "all", change: (share: pb.Share) => Partial<pb.Share>): Maker {
@@ -107,6 +156,36 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
   [2, "shares of another generation", PASSED_OVER, shares("all", (s) => ({ generation: s.generation + 1n }))],
   [2, "shares of no keeper", PASSED_OVER, shares("all", ({ keeper }) => ({ keeper: keeper + 99n }))],
   [2, "a share of no purpose", NAMED, shares("one", () => ({ purpose: pb.Purpose.UNSPECIFIED }))],
+  [2, "a ballot with tags", NAMED, ballotOfVersion(3)],
+  [2, "a call", NAMED, callBeforeTheSeed],
+  [3, "a ballot with choices", NAMED, ballotOfVersion(2)],
+  [3, "a ballot with a torn vote", NAMED, ballot(({ votes }) => ({ votes: votes.subarray(1) }))],
+  [
+    3,
+    "a ballot with a vote twice",
+    NAMED,
+    ballot(({ votes }) => ({ votes: Buffer.concat([votes.subarray(0, VOTE_BYTES), votes]) })),
+  ],
+  [3, "a ballot with no hash of its briefs", NAMED, ballot(() => ({ briefsHash: EMPTY }))],
+  [3, "a ballot for a third round", NAMED, ballot(() => ({ round: 3 }))],
+  [3, "an opening again", PASSED_OVER, opening(() => ({}))],
+  [3, "an opening with no digest", NAMED, opening(() => ({ proofDigest: EMPTY }))],
+  [3, "an opening with another digest", NAMED, opening(({ root }) => ({ proof: root }))],
+  [3, "an opening with too few outputs", NAMED, opening(({ outputs }) => ({ outputs: outputs.subarray(4) }))],
+  [3, "a ruling on an accepted claim", PASSED_OVER, ruling({})],
+  [3, "a ruling on no sample", PASSED_OVER, ruling({ clean: encodeSamples([]) })],
+  [3, "a ruling with a short set", NAMED, ruling({ clean: Uint8Array.of(1) })],
+  [3, "a ruling with a scope", NAMED, ruling({ scope: pb.Scope.SPOT })],
+  [3, "a clean ruling that names a sample", NAMED, ruling({ sample: 5 })],
+  [3, "a ruling on sample 128", NAMED, ruling({ wrong: true, sample: 128 })],
+  [3, "a ruling on no claim", NAMED, ruling({ claim: 999 })],
+  [3, "a ruling for the next epoch", NAMED, ruling({ epoch: 9999n })],
+  [3, "a call of an accepted claim", PASSED_OVER, call({})],
+  [3, "a call of nothing", PASSED_OVER, call({ claims: [] })],
+  [3, "a call of no claim", PASSED_OVER, call({ claims: [999] })],
+  [3, "a call by no keeper", PASSED_OVER, call({ keeper: 999n })],
+  [3, "a call for a later epoch", NAMED, call({ epoch: 9999n })],
+  [3, "a call before the seed", NAMED, callBeforeTheSeed],
 ];
 
 for (const [i, [version, name, exitCode, make]] of strays.entries()) {

@@ -3,27 +3,20 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fromJson, type DescMessage, type JsonValue, type MessageShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
-import { NO_BRIEF } from "../src/ballots.js";
 import { blsSignedBy } from "../src/bls.js";
+import { provesCompactRoot, saltOf } from "../src/compact.js";
 import { Draw, Table } from "../src/draw.js";
 import { isUsableKey, signedBy } from "../src/ed25519.js";
 import { Discrepancy } from "../src/errors.js";
-import { EMPTY, H, at, hex } from "../src/frame.js";
+import { EMPTY, H, at, hex, same } from "../src/frame.js";
 import * as hashes from "../src/hashes.js";
-import {
-  SAMPLES,
-  briefOf,
-  checkOf,
-  firstWrong,
-  hashBrief,
-  jobOf,
-  picksOf,
-  provesRoot,
-  unitOutput,
-} from "../src/puzzle.js";
+import { SAMPLES, jobOf, picksOf, shortOutput, shortRunner, unitOutput } from "../src/puzzle.js";
+import { NO_BRIEF, briefOf, checkOf, firstWrong, hashBrief } from "../src/rules2/briefs.js";
+import { ALL_SAMPLES } from "../src/samples.js";
+import { provesWideRoot } from "../src/wide.js";
 import { unhex, vectors } from "./project.js";
 
-test("every hash and the brief match their vectors", () => {
+test("every hash and the brief of rules 2 match their vectors", () => {
   const file = vectors<{
     network: string;
     hashes: { kind: string; message: JsonValue; hash: string }[];
@@ -77,17 +70,20 @@ for (const vector of vectors<{ cases: SignatureCase[] }>("signature").cases) {
   });
 }
 
+type OpeningCase = Record<"name" | "root" | "outputs" | "proof", string> & {
+  score: number;
+  valid: boolean;
+  first_wrong?: number;
+};
+
 test("units, picks and openings match their vectors", () => {
   const file = vectors<
-    Record<"network" | "challenge" | "host" | "seal_id" | "job", string> & {
+    Record<"network" | "challenge" | "host" | "seal_id" | "job" | "salt", string> & {
       epoch: number;
       units: { kind: string; cost: number; unit: number; output: string }[];
       picks: { score: number; picks: number[] }[];
-      openings: (Record<"name" | "root" | "outputs" | "proof", string> & {
-        score: number;
-        valid: boolean;
-        first_wrong?: number;
-      })[];
+      openings: OpeningCase[];
+      compact_openings: OpeningCase[];
     }
   >("puzzle");
   const [sealId, host] = [unhex(file.seal_id), unhex(file.host)];
@@ -97,13 +93,29 @@ test("units, picks and openings match their vectors", () => {
     assert.equal(hex(unitOutput({ puzzle: kind, cost }, job, unit)), output);
   }
   for (const { score, picks } of file.picks) assert.deepEqual(picksOf(sealId, host, BigInt(score)), picks);
+  const salt = saltOf(unhex(file.network), BigInt(file.epoch), host);
+  assert.equal(hex(salt), file.salt);
+  const puzzle = { puzzle: "sha256-chain", cost: 1 };
+  const openedIn = (o: OpeningCase) => {
+    return {
+      sealId,
+      host,
+      score: BigInt(o.score),
+      root: unhex(o.root),
+      outputs: unhex(o.outputs),
+      proof: unhex(o.proof),
+    };
+  };
   for (const o of file.openings) {
-    const [root, outputs, proof] = [unhex(o.root), unhex(o.outputs), unhex(o.proof)];
-    const opened = { sealId, host, score: BigInt(o.score), root, outputs, proof };
-    assert.equal(provesRoot(opened), o.valid, o.name);
+    assert.equal(provesWideRoot(openedIn(o)), o.valid, o.name);
+    if (o.valid) assert.equal(firstWrong(puzzle, job, openedIn(o), 0, SAMPLES)?.sample ?? -1, o.first_wrong, o.name);
+  }
+  for (const o of file.compact_openings) {
+    assert.equal(provesCompactRoot(salt, openedIn(o)), o.valid, o.name);
     if (!o.valid) continue;
-    const wrong = firstWrong({ puzzle: "sha256-chain", cost: 1 }, job, opened, 0, SAMPLES);
-    assert.equal(wrong?.sample ?? -1, o.first_wrong, o.name);
+    const run = shortRunner(puzzle, job, openedIn(o));
+    const wrong = ALL_SAMPLES.findIndex((sample) => !same(run(sample), shortOutput(unhex(o.outputs), sample)));
+    assert.equal(wrong, o.first_wrong, o.name);
   }
 });
 

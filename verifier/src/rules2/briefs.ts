@@ -39,4 +39,3 @@ export function hashBrief(brief: Uint8Array): Uint8Array {
 export function checkOf(briefHash: Uint8Array): number {
   return Buffer.from(briefHash).readUInt32BE(0);
 }
-

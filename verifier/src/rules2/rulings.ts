@@ -40,7 +40,8 @@ export function samplesRun(ruling: Ruling): number {
 function rerun({ books, seal }: Sealed, { opened }: Trial, ruling: Ruling): void {
   demand(opened, "the claim is not opened");
   const [from, to] = samplesOf(ruling);
-  if (opened.outputs.length === 0) return demand(ruling.sample < to, `it names sample ${ruling.sample}, which it does not cover`);
+  if (opened.outputs.length === 0)
+    return demand(ruling.sample < to, `it names sample ${ruling.sample}, which it does not cover`);
   const job = jobOf(books.networkId, books.epoch, seal.challenge, opened.host);
   const wrong = firstWrong(books.params, job, opened, from, to);
   if (!wrong) return demand(!ruling.wrong, `it calls sample ${ruling.sample} wrong, but the re-run is clean`);

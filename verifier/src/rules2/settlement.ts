@@ -34,7 +34,12 @@ export function settle(court: Court, workedMs: bigint): Settlement {
     const { owed, done, backed }: Conduct = validator ? at(conduct, validator.row) : { owed: 0, done: 0 };
     const [offence, offenceClaim] = offenceOf(books.rules, trial, validator?.falseOn, backed);
     const duty = { slotsOwed: BigInt(sealed.deadlines.dutiesExcused ? done : owed), slotsDone: BigInt(done) };
-    const payout = create(pb.PayoutSchema, { offence, offenceClaim, left: books.leaving.has(hex(account.key)), ...duty });
+    const payout = create(pb.PayoutSchema, {
+      offence,
+      offenceClaim,
+      left: books.leaving.has(hex(account.key)),
+      ...duty,
+    });
     const innocent = offence === pb.Offence.UNSPECIFIED;
     const score = innocent && trial?.accepted ? trial.claim.score : 0n;
     return { ...member, trial, payout, weight: account.weight, score, stays: innocent && !payout.left };

@@ -44,7 +44,8 @@ export interface Plan {
  */
 export function planOf(seed: number, latest: number): Plan {
   const [phase, pruned] = [PHASES[seed % 10], seed % 3 === 0];
-  if (phase) return { seed, version: latest === 2 || seed % 30 >= 20 ? 1 : 2, upgrade: { to: latest, in: phase }, pruned };
+  if (phase)
+    return { seed, version: latest === 2 || seed % 30 >= 20 ? 1 : 2, upgrade: { to: latest, in: phase }, pruned };
   return { seed, version: latest === 2 && seed % 10 === PHASES.length ? 1 : latest, pruned };
 }
 

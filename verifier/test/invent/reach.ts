@@ -122,7 +122,8 @@ const UNDER_RULES_3: Situations = {
   "upheld by keepers after a call": anyClaim((c) => c.calledAt && c.resolution?.basis === pb.Basis.RERUN),
   "a call too late to be owed": anyClaim((c, epoch) => c.calledAt > epoch.deadline),
   "early votes that are void": anyClaim((c) => c.openedAt && c.firstVotes.includes(UNMARKED)),
-  "a fee for an unopened claim": ({ epoch, hosts }) => hosts.some((h) => (h.payout?.fee ?? 0) > (epoch.params?.fee ?? 0)),
+  "a fee for an unopened claim": ({ epoch, hosts }) =>
+    hosts.some((h) => (h.payout?.fee ?? 0) > (epoch.params?.fee ?? 0)),
   "a backed false claim": anyHost(({ payout }) => payout?.offence === pb.Offence.BACKED_FALSE_CLAIM),
   "a pace below the score": anyHost(({ claim, payout }) => claim && payout?.pace && payout.pace < claim.score),
   "a goodbye": anyHost(({ payout }) => payout?.left),
@@ -134,7 +135,9 @@ const UNDER_RULES_3: Situations = {
   "stands, in unknown units": ({ epoch, after }) => epoch.tableRule === pb.TableRule.STANDS && !origin(after),
   "a table that would be empty": ({ after }) => after.tableOrigin?.carriedEpochs,
   "a table that is no longer carried": ({ epoch, after }) => epoch.carriedEpochs && !after.tableOrigin?.carriedEpochs,
-  "new votes on a wide opening": anyClaim((c, e) => e.wideOpenings && !e.inheritedVotes && c.firstVotes.includes(VALID)),
+  "new votes on a wide opening": anyClaim(
+    (c, e) => e.wideOpenings && !e.inheritedVotes && c.firstVotes.includes(VALID),
+  ),
   "inherited votes that pass": anyClaim(
     ({ verdict }, e) => e.inheritedVotes && verdict?.outcome === pb.Outcome.PASSED && verdict.stamp >= e.upgradedAt,
   ),

@@ -4,6 +4,7 @@ import * as pb from "../../gen/assay/v1/record_pb.js";
 import type { Court } from "../../src/court.js";
 import { at, same } from "../../src/frame.js";
 import { ballotHash } from "../../src/hashes.js";
+import { MAX_VOTES } from "../../src/limits.js";
 import { SAMPLES, jobOf, shortOutput, shortRunner } from "../../src/puzzle.js";
 import { ZERO_TAG, type Vote } from "../../src/round.js";
 import { ALL_SAMPLES, encodeSamples } from "../../src/samples.js";
@@ -15,12 +16,13 @@ const rightOutputs = new WeakMap<pb.Claim, Uint8Array[]>();
 
 function rightOutputsOf({ sealed: { books, seal } }: Court, { claim }: Trial): Uint8Array[] {
   const job = jobOf(books.networkId, books.epoch, seal.challenge, claim.host);
-  const outputs = rightOutputs.get(claim) ?? ALL_SAMPLES.map(shortRunner(books.params, job, { ...claim, sealId: seal.id }));
+  const outputs =
+    rightOutputs.get(claim) ?? ALL_SAMPLES.map(shortRunner(books.params, job, { ...claim, sealId: seal.id }));
   rightOutputs.set(claim, outputs);
   return outputs;
 }
 
-export function ballot(scene: Scene, court: Court): Kind {
+export function ballot(scene: Scene, court: Court): Extract<Kind, { case: "ballot" }> {
   const { dice, books, odds } = scene;
   const { table, seal } = court.sealed;
   const row = dice.below(table.rows.length);
@@ -37,7 +39,8 @@ export function ballot(scene: Scene, court: Court): Kind {
     if (!committee && !dice.oneIn(10)) continue;
     const lie = dice.oneIn(odds.lie) ? dice.pick(["zero", "copy", "copy", "junk", "some junk"]) : "none";
     const right = rightOutputsOf(court, trial);
-    const outputOf = (sample: number) => (lie === "copy" && opened ? shortOutput(opened.outputs, sample) : at(right, sample));
+    const outputOf = (sample: number) =>
+      lie === "copy" && opened ? shortOutput(opened.outputs, sample) : at(right, sample);
     (committee?.rows ?? draw.committee(claim)).forEach((holder, slot) => {
       if (holder !== row) return;
       const zero = lie === "zero" || (lie === "none" && trial.isFalse);
@@ -46,14 +49,15 @@ export function ballot(scene: Scene, court: Court): Kind {
       add({ claim, slot, tag: zero ? ZERO_TAG : round.tag(tagKey, claim, slot, outputs) });
     });
   }
-  const stray = (claim: number, slot: number) => add({ claim, slot, tag: dice.pick([ZERO_TAG, ZERO_TAG.map(() => 1)]) });
+  const stray = (claim: number, slot: number) =>
+    add({ claim, slot, tag: dice.pick([ZERO_TAG, ZERO_TAG.map(() => 1)]) });
   if (votes.size === 0 || dice.oneIn(6)) stray(dice.below(court.trials.length + 1), dice.below(round.slots));
   if (dice.oneIn(odds.flood)) for (let place = 0; place < FLOOD_VOTES; place++) stray(court.trials.length + place, 0);
 
   const sorted = [...votes].sort(([a], [b]) => a - b).map(([, vote]) => vote);
   const value = create(pb.BallotSchema, { epoch: books.epoch, round: round.number, sealId: seal.id, validator: key });
   value.seat = create(pb.SeatSchema, { offset, weight });
-  value.votes = round.encodeVotes(sorted.slice(0, 4096));
+  value.votes = round.encodeVotes(sorted.slice(0, MAX_VOTES));
   // The log does not look at it.
   value.briefsHash = dice.bytes();
   value.signature = scene.signer(key).sign(ballotHash(books.networkId, value));

@@ -15,7 +15,9 @@ import type { Kind, Scene } from "./scene.js";
 /** The first wrong sample of an opened claim in the given range. */
 function rerun({ books, openings }: Scene, { claim }: Trial, from: number, to: number) {
   const whole = openings.get(hex(claim.host));
-  return whole && firstWrong(books.params, jobOf(books.networkId, books.epoch, claim.challenge, claim.host), whole, from, to);
+  return (
+    whole && firstWrong(books.params, jobOf(books.networkId, books.epoch, claim.challenge, claim.host), whole, from, to)
+  );
 }
 
 const honestChoices = new WeakMap<Trial, number>();
@@ -51,7 +53,6 @@ export function ballot(scene: Scene, court: Court): Kind {
   value.signature = scene.signer(key).sign(hashes.ballotHash(books.networkId, value));
   return { case: "ballot", value };
 }
-
 
 export function ruling(scene: Scene, court: Court): Kind | undefined {
   const { dice, books } = scene;
