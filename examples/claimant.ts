@@ -3,11 +3,15 @@ import { setImmediate as letOthersRun } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { NodeService } from "../verifier/gen/assay/v1/api_pb.js";
 import { ClaimSchema, OpeningSchema, Phase } from "../verifier/gen/assay/v1/record_pb.js";
-import { at, least } from "../verifier/src/frame.js";
+import { stakeOf } from "../verifier/src/claims.js";
+import { saltOf } from "../verifier/src/compact.js";
+import { same } from "../verifier/src/frame.js";
 import { claimHash, openingHash } from "../verifier/src/hashes.js";
-import { SAMPLES, firstWrong, jobOf, picksOf, unitOutput } from "../verifier/src/puzzle.js";
-import { Work } from "../verifier/test/invent/cast.js";
-import { awaitTurn, type Attempt } from "./attempt.js";
+import { jobOf, picksOf, shortOutput, shortRunner, unitOutput } from "../verifier/src/puzzle.js";
+import { ALL_SAMPLES } from "../verifier/src/samples.js";
+import { compactWork, wideWork, type Work } from "../verifier/test/invent/work.js";
+import type { Attempt } from "./attempt.js";
+import { RULES } from "./keepers.js";
 import { Refused } from "./refusal.js";
 
 /** How long work may keep the host's other tasks waiting. */
@@ -48,32 +52,40 @@ export class Claimant {
   async open(): Promise<void> {
     const { keepers, key, watcher, epoch, params, signal } = this.attempt;
     const seal = await watcher.seal(signal);
-    const { score, root, opened, claimIndex } = watcher.standing;
+    const { score, root, opened } = watcher.standing;
     if (score === 0n || opened) return;
     // After a restart, the outputs have to be computed again.
     while (this.outputs.length < score) await this.work(Number(score));
 
-    const work = new Work(this.outputs.slice(0, Number(score)));
-    const picks = picksOf(seal.id, key.public, score);
-    const opening = create(OpeningSchema, { epoch, sealId: seal.id, host: key.public, score, root });
-    opening.outputs = Buffer.concat(picks.map((unit) => at(work.outputs, unit)));
-    opening.proof = work.prove(picks);
-    if (firstWrong(params, this.job, opening, 0, SAMPLES)) {
+    const { outputs, proof } = this.tree(Number(score)).open(picksOf(seal.id, key.public, score));
+    const opening = create(OpeningSchema, { epoch, sealId: seal.id, host: key.public, score, root, outputs, proof });
+    const runAgain = shortRunner(params, this.job, opening);
+    if (!ALL_SAMPLES.every((sample) => same(runAgain(sample), shortOutput(outputs, sample)))) {
       throw new Error("this machine has computed wrongly, so the claim stays unopened to keep its bond");
     }
     opening.signature = key.sign(openingHash(keepers.networkId, opening));
-    await awaitTurn(this.attempt, seal, claimIndex);
     await keepers.call(NodeService.method.postOpening, { opening }, { signal });
     console.log(`epoch ${epoch}: opened a score of ${score}`);
   }
 
-  /** The highest score, up to a limit, whose fee and bond the account covers. */
+  /** The highest score, up to a limit, whose stake the account covers. */
   private affordable(limit: bigint): bigint {
-    const { fee, bondFixed, bondPerUnit } = this.attempt.params;
-    const { balance = 0n, staked = 0n } = this.attempt.watcher.standing.account ?? {};
-    const spare = balance + staked - fee - bondFixed;
-    if (spare < 0n) return 0n;
-    return bondPerUnit === 0n ? limit : least(limit, spare / bondPerUnit);
+    const { params, watcher } = this.attempt;
+    const { balance = 0n, staked = 0n } = watcher.standing.account ?? {};
+    let [low, high] = [0n, limit];
+    while (low < high) {
+      const middle = (low + high + 1n) / 2n;
+      if (stakeOf(RULES, params, middle) <= balance + staked) low = middle;
+      else high = middle - 1n;
+    }
+    return low;
+  }
+
+  private tree(score: number): Work {
+    const { keepers, key, watcher, epoch } = this.attempt;
+    const outputs = this.outputs.slice(0, score);
+    if (watcher.epoch.wideOpenings) return wideWork(outputs);
+    return compactWork(saltOf(keepers.networkId, epoch, key.public), outputs);
   }
 
   /** One post in each quarter of the phase, and a last one before the seal, which an outage may move. */
@@ -94,7 +106,7 @@ export class Claimant {
 
   private async post(score: number): Promise<void> {
     const { keepers, key, epoch, challenge, signal } = this.attempt;
-    const { root } = new Work(this.outputs.slice(0, score));
+    const { root } = this.tree(score);
     const claim = create(ClaimSchema, { epoch, challenge, host: key.public, score: BigInt(score), root });
     claim.signature = key.sign(claimHash(keepers.networkId, claim));
     try {

@@ -35,7 +35,7 @@ function begin(attempt: Attempt, { folder, maxScore, lastEpoch }: Settings): voi
   start(async () => {
     const seal = await watcher.seal(signal);
     const { seat } = watcher.standing;
-    if (!seat || seal.claims === 0) return;
+    if (!seat || seal.claims === 0 || watcher.epoch.inheritedVotes) return;
     const validator = new Validator(attempt, seal, seat, folder);
     start(() => validator.firstRound());
     start(() => validator.secondRound());
@@ -43,10 +43,7 @@ function begin(attempt: Attempt, { folder, maxScore, lastEpoch }: Settings): voi
   if (epoch > lastEpoch) start(() => sayGoodbye(attempt));
 }
 
-/** A goodbye gives up what stays unpaid, so it waits for an epoch in which the key's weight earns all of that. */
-async function sayGoodbye({ keepers, key, watcher, epoch, params, signal }: Attempt): Promise<void> {
-  const { unpaid = 0n, weight = 0n } = watcher.standing.account ?? {};
-  if (params.rewardPerUnit > 0n && unpaid > weight * params.rewardPerUnit) return;
+async function sayGoodbye({ keepers, key, epoch, signal }: Attempt): Promise<void> {
   const goodbye = create(GoodbyeSchema, { epoch, host: key.public });
   goodbye.signature = key.sign(goodbyeHash(keepers.networkId, goodbye));
   await keepers.call(NodeService.method.postGoodbye, { goodbye }, { signal });

@@ -15,7 +15,7 @@ import { networkId, orderedRosterHash } from "../verifier/src/hashes.js";
 import { Refused, refusedBy, type WireError } from "./refusal.js";
 
 /** The version of the rules that these programs follow. */
-export const RULES = 2;
+export const RULES = 3;
 /** How long a keeper has to answer, on top of any time that the request lets it wait. */
 const ANSWER_MS = 5_000;
 const FIRST_PAUSE_MS = 40;

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/buildtest"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
@@ -25,8 +26,7 @@ import (
 
 const (
 	goHosts = 3
-	// score is over a third of all weight, so no committee reaches a quorum without the example's votes.
-	// It is odd, so that the tree is not a full one.
+	// score is odd, so that the tree is not a full one.
 	score  = 4*keepertest.Score + 3
 	credit = 1_000_000
 )
@@ -34,7 +34,8 @@ const (
 // market is a network with Go hosts, in which the example programs take part.
 type market struct {
 	*keepertest.Cluster
-	t *testing.T
+	t    *testing.T
+	busy busyKeepers
 	// assay is the program, dir the example host's folder, and key its key in hex.
 	assay, dir, key string
 }
@@ -81,7 +82,7 @@ func newMarket(t *testing.T) *market {
 	m.run(exec.Command("../verifier/node_modules/.bin/tsc", "-p", "."))
 	m.run(exec.Command("../verifier/node_modules/.bin/prettier", "--check", "."))
 	m.key = strings.TrimSpace(m.run(exec.Command(m.assay, "host", "init", "--dir", m.dir)))
-	m.Cluster = keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: goHosts, Newcomers: 3})
+	m.Cluster = keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: goHosts, Newcomers: 3, Configure: m.busy.configure})
 
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -196,11 +197,10 @@ func (m *market) awaitVotes(claims uint32) {
 // playWithCheats plays epoch 2 with two false claims, and a true one that needs a second committee.
 func (m *market) playWithCheats() {
 	e, late := m.Epoch(), m.Hosts[goHosts]
-	// A brief shows a wrong first byte. A wrong last one is found only in the outputs.
-	cheats := map[*keepertest.Host]int{m.Hosts[goHosts+1]: 0, m.Hosts[goHosts+2]: puzzle.OutputSize - 1}
+	cheats := m.Hosts[goHosts+1:]
 	var openings []func(*pb.Seal)
-	for h, wrongByte := range cheats {
-		openings = append(openings, m.claimFalsely(e, h, wrongByte))
+	for _, h := range cheats {
+		openings = append(openings, m.claimFalsely(e, h))
 	}
 	get(m.Client.PostClaim(m.t.Context(), late.Claim(e)))
 	m.awaitClaims(2, goHosts+4)
@@ -209,28 +209,29 @@ func (m *market) playWithCheats() {
 		open(e.GetSeal())
 	}
 	m.awaitVotes(goHosts + 3)
-	for h := range cheats {
-		if claim := m.record(2, h.Name).GetClaim(); claim.GetVerdict().GetOutcome() != pb.Outcome_OUTCOME_FAILED {
+	for _, h := range cheats {
+		claim := m.record(2, h.Name).GetClaim()
+		if _, invalid := protocol.CountSlots(claim.GetFirstVotes()); invalid != committee.Slots || !claim.GetRuledFalse() {
 			m.t.Errorf("a false claim has the record %v", claim)
 		}
 	}
-	m.RunTo(2, pb.Phase_PHASE_ESCALATION)
+
+	m.RunPast(e.GetMidpoint())
+	lateClaim := func() *pb.ClaimRecord { return m.record(2, late.Name).GetClaim() }
+	m.busy.claim.Store(&pb.Fact{Epoch: 2, Claim: lateClaim().GetIndex()})
 	m.Open(e, late)
-	m.Until("a second committee upholds the late claim", func() bool {
-		return m.record(2, late.Name).GetClaim().GetResolution().GetBasis() == pb.Basis_BASIS_SECOND_COMMITTEE
+	m.RunPast(lateClaim().GetOpenedAt())
+	m.Until("a whole second committee upholds the late claim", func() bool {
+		valid, _ := protocol.CountSlots(lateClaim().GetSecondVotes())
+		return valid == committee.SecondSlots && lateClaim().GetResolution().GetBasis() == pb.Basis_BASIS_SECOND_COMMITTEE
 	})
 }
 
-// claimFalsely claims work with one byte of every output wrong, and returns a function that opens it.
-func (m *market) claimFalsely(e *pb.Epoch, h *keepertest.Host, wrongByte int) func(*pb.Seal) {
+// claimFalsely claims work with every output wrong, and returns a function that opens it.
+func (m *market) claimFalsely(e *pb.Epoch, h *keepertest.Host) func(*pb.Seal) {
 	ctx := m.t.Context()
 	outputs := make([]byte, keepertest.Score*puzzle.OutputSize)
-	work := get(puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost()))
-	puzzle.Work(work, puzzle.NewJob(h.Network, e.GetNumber(), e.GetChallenge(), h.Public()), 0, outputs)
-	for output := range slices.Chunk(outputs, puzzle.OutputSize) {
-		output[wrongByte]++
-	}
-	tree := puzzle.NewTree(outputs)
+	tree := protocol.Layout(e).NewTree(puzzle.NewSalt(h.Network, e.GetNumber(), h.Public()), outputs)
 	claim := &pb.Claim{Epoch: e.GetNumber(), Challenge: e.GetChallenge(), Score: tree.Score(), Root: tree.Root()}
 	get(m.Client.PostClaim(ctx, &pb.PostClaimRequest{Claim: h.Signer.Claim(claim)}))
 	return func(seal *pb.Seal) {
@@ -251,27 +252,30 @@ func (m *market) checkFacts(output string) {
 		}
 		outcomes = append(outcomes, fact.GetOutcome())
 	}
+	// A claim has an acceptance only if keepers were quicker than its committee.
+	outcomes = slices.DeleteFunc(outcomes, func(o pb.Outcome) bool { return o == pb.Outcome_OUTCOME_ACCEPTED })
 	want := append(slices.Repeat([]pb.Outcome{pb.Outcome_OUTCOME_PASSED}, goHosts+1), pb.Outcome_OUTCOME_SETTLED)
 	if !slices.Equal(outcomes, want) {
 		m.t.Errorf("the stream has %v, want %v", outcomes, want)
 	}
 }
 
-// checkPay wants two claims paid in full, every duty done and no bond left. It returns the balance.
+// checkPay wants two claims passed and paid, every duty done and no bond left. It returns the balance.
 func (m *market) checkPay() uint64 {
+	want := uint64(credit)
 	for epoch := uint64(1); epoch <= 3; epoch++ {
 		record := m.record(epoch, m.key)
 		payout := record.GetPayout()
 		passed := record.GetClaim().GetVerdict().GetOutcome() == pb.Outcome_OUTCOME_PASSED
 		served := payout.GetSlotsOwed() > 0 && payout.GetSlotsDone() == payout.GetSlotsOwed()
 		last := epoch == 3
-		if passed == last || served != (epoch > 1) || payout.GetLeft() != last || len(record.GetRefusedVotes()) > 0 {
+		paid := payout.GetEarned() == score*m.Epoch().GetParams().GetRewardPerUnit()
+		if passed == last || paid == last || served != (epoch > 1) || payout.GetLeft() != last || len(record.GetRefusedVotes()) > 0 {
 			m.t.Errorf("epoch %d has the record %v", epoch, record)
 		}
+		want += payout.GetReward() - payout.GetFee()
 	}
-	params := m.Epoch().GetParams()
-	want := credit + 2*(score*params.GetRewardPerUnit()-params.GetFee())
-	if a := m.account(); a.GetBalance() != want || a.GetBond()+a.GetWeight()+a.GetUnpaid() > 0 {
+	if a := m.account(); a.GetBalance() != want || a.GetBond()+a.GetWeight() > 0 {
 		m.t.Errorf("the account is %v, want only a balance of %d", a, want)
 	}
 	return want

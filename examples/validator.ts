@@ -1,34 +1,38 @@
 // Finds a seat's duties, checks their briefs, and votes.
 import { appendFile, mkdir } from "node:fs/promises";
 import { join } from "node:path";
-import { setImmediate as letOthersRun } from "node:timers/promises";
+import { setImmediate as letOthersRun, setTimeout as sleep } from "node:timers/promises";
 import { create, toJsonString } from "@bufbuild/protobuf";
 import { NodeService, type PostBallotResponse } from "../verifier/gen/assay/v1/api_pb.js";
-import { BallotSchema, Fate, ReceiptSchema } from "../verifier/gen/assay/v1/record_pb.js";
-import type { Receipt, Seal, Seat } from "../verifier/gen/assay/v1/record_pb.js";
-import { Draw, FIRST_SLOTS, Table } from "../verifier/src/draw.js";
+import { BallotSchema, Fate, Reason, ReceiptSchema } from "../verifier/gen/assay/v1/record_pb.js";
+import type { Finding, Receipt, Seal, Seat } from "../verifier/gen/assay/v1/record_pb.js";
+import { Draw, Table } from "../verifier/src/draw.js";
 import { signedBy } from "../verifier/src/ed25519.js";
 import { reason } from "../verifier/src/errors.js";
 import { at, hex, same } from "../verifier/src/frame.js";
 import { ballotHash, briefsHash, receiptHash } from "../verifier/src/hashes.js";
-import { briefOf, hashBrief, jobOf, openedOutput, picksOf, unitOutput } from "../verifier/src/puzzle.js";
-import { awaitTurn, type Attempt } from "./attempt.js";
+import { MAX_VOTES } from "../verifier/src/limits.js";
+import { jobOf, shortRunner } from "../verifier/src/puzzle.js";
+import { Round, ZERO_TAG, type Brief, type Vote } from "../verifier/src/round.js";
+import type { Attempt } from "./attempt.js";
 import { RULES } from "./keepers.js";
+import { Refused } from "./refusal.js";
 
-/** Where a brief's parts start, after the claim's index. */
-const BRIEF = { host: 4, score: 36, firstBytes: 76, size: 204 };
-const VALID = 0;
 const MAX_BRIEFS = 4096;
-const LINGER_MS = 100n;
 const WAIT_MS = 2_000n;
 /** How long a vote may wait for others to share its ballot. */
 const HOLD_MS = 1_000;
+/** The pause before briefs are fetched again, after a keeper has found one damaged. */
+const REFETCH_MS = 200;
 const NETWORK_DIGITS = 16;
 
-interface Vote {
-  claim: number;
-  choice: number;
-  brief: Uint8Array;
+/** The seat's slots on each claim that it has still to vote on. */
+type Duties = Map<number, number[]>;
+
+/** A claim's brief, and the votes worked out from it. */
+interface Checked {
+  brief: Brief;
+  votes: Vote[];
 }
 
 export class Validator {
@@ -40,104 +44,125 @@ export class Validator {
   ) {}
 
   async firstRound(): Promise<void> {
-    const duties = this.dutiesAmong(1, FIRST_SLOTS, [...Array(this.seal.claims).keys()]);
-    await awaitTurn(this.attempt, this.seal, this.seal.claims);
-    await this.vote(1, duties);
+    await this.vote(new Round(this.seal.id, 1), [...Array(this.seal.claims).keys()]);
   }
 
   /** Votes in second committees as claims are called to them, until the attempt ends. */
   async secondRound(): Promise<void> {
-    const { keepers, watcher, epoch, params, signal } = this.attempt;
+    const { keepers, watcher, epoch, signal } = this.attempt;
+    const round = new Round(this.seal.id, 2);
     for (let answered = 0; ;) {
       while ((watcher.epoch.counts?.called ?? 0) <= answered) await watcher.next(signal);
       answered = watcher.epoch.counts?.called ?? 0;
       const { called } = await keepers.call(NodeService.method.getProgress, { epoch }, { signal });
       const claims = [...Array(this.seal.claims).keys()].filter((i) => at(called, i >> 3) & (1 << (i % 8)));
-      await this.vote(2, this.dutiesAmong(2, params.escalationSlots, claims));
+      await this.vote(round, claims);
     }
   }
 
   /**
-   * The claims on whose committee the seat has a slot. To draw every committee, three rows will do: the weight
-   * before the seat, the seat, and the rest. A large network needs the protocol's shortcut from seat to duties.
+   * The seat's slots on some claims. To draw every committee, three rows will do: the weight before the seat,
+   * the seat, and the rest. A large network needs the protocol's shortcut from seat to duties.
    */
-  private dutiesAmong(round: number, slots: number, claims: number[]): number[] {
+  private dutiesAmong(round: Round, claims: number[]): Duties {
     const { offset, weight } = this.seat;
     const weights = [offset, weight, this.seal.totalWeight - offset - weight];
     const rows = weights.map((weight, i) => ({ key: Uint8Array.of(i), weight }));
     const table = new Table(rows.filter((row) => row.weight > 0n));
-    const draw = new Draw(table, this.seal.id, round, this.seal.claims, slots);
-    return claims.filter((claim) => draw.committee(claim).includes(table.rowAt(offset)));
+    const own = table.rowAt(offset);
+    const draw = new Draw(table, this.seal.id, round.number, this.seal.claims, round.slots);
+    const slotsOn = (claim: number) => [...draw.committee(claim)].flatMap((row, slot) => (row === own ? [slot] : []));
+    return new Map(claims.map((claim) => [claim, slotsOn(claim)] as const).filter(([, slots]) => slots.length > 0));
   }
 
-  /** Goes on until each claim has this validator's vote, or needs none. */
-  private async vote(round: number, pending: number[]): Promise<void> {
+  /** Goes on until each of the claims has this validator's votes, or needs none. */
+  private async vote(round: Round, among: number[]): Promise<void> {
     const { keepers, key, epoch, signal } = this.attempt;
+    const duties = this.dutiesAmong(round, among);
+    const pending = [...duties.keys()];
     while (pending.length > 0) {
-      const claims = pending.splice(0, MAX_BRIEFS);
-      const { briefs, done } = await keepers.call(
+      const claims = pending.splice(0, MAX_BRIEFS).sort((a, b) => a - b);
+      const { briefs, done, findings } = await keepers.call(
         NodeService.method.getBriefs,
-        { epoch, round, validator: key.public, claims, lingerMs: LINGER_MS, waitMs: WAIT_MS },
+        { epoch, round: round.number, validator: key.public, claims, waitMs: WAIT_MS },
         { waitMs: WAIT_MS, signal },
       );
       const finished = new Set(done);
-      for await (const votes of this.checkAll(Buffer.from(briefs))) {
-        const { fates } = await this.cast(round, votes);
-        votes.filter((_, i) => fates[i] !== Fate.DAMAGED_BRIEF).forEach(({ claim }) => finished.add(claim));
+      for await (const checked of this.checkAll(round, duties, round.decodeBriefs(briefs), findings)) {
+        const damaged = await this.cast(round, checked);
+        for (const { brief } of checked) if (!damaged.has(brief.claim)) finished.add(brief.claim);
+        if (damaged.size > 0) await sleep(REFETCH_MS, undefined, { signal });
       }
       pending.push(...claims.filter((claim) => !finished.has(claim)));
     }
   }
 
-  /** Checks briefs, and yields the votes a ballot at a time. */
-  private async *checkAll(briefs: Buffer): AsyncGenerator<Vote[]> {
-    let votes: Vote[] = [];
+  /** Checks briefs, and yields them a ballot's worth at a time. */
+  private async *checkAll(
+    round: Round,
+    duties: Duties,
+    briefs: Brief[],
+    findings: Finding[],
+  ): AsyncGenerator<Checked[]> {
+    let checked: Checked[] = [];
     let sendAt = performance.now() + HOLD_MS;
-    for (let start = 0; start < briefs.length; start += BRIEF.size) {
-      const brief = briefs.subarray(start, start + BRIEF.size);
-      const choice = await this.check(brief);
-      // A false accusation burns the bond, so a second run has to agree.
-      if (choice === VALID || choice === (await this.check(brief))) {
-        votes.push({ claim: brief.readUInt32BE(0), choice, brief });
-      }
-      const last = start + BRIEF.size >= briefs.length;
-      if (votes.length > 0 && (last || performance.now() >= sendAt)) {
-        yield votes;
-        votes = [];
+    for (const brief of briefs) {
+      const finding = findings.find(({ claim }) => claim === brief.claim);
+      checked.push({ brief, votes: await this.check(round, duties.get(brief.claim) ?? [], brief, finding) });
+      const mayOverflow = checked.reduce((sum, { votes }) => sum + votes.length, round.slots) > MAX_VOTES;
+      if (mayOverflow || brief === briefs.at(-1) || performance.now() >= sendAt) {
+        yield checked;
+        checked = [];
         sendAt = performance.now() + HOLD_MS;
       }
     }
   }
 
-  /** Returns VALID, or the first wrong sample plus 1. */
-  private async check(brief: Buffer): Promise<number> {
-    const { keepers, epoch, challenge, params, signal } = this.attempt;
-    const claim = brief.readUInt32BE(0);
-    const host = brief.subarray(BRIEF.host, BRIEF.score);
-    const score = brief.readBigUInt64BE(BRIEF.score);
+  /** The votes of the seat's slots on one claim. It computes each sample once, however many of them check it. */
+  private async check(round: Round, slots: number[], brief: Brief, finding?: Finding): Promise<Vote[]> {
+    const { keepers, key, epoch, challenge, params, signal } = this.attempt;
+    const { claim, host, score, listed } = brief;
     const job = jobOf(keepers.networkId, epoch, challenge, host);
-    const right: Uint8Array[] = [];
-    for (const [sample, unit] of picksOf(this.seal.id, host, score).entries()) {
-      const output = unitOutput(params, job, unit);
-      if (output[0] !== brief[BRIEF.firstBytes + sample]) return sample + 1;
-      right.push(output);
+    const run = shortRunner(params, job, { sealId: this.seal.id, host, score });
+    const isFalse = finding && !same(run(finding.sample), finding.openedOutput);
+    const outputs: Uint8Array[] = [];
+    const votes: Vote[] = [];
+    for (const slot of slots) {
+      const samples = round.checks(slot, listed);
+      if (samples.length === 0) continue;
+      const checked = () => samples.map((sample) => (outputs[sample] ??= run(sample)));
+      votes.push({ claim, slot, tag: isFalse ? ZERO_TAG : round.tag(round.key(key.public), claim, slot, checked()) });
       await letOthersRun(undefined, { signal });
     }
-    const areOpened = (outputs: Uint8Array) => same(briefOf(claim, host, score, outputs), brief);
-    if (areOpened(Buffer.concat(right))) return VALID;
-    const check = ({ outputs }: { outputs: Uint8Array }) => {
-      if (!areOpened(outputs)) throw new Error("its outputs are not those of the brief");
-    };
-    const { outputs } = await keepers.call(NodeService.method.getOutputs, { epoch, claim }, { signal, check });
-    return right.findIndex((output, sample) => !same(output, openedOutput(outputs, sample))) + 1;
+    return votes;
   }
 
-  private async cast(round: number, votes: Vote[]): Promise<Receipt> {
+  /** Sends one ballot, and returns the claims whose briefs have to be fetched again. */
+  private async cast(round: Round, checked: Checked[]): Promise<Set<number>> {
+    const voted = checked.filter(({ votes }) => votes.length > 0);
+    const votes = voted.flatMap(({ votes }) => votes);
+    if (votes.length === 0) return new Set();
+    const briefs = voted.map(({ brief }) => round.encodeBrief(brief));
+    try {
+      const { fates } = await this.post(round, votes, briefs);
+      return new Set(votes.filter((_, i) => fates[i] === Fate.DAMAGED_BRIEF).map(({ claim }) => claim));
+    } catch (error) {
+      if (!(error instanceof Refused) || error.refusal.reason !== Reason.DRIFTED) throw error;
+      return new Set(votes.map(({ claim }) => claim));
+    }
+  }
+
+  private async post(round: Round, votes: Vote[], briefs: Uint8Array[]): Promise<Receipt> {
     const { keepers, key, epoch, signal } = this.attempt;
-    const ballot = create(BallotSchema, { epoch, round, sealId: this.seal.id, validator: key.public, seat: this.seat });
-    ballot.claims = votes.map(({ claim }) => BigInt(claim));
-    ballot.choices = votes.map(({ choice }) => BigInt(choice));
-    ballot.briefsHash = briefsHash(votes.map(({ brief }) => hashBrief(brief)));
+    const ballot = create(BallotSchema, {
+      epoch,
+      round: round.number,
+      sealId: this.seal.id,
+      validator: key.public,
+      seat: this.seat,
+      votes: round.encodeVotes(votes),
+      briefsHash: briefsHash(briefs),
+    });
     const hash = ballotHash(keepers.networkId, ballot);
     ballot.signature = key.sign(hash);
 
@@ -155,7 +180,7 @@ export class Validator {
     const answer = await keepers.call(NodeService.method.postBallot, { ballot }, { signal, check: receiptIn });
     const receipt = receiptIn(answer);
     const counted = receipt.fates.filter((fate) => fate === Fate.COUNTED).length;
-    console.log(`epoch ${epoch}: ${counted} of ${votes.length} votes counted in round ${round}`);
+    console.log(`epoch ${epoch}: ${counted} of ${votes.length} votes counted in round ${round.number}`);
     await this.keep(receipt).catch((error: unknown) => console.error(`cannot keep a receipt: ${reason(error)}`));
     return receipt;
   }

@@ -69,7 +69,7 @@ export class Watcher {
     return Math.ceil(Math.max(Math.min(LONGEST_POLL_MS, quarterMs, ...left), SHORTEST_POLL_MS));
   }
 
-  /** Checks under damaged settings would make false accusations, so the seal must cover all that they use. */
+  /** Checks under damaged settings would earn nothing, so the seal must cover all that they use. */
   private check({ epoch }: WatchResponse): void {
     if (!epoch?.params || epoch.rules !== RULES) throw new Error(`it does not follow rules ${RULES}`);
     const { seal } = epoch;

@@ -97,7 +97,7 @@ export class Trial extends SealedClaim {
       record.secondVotes = second.votes;
       record.listed = encodeSamples(second.listed);
     }
-    if (opened && sample !== undefined) {
+    if (opened && sample !== undefined && !this.inherited) {
       const openedOutput = shortOutput(opened.outputs, sample);
       record.finding = create(pb.FindingSchema, { claim: this.index, sample, openedOutput });
     }

@@ -1,0 +1,51 @@
+//go:build external
+
+package examples_test
+
+import (
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/replica"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/vote"
+)
+
+// busyKeepers makes keepers act as if they had no time for one claim. With a cheap
+// puzzle they would run every sample themselves, and never call a second committee.
+type busyKeepers struct {
+	// claim has the epoch and the index of that claim, if there is one yet.
+	claim atomic.Pointer[pb.Fact]
+}
+
+func (b *busyKeepers) configure(_ uint64, config *keeper.Config) {
+	config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
+		runner, err := replica.NewRunner(settings)
+		return busyLog{runner, b}, err
+	}
+}
+
+type busyLog struct {
+	*replica.Runner
+	*busyKeepers
+}
+
+// Propose cuts a ruling on the claim down to the samples that only keepers cover. Once those are done, it calls instead.
+func (l busyLog) Propose(data []byte) error {
+	batch, claim := new(pb.Batch), l.claim.Load()
+	get(0, proto.Unmarshal(data, batch))
+	for _, command := range batch.GetCommands() {
+		r := command.GetRuling()
+		if r == nil || r.GetEpoch() != claim.GetEpoch() || r.GetClaim() != claim.GetClaim() {
+			continue
+		}
+		spot := vote.ParseSamples(r.GetClean()).Within(vote.Spot())
+		r.Clean = spot.Append(nil)
+		if spot.Empty() {
+			command.Kind = &pb.Command_Call{Call: &pb.Call{Epoch: r.GetEpoch(), Keeper: r.GetKeeper(), Claims: []uint32{r.GetClaim()}}}
+		}
+	}
+	return l.Runner.Propose(get(proto.Marshal(batch)))
+}
