@@ -121,6 +121,8 @@ transfers, 29,545 changes of keepers, 13.6 million quorum reads and 157,728 sett
 At 6c7836b, after changes to the ledger, 20,000 more seeds passed, and at 85662a5 all 100,000 again. `-replay SEED` traces one schedule.
 A seed names the same schedule only at the same commit.
 
+> **Later:** The simulation runs rules 3 and the proof store, and plants more bugs. [core.md](core.md#what-the-port-of-the-simulation-found) has what that found.
+
 On the way there it found, in order:
 
 1. Entries applied twice after a restart ([log](log.md)).

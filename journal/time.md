@@ -77,7 +77,7 @@ wait, and say why. Such a start needs an operator's vouching anyway.
 
 With keepers 260 ms apart and a 2 s window, no epoch ever sealed. A gap of 250 ms is an outage there, and there were three ways to get one:
 
-- The leader proposed a tick only once it had applied the last. Now it sends one every 50 ms while a tick is due, with at most 20 under way.
+- The leader proposed a tick only once it had applied the last. Now it sends one each tick's length while the last is unapplied ([core](core.md#the-outbox)).
 - No ticks were wanted while an epoch waited for shares. The next phase begins a round trip before the leader knows it, so it began with a gap.
 - Stamping stopped once an entry was 500 ms old. I expected a gap of the round trip less 500 ms. But the oldest entry stays a round
   trip old until the last is committed, so at 600 ms the work phase still began again every 6.5 s. The limit is now 500 ms beyond the round trip to a majority.

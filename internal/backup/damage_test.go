@@ -28,7 +28,9 @@ func lastState(dir string) (*pb.Checkpoint, error) {
 	return b.Checkpoint()
 }
 
-func releasedBackup(t *testing.T) string { return filepath.Join(upgrade.Unpack(t, 1, "backup"), "backup") }
+func releasedBackup(t *testing.T) string {
+	return filepath.Join(upgrade.Unpack(t, 1, "backup"), "backup")
+}
 
 func currentBackup(t *testing.T) string {
 	dir := releasedBackup(t)

@@ -40,16 +40,19 @@ func (k *Keeper) proofsNote() string {
 // gatherProofs completes each archived epoch with the proofs that only other keepers have.
 func (k *Keeper) gatherProofs(ctx context.Context) error {
 	for ctx.Err() == nil {
-		archived := k.events.archived.wait()
+		archived, start := k.events.archived.wait(), time.Now()
 		pending, err := k.core.GatherProofs()
+		fetched := pending > 0
+		for pending > 0 && pause(ctx, gatherPoll, nil) {
+			pending, err = k.core.GatherProofs()
+		}
 		if err != nil {
 			return err
 		}
-		wait := time.Hour
-		if pending > 0 {
-			wait = gatherPoll
+		if fetched && pending == 0 {
+			k.log.Info("gathered the settled epochs' proofs", "took", time.Since(start))
 		}
-		pause(ctx, wait, archived)
+		pause(ctx, time.Hour, archived)
 	}
 	return nil
 }

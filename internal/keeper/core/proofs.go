@@ -43,9 +43,10 @@ func (c *Core) stepProofs(now Moment, view *ledger.View) (pause time.Duration) {
 // refill is how far a keeper has come in getting back the proofs that it may have
 // lost. Nothing tells it that its disk is an old one, so it does that at every start.
 type refill struct {
-	// commit is how far the log reached when it caught up, and epoch the one that was open once it had applied that. Each is 0 until then.
+	// commit is how far the log reached when it caught up, and epoch the one that
+	// was open once it had applied that. Each is 0 until then.
 	commit, epoch uint64
-	done  atomic.Bool
+	done          atomic.Bool
 }
 
 // refillAfterStart leaves settled epochs to GatherProofs, and an epoch that had no openings yet to nobody.

@@ -21,7 +21,7 @@ func (s *Store) Export(
 	}
 	x := exporter{stored: epoch.(stored), send: send}
 	if withOpenings {
-		if x.openings, err = x.stored.openOpenings(); err != nil {
+		if x.openings, err = x.openOpenings(); err != nil {
 			return err
 		}
 		defer x.openings.close()
