@@ -51,7 +51,7 @@ func TestAReleasedBackupFoundsANetwork(t *testing.T) {
 		for _, path := range glob(answers, "accounts", "*") {
 			old := readMessage(path, new(pb.Account))
 			got := get(n.client.GetAccount(n.ctx, &pb.GetAccountRequest{Host: old.GetName()})).GetAccount()
-			if got.GetBalance()+got.GetBond() != old.GetBalance()+old.GetBond() || got.GetWeight() != old.GetWeight() {
+			if got.GetBalance()+got.GetBond() != old.GetBalance()+old.GetBond()+old.GetUnpaid() || got.GetWeight() != old.GetWeight() {
 				t.Errorf("an account is %v, and was %v", got, old)
 			}
 		}
@@ -76,11 +76,6 @@ func TestAReleasedBackupGoesOnUnderTheNewRules(t *testing.T) {
 		check(t, b.Verify())
 		if string(exportBytes(t, b.Export(openEpoch, true))) != string(exportBytes(t, n.client.Export(n.ctx, openEpoch))) {
 			t.Error("the backup's export differs from the keepers'")
-		}
-		last := get(b.Checkpoint())
-		last.GetAccounts()[0].Unpaid = 1234
-		if first := found(t, last).Genesis.GetAccounts()[0]; first.GetUnpaid() != 1234 {
-			t.Errorf("a new network forgets an unpaid reward: %v", first)
 		}
 	})
 }

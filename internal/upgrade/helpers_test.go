@@ -60,6 +60,11 @@ func unpackFolder(t *testing.T, format uint32, name string) string {
 	return filepath.Join(upgrade.Unpack(t, format, name), name)
 }
 
+// releasedAccount returns a host's account as a release showed it before the open epoch.
+func releasedAccount(t *testing.T, format uint32, name string) *pb.Account {
+	return readMessage(filepath.Join(unpackFolder(t, format, "answers"), "accounts", name+".json"), new(pb.Account))
+}
+
 // stopped is the network as a release left it in one phase.
 type stopped struct {
 	layout setup.Layout

@@ -187,6 +187,10 @@ func waitsForTime(e *pb.Epoch) bool {
 	case pb.Phase_PHASE_WORK:
 		return counts.GetClaims() == all
 	case pb.Phase_PHASE_VALIDATION:
+		// No more votes count in an epoch whose voting began before the upgrade.
+		if e.GetInheritedVotes() {
+			return counts.GetAccepted() == all
+		}
 		return counts.GetPassed() == all && counts.GetSlotsVoted() == counts.GetSlots()
 	case pb.Phase_PHASE_ESCALATION:
 		return counts.GetOpened() == all

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,7 +64,8 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	for _, seen := range s.seen {
 		n.expectStillProven(seen)
 	}
-	n.expectAllAccepted(openEpoch, missedDuties(format, fixture)...)
+	n.expectAllAccepted(openEpoch)
+	n.expectFundsKept(format)
 	n.expectAllAccepted(further)
 
 	for _, withOpenings := range []bool{true, false} {
@@ -94,16 +94,47 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	again.expectAllAccepted(further)
 }
 
-// No host comes back to this epoch, so the keepers finish it from what the log holds.
-func TestAnOpenEpochWithCheatsFinishesAfterAnUpgrade(t *testing.T) {
-	s := unpackPhase(t, protocol.Version2, "cheating")
-	n := startKeepers(t, s.layout, s.atMs)
-	number := n.awaitUpgrade().GetNumber()
+// settleAlone upgrades a fixture's keepers and no host, and returns once they have finished the open epoch from what the log holds.
+func settleAlone(t *testing.T, format uint32, fixture string) (n *network, number uint64) {
+	s := unpackPhase(t, format, fixture)
+	n = startKeepers(t, s.layout, s.atMs)
+	number = n.awaitUpgrade().GetNumber()
 	n.await("the epoch settles", func(s *pb.GetStatusResponse) bool {
 		n.wallMs.Store(max(n.wallMs.Load(), s.GetAppliedAt()+stepMs/2))
 		return s.GetEpoch().GetNumber() > number
 	})
 	cleanAudit(t, n.saveExports(number, true), audit.Options{Network: n.Network})
+	return n, number
+}
+
+func TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds(t *testing.T) {
+	eachFormat(t, func(t *testing.T, format uint32) {
+		for _, fixture := range []string{"sealed", "validation", "escalation"} {
+			t.Run(fixture, func(t *testing.T) {
+				t.Parallel()
+				n, number := settleAlone(t, format, fixture)
+				n.expectFundsKept(format)
+				abandoned := 0
+				for h, err := range n.client.Hosts(n.ctx, number) {
+					check(t, err)
+					opened, p := h.GetClaim().GetOpenedAt() != 0, h.GetPayout()
+					if h.GetClaim() != nil && !opened {
+						abandoned++
+					}
+					if isAccepted(h.GetClaim()) != opened || (p.GetFee() > 0) != opened || (p.GetReward() > 0) != opened || p.GetBurnt() > 0 {
+						t.Errorf("the epoch ends with %v", h)
+					}
+				}
+				if abandoned == 0 {
+					t.Error("every claim was opened")
+				}
+			})
+		}
+	})
+}
+
+func TestAnOpenEpochWithCheatsFinishesAfterAnUpgrade(t *testing.T) {
+	n, number := settleAlone(t, protocol.Version2, "cheating")
 	for h, err := range n.client.Hosts(n.ctx, number) {
 		check(t, err)
 		// Of the four false claims, host-15's is inflated and fake-3's is never opened.
@@ -120,42 +151,51 @@ func isAccepted(claim *pb.ClaimRecord) bool {
 	return protocol.Accepted(claim.GetVerdict().GetOutcome()) || protocol.Accepted(claim.GetResolution().GetOutcome())
 }
 
-// missedDuties returns the hosts that were away for a whole validation window. The upgrade from rules 1 excuses that.
-func missedDuties(format uint32, fixture string) []string {
-	if format == protocol.Version1 {
-		return nil
-	}
-	return map[string][]string{"escalation": {"erin"}, "undecided": {"erin", "alice"}}[fixture]
-}
-
-// expectAllAccepted wants every running host to keep its bond and its weight in a settled epoch,
-// and all but the idle ones to be paid.
-func (n *network) expectAllAccepted(number uint64, idle ...string) {
+// expectAllAccepted wants every running host to keep its bond, to get its full pay and weight
+// in a settled epoch, and to pay no more than the usual fee.
+func (n *network) expectAllAccepted(number uint64) {
 	n.t.Helper()
 	accepted := 0
-	found, err := n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: number})
-	check(n.t, err)
-	// The time for hosts to come back can lengthen the work phase, and weights are for its usual length.
-	e := found.GetEpoch()
+	e := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: number})).GetEpoch()
+	// The time for hosts to come back can lengthen the work phase, and a pace is for its usual length.
 	usualMs, workedMs := uint64(e.GetParams().GetWorkMs()), uint64(e.GetSealAt()-e.GetWorkAt())
 	for h, err := range n.client.Hosts(n.ctx, number) {
 		check(n.t, err)
 		claim, p := h.GetClaim(), h.GetPayout()
+		var fee uint64
 		if isAccepted(claim) {
-			accepted++
+			accepted, fee = accepted+1, e.GetParams().GetFee()
 		}
-		weight := claim.GetScore() * usualMs / workedMs
-		if e.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND {
-			weight = (4*h.GetSeat().GetWeight() + weight) / 5
+		pace, weight := claim.GetScore()*usualMs/workedMs, h.GetSeat().GetWeight()
+		if e.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND_SHARES {
+			weight = p.GetWeight()
 		}
-		paid := p.GetReward() > 0 && p.GetSlotsDone() == p.GetSlotsOwed()
-		if p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetNextWeight() != weight ||
-			!paid && !slices.Contains(idle, h.GetName()) {
+		reward := e.GetParams().GetRewardPerUnit() * (4*pace + min(weight, pace)) / 5
+		if p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetFee() != fee ||
+			p.GetNextWeight() != (4*weight+pace)/5 || p.GetReward() != reward || p.GetSlotsDone() != p.GetSlotsOwed() {
 			n.t.Errorf("in epoch %d, %s claimed %d and got %v", number, h.GetName(), claim.GetScore(), p)
 		}
 	}
 	if accepted != len(scores) {
 		n.t.Errorf("epoch %d accepted %d claims", number, accepted)
+	}
+}
+
+// expectFundsKept wants each account to end the upgraded epoch with all that the release held or owed for it.
+func (n *network) expectFundsKept(format uint32) {
+	n.t.Helper()
+	var backPay uint64
+	for h, err := range n.client.Hosts(n.ctx, openEpoch) {
+		check(n.t, err)
+		p, old := h.GetPayout(), releasedAccount(n.t, format, h.GetName())
+		had := old.GetBalance() + old.GetBond() + old.GetUnpaid()
+		if p.GetBackPay() != old.GetUnpaid() || p.GetBalance()+p.GetBond() != had+p.GetReward()-p.GetFee() {
+			n.t.Errorf("%v ends the upgraded epoch with %v", old, p)
+		}
+		backPay += p.GetBackPay()
+	}
+	if (backPay > 0) != (format == protocol.Version2) {
+		n.t.Errorf("the upgrade from format %d pays %d", format, backPay)
 	}
 }
 

@@ -110,6 +110,7 @@ func (n *network) expectReleasedAnswers(format uint32) {
 	}
 	for _, path := range glob(answers, "accounts", "*") {
 		want := readMessage(path, new(pb.Account))
+		want.Balance, want.Unpaid = want.GetBalance()+want.GetUnpaid(), 0 // the upgrade has paid it
 		got := get(n.client.GetAccount(n.ctx, &pb.GetAccountRequest{Host: want.GetName()})).GetAccount()
 		if !proto.Equal(got, want) {
 			t.Errorf("an account is %v, and was %v", got, want)
