@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/relay/envelope"
@@ -28,7 +30,14 @@ type (
 	plainOperator struct{ api.OperatorServiceClient }
 )
 
-var relayService = api.NewRelayServiceClient(boundEndpoint{}, "https://endpoint.invalid", serviceOptions)
+// These bound what a relay can make a client read. The largest answers are a page of hosts, and the progress of a million claims.
+const maxSignedAnswer, maxUnsignedAnswer = 32 << 20, 1 << 20
+
+var (
+	relayService = api.NewRelayServiceClient(boundEndpoint{}, "https://endpoint.invalid", serviceOptions, connect.WithReadMaxBytes(maxSignedAnswer))
+	// relayCopy reads a relay's own copy of the open epoch.
+	relayCopy = api.NewNodeServiceClient(boundEndpoint{}, "https://endpoint.invalid", serviceOptions, connect.WithReadMaxBytes(maxUnsignedAnswer))
+)
 
 // boundGuard is the key of a context's guard.
 type boundGuard struct{}
@@ -135,6 +144,9 @@ func callRelay[Q, R any](ctx context.Context, g *guard, wait time.Duration, send
 	refusal := refusalOf(err)
 	if !Retryable(refusal) {
 		refusal.Reason = pb.Reason_REASON_UNAVAILABLE
+	}
+	if connect.IsWireError(err) {
+		refusal.Message = fmt.Sprintf("the relay says %.300q", refusal.GetMessage())
 	}
 	refusal.RetryAfterMs = min(refusal.GetRetryAfterMs(), patience.Milliseconds())
 	return none, refusal

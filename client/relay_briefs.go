@@ -24,7 +24,7 @@ var (
 func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 	g := guardOf(ctx)
 	wait := min(g.wait, g.client.witness.patience())
-	unsigned, err := callRelay(ctx, g, wait, nodeService.GetBriefs, &pb.GetBriefsRequest{
+	unsigned, err := callRelay(ctx, g, wait, relayCopy.GetBriefs, &pb.GetBriefsRequest{
 		Epoch: r.GetEpoch(), Round: r.GetRound(), Claims: r.GetClaims(), WaitMs: wait.Milliseconds(),
 	})
 	if err != nil {

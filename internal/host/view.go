@@ -61,7 +61,12 @@ func (v *view) pollMs() int64 {
 	if !inWindow && now >= e.GetDueAt() {
 		wait = min(wait, max(e.GetParams().GetWorkMs()/4, shortestPollMs))
 	}
-	for _, at := range []int64{e.GetDueAt(), e.GetSealAt(), e.GetMidpoint(), e.GetDeadline()} {
+	awaited := []int64{e.GetDueAt(), e.GetSealAt()}
+	// Once the seed has come, short polls for it would only add to the busiest seconds.
+	if e.GetSeal() != nil {
+		awaited = []int64{e.GetMidpoint(), e.GetDeadline()}
+	}
+	for _, at := range awaited {
 		if at > now-shortestPollMs {
 			wait = min(wait, max(at-now, 0)+shortestPollMs/2)
 		}

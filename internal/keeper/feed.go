@@ -8,6 +8,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/canon"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/relay/envelope"
 	"kestrelgrid.example/assay/internal/relay/marks"
@@ -17,8 +19,9 @@ import (
 
 const (
 	// feedGap is the least time between two messages of a feed, unless the epoch's revision rises.
-	feedGap          = 25 * time.Millisecond
-	claimsPerMessage = 16384
+	feedGap = 25 * time.Millisecond
+	// A message has this many rows or claims.
+	itemsPerMessage = 16384
 	// Marks are kept for this many times as long as they took to make, which bounds their share of a core.
 	marksRest = 10
 )
@@ -27,8 +30,8 @@ const (
 type feed struct {
 	*uplinkService
 	rosterGeneration, relaysGeneration uint64
-	sealID                             []byte
-	claims                             uint32
+	tableID, sealID                    []byte
+	rows, claims                       uint32
 	// marks is nil until all claims have been sent.
 	marks marks.Marks
 }
@@ -37,7 +40,7 @@ func (s *uplinkService) Follow(ctx context.Context, r *pb.FollowRequest, stream 
 	if err := s.adopt(r.GetRelays()); err != nil {
 		return err
 	}
-	f := &feed{uplinkService: s, sealID: r.GetSealId(), claims: r.GetClaims()}
+	f := &feed{uplinkService: s, tableID: r.GetTableId(), rows: r.GetRows(), sealID: r.GetSealId(), claims: r.GetClaims()}
 	for {
 		revised, applied := s.events.revised.wait(), s.events.applied.wait()
 		if err := s.recognize(ctx, r.GetToken()); err != nil {
@@ -50,7 +53,7 @@ func (s *uplinkService) Follow(ctx context.Context, r *pb.FollowRequest, stream 
 		if err := stream.Send(message); err != nil {
 			return err
 		}
-		if len(message.GetScores()) > 0 {
+		if len(message.GetTableKeys())+len(message.GetScores()) > 0 {
 			continue
 		}
 		if _, err := s.await(ctx, revised, time.After(feedGap)); err != nil {
@@ -76,7 +79,14 @@ func (f *feed) next() (*pb.FollowResponse, error) {
 	if !bytes.Equal(seal.GetId(), f.sealID) {
 		f.sealID, f.claims, f.marks = seal.GetId(), 0, nil
 	}
+	// The facts so far end in the payouts that made the table.
+	message.TableId = canon.New("table-id").Uint(view.Number()).Bytes(view.Before().GetFactsHash()).Sum()
+	if !bytes.Equal(message.GetTableId(), f.tableID) {
+		f.tableID, f.rows = message.GetTableId(), 0
+	}
 	switch {
+	case int(f.rows) < view.Table().Len():
+		f.addRows(view.Table(), message)
 	case f.claims < seal.GetClaims():
 		f.addClaims(view, message)
 	case seal != nil:
@@ -85,12 +95,32 @@ func (f *feed) next() (*pb.FollowResponse, error) {
 	return message, err
 }
 
+func (f *feed) addRows(table *committee.Table, message *pb.FollowResponse) {
+	count := min(table.Len()-int(f.rows), itemsPerMessage)
+	message.TableKeys = make([]byte, 0, count*len(protocol.Key{}))
+	for i := range count {
+		message.TableKeys = append(message.TableKeys, table.Row(int(f.rows)+i).ID...)
+	}
+	f.rows += uint32(count)
+}
+
 func (f *feed) addClaims(view *ledger.View, message *pb.FollowResponse) {
-	count := min(message.GetEpoch().GetSeal().GetClaims()-f.claims, claimsPerMessage)
-	message.Hosts, message.Scores = make([]byte, 0, int(count)*len(protocol.Key{})), make([]uint64, count)
+	count, table := min(message.GetEpoch().GetSeal().GetClaims()-f.claims, itemsPerMessage), view.Table()
+	message.Steps, message.Scores = make([]int32, count), make([]uint64, count)
+	last := -1
 	for i := range count {
 		brief := view.Brief(f.claims+i, protocol.FirstRound)
-		message.Hosts, message.Scores[i] = append(message.Hosts, brief.Host[:]...), brief.Score
+		message.Scores[i] = brief.Score
+		// Claims are mostly in the table's order, so the next row saves a search.
+		row, found := last+1, true
+		if row == table.Len() || !bytes.Equal(table.Row(row).ID, brief.Host[:]) {
+			row, found = table.Find(brief.Host[:])
+		}
+		if !found {
+			message.OtherKeys = append(message.OtherKeys, brief.Host[:]...)
+			continue
+		}
+		message.Steps[i], last = int32(row-last), row
 	}
 	f.claims += count
 }

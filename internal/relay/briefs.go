@@ -71,7 +71,7 @@ func (s *state) briefs(claims []uint32) *pb.GetBriefsResponse {
 		if !briefed.Has(claim) {
 			continue
 		}
-		brief := vote.Brief{Claim: claim, Host: protocol.Key(s.hosts[int(claim)*len(protocol.Key{}):]), Score: s.scores[claim]}
+		brief := vote.Brief{Claim: claim, Host: protocol.Key(s.hosts[int(claim)*keySize:]), Score: s.scores[claim]}
 		answer.Briefs = brief.Append(answer.Briefs, protocol.FirstRound)
 		if !opened.Has(claim) {
 			answer.Unopened = append(answer.Unopened, claim)

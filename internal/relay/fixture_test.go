@@ -166,7 +166,7 @@ func (p *player) claim() error {
 	if err != nil {
 		return err
 	}
-	_, err = p.PostClaim(p.t.Context(), p.Host.Claim(watched.GetEpoch()))
+	_, err = p.PostClaim(p.t.Context(), p.Claim(watched.GetEpoch()))
 	return err
 }
 
@@ -178,7 +178,7 @@ func (p *player) open() error {
 	if score := watched.GetStanding().GetScore(); score != keepertest.Score {
 		return fmt.Errorf("its standing has a score of %d", score)
 	}
-	_, err = p.PostOpening(p.t.Context(), p.Host.Opening(watched.GetEpoch()))
+	_, err = p.PostOpening(p.t.Context(), p.Opening(watched.GetEpoch()))
 	return err
 }
 

@@ -10,14 +10,21 @@ import (
 
 	"connectrpc.com/connect"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/relay/envelope"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// batchBytes is the size at which a batch is sent without waiting for more.
-const batchBytes = 512 << 10
+const (
+	// batchBytes is the size at which a batch is sent without waiting for more.
+	batchBytes = 512 << 10
+	// Up to fullWindows relays have whole windows. More share as much, so that keepers' queues stay short, down to one part in leastWindowParts.
+	fullWindows, leastWindowParts = 16, 8
+	// overloadPause is how long questions that a keeper had no room for keep their places, so that no others follow them.
+	overloadPause = time.Second
+)
 
 // laneLimits bounds the lanes of each kind. docs/relays.md states these values.
 var laneLimits = [...]struct {
@@ -39,9 +46,11 @@ type lanes [len(laneLimits)]struct{ known, strangers *lane }
 // newLanes returns lanes whose batches go to the keeper that choose returns.
 func (r *Relay) newLanes(choose func() *uplink) *lanes {
 	all := new(lanes)
+	relays := min(max(len(r.config.Network.GetRelays().GetRelays()), fullWindows), fullWindows*leastWindowParts)
 	for kind, limits := range laneLimits {
+		window := max(limits.window*fullWindows/relays, 1)
 		newLane := func() *lane {
-			return &lane{relay: r, kind: envelope.Kind(kind), choose: choose, window: admit.NewGate(limits.window)}
+			return &lane{relay: r, kind: envelope.Kind(kind), choose: choose, window: admit.NewGate(window)}
 		}
 		all[kind].known, all[kind].strangers = newLane(), newLane()
 	}
@@ -155,6 +164,9 @@ func (l *lane) send(batch []ticket) {
 		u.note(unreachable)
 	}
 	l.relay.metrics.noteBatch(l.kind, len(batch), err)
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		_ = client.Pause(*u.calls.Load(), overloadPause, nil) // it ends early if the keeper is lost
+	}
 	for i := range batch {
 		finish(uint32(i), outcome{err: cmp.Or(err, errUnanswered)})
 	}

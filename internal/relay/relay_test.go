@@ -21,6 +21,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 func (n *network) spread(i int) string {
@@ -35,7 +36,10 @@ func (n *network) browser() *http.Client {
 }
 
 func (n *network) fetch(address, path string) (status int, body string) {
-	response := get(n.browser().Do(get(http.NewRequestWithContext(n.t.Context(), http.MethodGet, "https://"+address+path, nil))))
+	response, err := n.browser().Do(get(http.NewRequestWithContext(n.t.Context(), http.MethodGet, "https://"+address+path, nil)))
+	if err != nil {
+		n.t.Fatal(err)
+	}
 	defer response.Body.Close()
 	return response.StatusCode, string(get(io.ReadAll(response.Body)))
 }
@@ -49,6 +53,34 @@ func TestHostsLoseNothingWhenARelayAndAKeeperStop(t *testing.T) {
 		n.stops[1]()
 		n.Stop(n.Leader().GetKeeper())
 	})
+}
+
+func TestARelaysOwnBriefsAndProgressAreAKeepers(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{Keepers: 3, Hosts: 6, Newcomers: 3}, 1)
+	// One host with weight stays out, one does not open, and so does one newcomer.
+	e := n.Seal(n.Hosts[1:]...)
+	n.Open(e, n.Hosts[2:8]...)
+	request := &pb.GetBriefsRequest{Epoch: 1, Round: protocol.FirstRound, Claims: []uint32{7, 0, 1, 2, 3, 4, 5, 6}}
+	agrees := func(relay uint64) func() bool {
+		plain := api.NewNodeServiceClient(n.browser(), "https://"+n.address(relay))
+		return func() bool {
+			want, progress := get(n.Client.GetBriefs(t.Context(), request)), get(n.Client.GetProgress(t.Context(), new(pb.GetProgressRequest)))
+			got, _ := plain.GetBriefs(t.Context(), request)
+			copied, _ := plain.GetProgress(t.Context(), new(pb.GetProgressRequest))
+			return len(want.GetBriefs()) == 7*vote.BriefSize(protocol.FirstRound) && proto.Equal(got, want) && proto.Equal(copied, progress)
+		}
+	}
+	n.Until("the relay agrees", agrees(1))
+	n.Until("a relay that starts after the seal agrees", agrees(n.addRelay()))
+	// Each relay loses its feed at least once, and misses a change meanwhile.
+	for id := range uint64(3) {
+		n.Stop(id + 1)
+		n.Vote(e, n.Hosts[2*id:2*id+2]...)
+		n.Start(id + 1)
+		n.Leader()
+	}
+	n.Until("both relays agree again", func() bool { return agrees(1)() && agrees(2)() })
 }
 
 func TestReadersGetWhatKeepersGive(t *testing.T) {
@@ -80,10 +112,8 @@ func TestReadersGetWhatKeepersGive(t *testing.T) {
 		t.Error("the export differs from a keeper's")
 	}
 	facts := get(api.NewRecordServiceClient(n.browser(), "https://"+n.address(1)).StreamFacts(ctx, new(pb.StreamFactsRequest)))
-	for facts.Receive() && len(facts.Msg().GetFacts()) == 0 {
-	}
-	if facts.Err() != nil {
-		t.Errorf("the plain stream of facts: %v", facts.Err())
+	if opened := facts.Receive(); !opened || !facts.Receive() || len(facts.Msg().GetFacts()) == 0 {
+		t.Errorf("the plain stream has no facts: %v", facts.Err())
 	}
 	_, want := n.fetch(n.Network.GetKeepers()[0].GetAddress(), "/v1/epochs/1/results.csv")
 	if status, got := n.fetch(n.address(1), "/v1/epochs/1/results.csv"); status != http.StatusOK || got != want {

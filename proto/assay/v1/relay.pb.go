@@ -498,8 +498,11 @@ type FollowRequest struct {
 	// The relay's list. A keeper that has missed it takes it.
 	Relays *RelayList `protobuf:"bytes,2,opt,name=relays,proto3" json:"relays,omitempty"`
 	// The seal of which the relay has claims already, and how many.
-	SealId        []byte `protobuf:"bytes,3,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
-	Claims        uint32 `protobuf:"varint,4,opt,name=claims,proto3" json:"claims,omitempty"`
+	SealId []byte `protobuf:"bytes,3,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
+	Claims uint32 `protobuf:"varint,4,opt,name=claims,proto3" json:"claims,omitempty"`
+	// The same for the rows of a table.
+	TableId       []byte `protobuf:"bytes,5,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Rows          uint32 `protobuf:"varint,6,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +565,20 @@ func (x *FollowRequest) GetClaims() uint32 {
 	return 0
 }
 
+func (x *FollowRequest) GetTableId() []byte {
+	if x != nil {
+		return x.TableId
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetRows() uint32 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 type FollowResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -570,9 +587,15 @@ type FollowResponse struct {
 	// Present in the first message, and when they change.
 	Roster *Roster    `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	Relays *RelayList `protobuf:"bytes,4,opt,name=relays,proto3" json:"relays,omitempty"`
-	// The next claims of the epoch's seal: each one's key, at 32 bytes, and its score.
-	Hosts  []byte   `protobuf:"bytes,5,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	Scores []uint64 `protobuf:"varint,6,rep,packed,name=scores,proto3" json:"scores,omitempty"`
+	// Names the epoch's weight table, and gives the keys of its next rows, at 32 bytes each.
+	// They are sent as the epoch opens, so that at the seed a claim takes only a few bytes.
+	TableId   []byte `protobuf:"bytes,8,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TableKeys []byte `protobuf:"bytes,9,opt,name=table_keys,json=tableKeys,proto3" json:"table_keys,omitempty"`
+	// The next claims of the epoch's seal, once all rows have been sent. A step leads from the row of the message's
+	// last claimant that has one, or from -1, to this claimant's. A step of 0 takes the next key from other_keys instead.
+	Steps     []int32  `protobuf:"varint,10,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	OtherKeys []byte   `protobuf:"bytes,5,opt,name=other_keys,json=otherKeys,proto3" json:"other_keys,omitempty"`
+	Scores    []uint64 `protobuf:"varint,6,rep,packed,name=scores,proto3" json:"scores,omitempty"`
 	// Present once all claims have been sent. The marks of a stream start as zeros, and again with each seal.
 	Marks         *MarkChanges `protobuf:"bytes,7,opt,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -637,9 +660,30 @@ func (x *FollowResponse) GetRelays() *RelayList {
 	return nil
 }
 
-func (x *FollowResponse) GetHosts() []byte {
+func (x *FollowResponse) GetTableId() []byte {
 	if x != nil {
-		return x.Hosts
+		return x.TableId
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetTableKeys() []byte {
+	if x != nil {
+		return x.TableKeys
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetSteps() []int32 {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetOtherKeys() []byte {
+	if x != nil {
+		return x.OtherKeys
 	}
 	return nil
 }
@@ -905,18 +949,26 @@ const file_assay_v1_relay_proto_rawDesc = "" +
 	"\x04Item\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\rR\bquestion\x12(\n" +
 	"\x06answer\x18\x02 \x01(\v2\x10.assay.v1.AnswerR\x06answer\x12\x1b\n" +
-	"\tknown_key\x18\x03 \x01(\fR\bknownKey\"\x83\x01\n" +
+	"\tknown_key\x18\x03 \x01(\fR\bknownKey\"\xb2\x01\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
 	"\x06relays\x18\x02 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x17\n" +
 	"\aseal_id\x18\x03 \x01(\fR\x06sealId\x12\x16\n" +
-	"\x06claims\x18\x04 \x01(\rR\x06claims\"\xff\x01\n" +
+	"\x06claims\x18\x04 \x01(\rR\x06claims\x12\x19\n" +
+	"\btable_id\x18\x05 \x01(\fR\atableId\x12\x12\n" +
+	"\x04rows\x18\x06 \x01(\rR\x04rows\"\xd8\x02\n" +
 	"\x0eFollowResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x14\n" +
 	"\x05facts\x18\x02 \x01(\x04R\x05facts\x12(\n" +
 	"\x06roster\x18\x03 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12+\n" +
-	"\x06relays\x18\x04 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x14\n" +
-	"\x05hosts\x18\x05 \x01(\fR\x05hosts\x12\x16\n" +
+	"\x06relays\x18\x04 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x19\n" +
+	"\btable_id\x18\b \x01(\fR\atableId\x12\x1d\n" +
+	"\n" +
+	"table_keys\x18\t \x01(\fR\ttableKeys\x12\x14\n" +
+	"\x05steps\x18\n" +
+	" \x03(\x05R\x05steps\x12\x1d\n" +
+	"\n" +
+	"other_keys\x18\x05 \x01(\fR\totherKeys\x12\x16\n" +
 	"\x06scores\x18\x06 \x03(\x04R\x06scores\x12+\n" +
 	"\x05marks\x18\a \x01(\v2\x15.assay.v1.MarkChangesR\x05marks\"9\n" +
 	"\vMarkChanges\x12\x12\n" +

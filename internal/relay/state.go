@@ -1,0 +1,106 @@
+package relay
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"kestrelgrid.example/assay/internal/relay/marks"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const keySize = len(protocol.Key{})
+
+var errDamagedFeed = errors.New("the claims in the feed do not fit its table or its seal")
+
+// signingWait is how long watchers are not told that keepers are signing a challenge or a seed.
+// Hosts can do nothing until it exists, and to wake them twice would delay that.
+const signingWait = time.Second
+
+// state is the relay's copy of the open epoch. It is immutable.
+type state struct {
+	epoch  *pb.Epoch
+	roster *pb.Roster
+	relays *pb.RelayList
+	facts  uint64
+	// announced is the revision that wakes watchers, and revisedAt when the epoch's own last rose.
+	announced uint64
+	revisedAt time.Time
+	// table is the keys of the epoch's weight table, and hosts and scores are the claims
+	// of its seal, as far as they have come. Later states append to them.
+	tableID, table []byte
+	hosts          []byte
+	scores         []uint64
+	// marks is nil until all claims have come.
+	marks marks.Marks
+	fedAt time.Time
+	// trouble says why the relay cannot serve, if it cannot.
+	trouble string
+}
+
+// after returns the state that follows from a message. Marked says whether the one before it in its feed had marks.
+func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err error) {
+	next := *s
+	next.epoch, next.facts, next.fedAt, next.trouble = message.GetEpoch(), message.GetFacts(), time.Now(), ""
+	if message.GetRoster().GetGeneration() > s.roster.GetGeneration() {
+		next.roster = message.GetRoster()
+	}
+	if message.GetRelays().GetGeneration() > s.relays.GetGeneration() {
+		next.relays = message.GetRelays()
+	}
+	next.announce(s)
+	if !bytes.Equal(message.GetTableId(), s.tableID) {
+		next.tableID, next.table = message.GetTableId(), nil
+	}
+	next.table = append(next.table, message.GetTableKeys()...)
+	seal := next.epoch.GetSeal()
+	if !bytes.Equal(seal.GetId(), s.epoch.GetSeal().GetId()) {
+		next.hosts, next.scores, next.marks = make([]byte, 0, int(seal.GetClaims())*keySize), nil, nil
+	}
+	if err := next.addClaims(message); err != nil {
+		return nil, err
+	}
+	if message.GetMarks() == nil {
+		return &next, nil
+	}
+	if len(next.scores) != int(seal.GetClaims()) {
+		return nil, errDamagedFeed
+	}
+	if !marked || next.marks == nil {
+		next.marks = marks.New(seal.GetClaims())
+	}
+	next.marks, err = next.marks.With(message.GetMarks())
+	return &next, err
+}
+
+func (s *state) addClaims(message *pb.FollowResponse) error {
+	others, row := message.GetOtherKeys(), -1
+	for _, step := range message.GetSteps() {
+		row += int(step)
+		switch {
+		case step == 0 && len(others) >= keySize:
+			s.hosts, others = append(s.hosts, others[:keySize]...), others[keySize:]
+		case step != 0 && row >= 0 && row < len(s.table)/keySize:
+			s.hosts = append(s.hosts, s.table[row*keySize:][:keySize]...)
+		default:
+			return errDamagedFeed
+		}
+	}
+	s.scores = append(s.scores, message.GetScores()...)
+	if len(s.hosts) != len(s.scores)*keySize {
+		return errDamagedFeed
+	}
+	return nil
+}
+
+// announce lets watchers learn of the epoch's revision, unless a more useful one is about to follow.
+func (s *state) announce(before *state) {
+	if s.epoch.GetRevision() != before.epoch.GetRevision() {
+		s.revisedAt = s.fedAt
+	}
+	signing := s.epoch.GetPhase() == pb.Phase_PHASE_CHALLENGE || s.epoch.GetPhase() == pb.Phase_PHASE_SEALED
+	if !signing || s.fedAt.Sub(s.revisedAt) >= signingWait {
+		s.announced = s.epoch.GetRevision()
+	}
+}
