@@ -2,6 +2,8 @@
 
 > **Later:** There is now a tenth promise, with [its own checker and planted bugs](checking-bonds.md), and ballots have [one hash](signatures.md#the-briefs) in place of check values.
 
+> **Later:** Rules 3 added [checks of tags, cover and secrecy](checking-rules-3.md), and one pass over the claims.
+
 ## The problem
 
 A keeper's own logs and counts cannot show that it kept a promise: the bug that loses a vote also

@@ -2,6 +2,8 @@
 
 > **Later:** The client that redialled after a late probe is gone, and the fix planned below was not the one that worked: see [the storm of redials](redial.md).
 
+> **Later:** `one-machine.sh` and the `play.py` below are as at `5291f35`. [Today's script](../experiments/scale/README.md) has one command for all machines.
+
 **Problem.** The first run of `growth.toml` collapsed: 16,350 claims were opened by the midpoint, amid
 refusals and a change of leader. Hosts then took turns to open, at a guessed 5,000 a second. Nobody knew
 whether that was enough.

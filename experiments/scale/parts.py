@@ -26,6 +26,8 @@ PROFILER_PORT = 2
 PROFILE_SECONDS = 10
 SEALED = 4  # PHASE_SEALED in the schema
 SAMPLE_PAUSE = 0.5
+# What the processes of a machine may use between them.
+MEMORY_MIB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * 3 // 4 >> 20
 
 
 class Machine:
@@ -59,6 +61,8 @@ class Machine:
     def start(self, name: str, line: str, sharers: int = 1, cores: list[int] | None = None) -> Process:
         """Start one of several like processes, on its own cores or with twice its share of all."""
         env, words = dict(os.environ), shlex.split(line)
+        if sharers > 1:
+            env["GOMEMLIMIT"] = f"{MEMORY_MIB // sharers}MiB"
         if cores:
             words = ["taskset", "-c", ",".join(map(str, cores)), *words]
         elif sharers > 1:
@@ -144,8 +148,7 @@ class Machine:
     def relay(self, name: str, index: int) -> None:
         self.wait_for("the keepers", lambda: self.marked("keeper-1.ready"))
         profiler = profiler_of(self.plan["relays"][index])
-        memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * 3 // 4 // len(self.mine)
-        line = f"{self.script['relays'][index]} --pprof {profiler} --memory {memory >> 20}MiB"
+        line = f"{self.script['relays'][index]} --pprof {profiler} --memory {MEMORY_MIB // len(self.mine)}MiB"
         process = self.start(name, line, len(self.mine))
         await_ready(name, process)
         self.tell(f"{name}.ready")

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/assay/internal/headroom"
 	"kestrelgrid.example/assay/internal/pki"
 	"kestrelgrid.example/assay/internal/testnet/fault"
 	"kestrelgrid.example/assay/internal/testnet/process"
@@ -113,7 +114,7 @@ func (c *cluster) start(ctx context.Context, m *fault.Member, name string, args 
 	if !isHost {
 		spec.Env = shareOfCores(s.Keepers)
 	} else if s.Swarms > 0 {
-		spec.Env = shareOfCores(s.Swarms)
+		spec.Env = append(shareOfCores(s.Swarms), shareOfMemory(s.Swarms))
 	}
 	m.Node, err = process.StartNode(name, spec, c.fail)
 	return err
@@ -124,6 +125,11 @@ func (c *cluster) start(ctx context.Context, m *fault.Member, name string, args 
 func shareOfCores(processes int) (env []string) {
 	cores := runtime.GOMAXPROCS(0)
 	return []string{fmt.Sprint("GOMAXPROCS=", min(max(2*cores/processes, 2), cores))}
+}
+
+// shareOfMemory has swarms collect their garbage sooner, before they take half of the machine's memory between them.
+func shareOfMemory(swarms int) (env string) {
+	return fmt.Sprint("GOMEMLIMIT=", headroom.DefaultLimit()/3*2/int64(swarms)) // that limit is three quarters
 }
 
 // route gives a member a proxied link to each other keeper, and a host one to each relay, if a fault or a

@@ -29,8 +29,9 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// How much more garbage may gather between two collections.
-const garbagePerHost, maxGarbage = 256 << 10, 128 << 20
+// garbagePerHost is how much more garbage may gather between two collections. It lets a swarm
+// get through the burst after a seal with about one, as a lone host does. GOMEMLIMIT bounds it.
+const garbagePerHost = 256 << 10
 
 // Config describes a swarm.
 type Config struct {
@@ -82,7 +83,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer func() { err = errors.Join(err, s.record.close()) }()
 
 	members := population.HostsOf(c.Process)
-	headroom.Reserve(min(len(members)*garbagePerHost, maxGarbage))
+	headroom.Reserve(len(members)*garbagePerHost)
 	weighted := len(members)
 	if i := slices.IndexFunc(members, func(h scenario.Host) bool { return h.Weight == 0 }); i >= 0 {
 		weighted = i
