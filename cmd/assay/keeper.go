@@ -77,6 +77,7 @@ func (f *keeperFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	addSpareThread()
 	if err := serveProfiler(cmd.Context(), f.pprof); err != nil {
 		return err
 	}

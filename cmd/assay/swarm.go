@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +32,7 @@ scenario, so use this on test networks only.`,
 	cobra.CheckErr(errors.Join(level.Value.Set(level.DefValue), flags.MarkHidden("stall-dir")))
 	flags.IntVar(&config.Process, "process", 0, "which of the scenario's host processes this is, from 0")
 	flags.StringVar(&config.Data, "data", "", "the `folder` in which a host that has the process to itself keeps its work")
+	profiler := flags.String("pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
 	own := flags.Bool("own-connections", false, "give each host its own connections, or with =false one to each keeper for all (default: as the scenario says)")
 	flags.StringToStringVar(&config.Routes, "route", nil, "dial a keeper's address elsewhere, as `ADDRESS=OTHER` (repeatable)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -48,10 +48,11 @@ scenario, so use this on test networks only.`,
 		if config.Log, err = logs.logger(cmd); err != nil {
 			return err
 		}
+		if err := serveProfiler(cmd.Context(), *profiler); err != nil {
+			return err
+		}
 		config.History, config.Ready = play.history, sayReady(cmd)
-		// Checks fill every core, and a ballot that waits for a thread behind them is late.
-		config.Cores = runtime.GOMAXPROCS(0)
-		runtime.GOMAXPROCS(config.Cores + 1)
+		config.Cores = addSpareThread()
 		return swarm.Run(cmd.Context(), config)
 	}
 	root.AddCommand(cmd)

@@ -145,6 +145,9 @@ class Machine:
         self.wait_for(address, lambda: get(f"https://{address}/readyz"), 0.05)
         return time.time() - began
 
+    def await_seal(self) -> None:
+        self.wait_for("the seal", lambda: is_sealed(keeper_state(self.plan["keepers"][0])), SAMPLE_PAUSE / 2)
+
     def relay(self, name: str, index: int) -> None:
         self.wait_for("the keepers", lambda: self.marked("keeper-1.ready"))
         profiler = profiler_of(self.plan["relays"][index])
@@ -153,7 +156,7 @@ class Machine:
         await_ready(name, process)
         self.tell(f"{name}.ready")
         if index == 0 and (self.args.profile or self.args.kill == "relay"):
-            self.wait_for("the seal", lambda: is_sealed(keeper_state(self.plan["keepers"][0])), SAMPLE_PAUSE)
+            self.await_seal()
             self.save_profile(profiler, f"profile?seconds={PROFILE_SECONDS}", f"{name}.cpu.prof")
         if index == 0 and self.args.kill == "relay":
             process = self.kill_and_restart(name, line, process)
@@ -166,12 +169,19 @@ class Machine:
         lines, cores = self.script["swarms"][index::len(self.plan["hosts"])], sorted(os.sched_getaffinity(0))
         each = len(cores) // len(lines) if self.mine == [name] else 0
         history = Path(f"{name}.history")
+        profiler = f"127.0.0.1:{int(self.plan['observer'].split(':')[1]) - 1}"
+        profiled = index == 0 and self.args.profile
+        if profiled:
+            lines[0] += f" --pprof {profiler}"
         swarms = [
             self.start(name, f"{line} --history {history}", len(lines), cores[i * each:(i + 1) * each]) for i, line in enumerate(lines)
         ]
         for swarm in swarms:
             await_ready(name, swarm)
         self.tell(f"{name}.ready")
+        if profiled:
+            self.await_seal()
+            self.save_profile(profiler, f"profile?seconds={PROFILE_SECONDS}", f"{name}.cpu.prof")
         self.wait_for("the end of the run", lambda: self.marked("observed"))
         used = [usage(swarm.pid) for swarm in swarms]
         for swarm in swarms:
@@ -225,7 +235,7 @@ def await_ready(name: str, process: Process) -> None:
 
 def summarize(report: dict[str, Any], parts: dict[str, Sample]) -> str:
     lines = [f"violations={len(report['violations'])} {report['violations'][:3]} connections_per_host={report['connections_per_host']}"]
-    figures = ("honest_final_s", "honest_verdict_s", "honest_opened_s", "settled_s", "clock_offset_ms", "ballots", "ack_ms",
+    figures = ("honest_final_s", "honest_verdict_s", "honest_opened_s", "seed_s", "ballot_sent_s", "settled_s", "clock_offset_ms", "ballots", "ack_ms",
                "validator_samples", "keeper_samples", "keeper_sample_share", "keeper_cpu_ms_per_host", "honest_hosts_without_claim")
     for epoch in report["epochs"]:
         lines.append(" ".join(f"{key}={count}" for key, count in epoch["honest"].items() if count))

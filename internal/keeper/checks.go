@@ -14,7 +14,7 @@ import (
 // jobRecheck is how often a job that is under way is checked for being needed.
 const jobRecheck = 250 * time.Millisecond
 
-// checkWorkers returns how many jobs run at once. It leaves one core to the log and the API, if there are several.
+// checkWorkers returns how many jobs run at once. It leaves one thread to the log and the API, if there are several.
 func checkWorkers() int { return max(1, runtime.GOMAXPROCS(0)-1) }
 
 // runChecks runs the samples that fall to this keeper.

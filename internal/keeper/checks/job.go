@@ -27,8 +27,11 @@ type Job struct {
 }
 
 // takeJob takes a whole number of lanes' worth of samples from the head of the queue, if there are that many.
-func (p *Planner) takeJob(view *ledger.View) *Job {
+func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
 	e, width := p.epoch, p.epoch.checker.Width()
+	if e.worthWaiting(width, now) {
+		return nil
+	}
 	room := width
 	if e.sampleTime > 0 {
 		room = max(min(int(jobTime/e.sampleTime), mostJobSamples)/width, 1) * width
@@ -57,6 +60,18 @@ func (p *Planner) takeJob(view *ledger.View) *Job {
 	}
 	e.underWay += len(tasks)
 	return &Job{planner: p, epoch: e, view: view, tasks: tasks}
+}
+
+// worthWaiting reports whether the queue is too short to fill the lanes, and has been for less time than they take to run.
+func (e *epoch) worthWaiting(width int, now time.Duration) bool {
+	samples := 0
+	for _, t := range e.queue {
+		samples += t.samples.Len()
+		if samples >= width || now-e.claims[t.claim].dueSince >= e.sampleTime*time.Duration(width) {
+			return false
+		}
+	}
+	return true
 }
 
 // lowest returns up to count of a set's samples.

@@ -14,9 +14,12 @@ import (
 )
 
 const (
-	// The claims that are not final are looked at again after this, and a little more for each of them.
+	// The claims that are not final are looked at again after this, and a little more for each
+	// of them. A look misses the processor's caches, and these keep it to a tenth of one core.
 	leastSurveyGap  = 2 * time.Millisecond
 	surveyGapAClaim = 500 * time.Nanosecond
+	// Only one survey in this many takes in the claims for which another keeper is ranked first.
+	surveysARound = 8
 )
 
 // Config is what a Planner needs.
@@ -63,6 +66,9 @@ type epoch struct {
 	queue []task
 
 	nextSurvey time.Duration
+	surveys    int
+	// live is the keepers that were live at the last survey.
+	live []uint64
 	// idleAt is the entry at which a survey found no opened claim to follow, or 0.
 	idleAt uint64
 	// sampleTime is how long a sample has lately taken one worker. It is 0 until one has run.
@@ -77,10 +83,12 @@ type epoch struct {
 
 // claim is what a planner has seen of one claim.
 type claim struct {
-	opened     bool
-	votes      uint8
-	openedSeen time.Duration
-	lastVote   time.Duration
+	// othersFirst is set if another keeper was ranked first for it when it was last looked at.
+	othersFirst bool
+	opened      bool
+	votes       uint8
+	openedSeen  time.Duration
+	lastVote    time.Duration
 	// dueSince is when it came to need a keeper. It counts only while due is set.
 	due      bool
 	dueSince time.Duration
@@ -114,7 +122,7 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 		p.callSecondCommittees(view, now)
 		e.nextSurvey = now.Now + leastSurveyGap + time.Duration(len(e.pending))*surveyGapAClaim
 	}
-	return p.takeJob(view), e.nextSurvey - now.Now, nil
+	return p.takeJob(view, now.Now), e.nextSurvey - now.Now, nil
 }
 
 func (p *Planner) newEpoch(view *ledger.View, now time.Duration) (*epoch, error) {

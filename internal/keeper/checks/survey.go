@@ -17,8 +17,10 @@ const (
 	// A tally has stalled once no vote has come for leastQuiet, and for this part of the time that its votes took.
 	leastQuiet      = 20 * time.Millisecond
 	leastQuietShare = 1.0 / 16
-	// However votes trickle in, keepers wait for them only this part of the validation window after an opening.
-	longestWaitDivisor = 8
+	// It has also stalled after this part of the validation window with no vote.
+	longestQuietDivisor = 16
+	// However votes trickle in, keepers wait for them only this part of the window after an opening.
+	longestWaitDivisor = 5
 	// takeover is how long a claim is left to each keeper that is ranked ahead for it.
 	takeover = time.Second
 )
@@ -44,14 +46,28 @@ type task struct {
 // survey looks at each claim that is not final, and queues the samples that are due, cheapest claim first.
 func (p *Planner) survey(view *ledger.View, now Moment) {
 	e := p.epoch
-	e.queue, e.idleAt = e.queue[:0], view.Index()
+	all := e.surveys%surveysARound == 0 || !slices.Equal(e.live, now.Live)
+	e.surveys, e.live = e.surveys+1, now.Live
+	e.queue = slices.DeleteFunc(e.queue, func(t task) bool { return all || !e.claims[t.claim].othersFirst })
+	if all {
+		e.idleAt = view.Index()
+	}
 	e.pending = slices.DeleteFunc(e.pending, func(index uint32) bool {
+		c := &e.claims[index]
+		if c.othersFirst && !all {
+			return false
+		}
 		cover := view.Cover(index, p.config.Keeper)
+		if cover.Final {
+			return true
+		}
+		rank := p.rank(view, now.Live, index, cover)
+		c.othersFirst = rank > 0
 		if cover.OpenedAt != 0 {
 			e.idleAt = 0
-			p.follow(view, now, index, cover)
+			p.follow(view, now, index, cover, rank)
 		}
-		return cover.Final
+		return false
 	})
 	slices.SortStableFunc(e.queue, func(a, b task) int {
 		byCost := cmp.Compare(a.samples.Len(), b.samples.Len())
@@ -64,7 +80,7 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 }
 
 // follow notes what has happened to an opened claim, and queues what this keeper should run of it.
-func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover ledger.Cover) {
+func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover ledger.Cover, rank int) {
 	e, c := p.epoch, &p.epoch.claims[index]
 	e.note(c, cover, now.Now)
 	isKnown := index < view.Summary().GetSeal().GetKnownClaims()
@@ -85,7 +101,7 @@ func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover ledg
 	if t.samples.Empty() {
 		return
 	}
-	switch rank := p.rank(view, now.Live, index, cover); {
+	switch {
 	case rank > 0 && now.Now-c.dueSince < time.Duration(rank)*takeover:
 		return
 	case rank > 0:
@@ -113,16 +129,18 @@ func (e *epoch) note(c *claim, cover ledger.Cover, now time.Duration) {
 // stalled reports whether keepers should stop waiting for a claim's first committee. The fewer have voted, the
 // longer the silence must last: a pause after a few quick validators says little, and would cost keepers the most.
 func (e *epoch) stalled(view *ledger.View, c *claim, cover ledger.Cover, now time.Duration) bool {
-	longestWait := time.Duration(view.Summary().GetParams().GetValidationMs()) * time.Millisecond / longestWaitDivisor
-	if cover.ToCome == 0 || cover.Called || cover.Uncovered.Without(vote.Spot()).Len() <= fewSamples || now-c.openedSeen >= longestWait {
+	window := time.Duration(view.Summary().GetParams().GetValidationMs()) * time.Millisecond
+	quiet := now - max(c.lastVote, e.lastBehind)
+	switch {
+	case cover.ToCome == 0, cover.Called, cover.Uncovered.Without(vote.Spot()).Len() <= fewSamples:
 		return true
-	}
-	if c.votes == 0 {
+	case now-c.openedSeen >= window/longestWaitDivisor, quiet >= window/longestQuietDivisor:
+		return true
+	case c.votes == 0:
 		return false
 	}
 	silentAVote := float64(committee.Slots-int(c.votes)) / float64(c.votes)
 	share := max(leastQuietShare, silentAVote*silentAVote/2)
-	quiet := now - max(c.lastVote, e.lastBehind)
 	return quiet >= leastQuiet && float64(quiet) >= share*float64(c.lastVote-e.seedSeen+leastQuiet)
 }
 

@@ -17,6 +17,8 @@ type Times struct {
 	HonestVerdictS Spread `json:"honest_verdict_s"`
 	// AckMS is how long a validator waited for a receipt, retries included.
 	AckMS Spread `json:"ack_ms"`
+	// BallotSentS is when validators sent their ballots, by their own clocks.
+	BallotSentS Spread `json:"ballot_sent_s"`
 	// The rest are stamps on the record, and show where the time went.
 	SeedS         float64 `json:"seed_s"`
 	HonestOpenedS Spread  `json:"honest_opened_s"`
@@ -73,7 +75,14 @@ func (s settled) times() Times {
 			opened = append(opened, c.GetOpenedAt()*usPerMs-sealedUs)
 		}
 	}
+	var sent []int64
+	for _, b := range s.events.Ballots {
+		if b.Receipt != nil {
+			sent = append(sent, b.AtUs-sealedUs)
+		}
+	}
 	return Times{
+		BallotSentS:  spreadOf(sent, usPerS),
 		HonestFinalS: spreadOf(final, usPerS), HonestVerdictS: spreadOf(verdict, usPerS),
 		AckMS: spreadOf(s.waits(), usPerMs), HonestOpenedS: spreadOf(opened, usPerS),
 		SeedS: since(s.summary.GetSeedAt()), DeadlineS: since(s.summary.GetDeadline()), SettledS: since(s.summary.GetSettledAt()),
