@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // tickGap paces ticks whose stamps fall just short of the time wanted.
@@ -24,7 +23,7 @@ type ticker struct {
 
 // tick proposes a tick if one is due, and returns how long the next can wait.
 func (c *Core) tick(now Moment, view *ledger.View, propose func([]byte) error) (pause time.Duration, _ error) {
-	stamp, wanted := nextTick(view)
+	stamp, wanted := view.NextTick()
 	if !wanted || now.Leader != c.config.ID {
 		return MaxPause, nil
 	}
@@ -44,14 +43,4 @@ func (c *Core) tick(now Moment, view *ledger.View, propose func([]byte) error) (
 	c.ticker.sentAt = now.Now
 	c.ticker.unapplied.Store(batch.GetNonce())
 	return tickGap, propose(data)
-}
-
-// nextTick also wants ticks while the record waits for shares. Without them, the
-// next phase would open with a gap as long as the last share takes to be applied.
-func nextTick(view *ledger.View) (stamp int64, wanted bool) {
-	stamp, wanted = view.NextTick()
-	if phase := view.Phase(); !wanted && (phase == pb.Phase_PHASE_CHALLENGE || phase == pb.Phase_PHASE_SEALED) {
-		return view.Now() + ledger.TickMs(view.Summary().GetParams()), true
-	}
-	return stamp, wanted
 }
