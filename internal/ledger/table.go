@@ -31,6 +31,9 @@ func (l *Ledger) weigh() *pb.TableOrigin {
 	}
 	onlyStood, empty := e.GetCarriedEpochs() > 0, true
 	floor := max(l.params().GetMinScore()/floorDivisor, 1)
+	if rule == pb.TableRule_TABLE_RULE_BLEND_SHARES {
+		floor = 1 // those who scored chose the scale, so it must not decide who else stays
+	}
 	for i, p := range l.payouts {
 		p.Weight = convert(l.snapshot.members[i].weight)
 		if !stays(p) {
@@ -83,7 +86,10 @@ func (s *state) conversion(was *pb.Params) (convert func(weight uint64) uint64, 
 		}
 	}
 	scored = max(scored, s.table.Total()/leastShareDivisor, 1)
+	// A cartel that alone gets through could otherwise claim so little that rounding takes the others' weights.
+	leastTotal := now.GetMinScore() * uint64(s.table.Len())
 	return func(weight uint64) uint64 {
-		return bounded(weight, protocol.MulDiv(weight, s.summary.GetTotalPace(), scored))
+		byPace := protocol.MulDiv(weight, s.summary.GetTotalPace(), scored)
+		return bounded(weight, max(byPace, protocol.MulDiv(weight, leastTotal, s.table.Total())))
 	}, pb.TableRule_TABLE_RULE_BLEND_SHARES
 }

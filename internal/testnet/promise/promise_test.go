@@ -260,6 +260,7 @@ func TestP8CatchesWrongOutcomes(t *testing.T) {
 			p.claim(2).Verdict, p.hosts[2].Payout.NextWeight = nil, 0
 		}},
 		{"overtime counts as weight", "counts as 1000, and not as 500", func(p patient) {
+			p.summary.Params.MinScore /= 2 // weights are never scaled to a mean below it
 			p.summary.WorkAt = p.summary.GetSealAt() - 2*p.summary.GetParams().GetWorkMs()
 		}},
 		{"a change of cost is ignored", "epoch 2: the weight 1000 of", func(p patient) { p.summary.Params.Cost *= 2 }},

@@ -48,7 +48,11 @@ func (rec *record) nextWeight(weight, pace uint64) uint64 {
 		weight = 0 // the table stood only because it would have been empty
 	}
 	next := (4*weight + pace) / 5
-	if pace == 0 && next < max(rec.summary.GetParams().GetMinScore()/dustDivisor, 1) {
+	least := max(rec.summary.GetParams().GetMinScore()/dustDivisor, 1)
+	if rec.summary.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND_SHARES {
+		least = 1
+	}
+	if pace == 0 && next < least {
 		return 0
 	}
 	return max(next, 1)
@@ -89,7 +93,8 @@ func (r *run) scaleOf(rec *record) (scale float64, known bool) {
 	return float64(then.GetCost()) / float64(now.GetCost()) * float64(now.GetWorkMs()) / float64(then.GetWorkMs()), true
 }
 
-// firstScale returns all pace over the weight of the hosts that scored.
+// firstScale returns all pace over the weight of the hosts that scored, or
+// what makes the mean weight the least score if that is more.
 func (rec *record) firstScale() float64 {
 	var pace, scored uint64
 	for _, h := range rec.hosts {
@@ -100,7 +105,8 @@ func (rec *record) firstScale() float64 {
 	if pace == 0 {
 		return 1
 	}
-	return float64(pace) / float64(max(scored, rec.table.Total()/leastShareDivisor, 1))
+	least := float64(rec.summary.GetParams().GetMinScore()) * float64(rec.table.Len()) / float64(rec.table.Total())
+	return max(float64(pace)/float64(max(scored, rec.table.Total()/leastShareDivisor, 1)), least)
 }
 
 // pace returns a blameless host's accepted score, scaled down if outages lengthened the work phase.
