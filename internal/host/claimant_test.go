@@ -39,7 +39,7 @@ func TestHostPostsEarlyAndRaisesUntilJustBeforeTheSeal(t *testing.T) {
 		r.until(sealed)
 		synctest.Wait()
 		posts, units := len(times), h.Status().Units
-		if posts != postsAnEpoch || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()/4+200 {
+		if posts != postsAnEpoch || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()*30/100+200 {
 			t.Fatalf("posted at %v in a phase from %d", times, e.GetWorkAt())
 		}
 		safe, closing := e.GetSealAt()-times[posts-2], e.GetSealAt()-times[posts-1]

@@ -16,6 +16,9 @@ const (
 	queueFactor = 3
 	// quarters divide the work phase.
 	quarters = 4
+	// The early posts come after these percentages of the work phase. A host that a flood then shuts
+	// out keeps the first as its score, and a lower one would let that flood move the table further.
+	firstPostPercent, secondPostPercent = 30, 75
 )
 
 // postTimes is what a host has measured of its posts in one work phase. Each is the least
@@ -41,7 +44,7 @@ func (t *postTimes) note(took time.Duration, early bool) {
 
 // postPlan says when a host posts its claim. All follow a seal that moves.
 //
-// Two early posts, after one and three quarters of the work phase, measure how long the keepers
+// Two early posts, after 30% and 75% of the work phase, measure how long the keepers
 // take when all hosts post at once. A safe post leaves time for that and for a change of keeper.
 // A closing one is as late as a healthy keeper allows. journal/seal-margin.md has the reasons.
 type postPlan struct {
@@ -77,8 +80,8 @@ func (p postPlan) next(after int64) (at int64, early bool) {
 	if closingMs < safeMs {
 		gapMs = min(closingMs, (safeMs-closingMs)/2)
 	}
-	for _, quarter := range [...]int64{1, 3} {
-		at := p.epoch.GetWorkAt() + length*quarter/quarters
+	for _, percent := range [...]int64{firstPostPercent, secondPostPercent} {
+		at := p.epoch.GetWorkAt() + length*percent/100
 		if at > after && at < sealAt-safeMs-gapMs && !p.skipEarly {
 			return at, true
 		}
