@@ -1,14 +1,13 @@
 package tournament
 
 import (
-	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 const (
@@ -19,13 +18,14 @@ const (
 )
 
 // playEpoch plays the open epoch until the next has its challenge, and returns it.
-func (m *match) playEpoch() *ledger.Epoch {
-	e := m.Open()
-	m.changeCost()
+func (m *match) playEpoch() ledger.Record {
+	m.playing = m.Open().Number()
+	m.changeSettings()
 	m.work()
 	m.sayGoodbyes()
 	m.open(func(p *player) bool { return p.side != cartelSide && p.shutOut != Opening })
-	for moment := AtSeed; moment < Never && m.reach(e, moment); moment++ {
+	sealed := m.Open().Summary()
+	for moment := AtSeed; moment < Never && m.reach(sealed, moment); moment++ {
 		if moment == m.strategy.OpensAt {
 			m.open(func(p *player) bool { return p.side == cartelSide && (!m.strategy.OpensOnlyLucky || m.lucky(p)) })
 		}
@@ -34,109 +34,113 @@ func (m *match) playEpoch() *ledger.Epoch {
 			m.vote()
 		}
 	}
-	for m.Open() == e {
+	for m.unsettled() {
 		m.step(m.Now + tickMs)
 	}
-	m.ballots = nil
+	m.ballots, m.keepers.pending = nil, nil
+	clear(m.seenTags)
 	m.RunWhile(func() bool { return m.Open().Phase() < pb.Phase_PHASE_WORK })
-	return e
+	return m.Settled
 }
 
-// changeCost has the operator double the next epoch's cost, if that is due.
-func (m *match) changeCost() {
-	if m.epoch()+1 == m.strategy.Events.CostDoublesIn {
-		params := m.Open().Summary().GetParams()
+func (m *match) unsettled() bool { return m.Open().Number() == m.playing }
+
+// changeSettings has the operator change the next epoch's cost or puzzle, if that is due.
+func (m *match) changeSettings() {
+	const leastArgon2Cost = 8
+	params := m.params()
+	switch m.epoch() + 1 {
+	case m.strategy.Events.CostDoublesIn:
 		params.Cost *= 2
-		m.must(m.Order(&pb.Order{Id: "cost", Params: params}))
+	case m.strategy.Events.PuzzleChangesIn:
+		params.Puzzle, params.Cost = puzzle.KindArgon2id, leastArgon2Cost
+	default:
+		return
 	}
+	m.must(m.Order(&pb.Order{Id: "settings", Params: params}))
 }
 
-// sayGoodbyes posts the cartel's, and those of honest keys that have stopped claiming and will be paid up.
-// In the closing epochs the cartel's old keys leave as honest ones do.
+// sayGoodbyes posts the cartel's, and those of honest keys that have stopped claiming.
 func (m *match) sayGoodbyes() {
-	rate, closing := m.Open().Before().GetParams().GetRewardPerUnit(), m.epoch() > m.setting.Epochs
+	var goodbyes []*pb.Command
 	for _, a := range m.Open().Before().GetAccounts() {
 		p := m.byKey[protocol.Key(a.GetKey())]
-		leaves := p.score == 0 && p.shutOut == Nothing && a.GetUnpaid() <= a.GetWeight()*rate
-		if p.side == cartelSide && !closing {
+		leaves := p.score == 0 && p.shutOut == Nothing
+		if p.side == cartelSide {
 			leaves = p.score > 0 && m.move.Leaves || p.score == 0 && m.move.Retires
 		}
 		if leaves && (a.GetWeight() > 0 || p.score > 0) && !m.displaced(p) {
-			m.post(p.goodbye(m.Open().Number()))
+			goodbyes = append(goodbyes, p.goodbye(m.playing))
 		}
 	}
+	m.post(goodbyes...)
 }
 
 func (m *match) displaced(p *player) bool {
-	return p.score > 0 && m.Standing(p.Public()).GetScore() == 0
+	return p.score > 0 && m.Open().Standing(p.Public()).GetScore() == 0
 }
 
 // reach lets time pass until a moment, and reports whether the epoch is still open.
-func (m *match) reach(e *ledger.Epoch, moment Moment) bool {
-	s := e.Summary()
+func (m *match) reach(sealed *pb.Epoch, moment Moment) bool {
 	m.runTo([...]int64{
-		AtSeed:        s.GetSeedAt(),
-		AtMidpoint:    s.GetMidpoint(),
-		PastMidpoint:  s.GetMidpoint() + 1,
-		AtDeadline:    s.GetDeadline(),
-		AtAbandonment: s.GetDeadline() + s.GetParams().GetEscalationMs()/2,
+		AtSeed:        sealed.GetSeedAt(),
+		AtMidpoint:    sealed.GetMidpoint(),
+		PastMidpoint:  sealed.GetMidpoint() + 1,
+		AtDeadline:    sealed.GetDeadline(),
+		AtAbandonment: sealed.GetDeadline() + sealed.GetParams().GetEscalationMs()/2,
 	}[moment])
-	return m.Open() == e
+	return m.unsettled()
 }
 
 // runTo lets time pass until a stamp, or until the open epoch settles.
 func (m *match) runTo(stamp int64) {
-	for e := m.Open(); m.Open() == e && m.Now < stamp; {
+	for m.unsettled() && m.Now < stamp {
 		m.step(stamp)
 	}
 }
 
 // step moves time towards a stamp, and has keepers and hosts do what they can meanwhile.
 func (m *match) step(towards int64) {
-	e, from := m.Open(), m.Now
-	revision := e.Revision()
-	m.collectTasks()
+	from := m.Now
 	m.Now = min(towards, from+stepMs)
-	if due, wanted := m.NextTick(); wanted && (m.keepers.busy() || due < from+tickMs) {
+	due, wanted := m.Open().NextTick()
+	if wanted && (len(m.keepers.pending) > 0 || due < from+tickMs) {
 		m.Now = min(m.Now, due)
 	}
 	m.Log()
-	m.rule(time.Duration(m.Now-from) * time.Millisecond)
-	m.castChecked(e)
-	if m.Open() == e && e.Revision() != revision && e.Called() > 0 {
+	m.castChecked()
+	newDuties := m.rule(time.Duration(m.Now-from) * time.Millisecond)
+	if newDuties {
 		m.vote()
 	}
 }
 
 // open posts the openings of the chosen players' sealed claims.
 func (m *match) open(chosen func(*player) bool) {
-	e := m.Open().Summary()
-	work, err := puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost())
-	if err != nil {
-		m.tb.Fatal(err)
-	}
+	var openings []*pb.Command
+	e := m.Open()
 	for _, p := range m.players {
 		if p.score > 0 && !m.displaced(p) && chosen(p) {
-			m.post(p.opening(e, work))
+			claim := e.Standing(p.Public()).GetClaimIndex()
+			openings = append(openings, p.opening(e.Summary(), *m.Right(claim)))
+			m.keepers.pending = append(m.keepers.pending, claim)
 		}
 	}
+	m.post(openings...)
 }
 
-// lucky reports whether the seed missed a claim's made-up units, or gave the cartel its committee.
-// A claim with no work is never lucky, since keepers check some samples of every claim.
+// lucky reports whether every sample of a claim falls on real work, or is one that colluders' slots cover.
 func (m *match) lucky(p *player) bool {
-	if p.done == 0 {
-		return false
+	e, round := m.Open(), m.Round(protocol.FirstRound)
+	wrong := p.wrongSamples(e.Summary())
+	if !m.strategy.Colludes {
+		return wrong.Empty()
 	}
-	s, table := m.Open().Summary(), m.Open().Table()
-	picks := p.picks(s)
-	var held int
-	draw := protocol.NewDraw(s.GetSeal(), s.GetParams(), protocol.FirstRound)
-	for _, row := range draw.Committee(table, int(m.Standing(p.Public()).GetClaimIndex())) {
-		if m.byKey[protocol.Key(table.Row(int(row)).ID)].side == cartelSide {
-			held++
+	votes := make([]byte, round.Size())
+	for slot, row := range round.Committee(e.Table(), int(e.Standing(p.Public()).GetClaimIndex())) {
+		if m.byKey[protocol.Key(e.Table().Row(int(row)).ID)].side == cartelSide {
+			votes[slot] = protocol.SlotValid
 		}
 	}
-	return slices.Max(picks[:]) < p.done ||
-		slices.Max(picks[:puzzle.SpotSamples]) < p.done && held >= committee.Quorum(committee.Slots)
+	return wrong.Without(round.CoveredBy(votes, vote.All())).Empty()
 }

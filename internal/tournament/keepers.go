@@ -7,87 +7,109 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 const (
-	// DefaultSampleTime is one sample at production cost on one core. With AVX-512 that
-	// is about 0.8 ms in a whole re-run, and 2.1 ms in a spot check.
+	// DefaultSampleTime is one sample at production cost on one core. It lies
+	// between the times with AVX-512 and with only the SHA extensions.
 	DefaultSampleTime = 1440 * time.Microsecond
 	// keeperCores are those of five 8-core keepers, which each leave one core for other work.
 	keeperCores = 5 * 7
+	// Keepers wait for votes at most this part of the validation window after an opening, as real ones do.
+	longestWaitDivisor = 8
 )
 
-// keepers do the ledger's tasks at a finite speed, whole re-runs last.
+// keepers run uncovered samples at a finite speed.
 type keepers struct {
-	sampleTime     time.Duration
-	urgent, reruns []ledger.Task
+	sampleTime time.Duration
+	// pending lists the opened claims that are not final.
+	pending []uint32
 	// spare is the cores' time that has passed and is not yet used. A long task can overdraw it.
 	spare time.Duration
 }
 
-func newKeepers(sampleTime time.Duration) keepers {
-	return keepers{sampleTime: cmp.Or(sampleTime, DefaultSampleTime)}
+// task is some samples of a claim, and the keeper that is to run them.
+type task struct {
+	claim   uint32
+	keeper  uint64
+	samples vote.Samples
 }
 
-func (k *keepers) queue(tasks []ledger.Task) {
-	for _, t := range tasks {
-		switch {
-		case t.Confirms:
-			k.urgent = slices.Insert(k.urgent, 0, t)
-		case t.Scope == pb.Scope_SCOPE_ALL:
-			k.reruns = append(k.reruns, t)
-		default:
-			k.urgent = append(k.urgent, t)
-		}
-	}
-}
-
-func (k *keepers) busy() bool { return len(k.urgent)+len(k.reruns) > 0 }
-
-func (k *keepers) next() (task ledger.Task, ok bool) {
-	for _, queue := range []*[]ledger.Task{&k.urgent, &k.reruns} {
-		if len(*queue) > 0 {
-			task, *queue = (*queue)[0], (*queue)[1:]
-			return task, true
-		}
-	}
-	return task, false
-}
-
-// collectTasks hands keepers what the entries so far have asked of them.
-func (m *match) collectTasks() {
-	m.keepers.queue(m.Tasks)
-	m.Tasks = nil
-}
-
-// rule logs the rulings that keepers can make in some time.
-func (m *match) rule(elapsed time.Duration) {
+// rule has the keepers do what they can in some time. It reports whether validators have new
+// duties: a newcomer's claim is briefed once its first samples are run, and a call makes more.
+func (m *match) rule(elapsed time.Duration) (newDuties bool) {
 	k := &m.keepers
-	for k.spare += elapsed * keeperCores; k.spare > 0; m.collectTasks() {
-		task, ok := k.next()
-		if !ok {
-			k.spare = 0
-			return
+	k.spare = min(k.spare, 0) + elapsed*keeperCores
+	urgent, rest := m.tasks()
+	if len(urgent) > 0 {
+		for len(urgent) > 0 && k.spare > 0 {
+			m.run(urgent)
+			urgent, _ = m.tasks()
 		}
-		eligible := m.Eligible(task)
-		if len(eligible) == 0 {
-			continue
-		}
-		ruling := m.Rerun(task).Run(eligible[0])
-		k.spare -= time.Duration(samplesRun(ruling)) * k.sampleTime
-		m.post(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
+		return len(urgent) == 0
 	}
+	if m.strategy.Events.SecondCommittees && m.call(rest) {
+		return true
+	}
+	m.run(rest)
+	return false
 }
 
-func samplesRun(r *pb.Ruling) int {
-	switch {
-	case r.GetScope() == pb.Scope_SCOPE_SAMPLE:
-		return 1
-	case r.GetWrong():
-		return int(r.GetSample()) + 1
-	case r.GetScope() == pb.Scope_SCOPE_SPOT:
-		return puzzle.SpotSamples
+// tasks returns the disputed samples and those that only keepers cover, and apart from them the rest, cheapest first.
+func (m *match) tasks() (urgent, rest []task) {
+	e := m.Open()
+	if e.Phase() < pb.Phase_PHASE_VALIDATION {
+		return nil, nil
 	}
-	return puzzle.Samples
+	longestWait := e.Summary().GetParams().GetValidationMs() / longestWaitDivisor
+	m.keepers.pending = slices.DeleteFunc(m.keepers.pending, func(claim uint32) bool {
+		keeper, cover := nextKeeper(e, claim)
+		spot := cover.Uncovered.Within(vote.Spot())
+		switch {
+		case !cover.Disputed.Empty():
+			urgent = append(urgent, task{claim, keeper, cover.Awaited})
+		case !spot.Empty():
+			urgent = append(urgent, task{claim, keeper, spot})
+		case !cover.Uncovered.Empty() && (len(m.ballots) == 0 || m.Now-cover.OpenedAt >= longestWait):
+			rest = append(rest, task{claim, keeper, cover.Uncovered})
+		}
+		return cover.Uncovered.Empty()
+	})
+	slices.SortStableFunc(rest, func(a, b task) int { return cmp.Compare(a.samples.Len(), b.samples.Len()) })
+	return urgent, rest
+}
+
+// nextKeeper returns the first keeper that has not ruled in a claim's dispute, and the cover as that one sees it.
+func nextKeeper(e *ledger.View, claim uint32) (keeper uint64, cover ledger.Cover) {
+	for _, k := range e.Roster().GetKeepers() {
+		keeper = k.GetId()
+		cover = e.Cover(claim, keeper)
+		if cover.Disputed.Empty() || !cover.Awaited.Empty() {
+			break
+		}
+	}
+	return keeper, cover
+}
+
+// run logs the rulings on as many tasks as there is time for.
+func (m *match) run(tasks []task) {
+	var rulings []*pb.Command
+	for ; len(tasks) > 0 && m.keepers.spare > 0; tasks = tasks[1:] {
+		t := tasks[0]
+		m.keepers.spare -= time.Duration(t.samples.Len()) * m.keepers.sampleTime
+		rulings = append(rulings, m.Ruling(t.claim, t.keeper, t.samples))
+	}
+	m.post(rulings...)
+}
+
+// call puts the tasks' claims before second committees, and reports whether any could be.
+func (m *match) call(tasks []task) bool {
+	var claims []uint32
+	for _, t := range tasks {
+		if m.Open().Cover(t.claim, t.keeper).Callable {
+			claims = append(claims, t.claim)
+		}
+	}
+	return len(claims) > 0 && m.Call(claims...).Changes
 }

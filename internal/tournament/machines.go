@@ -31,7 +31,10 @@ func machines(n int, work float64) []float64 {
 }
 
 // speeds returns what each machine would score in an epoch. Every match has the same.
-func speeds(machines []float64, epoch int) []float64 {
+func (s Setting) speeds(machines []float64, epoch int) []float64 {
+	if s.Steady {
+		return slices.Clone(machines)
+	}
 	rng := rand.New(rand.NewPCG(uint64(epoch), math.Float64bits(machines[0])))
 	speeds := slices.Clone(machines)
 	for i := range speeds {

@@ -1,6 +1,7 @@
 package tournament
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 const (
@@ -25,11 +27,13 @@ const (
 // Setting is what a strategy is played under.
 type Setting struct {
 	// Hosts is the number of machines, and Share the cartel's part of them, of their work and of the first table.
-	Hosts int
-	Share float64
-	// Epochs is how long the strategy is played. Closing is how many epochs follow, in which
-	// all play honestly and collect what is unpaid. In the last of them nobody claims.
-	Epochs, Closing int
+	Hosts  int
+	Share  float64
+	Epochs int
+	// Steady keeps every machine's speed and owner the same from epoch to epoch.
+	Steady bool
+	// GenesisScale, if set, multiplies the first table's weights, which are otherwise the true scores.
+	GenesisScale float64
 	// SampleTime is how long one sample takes a keeper's core. Zero means DefaultSampleTime.
 	SampleTime time.Duration
 	// Tune, if set, changes the network's parameters.
@@ -77,11 +81,12 @@ type turn struct {
 type match struct {
 	*ledgertest.Net
 	Result
-	tb      testing.TB
-	setting Setting
-	// strategy is honest play in the closing epochs.
+	tb       testing.TB
+	setting  Setting
 	strategy Strategy
-	move     Move
+	// playing is the epoch that is being played, and move the cartel's in it.
+	playing uint64
+	move    Move
 	// cartelVotes is set from the moment in an epoch at which the cartel starts to vote.
 	cartelVotes bool
 
@@ -100,6 +105,8 @@ type match struct {
 	keepers keepers
 	// ballots holds honest ballots whose checks are still running, soonest first.
 	ballots []pendingBallot
+	// seenTags has an honest tag for each claim, for those who copy.
+	seenTags map[uint32]vote.Tag
 }
 
 // Play returns what a strategy comes to. It fails tb if the rules break a promise.
@@ -110,17 +117,13 @@ func Play(tb testing.TB, strategy Strategy, setting Setting) Result {
 		m.move = strategy.move(epoch)
 		m.scoreEpoch(m.playEpoch())
 	}
-	m.strategy, m.move = Strategy{}, Move{Keys: m.move.Keys}
-	for range setting.Closing {
-		m.scoreClosing(m.playEpoch())
-	}
-	m.scoreAccounts()
+	m.checkAccounts()
 	return m.Result
 }
 
 func newMatch(tb testing.TB, strategy Strategy, setting Setting) *match {
-	m := &match{tb: tb, setting: setting, strategy: strategy, keySets: map[int][]*player{}}
-	m.keepers = newKeepers(setting.SampleTime)
+	m := &match{tb: tb, setting: setting, strategy: strategy, keySets: map[int][]*player{}, seenTags: map[uint32]vote.Tag{}}
+	m.keepers.sampleTime = cmp.Or(setting.SampleTime, DefaultSampleTime)
 	work, own := float64(setting.Hosts)*meanScore, int(math.Ceil(float64(setting.Hosts)*setting.Share))
 	m.cartelMachines = machines(own, work*setting.Share)
 	m.honestMachines = machines(setting.Hosts-own, work*(1-setting.Share))
@@ -148,7 +151,7 @@ func (m *match) enrol(params *pb.Params) (weights []uint64) {
 	}
 	m.outsider = add(outsiderSide, 1)[0]
 	for machine, score := range m.honestMachines {
-		m.owners = append(m.owners, add(honestSide, ownerOf(machine, m.setting.Epochs)+1, uint64(score)))
+		m.owners = append(m.owners, add(honestSide, m.setting.ownerOf(machine, m.setting.Epochs)+1, uint64(score)))
 	}
 	keys := m.cartelKeys(params)
 	m.keySets[0] = add(cartelSide, keys, deal(m.cartelMachines, keys)...)
@@ -157,9 +160,15 @@ func (m *match) enrol(params *pb.Params) (weights []uint64) {
 			m.keySets[set] = add(cartelSide, keys)
 		}
 	}
-	places := int(params.GetMaxClaims())
-	fakes := [...]int{SmallFakes: len(m.cartelMachines), ManyFakes: places, HugeFakes: places}
-	m.fakes = add(cartelSide, fakes[m.strategy.Fakes])
+	switch fakes := m.strategy.Fakes; {
+	case fakes.InEveryPlace:
+		m.fakes = add(cartelSide, int(params.GetMaxClaims()))
+	case fakes.Score > 0:
+		m.fakes = add(cartelSide, len(m.cartelMachines))
+	}
+	for i, weight := range weights {
+		weights[i] = uint64(math.Ceil(float64(weight) * cmp.Or(m.setting.GenesisScale, 1)))
+	}
 	return weights
 }
 
@@ -172,8 +181,8 @@ func (m *match) cartelKeys(params *pb.Params) int {
 		return 3 * len(m.cartelMachines)
 	case Dust:
 		least := math.Inf(1)
-		for epoch := 1; epoch <= m.setting.Epochs+m.setting.Closing; epoch++ {
-			least = min(least, total(speeds(m.cartelMachines, epoch)))
+		for epoch := 1; epoch <= m.setting.Epochs; epoch++ {
+			least = min(least, total(m.setting.speeds(m.cartelMachines, epoch)))
 		}
 		worked := 1 - marginMs/float64(params.GetWorkMs())
 		return int(least*worked)/int(params.GetMinScore()) - 1 // one less, as each machine's work is rounded down
@@ -183,22 +192,23 @@ func (m *match) cartelKeys(params *pb.Params) int {
 }
 
 // ownerOf returns which of an honest machine's keys claims in an epoch. The first has epoch 1.
-func ownerOf(machine, epoch int) int {
-	if machine%turnoverEvery != 1 {
+func (s Setting) ownerOf(machine, epoch int) int {
+	if s.Steady || machine%turnoverEvery != 1 {
 		return 0
 	}
 	return (epoch - 1 + machine%tenure) / tenure
 }
 
-func (m *match) epoch() int { return int(m.Open().Number()) }
+func (m *match) epoch() int { return int(m.playing) }
 
-// isLastClosing reports whether an epoch is the one in which all serve, and nobody claims.
-func (m *match) isLastClosing(epoch int) bool {
-	return m.setting.Closing > 0 && epoch == m.setting.Epochs+m.setting.Closing
-}
+// params returns a copy of the open epoch's.
+func (m *match) params() *pb.Params { return proto.CloneOf(m.Open().Summary().GetParams()) }
 
-// post logs commands that must count.
+// post logs commands that must count, if there are any.
 func (m *match) post(commands ...*pb.Command) {
+	if len(commands) == 0 {
+		return
+	}
 	for _, r := range m.Log(commands...) {
 		m.must(r)
 	}

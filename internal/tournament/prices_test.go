@@ -25,10 +25,10 @@ func TestNoStrategyPushesSettlementPastThePeriodAt4000Hosts(t *testing.T) {
 	for i, s := range all {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			// A strategy that changes from epoch to epoch is played until its floods and outages are over.
+			// A strategy that changes from epoch to epoch is played until its flood has come.
 			setting := tournament.Setting{Hosts: productionHosts, Share: half, Epochs: 1}
-			if s.Split != tournament.Dust && s.Fakes == tournament.NoFakes {
-				setting.Epochs = 6
+			if s.Split != tournament.Dust && s.Fakes.Score == 0 {
+				setting.Epochs = 4
 			}
 			r := tournament.Play(t, s, setting)
 			if period := protocol.PeriodMs(protocol.DefaultParams()); r.LongestMs > period {
@@ -81,7 +81,7 @@ func TestWhatEachFeeAndBondDeters(t *testing.T) {
 	t.Parallel()
 	names := []string{
 		"dust", "huge fakes in every place, unopened", "fakes, opened and backed", "padding 1%",
-		"padding 1%, as dust, only the lucky opened", "lazy, with bait", "two sets, accusing",
+		"padding 1%, as dust, only the lucky opened", "lazy, with bait",
 	}
 	type stakes struct{ fee, fixed, perUnit uint64 }
 	none := stakes{0, 1, 0}
@@ -94,7 +94,8 @@ func TestWhatEachFeeAndBondDeters(t *testing.T) {
 		t.Run(fmt.Sprint(s), func(t *testing.T) {
 			t.Parallel()
 			setting := small(half)
-			setting.Epochs, setting.Closing = sized(3, 30), sized(2, 12)
+			// With no fee, pooling machines whose speeds vary would be an honest gain.
+			setting.Epochs, setting.Steady = sized(3, 30), true
 			setting.Tune = func(p *pb.Params) { p.Fee, p.BondFixed, p.BondPerUnit = s.fee, s.fixed, s.perUnit }
 			honest := tournament.Play(t, tournament.Strategy{}, setting).Cartel.Net
 			rows[i] = fmt.Sprintf("| %d | %d | %d |", s.fee, s.fixed, s.perUnit)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/tournament"
@@ -58,27 +57,25 @@ func describe(moves []tournament.Move) string {
 }
 
 // The listed strategies are the ones that somebody thought of. This tries every short cycle
-// of keys and goodbyes, with and without a change of cost in the last epoch. Keys vote only when
-// they have pay to lose, which is the least that a cartel can vote and still hope to tie.
-func TestNoCycleOfMovesEarnsAsMuchForFewerDuties(t *testing.T) {
+// of keys and goodbyes, with and without a change of puzzle. Keys vote only when they have pay to lose.
+func TestEveryCycleOfKeysAndGoodbyesEarnsLessThanHonestPlay(t *testing.T) {
 	t.Parallel()
-	setting := tournament.Setting{Hosts: 4, Share: half, Epochs: sized(10, 20), Closing: sized(3, 12)}
+	setting := tournament.Setting{Hosts: 4, Share: half, Epochs: sized(8, 16), Steady: true}
 	moves := allMoves()
 	all := sized(cycles(moves, 2), slices.Concat(cycles(moves, 3), cycles(moves, 4)))
-	// Epoch 1 pays at once, which leaves its keys nothing to lose. A change of keys comes first, to end that.
-	first := []tournament.Move{{Leaves: true}, {Keys: 1}, {Retires: true}}
-	allEvents := []tournament.Events{{}, {CostDoublesIn: setting.Epochs}}
+	allEvents := []tournament.Events{{}, {PuzzleChangesIn: setting.Epochs / 2}}
 	for _, events := range sized(allEvents[:1], allEvents) {
-		t.Run(fmt.Sprint("cost doubles in ", events.CostDoublesIn), func(t *testing.T) {
-			honest := tournament.Play(t, tournament.Strategy{First: first, Events: events}, setting).Cartel
-			var ties ties
-			t.Cleanup(func() { t.Logf("%d cycles; %s", len(all), &ties) })
+		t.Run(fmt.Sprint("puzzle changes in ", events.PuzzleChangesIn), func(t *testing.T) {
+			honest := tournament.Play(t, tournament.Strategy{Events: events}, setting).Cartel.Net
 			for part := range slices.Chunk(all, len(all)/16+1) {
 				t.Run("", func(t *testing.T) {
 					t.Parallel()
 					for _, cycle := range part {
-						s := tournament.Strategy{First: first, Then: numberKeys(cycle), Shirks: true, Events: events}
-						ties.check(t, s.Then, tournament.Play(t, s, setting).Cartel, honest)
+						s := tournament.Strategy{Then: numberKeys(cycle), Shirks: true, Events: events}
+						earned := tournament.Play(t, s, setting).Cartel.Net
+						if earned > honest || earned == honest && slices.ContainsFunc(cycle, departs) {
+							t.Errorf("%s earns %.3f%% of honest play", describe(s.Then), percent(earned, honest))
+						}
 					}
 				})
 			}
@@ -86,33 +83,5 @@ func TestNoCycleOfMovesEarnsAsMuchForFewerDuties(t *testing.T) {
 	}
 }
 
-// ties counts the cycles that earn what honest play does, and keeps the one that votes least.
-type ties struct {
-	mu           sync.Mutex
-	count        int
-	laziest      string
-	slotsPercent float64
-}
-
-func (s *ties) check(t *testing.T, cycle []tournament.Move, r, honest tournament.Earnings) {
-	// Blends and the draw give a side a few slots more or less.
-	const leastSlotsPercent = 90
-	if r.Net < honest.Net {
-		return
-	}
-	slots := percent(r.Slots, honest.Slots)
-	if r.Net > honest.Net || slots < leastSlotsPercent {
-		earns := percent(r.Net, honest.Net)
-		t.Errorf("%s earns %.2f%% of honest play, for %.0f%% of its votes", describe(cycle), earns, slots)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.count++
-	if s.count == 1 || slots < s.slotsPercent {
-		s.laziest, s.slotsPercent = describe(cycle), slots
-	}
-}
-
-func (s *ties) String() string {
-	return fmt.Sprintf("%d tie with honest play; of those, %q votes least: %.0f%%", s.count, s.laziest, s.slotsPercent)
-}
+// departs reports whether a move differs from honest play. Retiring keys that have no weight does not.
+func departs(m tournament.Move) bool { return m.Keys != 0 || m.Leaves || m.Idle }

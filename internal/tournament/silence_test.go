@@ -3,17 +3,18 @@ package tournament_test
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/tournament"
 	"kestrelgrid.example/assay/odds"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // quiet is a network in which all hosts claim honestly, and some never vote.
@@ -21,45 +22,35 @@ type quiet struct {
 	*ledgertest.Net
 	t      *testing.T
 	voters []*ledgertest.Host
-	// checks counts, by round, the claims that validators had not checked before.
-	checks [2]int
+	// calls has every claim put before its second committee.
+	calls bool
 }
 
-// newQuiet makes hosts with log-normal first weights, and silences
-// as near a share of those as it can without passing it.
-func newQuiet(t *testing.T, hosts int, sigma, silent float64, slots uint32) *quiet {
-	rng, weights, total := rand.New(rand.NewPCG(1, 2)), make([]uint64, hosts), uint64(0)
-	for i := range weights {
-		weights[i] = uint64(10_000*math.Exp(sigma*rng.NormFloat64())) + 1
-		total += weights[i]
-	}
-	config := ledgertest.Config{Weights: weights, Tune: func(p *pb.Params) { p.EscalationSlots = slots }}
-	q := &quiet{t: t, Net: ledgertest.New(t, config)}
-	room := uint64(silent*float64(total) + 0.5)
-	for i, h := range q.Hosts {
-		if weights[i] <= room {
-			room -= weights[i]
-		} else {
-			q.voters = append(q.voters, h)
-		}
-	}
-	return q
+// newQuiet makes hosts of equal weight, and silences a share of them.
+func newQuiet(t *testing.T, hosts int, silent float64, calls bool) *quiet {
+	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{ledgertest.Params().GetMinScore()}, hosts)})
+	return &quiet{Net: n, t: t, voters: n.Hosts[int(silent*float64(hosts)):], calls: calls}
 }
 
 // playEpoch fails the test unless every claim is accepted, and the epoch settles at its deadline.
-func (q *quiet) playEpoch() *ledger.Epoch {
+func (q *quiet) playEpoch() ledger.Record {
 	score := ledgertest.Params().GetMinScore()
-	for _, h := range q.Hosts {
+	var claims []uint32
+	for i, h := range q.Hosts {
 		h.Claim(score, score)
+		claims = append(claims, uint32(i))
 	}
 	q.Seal()
 	for _, h := range q.Hosts {
 		h.Open()
 		h.Tree = nil
 	}
-	q.vote(protocol.FirstRound)
-	q.RunTo(q.Open().Summary().GetMidpoint() + 1)
-	q.vote(protocol.SecondRound)
+	q.RuleOn(vote.Spot())
+	q.Vote(q.voters, protocol.FirstRound, q.Honest)
+	if q.calls {
+		q.Call(claims...)
+		q.Vote(q.voters, protocol.SecondRound, q.Honest)
+	}
 	e := q.Settle()
 	s := e.Summary()
 	if c := s.GetCounts(); int(c.GetPassed()+c.GetUpheld()) != len(q.Hosts) || s.GetSettledAt() != s.GetDeadline()+1 {
@@ -68,65 +59,59 @@ func (q *quiet) playEpoch() *ledger.Epoch {
 	return e
 }
 
-func (q *quiet) vote(round uint32) {
-	for i, h := range q.voters {
-		var checked []committee.Duty
-		if round == protocol.SecondRound {
-			checked = h.Duties(protocol.FirstRound)
-		}
-		q.Vote(q.voters[i:i+1], round, func(b *protocol.Brief) (uint64, bool) {
-			_, again := slices.BinarySearchFunc(checked, b.Claim(), func(d committee.Duty, claim uint32) int {
-				return int(d.Claim) - int(claim)
-			})
-			if !again {
-				q.checks[round-1]++
-			}
-			return q.Honest(b)
-		})
-	}
-}
-
-func bySecondCommittee(e *ledger.Epoch) (resolved int64) {
-	for _, f := range e.Facts() {
-		if f.GetBasis() == pb.Basis_BASIS_SECOND_COMMITTEE {
-			resolved++
-		}
-	}
-	return resolved
-}
-
-func TestAt30PercentSilentTheSecondCommitteeResolvesOver90Percent(t *testing.T) {
+func TestAt30PercentSilentKeepersRunWhatTheOddsSay(t *testing.T) {
 	t.Parallel()
-	const hosts = 4000
-	e := newQuiet(t, hosts, 0, 0.3, protocol.DefaultParams().GetEscalationSlots()).playEpoch()
-	undecided, chance := int64(e.Summary().GetCounts().GetUndecided()), odds.Undecided(committee.Slots, 0.3)
-	deviations := (float64(undecided) - hosts*chance) / math.Sqrt(hosts*chance*(1-chance))
-	resolved := percent(bySecondCommittee(e), undecided)
-	t.Logf("%d undecided, %.1f standard deviations from the binomial figure; the second committee resolved %.1f%%",
-		undecided, deviations, resolved)
-	if math.Abs(deviations) > 4 || resolved <= 90 {
-		t.Fail()
+	const silent, tolerance = 0.3, 0.1
+	hosts := sized(2000, 20_000)
+	alone, withSecond := odds.KeeperSamples(silent)
+	for calls, expected := range map[bool]float64{false: alone, true: withSecond} {
+		t.Run(fmt.Sprint("second committees ", calls), func(t *testing.T) {
+			t.Parallel()
+			counts := newQuiet(t, hosts, silent, calls).playEpoch().Summary().GetCounts()
+			samples := float64(counts.GetKeeperSamples()) / float64(hosts)
+			undecided := odds.Undecided(committee.Slots, silent) * float64(hosts)
+			t.Logf("keepers ran %.1f samples a claim, and the odds give %.1f; %d undecided, and they give %.0f",
+				samples, expected, counts.GetUndecided(), undecided)
+			wantCount(t, "undecided claims", int(counts.GetUndecided()), undecided)
+			if math.Abs(samples-expected) > tolerance*expected {
+				t.Fail()
+			}
+		})
 	}
 }
 
 func TestAnEpochSettlesOnTimeHoweverManyAreSilent(t *testing.T) {
 	t.Parallel()
 	for _, silent := range []float64{0.3, 0.4, 0.6, 1} {
-		counts := newQuiet(t, 200, 0, silent, committee.SecondSlots).playEpoch().Summary().GetCounts()
-		if skipped := counts.GetCalled() == 0; counts.GetUndecided() == 0 || skipped != (silent > 1.0/3) {
+		if counts := newQuiet(t, 200, silent, true).playEpoch().Summary().GetCounts(); counts.GetUndecided() == 0 {
 			t.Errorf("with %v silent: {%v}", silent, counts)
+		}
+	}
+}
+
+// A few hosts stand for many, with keepers that are as much slower.
+func TestWithHalfSilentKeepersFinishWithinThePeriodAt200000Claims(t *testing.T) {
+	t.Parallel()
+	hosts, period := sized(100, 4000), protocol.PeriodMs(protocol.DefaultParams())
+	for claims, fits := range map[int]bool{200_000: true, 300_000: false} {
+		setting := tournament.Setting{Hosts: hosts, Share: half, Epochs: 1}
+		setting.SampleTime = tournament.DefaultSampleTime * time.Duration(claims/hosts)
+		r := tournament.Play(t, strategy(t, "abstaining"), setting)
+		t.Logf("%d claims: %d s, and %d samples each", claims, seconds(r.LongestMs), r.KeeperSamples/uint64(hosts))
+		if r.LongestMs <= period != fits {
+			t.Errorf("%d claims took %d ms, and the period is %d", claims, r.LongestMs, period)
 		}
 	}
 }
 
 // It is not parallel, because it measures the whole heap.
 func TestMemoryAndOpenClaimsStayFlatOver200SilentEpochs(t *testing.T) {
-	q := newQuiet(t, 20, 0, 0.3, committee.SecondSlots)
+	q := newQuiet(t, 20, 0.3, true)
 	heapAfter := func(epochs int) int64 {
 		for range epochs {
 			q.playEpoch()
-			if carried := q.Open().Summary().GetCounts().GetClaims(); carried > 0 || len(q.Tasks) > 0 {
-				t.Fatalf("%d claims and %d tasks outlived their epoch", carried, len(q.Tasks))
+			if carried := q.Open().Summary().GetCounts().GetClaims(); carried > 0 {
+				t.Fatalf("%d claims outlived their epoch", carried)
 			}
 		}
 		var stats runtime.MemStats
@@ -139,36 +124,8 @@ func TestMemoryAndOpenClaimsStayFlatOver200SilentEpochs(t *testing.T) {
 	early, late := heapAfter(20), heapAfter(180)
 	runtime.KeepAlive(q)
 	t.Logf("heap: %d bytes after 20 epochs, %d after 200", early, late)
-	// One epoch's outputs are 40 KB, so keeping a twentieth of each would show.
+	// One epoch's outputs are 10 KB, so keeping a seventh of each would show.
 	if late-early > 256<<10 {
 		t.Fail()
-	}
-}
-
-func TestALargerSecondCommitteeTradesValidatorsChecksForKeepersSamples(t *testing.T) {
-	for _, hosts := range sized([]int{300}, []int{4000, 100_000}) {
-		t.Run(fmt.Sprint(hosts, " hosts"), func(t *testing.T) {
-			sizes := sized([]uint32{0, 512}, []uint32{0, 128, 256, 512, 1024})
-			header := "| slots | undecided | resolved by committee % | first checks | second checks | " +
-				"keepers' samples |"
-			rows := table(t, header, len(sizes))
-			samples := make([]uint64, len(sizes))
-			t.Cleanup(func() {
-				if slices.Max(samples[1:]) >= samples[0] {
-					t.Errorf("keepers' samples with %v slots: %v", sizes, samples)
-				}
-			})
-			for i, slots := range sizes {
-				t.Run(fmt.Sprint(slots), func(t *testing.T) {
-					t.Parallel()
-					q := newQuiet(t, hosts, 1.5, 0.3, slots)
-					e := q.playEpoch()
-					c := e.Summary().GetCounts()
-					samples[i] = c.GetKeeperSamples()
-					rows[i] = fmt.Sprintf("| %d | %d | %.1f | %d | %d | %d |", slots, c.GetUndecided(),
-						percent(bySecondCommittee(e), int64(c.GetUndecided())), q.checks[0], q.checks[1], samples[i])
-				})
-			}
-		})
 	}
 }

@@ -1,44 +1,52 @@
 package tournament
 
 import (
+	"bytes"
 	"crypto/sha256"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 // This file makes a player's commands without doing its work. They have no signature or
 // proof, which keepers check before they log a command and the rules never read.
 
-// anyRoot stands for every claim's root.
-var anyRoot = make([]byte, sha256.Size)
+var (
+	// anyRoot stands for every claim's root.
+	anyRoot = make([]byte, sha256.Size)
+	// madeUp is the output of every unit that was not done.
+	madeUp = bytes.Repeat([]byte{0xaa}, puzzle.ShortSize)
+)
 
 func (p *player) claim(e *pb.Epoch) *pb.Command {
 	c := &pb.Claim{Epoch: e.GetNumber(), Challenge: e.GetChallenge(), Host: p.Public(), Score: p.score, Root: anyRoot}
 	return &pb.Command{Kind: &pb.Command_Claim{Claim: c}}
 }
 
-func (p *player) picks(e *pb.Epoch) puzzle.Picks {
-	return puzzle.Pick(e.GetSeal().GetId(), p.Public(), p.score)
+// wrongSamples returns those that fall beyond the player's first `done` units.
+func (p *player) wrongSamples(e *pb.Epoch) (wrong vote.Samples) {
+	for sample, unit := range puzzle.Pick(e.GetSeal().GetId(), p.Public(), p.score) {
+		if unit >= p.done {
+			wrong = wrong.Union(vote.Only(sample))
+		}
+	}
+	return wrong
 }
 
-// opening has what a real tree would have bound the player to: the right output
-// for each sample among its first `done` units, and zeros for the rest.
-func (p *player) opening(e *pb.Epoch, work puzzle.Puzzle) *pb.Command {
-	picks, job := p.picks(e), puzzle.NewJob(p.Network, e.GetNumber(), e.GetChallenge(), p.Public())
-	outputs := make([]byte, puzzle.Samples*puzzle.OutputSize)
-	for sample, output := range puzzle.Recompute(work, job, picks[:]) {
-		if picks[sample] < p.done {
-			copy(outputs[sample*puzzle.OutputSize:], output[:])
-		}
+// opening has what a real tree would have bound the player to, given the right outputs of its samples.
+func (p *player) opening(e *pb.Epoch, outputs vote.Outputs) *pb.Command {
+	for sample := range p.wrongSamples(e).Each() {
+		outputs.Set(sample, madeUp)
 	}
 	return &pb.Command{Kind: &pb.Command_Opening{Opening: &pb.Opening{
 		Epoch: e.GetNumber(), SealId: e.GetSeal().GetId(), Host: p.Public(),
-		Score: p.score, Root: anyRoot, Outputs: outputs,
+		Score: p.score, Root: anyRoot, Outputs: outputs[:],
 	}}}
 }
 
-func (p *player) ballot(b *pb.Ballot) *pb.Command {
+func (p *player) ballot(round uint32, votes []vote.Vote) *pb.Command {
+	b := p.BallotOf(round, votes...)
 	b.Validator = p.Public()
 	return &pb.Command{Kind: &pb.Command_Ballot{Ballot: b}}
 }

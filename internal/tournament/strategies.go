@@ -3,20 +3,28 @@ package tournament
 import (
 	"fmt"
 	"slices"
+
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Strategies returns every strategy but honest play.
 func Strategies() []Strategy {
-	return slices.Concat(falseClaims(), dustAndDelay(), votes(), keyChanges(), floods(), outages())
+	return slices.Concat(falseClaims(), dustAndDelay(), votes(), keyChanges(), floods())
 }
 
-// eventEpoch is when a single flood, outage or change of cost comes. Weights are scores by then.
-const eventEpoch = 4
+const (
+	// eventEpoch is when a single flood, outage or change of settings comes.
+	eventEpoch = 4
+	// hugeScore outbids every machine.
+	hugeScore = 1 << 28
+)
 
 var (
 	once       = Epochs{eventEpoch, eventEpoch}
-	costChange = Events{CostDoublesIn: eventEpoch}
 	silence    = []Move{{Silent: true}}
+	called     = Events{SecondCommittees: true}
+	smallFakes = Fakes{Score: protocol.DefaultParams().GetMinScore()}
+	manyFakes  = Fakes{Score: smallFakes.Score, InEveryPlace: true}
 )
 
 func falseClaims() (all []Strategy) {
@@ -24,18 +32,18 @@ func falseClaims() (all []Strategy) {
 		all = append(all, Strategy{Name: fmt.Sprintf("padding %d%%", percent), PadPercent: percent})
 	}
 	return append(all, []Strategy{
-		{Name: "padding 1%, backed", PadPercent: 1, OnOwn: back},
-		{Name: "padding 1%, opened late", PadPercent: 1, OnOwn: back, OpensAt: PastMidpoint},
-		{Name: "padding 1%, only the lucky opened", PadPercent: 1, OnOwn: back, OpensOnlyLucky: true},
+		{Name: "padding 1%, backed", PadPercent: 1, Colludes: true},
+		{Name: "padding 1%, opened late", PadPercent: 1, Colludes: true, OpensAt: PastMidpoint},
+		{Name: "padding 1%, only the lucky opened", PadPercent: 1, Colludes: true, OpensOnlyLucky: true},
 		{Name: "padding 1%, as dust, only the lucky opened", PadPercent: 1, Split: Dust, OpensOnlyLucky: true},
-		{Name: "padding 5%, only the lucky opened", PadPercent: 5, OnOwn: back, OpensOnlyLucky: true},
+		{Name: "padding 5%, only the lucky opened", PadPercent: 5, Colludes: true, OpensOnlyLucky: true},
 		{
-			Name: "padding 1%, only the lucky opened, all others kept from voting", PadPercent: 1, OnOwn: back,
+			Name: "padding 1%, only the lucky opened, all others kept from voting", PadPercent: 1, Colludes: true,
 			OpensOnlyLucky: true, Flood: Flood{From: Voting, Share: 1},
 		},
-		{Name: "fakes, opened and backed", Fakes: SmallFakes, OnOwn: back},
-		{Name: "fakes, unopened", Fakes: SmallFakes, OpensOnlyLucky: true},
-		{Name: "huge fakes in every place, unopened", Fakes: HugeFakes, OpensOnlyLucky: true},
+		{Name: "fakes, opened and backed", Fakes: smallFakes, Colludes: true},
+		{Name: "fakes, unopened", Fakes: smallFakes, OpensOnlyLucky: true},
+		{Name: "huge fakes in every place, unopened", Fakes: Fakes{Score: hugeScore, InEveryPlace: true}, OpensOnlyLucky: true},
 	}...)
 }
 
@@ -48,7 +56,9 @@ func dustAndDelay() []Strategy {
 		{Name: "dust, opened at the midpoint, abstaining", Split: Dust, OpensAt: AtMidpoint, Then: silence},
 		{Name: "dust, opened at the deadline", Split: Dust, OpensAt: AtDeadline},
 		{Name: "dust, opened at the last moment", Split: Dust, OpensAt: AtAbandonment},
-		{Name: "dust and fakes, opened at the last moment", Split: Dust, Fakes: ManyFakes, OpensAt: AtAbandonment},
+		{Name: "dust and fakes, opened at the last moment", Split: Dust, Fakes: manyFakes, OpensAt: AtAbandonment},
+		{Name: "dust, opened past the midpoint, second committees", Split: Dust, OpensAt: PastMidpoint, Events: called},
+		{Name: "raising with no margin", RaisesLast: true, Expect: Gains},
 		{Name: "opening at the midpoint", OpensAt: AtMidpoint, Expect: Ties},
 		{Name: "opening at the deadline", OpensAt: AtDeadline, Expect: Ties},
 		{Name: "opening at the last moment", OpensAt: AtAbandonment, Expect: Ties},
@@ -57,110 +67,81 @@ func dustAndDelay() []Strategy {
 
 func votes() []Strategy {
 	return []Strategy{
-		{Name: "accusing all others", OnOthers: accuse},
-		{Name: "accusing one in 8 at the deadline", OnOthers: onEvery(8, accuse), VotesAt: AtDeadline},
 		{Name: "abstaining", Then: silence},
+		{Name: "abstaining, second committees", Then: silence, Events: called},
 		{Name: "abstaining on all others", OnOthers: abstain},
 		{Name: "abstaining on one in 8", OnOthers: onEvery(8, abstain)},
+		{Name: "dust, abstaining on all others", Split: Dust, Colludes: true, OnOthers: abstain},
+		{Name: "calling all others false", OnOthers: callFalse},
+		{Name: "lazy", Colludes: true, OnOthers: guess},
+		{Name: "lazy, second committees", Colludes: true, OnOthers: guess, Events: called},
+		{Name: "lazy on one in 8", OnOthers: onEvery(8, guess)},
+		{Name: "lazy, with bait", Colludes: true, OnOthers: guess, Bait: true},
+		{Name: "copying tags", Colludes: true, OnOthers: guess, CopiesTags: true, VotesAt: AtDeadline},
+		{Name: "copying the record, with bait", Colludes: true, OnOthers: copyRecord, VotesAt: AtDeadline, Bait: true},
+		{Name: "sharing its own outputs", Colludes: true, Expect: Ties},
 		{Name: "voting at the deadline", VotesAt: AtDeadline, Expect: Ties},
-		{Name: "lazy", OnOwn: back, OnOthers: back, Expect: Ties},
-		{Name: "lazy, with bait", OnOwn: back, OnOthers: back, Bait: true},
-		{
-			Name: "copying the record, with bait", OnOwn: back, OnOthers: copyRecord, VotesAt: AtDeadline, Bait: true,
-			Expect: Ties,
-		},
 	}
 }
 
 func keyChanges() []Strategy {
-	// With a goodbye in every epoch, keys claim and never get weight or duties.
-	hoard := func(epochs int) []Move { return slices.Repeat([]Move{{Keys: 1, Leaves: true, Silent: true}}, epochs) }
-	first, second := Move{Retires: true}, Move{Keys: 1, Retires: true}
+	stay := func(epochs int, move Move) []Move { return slices.Repeat([]Move{move}, epochs) }
 	return []Strategy{
-		{Name: "two sets of keys, serving", Then: []Move{{}, {Keys: 1}}, Expect: Ties},
-		{Name: "two sets, serving, with goodbyes", Then: []Move{first, second}, Expect: Ties},
+		{Name: "two sets of keys, serving", Then: []Move{{}, {Keys: 1}}},
+		{Name: "two sets, serving, with goodbyes", Then: []Move{{Retires: true}, {Keys: 1, Retires: true}}},
+		{Name: "two sets, the idle one silent", Shirks: true, Then: []Move{{}, {Keys: 1}}},
 		{Name: "two sets, abstaining", Then: []Move{{Silent: true}, {Keys: 1, Silent: true}}},
-		{
-			Name: "two sets, abstaining, with goodbyes",
-			Then: []Move{{Retires: true, Silent: true}, {Keys: 1, Retires: true, Silent: true}},
-		},
-		{Name: "two sets, accusing", Then: []Move{{}, {Keys: 1}}, OnOthers: accuse},
-		{Name: "fresh keys, serving", First: []Move{{}}, Then: []Move{{Fresh: true}}, Expect: Ties},
-		{Name: "fresh keys, abstaining", First: []Move{{}}, Then: []Move{{Fresh: true, Silent: true}}},
-		{Name: "fresh keys from epoch 1, abstaining", Then: []Move{{Fresh: true, Silent: true}}},
-		{Name: "flipping the table's rule, serving", Then: []Move{first, {Keys: 1}, second, {}}, Expect: Ties},
-		{
-			Name: "flipping the table's rule, shirking when paid up", Shirks: true, Expect: Ties,
-			First: []Move{{Leaves: true}, second}, Then: []Move{{}, first, {Keys: 1}, second},
-		},
-		{Name: "new keys once, the paid-up old ones shirking", Shirks: true, Expect: Ties, Then: []Move{{Keys: 1}}},
-		{
-			Name: "flipping the table's rule, abstaining in blends",
-			Then: []Move{first, {Keys: 1, Silent: true}, second, {Silent: true}},
-		},
+		{Name: "fresh keys, serving", Then: []Move{{Fresh: true}}},
+		{Name: "fresh keys, the fading ones silent", Shirks: true, Then: []Move{{Fresh: true}}},
+		{Name: "new keys once, the fading ones silent", Shirks: true, Then: []Move{{Keys: 1}}},
+		{Name: "new keys every 5 epochs, the fading ones silent", Shirks: true, Then: append(stay(5, Move{}), stay(5, Move{Keys: 1})...)},
 		{Name: "working every other epoch", Then: []Move{{}, {Idle: true}}},
 		{Name: "goodbye in every epoch", Then: []Move{{Leaves: true}}},
-		{
-			Name: "goodbye in every epoch, then one blend", First: []Move{{Leaves: true}},
-			Then: slices.Concat(hoard(5), []Move{{Keys: 1}, {}, {Keys: 1, Retires: true, Leaves: true}}),
-		},
-		{Name: "goodbye in every epoch, while the table is in other units", First: hoard(7), Then: []Move{second}},
-		{
-			Name: "goodbye in every epoch, until the cost changes", Events: Events{CostDoublesIn: 8},
-			First: slices.Concat([]Move{{Leaves: true}}, hoard(6)), Then: []Move{second},
-		},
+		{Name: "goodbye and back, every 5 epochs", Then: append(stay(4, Move{}), Move{Leaves: true})},
 	}
 }
 
+// floods has those that last. SingleFloods has more of one epoch.
 func floods() []Strategy {
-	const justUnderABlend = 0.19
-	flood := func(name string, from Step, share float64, in Epochs, events Events) Strategy {
-		return Strategy{Name: name, Flood: Flood{from, share, in}, Events: events, Expect: Ties}
+	flood := func(name string, from Step, in Epochs) Strategy {
+		return Strategy{Name: name, Flood: Flood{From: from, Share: 1, In: in}, Expect: Ties}
 	}
-	// The old keys seem shut out too, while their machines claim under new ones.
-	withNewKeys := func(s Strategy) Strategy {
-		s.First, s.Then = make([]Move, s.Flood.In.First-1), []Move{{Keys: 1}}
+	return []Strategy{
+		flood("all kept from claiming, once", Claiming, once),
+		flood("all kept from claiming, for 4 epochs", Claiming, Epochs{eventEpoch, eventEpoch + 3}),
+		flood("all kept from claiming, always", Claiming, Epochs{First: eventEpoch}),
+		flood("all kept from raising, once", Raising, once),
+		flood("all kept from opening, once", Opening, once),
+		flood("all kept from voting, once", Voting, once),
+	}
+}
+
+// SingleFloods returns the ways that are known to gain weight from flooding one epoch, under some events.
+func SingleFloods(epoch int, events Events) []Strategy {
+	flood := func(name string, f Flood, moves ...Move) Strategy {
+		f.In = Epochs{epoch, epoch}
+		s := Strategy{Name: name, Flood: f, Events: events, Then: []Move{{}}}
+		// The moves lead up to the flood, and the last is made in its epoch.
+		s.First = append(make([]Move, epoch), moves...)[len(moves):]
 		return s
 	}
-	return []Strategy{
-		flood("all kept from claiming, once", Claiming, 1, once, Events{}),
-		flood("all kept from claiming, in epoch 1", Claiming, 1, Epochs{1, 1}, Events{}),
-		flood("all kept from claiming, at a change of cost", Claiming, 1, once, costChange),
-		flood("all kept from claiming, for 4 epochs", Claiming, 1, Epochs{eventEpoch, eventEpoch + 3}, Events{}),
-		flood("all kept from claiming, always", Claiming, 1, Epochs{}, Events{}),
-		flood("half kept from claiming, once", Claiming, 0.5, once, Events{}),
-		flood("a fifth kept from claiming, once", Claiming, justUnderABlend, once, Events{}),
-		withNewKeys(flood("counted twice: new keys, all kept from claiming, once", Claiming, 1, once, Events{})),
-		withNewKeys(flood("counted twice: the same, in epoch 1", Claiming, 1, Epochs{1, 1}, Events{})),
-		flood("all kept from opening, once", Opening, 1, once, Events{}),
-		flood("all kept from opening, in epoch 1", Opening, 1, Epochs{1, 1}, Events{}),
-		flood("all kept from opening, at a change of cost", Opening, 1, once, costChange),
-		flood("all kept from voting, once", Voting, 1, once, Events{}),
-		flood("all kept from raising, once", Raising, 1, once, Events{}),
-		flood("all kept from raising, in epoch 1", Raising, 1, Epochs{1, 1}, Events{}),
-		flood("all kept from raising, at a change of cost", Raising, 1, once, costChange),
+	claiming, raising := Flood{From: Claiming, Share: 1}, Flood{From: Raising, Share: 1}
+	token := flood("all kept from claiming, one token claim", claiming, Move{Token: true})
+	token.Split = Pooled
+	all := []Strategy{
+		flood("all kept from claiming", claiming),
+		flood("all kept from opening", Flood{From: Opening, Share: 1}),
+		flood("all kept from raising", raising),
+		flood("all kept from raising in overtime", Flood{From: RaisingInOvertime, Share: 1}),
+		flood("all kept from claiming, new keys", claiming, Move{Keys: 1}),
+		flood("all kept from raising, new keys", raising, Move{Keys: 1}),
+		flood("all kept from claiming, after a token claim", claiming, Move{Token: true}, Move{}),
+		flood("all kept from claiming, after an idle epoch", claiming, Move{Idle: true}, Move{}),
+		token,
 	}
-}
-
-func outages() []Strategy {
-	// A work phase can have this many short outages without starting again.
-	const most = 29
-	longest := Events{Outages: most, OutagesIn: once}
-	after, twice := Epochs{eventEpoch + 1, eventEpoch + 1}, Epochs{eventEpoch, eventEpoch + 1}
-	flood := func(name string, from Step, in Epochs, outages int, outagesIn Epochs) Strategy {
-		events := Events{Outages: outages, OutagesIn: outagesIn}
-		return Strategy{Name: name, Flood: Flood{from, 1, in}, Events: events, Expect: Ties}
+	for _, percent := range []int{5, 30, 60} {
+		name := fmt.Sprintf("%d%% kept from raising, the rest from claiming", percent)
+		all = append(all, flood(name, Flood{From: Raising, Share: float64(percent) / 100, RestFrom: Claiming}))
 	}
-	return []Strategy{
-		{Name: "raising with no margin", RaisesLast: true, Expect: Gains},
-		{Name: "working through an outage in every epoch", WorksOn: true, Events: Events{Outages: 1}, Expect: Ties},
-		{Name: "working through 1 outage", WorksOn: true, Events: Events{Outages: 1, OutagesIn: once}, Expect: Ties},
-		{Name: "working through 29 outages", WorksOn: true, Events: longest, Expect: Ties},
-		flood("all kept from claiming, after 4 outages", Claiming, after, 4, once),
-		flood("all kept from claiming, during 4 outages", Claiming, once, 4, once),
-		flood("all kept from claiming, during 29 outages", Claiming, once, most, once),
-		flood("all kept from claiming, in the second epoch with 4 outages", Claiming, after, 4, twice),
-		flood("all kept from raising, during 4 outages", RaisingInOvertime, once, 4, once),
-		flood("all kept from raising, during 29 outages", RaisingInOvertime, once, most, once),
-	}
+	return all
 }

@@ -1,6 +1,6 @@
 // Package tournament plays a cartel's strategies against honest hosts on the
 // real ledger, at production settings and scores, and adds up what each side
-// earns. Its tests also measure escalation under silence.
+// earns. Its tests also measure the odds of padded claims, and what silence costs.
 //
 // Real work at those scores would take years, so a match computes only the
 // units that the seed samples, on the cheapest puzzle, and logs its commands
@@ -13,7 +13,8 @@
 package tournament
 
 import (
-	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/vote"
 )
 
 // Strategy is how a cartel uses its machines. The zero value is honest play.
@@ -31,18 +32,20 @@ type Strategy struct {
 	Fakes      Fakes
 	// RaisesLast posts the last raise a millisecond before the published seal, with no margin.
 	RaisesLast bool
-	// WorksOn goes on raising after the published seal, for as long as raises count.
-	WorksOn bool
-	Flood   Flood
+	Flood      Flood
 
 	OpensAt Moment
-	// OpensOnlyLucky leaves a false claim unopened, unless the cartel holds a quorum of its committee.
+	// OpensOnlyLucky leaves a false claim unopened, unless it is sure to be accepted.
 	OpensOnlyLucky bool
 
-	// OnOwn and OnOthers are its votes on its own claims and on the rest. Nil is an honest vote.
-	OnOwn, OnOthers Vote
-	VotesAt         Moment
-	// Shirks casts no vote with a key that has no claim and nothing unpaid, and so no pay to lose.
+	// Colludes votes on its own claims from the outputs that they open, and not from a check.
+	Colludes bool
+	// OnOthers is its vote on all other claims. Nil is an honest vote.
+	OnOthers Vote
+	// CopiesTags replaces each of those votes' tags with that of an honest vote on the same claim.
+	CopiesTags bool
+	VotesAt    Moment
+	// Shirks casts no vote with a key that has no claim, and so no pay to lose.
 	Shirks bool
 	// Bait has an outsider post a claim with 5% of padding in every tenth epoch.
 	Bait bool
@@ -64,6 +67,10 @@ const (
 type Events struct {
 	// CostDoublesIn is the first epoch in which a unit takes twice as long, or 0.
 	CostDoublesIn int
+	// PuzzleChangesIn is the first epoch of another puzzle, or 0.
+	PuzzleChangesIn int
+	// SecondCommittees has keepers call every claim that its first committee leaves uncovered. Otherwise they call none.
+	SecondCommittees bool
 	// In OutagesIn, each work phase has this many short outages, each just before the seal would come.
 	Outages   int
 	OutagesIn Epochs
@@ -80,6 +87,8 @@ type Move struct {
 	Keys int
 	// Fresh claims with keys that it has never used, and Idle does no work.
 	Fresh, Idle bool
+	// Token makes only one claim, of the minimum score, with its heaviest key.
+	Token bool
 	// Leaves says goodbye with the keys that claim, and Retires with all its others.
 	Leaves, Retires bool
 	// Silent casts no vote.
@@ -115,24 +124,22 @@ const (
 )
 
 // Fakes are claims with no work, which the cartel posts beside its own.
-type Fakes int
-
-// The kinds of fakes.
-const (
-	NoFakes Fakes = iota
-	// SmallFakes are one a machine, at the minimum score.
-	SmallFakes
-	// ManyFakes are as many as the list has places. HugeFakes are too, and outbid every real claim.
-	ManyFakes
-	HugeFakes
-)
+type Fakes struct {
+	// Score is each one's, or 0 for none.
+	Score uint64
+	// InEveryPlace makes as many as the list has places. Otherwise there is one a machine.
+	InEveryPlace bool
+	In           Epochs
+}
 
 // Flood shuts honest hosts out.
 type Flood struct {
 	From Step
-	// Share is the most of the honest hosts' work that it reaches.
-	Share float64
-	In    Epochs
+	// Share is the most of the honest hosts' work that it reaches at first. Growth is added in each later epoch.
+	Share, Growth float64
+	// RestFrom is what the hosts beyond that share are kept from.
+	RestFrom Step
+	In       Epochs
 }
 
 // Step is the first thing in an epoch that a flood keeps a host from. It does nothing later either.
@@ -142,7 +149,7 @@ type Step int
 const (
 	Nothing Step = iota
 	Claiming
-	// Raising leaves a host a quarter of its score, and RaisingInOvertime its last before any outage.
+	// Raising leaves a host its first claim, and RaisingInOvertime its last before any outage.
 	Raising
 	RaisingInOvertime
 	Opening
@@ -164,28 +171,27 @@ const (
 	Never
 )
 
-// Vote gives the cartel's choice on a claim, or abstains.
-type Vote func(*match, *protocol.Brief) (choice uint64, votes bool)
+// Vote gives the outputs from which the cartel makes its tags on a claim, as a ledgertest.Voter does.
+type Vote func(*match, vote.Brief) (outputs *vote.Outputs, votes bool)
 
-func back(*match, *protocol.Brief) (uint64, bool)    { return protocol.ChoiceValid, true }
-func accuse(*match, *protocol.Brief) (uint64, bool)  { return protocol.Accuse(0), true }
-func abstain(*match, *protocol.Brief) (uint64, bool) { return 0, false }
+func guess(_ *match, b vote.Brief) (*vote.Outputs, bool) { return ledgertest.Guessing(b) }
+func callFalse(*match, vote.Brief) (*vote.Outputs, bool) { return nil, true }
+func abstain(*match, vote.Brief) (*vote.Outputs, bool)   { return nil, false }
 
 // onEvery casts a vote on one claim in n, and checks the rest honestly.
-func onEvery(n uint32, vote Vote) Vote {
-	return func(m *match, b *protocol.Brief) (uint64, bool) {
-		if b.Claim()%n == 0 {
-			return vote(m, b)
+func onEvery(n uint32, cheat Vote) Vote {
+	return func(m *match, b vote.Brief) (*vote.Outputs, bool) {
+		if b.Claim%n == 0 {
+			return cheat(m, b)
 		}
-		return m.check(b)
+		return m.Honest(b)
 	}
 }
 
-// copyRecord checks nothing, and votes as keepers' rulings so far suggest.
-func copyRecord(m *match, b *protocol.Brief) (uint64, bool) {
-	position, _ := m.Open().Claimant(b.Claim())
-	if m.Open().Host(position).GetClaim().GetRuledFalse() {
-		return accuse(m, b)
+// copyRecord checks nothing. It votes the zero tag on a claim that keepers have found false, and otherwise guesses.
+func copyRecord(m *match, b vote.Brief) (*vote.Outputs, bool) {
+	if m.Open().Finding(b.Claim) != nil {
+		return callFalse(m, b)
 	}
-	return back(m, b)
+	return guess(m, b)
 }

@@ -10,7 +10,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/tournament"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 var full = flag.Bool("full", false, "play at full size")
@@ -59,7 +58,7 @@ func strategy(t *testing.T, name string) tournament.Strategy {
 
 // small is a hundredth of the production network, or in the quick form less.
 func small(share float64) tournament.Setting {
-	return tournament.Setting{Hosts: sized(16, 40), Share: share, Epochs: sized(10, 100), Closing: sized(8, 24)}
+	return tournament.Setting{Hosts: sized(16, 40), Share: share, Epochs: sized(10, 100)}
 }
 
 // baselines plays honestly once under each kind of events.
@@ -78,9 +77,10 @@ func (b *baselines) under(t *testing.T, events tournament.Events) tournament.Res
 }
 
 func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
-	const header = "| strategy | earns % | left unpaid % | others earn % | left unpaid % | peak weight % | carried | " +
-		"slots voted % | checks % | padded paid | expected | displaced | keepers' samples % |"
-	for _, share := range shares {
+	t.Parallel()
+	const header = "| strategy | earns % | others earn % | peak weight % | slots voted % | padded paid | expected | " +
+		"displaced | keepers' samples an epoch |"
+	for _, share := range sized([]float64{0.33, half}, shares) {
 		t.Run(fmt.Sprint(share), func(t *testing.T) {
 			all, honestPlay := tournament.Strategies(), &baselines{setting: small(share)}
 			rows := table(t, header, len(all))
@@ -88,8 +88,8 @@ func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 				t.Run(s.Name, func(t *testing.T) {
 					t.Parallel()
 					r, honest := tournament.Play(t, s, small(share)), honestPlay.under(t, s.Events)
-					checkEarnings(t, s, small(share), r, honest)
-					if s.Flood.From == tournament.Nothing && s.Fakes != tournament.HugeFakes {
+					checkEarnings(t, s, r, honest)
+					if s.Flood.From == tournament.Nothing && !s.Fakes.InEveryPlace {
 						checkHarm(t, r, honest)
 					}
 					rows[i] = row(s, r, honest)
@@ -100,32 +100,24 @@ func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 }
 
 func row(s tournament.Strategy, r, honest tournament.Result) string {
-	return fmt.Sprintf("| %s | %.2f | %.2f | %.2f | %.2f | %.1f | %d | %.0f | %.0f | %d | %.1f | %d | %.0f |",
-		s.Name, percent(r.Cartel.Net, honest.Cartel.Net), percent(r.Cartel.Unpaid, honest.Cartel.Net),
-		percent(r.Others.Net, honest.Others.Net), percent(r.Others.Unpaid, honest.Others.Net),
-		100*r.PeakShare, r.Carried, percent(r.Cartel.Slots, honest.Cartel.Slots), percent(r.Checks, honest.Checks),
-		r.Padded, r.PaddedExpected, r.Displaced, percent(r.KeeperSamples, honest.KeeperSamples))
+	return fmt.Sprintf("| %s | %.2f | %.2f | %.1f | %.0f | %d | %.1f | %d | %d |",
+		s.Name, percent(r.Cartel.Net, honest.Cartel.Net), percent(r.Others.Net, honest.Others.Net), 100*r.PeakShare,
+		percent(r.Cartel.Slots, honest.Cartel.Slots), r.Padded, r.PaddedExpected, r.Displaced, r.KeeperSamples/uint64(len(r.Epochs)))
 }
 
-func checkEarnings(t *testing.T, s tournament.Strategy, setting tournament.Setting, r, honest tournament.Result) {
+func checkEarnings(t *testing.T, s tournament.Strategy, r, honest tournament.Result) {
 	t.Helper()
-	if unpaid := honest.Cartel.Unpaid + honest.Others.Unpaid; unpaid > 0 {
-		t.Errorf("honest play leaves %d unpaid, so it is too easy to beat", unpaid)
+	// Fees take 0.16% of its work's worth, and speeds that vary a tenth of a percent.
+	if share := percent(honest.Cartel.Net, honest.Cartel.Worth); share < 99.5 {
+		t.Errorf("honest play gets %.2f%% of its work's worth, so it is too easy to beat", share)
 	}
-	most := honest.Cartel.Net
-	switch {
-	case s.Expect == tournament.Loses:
-		most--
-	case s.Expect == tournament.Gains && s.RaisesLast:
-		most += most / 590 // one more second of work after 599, and no more fees
-	case s.Expect == tournament.Gains:
-		savedFees := setting.Epochs * int(float64(setting.Hosts)*setting.Share)
-		most += int64(savedFees) * int64(protocol.DefaultParams().GetFee())
-	}
+	most := map[tournament.Outcome]int64{
+		tournament.Loses: honest.Cartel.Net - 1, tournament.Ties: honest.Cartel.Net, tournament.Gains: r.Cartel.Worth,
+	}[s.Expect]
 	if r.Cartel.Net > most {
 		t.Errorf("it earns %d, and honest play %d", r.Cartel.Net, honest.Cartel.Net)
 	}
-	if s.PadPercent > 0 && s.OnOwn == nil {
+	if s.PadPercent > 0 && !s.Colludes {
 		wantCount(t, "padded claims paid", r.Padded, r.PaddedExpected)
 	}
 }
@@ -136,16 +128,12 @@ func checkHarm(t *testing.T, r, honest tournament.Result) {
 	if r.Displaced > 0 {
 		t.Errorf("%d honest claims were displaced", r.Displaced)
 	}
-	// Only a host that leaves before scores are the weights again is left with pay that it cannot collect.
-	if r.Others.Net+r.Others.Unpaid != honest.Others.Net || r.Carried == 0 && r.Others.Unpaid > 0 {
-		t.Errorf("honest hosts get %+v beside it, and %+v beside honest play", r.Others, honest.Others)
+	// The first settlement scales the weights by the pace of all that score, so the cartel's moves a little pay.
+	if share := percent(r.Others.Net, honest.Others.Net); share < 99.9 {
+		t.Errorf("honest hosts get %.2f%% of what they get beside honest play", share)
 	}
-	// No machine counts twice. The 1% allows for padding that gets through, and for weights of the first table.
-	if percent(r.PeakWeight, honest.PeakWeight) > 101 {
-		t.Errorf("it reaches a weight of %d, and honest play %d", r.PeakWeight, honest.PeakWeight)
-	}
-	// Only a blend, which holds back honest newcomers, may raise its share.
-	if r.Carried == 0 && r.PeakShare > 1.01*honest.PeakShare {
+	// No machine counts twice. The 1% allows for padding that gets through, and for speeds that vary.
+	if r.PeakShare > 1.01*honest.PeakShare {
 		t.Errorf("it reaches %v of the weight, and honest play %v", r.PeakShare, honest.PeakShare)
 	}
 }
@@ -161,18 +149,18 @@ func TestNoVariantOfAStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 	setting := small(half)
 	honest := tournament.Play(t, tournament.Strategy{}, setting)
 	for name, s := range map[string]tournament.Strategy{
-		"padding 2%":                   {PadPercent: 2},
-		"padding 25%":                  {PadPercent: 25},
-		"padding 50%":                  {PadPercent: 50},
-		"padding 1%, as dust":          {PadPercent: 1, Split: tournament.Dust},
-		"opening past the midpoint":    {OpensAt: tournament.PastMidpoint, Expect: tournament.Ties},
-		"accusing all at the deadline": timed("accusing all others", tournament.AtDeadline),
-		"accusing one in 8 at once":    timed("accusing one in 8 at the deadline", tournament.AtSeed),
+		"padding 2%":                    {PadPercent: 2},
+		"padding 25%":                   {PadPercent: 25},
+		"padding 50%":                   {PadPercent: 50},
+		"padding 1%, as dust":           {PadPercent: 1, Split: tournament.Dust},
+		"opening past the midpoint":     {OpensAt: tournament.PastMidpoint, Expect: tournament.Ties},
+		"calling false at the deadline": timed("calling all others false", tournament.AtDeadline),
+		"copying tags at once":          timed("copying tags", tournament.AtSeed),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := tournament.Play(t, s, setting)
-			checkEarnings(t, s, setting, r, honest)
+			checkEarnings(t, s, r, honest)
 			checkHarm(t, r, honest)
 		})
 	}
@@ -189,18 +177,7 @@ func TestDustThatOverfillsTheListDisplacesNoHonestHost(t *testing.T) {
 	if r.Claims != places || r.Displaced > 0 {
 		t.Errorf("%d claims filled %d places, and %d honest ones were displaced", r.Claims, places, r.Displaced)
 	}
-	checkEarnings(t, dust, setting, r, honest)
-}
-
-// Blends hold back a newcomer's pay. Those that stay must get it once scores are the weights again.
-func TestHonestHostsArePaidInFullAfterBlends(t *testing.T) {
-	t.Parallel()
-	setting := tournament.Setting{Hosts: 16, Share: half, Epochs: 7, Closing: 16}
-	r := tournament.Play(t, strategy(t, "two sets of keys, serving"), setting)
-	honest := tournament.Play(t, tournament.Strategy{}, setting)
-	if r.Carried < setting.Epochs-1 || r.Others.Net != honest.Others.Net {
-		t.Errorf("after %d blends they earned %d, and with none %d", r.Carried, r.Others.Net, honest.Others.Net)
-	}
+	checkEarnings(t, dust, r, honest)
 }
 
 func TestACartelThatAbstainsGainsNoWeightShareOver50Epochs(t *testing.T) {
@@ -211,34 +188,5 @@ func TestACartelThatAbstainsGainsNoWeightShareOver50Epochs(t *testing.T) {
 		if honest := tournament.Play(t, tournament.Strategy{}, setting); r.PeakShare != honest.PeakShare {
 			t.Errorf("it reached %v of the weight, and by honest play %v", r.PeakShare, honest.PeakShare)
 		}
-	}
-}
-
-// A blend leaves those who are shut out four fifths of their weight. Speeds vary a little besides.
-func TestOneFloodMovesTheTableAFifthOfTheWay(t *testing.T) {
-	const kept, slack = 0.8, 1.03
-	var floods []tournament.Strategy
-	for _, s := range tournament.Strategies() {
-		// In other units, nothing shows that an accepted score is too low. docs/security.md lists that risk.
-		otherUnits := s.Flood.In.First == 1 || s.Events.CostDoublesIn > 0
-		single := s.Flood.In.First > 0 && s.Flood.In.First == s.Flood.In.Last
-		if single && (s.Flood.From != tournament.Raising || !otherUnits) {
-			floods = append(floods, s)
-		}
-	}
-	rows := table(t, "| flood | peak weight % from 1% | from 49.9% |", len(floods))
-	for i, s := range floods {
-		t.Run(s.Name, func(t *testing.T) {
-			t.Parallel()
-			rows[i] = "| " + s.Name + " |"
-			for _, share := range []float64{0.01, half} {
-				setting := tournament.Setting{Hosts: sized(16, 400), Share: share, Epochs: s.Flood.In.Last + 1}
-				peak := tournament.Play(t, s, setting).PeakShare
-				if most := slack * share / (share + kept*(1-share)); peak > most {
-					t.Errorf("from %v of the weight it reached %v", share, peak)
-				}
-				rows[i] += fmt.Sprintf(" %.2f |", 100*peak)
-			}
-		})
 	}
 }

@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 // An honest validator sends what it has checked in about this many ballots.
-const ballotsARound = 8
+const ballotsARound = 4
 
 // validator is how far an honest host has got with its checks. It runs them at the speed at which it scores.
 type validator struct {
@@ -28,14 +27,11 @@ type pendingBallot struct {
 
 // vote has every validator take up the duties that are open to it. The cartel's votes take no time.
 func (m *match) vote() {
-	e := m.Open()
+	table := m.Open().Table()
 	for _, round := range []uint32{protocol.FirstRound, protocol.SecondRound} {
-		if !m.votingIn(e, round) {
-			continue
-		}
-		for row := 0; row < e.Table().Len() && m.Open() == e; row++ {
-			switch p := m.byKey[protocol.Key(e.Table().Row(row).ID)]; {
-			case p.side == cartelSide && m.cartelVotes && !m.shirks(p):
+		for row := 0; row < table.Len() && m.votingIn(round); row++ {
+			switch p := m.byKey[protocol.Key(table.Row(row).ID)]; {
+			case p.side == cartelSide && m.cartelVotes && (p.score > 0 || !m.strategy.Shirks):
 				m.voteForCartel(p, round)
 			case p.side == honestSide && !slices.Contains([]Step{Claiming, Opening, Voting}, p.shutOut):
 				m.startChecks(p, round)
@@ -45,79 +41,85 @@ func (m *match) vote() {
 	slices.SortStableFunc(m.ballots, func(a, b pendingBallot) int { return cmp.Compare(a.readyAt, b.readyAt) })
 }
 
-func (m *match) shirks(p *player) bool {
-	return m.strategy.Shirks && p.score == 0 && m.Account(p.Name).GetUnpaid() == 0
-}
-
 // votingIn reports whether a vote in a round can count.
-func (m *match) votingIn(e *ledger.Epoch, round uint32) bool {
+func (m *match) votingIn(round uint32) bool {
+	e := m.Open().Summary()
 	switch {
-	case m.Open() != e:
+	case !m.unsettled():
 		return false
 	case round == protocol.FirstRound:
-		return e.Phase() == pb.Phase_PHASE_VALIDATION
+		return e.GetPhase() == pb.Phase_PHASE_VALIDATION
 	}
-	return e.Called() > 0 && (e.Phase() == pb.Phase_PHASE_VALIDATION || m.Now <= e.Summary().GetSecondDeadline())
+	return e.GetCounts().GetCalled() > 0 && (e.GetPhase() == pb.Phase_PHASE_VALIDATION || m.Now <= e.GetSecondDeadline())
 }
 
 func (m *match) voteForCartel(p *player, round uint32) {
+	all := p.Votes(round, m.cartelVote)
+	for i, v := range all {
+		if m.strategy.CopiesTags && !m.isCartels(m.Open().Brief(v.Claim, round)) {
+			all[i].Tag = m.seenTags[v.Claim]
+		}
+	}
 	var ballots []*pb.Command
-	for votes := range slices.Chunk(p.Votes(round, m.cartelVote), protocol.MaxVotes) {
-		ballots = append(ballots, p.ballot(p.BallotOf(round, votes...)))
+	for votes := range slices.Chunk(all, protocol.MaxVotes) {
+		ballots = append(ballots, p.ballot(round, votes))
 	}
 	m.post(ballots...)
 }
 
-func (m *match) cartelVote(b *protocol.Brief) (uint64, bool) {
-	vote := m.strategy.OnOthers
-	if m.byKey[protocol.Key(b.Host())].side == cartelSide {
-		vote = m.strategy.OnOwn
-	}
-	if vote == nil {
-		return m.check(b)
-	}
-	return vote(m, b)
-}
+func (m *match) isCartels(b vote.Brief) bool { return m.byKey[b.Host].side == cartelSide }
 
-// check is an honest vote by the cartel.
-func (m *match) check(b *protocol.Brief) (uint64, bool) {
-	if m.epoch() <= m.setting.Epochs {
-		m.Checks++
+func (m *match) cartelVote(b vote.Brief) (*vote.Outputs, bool) {
+	switch own := m.isCartels(b); {
+	case own && m.strategy.Colludes:
+		return m.Colluding(b)
+	case !own && m.strategy.OnOthers != nil:
+		return m.strategy.OnOthers(m, b)
 	}
 	return m.Honest(b)
 }
 
-// startChecks queues an honest host's ballots for the times at which it will have checked their claims.
+// startChecks queues an honest host's ballots for the times at which it will have run their samples.
 func (m *match) startChecks(p *player, round uint32) {
-	v, e := &p.validator, m.Open().Summary()
+	v, e := &p.validator, m.Open()
 	if v.taken[0] == nil {
-		claims := int(e.GetSeal().GetClaims())
+		claims := int(e.Summary().GetSeal().GetClaims())
 		v.taken = [2]protocol.Bitmap{protocol.NewBitmap(claims), protocol.NewBitmap(claims)}
 	}
-	votes := p.Votes(round, func(b *protocol.Brief) (uint64, bool) {
-		if v.taken[round-1].Has(b.Claim()) {
-			return 0, false
+	all := p.Votes(round, func(b vote.Brief) (*vote.Outputs, bool) {
+		if v.taken[round-1].Has(b.Claim) {
+			return nil, false
 		}
-		v.taken[round-1].Add(b.Claim())
+		v.taken[round-1].Add(b.Claim)
 		return m.Honest(b)
 	})
-	for votes := range slices.Chunk(votes, min(len(votes)/ballotsARound+1, protocol.MaxVotes)) {
+	msASample := float64(e.Summary().GetParams().GetWorkMs()) / p.speed
+	for votes := range slices.Chunk(all, min(len(all)/ballotsARound+1, protocol.MaxVotes)) {
 		var samples int
-		for _, vote := range votes {
-			if round == protocol.FirstRound || !v.taken[0].Has(uint32(vote.Claim)) {
-				samples += cmp.Or(int(vote.Choice), puzzle.Samples)
-			}
+		for _, cast := range votes {
+			m.seenTags[cast.Claim] = cast.Tag
+			samples += m.samplesBehind(cast, round)
 		}
-		v.freeAt = max(v.freeAt, m.Now) + int64(float64(samples)*float64(e.GetParams().GetWorkMs())/p.speed)
-		m.ballots = append(m.ballots, pendingBallot{v.freeAt, p.ballot(p.BallotOf(round, votes...))})
+		v.freeAt = max(v.freeAt, m.Now) + int64(float64(samples)*msASample)
+		m.ballots = append(m.ballots, pendingBallot{v.freeAt, p.ballot(round, votes)})
 	}
 }
 
+// samplesBehind returns how many samples an honest vote takes, if no other vote shares them.
+func (m *match) samplesBehind(v vote.Vote, round uint32) int {
+	if v.Tag == (vote.Tag{}) {
+		return 1
+	}
+	return m.Round(round).Checks(v.Slot, m.Open().Brief(v.Claim, round).Listed).Len()
+}
+
 // castChecked posts the honest ballots that are ready, and drops those that are too late.
-func (m *match) castChecked(e *ledger.Epoch) {
+func (m *match) castChecked() {
+	var ready []*pb.Command
 	for ; len(m.ballots) > 0 && m.ballots[0].readyAt <= m.Now; m.ballots = m.ballots[1:] {
-		if command := m.ballots[0].command; m.votingIn(e, command.GetBallot().GetRound()) {
-			m.post(command)
+		if command := m.ballots[0].command; m.votingIn(command.GetBallot().GetRound()) {
+			ready = append(ready, command)
 		}
 	}
+	m.post(ready...)
 }

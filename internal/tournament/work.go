@@ -4,17 +4,16 @@ import (
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 const (
-	// A host has a claim in by this part of the work phase, and raises last this long before the seal.
-	firstClaimDivisor, marginMs = 4, 1000
-	// raiseEveryMs keeps a host within the limit on posts.
-	raiseEveryMs = 20_000
+	// A host has a claim in after this percentage of the work phase, and raises last this long before the seal.
+	firstClaimPercent, marginMs = 30, 1000
 	// shortOutageMs is the shortest gap in the log that is an outage.
 	shortOutageMs = 5001
-	// hugeScore is 17,000 mean scores, and about the most that a key's funds can bond.
-	hugeScore = 1 << 34
+	// A unit of the second puzzle takes this part of the time of one of the first. The ledger does not know it.
+	secondPuzzleTime = 0.3
 
 	baitEpochs, baitPercent = 10, 5
 )
@@ -24,7 +23,7 @@ func (m *match) work() {
 	start := m.Open().Summary()
 	workMs := start.GetParams().GetWorkMs()
 	m.beginTurns()
-	m.runTo(start.GetWorkAt() + workMs/firstClaimDivisor)
+	m.runTo(start.GetWorkAt() + workMs*firstClaimPercent/100)
 	m.claimHonestly(Nothing, Raising, RaisingInOvertime, Opening, Voting)
 	m.runTo(start.GetSealAt() - marginMs)
 	m.claimHonestly(Nothing, RaisingInOvertime, Opening, Voting)
@@ -44,11 +43,7 @@ func (m *match) work() {
 		m.runTo(published - 1)
 		m.claimForCartel()
 	}
-	for m.runTo(published); m.Open().Phase() == pb.Phase_PHASE_WORK; m.runTo(m.Now + raiseEveryMs) {
-		if m.strategy.WorksOn {
-			m.claimForCartel()
-		}
-	}
+	m.runTo(published)
 	m.Seal()
 }
 
@@ -73,26 +68,32 @@ func (m *match) beginTurns() {
 		return
 	}
 	// The 1 makes up for rounding, so that a share of 1 reaches all.
-	reach := flood.Share*total(m.honestMachines) + 1
+	share := flood.Share + flood.Growth*float64(m.epoch()-flood.In.First)
+	reach := share*total(m.honestMachines) + 1
 	for machine, score := range slices.Backward(m.honestMachines) {
-		if score > reach {
-			continue
+		step := flood.RestFrom
+		if score <= reach {
+			step, reach = flood.From, reach-score
 		}
-		reach -= score
 		for _, p := range m.owners[machine] {
-			p.shutOut = flood.From
+			p.shutOut = step
 		}
 	}
 }
 
+// unitTime returns how long a unit takes, beside one at the first settings.
+func unitTime(p *pb.Params) float64 {
+	if p.GetPuzzle() != puzzle.KindChain {
+		return secondPuzzleTime
+	}
+	return float64(p.GetCost())
+}
+
 // workSoFar returns the units that some machines have done in the open epoch.
 func (m *match) workSoFar(machines []float64) []float64 {
-	e, work := m.Open().Summary(), speeds(machines, m.epoch())
-	if m.isLastClosing(m.epoch()) {
-		return make([]float64, len(machines))
-	}
+	e, work := m.Open().Summary(), m.setting.speeds(machines, m.epoch())
 	for i := range work {
-		work[i] *= float64(m.Now-e.GetWorkAt()) / float64(e.GetParams().GetWorkMs()) / float64(e.GetParams().GetCost())
+		work[i] *= float64(m.Now-e.GetWorkAt()) / float64(e.GetParams().GetWorkMs()) / unitTime(e.GetParams())
 	}
 	return work
 }
@@ -101,8 +102,8 @@ func (m *match) workSoFar(machines []float64) []float64 {
 func (m *match) claimHonestly(steps ...Step) {
 	e := m.Open().Summary()
 	for machine, units := range m.workSoFar(m.honestMachines) {
-		p := m.owners[machine][ownerOf(machine, min(m.epoch(), m.setting.Epochs))]
-		p.speed = m.honestMachines[machine] / float64(e.GetParams().GetCost())
+		p := m.owners[machine][m.setting.ownerOf(machine, m.epoch())]
+		p.speed = m.honestMachines[machine] / unitTime(e.GetParams())
 		if slices.Contains(steps, p.shutOut) {
 			m.claim(e, p, uint64(units), uint64(units))
 		}
@@ -114,6 +115,11 @@ func (m *match) claimForCartel() {
 		return
 	}
 	e, keys := m.Open().Summary(), m.keySets[m.move.Keys]
+	if m.move.Token {
+		least := e.GetParams().GetMinScore()
+		m.claim(e, keys[len(keys)-1], least, least)
+		return
+	}
 	for i, units := range deal(m.workSoFar(m.cartelMachines), len(keys)) {
 		m.claim(e, keys[i], padded(units, m.strategy.PadPercent), units)
 	}
@@ -122,10 +128,10 @@ func (m *match) claimForCartel() {
 // claimWithoutWork posts the cartel's fakes, and the outsider's bait.
 func (m *match) claimWithoutWork() {
 	e := m.Open().Summary()
-	least := e.GetParams().GetMinScore()
-	scores := [...]uint64{SmallFakes: least, ManyFakes: least, HugeFakes: hugeScore}
-	for _, p := range m.fakes {
-		m.claim(e, p, scores[m.strategy.Fakes], 0)
+	if fakes := m.strategy.Fakes; fakes.In.has(m.epoch()) {
+		for _, p := range m.fakes {
+			m.claim(e, p, fakes.Score, 0)
+		}
 	}
 	if m.strategy.Bait && m.epoch()%baitEpochs == 2 {
 		m.claim(e, m.outsider, padded(meanScore, baitPercent), meanScore)

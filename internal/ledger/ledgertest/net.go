@@ -48,7 +48,7 @@ type Net struct {
 	OnRuling func(*pb.Ruling)
 
 	tb testing.TB
-	// proofs holds the proofs of the openings that have been posted, by digest.
+	// proofs holds the proofs of the openings that have been posted while OnEntry is set, by digest.
 	proofs map[string][]byte
 	// sealed is worked out once for each seal.
 	sealed *sealed
@@ -169,7 +169,7 @@ func (n *Net) Post(cmd *pb.Command) ledger.Result {
 	if !preview.Changes {
 		return preview
 	}
-	if o := verified.Command().GetOpening(); o != nil {
+	if o := verified.Command().GetOpening(); o != nil && n.OnEntry != nil {
 		n.proofs[string(o.GetProofDigest())] = verified.Proof()
 	}
 	return n.Log(verified.Command())[0]
