@@ -54,6 +54,28 @@ func TestNoSingleFloodLiftsHalfAbove56PercentOrOnePercentAboveTwo(t *testing.T) 
 	}
 }
 
+// Overtime lowers the pace of a host that is kept from raising, and in epoch 1 nothing shows that it is too low.
+// docs/security.md lists that risk. Those who score still share out no more than a fifth of the table.
+func TestOutagesAndAFloodInEpoch1MoveTheTableAFifthOfTheWayAtMost(t *testing.T) {
+	t.Parallel()
+	tried := []int{1, 4, 29}
+	rows := table(t, "| outages | peak weight % from 1% | from 49.9% |", len(tried))
+	for i, outages := range tried {
+		rows[i] = fmt.Sprintf("| %d |", outages)
+		for _, share := range []float64{0.01, half} {
+			var peak float64
+			for _, s := range tournament.SingleFloods(1, tournament.Events{Outages: outages}) {
+				setting := tournament.Setting{Hosts: sized(16, 400), Share: share, Epochs: 1, Steady: true}
+				peak = max(peak, tournament.Play(t, s, setting).PeakShare)
+			}
+			if peak > share+(1-share)/5 {
+				t.Errorf("with %d outages, %v of the weight became %v", outages, share, peak)
+			}
+			rows[i] += fmt.Sprintf(" %.2f |", 100*peak)
+		}
+	}
+}
+
 // Under rules 2, changes of key kept the weights in unknown units, and a flood in epoch 41 then took 80%.
 func TestChangingKeysDoesNotKeepTheWeightsInUnknownUnits(t *testing.T) {
 	t.Parallel()
