@@ -9,36 +9,45 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/vote"
 )
 
 // Field is a set of honest, opened claims under one seal.
 type Field struct {
-	puzzle puzzle.Puzzle
-	// seed stands for the network's ID, the challenge and the seal's ID.
-	seed   []byte
-	briefs []*protocol.Brief
+	checker *vote.Checker
+	claims  []claim
+}
+
+type claim struct {
+	host   [32]byte
+	score  uint64
+	opened vote.Outputs
 }
 
 // NewField opens one claim for each of so many hosts. It computes only the
 // sampled units, since the work phase is not what is timed.
-func NewField(p puzzle.Puzzle, hosts int, score uint64) *Field {
-	f := &Field{puzzle: p, seed: []byte(rand.Text()), briefs: make([]*protocol.Brief, hosts)}
-	for i := range f.briefs {
-		var host protocol.Key
-		rand.Read(host[:])
-		f.briefs[i] = protocol.NewBrief(uint32(i), host, score, f.recompute(host[:], score, nil))
+func NewField(ctx context.Context, params *pb.Params, hosts int, score uint64) (*Field, error) {
+	// The seed stands for the network's ID, the challenge and the seal's ID.
+	seed := []byte(rand.Text())
+	checker, err := vote.NewChecker(seed, &pb.Epoch{Number: 1, Params: params, Challenge: seed, Seal: &pb.Seal{Id: seed}})
+	if err != nil {
+		return nil, err
 	}
-	return f
+	f := &Field{checker, make([]claim, hosts)}
+	for i := range f.claims {
+		c := &f.claims[i]
+		c.score = score
+		rand.Read(c.host[:])
+		if err := f.recompute(ctx, c, &c.opened); err != nil {
+			return nil, err
+		}
+	}
+	return f, nil
 }
 
-func (f *Field) recompute(host []byte, score uint64, outputs []byte) []byte {
-	picks := puzzle.Pick(f.seed, host, score)
-	for _, output := range puzzle.Recompute(f.puzzle, puzzle.NewJob(f.seed, 1, f.seed, host), picks[:]) {
-		outputs = append(outputs, output[:]...)
-	}
-	return outputs
+func (f *Field) recompute(ctx context.Context, c *claim, into *vote.Outputs) error {
+	return f.checker.Run(ctx, []vote.Check{{Host: c.host, Score: c.score, Samples: vote.All(), Into: into}})
 }
 
 // CheckAll has every host check every claim, on all cores, and returns how
@@ -47,7 +56,7 @@ func (f *Field) CheckAll(ctx context.Context) (time.Duration, error) {
 	start := time.Now()
 	var validators errgroup.Group
 	validators.SetLimit(runtime.GOMAXPROCS(0))
-	for range f.briefs {
+	for range f.claims {
 		validators.Go(func() error { return f.checkEach(ctx) })
 	}
 	err := validators.Wait()
@@ -55,12 +64,12 @@ func (f *Field) CheckAll(ctx context.Context) (time.Duration, error) {
 }
 
 func (f *Field) checkEach(ctx context.Context) error {
-	var outputs []byte
-	for _, brief := range f.briefs {
-		if err := ctx.Err(); err != nil {
+	var outputs vote.Outputs
+	for i := range f.claims {
+		if err := f.recompute(ctx, &f.claims[i], &outputs); err != nil {
 			return err
 		}
-		if outputs = f.recompute(brief.Host(), brief.Score(), outputs[:0]); !brief.Matches(outputs) {
+		if outputs != f.claims[i].opened {
 			return errors.New("a claim failed its check")
 		}
 	}

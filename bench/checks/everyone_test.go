@@ -3,20 +3,20 @@ package checks
 import (
 	"testing"
 
-	"kestrelgrid.example/assay/protocol"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 func TestEveryClaimIsReallyChecked(t *testing.T) {
-	p, err := puzzle.New(puzzle.KindChain, 1)
+	f, err := NewField(t.Context(), &pb.Params{Puzzle: puzzle.KindChain, Cost: 1}, 8, 4096)
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := NewField(p, 8, 4096)
 	if _, err := f.CheckAll(t.Context()); err != nil {
 		t.Fatalf("honest claims: %v", err)
 	}
-	f.briefs[7] = protocol.NewBrief(7, protocol.Key{7}, 4096, make([]byte, puzzle.Samples*puzzle.OutputSize))
+	f.claims[7].opened = vote.Outputs{}
 	if _, err := f.CheckAll(t.Context()); err == nil {
 		t.Error("a claim with no work behind it passed")
 	}

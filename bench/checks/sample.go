@@ -2,6 +2,7 @@
 package checks
 
 import (
+	"context"
 	"math"
 	"time"
 
@@ -16,17 +17,18 @@ const (
 // SampleSeconds returns how long one core takes for one sample, by the path
 // that validators use. It takes the best of several rounds, because other work
 // on the machine can only slow a round down.
-func SampleSeconds(p puzzle.Puzzle) float64 {
-	picks := puzzle.Pick(nil, nil, puzzle.MaxScore)
+func SampleSeconds(ctx context.Context, p puzzle.Puzzle) (float64, error) {
+	units, outputs := make([]puzzle.Unit, puzzle.Samples), make([]puzzle.Output, puzzle.Samples)
 	best := math.Inf(1)
 	for range timingRounds {
 		samples, start := 0, time.Now()
 		for time.Since(start) < minRound {
-			for range puzzle.Recompute(p, puzzle.Job{}, picks[:]) {
-				samples++
+			if err := puzzle.Compute(ctx, p, units, outputs); err != nil {
+				return 0, err
 			}
+			samples += len(units)
 		}
 		best = min(best, time.Since(start).Seconds()/float64(samples))
 	}
-	return best
+	return best, nil
 }

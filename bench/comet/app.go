@@ -48,8 +48,8 @@ func (a *application) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.
 	return &abci.ResponseCheckTx{}, nil
 }
 
-// PrepareProposal takes the smallest transactions first, so that ballots and
-// rulings do not wait behind openings.
+// PrepareProposal takes the smallest transactions first, so that shares and
+// rulings do not wait behind full batches.
 func (a *application) PrepareProposal(ctx context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	slices.SortStableFunc(r.Txs, func(a, b []byte) int { return cmp.Compare(len(a), len(b)) })
 	size := 0

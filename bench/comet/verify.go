@@ -2,8 +2,10 @@ package comet
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -17,11 +19,15 @@ import (
 // maxChecks bounds the checks that are remembered. One that is forgotten is made again.
 const maxChecks = 1 << 14
 
+// signaturesAtOnce is how many commands one core takes. Their signatures cost about half as much together.
+const signaturesAtOnce = 32
+
 // verifier checks each transaction once, on all cores, from the moment that it
 // is first seen. The checks therefore overlap gossip and voting.
 type verifier struct {
-	network *pb.Network
-	id      []byte
+	network  *pb.Network
+	id       []byte
+	commands ledger.Verifier
 	// trust leaves out the checks of hosts' commands; see App.TrustKeepers.
 	trust bool
 
@@ -36,7 +42,10 @@ type check struct {
 }
 
 func newVerifier(network *pb.Network, trust bool) *verifier {
-	return &verifier{network: network, id: protocol.NetworkID(network), trust: trust, checks: map[string]*check{}}
+	return &verifier{
+		network: network, id: protocol.NetworkID(network), commands: ledger.NewVerifier(network),
+		trust: trust, checks: map[string]*check{},
+	}
 }
 
 // own notes a transaction of this keeper's, whose commands it verified when they were posted.
@@ -92,19 +101,40 @@ func (v *verifier) verify(t tx) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, command := range batch.GetCommands() {
-		group.Go(func() error { return v.verifyCommand(t.keeper(), command) })
+	for commands := range slices.Chunk(batch.GetCommands(), signaturesAtOnce) {
+		group.Go(func() error { return v.verifyCommands(t.keeper(), commands) })
 	}
 	return group.Wait()
 }
 
-// verifyCommand also keeps one keeper from speaking for another, since rulings
-// and shares have no signature but the transaction's.
-func (v *verifier) verifyCommand(keeper uint64, command *pb.Command) error {
-	ruling, share := command.GetRuling(), command.GetShare()
-	if ruling != nil && ruling.GetKeeper() != keeper || share != nil && share.GetKeeper() != keeper {
-		return fmt.Errorf("keeper %d signed another keeper's ruling or share", keeper)
+// verifyCommands checks all but openings' proofs, which are not in the log.
+func (v *verifier) verifyCommands(keeper uint64, commands []*pb.Command) error {
+	if err := errors.Join(v.commands.VerifyAllSigned(commands)...); err != nil {
+		return err
 	}
-	_, err := ledger.Verify(v.network, command)
-	return err
+	for _, command := range commands {
+		if author, named := authorOf(command); named && author != keeper {
+			return fmt.Errorf("keeper %d signed a ruling, call or share of keeper %d", keeper, author)
+		}
+		if command.GetOrder() == nil {
+			continue
+		}
+		if _, err := v.commands.Verify(command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// authorOf returns the keeper that a command names, if it has no signature but the transaction's.
+func authorOf(command *pb.Command) (keeper uint64, named bool) {
+	switch kind := command.GetKind().(type) {
+	case *pb.Command_Ruling:
+		return kind.Ruling.GetKeeper(), true
+	case *pb.Command_Call:
+		return kind.Call.GetKeeper(), true
+	case *pb.Command_Share:
+		return kind.Share.GetKeeper(), true
+	}
+	return 0, false
 }

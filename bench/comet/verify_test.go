@@ -10,6 +10,7 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // The fewest validators that survive the loss of one.
@@ -50,9 +51,10 @@ func claim(raise uint64) *pb.Command {
 
 func TestValidatorsRefuseWhatAKeeperMadeUp(t *testing.T) {
 	ruling := func(keeper uint64) *pb.Command {
-		return &pb.Command{Kind: &pb.Command_Ruling{Ruling: &pb.Ruling{Keeper: keeper, Scope: pb.Scope_SCOPE_SPOT}}}
+		return &pb.Command{Kind: &pb.Command_Ruling{Ruling: &pb.Ruling{Keeper: keeper, Clean: vote.Spot().Append(nil)}}}
 	}
-	share := &pb.Command{Kind: &pb.Command_Share{Share: &pb.Share{Keeper: 2}}}
+	share := &pb.Command{Kind: &pb.Command_Share{Share: &pb.Share{Keeper: 2, Purpose: pb.Purpose_PURPOSE_SEED}}}
+	call := &pb.Command{Kind: &pb.Command_Call{Call: &pb.Call{Keeper: 2}}}
 	byFirst := func(payload []byte) tx { return newTx(signerOf(1), formatBatch, 1, payload) }
 	honest := byFirst(batchOf(t, 1, 0, claim(0), ruling(1)))
 	v := newVerifier(testNetwork(), false)
@@ -63,6 +65,7 @@ func TestValidatorsRefuseWhatAKeeperMadeUp(t *testing.T) {
 		"a changed claim":                  byFirst(batchOf(t, 1, 0, claim(1))),
 		"another keeper's ruling":          byFirst(batchOf(t, 1, 0, ruling(2))),
 		"another keeper's share":           byFirst(batchOf(t, 1, 0, share)),
+		"another keeper's call":            byFirst(batchOf(t, 1, 0, call)),
 		"another keeper's batch":           byFirst(batchOf(t, 2, 0)),
 		"bytes that are no batch":          byFirst([]byte{0xff}),
 		"another keeper's signature":       newTx(signerOf(1), formatBatch, 2, batchOf(t, 2, 0)),

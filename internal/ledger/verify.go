@@ -40,7 +40,21 @@ func (v Verifier) Verify(cmd *pb.Command) (Verified, error) {
 
 // VerifyAll is Verify for each of several commands. Their signatures cost about half as much together.
 func (v Verifier) VerifyAll(commands []*pb.Command) ([]Verified, []error) {
-	verified, errs := make([]Verified, len(commands)), make([]error, len(commands))
+	verified, errs := make([]Verified, len(commands)), v.VerifyAllSigned(commands)
+	for i, cmd := range commands {
+		if errs[i] == nil {
+			errs[i] = v.verifyContent(cmd)
+		}
+		if errs[i] == nil {
+			verified[i] = forLog(cmd)
+		}
+	}
+	return verified, errs
+}
+
+// VerifyAllSigned is the part of VerifyAll that needs no proof: each command's form and its signature.
+func (v Verifier) VerifyAllSigned(commands []*pb.Command) []error {
+	errs := make([]error, len(commands))
 	signed, signers := make([]protocol.Signed, 0, len(commands)), make([]int, 0, len(commands))
 	for i, cmd := range commands {
 		if errs[i] = checkShape(cmd); errs[i] != nil {
@@ -53,15 +67,7 @@ func (v Verifier) VerifyAll(commands []*pb.Command) ([]Verified, []error) {
 	for n, err := range protocol.CheckSignatures(signed) {
 		errs[signers[n]] = err
 	}
-	for i, cmd := range commands {
-		if errs[i] == nil {
-			errs[i] = v.verifyContent(cmd)
-		}
-		if errs[i] == nil {
-			verified[i] = forLog(cmd)
-		}
-	}
-	return verified, errs
+	return errs
 }
 
 // VerifyStored checks a command in an exported batch of the given version, where an opening has its proof.

@@ -17,6 +17,8 @@ import (
 	"kestrelgrid.example/assay/internal/testnet/report"
 	"kestrelgrid.example/assay/internal/testnet/run"
 	"kestrelgrid.example/assay/internal/testnet/scenario"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 // comparison is the last line that compare prints.
@@ -85,13 +87,19 @@ func (c *contest) compare() error {
 	return json.NewEncoder(c.cmd.OutOrStdout()).Encode(comparison{assay.HonestFinalS.P99, peer.HonestFinalS.P99, limit})
 }
 
-// limit returns how long an epoch's samples take if all cores do nothing else.
+// limit returns how long the samples that the rules ask for take, if all cores do nothing else:
+// the validators' windows, and the two of each claim that need a keeper. What else keepers ran is their choice.
 func (c *contest) limit(e report.Epoch) (float64, error) {
-	p, err := puzzleOf(c.scenario)
+	p, err := puzzle.New(c.scenario.Params().GetPuzzle(), c.scenario.Params().GetCost())
 	if err != nil {
 		return 0, err
 	}
-	samples, each, cores := e.ValidatorSamples+e.KeeperSamples, checks.SampleSeconds(p), runtime.GOMAXPROCS(0)
+	each, err := checks.SampleSeconds(c.cmd.Context(), p)
+	if err != nil {
+		return 0, err
+	}
+	accepted := e.Honest.Passed + e.Honest.Upheld
+	samples, cores := e.ValidatorSamples+uint64(accepted*vote.Spot().Len()), runtime.GOMAXPROCS(0)
 	c.cmd.Printf("limit: %d samples of %.1f ns on %d cores\n", samples, each*1e9, cores)
 	return float64(samples) * each / float64(cores), nil
 }

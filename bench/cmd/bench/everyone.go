@@ -33,15 +33,15 @@ Only the checks are timed: there is no network, vote or disk.`,
 }
 
 func everyone(cmd *cobra.Command, s *scenario.Scenario, budget time.Duration) error {
-	p, err := puzzleOf(s)
-	if err != nil {
-		return err
-	}
 	wanted, cores := s.Populate().Len(), runtime.GOMAXPROCS(0)
 	const row = "%8d %14d %12.3f  %s\n"
 	cmd.Printf("Every host checks every claim, at cost %d on %d cores\n%8s %14s %12s\n", s.Params().GetCost(), cores, "hosts", "checks", "seconds")
 	for hosts := min(cores, wanted); ; {
-		took, err := checks.NewField(p, hosts, puzzle.MaxScore).CheckAll(cmd.Context())
+		field, err := checks.NewField(cmd.Context(), s.Params(), hosts, puzzle.MaxScore)
+		if err != nil {
+			return err
+		}
+		took, err := field.CheckAll(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -62,8 +62,4 @@ func everyone(cmd *cobra.Command, s *scenario.Scenario, budget time.Duration) er
 func scale(took time.Duration, from, to int) float64 {
 	ratio := float64(to) / float64(from)
 	return took.Seconds() * ratio * ratio
-}
-
-func puzzleOf(s *scenario.Scenario) (puzzle.Puzzle, error) {
-	return puzzle.New(s.Params().GetPuzzle(), s.Params().GetCost())
 }

@@ -29,7 +29,7 @@ type keeperFlags struct {
 	dial                map[string]string
 
 	// CometBFT takes the keepers' peer addresses, so that a scenario's faults on
-	// links reach it. Keepers co-sign proofs over these side addresses instead.
+	// links reach it. Keepers store openings' proofs and co-sign facts over these side addresses instead.
 	side     map[string]string
 	settings []string
 }
