@@ -79,7 +79,7 @@ One real host notices none of this. We began at 32. For 100,000 hosts, 16 saves 
 
 **Problem.** Each duty needs the claim's 2,048 bytes of outputs: 27 GB an epoch at 12.8 million slots. But a validator recomputes the outputs anyway, so a digest is enough to pass an honest claim. A digest alone cannot say where a fake goes wrong, so a fake would cost all 128 samples and then a download. A few bits of each output restore the early stop.
 
-`go run ./experiments/hints` plays 100,000 claims a cell. Mean bytes downloaded, and samples computed:
+`go run ./experiments/hints`, at commit `5291f35`, plays 100,000 claims a cell. Mean bytes downloaded, and samples computed:
 
 | bits of hint a sample | honest | 1% padding | 10% padding | no work |
 | --- | --- | --- | --- | --- |

@@ -29,10 +29,6 @@ func (m *market) nodeCalls() {
 		s := standing(m.pick(i))
 		expect(s.GetOpened() && s.GetSeat().GetWeight() == m.pick(i).weight, s)
 	})
-	ask, want := &pb.GetOutputsRequest{Epoch: 1, Claim: standing(m.heaviest).GetClaimIndex()}, m.opening(m.heaviest).GetOutputs()
-	m.repeat("GetOutputs", func(int) {
-		expect(bytes.Equal(must(m.client.GetOutputs(ctx, ask)).GetOutputs(), want), "other outputs")
-	})
 	m.repeat("GetProgress", func(i int) {
 		progress := must(m.client.GetProgress(ctx, &pb.GetProgressRequest{Epoch: 1}))
 		expect(protocol.Bitmap(progress.GetDecided()).Has(uint32(m.pick(i).row)), progress)

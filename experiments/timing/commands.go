@@ -38,7 +38,7 @@ func (m *market) lookupCommands(state string) {
 		name string
 		*host
 	}{{"`explain`, ", h}, {"`explain`, the heaviest host, ", m.heaviest}} {
-		duties := len(m.draw().Duties(m.seats.Seat(row.row)))
+		duties := len(claimsOf(m.draw().Places(m.seats.Seat(row.row), nil)))
 		m.timeCommand(row.name+state, fmt.Sprintf("its vote counted on %d.", duties), "explain", "--epoch", "1", "--host", row.host.name)
 	}
 	m.spaced("`verdict`, "+state, 5, func(int) { m.says("Verdict: passed", "verdict", "--epoch", "1", "--host", h.name) })

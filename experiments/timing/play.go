@@ -12,6 +12,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 // play has every host claim, open and vote in epoch 1, calls whileOpen, and
@@ -24,8 +25,8 @@ func (m *market) play(whileOpen func()) {
 	m.hurry(pb.Phase_PHASE_WORK, math.MaxInt64)
 	m.sealed = m.await(pb.Phase_PHASE_VALIDATION)
 	each(len(m.hosts), func(i int) { m.open(m.hosts[i]) })
-	draw := m.draw()
-	each(len(m.hosts), func(i int) { m.vote(draw, m.hosts[i]) })
+	round, checker := vote.NewRound(m.sealed, protocol.FirstRound), must(vote.NewChecker(m.heaviest.Network, m.sealed))
+	each(len(m.hosts), func(i int) { m.vote(round, checker, m.hosts[i]) })
 	// Keepers' spot checks may end after the last vote.
 	until(func() bool { return int(m.status().GetEpoch().GetCounts().GetPassed()) == len(m.hosts) })
 	whileOpen()
@@ -43,14 +44,14 @@ func (m *market) play(whileOpen func()) {
 }
 
 func (m *market) draw() *committee.Draw {
-	return protocol.NewDraw(m.sealed.GetSeal(), m.sealed.GetParams(), protocol.FirstRound)
+	return protocol.NewDraw(m.sealed, protocol.FirstRound)
 }
 
 func (m *market) claim(e *pb.Epoch, h *host) {
 	outputs := make([]byte, score*puzzle.OutputSize)
 	work := must(puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost()))
-	puzzle.Work(work, puzzle.NewJob(h.Network, 1, e.GetChallenge(), h.Public()), 0, outputs)
-	h.tree = puzzle.NewTree(outputs)
+	check(puzzle.Work(ctx, work, puzzle.NewJob(h.Network, 1, e.GetChallenge(), h.Public()), 0, outputs))
+	h.tree = protocol.Layout(e).NewTree(puzzle.NewSalt(h.Network, 1, h.Public()), outputs)
 	request := &pb.PostClaimRequest{Claim: h.Claim(&pb.Claim{Epoch: 1, Challenge: e.GetChallenge(), Score: score, Root: h.tree.Root()})}
 	m.add("PostClaim, 64 at once", func() { must(m.client.PostClaim(ctx, request)) })
 }
@@ -66,29 +67,49 @@ func (m *market) open(h *host) {
 	m.add("PostOpening, 64 at once", func() { must(m.client.PostOpening(ctx, request)) })
 }
 
-// vote votes valid on all of a host's duties.
-func (m *market) vote(draw *committee.Draw, h *host) {
-	seat := m.seats.Seat(h.row)
-	for duties := range slices.Chunk(draw.Duties(seat), protocol.MaxVotes) {
-		ask := &pb.GetBriefsRequest{Epoch: 1, Round: protocol.FirstRound, Validator: h.Public()}
-		for _, duty := range duties {
-			ask.Claims = append(ask.Claims, duty.Claim)
+// vote votes with all of a host's slots.
+func (m *market) vote(round *vote.Round, checker *vote.Checker, h *host) {
+	seat, key := m.seats.Seat(h.row), round.Key(h.Public())
+	for places := range slices.Chunk(round.Places(seat, nil), protocol.MaxVotes) {
+		briefs := m.briefs(places)
+		var tagger vote.Tagger
+		for _, place := range places {
+			brief, outputs := briefs[place.Claim], new(vote.Outputs)
+			check(checker.Run(ctx, []vote.Check{{Host: brief.Host, Score: score, Samples: round.Checks(place.Slot, brief.Listed), Into: outputs}}))
+			tagger.Add(round, &key, place, brief.Listed, outputs)
 		}
-		var briefs []byte
-		m.add("GetBriefs, 64 at once", func() { briefs = must(m.client.GetBriefs(ctx, ask)).GetBriefs() })
-		expect(len(briefs) == len(duties)*protocol.BriefSize, len(briefs))
 		ballot := &pb.Ballot{
 			Epoch: 1, Round: protocol.FirstRound, SealId: m.sealed.GetSeal().GetId(),
 			Seat: &pb.Seat{Offset: seat.Offset, Weight: seat.Weight},
 		}
-		var votes []protocol.Vote
-		for bytes := range slices.Chunk(briefs, protocol.BriefSize) {
-			votes = append(votes, (*protocol.Brief)(bytes).Vote(protocol.ChoiceValid))
+		for i, tag := range tagger.Tags() {
+			ballot.Votes = round.Append(ballot.GetVotes(), vote.Vote{Place: places[i], Tag: tag})
 		}
-		request := &pb.PostBallotRequest{Ballot: h.Ballot(protocol.SetVotes(ballot, votes...))}
+		ballot.BriefsHash = round.BriefsHash(ballot.GetVotes(), func(claim uint32) vote.Brief { return briefs[claim] })
+		request := &pb.PostBallotRequest{Ballot: h.Ballot(ballot)}
 		m.add("PostBallot, 64 at once", func() {
 			fates := must(m.client.PostBallot(ctx, request)).GetReceipt().GetFates()
-			expect(len(fates) == len(duties) && slices.Max(fates) == pb.Fate_FATE_COUNTED, fates)
+			expect(len(fates) == len(places) && slices.Max(fates) == pb.Fate_FATE_COUNTED, fates)
 		})
 	}
+}
+
+// briefs returns the briefs of the places' claims, all of whose hosts have genesis weight.
+func (m *market) briefs(places []committee.Place) map[uint32]vote.Brief {
+	ask := &pb.GetBriefsRequest{Epoch: 1, Round: protocol.FirstRound, Claims: claimsOf(places)}
+	var encoded []byte
+	m.add("GetBriefs, 64 at once", func() { encoded = must(m.client.GetBriefs(ctx, ask)).GetBriefs() })
+	briefs := map[uint32]vote.Brief{}
+	for _, brief := range must(vote.ParseBriefs(encoded, protocol.FirstRound)) {
+		briefs[brief.Claim] = brief
+	}
+	expect(len(briefs) == len(ask.GetClaims()), len(briefs))
+	return briefs
+}
+
+func claimsOf(places []committee.Place) (claims []uint32) {
+	for _, place := range places {
+		claims = append(claims, place.Claim)
+	}
+	return slices.Compact(claims)
 }
