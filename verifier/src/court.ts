@@ -2,10 +2,12 @@
 import { Basis, Outcome, type Ballot, type Call, type Opening, type Ruling } from "../gen/assay/v1/record_pb.js";
 import { castBallot } from "./ballots.js";
 import { Draw, FIRST_SLOTS, quorum } from "./draw.js";
-import { at } from "./frame.js";
+import { demand } from "./errors.js";
+import { at, same } from "./frame.js";
+import { jobOf, shortOutput, shortRunner } from "./puzzle.js";
 import { FIRST_VOTED_SAMPLE, Round } from "./round.js";
 import { applyRuling } from "./rulings.js";
-import { ALL_SAMPLES } from "./samples.js";
+import { ALL_SAMPLES, decodeSamples } from "./samples.js";
 import type { Decision, Sealed, Settlement } from "./sealed.js";
 import { settle } from "./settlement.js";
 import { Committee, Trial } from "./trial.js";
@@ -73,7 +75,20 @@ export class Court {
   }
 
   rule(ruling: Ruling): void {
-    applyRuling(this, ruling);
+    const trial = this.trials[ruling.claim];
+    demand(trial, "there is no such claim");
+    demand(trial.opened, "the claim is not opened");
+    this.rerun(trial.opened, ruling);
+    applyRuling(this, trial, ruling);
+  }
+
+  /** A ruling that its re-run shows false is a discrepancy, whether or not it would count. */
+  rerun(opened: Opening, { clean, wrong, sample }: Ruling): void {
+    const { books, seal } = this.sealed;
+    const run = shortRunner(books.params, jobOf(books.networkId, books.epoch, seal.challenge, opened.host), opened);
+    const isRight = (s: number) => same(run(s), shortOutput(opened.outputs, s));
+    for (const s of decodeSamples(clean)) demand(isRight(s), `it is clean, but sample ${s} is wrong`);
+    demand(!wrong || !isRight(sample), `it calls sample ${sample} wrong, but the re-run is clean`);
   }
 
   call({ keeper, claims }: Call): void {

@@ -1,11 +1,10 @@
-// Keepers' rulings: each is re-run, and then counted.
+// Keepers' rulings, and their disputes.
 import { Scope, type Ruling } from "../gen/assay/v1/record_pb.js";
 import type { Court } from "./court.js";
 import { demand } from "./errors.js";
-import { at, same } from "./frame.js";
-import { SAMPLES, jobOf, shortOutput, shortRunner } from "./puzzle.js";
+import { at } from "./frame.js";
+import { SAMPLES } from "./puzzle.js";
 import { SAMPLES_BYTES, decodeSamples } from "./samples.js";
-import type { Sealed } from "./sealed.js";
 import type { Trial } from "./trial.js";
 
 /** How many keepers must agree to end a dispute, if the roster has that many. */
@@ -19,12 +18,9 @@ export function checkRuling({ clean, wrong, sample, scope, rightOutput, openedOu
   demand(!old, "it has a field of an older version");
 }
 
-/** Takes a ruling of this epoch. One that its re-run shows false is a discrepancy, whether or not it would count. */
-export function applyRuling(court: Court, ruling: Ruling): void {
+/** Counts a ruling on an opened claim, if it changes anything. */
+export function applyRuling(court: Court, trial: Trial, ruling: Ruling): void {
   const { books } = court.sealed;
-  const trial = court.trials[ruling.claim];
-  demand(trial, "there is no such claim");
-  rerun(court.sealed, trial, ruling);
   if (!books.isKeeper(ruling.keeper) || trial.accepted || trial.isFalse) return;
 
   const keepers = books.roster.keepers.length;
@@ -38,14 +34,6 @@ export function applyRuling(court: Court, ruling: Ruling): void {
   if (!changes.includes(true)) return;
   trial.rulings.push(ruling);
   court.changed.add(trial);
-}
-
-function rerun({ books, seal }: Sealed, { opened }: Trial, { clean, wrong, sample }: Ruling): void {
-  demand(opened, "the claim is not opened");
-  const run = shortRunner(books.params, jobOf(books.networkId, books.epoch, seal.challenge, opened.host), opened);
-  const isRight = (s: number) => same(run(s), shortOutput(opened.outputs, s));
-  for (const s of decodeSamples(clean)) demand(isRight(s), `it is clean, but sample ${s} is wrong`);
-  demand(!wrong || !isRight(sample), `it calls sample ${sample} wrong, but the re-run is clean`);
 }
 
 /** Has keepers cover a sample, and returns whether that is new. */

@@ -36,6 +36,8 @@ export interface Plan {
   /** The version that it is upgraded to from its second epoch on, and the phase in which. */
   upgrade?: { to: number; in: Phase };
   pruned?: boolean;
+  /** Under rules 3. No export with those passes a recount. */
+  falseRulings?: boolean;
 }
 
 /**
@@ -108,6 +110,11 @@ export class Invention {
     if (books.rules > books.start.version) return dice.oneIn(8) ? books.start.version : books.rules;
     const phase = phaseOf(replay);
     if (phase !== upgrade?.in || books.rules === upgrade.to || books.epoch === this.firstEpoch) return books.rules;
+    const { stage } = replay;
+    if (upgrade.to === 3 && stage.phase === "court" && this.plan.seed % 20 < 10) {
+      // Few claims are called under rules 2, so these networks wait for one.
+      return stage.court.trials.some((trial) => trial.second) ? upgrade.to : books.rules;
+    }
     return dice.oneIn(UPGRADE_ODDS[phase]) ? upgrade.to : books.rules;
   }
 
@@ -183,7 +190,8 @@ export class Invention {
     const court = version === 3 && present instanceof OldCourt ? inheritVotes(present) : present;
     if (version < 3 && court instanceof Court) return [];
     const ballot = () => (court instanceof Court ? voting.ballot(scene, court) : voting2.ballot(scene, court));
-    const ruling = () => (court instanceof Court ? voting.ruling(scene, court) : voting2.ruling(scene, court));
+    const ruling = () =>
+      court instanceof Court ? voting.ruling(scene, court, this.plan.falseRulings) : voting2.ruling(scene, court);
     const fresh: (Kind | undefined)[] = [];
     for (let n = 0; n < 2; n++) {
       if (dice.oneIn(odds.opening)) fresh.push(hosts.opening(scene, court.sealed));

@@ -1,12 +1,13 @@
 // Notes which rules an invented log reaches, since agreement on a rule that is never reached shows nothing.
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { blsSignedBy, keeperKey } from "../../src/bls.js";
+import { Court } from "../../src/court.js";
 import { hex, same } from "../../src/frame.js";
 import { paramsHash, shareMessage } from "../../src/hashes.js";
 import { MAX_SCORE } from "../../src/puzzle.js";
 import type { Recount, Replay } from "../../src/replay.js";
 import { VALID } from "../../src/sealed.js";
-import { UNMARKED } from "../../src/trial.js";
+import { UNMARKED, type Trial } from "../../src/trial.js";
 import type { Scene } from "./scene.js";
 
 export const PHASES = ["waiting", "challenge", "work", "sealed", "validation", "escalation"] as const;
@@ -62,6 +63,22 @@ const IN_AN_ENTRY: Record<string, (step: Step) => unknown> = {
   "a ballot of an older version": ({ commands, books }) =>
     commands.some((c) => c.case === "ballot" && (books.rules === 2 ? c.value.checks : c.value.claims).length),
   "all that may be held": ({ books }) => books.room === 0n,
+};
+
+function anyTrial({ replay: { stage } }: Step, test: (trial: Trial) => unknown): boolean {
+  return stage.phase === "court" && stage.court instanceof Court && stage.court.trials.some(test);
+}
+
+const wordsIn = (trial: Trial) => [...trial.disputes.values()].map((words) => [...words.values()]);
+
+/** Only keepers that rule falsely reach these, apart from the last. */
+export const IN_A_DISPUTE: Record<string, (step: Step) => unknown> = {
+  "a sample ruled right": (step) => anyTrial(step, ({ ruledRight, accepted }) => ruledRight.size > 0 && accepted),
+  "a word each way": (step) => anyTrial(step, (trial) => !trial.isFalse && wordsIn(trial).some((w) => w.length === 2)),
+  "a dropped word": (step) =>
+    step.books.roster.keepers.length === 2 &&
+    anyTrial(step, (trial) => wordsIn(trial).some((w) => w.length === 1 && !w[0])),
+  "a dispute across rosters": (step) => anyTrial(step, (trial) => wordsIn(trial).some((w) => w.length === 0)),
 };
 
 const origin = (start: pb.Checkpoint) => start.tableOrigin?.params;
@@ -173,7 +190,7 @@ export class Reach {
     apply();
     if (books.rules !== this.rules) return;
     const step = { books, replay, was, commands: entry.batch?.commands.map(({ kind }) => kind) ?? [] };
-    this.note(IN_AN_ENTRY, step);
+    this.note({ ...IN_AN_ENTRY, ...IN_A_DISPUTE }, step);
     if (replay.result) this.note(inASettlement(books.rules), replay.result, books.start);
     if (replay.stage.phase === "work") this.notePosts(step, stakes);
   }

@@ -69,7 +69,8 @@ function someKeeper({ dice, books }: Scene): bigint {
   return dice.oneIn(10) ? 1n : dice.pick(books.roster.keepers).id;
 }
 
-export function ruling(scene: Scene, court: Court): Kind | undefined {
+/** With `mayBeFalse`, some get one sample the other way round. */
+export function ruling(scene: Scene, court: Court, mayBeFalse = false): Kind | undefined {
   const { dice, books, odds } = scene;
   const trial = dice.pick(court.trials);
   const { opened, uncovered } = trial;
@@ -79,7 +80,9 @@ export function ruling(scene: Scene, court: Court): Kind | undefined {
     ? dice.pick([uncovered, ALL_SAMPLES])
     : dice.pick([[0, 1], [0, 1], [0], uncovered.slice(0, 6), [...trial.disputes.keys()], [dice.below(SAMPLES)]]);
   const right = rightOutputsOf(court, trial);
-  const wrong = samples.filter((sample) => !same(at(right, sample), shortOutput(opened.outputs, sample)));
+  const misjudged = mayBeFalse && dice.oneIn(3) ? samples[dice.below(2)] : undefined;
+  const isRight = (sample: number) => same(at(right, sample), shortOutput(opened.outputs, sample));
+  const wrong = samples.filter((sample) => isRight(sample) === (sample === misjudged));
   const clean = encodeSamples(samples.filter((sample) => !wrong.includes(sample)));
   const value = create(pb.RulingSchema, { epoch: books.epoch, claim: trial.index, keeper: someKeeper(scene), clean });
   if (wrong.length === 0) return { case: "ruling", value };
