@@ -191,18 +191,21 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
 for (const [i, [version, name, exitCode, make]] of strays.entries()) {
   test(`in a batch of version ${version}, both ${exitCode === NAMED ? "name" : "pass over"} ${name}`, () => {
     const invention = new Invention({ seed: 1, version });
-    let stray: { entry: pb.Entry; kinds: Kind[] } | undefined;
+    let stray: { index: bigint; kinds: Kind[] } | undefined;
     const items = invention.nextExport((entry) => {
       const made = stray ? undefined : make(invention.scene);
-      if (made) stray = { entry, kinds: [made].flat() };
+      if (made) stray = { index: entry.index, kinds: [made].flat() };
     });
-    assert.ok(stray?.entry.batch);
-    stray.entry.batch.commands.unshift(...stray.kinds.map((kind) => create(pb.CommandSchema, { kind })));
+    const entry = items
+      .flatMap((item) => (item.case === "entry" ? item.value : []))
+      .find((e) => e.index === stray?.index);
+    assert.ok(stray && entry?.batch);
+    entry.batch.commands.unshift(...stray.kinds.map((kind) => create(pb.CommandSchema, { kind })));
     const file = join(folder, String(i));
     writeExport(file, items);
     for (const { status, stdout, stderr } of [assay("audit", file), verifier(file)]) {
       assert.equal(status, exitCode, stdout + stderr);
-      if (exitCode === NAMED) assert.match(stdout, new RegExp(`entry ${stray.entry.index}\\b`));
+      if (exitCode === NAMED) assert.match(stdout, new RegExp(`entry ${entry.index}\\b`));
     }
   });
 }
