@@ -76,8 +76,7 @@ export class Court {
 
   rule(ruling: Ruling): void {
     const trial = this.trials[ruling.claim];
-    demand(trial, "there is no such claim");
-    demand(trial.opened, "the claim is not opened");
+    if (!trial?.opened) return;
     this.rerun(trial.opened, ruling);
     applyRuling(this, trial, ruling);
   }

@@ -235,12 +235,13 @@ export class Replay {
   private ruling(ruling: pb.Ruling): void {
     if (this.version < 3) demand(ruling.clean.length === 0, "it has a field of a later version");
     else checkRuling(ruling);
-    this.inCourt(ruling.epoch, (court) => court.rule(ruling));
+    this.courtOf(ruling.epoch)?.rule(ruling);
   }
 
   private call(call: pb.Call): void {
     demand(this.version >= 3, `version ${this.version} has no call`);
-    this.inCourt(call.epoch, (court) => court instanceof Court && court.call(call));
+    const court = this.courtOf(call.epoch);
+    if (court instanceof Court) court.call(call);
   }
 
   private goodbye(goodbye: pb.Goodbye): void {
@@ -252,11 +253,18 @@ export class Replay {
     if (epoch === books.epoch && takesPart && !this.outdated) books.leaving.add(hex(host));
   }
 
-  /** Runs a command that needs the seed, unless it is left over from an earlier epoch or version. */
+  /** The court, if a command for the given epoch can count in it. */
+  private courtOf(epoch: bigint): AnyCourt | undefined {
+    const { stage, books, outdated } = this;
+    return stage.phase === "court" && epoch === books.epoch && !outdated ? stage.court : undefined;
+  }
+
+  /** Runs a host's command that needs the seed, unless it is left over from an earlier epoch or version. */
   private inCourt(epoch: bigint, run: (court: AnyCourt) => void): void {
     if (epoch < this.books.epoch || this.outdated) return;
-    demand(epoch === this.books.epoch && this.stage.phase === "court", `epoch ${epoch} has no seed yet`);
-    run(this.stage.court);
+    const court = this.courtOf(epoch);
+    demand(court, `epoch ${epoch} has no seed yet`);
+    run(court);
   }
 
   private order(order: pb.Order): void {

@@ -11,9 +11,9 @@ import type { Trial } from "./trial.js";
 const AGREEMENT = 2;
 
 /** Checks the form of a ruling. */
-export function checkRuling({ clean, wrong, sample, scope, rightOutput, openedOutput }: Ruling): void {
+export function checkRuling({ clean, sample, scope, rightOutput, openedOutput }: Ruling): void {
   demand(clean.length === SAMPLES_BYTES, `its set of clean samples has ${clean.length} bytes`);
-  demand(wrong ? sample < SAMPLES : sample === 0, `it names sample ${sample}`);
+  demand(sample < SAMPLES, `it names sample ${sample}`);
   const old = scope !== Scope.UNSPECIFIED || rightOutput.length + openedOutput.length > 0;
   demand(!old, "it has a field of an older version");
 }

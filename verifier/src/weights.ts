@@ -27,10 +27,11 @@ export function weigh({ params, origin }: Books, all: readonly Standing[]): Omit
   const [rule, convert] = conversion(params, origin.params, all, totalPace);
   const blends = rule !== TableRule.STANDS;
   const cap = least(MAX_SCORE, MAX_BLENDED_TOTAL / BigInt(all.length));
+  const dust = rule === TableRule.BLEND ? params.minScore / DUST_PARTS : 0n;
   for (const { tableWeight, stays, payout } of all) {
     payout.weight = blends && tableWeight > 0n ? greatest(least(convert(tableWeight), cap), 1n) : tableWeight;
     const kept = origin.carriedEpochs > 0 ? 0n : payout.weight;
-    if (stays) payout.nextWeight = blends ? blend(params, kept, payout.pace) : kept;
+    if (stays) payout.nextWeight = blends ? blend(dust, kept, payout.pace) : kept;
   }
 
   const empty = all.every(({ payout }) => payout.nextWeight === 0n);
@@ -63,14 +64,16 @@ function conversion(
   }
   if (totalPace === 0n) return [TableRule.STANDS, (weight) => weight];
   const paced = sum(all, ({ tableWeight, payout }) => (payout.pace > 0n ? tableWeight : 0n));
-  const worth = greatest(greatest(paced, sum(all, ({ tableWeight }) => tableWeight) / WORTH_PARTS), 1n);
-  return [TableRule.BLEND_SHARES, (weight) => (weight * totalPace) / worth];
+  const total = sum(all, ({ tableWeight }) => tableWeight);
+  const worth = greatest(greatest(paced, total / WORTH_PARTS), 1n);
+  const leastTotal = sum(all, ({ tableWeight }) => (tableWeight > 0n ? params.minScore : 0n));
+  return [TableRule.BLEND_SHARES, (weight) => greatest((weight * totalPace) / worth, (weight * leastTotal) / total)];
 }
 
-function blend({ minScore }: Params, weight: bigint, pace: bigint): bigint {
+function blend(dust: bigint, weight: bigint, pace: bigint): bigint {
   const next = nextWeight(weight, pace);
   if (pace > 0n) return greatest(next, 1n);
-  return next < minScore / DUST_PARTS ? 0n : next;
+  return next < dust ? 0n : next;
 }
 
 function sum(all: readonly Standing[], part: (standing: Standing) => bigint): bigint {

@@ -27,7 +27,6 @@ function run(program: string, args: string[]): { status: number | null; stdout: 
 }
 
 export const go = (...args: string[]) => run("go", args);
-export const assay = (...args: string[]) => go("run", "./cmd/assay", ...args);
 export const verifier = (...args: string[]) => run(process.execPath, ["verifier/dist/src/main.js", ...args]);
 
 /** A folder that is removed after the tests of the calling file. */
@@ -35,6 +34,19 @@ export function scratch(): string {
   const folder = mkdtempSync(join(tmpdir(), "assay-verifier-"));
   after(() => rmSync(folder, { recursive: true }));
   return folder;
+}
+
+let program: string | undefined;
+const programs = scratch();
+
+/** Builds the program once, because `go run` would turn every failure's exit code into 1. */
+export function assay(...args: string[]) {
+  if (!program) {
+    const { status, stderr } = go("build", "-o", programs, "./cmd/assay");
+    if (status !== 0) throw new Error(stderr);
+    program = join(programs, "assay");
+  }
+  return run(program, args);
 }
 
 /** Unpacks one of the archives of what a release stored. */

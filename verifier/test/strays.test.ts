@@ -90,6 +90,13 @@ function call(fields: Partial<pb.Call>): Maker {
   });
 }
 
+function rulingBeforeTheSeed(fields: Partial<pb.Ruling>): Maker {
+  return ({ books: { epoch } }) => ({
+    case: "ruling",
+    value: { ...create(pb.RulingSchema, { epoch, keeper: 1n }), ...fields },
+  });
+}
+
 const callBeforeTheSeed: Maker = ({ books: { epoch } }) => ({
   case: "call",
   value: create(pb.CallSchema, { epoch, keeper: 1n, claims: [0] }),
@@ -157,6 +164,8 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
   [2, "shares of no keeper", PASSED_OVER, shares("all", ({ keeper }) => ({ keeper: keeper + 99n }))],
   [2, "a share of no purpose", NAMED, shares("one", () => ({ purpose: pb.Purpose.UNSPECIFIED }))],
   [2, "a ballot with tags", NAMED, ballotOfVersion(3)],
+  [2, "a ruling before the seed", PASSED_OVER, rulingBeforeTheSeed({ scope: pb.Scope.SPOT })],
+  [3, "a ruling before the seed", PASSED_OVER, rulingBeforeTheSeed({ clean: encodeSamples([0]) })],
   [2, "a call", NAMED, callBeforeTheSeed],
   [3, "a ballot with choices", NAMED, ballotOfVersion(2)],
   [3, "a ballot with a torn vote", NAMED, ballot(({ votes }) => ({ votes: votes.subarray(1) }))],
@@ -169,23 +178,25 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
   [3, "a ballot with no hash of its briefs", NAMED, ballot(() => ({ briefsHash: EMPTY }))],
   [3, "a ballot for a third round", NAMED, ballot(() => ({ round: 3 }))],
   [3, "an opening again", PASSED_OVER, opening(() => ({}))],
-  [3, "an opening with no digest", NAMED, opening(() => ({ proofDigest: EMPTY }))],
-  [3, "an opening with another digest", NAMED, opening(({ root }) => ({ proof: root }))],
+  [3, "an opening with no digest", NAMED, opening(({ root }) => ({ proof: root, proofDigest: EMPTY }))],
+  [3, "an opening with another proof", NAMED, opening(({ root }) => ({ proof: root }))],
   [3, "an opening with too few outputs", NAMED, opening(({ outputs }) => ({ outputs: outputs.subarray(4) }))],
   [3, "a ruling on an accepted claim", PASSED_OVER, ruling({})],
   [3, "a ruling on no sample", PASSED_OVER, ruling({ clean: encodeSamples([]) })],
   [3, "a ruling with a short set", NAMED, ruling({ clean: Uint8Array.of(1) })],
   [3, "a ruling with a scope", NAMED, ruling({ scope: pb.Scope.SPOT })],
-  [3, "a clean ruling that names a sample", NAMED, ruling({ sample: 5 })],
+  [3, "a clean ruling that names a sample", PASSED_OVER, ruling({ sample: 5 })],
   [3, "a ruling on sample 128", NAMED, ruling({ wrong: true, sample: 128 })],
-  [3, "a ruling on no claim", NAMED, ruling({ claim: 999 })],
-  [3, "a ruling for the next epoch", NAMED, ruling({ epoch: 9999n })],
+  [3, "a ruling on no claim", PASSED_OVER, ruling({ claim: 999 })],
+  [3, "a ruling for a later epoch", PASSED_OVER, ruling({ epoch: 9999n })],
+  [3, "a clean ruling that names sample 128", NAMED, ruling({ sample: 128 })],
+  [3, "a ruling that calls a clean sample wrong", NAMED, ruling({ wrong: true, sample: 0 })],
   [3, "a call of an accepted claim", PASSED_OVER, call({})],
   [3, "a call of nothing", PASSED_OVER, call({ claims: [] })],
   [3, "a call of no claim", PASSED_OVER, call({ claims: [999] })],
   [3, "a call by no keeper", PASSED_OVER, call({ keeper: 999n })],
-  [3, "a call for a later epoch", NAMED, call({ epoch: 9999n })],
-  [3, "a call before the seed", NAMED, callBeforeTheSeed],
+  [3, "a call for a later epoch", PASSED_OVER, call({ epoch: 9999n })],
+  [3, "a call before the seed", PASSED_OVER, callBeforeTheSeed],
 ];
 
 for (const [i, [version, name, exitCode, make]] of strays.entries()) {
@@ -205,7 +216,7 @@ for (const [i, [version, name, exitCode, make]] of strays.entries()) {
     writeExport(file, items);
     for (const { status, stdout, stderr } of [assay("audit", file), verifier(file)]) {
       assert.equal(status, exitCode, stdout + stderr);
-      if (exitCode === NAMED) assert.match(stdout, new RegExp(`entry ${entry.index}\\b`));
+      if (exitCode === NAMED) assert.match(stdout, new RegExp(`entry ${entry.index}\\b`), stdout + stderr);
     }
   });
 }
