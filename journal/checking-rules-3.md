@@ -22,7 +22,7 @@ Weights, duties, rewards and offences are worked out in the same pass.
 | way | result |
 | --- | --- |
 | a list of the calls that could leak | Not built: it misses the call that is added next. |
-| **every read in the schema,** with requests filled in by field name, over plain HTTPS | Chosen. About 20 requests a sweep, at an epoch's first fact and then at doubling pauses. |
+| **every read in the schema,** with requests filled in by field name, over plain HTTPS | Chosen. About 25 requests a sweep, at an epoch's first fact and then at doubling pauses. |
 | search for each 4-byte output | Not built. 128 outputs in 10 MB match by chance 0.3 times a run. |
 | **search for two neighbouring outputs** | Chosen. 500,000 pairs in 100 MB match by chance 3e-6 times. A lone output is found only as a whole field of an answer about its own claim. |
 
@@ -44,7 +44,7 @@ The search does not find outputs that are printed as decimal numbers, compressed
 - **One pass.** Four checkers each drew every committee, on one core each. Now the claims are shared out among all cores,
   a committee is drawn once, and votes are found through a counting sort of 8 bytes each. A history of 100,000 hosts with
   17 million votes (390 MB) is checked in 4.7 s, with 15 s of CPU and 1.5 GB. A million were not run: ten times that is the estimate.
-- **The recorder was the wrong suspect.** It makes a system call under a lock for every event, and the plan was to buffer it.
+- **The recorder is not the cost,** though it makes a system call under a lock for every event.
   It is 1.5% of a swarm's CPU, so it stays unbuffered and survives SIGKILL. The observer used 0.08 of a core.
 - **The collector was the cost.** A swarm's allowance for garbage was capped at 128 MB, so 5,000 hosts collected again and again in the
   burst after the seal, which a lone host does not. The cap is gone, and `GOMEMLIMIT` keeps all swarms within half of the machine.
