@@ -67,3 +67,7 @@ a keeper logs openings, a silent host is paid for checks, and backers keep their
 
 Hosts now have their own connections unless a scenario says otherwise. Refusing a scenario whose keepers lack the open files
 was built first, and broke files that used to run. The runner now adds relays, and refuses only numbers that the scenario itself sets too low.
+
+Open files are not the only limit. With 7 relays for 100,000 hosts, which is enough files, the swarms had not started after five minutes. They spent up to 92% of
+their CPU in the kernel, and hosts that found a relay slow dialled others until files ran out. Each relay had 14,286 connections from one address, just over
+the 14,116 even ports that Linux tries first, which is the likely cause. The runner now plans for 10,000 an address.

@@ -64,7 +64,7 @@ func Play(ctx context.Context, config Config) (result *report.Report, err error)
 		return nil, fmt.Errorf("%w: %w", ErrNotStarted, err)
 	}
 	if relays := config.Scenario.Relays; relays != asked.Relays {
-		fmt.Fprintf(config.Progress, "The keepers may not open enough files here for every host's connection, so %d relays hold them.\n", relays)
+		fmt.Fprintf(config.Progress, "The hosts make more connections than the keepers can hold on one machine, so %d relays hold them.\n", relays)
 	}
 	dir := config.Dir
 	if dir == "" {

@@ -5,6 +5,10 @@ import "fmt"
 // spareFiles is what a process needs for its own files, and for the hosts that an uneven spread brings it.
 const spareFiles = 1000
 
+// comfortable is how many connections one machine should make to one address. Linux tries
+// half of its 28,000 outgoing ports first, and once those are taken every dial searches them all.
+const comfortable = 10_000
+
 // FitOpenFiles returns the scenario for processes that may each open limit files. If it has no relays, and
 // its keepers cannot hold the hosts' connections, it is given enough. Any other shortfall is an error.
 func (s *Scenario) FitOpenFiles(limit int) (*Scenario, error) {
@@ -15,14 +19,15 @@ func (s *Scenario) FitOpenFiles(limit int) (*Scenario, error) {
 	}
 	room := max(limit-spareFiles, limit/2, 1)
 	needed := (connections + room - 1) / room
+	advised := max(needed, (connections+comfortable-1)/comfortable)
 	fitted := *s
-	if s.Relays == 0 && s.Keepers < needed {
-		fitted.Relays = needed + 1 // one may fail
+	if s.Relays == 0 && s.Keepers < advised {
+		fitted.Relays = advised + 1 // one may fail
 	}
 	var remedy string
 	switch {
 	case fitted.Relays > 0 && fitted.Relays < needed:
-		remedy = fmt.Sprintf("%d relays cannot hold them: set relays = %d", s.Relays, needed+1)
+		remedy = fmt.Sprintf("%d relays cannot hold them: set relays = %d", s.Relays, advised+1)
 	case population.Processes() < needed:
 		remedy = fmt.Sprintf("%d swarms cannot hold them: set swarms = %d", s.Swarms, needed)
 	case s.NeedsLinks(true) && 2*connections > room:

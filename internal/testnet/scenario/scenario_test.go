@@ -90,9 +90,9 @@ func TestAFileSavedOnWindowsIsRead(t *testing.T) {
 
 func TestConnectionsThatKeepersCannotHoldGetRelaysOrAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"swarms = 24":                         "with 7 relays",
-		"swarms = 24\nkeepers = 7":            "with 0 relays",
-		"swarms = 24\nrelays = 5":             "5 relays cannot hold them: set relays = 7",
+		"swarms = 24":                         "with 11 relays",
+		"swarms = 24\nkeepers = 11":           "with 0 relays",
+		"swarms = 24\nrelays = 5":             "5 relays cannot hold them: set relays = 11",
 		"swarms = 24\nrelays = 6":             "with 6 relays",
 		"swarms = 2":                          "set swarms = 6",
 		"swarms = 2\nown_connections = false": "with 0 relays",

@@ -83,7 +83,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer func() { err = errors.Join(err, s.record.close()) }()
 
 	members := population.HostsOf(c.Process)
-	headroom.Reserve(len(members)*garbagePerHost)
+	headroom.Reserve(len(members) * garbagePerHost)
 	weighted := len(members)
 	if i := slices.IndexFunc(members, func(h scenario.Host) bool { return h.Weight == 0 }); i >= 0 {
 		weighted = i
