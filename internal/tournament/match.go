@@ -131,7 +131,13 @@ func newMatch(tb testing.TB, strategy Strategy, setting Setting) *match {
 	params := ledgertest.Params()
 	setting.tune(params)
 	name := fmt.Sprint(strategy.Name, setting.Share)
-	m.Net = ledgertest.New(tb, ledgertest.Config{Name: name, Weights: m.enrol(params), Tune: setting.tune})
+	m.Net = ledgertest.New(tb, ledgertest.Config{Weights: m.enrol(params), Tune: setting.tune})
+	// A genesis weight in a small unit can lock all of a key's funds. Each keeps enough to claim with.
+	for _, a := range m.Genesis.GetAccounts() {
+		a.Bond = min(a.GetBond(), ledgertest.Funds/2)
+		a.Balance = ledgertest.Funds - a.GetBond()
+	}
+	m.Start(name)
 	m.byKey = make(map[protocol.Key]*player, len(m.players))
 	for i, p := range m.players {
 		p.Host = m.Hosts[i]
