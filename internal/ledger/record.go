@@ -136,12 +136,14 @@ func (v *View) claimRecord(index uint32, h *holding) *pb.ClaimRecord {
 		Acceptance: v.published(known.acceptance), Verdict: v.published(known.verdict), Resolution: v.published(known.resolution),
 		Finding: v.finding(index, known),
 	}
-	if old := known.inherited; old != nil {
-		record.FirstVotes, record.SecondVotes, record.CalledAt, record.BriefHash = old.GetFirstVotes(), old.GetSecondVotes(), old.GetCalledAt(), old.GetBriefHash()
-		return record
-	}
 	if first, _ := v.voting.panel(index, protocol.FirstRound); v.hasCommittee(index) || first.count(unmarked) > 0 {
 		record.FirstVotes = first.recorded(v.voting.rounds[0])
+	}
+	if old := known.inherited; old != nil {
+		record.SecondVotes, record.CalledAt, record.BriefHash = old.GetSecondVotes(), old.GetCalledAt(), old.GetBriefHash()
+		if len(old.GetFirstVotes()) > 0 {
+			record.FirstVotes = old.GetFirstVotes() // these name the samples that were accused
+		}
 	}
 	if second := known.second; second != nil {
 		record.CalledAt, record.Listed = second.calledAt, second.listed.Append(nil)

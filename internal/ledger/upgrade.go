@@ -100,12 +100,14 @@ func (l *Ledger) inheritVoting(h rules2.Handover) {
 			l.voting.open(index, outputs, old.GetOpenedAt())
 		}
 		first, _ := l.voting.panel(index, protocol.FirstRound)
-		validSlots, invalidSlots := protocol.CountSlots(old.GetFirstVotes())
-		for slot := range validSlots {
-			first.set(slot, valid)
-		}
-		for slot := range invalidSlots {
-			first.set(validSlots+slot, invalid)
+		for slot, recorded := range old.GetFirstVotes() {
+			switch position := l.voting.rounds[0].Position(uint16(slot)); recorded {
+			case protocol.SlotSilent:
+			case protocol.SlotValid:
+				first.set(position, valid)
+			default:
+				first.set(position, invalid)
+			}
 		}
 		known := &status{
 			verdict: old.GetVerdict(), resolution: old.GetResolution(), inherited: old,
