@@ -76,7 +76,8 @@ func (s *state) dues() (dues [2][]due) {
 	if s.counts().GetCalled() > 0 {
 		dues[1] = make([]due, len(s.voting.claims))
 	}
-	lastCall := s.summary.GetDeadline() - s.windows.validationMs/noticeDivisor
+	// The notice is that of the sealed settings, so no later order makes a slot owed after the fact.
+	lastCall := s.summary.GetDeadline() - s.params().GetValidationMs()/noticeDivisor
 	for index := range uint32(len(s.voting.claims)) {
 		known, kind := s.voting.status(index), voteDue
 		if known.ruledFalse {

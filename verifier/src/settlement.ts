@@ -66,7 +66,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
 function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct[] {
   const conduct = sealed.table.rows.map((): Conduct => ({ owed: 0, done: 0 }));
   if (inheritedVotes) return conduct;
-  const lastOwedCall = sealed.deadlines.deadline - sealed.books.timetable.validationMs / 4n;
+  const lastOwedCall = sealed.deadlines.deadline - sealed.books.params.validationMs / 4n;
   for (const { index, first, second, hasFirstCommittee, calledAt, wrongSample } of trials) {
     const committees = [
       { committee: first, owed: hasFirstCommittee },
