@@ -115,11 +115,17 @@ func New(tb testing.TB, c Config) *Net {
 func (n *Net) Start(name string) {
 	n.tb.Helper()
 	roster := n.Genesis.GetRoster()
-	n.Network = &pb.Network{
+	n.Join(&pb.Network{
 		Version: protocol.Version, Name: name, GroupKey: roster.GetCommits()[0], OperatorKey: n.Operator.Public(),
 		GenesisHash: protocol.CheckpointHash(n.Genesis), Keepers: roster.GetKeepers(),
-	}
-	n.Operator.Network = protocol.NetworkID(n.Network)
+	})
+	n.Sign()
+}
+
+// Join puts the hosts and the operator in a network that starts from Genesis, and applies no entry.
+func (n *Net) Join(network *pb.Network) {
+	n.tb.Helper()
+	n.Network, n.Operator.Network = network, protocol.NetworkID(network)
 	for _, h := range n.Hosts {
 		h.Network = n.Operator.Network
 	}
@@ -127,7 +133,6 @@ func (n *Net) Start(name string) {
 	n.Ledger, err = ledger.New(n.Network, n.Genesis, Combine)
 	n.must(err)
 	n.Settled, n.proofs = nil, map[string][]byte{}
-	n.Sign()
 }
 
 func (n *Net) must(err error) {

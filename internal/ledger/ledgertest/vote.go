@@ -64,7 +64,7 @@ func (n *Net) Honest(b vote.Brief) (*vote.Outputs, bool) {
 // Colluding is the voter to which claimants have handed what they opened. It abstains on unopened claims.
 func (n *Net) Colluding(b vote.Brief) (*vote.Outputs, bool) {
 	_, opened := n.Open().Opened(b.Claim)
-	return opened, *opened != vote.Outputs{}
+	return opened, n.Open().Standing(b.Host[:]).GetOpened()
 }
 
 // Guessing is the voter that checks nothing.

@@ -1,0 +1,148 @@
+package ledger_test
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+var seeds = flag.Uint64("seeds", 100, "how many seeds of random orders, outages and faults to play")
+
+func TestTheRulesHoldInAnyOrderThroughOutagesAndKeepersMistakes(t *testing.T) {
+	seen := map[fmt.Stringer]int{}
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			c := newChaos(t, seed)
+			for range 3 {
+				start := len(c.entries)
+				e := c.playEpoch()
+				for i := range c.Hosts {
+					c.checkHost(e, i)
+					seen[c.Hosts[i].In(e).GetPayout().GetOffence()]++
+				}
+				if e.Number() > 1 {
+					c.checkReplay(e, c.entries[start:])
+				}
+				seen[e.Summary().GetTableRule()]++
+				for _, f := range e.Facts() {
+					seen[f.GetOutcome()]++
+					seen[f.GetBasis()]++
+				}
+			}
+			c.checkAgainstTwin(seen)
+		})
+	}
+	for _, want := range []fmt.Stringer{
+		accepted, passed, failed, undecided, upheld, rejected, abandoned, byBlend, byShares, stands,
+		pb.Basis_BASIS_DEADLOCK, pb.Basis_BASIS_SECOND_COMMITTEE, pb.Offence_OFFENCE_BAD_CLAIM, pb.Offence_OFFENCE_BACKED_FALSE_CLAIM,
+		pb.Fate_FATE_NO_SUCH_CLAIM, pb.Fate_FATE_NOT_IN_COMMITTEE, pb.Fate_FATE_NOT_CALLED, pb.Fate_FATE_DUPLICATE, pb.Fate_FATE_DAMAGED_BRIEF, pb.Fate_FATE_LATE,
+	} {
+		if seen[want] == 0 {
+			t.Errorf("no seed led to %v", want)
+		}
+	}
+	t.Log(seen)
+}
+
+func (c *chaos) checkHost(e ledger.Record, i int) {
+	record, s := c.Hosts[i].In(e), e.Summary()
+	claim, p := record.GetClaim(), record.GetPayout()
+	isAccepted := protocol.Accepted(protocol.FinalFact(claim).GetOutcome())
+	unopened := claim != nil && claim.GetOpenedAt() == 0
+	missing := c.cheated[string(claim.GetRoot())]
+	var pace, fee uint64
+	if isAccepted && p.GetOffence() == noOffence {
+		pace = score * uint64(s.GetParams().GetWorkMs()) / uint64(s.GetSealAt()-s.GetWorkAt())
+	}
+	if claim != nil {
+		fee = s.GetParams().GetFee()
+	}
+	if unopened {
+		fee = max(fee, full/10)
+	}
+	forChecks := 10 * min(p.GetWeight(), pace)
+	if p.GetSlotsOwed() > 0 {
+		forChecks = forChecks * p.GetSlotsDone() / p.GetSlotsOwed()
+	}
+	for broken, is := range map[string]bool{
+		"a claim with no work is accepted":           isAccepted && missing == score,
+		"an unopened claim is accepted":              isAccepted && unopened,
+		"a false claim is accepted":                  isAccepted && claim.GetRuledFalse(),
+		"a true claim is ruled false":                missing == 0 && claim.GetRuledFalse(),
+		"a true, opened claim is not accepted":       claim != nil && missing == 0 && !unopened && !isAccepted,
+		"an honest host is punished":                 honest(i) && (p.GetOffence() != noOffence || p.GetBurnt() > 0),
+		"the fee or the reward is not the rule's":    p.GetFee() != fee || p.GetReward() != (4*10*pace+forChecks)/5,
+		"the next weight is not the rule's":          record != nil && !weighedRightly(s, p, pace),
+		"a leaver's bond is locked":                  p.GetLeft() && p.GetBond() > 0,
+		"a bond is more than its weight needs":       p.GetBond() > protocol.Bond(s.GetParams(), p.GetNextWeight())*min(p.GetNextWeight(), 1),
+		"a claim has no final outcome at settlement": claim != nil && (claim.GetVerdict() == nil || (claim.GetVerdict().GetOutcome() == undecided) != (claim.GetResolution() != nil)),
+	} {
+		if is {
+			c.t.Fatalf("%s: {%v}", broken, record)
+		}
+	}
+}
+
+// weighedRightly restates the rules for the next weight.
+func weighedRightly(s *pb.Epoch, p *pb.Payout, pace uint64) bool {
+	carried, next := p.GetWeight(), p.GetNextWeight()
+	if s.GetCarriedEpochs() > 0 {
+		carried = 0
+	}
+	switch blend := (4*carried + pace) / 5; {
+	case p.GetLeft() || p.GetOffence() != noOffence:
+		return next == 0 || s.GetTableRule() == stands && next == p.GetWeight()
+	case s.GetTableRule() == stands:
+		return next == p.GetWeight()
+	case pace == 0 && blend < score/16 && s.GetTableRule() == byBlend:
+		return next == 0
+	default:
+		return next == max(blend, min(pace, 1))
+	}
+}
+
+func (c *chaos) checkReplay(e ledger.Record, entries []*pb.Entry) {
+	again, err := replay(c.Net, proto.CloneOf(e.Before()), entries)
+	if err != nil || !proto.Equal(again.After(), e.After()) || !proto.Equal(again.Summary(), e.Summary()) {
+		c.t.Fatalf("the replay of epoch %d differs: %v", e.Number(), err)
+	}
+}
+
+// checkAgainstTwin replays the whole log beside the twin, on a number of cores that the seed decides.
+func (c *chaos) checkAgainstTwin(seen map[fmt.Stringer]int) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(oneOf(c, 1, 2, 3, 16)))
+	l, err := ledger.New(c.Network, c.Genesis, ledgertest.Combine)
+	accept(c.t, ledger.Result{Err: err})
+	var w *twin
+	for _, entry := range c.entries {
+		before := l.View()
+		applied, err := l.Apply(entry)
+		accept(c.t, ledger.Result{Err: err})
+		for _, r := range applied.Results {
+			for _, fate := range r.Receipt.GetFates() {
+				seen[fate]++
+			}
+		}
+		switch {
+		case applied.Settled != nil:
+			w.follow(before.Summary(), entry, applied.Results, applied.Settled)
+			w.checkSettlement(applied.Settled)
+			w = nil
+		case w != nil:
+			w.follow(before.Summary(), entry, applied.Results, l.View())
+		case l.View().Phase() == pb.Phase_PHASE_VALIDATION:
+			w = newTwin(c.t, l.View())
+		}
+	}
+	if !proto.Equal(l.View().Before(), c.Open().Before()) {
+		c.t.Fatal("the replay ends in another checkpoint")
+	}
+}

@@ -1,0 +1,261 @@
+package ledger_test
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/anypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/ledger/rules2"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+var logs = flag.String("logs", "testdata", "the `folder` of logs that the release of rules 2 recorded")
+
+// releasedLog is a network, its genesis, and then each entry followed by what the release made of it. See testdata/README.md.
+type releasedLog struct {
+	network *pb.Network
+	genesis *pb.Checkpoint
+	items   []proto.Message
+	entries []*pb.Entry
+}
+
+func eachReleasedLog(t *testing.T, test func(*testing.T, releasedLog)) {
+	paths, err := filepath.Glob(filepath.Join(*logs, "*.gz"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("no logs: %v", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			test(t, readLog(t, path))
+		})
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func readLog(t *testing.T, path string) (log releasedLog) {
+	packed, err := os.ReadFile(path)
+	must(t, err)
+	unpacked, err := gzip.NewReader(bytes.NewReader(packed))
+	must(t, err)
+	for reader := bufio.NewReader(unpacked); ; {
+		item := new(anypb.Any)
+		err := protodelim.UnmarshalFrom(reader, item)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		must(t, err)
+		m, err := item.UnmarshalNew()
+		must(t, err)
+		log.items = append(log.items, m)
+		if entry, ok := m.(*pb.Entry); ok {
+			log.entries = append(log.entries, entry)
+		}
+	}
+	log.network, log.genesis, log.items = log.items[0].(*pb.Network), log.items[1].(*pb.Checkpoint), log.items[2:]
+	return log
+}
+
+func TestOldLogsReplayAsTheReleaseDid(t *testing.T) {
+	eachReleasedLog(t, func(t *testing.T, log releasedLog) {
+		l, err := ledger.New(log.network, log.genesis, ledgertest.Combine)
+		must(t, err)
+		expect := func(got proto.Message) {
+			t.Helper()
+			if !proto.Equal(got, log.items[0]) {
+				t.Fatalf("at entry %d got {%v}, but the release had {%v}", l.View().Index(), got, log.items[0])
+			}
+			log.items = log.items[1:]
+		}
+		for _, entry := range log.entries {
+			expect(entry)
+			applied, err := l.Apply(entry)
+			must(t, err)
+			for _, r := range applied.Results {
+				expect(wrapperspb.String(fmt.Sprint(r.Changes, " ", pb.ReasonOf(r.Err))))
+				if r.Receipt != nil {
+					expect(r.Receipt)
+				}
+			}
+			if e := applied.Settled; e != nil {
+				expect(e.Summary())
+				for _, f := range e.Facts() {
+					expect(f)
+				}
+				for position := range e.Hosts() {
+					expect(e.Host(position))
+				}
+				expect(e.After())
+			}
+		}
+		equal(t, "items left", len(log.items), 0)
+	})
+}
+
+// upgraded is a network that has stopped under older rules, and then logged its first entry of rules 3.
+type upgraded struct {
+	*ledgertest.Net
+	t *testing.T
+	// old is the state at which it stopped.
+	old rules2.Handover
+}
+
+func upgradeAt(t *testing.T, log releasedLog, entries int, downMs int64) upgraded {
+	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{1}, len(log.genesis.GetAccounts()))})
+	n.Genesis = log.genesis
+	n.Join(log.network)
+	old, err := rules2.New(log.network, log.genesis, ledgertest.Combine)
+	must(t, err)
+	for _, entry := range log.entries[:entries] {
+		_, err := n.Apply(entry)
+		must(t, err)
+		_, err = old.Apply(entry)
+		must(t, err)
+	}
+	equal(t, "upgrading", n.Open().Upgrading(), true)
+	n.Now = n.Open().Now() + downMs
+	n.Log()
+	equal(t, "upgrading", n.Open().Upgrading(), false)
+	return upgraded{n, t, old.HandOver(n.Now)}
+}
+
+func TestAnOldLogCanBeUpgradedAtAnyEntry(t *testing.T) {
+	eachReleasedLog(t, func(t *testing.T, log releasedLog) {
+		rng := rand.New(rand.NewPCG(uint64(len(log.items)), 0))
+		for range 16 {
+			u := upgradeAt(t, log, 1+rng.IntN(len(log.entries)-1), []int64{0, 10, 100_000}[rng.IntN(3)])
+			number := u.old.Number()
+			u.checkLateVotes()
+			u.RunWhile(func() bool { return u.Open().Number() == number })
+			u.checkEpoch(u.Settled)
+
+			// The next epoch is an ordinary one.
+			u.RunWhile(func() bool { return u.Open().Phase() < pb.Phase_PHASE_WORK })
+			playHonestly(t, u.Net, u.Hosts[:3])
+			u.Vote(u.Hosts, first, u.Honest)
+			equal(t, "claims passed", u.Settle().Summary().GetCounts().GetPassed(), 3)
+		}
+	})
+}
+
+// checkLateVotes wants no vote to count once voting has begun under older rules, and only a slot that did vote to be told so.
+func (u upgraded) checkLateVotes() {
+	e := u.Open()
+	if !e.Summary().GetInheritedVotes() {
+		return
+	}
+	for _, h := range u.Hosts {
+		var votes []vote.Vote
+		var want []pb.Fate
+		for _, p := range h.Places(first) {
+			position, _ := e.Claimant(p.Claim)
+			if recorded := e.Host(position).GetClaim().GetFirstVotes(); len(recorded) > 0 {
+				votes = append(votes, h.VoteOn(first, p, guessed))
+				want = append(want, map[bool]pb.Fate{true: pb.Fate_FATE_LATE, false: pb.Fate_FATE_DUPLICATE}[recorded[p.Slot] == protocol.SlotSilent])
+			}
+		}
+		if len(votes) > 0 {
+			wantFates(u.t, u.Log(h.BallotCommand(h.BallotOf(first, votes...)))[0], want...)
+		}
+	}
+}
+
+func (u upgraded) checkEpoch(e ledger.Record) {
+	s, was := e.Summary(), u.old.Summary()
+	if !slices.EqualFunc(e.Facts()[:len(u.old.Facts())], u.old.Facts(), func(a, b *pb.Fact) bool { return proto.Equal(a, b) }) ||
+		was.GetSeal() != nil && !proto.Equal(s.GetSeal(), was.GetSeal()) || s.GetRules() != protocol.Version {
+		u.t.Fatalf("the epoch was {%v}, and ends as {%v}", was, s)
+	}
+	for _, a := range u.old.Accounts {
+		i := slices.IndexFunc(e.After().GetAccounts(), func(next *pb.Account) bool { return bytes.Equal(next.GetKey(), a.GetKey()) })
+		next, record := e.After().GetAccounts()[i], u.hostOf(a).In(e)
+		p, had := record.GetPayout(), a.GetBalance()+a.GetBond()+a.GetStaked()+a.GetUnpaid()
+		if next.GetUnpaid() != 0 || next.GetBalance()+next.GetBond() != had+p.GetReward()-p.GetFee()-p.GetBurnt() {
+			u.t.Fatalf("{%v} becomes {%v} by {%v}", a, next, p)
+		}
+		if record != nil {
+			u.checkHost(s, a, record)
+		}
+	}
+}
+
+func (u upgraded) hostOf(a *pb.Account) *ledgertest.Host {
+	return u.Hosts[slices.IndexFunc(u.Hosts, func(h *ledgertest.Host) bool { return h.Name == a.GetName() })]
+}
+
+func (u upgraded) checkHost(s *pb.Epoch, a *pb.Account, record *pb.HostRecord) {
+	claim, p := record.GetClaim(), record.GetPayout()
+	var old *pb.ClaimRecord
+	if position, ok := u.old.Find(a.GetName()); ok {
+		old = u.old.Host(position).GetClaim()
+	}
+	isHonest, opened := honest(slices.Index(u.Hosts, u.hostOf(a))), claim.GetOpenedAt() != 0
+	isAccepted := protocol.Accepted(protocol.FinalFact(claim).GetOutcome())
+	for broken, is := range map[string]bool{
+		"an honest host is punished":              isHonest && (p.GetBurnt() > 0 || p.GetOffence() != noOffence),
+		"an honest, opened claim is not accepted": isHonest && opened && !isAccepted,
+		"an unopened claim pays a fee":            !opened && p.GetFee() > 0,
+		"duties are not excused":                  p.GetSlotsOwed() != p.GetSlotsDone(),
+		"an accepted claim is not paid in full":   isHonest && isAccepted && p.GetReward() != 10*(4*p.GetPace()+min(p.GetWeight(), p.GetPace()))/5,
+		"a false claim is not punished":           claim.GetRuledFalse() && (p.GetBurnt() == 0 || p.GetReward() > 0),
+		"a claim is no longer false":              old.GetRuledFalse() && !claim.GetRuledFalse(),
+		"its recorded votes have changed":         !bytes.Equal(claim.GetFirstVotes(), old.GetFirstVotes()) || !bytes.Equal(claim.GetSecondVotes(), old.GetSecondVotes()),
+		"its verdict has changed":                 old.GetVerdict() != nil && !proto.Equal(claim.GetVerdict(), old.GetVerdict()),
+		"its back pay is not what was unpaid":     p.GetBackPay() != a.GetUnpaid(),
+		"its goodbye is forgotten":                p.GetLeft() != u.old.Leaving[protocol.Key(a.GetKey())],
+		"it has lost its name":                    record.GetName() != a.GetName(),
+		"old votes have covered it":               s.GetInheritedVotes() && isAccepted && protocol.FinalFact(old) == nil && len(claim.GetRulings()) == len(old.GetRulings()),
+	} {
+		if is {
+			u.t.Fatalf("%s: {%v}, which was {%v}", broken, record, old)
+		}
+	}
+}
+
+func TestAClaimOpenedJustAfterTheUpgradeHasASilentCommittee(t *testing.T) {
+	log := readLog(t, filepath.Join("testdata", "log-2.gz"))
+	at := slices.IndexFunc(log.entries, func(e *pb.Entry) bool {
+		return slices.ContainsFunc(e.GetBatch().GetCommands(), func(cmd *pb.Command) bool { return cmd.GetOpening() != nil })
+	})
+	u := upgradeAt(t, log, at, 0)
+	u.Log(log.entries[at].GetBatch().GetCommands()...)
+	e, silent := u.Open(), 0
+	for position := range e.Hosts() {
+		silent += bytes.Count(e.Host(position).GetClaim().GetFirstVotes(), []byte{protocol.SlotSilent})
+	}
+	if slots := e.Summary().GetCounts().GetSlots(); slots == 0 || uint64(silent) != slots {
+		t.Errorf("the record has %d silent slots of %d", silent, slots)
+	}
+}
+
+func TestACheckpointOfVersion1CannotHoldUnpaidReward(t *testing.T) {
+	n := smallNet(t)
+	n.Genesis.Version, n.Genesis.Accounts[0].Unpaid = protocol.Version1, 1
+	if _, err := ledger.New(n.Network, n.Genesis, ledgertest.Combine); err == nil {
+		t.Error("it is accepted, although its hash does not cover that")
+	}
+}

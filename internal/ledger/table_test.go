@@ -1,0 +1,182 @@
+package ledger_test
+
+import (
+	"math"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+const (
+	byBlend  = pb.TableRule_TABLE_RULE_BLEND
+	byShares = pb.TableRule_TABLE_RULE_BLEND_SHARES
+	stands   = pb.TableRule_TABLE_RULE_STANDS
+)
+
+// changed returns a network in the first epoch under new settings, whose weights are scores under the old.
+func changed(t *testing.T, hosts int, tune func(*pb.Params)) *market {
+	t.Helper()
+	m := newMarket(t, hosts, 1)
+	m.change("change", false, tune)
+	m.play(m.founders())
+	return m
+}
+
+func otherPuzzle(p *pb.Params) { p.Puzzle = puzzle.KindArgon2id }
+
+func TestShuttingOutAllButOnePercentBurnsNothingAndWinsUnderTwo(t *testing.T) {
+	const hosts = 100
+	starts := map[string]func(*testing.T) *market{
+		"a steady epoch":        func(t *testing.T) *market { return steadyMarket(t, hosts) },
+		"epoch 1, tiny weights": func(t *testing.T) *market { return newMarket(t, hosts, 1) },
+		"epoch 1, huge weights": func(t *testing.T) *market { return newMarket(t, hosts, math.MaxInt64/hosts) },
+		"a change of puzzle":    func(t *testing.T) *market { return changed(t, hosts, otherPuzzle) },
+		"a change of cost": func(t *testing.T) *market {
+			return changed(t, hosts, func(p *pb.Params) { p.Cost, p.WorkMs = 2, 2*window })
+		},
+	}
+	for name, start := range starts {
+		for from, mayClaim := range map[string]bool{"claiming": false, "opening": true} {
+			t.Run(name+", from "+from, func(t *testing.T) {
+				m := start(t)
+				if name == "epoch 1, huge weights" { // their bonds took all their funds
+					for _, h := range m.founders() {
+						accept(t, m.Order(&pb.Order{Id: h.Name, Transfers: []*pb.Transfer{{Host: h.Public(), Credit: 1 << 20}}}))
+					}
+				}
+				through, shutOut := []*ledgertest.Host{m.Hosts[0], m.newcomer()}, m.founders()[1:]
+				for _, h := range shutOut {
+					if mayClaim {
+						accept(t, h.Claim(score, 0))
+					}
+				}
+				e := m.play(through)
+				equal(t, "burnt", e.After().GetTotals().GetBurnt(), 0)
+				if s := e.Summary(); 10*s.GetBackedWeight() > s.GetStayingWeight() {
+					t.Errorf("the figures that raise the alert hide the flood: {%v}", s)
+				}
+				if share := m.share(through...); share >= 0.02 {
+					t.Errorf("those who got through hold %.4f of the next table", share)
+				}
+			})
+		}
+	}
+}
+
+func TestEveryKeyMovesAFifthAndItsBondCoversItsWeight(t *testing.T) {
+	m := steadyMarket(t, 4)
+	steady, absent, raiser, lowerer := m.Hosts[0], m.Hosts[1], m.Hosts[2], m.Hosts[3]
+	e := m.playScores(map[*ledgertest.Host]uint64{steady: score, raiser: 6 * score, lowerer: 6 * score, m.newcomer(): score})
+	wantTable(t, e, byBlend)
+	s := e.Summary()
+	equal(t, "staying, backed and pace", [3]uint64{s.GetStayingWeight(), s.GetBackedWeight(), s.GetTotalPace()}, [3]uint64{4 * score, 3 * score, 14 * score})
+	wantWeights := func(weights map[*ledgertest.Host]uint64) {
+		for h, weight := range weights {
+			equal(t, h.Name+"'s weight", m.weight(h), weight)
+			equal(t, h.Name+"'s bond", m.Open().Account(h.Name).GetBond(), protocol.Bond(ledgertest.Params(), weight))
+		}
+	}
+	wantWeights(map[*ledgertest.Host]uint64{steady: score, absent: 4 * score / 5, raiser: 2 * score, m.newcomer(): score / 5})
+	m.playScores(map[*ledgertest.Host]uint64{lowerer: score})
+	wantWeights(map[*ledgertest.Host]uint64{lowerer: 9 * score / 5})
+}
+
+func TestAnAbsentKeyFadesToTheFloorAndGetsItsWholeBondBack(t *testing.T) {
+	m := steadyMarket(t, 2)
+	absent := m.Hosts[1]
+	before, last := m.Open().Account(absent.Name), uint64(score)
+	for epochs := 1; m.weight(absent) > 0; epochs++ {
+		last = m.weight(absent)
+		equal(t, "known", m.Open().Known(absent.Public()), epochs <= 4)
+		m.play(m.Hosts[:1])
+	}
+	if floor := uint64(score / 16); last < floor || 4*last/5 >= floor {
+		t.Errorf("its last weight was %d", last)
+	}
+	equal(t, "balance", m.Open().Account(absent.Name).GetBalance(), before.GetBalance()+before.GetBond())
+}
+
+func TestAChangeOfCostOrWorkPhaseRescalesWeights(t *testing.T) {
+	for want, tune := range map[uint64]func(*pb.Params){
+		score / 4:     func(p *pb.Params) { p.Cost = 4 },
+		score * 3:     func(p *pb.Params) { p.WorkMs *= 3 },
+		score * 3 / 2: func(p *pb.Params) { p.Cost, p.WorkMs = 2, 3*window },
+		score:         func(p *pb.Params) { p.RewardPerUnit++ },
+	} {
+		m := changed(t, 2, tune)
+		e := m.play(m.Hosts[:1])
+		wantTable(t, e, byBlend)
+		equal(t, "weight in the new units", m.Hosts[1].In(e).GetPayout().GetWeight(), want)
+		equal(t, "next weight", m.weight(m.Hosts[0]), (4*want+score)/5)
+		equal(t, "weight, which is converted once", m.Hosts[1].In(m.play(m.Hosts[:1])).GetPayout().GetWeight(), 4*want/5)
+	}
+}
+
+func TestWeightsInUnknownUnitsStandUntilAScoreAndAreScaledOnce(t *testing.T) {
+	for name, m := range map[string]*market{"genesis": newMarket(t, 2, 7), "another puzzle": changed(t, 2, otherPuzzle)} {
+		before := m.weight(m.Hosts[0])
+		wantTable(t, m.Settle(), stands)
+		equal(t, name+": weight that stands", m.weight(m.Hosts[0]), before)
+		wantTable(t, m.playScores(map[*ledgertest.Host]uint64{m.Hosts[0]: 5 * score}), byShares)
+		equal(t, name+": weights", [2]uint64{m.weight(m.Hosts[0]), m.weight(m.Hosts[1])}, [2]uint64{5 * score, 4 * score})
+		wantTable(t, m.playScores(map[*ledgertest.Host]uint64{m.Hosts[0]: 10 * score}), byBlend)
+		equal(t, name+": weight after that", m.weight(m.Hosts[0]), 6*score)
+	}
+}
+
+func TestNewcomersTakeOverATableWhoseHostsNeverCome(t *testing.T) {
+	m := newMarket(t, 1, 1)
+	for epochs := 1; m.share(m.newcomer()) < 1; epochs++ {
+		if epochs == 50 {
+			t.Fatalf("after %d epochs the newcomer holds %.3f", epochs, m.share(m.newcomer()))
+		}
+		m.play(m.Hosts[1:])
+	}
+}
+
+func TestALengthenedWorkPhaseAddsNoWeightAndNoPay(t *testing.T) {
+	m := steadyMarket(t, 1)
+	m.RunTo(m.Open().Summary().GetSealAt() - 1000)
+	m.Now += 6000
+	p := m.Hosts[0].In(m.playScores(map[*ledgertest.Host]uint64{m.Hosts[0]: score*4/3 + 1})).GetPayout()
+	equal(t, "next weight and reward after 80 s of work in place of 60", [2]uint64{p.GetNextWeight(), p.GetReward()}, [2]uint64{score, full})
+}
+
+func TestAGoodbyeFreesTheBondsAndIsNoAbsence(t *testing.T) {
+	m := steadyMarket(t, 2)
+	leaver := m.Hosts[1]
+	equal(t, "a goodbye changes something", leaver.Leave().Changes, true)
+	equal(t, "a second one does", leaver.Leave().Changes, false)
+	equal(t, "a stranger's does", m.NewHost("stranger").Leave().Changes, false)
+	equal(t, "leaving", m.Open().Standing(leaver.Public()).GetLeaving(), true)
+	old := &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: m.Hosts[0].Goodbye(&pb.Goodbye{Epoch: 1})}}
+	wantRefusal(t, m.Post(old), pb.Reason_REASON_TOO_LATE)
+	forged := &pb.Goodbye{Epoch: 2, Host: m.Hosts[0].Public(), Signature: old.GetGoodbye().GetSignature()}
+	wantRefusal(t, m.Post(&pb.Command{Kind: &pb.Command_Goodbye{Goodbye: forged}}), pb.Reason_REASON_BAD_SIGNATURE)
+
+	e := m.play(m.founders())
+	equal(t, "weight that stays unbacked", e.Summary().GetStayingWeight()-e.Summary().GetBackedWeight(), 0)
+	p := leaver.In(e).GetPayout()
+	if !p.GetLeft() || p.GetNextWeight() != 0 || p.GetBond() != 0 || p.GetBurnt() != 0 || p.GetReward() != full {
+		t.Errorf("the leaver's payout is {%v}", p)
+	}
+}
+
+func TestATableThatEveryValidatorLeavesStandsAndThenCountsAsZero(t *testing.T) {
+	m := steadyMarket(t, 2)
+	for _, h := range m.founders() {
+		accept(t, h.Leave())
+	}
+	wantTable(t, m.play(m.founders()), stands)
+	wantTable(t, m.Settle(), stands)
+	equal(t, "total weight", m.Open().Table().Total(), 2*score)
+	equal(t, "carried epochs", m.Open().Summary().GetCarriedEpochs(), 2)
+	equal(t, "bond", m.Open().Account(m.Hosts[0].Name).GetBond(), 0)
+
+	wantTable(t, m.play(m.Hosts[1:]), byBlend)
+	equal(t, "weights", [3]uint64{m.weight(m.Hosts[0]), m.weight(m.Hosts[1]), m.weight(m.newcomer())}, [3]uint64{0, score / 5, score / 5})
+	equal(t, "carried epochs", m.Open().Summary().GetCarriedEpochs(), 0)
+}

@@ -1,0 +1,373 @@
+package ledger_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+// twin is the protocol page's rules for votes, rulings, calls and verdicts, with no shortcut. It takes one vote
+// at a time on one core, and reviews every claim after every entry. It takes times and openings from the ledger.
+type twin struct {
+	t       *testing.T
+	seal    *pb.Seal
+	rounds  [2]*vote.Round
+	table   *committee.Table
+	keepers []*pb.Keeper
+	claims  []*twinClaim
+	logged  map[string]bool
+	facts   []twinFact
+
+	now                       int64
+	pastMidpoint, pastAbandon bool
+	closed                    [2]bool
+}
+
+type twinFact struct {
+	outcome        pb.Outcome
+	basis          pb.Basis
+	claim          uint32
+	valid, invalid uint32
+	stamp          int64
+}
+
+type twinClaim struct {
+	index              uint32
+	outputs            []byte
+	openedAt, calledAt int64
+	hasCommittee       bool
+	panels             [2]twinPanel
+
+	byKeepers, disputed, everDisputed [puzzle.Samples]bool
+	// words holds, by sample and keeper, whether that keeper says that it is wrong.
+	words       [puzzle.Samples]map[uint64]bool
+	isFalse     bool
+	wrongSample int
+
+	accepted            bool
+	verdict, resolution pb.Outcome
+}
+
+type twinPanel struct {
+	// holders, tags and marks are by slot. support counts each sample's valid slots.
+	holders        []uint32
+	tags           []vote.Tag
+	marks          []byte
+	listed         vote.Samples
+	support        [puzzle.Samples]int
+	valid, invalid uint32
+}
+
+func newTwin(t *testing.T, e *ledger.View) *twin {
+	s := e.Summary()
+	w := &twin{t: t, seal: s.GetSeal(), table: e.Table(), keepers: e.Roster().GetKeepers(), logged: map[string]bool{}}
+	w.rounds = [2]*vote.Round{vote.NewRound(s, first), vote.NewRound(s, second)}
+	for index := range s.GetSeal().GetClaims() {
+		c := &twinClaim{index: index}
+		for i, round := range w.rounds {
+			if round != nil {
+				c.panels[i] = twinPanel{holders: round.Committee(e.Table(), int(index)), tags: make([]vote.Tag, round.Size()), marks: make([]byte, round.Size())}
+			}
+		}
+		c.panels[0].listed = vote.All()
+		w.claims = append(w.claims, c)
+	}
+	return w
+}
+
+// follow takes one entry, given the epoch before and after it, and fails the test if the ledger did anything else.
+func (w *twin) follow(before *pb.Epoch, entry *pb.Entry, results []ledger.Result, after ledger.Record) {
+	w.advance(before, entry.GetStamp(), after)
+	commands := entry.GetBatch().GetCommands()
+	for i, cmd := range commands {
+		switch changes := results[i].Changes; {
+		case results[i].Err != nil:
+		case cmd.GetOpening() != nil && changes:
+			position, _ := after.Find(hex.EncodeToString(cmd.GetOpening().GetHost()))
+			w.open(w.claims[after.Host(position).GetClaim().GetIndex()], cmd.GetOpening().GetOutputs())
+		case cmd.GetOrder().GetRoster() != nil && changes:
+			w.keepers = cmd.GetOrder().GetRoster().GetKeepers()
+			for _, c := range w.claims {
+				clear(c.words[:])
+			}
+		case cmd.GetRuling() != nil:
+			equal(w.t, "the ruling counts", changes, w.rule(cmd.GetRuling()))
+		case cmd.GetCall() != nil:
+			equal(w.t, "the call counts", changes, w.call(cmd.GetCall()))
+		}
+	}
+	for i, cmd := range commands {
+		if b := cmd.GetBallot(); results[i].Receipt != nil && !w.logged[string(b.GetSignature())] {
+			w.logged[string(b.GetSignature())] = results[i].Changes
+			wantFates(w.t, results[i], w.cast(b)...)
+		}
+	}
+	w.reviewAll()
+	var facts []twinFact
+	for _, f := range after.Facts() {
+		if f.GetOutcome() != pb.Outcome_OUTCOME_SETTLED {
+			facts = append(facts, twinFact{f.GetOutcome(), f.GetBasis(), f.GetClaim(), f.GetValidSlots(), f.GetInvalidSlots(), f.GetStamp()})
+		}
+	}
+	if !slices.Equal(facts, w.facts) {
+		w.t.Fatalf("after entry %d the facts are\n%v, want\n%v", entry.GetIndex(), facts, w.facts)
+	}
+}
+
+func (w *twin) advance(before *pb.Epoch, stamp int64, after ledger.Record) {
+	w.now, w.pastMidpoint = stamp, stamp > before.GetMidpoint()
+	w.closed = [2]bool{stamp > before.GetDeadline(), before.GetSecondDeadline() != 0 && stamp > before.GetSecondDeadline()}
+	// The time of abandonment is not published.
+	w.pastAbandon = after.Summary().GetCounts().GetAbandoned() > 0
+	w.reviewAll()
+}
+
+func (w *twin) open(c *twinClaim, outputs []byte) {
+	c.outputs, c.openedAt, c.hasCommittee = outputs, w.now, !w.pastMidpoint
+	for slot, mark := range c.panels[0].marks {
+		if mark == protocol.SlotEarly && c.hasCommittee {
+			w.mark(c, first, slot)
+		}
+	}
+}
+
+func (w *twin) checks(c *twinClaim, round uint32, slot int) vote.Samples {
+	return w.rounds[round-1].Checks(uint16(slot), c.panels[round-1].listed)
+}
+
+func (w *twin) mark(c *twinClaim, round uint32, slot int) {
+	p := &c.panels[round-1]
+	key := w.rounds[round-1].Key(w.table.Row(int(p.holders[slot])).ID)
+	message := binary.BigEndian.AppendUint32(key[:], c.index*uint32(len(p.marks))+uint32(slot))
+	for sample := range w.checks(c, round, slot).Each() {
+		message = append(message, c.outputs[4*sample:4*sample+4]...)
+	}
+	sum := sha256.Sum256(message)
+	sum[7] |= 1
+	if p.tags[slot] != vote.Tag(sum[:]) {
+		p.marks[slot] = protocol.SlotInvalid
+		p.invalid++
+		return
+	}
+	p.marks[slot] = protocol.SlotValid
+	p.valid++
+	for sample := range w.checks(c, round, slot).Each() {
+		p.support[sample]++
+	}
+}
+
+func (w *twin) cast(b *pb.Ballot) (fates []pb.Fate) {
+	round := b.GetRound()
+	size := uint32(w.rounds[round-1].Size())
+	for encoded := range slices.Chunk(b.GetVotes(), vote.Size) {
+		place, tag := binary.BigEndian.Uint32(encoded), vote.Tag(encoded[4:])
+		if place/size >= w.seal.GetClaims() {
+			fates = append(fates, pb.Fate_FATE_NO_SUCH_CLAIM)
+			continue
+		}
+		c, slot, fate := w.claims[place/size], int(place%size), counted
+		switch p := &c.panels[round-1]; {
+		case !bytes.Equal(w.table.Row(int(p.holders[slot])).ID, b.GetValidator()):
+			fate = pb.Fate_FATE_NOT_IN_COMMITTEE
+		case round == first && w.pastMidpoint && !c.hasCommittee, w.checks(c, round, slot).Empty():
+			fate = pb.Fate_FATE_NOT_CALLED
+		case p.marks[slot] != protocol.SlotSilent:
+			fate = pb.Fate_FATE_DUPLICATE
+		case tag == vote.Tag{} && !c.isFalse:
+			fate = pb.Fate_FATE_DAMAGED_BRIEF
+		case w.closed[round-1]:
+			fate = pb.Fate_FATE_LATE
+		case c.outputs == nil:
+			p.tags[slot], p.marks[slot] = tag, protocol.SlotEarly
+		default:
+			p.tags[slot] = tag
+			w.mark(c, round, slot)
+		}
+		fates = append(fates, fate)
+	}
+	return fates
+}
+
+// awaitsCover returns the claim, if a keeper's ruling or call can count on it.
+func (w *twin) awaitsCover(claim uint32, keeper uint64) *twinClaim {
+	if claim >= w.seal.GetClaims() || protocol.FindKeeper(w.keepers, keeper) == nil {
+		return nil
+	}
+	if c := w.claims[claim]; c.outputs != nil && !c.accepted && !c.isFalse {
+		return c
+	}
+	return nil
+}
+
+func (w *twin) rule(r *pb.Ruling) (counts bool) {
+	c := w.awaitsCover(r.GetClaim(), r.GetKeeper())
+	if c == nil {
+		return false
+	}
+	for sample := range vote.ParseSamples(r.GetClean()).Each() {
+		if c.disputed[sample] {
+			counts = w.giveWord(c, sample, r.GetKeeper(), false) || counts
+		} else if !c.byKeepers[sample] {
+			c.byKeepers[sample], counts = true, true
+		}
+	}
+	sample := int(r.GetSample())
+	if r.GetWrong() && !c.everDisputed[sample] {
+		c.everDisputed[sample], c.disputed[sample], c.byKeepers[sample] = true, true, false
+	}
+	return r.GetWrong() && c.disputed[sample] && w.giveWord(c, sample, r.GetKeeper(), true) || counts
+}
+
+func (w *twin) giveWord(c *twinClaim, sample int, keeper uint64, wrong bool) (counts bool) {
+	if _, given := c.words[sample][keeper]; given {
+		return false
+	}
+	switch agreed := len(w.keepers) == 1 || slices.Contains(slices.Collect(maps.Values(c.words[sample])), wrong); {
+	case agreed && wrong:
+		c.isFalse, c.wrongSample = true, sample
+	case agreed:
+		c.disputed[sample], c.byKeepers[sample] = false, true
+	case len(c.words[sample]) == 0 || len(w.keepers) == 2:
+		c.words[sample] = map[uint64]bool{keeper: wrong}
+	default:
+		c.words[sample][keeper] = wrong
+	}
+	return true
+}
+
+func (w *twin) call(call *pb.Call) (counts bool) {
+	for _, claim := range call.GetClaims() {
+		c := w.awaitsCover(claim, call.GetKeeper())
+		if c == nil || w.rounds[1] == nil || w.closed[1] || c.calledAt != 0 || c.openedAt == w.now {
+			continue
+		}
+		for sample := 2; sample < puzzle.Samples; sample++ {
+			if !c.covered(sample) && !c.disputed[sample] {
+				c.panels[1].listed, c.calledAt, counts = c.panels[1].listed.Union(vote.Only(sample)), w.now, true
+			}
+		}
+	}
+	return counts
+}
+
+func (c *twinClaim) covered(sample int) bool {
+	byVotes := sample >= 2 && (c.panels[0].support[sample] >= 7 || c.panels[1].support[sample] >= 41)
+	return !c.disputed[sample] && (byVotes || c.byKeepers[sample])
+}
+
+func (c *twinClaim) closed() bool {
+	return c.resolution != none || c.verdict != none && c.verdict != undecided
+}
+
+func (w *twin) reviewAll() {
+	for _, c := range w.claims {
+		if c.closed() {
+			continue
+		}
+		wasAccepted, covered := c.accepted, 0
+		for covered < puzzle.Samples && c.covered(covered) {
+			covered++
+		}
+		c.accepted = wasAccepted || covered == puzzle.Samples && !c.isFalse
+		if c.verdict == none {
+			c.verdict = w.publish(c, first, w.judge(c))
+		}
+		if c.verdict == undecided {
+			c.resolution = w.publish(c, second, w.resolve(c))
+		}
+		if c.accepted && !wasAccepted && !c.closed() {
+			w.publish(c, first, twinFact{outcome: accepted, basis: pb.Basis_BASIS_COVERED})
+		}
+	}
+}
+
+func (w *twin) publish(c *twinClaim, round uint32, f twinFact) pb.Outcome {
+	if f.outcome != none {
+		f.claim, f.valid, f.invalid, f.stamp = c.index, c.panels[round-1].valid, c.panels[round-1].invalid, w.now
+		w.facts = append(w.facts, f)
+	}
+	return f.outcome
+}
+
+func (w *twin) judge(c *twinClaim) twinFact {
+	valid, invalid := c.panels[0].valid, c.panels[0].invalid
+	rest, basis := 128-valid-invalid, pb.Basis_BASIS_DEADLOCK
+	if w.closed[0] {
+		rest, basis = 0, pb.Basis_BASIS_DEADLINE
+	}
+	switch {
+	case !c.hasCommittee && w.pastMidpoint:
+		return twinFact{outcome: undecided, basis: pb.Basis_BASIS_UNOPENED}
+	case valid >= 86 && c.accepted:
+		return twinFact{outcome: passed, basis: pb.Basis_BASIS_COMMITTEE}
+	case invalid >= 86 && c.isFalse:
+		return twinFact{outcome: failed, basis: pb.Basis_BASIS_COMMITTEE}
+	case valid+rest >= 86 && !c.isFalse, invalid+rest >= 86 && !c.accepted:
+		return twinFact{}
+	}
+	return twinFact{outcome: undecided, basis: basis}
+}
+
+func (w *twin) resolve(c *twinClaim) twinFact {
+	switch {
+	case c.isFalse:
+		return twinFact{outcome: rejected, basis: pb.Basis_BASIS_RULING}
+	case c.outputs == nil && w.pastAbandon:
+		return twinFact{outcome: abandoned, basis: pb.Basis_BASIS_UNOPENED}
+	case c.accepted && slices.Max(c.panels[1].support[:]) >= 41:
+		return twinFact{outcome: upheld, basis: pb.Basis_BASIS_SECOND_COMMITTEE}
+	case c.accepted:
+		return twinFact{outcome: upheld, basis: pb.Basis_BASIS_RERUN}
+	}
+	return twinFact{}
+}
+
+// checkSettlement compares every recorded vote, and each validator's duties and offence.
+func (w *twin) checkSettlement(e ledger.Record) {
+	s, want := e.Summary(), make([]pb.Payout, w.table.Len())
+	lastCall := s.GetDeadline() - s.GetParams().GetValidationMs()/4
+	for _, c := range w.claims {
+		position, _ := e.Claimant(c.index)
+		record := e.Host(position).GetClaim()
+		for i, recorded := range [][]byte{record.GetFirstVotes(), record.GetSecondVotes()} {
+			p, owed := &c.panels[i], i == 0 && c.hasCommittee || i == 1 && c.calledAt <= lastCall
+			if !bytes.Equal(bytes.TrimRight(recorded, "\x00"), bytes.TrimRight(p.marks, "\x00")) {
+				w.t.Fatalf("claim %d has votes %v, want %v", c.index, recorded, p.marks)
+			}
+			for slot, mark := range p.marks {
+				payout, checks, valid := &want[p.holders[slot]], w.checks(c, uint32(i+1), slot), mark == protocol.SlotValid
+				switch {
+				case c.isFalse && valid && checks.Has(c.wrongSample) && payout.GetOffence() == noOffence:
+					payout.Offence, payout.OffenceClaim = pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, c.index
+				case c.isFalse || !owed || checks.Empty():
+				case valid:
+					payout.SlotsOwed, payout.SlotsDone = payout.GetSlotsOwed()+1, payout.GetSlotsDone()+1
+				case !s.GetDutiesExcused():
+					payout.SlotsOwed++
+				}
+			}
+		}
+	}
+	for row := range want {
+		record := e.Host(e.Seek(w.table.Row(row).ID))
+		got, want := record.GetPayout(), &want[row]
+		if record.GetClaim().GetRuledFalse() && want.GetOffence() == noOffence {
+			want.Offence = pb.Offence_OFFENCE_BAD_CLAIM
+		}
+		if got.GetOffence() != want.GetOffence() || got.GetOffenceClaim() != want.GetOffenceClaim() ||
+			got.GetSlotsOwed() != want.GetSlotsOwed() || got.GetSlotsDone() != want.GetSlotsDone() {
+			w.t.Fatalf("%s has payout {%v}, want {%v}", record.GetName(), got, want)
+		}
+	}
+}
