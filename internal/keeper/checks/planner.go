@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -101,7 +102,8 @@ type claim struct {
 func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Duration, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if view.Upgrading() || view.Phase() < pb.Phase_PHASE_VALIDATION {
+	inRoster := protocol.FindKeeper(view.Roster().GetKeepers(), p.config.Keeper) != nil
+	if !inRoster || view.Upgrading() || view.Phase() < pb.Phase_PHASE_VALIDATION {
 		p.epoch = nil
 		return nil, 0, nil
 	}

@@ -1,0 +1,266 @@
+package checks
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/committee"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+const ms = time.Millisecond
+
+func TestInACalmEpochKeepersRunUnderATenthOfTheSamples(t *testing.T) {
+	const hosts = 300
+	for name, c := range map[string]struct {
+		silent   int
+		from, to time.Duration
+	}{"quick": {0, 10 * ms, 100 * ms}, "slow": {0, 1000 * ms, 4000 * ms}, "a few silent": {hosts / 30, 300 * ms, 1500 * ms}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 5, equalWeights(hosts), 0)
+			w.open(w.Hosts)
+			w.vote(w.Hosts[c.silent:], protocol.FirstRound, c.from, c.to)
+			w.wantFinalBy(c.to + c.to/8 + 50*ms)
+			w.wantNoSampleTwice()
+			if 10*w.samplesRun() >= hosts*puzzle.Samples || w.counts().GetPassed() != hosts || w.counts().GetCalled() > 0 {
+				t.Errorf("keepers ran %d samples: {%v}", w.samplesRun(), w.counts())
+			}
+		})
+	}
+}
+
+func TestWithFewVotesOrNoneKeepersWaitForTheLongestQuiet(t *testing.T) {
+	for _, quick := range []int{0, 4} {
+		w := newWorld(t, 3, equalWeights(100), 0)
+		w.open(w.Hosts)
+		w.vote(w.Hosts[:quick], protocol.FirstRound, 100*ms, 200*ms)
+		w.runTo(longestQuiet)
+		w.wantOnlySpotChecks()
+		w.wantFinalBy(longestQuiet + 500*ms)
+	}
+}
+
+func TestAStalledTallyIsCoveredLongBeforeTheLatestTime(t *testing.T) {
+	// The fewer have voted, the longer keepers wait.
+	for silent, latest := range map[int]time.Duration{30: 1700 * ms, 50: 3000 * ms} {
+		w := newWorld(t, 5, equalWeights(100), 0)
+		w.open(w.Hosts)
+		w.vote(w.Hosts[silent:], protocol.FirstRound, 500*ms, time.Second)
+		w.wantFinalBy(latest)
+		w.wantNoSampleTwice()
+		if w.counts().GetCalled() > 0 {
+			t.Errorf("keepers with time to spare made calls: {%v}", w.counts())
+		}
+	}
+}
+
+func TestVotesThatTrickleInHoldKeepersOffOnlyUntilAFixedTime(t *testing.T) {
+	w := newWorld(t, 3, equalWeights(committee.Slots), 0)
+	const openedAt = time.Second
+	w.runTo(openedAt)
+	w.open(w.Hosts[:1])
+	w.vote(w.Hosts, protocol.FirstRound, openedAt, openedAt+3*longestWait)
+	w.runTo(openedAt + longestWait)
+	w.wantOnlySpotChecks()
+	w.wantFinalBy(openedAt + longestWait + 20*ms)
+}
+
+func TestAKeeperThatIsBehindTakesNoSilenceForAStall(t *testing.T) {
+	w := newWorld(t, 1, equalWeights(20), 0)
+	w.keepers[0].behind = true
+	w.open(w.Hosts)
+	w.vote(w.Hosts[8:], protocol.FirstRound, 10*ms, 100*ms)
+	w.runTo(2 * time.Second)
+	w.wantOnlySpotChecks()
+	w.keepers[0].behind = false
+	w.wantFinalBy(2500 * ms)
+}
+
+func TestKnownHostsComeFirstAndThenTheCheapestClaim(t *testing.T) {
+	const known, claims = 6, 12
+	w := newWorld(t, 1, append(equalWeights(known), make([]uint64, claims-known)...), 0)
+	w.sampleTime = ms
+	// Claims that are opened after the midpoint have no votes to wait for.
+	w.runTo(30_001 * ms)
+	w.keepers[0].hung = true
+	w.open(w.Hosts)
+	w.step()
+	uncovered := []int{50, 20, 90, 3, 126, 40, 30, 1, 100, 60, 2, 10}
+	for claim, count := range uncovered {
+		w.Log(w.Ruling(uint32(claim), 1, lowest(vote.All(), puzzle.Samples-count)))
+	}
+	w.keepers[0].hung = false
+	w.wantFinalBy(w.now + time.Second)
+	var order []int
+	for _, r := range w.ran {
+		order = append(order, uncovered[r.claim])
+	}
+	if want := []int{3, 20, 40, 50, 90, 126, 1, 2, 10, 30, 60, 100}; !slices.Equal(slices.Compact(order), want) {
+		t.Errorf("claims were run in the order %v, want %v", order, want)
+	}
+	w.wantNoSampleTwice()
+}
+
+func TestAJobFillsItsLanesFromSeveralClaims(t *testing.T) {
+	const hosts = 101
+	w := newWorld(t, 1, equalWeights(hosts), 0)
+	w.sampleTime = 100 * time.Microsecond
+	w.open(w.Hosts)
+	w.runTo(time.Second)
+	width := w.keepers[0].epoch.checker.Width()
+	for _, samples := range w.jobs[:len(w.jobs)-1] {
+		if samples%width != 0 || time.Duration(samples)*w.sampleTime > jobTime {
+			t.Fatalf("with %d lanes, the jobs have %v samples", width, w.jobs)
+		}
+	}
+	if w.samplesRun() != 2*hosts || slices.Max(w.jobs) <= width {
+		t.Errorf("the jobs have %v samples", w.jobs)
+	}
+}
+
+func TestKeepersShareTheClaimsAndTakeOverThoseOfOneThatFails(t *testing.T) {
+	const hosts = 100
+	for name, c := range map[string]struct {
+		fail             func(*keeper)
+		earliest, latest time.Duration
+	}{
+		"none": {func(*keeper) {}, 0, 150 * ms},
+		"dead": {func(k *keeper) { k.dead = true }, 0, 150 * ms},
+		"hung": {func(k *keeper) { k.hung = true }, takeover, takeover + 150*ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 5, equalWeights(hosts), 0)
+			c.fail(w.keepers[0])
+			w.open(w.Hosts)
+			w.vote(w.Hosts, protocol.FirstRound, 10*ms, 100*ms)
+			w.wantFinalBy(c.latest)
+			w.wantNoSampleTwice()
+			claimsOf := map[uint64]int{}
+			for _, r := range w.ran {
+				if r.samples.Has(0) {
+					claimsOf[r.keeper]++
+				}
+			}
+			if w.now < c.earliest || slices.Max(slices.Collect(maps.Values(claimsOf))) > 2*hosts/5 {
+				t.Errorf("keepers checked %v claims in %v", claimsOf, w.now)
+			}
+		})
+	}
+}
+
+func TestAClaimWithNoWorkCostsThreeSamplesOfTwoKeepers(t *testing.T) {
+	const fakes = 50
+	for _, dead := range []int{0, 2} {
+		w := newWorld(t, 5, append(equalWeights(1), make([]uint64, fakes)...), fakes)
+		for _, k := range w.keepers[:dead] {
+			k.dead = true
+		}
+		w.open(w.Hosts[1:])
+		w.wantFinalBy(50 * ms)
+		w.runTo(3 * takeover)
+		if w.samplesRun() != 3*fakes || w.counts().GetAccepted() > 0 {
+			t.Errorf("keepers ran %d samples: {%v}", w.samplesRun(), w.counts())
+		}
+	}
+}
+
+func TestOtherKeepersSettleTheDisputeThatOnesMistakeOpens(t *testing.T) {
+	for _, keepers := range []int{2, 3, 5} {
+		w := newWorld(t, keepers, equalWeights(1), 0)
+		w.edit = func(cmd *pb.Command) bool {
+			r := cmd.GetRuling()
+			r.Clean, r.Wrong, r.Sample, w.edit = vote.Only(0).Append(nil), true, 1, nil
+			return true
+		}
+		w.open(w.Hosts)
+		w.vote(w.Hosts, protocol.FirstRound, 10*ms, 10*ms)
+		w.wantFinalBy(takeover / 10)
+		if w.counts().GetPassed() != 1 || w.samplesRun() != 4 {
+			t.Errorf("%d keepers ran %+v: {%v}", keepers, w.ran, w.counts())
+		}
+	}
+}
+
+func TestSamplesAreDueAgainIfTheirJobEndsOrTheirRulingIsLost(t *testing.T) {
+	w := newWorld(t, 1, equalWeights(1), 0)
+	k := w.keepers[0]
+	w.Log(w.Hosts[0].OpeningCommand())
+	job, _ := w.next(k)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if !job.Needed() || job.Run(ended, func() time.Duration { return 0 }) != 0 {
+		t.Fatal("the job is not needed, or rules although it was cancelled")
+	}
+	w.edit = func(*pb.Command) bool {
+		w.edit = nil
+		return false
+	}
+	w.vote(w.Hosts, protocol.FirstRound, 10*ms, 10*ms)
+	w.wantFinalBy(50 * ms)
+	if len(w.ran) != 2 || job.Needed() {
+		t.Errorf("it ran %+v, and the old job is needed: %t", w.ran, job.Needed())
+	}
+}
+
+func TestAPlannerWithNoOpenedClaimToFollowWaitsForTheNextEntry(t *testing.T) {
+	w := newWorld(t, 1, equalWeights(2), 0)
+	wantIdle := func(idle bool) {
+		t.Helper()
+		w.runTo(w.now + 50*ms)
+		if job, wait := w.next(w.keepers[0]); job != nil || (wait == 0) != idle {
+			t.Fatalf("at %v it gives job %v and wait %v", w.now, job, wait)
+		}
+	}
+	wantIdle(true)
+	w.open(w.Hosts[:1])
+	wantIdle(false)
+	w.vote(w.Hosts, protocol.FirstRound, 0, 0)
+	wantIdle(true)
+}
+
+func TestAKeeperOutsideTheRosterRunsNothing(t *testing.T) {
+	w := newWorld(t, 1, equalWeights(20), 0)
+	w.keepers[0].hung = true
+	w.addKeeper(2)
+	w.open(w.Hosts)
+	w.runTo(2 * takeover)
+	if len(w.ran) > 0 {
+		t.Errorf("it ran %d samples, on which its rulings do not count", w.samplesRun())
+	}
+}
+
+// shortOfTime returns when keepers whose samples are slow have covered every claim, with some hosts silent.
+// The others vote on second committees if they answer.
+func shortOfTime(t *testing.T, silent int, answer bool) *world {
+	w := newWorld(t, 3, equalWeights(100), 0)
+	w.sampleTime = 4 * ms
+	w.edit = func(cmd *pb.Command) bool {
+		if cmd.GetCall() != nil && answer {
+			w.vote(w.Hosts[silent:], protocol.SecondRound, w.now+100*ms, w.now+callDelay)
+		}
+		return true
+	}
+	w.open(w.Hosts)
+	w.vote(w.Hosts[silent:], protocol.FirstRound, 300*ms, 600*ms)
+	w.wantFinalBy(20 * time.Second)
+	return w
+}
+
+func TestKeepersThatAreShortOfTimeCallSecondCommittees(t *testing.T) {
+	helped, alone := shortOfTime(t, 25, true), shortOfTime(t, 25, false)
+	if helped.counts().GetCalled() == 0 || 4*helped.now > 3*alone.now {
+		t.Errorf("it took %v with %d calls, and %v if none was answered", helped.now, helped.counts().GetCalled(), alone.now)
+	}
+}
+
+func TestKeepersCallNoCommitteeThatIsTooSilentToCover(t *testing.T) {
+	if called := shortOfTime(t, 40, true).counts().GetCalled(); called > 0 {
+		t.Errorf("%d claims were called", called)
+	}
+}

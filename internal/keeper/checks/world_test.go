@@ -1,0 +1,216 @@
+package checks
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+const (
+	score = 256
+	// logDelay is how long a keeper's command takes to be applied.
+	logDelay     = 5 * time.Millisecond
+	longestQuiet = time.Minute / longestQuietDivisor
+	longestWait  = time.Minute / longestWaitDivisor
+)
+
+// world runs keepers' planners on a real ledger in virtual time, which starts at the seed and moves by milliseconds.
+type world struct {
+	*ledgertest.Net
+	t       *testing.T
+	now     time.Duration
+	seedAt  int64
+	keepers []*keeper
+	// sampleTime is how long a worker takes for each sample of a job that fills its lanes.
+	sampleTime time.Duration
+	events     map[time.Duration][]func()
+	// batch holds the commands of the next entry, and applied what to do once it is in the log.
+	batch   []*pb.Command
+	applied []func()
+
+	// ran lists every task that a keeper has begun, and jobs each job's number of samples.
+	ran  []run
+	jobs []int
+	// edit, if set, may change a keeper's command, or return false to lose it.
+	edit func(*pb.Command) bool
+}
+
+// keeper has one worker.
+type keeper struct {
+	*Planner
+	// A hung keeper does nothing but is still heard. A dead one is not heard either.
+	hung, dead, behind bool
+	freeAt             time.Duration
+}
+
+type run struct {
+	task
+	keeper uint64
+	at     time.Duration
+}
+
+// newWorld returns a sealed epoch, in which each host has claimed and none has opened. Hosts with weight do their work.
+// Of the rest, the last fakes do none.
+func newWorld(t *testing.T, keepers int, weights []uint64, fakes int) *world {
+	n := ledgertest.New(t, ledgertest.Config{Keepers: keepers, Weights: weights})
+	var claims []*pb.Command
+	for i, h := range n.Hosts {
+		done := uint64(score)
+		if i >= len(weights)-fakes {
+			done = 0
+		}
+		claims = append(claims, h.ClaimCommand(h.Work(score, done)))
+	}
+	n.Log(claims...)
+	n.Seal()
+	w := &world{Net: n, t: t, seedAt: n.Now, sampleTime: 10 * time.Microsecond, events: map[time.Duration][]func(){}}
+	for _, listed := range n.Open().Roster().GetKeepers() {
+		w.addKeeper(listed.GetId())
+	}
+	return w
+}
+
+func equalWeights(hosts int) []uint64 { return slices.Repeat([]uint64{score}, hosts) }
+
+func (w *world) addKeeper(id uint64) {
+	k := new(keeper)
+	k.Planner = New(Config{Keeper: id, Network: w.Operator.Network, Workers: 1, Submit: func(cmd *pb.Command, done func()) {
+		w.at(max(w.now, k.freeAt)+logDelay, func() {
+			if w.edit == nil || w.edit(cmd) {
+				w.batch = append(w.batch, cmd)
+			}
+			w.applied = append(w.applied, done)
+		})
+	}})
+	w.keepers = append(w.keepers, k)
+}
+
+func (w *world) at(when time.Duration, event func()) {
+	when = max(when.Truncate(time.Millisecond), w.now+time.Millisecond)
+	w.events[when] = append(w.events[when], event)
+}
+
+func (w *world) open(hosts []*ledgertest.Host) {
+	for _, h := range hosts {
+		w.batch = append(w.batch, h.OpeningCommand())
+	}
+}
+
+// vote has hosts cast all their votes of a round, one after the other, evenly between two times.
+func (w *world) vote(hosts []*ledgertest.Host, round uint32, from, to time.Duration) {
+	for i, h := range hosts {
+		w.at(from+(to-from)*time.Duration(i)/time.Duration(len(hosts)), func() {
+			for votes := range slices.Chunk(h.Votes(round, w.Honest), protocol.MaxVotes) {
+				w.batch = append(w.batch, h.BallotCommand(h.BallotOf(round, votes...)))
+			}
+		})
+	}
+}
+
+func (w *world) step() {
+	w.now += time.Millisecond
+	w.Now = w.seedAt + w.now.Milliseconds()
+	for _, event := range w.events[w.now] {
+		event()
+	}
+	delete(w.events, w.now)
+	if tick, _ := w.Open().NextTick(); len(w.batch) > 0 || w.Now >= tick {
+		w.Log(w.batch...)
+	}
+	for _, done := range w.applied {
+		done()
+	}
+	w.batch, w.applied = nil, nil
+	for _, k := range w.keepers {
+		if !k.hung && !k.dead && k.freeAt <= w.now {
+			w.work(k)
+		}
+	}
+}
+
+func (w *world) next(k *keeper) (*Job, time.Duration) {
+	moment := Moment{Now: w.now, Behind: k.behind}
+	for _, other := range w.keepers {
+		if !other.dead {
+			moment.Live = append(moment.Live, other.config.Keeper)
+		}
+	}
+	job, wait, err := k.Next(w.Open(), moment)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return job, wait
+}
+
+func (w *world) work(k *keeper) {
+	job, _ := w.next(k)
+	if job == nil {
+		return
+	}
+	samples, width := 0, job.epoch.checker.Width()
+	for _, t := range job.tasks {
+		w.ran, samples = append(w.ran, run{t, k.config.Keeper, w.now}), samples+t.samples.Len()
+	}
+	w.jobs = append(w.jobs, samples)
+	k.freeAt = w.now + w.sampleTime*time.Duration((samples+width-1)/width*width)
+	times := []time.Duration{w.now, k.freeAt}
+	job.Run(w.t.Context(), func() (now time.Duration) {
+		now, times = times[0], times[1:]
+		return now
+	})
+}
+
+func (w *world) runTo(when time.Duration) {
+	for w.now < when {
+		w.step()
+	}
+}
+
+func (w *world) counts() *pb.Counts { return w.Open().Summary().GetCounts() }
+
+// wantFinalBy runs until every opened claim is accepted or false.
+func (w *world) wantFinalBy(latest time.Duration) {
+	w.t.Helper()
+	w.step()
+	for claim := range w.counts().GetClaims() {
+		for w.Open().Cover(claim, 1).OpenedAt != 0 {
+			if w.now >= latest {
+				w.t.Fatalf("after %v, claim %d has %+v: {%v}", w.now, claim, w.Open().Cover(claim, 1), w.counts())
+			}
+			w.step()
+		}
+	}
+}
+
+// samplesRun returns how many samples keepers have begun.
+func (w *world) samplesRun() (samples int) {
+	for _, r := range w.ran {
+		samples += r.samples.Len()
+	}
+	return samples
+}
+
+func (w *world) wantNoSampleTwice() {
+	w.t.Helper()
+	seen := map[uint32]vote.Samples{}
+	for _, r := range w.ran {
+		if !r.samples.Within(seen[r.claim]).Empty() {
+			w.t.Fatalf("%+v repeats a sample", r)
+		}
+		seen[r.claim] = seen[r.claim].Union(r.samples)
+	}
+}
+
+func (w *world) wantOnlySpotChecks() {
+	w.t.Helper()
+	for _, r := range w.ran {
+		if !r.samples.Without(vote.Spot()).Empty() {
+			w.t.Fatalf("keeper %d ran %d samples of claim %d at %v", r.keeper, r.samples.Len(), r.claim, r.at)
+		}
+	}
+}
