@@ -53,6 +53,8 @@ export function inventStart(dice: Dice, version: number, hosts: Signer[], roster
     account.bond = dice.pick([0n, 50n, 400n]);
     if (version === 2) account.unpaid = dice.pick([0n, 0n, 500n, 5000n, MAX_INT64 - 10n]);
   }
+  // A key with nothing but its weight, which no claim has renewed for long.
+  if (version >= 3) Object.assign(at(accounts, 1), { balance: 0n, bond: 0n, weight: 40n * scale, weightedEpoch: 1n });
   if (dice.oneIn(2)) at(accounts, 0).balance += MAX_INT64 - ROOM - held();
   // Under rules 2 the totals are about to wrap around.
   const credited = (version === 1 ? MAX_INT64 : 2n ** 64n) - (version === 1 ? ROOM : 150n);
