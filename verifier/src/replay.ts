@@ -157,7 +157,7 @@ export class Replay {
     this.pool.refundAll();
     this.summary.attempt++;
     this.summary.workAt = 0n;
-    this.summary.dutiesExcused = this.summary.wideOpenings = false;
+    this.summary.wideOpenings = false;
     this.enter({ phase: "challenge" });
   }
 
