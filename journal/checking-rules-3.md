@@ -71,3 +71,4 @@ was built first, and broke files that used to run. The runner now adds relays, a
 Open files are not the only limit. With 7 relays for 100,000 hosts, which is enough files, the swarms had not started after five minutes. They spent up to 92% of
 their CPU in the kernel, and hosts that found a relay slow dialled others until files ran out. Each relay had 14,286 connections from one address, just over
 the 14,116 even ports that Linux tries first, which is the likely cause. The runner now plans for 10,000 an address.
+With 11 relays the same hosts started in 22 s. That run kept P1 to P10, but the machine was at load 230: the swarms waited 27,500 s for cores, and 29% of the claims were never opened.

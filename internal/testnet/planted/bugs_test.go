@@ -87,21 +87,21 @@ var bugs = []struct {
 		return committeeOf(e, claim, round)`},
 	}},
 	{"a late vote counts", rogues, "P2", "FLAW_LATE", []patch{
-		{"internal/ledger/ballot.go", "case closed:", "case closed && false:"},
+		{"internal/ledger/ballot.go", "case s.votingClosed(round):", "case false:"},
 	}},
 	{"a second vote counts", rogues, "P2", "two of its votes", []patch{
-		{"internal/ledger/ballot.go", "case votes.voted(b.round.Position(v.Slot)):", "case false:"},
+		{"internal/ledger/ballot.go", "case votes.voted(b.round.Position(p.Slot)):", "case false:"},
 	}},
 	{"an outsider's vote counts", rogues, "P2", "it has no slot", []patch{
-		{"internal/ledger/ballot.go", "case !holding.Has(place):", "case !holding.Has(place) && false:"},
+		{"internal/ledger/ballot.go", "case !b.holding.Has(p):", "case false:"},
 		// The slot's holder may have voted first.
-		{"internal/ledger/ballot.go", "case votes.voted(b.round.Position(v.Slot)):", "case false:"},
+		{"internal/ledger/ballot.go", "case votes.voted(b.round.Position(p.Slot)):", "case false:"},
 	}},
 	{"signatures are not checked", rogues, "P2", "FLAW_FORGED", []patch{
 		{"protocol/signature.go", "return cofactored.VerifyWithOptions(key, hash, signature, signatureRule)", "return true"},
 	}},
 	{"any tag is valid", lazy, "P2", "an unchecked vote counts as valid", []patch{
-		{"internal/ledger/opening.go", "if given == right {", "if given != (vote.Tag{}) {"},
+		{"internal/ledger/count.go", "if given == right {", "if given != (vote.Tag{}) {"},
 	}},
 	{"85 slots pass a claim", thinVotes, "P3", "85 slots valid", []patch{
 		{"internal/ledger/verdict.go", "committee.Quorum(committee.Slots)", "committee.Quorum(committee.Slots) - 1"},
@@ -144,8 +144,8 @@ var bugs = []struct {
 		claim, err := claimOf(e, name)`},
 	}},
 	{"each keeper stamps openings by its own clock", "", "P7", "show different results", []patch{
-		{"internal/ledger/opening.go", "openedAt.Store(l.now)", "openedAt.Store(time.Now().UnixMilli())"},
-		imports("internal/ledger/opening.go", "time"),
+		{"internal/ledger/voting.go", "openedAt.Store(stamp)", "openedAt.Store(time.Now().UnixMilli())"},
+		imports("internal/ledger/voting.go", "time"),
 	}},
 	{"keepers have no veto", captured, "P8", "the fake claim", []patch{
 		{"internal/ledger/verdict.go", "case t.valid >= quorum && known.accepted:", "case t.valid >= quorum:"},
