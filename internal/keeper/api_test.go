@@ -90,11 +90,11 @@ func TestSubscriberResumesAmid14000Verdicts(t *testing.T) {
 func TestSubscriberFollowsFactsAcrossEpochs(t *testing.T) {
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
-	const perEpoch = 5
 	followed := make(chan []*pb.Fact, 1)
 	read := func(cursor uint64) (facts []*pb.Fact) {
 		for fact, err := range c.Client.At(1).Facts(ctx, cursor) {
-			if facts = append(facts, get(fact, err)); fact.GetSeq() == 3*perEpoch-1 {
+			facts = append(facts, get(fact, err))
+			if fact.GetEpoch() == 3 && fact.GetOutcome() == pb.Outcome_OUTCOME_SETTLED {
 				break
 			}
 		}
@@ -105,10 +105,13 @@ func TestSubscriberFollowsFactsAcrossEpochs(t *testing.T) {
 		c.Play()
 	}
 	all := <-followed
+	if made := c.Epoch().GetFirstFact(); uint64(len(all)) != made {
+		t.Fatalf("it saw %d facts of %d", len(all), made)
+	}
 	for cursor := range all {
 		wantEqual(t, &pb.StreamFactsResponse{Facts: read(uint64(cursor))}, &pb.StreamFactsResponse{Facts: all[cursor:]})
 	}
-	for _, err := range c.Client.Facts(ctx, 3*perEpoch+1) {
+	for _, err := range c.Client.Facts(ctx, uint64(len(all))+1) {
 		wantReason(t, pb.Reason_REASON_TOO_EARLY, err)
 	}
 }

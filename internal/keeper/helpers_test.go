@@ -1,7 +1,6 @@
 package keeper_test
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -28,14 +27,6 @@ func wantReason(t *testing.T, want pb.Reason, err error) {
 	t.Helper()
 	if got := pb.ReasonOf(err); got != want {
 		t.Errorf("got %v (%v), want %v", got, err, want)
-	}
-}
-
-func wantRetryTime(t *testing.T, err error) {
-	t.Helper()
-	wantReason(t, pb.Reason_REASON_OVERLOADED, err)
-	if refusal, _ := errors.AsType[*pb.Refusal](err); refusal.GetRetryAfterMs() <= 0 {
-		t.Errorf("%v comes with no retry time", err)
 	}
 }
 

@@ -15,10 +15,9 @@ import (
 
 // docs/limits.md states these values.
 const (
-	// A window bounds the bytes that this keeper has between their preview and being applied here.
-	// So posts enter the log no faster than they are applied, and the rest wait in their queue.
-	openingsWindow = 16 * mib
-	othersWindow   = 2 * mib
+	// windowBytes bounds the posts that this keeper has between their preview and being applied here.
+	// So posts enter the log no faster than they are applied, and the rest wait in the queue.
+	windowBytes = 16 * mib
 	// A key may have this many ballots, and this many other posts, on their way.
 	ballotsPerKey = 16
 	postsPerKey   = 4
@@ -34,9 +33,8 @@ var (
 
 // intake takes clients' posts to the log. It is the one place that sets their pace.
 type intake struct {
-	// Openings have a queue of their own, so that ballots and claims never wait behind their proofs.
-	openings, others *admit.Queue[*post]
-	underWay         admit.Quota[poster]
+	queue    *admit.Queue[*post]
+	underWay admit.Quota[poster]
 }
 
 // poster is a key, with its ballots counted apart from its other posts.
@@ -45,35 +43,22 @@ type poster struct {
 	ballot bool
 }
 
-func newIntake() *intake {
-	return &intake{openings: admit.NewQueue[*post](openingsWindow), others: admit.NewQueue[*post](othersWindow)}
-}
+func newIntake() *intake { return &intake{queue: admit.NewQueue[*post](windowBytes)} }
 
-func (in *intake) queueOf(p *post) *admit.Queue[*post] {
-	if p.command.GetOpening() != nil {
-		return in.openings
-	}
-	return in.others
-}
-
-// takePosts runs each queue's workers, on half of the cores.
+// takePosts runs the queue's workers. They leave almost half of the cores to the log and the connections.
 func (k *Keeper) takePosts(ctx context.Context) error {
 	var workers sync.WaitGroup
-	for _, queue := range []*admit.Queue[*post]{k.intake.openings, k.intake.others} {
-		for range max(runtime.GOMAXPROCS(0)/2, 1) {
-			workers.Go(func() {
-				queue.Work(ctx, verifyBatch, func(batch []*admit.Ticket[*post]) { k.take(queue, batch) })
-			})
-		}
+	for range runtime.GOMAXPROCS(0)/2 + 1 {
+		workers.Go(func() { k.intake.queue.Work(ctx, verifyBatch, k.take) })
 	}
 	workers.Wait()
 	return nil
 }
 
 // take previews a batch of posts, verifies those that are worth it, and submits those that change the record.
-func (k *Keeper) take(queue *admit.Queue[*post], batch []*admit.Ticket[*post]) {
+func (k *Keeper) take(batch []*admit.Ticket[*post]) {
 	finish := func(ticket *admit.Ticket[*post]) {
-		queue.Finish(ticket)
+		k.intake.queue.Finish(ticket)
 		ticket.Item.finish()
 	}
 	view := k.core.View()
@@ -128,13 +113,13 @@ func (k *Keeper) submit(p *post, verified ledger.Verified, finish func()) {
 	})
 }
 
-// putKnownHostsFirst holds newcomers' openings back during a flood, until known hosts have
+// putKnownHostsFirst holds newcomers' posts back during a flood, until known hosts have
 // their verdicts. Each opening sets keepers to work, so going last in this keeper's queue is
 // not enough. Hosts cannot prolong the wait: it ends at a fixed time after the seed.
 func (k *Keeper) putKnownHostsFirst() {
 	epoch := k.announced.Load().epoch
 	early := k.replica.Now() < epoch.GetSeedAt()+protocol.HeadStartMs(epoch.GetParams())
-	k.intake.openings.HoldNewcomers(early && protocol.Flooded(epoch.GetSeal()) && !knownJudged(epoch))
+	k.intake.queue.HoldNewcomers(early && protocol.Flooded(epoch.GetSeal()) && !knownJudged(epoch))
 }
 
 // knownJudged reports whether all but the stragglers among known hosts have a verdict.

@@ -63,7 +63,7 @@ func replicaGauges(k *Keeper) []gauge {
 		{"live_keepers", "Keepers heard from lately.", func() float64 { return float64(len(status().Live)) }},
 		{"voting_keepers", "Keepers that vote.", func() float64 { return float64(len(status().Members)) }},
 		{"waiting_posts", "Posts that wait for their turn at the log.", func() float64 {
-			return float64(k.intake.openings.Len() + k.intake.others.Len())
+			return float64(k.intake.queue.Len())
 		}},
 		{"record_time_seconds", "Record time.", func() float64 { return seconds(k.replica.Now()) }},
 	}

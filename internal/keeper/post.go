@@ -101,7 +101,7 @@ func (k *Keeper) postAll(ctx context.Context, commands []*pb.Command) ([]ledger.
 	for i, p := range posts {
 		results[i] = p.result
 		// A repeat proves nothing of its sender: anyone can take an old order from an export.
-		if p.result.Changes && p.class == admit.Known {
+		if p.result.Changes && p.class != admit.Newcomer {
 			serve.Recognize(ctx, p.signer)
 		}
 	}
@@ -133,7 +133,7 @@ func (k *Keeper) playRound(ctx context.Context, posts []*post) error {
 	tickets := make([]*admit.Ticket[*post], 0, len(posts))
 	for _, p := range posts {
 		p.round = all
-		ticket := k.intake.queueOf(p).Push(p, int64(proto.Size(p.command)), p.class, from)
+		ticket := k.intake.queue.Push(p, int64(proto.Size(p.command)), p.class, from)
 		if ticket != nil {
 			tickets = append(tickets, ticket)
 			continue
@@ -147,7 +147,7 @@ func (k *Keeper) playRound(ctx context.Context, posts []*post) error {
 	_, err := k.await(ctx, all.done, nil)
 	if err != nil {
 		for _, ticket := range tickets {
-			k.intake.queueOf(ticket.Item).Withdraw(ticket)
+			k.intake.queue.Withdraw(ticket)
 		}
 	}
 	return err
@@ -172,7 +172,9 @@ func (k *Keeper) newPost(view *ledger.View, command *pb.Command) *post {
 		p.command = new(pb.Command)
 	}
 	copy(p.signer[:], signer)
-	if view.Known(signer) || p.command.GetBallot() != nil && hasWeight(view, signer) {
+	if command.GetBallot() != nil && hasWeight(view, signer) {
+		p.class = admit.Ballot
+	} else if view.Known(signer) {
 		p.class = admit.Known
 	}
 	return p

@@ -20,7 +20,9 @@ func provenBy(t *testing.T, c *keepertest.Cluster, id, epoch uint64) (p *pb.Proo
 		}
 		return err == nil
 	})
-	if facts := proof.Facts(p); len(facts) != 2 || facts[0].GetOutcome() != pb.Outcome_OUTCOME_PASSED || facts[1].GetOutcome() != pb.Outcome_OUTCOME_SETTLED {
+	// A claim may have been accepted before it passed.
+	facts := slices.DeleteFunc(proof.Facts(p), func(f *pb.Fact) bool { return f.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED })
+	if len(facts) != 2 || facts[0].GetOutcome() != pb.Outcome_OUTCOME_PASSED || facts[1].GetOutcome() != pb.Outcome_OUTCOME_SETTLED {
 		t.Fatalf("it proves %v", facts)
 	}
 	return p
@@ -46,7 +48,7 @@ func TestProofsOutlastARestartAndARefill(t *testing.T) {
 	for _, k := range c.Network.GetKeepers()[1:] {
 		provenBy(t, c, k.GetId(), 1)
 		provenBy(t, c, k.GetId(), 2)
-		if head := get(watcher.Check(t.Context(), k, c.Client.At(k.GetId()))); head.N != 10 {
+		if head := get(watcher.Check(t.Context(), k, c.Client.At(k.GetId()))); uint64(head.N) != c.Epoch().GetFirstFact() {
 			t.Errorf("keeper %d shows %d facts", k.GetId(), head.N)
 		}
 	}

@@ -6,24 +6,27 @@ import (
 	"time"
 )
 
-// Class orders the items of a Queue.
+// Class orders the items of a Queue. An earlier one goes first.
 type Class int
 
 const (
-	// Known is for the operator, for validators, and for hosts with a recently accepted claim.
+	// Known is for the posts of the operator and of known hosts, other than ballots.
 	Known Class = iota
-	// Newcomer is for all other hosts.
+	// Ballot comes after them, since a vote counts only if its claim is opened in time.
+	Ballot
+	// Newcomer is for the posts of all other hosts.
 	Newcomer
+	classes
 )
 
 const (
-	// newcomerTurn gives newcomers one turn in this many, so that they never starve.
-	newcomerTurn = 8
+	// Of every so many turns, each class is sure of one, so that none starves.
+	turnCycle = 8
 	// longestWait is how long an item may expect to wait. It is short of a client's patience,
 	// so that what has been uploaded is finished, and not given up and sent again.
 	longestWait = 20 * time.Second
 	// firstFlight is how many items may be under way when none has finished lately.
-	firstFlight = 512
+	firstFlight = 1024
 )
 
 // Queue hands items to workers in batches, fairly, and only as fast as earlier ones finish.
@@ -37,7 +40,7 @@ type Queue[T any] struct {
 	room     int64
 	underWay int
 	turn     int
-	classes  [Newcomer + 1]struct {
+	classes  [classes]struct {
 		line
 		length int
 		held   bool
@@ -66,9 +69,11 @@ func (q *Queue[T]) Push(item T, cost int64, class Class, from Source) *Ticket[T]
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	own, ahead := &q.classes[class], q.classes[Known].length
-	if class == Newcomer && !own.held {
-		ahead += own.length
+	own, ahead := &q.classes[class], 0
+	for earlier := range class + 1 {
+		if q.waiting(earlier) {
+			ahead += q.classes[earlier].length
+		}
 	}
 	if q.idle() {
 		q.pace.busySince = now
@@ -123,12 +128,7 @@ func (q *Queue[T]) take(ctx context.Context, limit int) (batch []*Ticket[T]) {
 		q.ready.Wait()
 	}
 	for q.open() && len(batch) < limit && ctx.Err() == nil {
-		q.turn++
-		class := Known
-		if !q.waiting(Known) || q.turn%newcomerTurn == 0 && q.waiting(Newcomer) {
-			class = Newcomer
-		}
-		ticket := q.classes[class].pop().(*Ticket[T])
+		ticket := q.classes[q.nextClass()].pop().(*Ticket[T])
 		q.left(ticket)
 		q.room -= ticket.cost
 		q.underWay++
@@ -136,6 +136,19 @@ func (q *Queue[T]) take(ctx context.Context, limit int) (batch []*Ticket[T]) {
 	}
 	q.wake()
 	return batch
+}
+
+// nextClass returns the class whose turn it is. The queue must not be idle.
+func (q *Queue[T]) nextClass() Class {
+	q.turn = (q.turn + 1) % turnCycle
+	if sure := Class(turnCycle - q.turn); sure < classes && q.waiting(sure) {
+		return sure
+	}
+	class := Known
+	for !q.waiting(class) {
+		class++
+	}
+	return class
 }
 
 // Finish gives back the room of an item that was taken.
@@ -153,7 +166,7 @@ func (q *Queue[T]) Finish(ticket *Ticket[T]) {
 func (q *Queue[T]) Len() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.classes[Known].length + q.classes[Newcomer].length
+	return q.classes[Known].length + q.classes[Ballot].length + q.classes[Newcomer].length
 }
 
 func (q *Queue[T]) left(ticket *Ticket[T]) {
@@ -165,7 +178,9 @@ func (q *Queue[T]) waiting(class Class) bool {
 	return q.classes[class].length > 0 && !q.classes[class].held
 }
 
-func (q *Queue[T]) idle() bool { return !q.waiting(Known) && !q.waiting(Newcomer) }
+func (q *Queue[T]) idle() bool {
+	return !q.waiting(Known) && !q.waiting(Ballot) && !q.waiting(Newcomer)
+}
 
 // open reports whether an item may be taken. The last one may overshoot the window, so none is too large to pass.
 func (q *Queue[T]) open() bool {

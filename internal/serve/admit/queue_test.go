@@ -59,8 +59,9 @@ func TestQueueIsFair(t *testing.T) {
 		"more connections buy an address no more turns": {
 			[]arrival{{"1", 2, Known, Source{Address: "a", Connection: 1}}, {"2", 2, Known, Source{Address: "a", Connection: 2}}, {"h", 3, Known, Source{Address: "b", Connection: 3}}}, "1h2h1h2",
 		},
-		"known hosts go first, but newcomers do not starve": {
-			[]arrival{{"n", 3, Newcomer, Source{}}, {"k", 15, Known, Source{}}}, strings.Repeat("kkkkkkkn", 2) + "kn",
+		"known hosts go first, and then ballots, but no class starves": {
+			[]arrival{{"n", 3, Newcomer, Source{}}, {"b", 9, Ballot, Source{}}, {"k", 11, Known, Source{}}},
+			"kkkkknbk" + "kkkkknbb" + "bbbbbnb",
 		},
 	} {
 		if got := drain(queued(test.arrivals...)); got != test.want {
