@@ -184,7 +184,7 @@ func (b *batch) post(ctx context.Context, posts []relayedPost) error {
 	var answers part
 	for i, result := range results {
 		var knownKey []byte
-		if result.Changes && posts[i].class == admit.Known {
+		if result.Changes && posts[i].class != admit.Newcomer {
 			knownKey = posts[i].signer[:]
 		}
 		answers.add(posts[i].question, b.responseTo(commands[i], result), result.Err, knownKey)
