@@ -1,6 +1,7 @@
 # Admission: who waits when a keeper is busy
 
 > **Later:** The rule that shares memory by what is free was replaced by [budgets that evict](budgets.md). The fair turns stand.
+> Then came [one memory limit](one-memory-limit.md), which also bounds an address's cores, and [one queue for posts](pacing.md).
 
 ## The problem
 

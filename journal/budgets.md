@@ -1,5 +1,7 @@
 # Budgets that evict
 
+> **Later:** Eviction undid honest uploads, and unread answers escaped. [One memory limit](one-memory-limit.md) replaced these budgets.
+
 **Problem.** A request took its lane's room for the body that it *declared*. Five addresses with no key declared
 bodies, sent none, and filled a lane: 139 of 200 bonds burnt with 12 s phases. The rule of [admission.md](admission.md)
 let an address hold eight times what was free, so each further address took eight ninths of the rest, and five
