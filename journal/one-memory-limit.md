@@ -39,7 +39,7 @@ By arithmetic, with greedy addresses that come one after another and never leave
 | --- | --- | --- | --- |
 | 8 times what is free ([admission](admission.md)) | 89% | 1/59,049 | nothing |
 | what is free (our first try) | 50% | 3% | nothing |
-| **the square of the share that is free** | 38% | 20% | over 2% |
+| **the square of the share that is free** | 38% | 21% | 3.6% |
 
 So nobody is evicted for fairness, and the two heaps that ranked addresses and connections are gone. A call takes all its room
 before its body is read, and loses it only by stalling. In virtual time, slow uploads at four times what fits finish at the peak rate
@@ -58,7 +58,7 @@ found it: 0.58 cores for a share of 0.5.
 
 ## Beside 2,000 hosts
 
-`experiments/flood` sends all 34 procedures and routes from one address to three keepers with a limit of 1 GiB, on 8 connections each,
+`experiments/flood` sends every procedure and route from one address to three keepers with a limit of 1 GiB, on 8 connections each,
 half of which read nothing. Everything shares one 32-core machine, with `GOMAXPROCS=8`. In every run all 2,000 claims passed and nobody was paid short.
 
 | load average from other jobs | p99 calm, s | p99 flooded, s | largest keeper, calm and flooded, MiB |

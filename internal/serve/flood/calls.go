@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -29,9 +30,7 @@ func Calls(open *pb.Epoch, account *pb.Account) (calls []Call) {
 	for _, request := range costlyRequests(open, account) {
 		requests[proto.MessageName(request)] = request
 	}
-	for _, file := range []protoreflect.FileDescriptor{
-		pb.File_assay_v1_api_proto, pb.File_assay_v1_operator_proto, pb.File_assay_v1_proof_proto,
-	} {
+	protoregistry.GlobalFiles.RangeFilesByPackage("assay.v1", func(file protoreflect.FileDescriptor) bool {
 		for i := range file.Services().Len() {
 			service := file.Services().Get(i)
 			for j := range service.Methods().Len() {
@@ -40,7 +39,8 @@ func Calls(open *pb.Epoch, account *pb.Account) (calls []Call) {
 				calls = append(calls, post(fmt.Sprintf("/%s/%s", service.FullName(), method.Name()), body, method.IsStreamingServer()))
 			}
 		}
-	}
+		return true
+	})
 	const fileContainingSymbol = 4
 	question := protowire.AppendString(protowire.AppendTag(nil, fileContainingSymbol, protowire.BytesType), "assay.v1.NodeService")
 	calls = append(calls, post("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", question, true))
