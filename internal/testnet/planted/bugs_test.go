@@ -90,12 +90,12 @@ var bugs = []struct {
 		{"internal/ledger/ballot.go", "case s.votingClosed(round):", "case false:"},
 	}},
 	{"a second vote counts", rogues, "P2", "two of its votes", []patch{
-		{"internal/ledger/ballot.go", "case votes.voted(b.round.Position(p.Slot)):", "case false:"},
+		{"internal/ledger/ballot.go", "case votes.voted(b.round.Position(p.Slot)):", "case votes == nil:"},
 	}},
 	{"an outsider's vote counts", rogues, "P2", "it has no slot", []patch{
 		{"internal/ledger/ballot.go", "case !b.holding.Has(p):", "case false:"},
 		// The slot's holder may have voted first.
-		{"internal/ledger/ballot.go", "case votes.voted(b.round.Position(p.Slot)):", "case false:"},
+		{"internal/ledger/ballot.go", "case votes.voted(b.round.Position(p.Slot)):", "case votes == nil:"},
 	}},
 	{"signatures are not checked", rogues, "P2", "FLAW_FORGED", []patch{
 		{"protocol/signature.go", "return cofactored.VerifyWithOptions(key, hash, signature, signatureRule)", "return true"},
