@@ -18,8 +18,11 @@ play() {
 	git archive HEAD | tar -x -C "$work/src"
 	sed -i "$3" "$work/src/$2"
 	(cd "$work/src" && go build -trimpath -o ../assay ./cmd/assay)
-	"$work/assay" run "$work/src/experiments/relay/steps.toml" --dir "$work/run" --equal-priority >"$work/out" 2>&1 &
-	until grep -q 'epoch 1 work' "$work/out"; do sleep 0.1; done
+	"$work/assay" run "$work/src/experiments/relay/steps.toml" --dir "$work/run" >"$work/out" 2>&1 &
+	until grep -q "epoch 1 work" "$work/out"; do
+		kill -0 $! || { cat "$work/out"; exit 1; }
+		sleep 0.1
+	done
 	sleep 11
 	counters >"$work/before"
 	sleep 7
