@@ -3,6 +3,8 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"flag"
 	"log"
 	"path/filepath"
@@ -47,37 +49,46 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	config := baseConfig(network)
-	config.Network, config.Pool = protocol.NetworkID(network), host.NewPool(0)
+	config := host.Config{Network: protocol.NetworkID(network), Seals: host.NewSeals(network), Pool: host.NewPool(0)}
+	cast := cast{network: config.Network, roles: map[protocol.Key]record.Role{}}
+	secrets := make([]ed25519.PrivateKey, len(hosts))
+	for i, h := range hosts {
+		if secrets[i], err = keys.Load(filepath.Join(*dir, "hosts", h.Name, "host.key")); err != nil {
+			return err
+		}
+		cast.roles[protocol.Key(keys.Public(secrets[i]))] = record.RoleOf(h.Name)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for i, h := range hosts {
 		role := record.RoleOf(h.Name)
 		if i%*parts != *part || role == record.Real || role == record.Leaver {
 			continue
 		}
-		if config.Key, err = keys.Load(filepath.Join(*dir, "hosts", h.Name, "host.key")); err != nil {
-			return err
-		}
-		c, err := client.New(network, client.Options{Spread: keys.Public(config.Key), Observe: postsTo(calls)})
+		config.Key = secrets[i]
+		public := keys.Public(config.Key)
+		// A third of the hosts call the keepers even if there are relays.
+		c, err := client.New(network, client.Options{Spread: public, Observe: postsTo(calls), Direct: public[0]%3 == 0})
 		if err != nil {
 			return err
 		}
 		config.API = actor{c, role, protocol.Signer{Network: config.Network, Key: config.Key}}
-		config.Plan = func(uint64) host.Plan { return plan(role, h.Score) }
+		config.Plan = func(epoch uint64) host.Plan { return cast.plan(role, h.Score, epoch) }
 		player := host.New(config)
 		group.Go(func() error { return player.Run(ctx) })
 	}
 	return group.Wait()
 }
 
-// postsTo records claims, ballots, and openings without their bulk.
+// postsTo records claims, ballots, and openings with a digest in place of the proof.
 func postsTo(calls *record.Writer) func(client.Attempt) {
 	return func(a client.Attempt) {
 		switch r := a.Request.(type) {
 		case *pb.PostClaimRequest, *pb.PostBallotRequest:
 			calls.Note(a)
 		case *pb.PostOpeningRequest:
-			opening := &pb.Opening{Epoch: r.GetOpening().GetEpoch(), Host: r.GetOpening().GetHost()}
+			sent := r.GetOpening()
+			digest := sha256.Sum256(sent.GetProof())
+			opening := &pb.Opening{Epoch: sent.GetEpoch(), Host: sent.GetHost(), ProofDigest: digest[:]}
 			a.Request = &pb.PostOpeningRequest{Opening: opening}
 			calls.Note(a)
 		}

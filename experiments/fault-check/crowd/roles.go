@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -15,41 +16,72 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 const (
 	// voteSpread is the longest that a host puts off its checks, so that faults meet votes in flight.
 	voteSpread = 6 * time.Second
+	// openingSpread is the same for half of the openings.
+	openingSpread = 4 * time.Second
+	// guess is each byte of a lazy validator's outputs.
+	guess     = 0xaa
+	placeSize = 4
 	// latePatience bounds the wait for a deadline to pass.
 	latePatience = time.Minute
 	latePoll     = 500 * time.Millisecond
 )
 
+// cast knows each key's role, as a cartel knows its friends.
+type cast struct {
+	network []byte
+	roles   map[protocol.Key]record.Role
+}
+
 // plan is one epoch of a role.
-func plan(role record.Role, score uint64) host.Plan {
-	p := host.Plan{Target: score, SkipDuties: role == record.Silent}
-	switch role {
-	case record.Fake:
-		p.Work = func(work puzzle.Puzzle) puzzle.Puzzle { return padded{work, 1} }
-	case record.Inflate:
-		p.Work = func(work puzzle.Puzzle) puzzle.Puzzle { return padded{work, 10} }
+func (c cast) plan(role record.Role, score, epoch uint64) host.Plan {
+	p := host.Plan{Target: score, SkipDuties: role == record.Silent || role == record.Fickle && epoch%3 == 0}
+	if role.Pads() {
+		p.Work = func(work puzzle.Puzzle) puzzle.Puzzle { return pad(role, work) }
 	}
 	begin := sync.OnceValue(func() time.Time { return time.Now().Add(rand.N(voteSpread)) })
-	p.Vote = func(ctx context.Context, _ *protocol.Brief, check func() (uint64, error)) (uint64, error) {
+	p.Vote = func(ctx context.Context, sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
+		if role == record.Cartel && epoch%3 == 1 && c.roles[check.Host].Pads() {
+			return c.openedBy(sealed, check)
+		}
 		select {
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return nil, ctx.Err()
 		case <-time.After(time.Until(begin())):
 		}
-		switch role {
-		case record.Lazy:
-			return protocol.ChoiceValid, nil
-		case record.Accuser:
-			return protocol.Accuse(0), nil
+		if role == record.Lazy {
+			return (*vote.Outputs)(bytes.Repeat([]byte{guess}, len(vote.Outputs{}))), nil
 		}
-		return check()
+		return nil, nil
 	}
 	return p
+}
+
+// openedBy returns the outputs that a cheat opens.
+func (c cast) openedBy(sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
+	honest, err := puzzle.New(sealed.GetParams().GetPuzzle(), sealed.GetParams().GetCost())
+	if err != nil {
+		return nil, err
+	}
+	job := puzzle.NewJob(c.network, sealed.GetNumber(), sealed.GetChallenge(), check.Host[:])
+	work, outputs := pad(c.roles[check.Host], honest), new(vote.Outputs)
+	for sample, unit := range puzzle.Pick(sealed.GetSeal().GetId(), check.Host[:], check.Score) {
+		output := work.Unit(job, unit)
+		outputs.Set(sample, output[:])
+	}
+	return outputs, nil
+}
+
+func pad(role record.Role, work puzzle.Puzzle) padded {
+	if role == record.Fake {
+		return padded{work, 1}
+	}
+	return padded{work, 10}
 }
 
 // padded leaves one unit in every few undone.
@@ -73,9 +105,14 @@ type actor struct {
 }
 
 func (a actor) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	if a.role == record.Vanish {
+	if a.role == record.Vanish && r.GetOpening().GetEpoch()%2 == 0 {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if rand.N(2) == 0 {
+		if err := client.Pause(ctx, rand.N(openingSpread), nil); err != nil {
+			return nil, err
+		}
 	}
 	return a.Client.PostOpening(ctx, r)
 }
@@ -87,11 +124,10 @@ func (a actor) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.Pos
 		a.awaitDeadline(ctx, r.GetBallot().GetEpoch())
 		return a.Client.PostBallot(ctx, r)
 	}
-	response, err := a.Client.PostBallot(ctx, r)
-	if a.role == record.Rogue && err == nil {
-		a.misvote(ctx, r.GetBallot())
+	if a.role == record.Rogue {
+		return a.misvote(ctx, r)
 	}
-	return response, err
+	return a.Client.PostBallot(ctx, r)
 }
 
 func (a actor) awaitDeadline(ctx context.Context, epoch uint64) {
@@ -103,14 +139,22 @@ func (a actor) awaitDeadline(ctx context.Context, epoch uint64) {
 	}
 }
 
-// misvote sends a ballot again, and then two whose votes must not count. The record holds the answers.
-func (a actor) misvote(ctx context.Context, sent *pb.Ballot) {
-	contrary, elsewhere := proto.CloneOf(sent), proto.CloneOf(sent)
-	contrary.Choices = slices.Repeat([]uint64{protocol.Accuse(1)}, len(sent.GetChoices()))
-	for i := range elsewhere.GetClaims() {
-		elsewhere.Claims[i]++
+// altered returns a ballot, signed anew, with each of its votes changed.
+func (a actor) altered(sent *pb.Ballot, change func(place, tag []byte)) *pb.Ballot {
+	ballot := proto.CloneOf(sent)
+	for v := range slices.Chunk(ballot.GetVotes(), vote.Size) {
+		change(v[:placeSize], v[placeSize:])
 	}
-	for _, ballot := range []*pb.Ballot{sent, a.signer.Ballot(contrary), a.signer.Ballot(elsewhere)} {
-		_, _ = a.Client.PostBallot(ctx, &pb.PostBallotRequest{Ballot: ballot})
-	}
+	return a.signer.Ballot(ballot)
+}
+
+// misvote posts a ballot among others whose votes should not count. The record holds the answers.
+func (a actor) misvote(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
+	post := func(ballot *pb.Ballot) { _, _ = a.Client.PostBallot(ctx, &pb.PostBallotRequest{Ballot: ballot}) }
+	post(a.altered(r.GetBallot(), func(_, tag []byte) { clear(tag) }))
+	response, err := a.Client.PostBallot(ctx, r)
+	post(r.GetBallot())
+	post(a.altered(r.GetBallot(), func(_, tag []byte) { tag[0]++ }))
+	post(a.altered(r.GetBallot(), func(place, _ []byte) { place[placeSize-1] ^= 1 }))
+	return response, err
 }

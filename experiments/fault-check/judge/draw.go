@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/aes"
-	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	"sort"
@@ -20,7 +19,7 @@ func (e *epoch) draw(round uint32, size uint64) [][]string {
 		}
 	}
 	claims := uint64(len(e.claimants))
-	encrypt := drawCipher(e.GetSeal().GetId(), uint64(round), claims, size, total)
+	encrypt := drawCipher(hash("draw", e.GetSeal().GetId(), uint64(round), claims, size, total))
 	word := func(i uint64) uint64 { return encrypt(0, i/2)[i%2] }
 	committees := make([][]string, claims)
 	for claim := range claims {
@@ -44,17 +43,9 @@ func below(word, n uint64) uint64 {
 	return high
 }
 
-func drawCipher(sealID []byte, integers ...uint64) func(a, b uint64) [2]uint64 {
+func drawCipher(key []byte) func(a, b uint64) [2]uint64 {
 	order := binary.BigEndian
-	var framed []byte
-	for _, field := range []string{"assay/1/draw", string(sealID)} {
-		framed = append(order.AppendUint32(framed, uint32(len(field))), field...)
-	}
-	for _, n := range integers {
-		framed = order.AppendUint64(framed, n)
-	}
-	key := sha256.Sum256(framed)
-	cipher, _ := aes.NewCipher(key[:]) // it fails only on a key of another length
+	cipher, _ := aes.NewCipher(key) // it fails only on a key of another length
 	return func(a, b uint64) [2]uint64 {
 		block := order.AppendUint64(order.AppendUint64(nil, a), b)
 		cipher.Encrypt(block, block)

@@ -24,12 +24,18 @@ type epoch struct {
 	hosts         map[string]*pb.HostRecord
 	named         map[string]*pb.HostRecord
 	claimants     map[uint64]*pb.HostRecord
-	// committees has the key in each slot. judgeVotes fills it in, and votes.
+	network       []byte
+	// claims is what the judge makes of each claim, by index. judgeOpenings fills it in.
+	claims []*claim
+	// judgeVotes fills in the rest: the key in each slot, each slot's position by round, the votes that count, and
+	// the receipt that each ballot should get, by signature.
 	committees map[panel][]string
-	votes      map[voter]vote
+	positions  map[uint32][]int
+	votes      map[place]vote
+	receipts   map[string]*pb.Receipt
 }
 
-// loadEpochs reads the keepers' copies of each epoch, which must all be there and be the same.
+// loadEpochs reads the keepers' copies of each epoch, which must all be there and be the same, proofs included.
 func (j *judge) loadEpochs(dir string) error {
 	network, err := client.ReadNetwork(filepath.Join(dir, "network.json"))
 	if err != nil {
@@ -52,6 +58,8 @@ func (j *judge) loadEpochs(dir string) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", paths[0], err)
 		}
+		e.network = hash("network",
+			[]byte(network.GetName()), network.GetGroupKey(), network.GetOperatorKey(), network.GetGenesisHash())
 		if last := j.epochs[number-1]; last != nil {
 			j.expect("P7", proto.Equal(last.after, e.before), "epoch %d does not start where the last one ended", number)
 		}

@@ -1,5 +1,5 @@
 // Command judge holds a fault check's record against the promises, and exits 1 if one is broken or untested.
-// It takes only the message types from Assay: the draw, the count and the sums are its own.
+// It takes only the message types from Assay: the puzzle, the draw, the count and the sums are its own.
 package main
 
 import (
@@ -22,7 +22,10 @@ import (
 const shown = 3
 
 // required are the promises that every run must test.
-var required = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "money", "once", "fresh"}
+var required = []string{
+	"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10",
+	"cover", "fresh", "money", "once", "pay", "proof", "secret", "weight",
+}
 
 // fault is a line of faults.jsonl.
 type fault struct {
@@ -31,7 +34,7 @@ type fault struct {
 	Since, At int64
 	// Broken marks a stall, or a process that ended by itself.
 	Broken int
-	// KeepsPlaces marks a run in which only the whole record fails.
+	// KeepsPlaces marks a run whose faults may cost no honest host its place or its pay.
 	KeepsPlaces int `json:"keeps_places"`
 }
 
@@ -67,12 +70,15 @@ func main() {
 	orders := j.judgeOrders()
 	for _, number := range slices.Sorted(maps.Keys(j.epochs)) {
 		e := j.epochs[number]
+		j.judgeOpenings(e)
 		j.judgeVotes(e)
 		j.judgeOutcomes(e)
+		j.judgePay(e)
 		j.judgeMoney(e, orders)
 	}
 	j.judgePosts()
 	j.judgeReads()
+	j.judgeSecrecy()
 	j.judgeFaults()
 	if !j.report() {
 		os.Exit(1)
@@ -121,13 +127,16 @@ func (j *judge) judgeFaults() {
 }
 
 func (j *judge) report() bool {
-	failed := 0
+	failed, relayed := 0, 0
 	for _, c := range j.calls {
 		if c.Response == nil {
 			failed++
+		} else if _, streamed := c.Response.(*pb.Fact); c.Keeper == 0 && !streamed {
+			relayed++
 		}
 	}
-	fmt.Printf("%d calls (%d failed), %d epochs, %d facts\n", len(j.calls), failed, len(j.epochs), len(j.facts))
+	fmt.Printf("%d calls (%d failed, %d answered through relays), %d epochs, %d facts\n",
+		len(j.calls), failed, relayed, len(j.epochs), len(j.facts))
 	for _, promise := range required {
 		if j.judged[promise] == 0 {
 			j.expect(promise, false, "nothing was observed")

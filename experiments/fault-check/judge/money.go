@@ -25,9 +25,18 @@ func (j *judge) judgeMoney(e *epoch, orders map[string]*order) {
 			}
 		}
 	}
+	for _, a := range e.before.GetAccounts() {
+		paid, owed := e.hosts[string(a.GetKey())].GetPayout().GetBackPay(), a.GetUnpaid()
+		if e.GetRules() >= 3 {
+			want[string(a.GetKey())] += owed
+			j.expect("money", e.hosts[string(a.GetKey())] == nil || paid == owed,
+				"epoch %d: %s got %d of its unpaid %d", e.GetNumber(), a.GetName(), paid, owed)
+		}
+	}
 	for key, h := range e.hosts {
 		j.judgePayout(e, h)
-		want[key] += h.GetPayout().GetReward() - h.GetPayout().GetFee() - h.GetPayout().GetBurnt()
+		p := h.GetPayout()
+		want[key] += p.GetReward() - p.GetFee() - p.GetBurnt()
 	}
 	got, sum := holdings(e.after)
 	for key, amount := range want {
@@ -43,17 +52,12 @@ func (j *judge) judgeMoney(e *epoch, orders map[string]*order) {
 
 func (j *judge) judgePayout(e *epoch, h *pb.HostRecord) {
 	p, claim, role := h.GetPayout(), h.GetClaim(), record.RoleOf(h.GetName())
-	var fee uint64
-	if claim != nil {
-		fee = e.GetParams().GetFee()
-	}
-	j.expect("money", p.GetFee() == fee, "epoch %d: %s paid a fee of %d", e.GetNumber(), h.GetName(), p.GetFee())
-	if role.Pads() && claim.GetOpenedAt() != 0 {
+	if claim != nil && e.claims[claim.GetIndex()].untrue() {
 		j.expect("money", p.GetBurnt() >= claim.GetBond() && p.GetReward() == 0,
 			"epoch %d: %s cheated, and got %v", e.GetNumber(), h.GetName(), p)
 	}
-	// Rules 1 burnt the bond of an unopened claim.
-	if role.MayLoseBond() || e.GetRules() < 2 && role == record.Vanish {
+	// Under rules 2 a lazy validator voted valid.
+	if role.Pads() || role == record.Cartel || e.GetRules() < 3 && role == record.Lazy {
 		return
 	}
 	j.expect("P10", p.GetBurnt() == 0 && p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED,

@@ -2,17 +2,16 @@ package main
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
-	"kestrelgrid.example/assay/experiments/fault-check/record"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // judgePosts checks that all that hosts were told is saved is on the final record.
 func (j *judge) judgePosts() {
 	fates := map[string]int{}
-	receipts := map[string]*pb.Receipt{}
 	for _, c := range j.calls {
 		if c.Response == nil {
 			continue
@@ -30,26 +29,20 @@ func (j *judge) judgePosts() {
 			if e := j.settled(r.GetOpening().GetEpoch()); e != nil {
 				h := e.hosts[string(r.GetOpening().GetHost())]
 				j.expect("P5", h.GetClaim().GetOpenedAt() != 0, "epoch %d: %s's opening is lost", e.GetNumber(), h.GetName())
+				if sent := r.GetOpening().GetProofDigest(); sent != nil && h.GetClaim() != nil {
+					kept := sha256.Sum256(e.claims[h.GetClaim().GetIndex()].opening.GetProof())
+					j.expect("proof", bytes.Equal(sent, kept[:]), "epoch %d: %s's proof is lost", e.GetNumber(), h.GetName())
+				}
 			}
 		case *pb.PostBallotRequest:
 			receipt := c.Response.(*pb.PostBallotResponse).GetReceipt()
-			if first := receipts[string(receipt.GetBallotHash())]; first.GetIndex() != 0 && receipt.GetIndex() != 0 {
-				same := first.GetIndex() == receipt.GetIndex() && first.GetStamp() == receipt.GetStamp()
-				j.expect("P5", same && slices.Equal(first.GetFates(), receipt.GetFates()),
-					"a ballot got receipts for entries %d and %d", first.GetIndex(), receipt.GetIndex())
-				continue
-			}
-			receipts[string(receipt.GetBallotHash())] = receipt
-			for i, fate := range receipt.GetFates() {
+			j.judgeReceipt(r.GetBallot(), receipt)
+			for _, fate := range receipt.GetFates() {
 				fates[pb.Word(fate)]++
-				if fate == pb.Fate_FATE_COUNTED {
-					j.judgeCounted(r.GetBallot(), i, receipt)
-				}
 			}
 		}
 	}
 	fmt.Println("votes with a receipt:", fates)
-	j.judgeSteadiness()
 }
 
 // settled returns the epoch of a confirmed post, which must be on the record.
@@ -60,51 +53,24 @@ func (j *judge) settled(number uint64) *epoch {
 	return j.epochs[number]
 }
 
-func (j *judge) judgeCounted(ballot *pb.Ballot, i int, receipt *pb.Receipt) {
+// judgeReceipt holds a receipt against the judge's own count of the log.
+func (j *judge) judgeReceipt(ballot *pb.Ballot, got *pb.Receipt) {
 	e := j.settled(ballot.GetEpoch())
 	if e == nil {
 		return
 	}
-	v := voter{panel{ballot.GetRound(), ballot.GetClaims()[i]}, string(ballot.GetValidator())}
-	name := e.hosts[v.key].GetName()
-	j.expect("P2", slices.Contains(e.committees[v.panel], v.key) && receipt.GetStamp() <= e.deadlineOf(v.round),
-		"epoch %d: %s's vote on %+v counted, though late or from outside", e.GetNumber(), name, v.panel)
-	want := vote{markOf(ballot.GetChoices()[i]), receipt.GetIndex(), receipt.GetStamp()}
-	j.expect("P5", e.votes[v] == want, "epoch %d: %s's vote on %+v was confirmed as %+v, and the log has %+v",
-		e.GetNumber(), name, v.panel, want, e.votes[v])
-}
-
-// judgeSteadiness checks that no host but a rogue signed two different votes on a claim, whatever was done to it.
-func (j *judge) judgeSteadiness() {
-	type subject struct {
-		seal, key string
-		claim     uint64
+	name, want := e.hosts[string(ballot.GetValidator())].GetName(), e.receipts[string(ballot.GetSignature())]
+	if got.GetIndex() == 0 {
+		j.expect("P5", !slices.Contains(got.GetFates(), pb.Fate_FATE_COUNTED), "%s's vote counted outside the log", name)
+		return
 	}
-	choices := map[subject]uint64{}
-	see := func(ballot *pb.Ballot) {
-		e := j.epochs[ballot.GetEpoch()]
-		if e == nil || record.RoleOf(e.hosts[string(ballot.GetValidator())].GetName()) == record.Rogue {
-			return
-		}
-		for i, choice := range ballot.GetChoices() {
-			s := subject{string(ballot.GetSealId()), string(ballot.GetValidator()), ballot.GetClaims()[i]}
-			if earlier, voted := choices[s]; voted {
-				j.expect("steady", earlier == choice, "epoch %d: %s voted %d and %d on claim %d",
-					e.GetNumber(), e.hosts[s.key].GetName(), earlier, choice, s.claim)
-			}
-			choices[s] = choice
-		}
-	}
-	for _, c := range j.calls {
-		if r, ok := c.Request.(*pb.PostBallotRequest); ok {
-			see(r.GetBallot())
-		}
-	}
-	for _, e := range j.epochs {
-		for _, entry := range e.entries {
-			for _, command := range entry.GetBatch().GetCommands() {
-				see(command.GetBallot())
-			}
-		}
-	}
+	j.expect("P5", got.GetIndex() == want.GetIndex() && got.GetStamp() == want.GetStamp(),
+		"epoch %d: %s has a receipt for entry %d, and the log has its ballot in %d",
+		e.GetNumber(), name, got.GetIndex(), want.GetIndex())
+	// Of a ballot under rules 2 the judge knows only which votes count.
+	same := slices.EqualFunc(got.GetFates(), want.GetFates(), func(a, b pb.Fate) bool {
+		return a == b || b == pb.Fate_FATE_UNSPECIFIED && a != pb.Fate_FATE_COUNTED
+	})
+	j.expect("P2", same, "epoch %d: %s was told %v, and the log gives %v",
+		e.GetNumber(), name, got.GetFates(), want.GetFates())
 }

@@ -18,7 +18,7 @@ func progress(epoch uint64, attempt uint32, phase pb.Phase) uint64 {
 
 // judgeReads holds every answer against the final record, and against what any reader had seen before it was asked for.
 func (j *judge) judgeReads() {
-	var facts, phases, seals highWater
+	var facts, phases, seals, exports highWater
 	for _, c := range j.calls {
 		switch r := c.Response.(type) {
 		case *pb.Fact:
@@ -26,22 +26,28 @@ func (j *judge) judgeReads() {
 			j.expect("P4", r.GetSeq() == cursor, "keeper %d streamed fact %d for %d", c.Keeper, r.GetSeq(), cursor)
 			j.judgeFact(c, r, &facts)
 		case *pb.GetVerdictResponse:
+			j.judgeFact(c, r.GetAcceptance(), &facts)
 			j.judgeFact(c, r.GetVerdict(), &facts)
 			j.judgeFact(c, r.GetResolution(), &facts)
 		case *pb.GetEpochResponse:
 			phases.add(c.End, progress(r.GetEpoch().GetNumber(), r.GetEpoch().GetAttempt(), r.GetEpoch().GetPhase()))
+		case *pb.ExportResponse:
+			exports.add(c.End, c.Request.(*pb.ExportRequest).GetEpoch())
 		case *pb.GetCommitteeResponse:
 			seals.add(c.End, c.Request.(*pb.GetCommitteeRequest).GetEpoch())
 			j.judgeCommittee(c, r)
 		}
 	}
 	factsBefore, phaseBefore, sealBefore := facts.before(), phases.before(), seals.before()
+	exportedBefore := exports.before()
 	for _, c := range j.calls {
 		if request, ok := c.Request.(*pb.GetVerdictRequest); ok {
 			j.judgeAbsence(c, request, factsBefore(c.Start))
 		}
 		if r, ok := c.Response.(*pb.GetEpochResponse); ok {
 			j.judgeEpochRead(c, r.GetEpoch(), phaseBefore(c.Start), sealBefore(c.Start))
+			j.expect("secret", r.GetEpoch().GetNumber() > exportedBefore(c.Start),
+				"epoch %d was exported while it was open", r.GetEpoch().GetNumber())
 		}
 	}
 }
@@ -72,6 +78,7 @@ func (j *judge) judgeAbsence(c record.Call, request *pb.GetVerdictRequest, known
 	answer, _ := c.Response.(*pb.GetVerdictResponse)
 	for _, pair := range [][2]*pb.Fact{
 		{answer.GetVerdict(), h.GetClaim().GetVerdict()}, {answer.GetResolution(), h.GetClaim().GetResolution()},
+		{answer.GetAcceptance(), h.GetClaim().GetAcceptance()},
 	} {
 		if got, final := pair[0], pair[1]; got != nil || final != nil && final.GetSeq() < known {
 			j.expect("P4", proto.Equal(got, final), "at %d keeper %d gave %v for fact %d, when %d facts had been seen",

@@ -17,13 +17,14 @@ const (
 	Real    Role = "real"
 	Leaver  Role = "leaver"
 	Silent  Role = "silent"  // never votes
-	Vanish  Role = "vanish"  // never opens its claim
+	Fickle  Role = "fickle"  // does not vote in every third epoch
+	Vanish  Role = "vanish"  // does not open its claim in every other epoch
 	Late    Role = "late"    // votes after the deadline
-	Rogue   Role = "rogue"   // follows each ballot with a contradicting one, and one on other claims
+	Rogue   Role = "rogue"   // sends each ballot with zero tags, twice as it is, with other tags, and for other slots
 	Fake    Role = "fake"    // does none of its work
 	Inflate Role = "inflate" // does nine tenths of it
-	Lazy    Role = "lazy"    // votes valid unchecked
-	Accuser Role = "accuser" // accuses every claim
+	Lazy    Role = "lazy"    // guesses the outputs
+	Cartel  Role = "cartel"  // in every third epoch, from the first, votes with the outputs that cheats open
 )
 
 // RoleOf returns the role of the named host.
@@ -35,8 +36,8 @@ func RoleOf(name string) Role {
 // Pads reports whether the role's claims are false.
 func (r Role) Pads() bool { return r == Fake || r == Inflate }
 
-// MayLoseBond reports whether the role makes false claims or votes.
-func (r Role) MayLoseBond() bool { return r.Pads() || r == Lazy || r == Accuser }
+// VotesTruly reports whether all that the role signs comes from its own right checks.
+func (r Role) VotesTruly() bool { return r != Lazy && r != Cartel && r != Rogue }
 
 // Host is a row of a run's hosts.csv.
 type Host struct {

@@ -30,8 +30,9 @@ var (
 type watcher struct {
 	calls *record.Writer
 	hosts []record.Host
-	// roaming moves between keepers, as a market's own client would. Each of pinned calls one keeper.
+	// roaming moves between keepers, and relayed between relays if there are any. Each of pinned calls one keeper.
 	roaming  *client.Client
+	relayed  *client.Client
 	pinned   []*client.Client
 	operator protocol.Signer
 	view     view
@@ -54,8 +55,12 @@ func run() error {
 		return err
 	}
 	go w.follow(ctx, 0, w.roaming)
+	go w.follow(ctx, 0, w.relayed)
+	go w.learnRelays(ctx)
+	w.poll(ctx, w.relayed)
 	for i, c := range w.pinned {
 		go w.follow(ctx, uint64(i+1), c)
+		go w.pollStatus(ctx, c)
 		w.poll(ctx, c)
 	}
 	if err := w.trade(ctx, playing); err != nil {
@@ -83,7 +88,10 @@ func newWatcher() (*watcher, error) {
 	if w.calls, err = record.Create(*dir, "watch"); err != nil {
 		return nil, err
 	}
-	options := client.Options{Observe: w.note}
+	if w.relayed, err = client.New(network, client.Options{Observe: w.note}); err != nil {
+		return nil, err
+	}
+	options := client.Options{Observe: w.note, Direct: true}
 	for _, keeper := range network.GetKeepers() {
 		c, err := client.New(network, options)
 		if err != nil {

@@ -89,11 +89,12 @@ func (w *watcher) sign(order *pb.Order) *pb.Order {
 	return w.operator.Order(order)
 }
 
-// offer sends an order once, to any one keeper.
+// offer sends an order to any one keeper, or through a relay.
 func (w *watcher) offer(ctx context.Context, order *pb.Order) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, _ = w.pinned[rand.N(len(w.pinned))].PostOrder(ctx, &pb.PostOrderRequest{Order: order})
+	routes := append([]*client.Client{w.relayed}, w.pinned...)
+	_, _ = routes[rand.N(len(routes))].PostOrder(ctx, &pb.PostOrderRequest{Order: order})
 }
 
 // insist sends an order until it is carried out or refused for good.

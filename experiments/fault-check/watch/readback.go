@@ -17,7 +17,7 @@ import (
 // readBackPatience is how long the keepers get to serve their epochs.
 const readBackPatience = time.Minute
 
-// readBack saves each keeper's own export of the epochs up to last. The judge misses any that fails.
+// readBack saves each keeper's own export of the epochs up to last, with the proofs. The judge misses any that fails.
 func (w *watcher) readBack(ctx context.Context, last uint64) error {
 	for i, c := range w.pinned {
 		ctx, cancel := context.WithTimeout(ctx, readBackPatience)
@@ -42,7 +42,7 @@ func (w *watcher) readBack(ctx context.Context, last uint64) error {
 
 func export(ctx context.Context, c *client.Client, epoch uint64) ([]byte, error) {
 	var data bytes.Buffer
-	for item, err := range c.ExportWithoutOpenings(ctx, epoch) {
+	for item, err := range c.Export(ctx, epoch) {
 		if err == nil {
 			_, err = protodelim.MarshalTo(&data, item)
 		}

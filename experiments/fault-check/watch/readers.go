@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	pollPause = 50 * time.Millisecond
+	pollPause     = 50 * time.Millisecond
+	snoopPause    = 500 * time.Millisecond
+	snoopedClaims = 16
 	// rewind is how many facts a broken stream reads again.
 	rewind = 100
 )
@@ -85,30 +87,66 @@ func (w *watcher) follow(ctx context.Context, keeper uint64, c *client.Client) {
 	}
 }
 
-// poll starts one keeper's readers. Their answers go to the record, which is judged afterwards.
-func (w *watcher) poll(ctx context.Context, c *client.Client) {
-	repeat := func(read func(context.Context)) {
-		for client.Pause(ctx, pollPause, nil) == nil {
-			call, cancel := context.WithTimeout(ctx, callTimeout)
-			read(call)
-			cancel()
-		}
+// repeat makes a read again and again.
+func repeat(ctx context.Context, pause time.Duration, read func(context.Context)) {
+	for client.Pause(ctx, pause, nil) == nil {
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		read(call)
+		cancel()
 	}
-	go repeat(func(ctx context.Context) {
+}
+
+func (w *watcher) pollStatus(ctx context.Context, c *client.Client) {
+	repeat(ctx, pollPause, func(ctx context.Context) {
 		if status, err := c.GetStatus(ctx, &pb.GetStatusRequest{}); err == nil {
 			w.view.seeStatus(status)
 		}
 	})
-	go repeat(func(ctx context.Context) { _, _ = c.GetEpoch(ctx, &pb.GetEpochRequest{}) })
-	go repeat(func(ctx context.Context) {
+}
+
+// learnRelays keeps the relayed client's list of relays up to date.
+func (w *watcher) learnRelays(ctx context.Context) {
+	repeat(ctx, snoopPause, func(ctx context.Context) { _, _ = w.relayed.Watch(ctx, &pb.WatchRequest{}) })
+}
+
+// snoop asks all that might give away an output of the open epoch.
+func (w *watcher) snoop(ctx context.Context, c *client.Client) {
+	open, _ := w.view.latest()
+	if open.GetSeal().GetClaims() == 0 {
+		return
+	}
+	epoch, host := open.GetNumber(), w.hosts[rand.N(len(w.hosts))].Name
+	claims := make([]uint32, snoopedClaims)
+	for i := range claims {
+		claims[i] = rand.N(open.GetSeal().GetClaims())
+	}
+	_, _ = c.GetBriefs(ctx, &pb.GetBriefsRequest{Epoch: epoch, Round: 1 + rand.N[uint32](2), Claims: claims})
+	_, _ = c.ListHosts(ctx, &pb.ListHostsRequest{Epoch: epoch, Claims: claims})
+	_, _ = c.GetHost(ctx, &pb.GetHostRequest{Epoch: epoch, Host: host})
+	_, _ = c.ListHistory(ctx, &pb.ListHistoryRequest{Host: host, PageSize: 1})
+	_, _ = c.GetProgress(ctx, &pb.GetProgressRequest{Epoch: epoch})
+	for item, err := range c.ExportWithoutOpenings(ctx, epoch) {
+		if err == nil {
+			now := time.Now()
+			w.calls.Note(client.Attempt{Request: &pb.ExportRequest{Epoch: epoch}, Response: item, Start: now, End: now})
+		}
+		break
+	}
+}
+
+// poll starts one client's readers. Their answers go to the record, which is judged afterwards.
+func (w *watcher) poll(ctx context.Context, c *client.Client) {
+	go repeat(ctx, snoopPause, func(ctx context.Context) { w.snoop(ctx, c) })
+	go repeat(ctx, pollPause, func(ctx context.Context) { _, _ = c.GetEpoch(ctx, &pb.GetEpochRequest{}) })
+	go repeat(ctx, pollPause, func(ctx context.Context) {
 		_, _ = c.GetAccounts(ctx, &pb.GetAccountsRequest{Hosts: []string{record.Source, record.Counter}})
 	})
-	go repeat(func(ctx context.Context) {
+	go repeat(ctx, pollPause, func(ctx context.Context) {
 		if _, fact := w.view.latest(); fact != nil {
 			_, _ = c.GetVerdict(ctx, &pb.GetVerdictRequest{Epoch: fact.GetEpoch(), Host: hex.EncodeToString(fact.GetHost())})
 		}
 	})
-	go repeat(func(ctx context.Context) {
+	go repeat(ctx, pollPause, func(ctx context.Context) {
 		open, _ := w.view.latest()
 		epoch, host := 1+rand.N(max(open.GetNumber(), 1)), w.hosts[rand.N(len(w.hosts))].Name
 		_, _ = c.GetVerdict(ctx, &pb.GetVerdictRequest{Epoch: epoch, Host: host})
