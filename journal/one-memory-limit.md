@@ -66,7 +66,8 @@ half of which read nothing. Everything shares one 32-core machine, with `GOMAXPR
 | 230 | 0.45 | 1.52 | 284, 412 |
 | 280 | 0.47 | 1.97 | 293, 397 |
 | falling from 46 to 13 | 0.30 | 0.49 | 283, 387 |
-LASTROW
+| 105 to 270, after the last change to the queue | 0.80 | 1.03 | 301, 414 |
+
 The first two miss the bar of twice the calm time. Hosts run at nice 10 and got few cores then: in the second run, the unflooded first
 epoch also took over a second. A profile of that run shows a flooded keeper at 0.86 cores, for a share of 1.
 

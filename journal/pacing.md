@@ -8,7 +8,8 @@ keepers that were short of cores. Past its capacity a keeper finished less, not 
 ## One queue
 
 A post waits in one fair queue. Workers take up to 64 at a time, preview them on the ledger's view, verify their signatures
-together, and submit them. The preview comes at the last moment, so the second one is gone, and copies of a post find the first applied.
+together, and submit them. The preview comes at the last moment, so the second one is gone.
+That let a fifth copy of a post into the log on a busy machine, so a post is still previewed again if its key had one applied meanwhile.
 A caller waits for any number of posts on one counter, so a relay's batch needs no goroutine for each.
 
 Waiting wastes nothing, and a refusal wastes an upload. So a post is refused only if it would wait over 20 s, of the 30 s that a client gives it.

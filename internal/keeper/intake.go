@@ -2,8 +2,10 @@ package keeper
 
 import (
 	"context"
+	"encoding/binary"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -35,6 +37,8 @@ var (
 type intake struct {
 	queue    *admit.Queue[*post]
 	underWay admit.Quota[poster]
+	// lastApplied holds, by a key's first two bytes, the log index by which its last post was applied.
+	lastApplied [1 << 16]atomic.Uint64
 }
 
 // poster is a key, with its ballots counted apart from its other posts.
@@ -82,7 +86,7 @@ func (k *Keeper) take(batch []*admit.Ticket[*post]) {
 		case !p.result.Changes:
 			finish(ticket)
 		default:
-			k.submit(p, verified[i], func() { finish(ticket) })
+			k.submit(p, verified[i], view, func() { finish(ticket) })
 		}
 	}
 	k.events.toPropose.send()
@@ -96,7 +100,7 @@ func (p *post) preview(view *ledger.View) {
 
 // submit proposes a post, and calls finish once it has its result. Its key's quota
 // stays taken until then, even if the client leaves.
-func (k *Keeper) submit(p *post, verified ledger.Verified, finish func()) {
+func (k *Keeper) submit(p *post, verified ledger.Verified, previewed *ledger.View, finish func()) {
 	who, quota := poster{key: p.signer, ballot: p.command.GetBallot() != nil}, int64(postsPerKey)
 	if who.ballot {
 		quota = ballotsPerKey
@@ -106,7 +110,18 @@ func (k *Keeper) submit(p *post, verified ledger.Verified, finish func()) {
 		finish()
 		return
 	}
+	// A copy of the post may have been applied while this one was verified.
+	lastApplied := &k.intake.lastApplied[binary.BigEndian.Uint16(p.signer[:])]
+	if lastApplied.Load() > previewed.Index() {
+		p.preview(k.core.View())
+	}
+	if !p.result.Changes {
+		k.intake.underWay.Return(who)
+		finish()
+		return
+	}
 	k.core.Submit(verified, func(result ledger.Result) {
+		lastApplied.Store(k.core.View().Index())
 		k.intake.underWay.Return(who)
 		p.result = result
 		finish()
