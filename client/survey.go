@@ -53,8 +53,10 @@ func KeeperState(s *pb.GetStatusResponse) string {
 		return "recovering"
 	case !s.GetReady() && s.GetRemoved():
 		return "removed"
-	case !s.GetReady() && s.GetLeader() != 0:
+	case !s.GetReady() && s.GetLeader() != 0 && s.GetApplied() < s.GetCommit():
 		return "catching up"
+	case !s.GetReady() && s.GetLeader() != 0:
+		return "stalled"
 	case !s.GetReady():
 		return "no quorum"
 	case !s.GetHoldsShare():

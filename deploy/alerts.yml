@@ -1,5 +1,7 @@
 # Prometheus alert rules for one network. They expect the scrape jobs
-# assay-keeper and assay-host, as docs/monitoring.md sets them up.
+# assay-keeper, assay-relay and assay-host, as docs/monitoring.md sets them up.
+# increase() misses what a process counts before its first scrape. So a rule on
+# a rare event also fires if a process that is younger than its range has any.
 groups:
   - name: assay-keeper
     rules:
@@ -26,16 +28,25 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The open epoch is due and not held, but has not begun."}
       - alert: AssayEpochOverdue
+        # Phase 3 ends at the seal. After the deadline, keepers may need time for their checks.
         expr: >-
-          max((assay_keeper_record_time_seconds - assay_keeper_deadline_seconds > assay_keeper_epoch_length_seconds)
-          and assay_keeper_deadline_seconds > 0 and assay_keeper_ready == 1)
+          max(((assay_keeper_record_time_seconds - assay_keeper_seal_seconds > 60 and assay_keeper_phase == 3)
+          or (assay_keeper_record_time_seconds - assay_keeper_deadline_seconds > assay_keeper_epoch_length_seconds
+          and assay_keeper_deadline_seconds > 0)) and assay_keeper_ready == 1)
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The open epoch is long past its deadline."}
-      - alert: AssayWeightsCarriedOver
-        expr: max(assay_keeper_carried_epochs and assay_keeper_ready == 1) > 0
+        annotations: {summary: "The open epoch is long past its seal or its deadline."}
+      - alert: AssayWeightUnbacked
+        expr: max(assay_keeper_unbacked_weight_ratio and assay_keeper_ready == 1) > 0.05
         labels: {severity: page}
-        annotations: {summary: "Over a tenth of the weight was absent, so the old weights were carried over."}
+        annotations: {summary: "Over 5% of the weight had no accepted work behind it at the last settlement."}
+      - record: assay:work_rate
+        expr: max by (puzzle) (assay_keeper_work_rate and ignoring(puzzle) assay_keeper_ready == 1)
+      - alert: AssayWorkFell
+        # A slow flood never leaves 5% unbacked, because weight follows the scores down.
+        expr: assay:work_rate < 0.9 * max_over_time(assay:work_rate[1w])
+        labels: {severity: page}
+        annotations: {summary: "Accepted work is over 10% under its peak of the last week."}
       - alert: AssayKeeperDown
         expr: up{job="assay-keeper"} == 0 or (assay_keeper_ready == 0 unless assay_keeper_removed == 1)
         for: 5m
@@ -51,7 +62,9 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} keeps restarting. Its log says why."}
       - alert: AssayKeeperDamagedShare
-        expr: increase(assay_keeper_damaged_shares_total[1h]) > 0
+        expr: >-
+          increase(assay_keeper_damaged_shares_total[1h]) > 0
+          or assay_keeper_damaged_shares_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} made a bad partial signature. Test its memory."}
       - alert: AssayKeeperHasNoShare
@@ -70,21 +83,46 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} keeps turning requests away."}
       - alert: AssayManyUndecided
-        # A claim that is never opened is undecided too, whoever votes, so those are taken off.
+        # An upheld claim is a sound one that was undecided. Fakes and unopened claims play no part.
         expr: >-
-          max((assay_keeper_epoch_counts{of="undecided"} - ignoring(of) assay_keeper_epoch_counts{of="claims"}
-          + ignoring(of) assay_keeper_epoch_counts{of="opened"}) / ignoring(of) assay_keeper_epoch_counts{of="opened"}
+          max(assay_keeper_settled_counts{of="upheld"} / ignoring(of) assay_keeper_settled_counts{of="accepted"}
           and assay_keeper_ready == 1) > 0.1
         labels: {severity: ticket}
-        annotations: {summary: "Over a tenth of opened claims are undecided: much weight is silent."}
+        annotations: {summary: "Over a tenth of the last epoch's accepted claims were undecided: much weight is silent."}
+      - alert: AssayProofsLost
+        expr: assay_keeper_unfound_proofs > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Keeper {{ $labels.instance }} lacks proofs that no keeper within reach has."}
       - alert: AssayCertificateExpiring
         expr: assay_keeper_certificate_expiry_seconds - time() < 60 * 86400
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} has under 60 days left. Run assay keepers renew."}
+  - name: assay-relay
+    rules:
+      - alert: AssayNoRelay
+        expr: count(up{job="assay-relay"}) unless max(assay_relay_ready) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No relay is ready."}
+      - alert: AssayRelayDown
+        expr: up{job="assay-relay"} == 0 or assay_relay_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Relay {{ $labels.instance }} is down, or no keeper feeds it."}
+      - alert: AssayRelayOverloaded
+        expr: sum by (instance) (rate(assay_relay_turned_away_total[5m])) > 10
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Relay {{ $labels.instance }} keeps turning requests away."}
+      - alert: AssayRelayCertificateExpiring
+        expr: assay_relay_certificate_expiry_seconds - time() < 60 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "Relay {{ $labels.instance }} has under 60 days left. Add a new relay, and remove it."}
   - name: assay-host
     rules:
       - alert: AssayHostCutOff
-        expr: up{job="assay-host"} == 0 or assay_host_contact_age_seconds > 120
+        expr: up{job="assay-host"} == 0 or (assay_host_contact_age_seconds > 120 unless assay_host_outdated == 1)
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Host {{ $labels.instance }} is down or reaches no keeper."}
@@ -102,14 +140,22 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Host {{ $labels.instance }} does not know the network's rules. Upgrade it."}
       - alert: AssayHostMiscomputes
-        expr: increase(assay_host_faults_total[1h]) > 0
+        expr: >-
+          increase(assay_host_faults_total[1h]) > 0
+          or assay_host_faults_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: page}
         annotations: {summary: "Host {{ $labels.instance }} got two results for one computation. Test its hardware."}
   - name: assay-node
     rules:
+      - alert: AssayNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"assay-host|assay-relay"}[1h]) > 3
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps restarting. Its log says why."}
+      - record: assay:log_dropped_lines_total
+        expr: assay_keeper_log_dropped_lines_total or assay_relay_log_dropped_lines_total or assay_host_log_dropped_lines_total
       - alert: AssayLogDropped
         expr: >-
-          increase(assay_keeper_log_dropped_lines_total[15m]) > 0
-          or increase(assay_host_log_dropped_lines_total[15m]) > 0
+          increase(assay:log_dropped_lines_total[15m]) > 0
+          or assay:log_dropped_lines_total > 0 and time() - process_start_time_seconds < 900
         labels: {severity: ticket}
         annotations: {summary: "Nothing reads the log of {{ $labels.instance }}, so it drops lines."}

@@ -1,48 +1,26 @@
 package deploy
 
 import (
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/host"
-	"kestrelgrid.example/assay/internal/host/monitor"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/pki"
 )
 
-func get[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-type idleHost struct{}
-
-func (idleHost) Status() host.Status      { return host.Status{} }
-func (idleHost) Counters() *host.Counters { return new(host.Counters) }
-
-// keeperMetrics returns the /metrics of a cluster's first keeper.
-func keeperMetrics(c *keepertest.Cluster) string {
-	transport := &http.Transport{TLSClientConfig: get(pki.ClientConfig(c.Authority.CertPEM)), DisableKeepAlives: true}
-	web := &http.Client{Transport: transport}
-	response, err := web.Get("https://" + c.Network.GetKeepers()[0].GetAddress() + "/metrics")
-	get(0, err)
-	defer response.Body.Close()
-	return string(get(io.ReadAll(response.Body)))
-}
-
-// freshMetrics returns the /metrics of a keeper and of a host that have just started.
-func freshMetrics(t *testing.T) string {
-	hosts := httptest.NewRecorder()
-	monitor.Metrics(idleHost{}).ServeHTTP(hosts, httptest.NewRequest(http.MethodGet, "/metrics", nil))
-	return keeperMetrics(keepertest.New(t, keepertest.Options{})) + hosts.Body.String()
+// allMetrics returns the /metrics of a keeper, a relay and a host, once an epoch has settled.
+func allMetrics(t *testing.T) (keeper, relay, hosts string) {
+	n := newNetwork(t, keepertest.Options{})
+	n.Play()
+	n.Until("the keeper reports the settled epoch", func() bool {
+		keeper = n.nodes[0].metrics()
+		return strings.Contains(keeper, "assay_keeper_settled_counts")
+	})
+	return keeper, n.addRelay().metrics(), n.addHost(0, host.Plan{}, nil).metrics()
 }
 
 // names returns, sorted, the distinct texts that a pattern's group matches.
@@ -54,32 +32,45 @@ func names(pattern, text string) (found []string) {
 	return slices.Compact(found)
 }
 
-func TestThePageListsExactlyTheMetricsAndAlertsThatExist(t *testing.T) {
-	page := string(get(os.ReadFile("../docs/monitoring.md")))
-	for _, lists := range [][2][]string{
-		{names(`# TYPE (assay_\w+)`, freshMetrics(t)), names("`(assay_\\w+)", page)},
-		{names(`alert: (\w+)`, string(get(os.ReadFile("alerts.yml")))), names("`(Assay\\w+)", page)},
-	} {
-		exist, listed := lists[0], lists[1]
-		for _, name := range exist {
-			if !slices.Contains(listed, name) {
-				t.Errorf("docs/monitoring.md lacks %s", name)
-			}
+func readText(path string) string { return string(get(os.ReadFile(path))) }
+
+func wantSame(t *testing.T, where string, exist, listed []string) {
+	t.Helper()
+	for _, name := range exist {
+		if !slices.Contains(listed, name) {
+			t.Errorf("%s lacks %s", where, name)
 		}
-		for _, name := range listed {
-			if !slices.Contains(exist, name) {
-				t.Errorf("docs/monitoring.md lists %s, which does not exist", name)
-			}
+	}
+	for _, name := range listed {
+		if !slices.Contains(exist, name) {
+			t.Errorf("%s has %s, which does not exist", where, name)
 		}
-		if len(exist) == 0 {
-			t.Error("found nothing to look for")
-		}
+	}
+	if len(exist) == 0 {
+		t.Error("found nothing to look for")
 	}
 }
 
-func TestAlertsUseOnlyMetricsThatAFreshNodeServes(t *testing.T) {
-	served := freshMetrics(t)
-	used := regexp.MustCompile(`assay_\w+(\{.*?\})?`).FindAllString(string(get(os.ReadFile("alerts.yml"))), -1)
+func TestThePageListsExactlyTheMetricsAndAlertsThatExist(t *testing.T) {
+	const where = "docs/monitoring.md"
+	page := readText("../" + where)
+	keeper, relay, hosts := allMetrics(t)
+	// The page lists once, with a star, what keepers and relays both serve.
+	both := strings.ReplaceAll(page, "`assay_*_", "`assay_keeper_") + strings.ReplaceAll(page, "`assay_*_", "`assay_relay_")
+	// A relay has no series of calls until it has had one.
+	relay += "# TYPE assay_relay_requests_total\n# TYPE assay_relay_request_duration_seconds\n"
+	wantSame(t, where, names(`# TYPE (assay_\w+)`, keeper+relay+hosts), names("`(assay_\\w+)", both))
+	wantSame(t, where, names(`alert: (\w+)`, readText("alerts.yml")), names("`(Assay\\w+)", page))
+
+	_, counts, _ := strings.Cut(page, "| `of` | count |")
+	counts, _, _ = strings.Cut(counts, "\n\n")
+	wantSame(t, where, names(`of="(\w+)"`, keeper), names("`(\\w+)`", counts))
+}
+
+func TestAlertsUseOnlyMetricsThatNodesServe(t *testing.T) {
+	keeper, relay, hosts := allMetrics(t)
+	served := keeper + relay + hosts
+	used := regexp.MustCompile(`assay_\w+(\{.*?\})?`).FindAllString(readText("alerts.yml"), -1)
 	for _, series := range used {
 		if !strings.Contains(served, "\n"+series+" ") && !strings.Contains(served, "\n"+series+"{") {
 			t.Errorf("no node serves %s", series)
@@ -88,4 +79,12 @@ func TestAlertsUseOnlyMetricsThatAFreshNodeServes(t *testing.T) {
 	if len(used) == 0 {
 		t.Error("the rules use no metric")
 	}
+}
+
+func TestEveryAlertIsRaisedByATestWithRealNodes(t *testing.T) {
+	var tests string
+	for _, path := range get(filepath.Glob("live_*_test.go")) {
+		tests += readText(path)
+	}
+	wantSame(t, "live_*_test.go", names(`alert: (\w+)`, readText("alerts.yml")), names(`"(Assay\w+)"`, tests))
 }

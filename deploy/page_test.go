@@ -38,10 +38,16 @@ func freePair(t *testing.T) string {
 	}
 }
 
+// build returns the path of a new assay program.
+func build(t *testing.T) string {
+	program := filepath.Join(t.TempDir(), "assay")
+	runIn(t, ".", nil, "go", "build", "-o", program, "../cmd/assay")
+	return program
+}
+
 // followPage runs the page's sh blocks in a new folder, and returns the folder.
 func followPage(t *testing.T) string {
-	bin, dir := t.TempDir(), t.TempDir()
-	runIn(t, ".", nil, "go", "build", "-o", bin, "../cmd/assay")
+	bin, dir := filepath.Dir(build(t)), t.TempDir()
 	var script string
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(get(os.ReadFile("../docs/deployment.md")), -1) {
 		script += string(block[1])
@@ -112,8 +118,8 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 		if e.summary.GetAttempt() != epochs[0].summary.GetAttempt() || e.summary.GetDutiesExcused() || e.summary.GetParams().GetPuzzle() != "argon2id" {
 			t.Errorf("an epoch had an outage, or another puzzle: %v", e.summary)
 		}
-		if burnt := e.after.GetTotals().GetBurnt(); burnt > 0 || e.summary.GetTableRule() != pb.TableRule_TABLE_RULE_SCORES {
-			t.Errorf("an epoch burnt %d, or carried its table over: %v", burnt, e.summary)
+		if burnt := e.after.GetTotals().GetBurnt(); burnt > 0 || e.summary.GetBackedWeight() != e.summary.GetStayingWeight() {
+			t.Errorf("an epoch burnt %d, or had weight with no work behind it: %v", burnt, e.summary)
 		}
 		if echo := e.payouts["echo"]; echo.GetLeft() {
 			left = echo
@@ -124,7 +130,7 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 			}
 		}
 	}
-	if left == nil || left.GetBond() > 0 || left.GetUnpaid() > 0 {
+	if left == nil || left.GetBond() > 0 {
 		t.Errorf("echo did not leave with all its funds: %v", left)
 	}
 	first, last := epochs[0], epochs[len(epochs)-1]

@@ -7,7 +7,7 @@ import (
 )
 
 func TestUnitsRestartAfterAnyUnaskedExit(t *testing.T) {
-	for _, node := range []string{"keeper", "host"} {
+	for _, node := range []string{"keeper", "relay", "host"} {
 		unit := string(get(os.ReadFile("systemd/assay-" + node + ".service")))
 		for _, setting := range []string{"Restart=always", "StartLimitIntervalSec=0"} {
 			if !strings.Contains(unit, "\n"+setting+"\n") {

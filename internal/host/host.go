@@ -32,6 +32,7 @@ type Host struct {
 	counters Counters
 	outputs  writer
 	receipts receipts
+	started  time.Time
 
 	view atomic.Pointer[view]
 	term atomic.Pointer[term]
@@ -49,7 +50,7 @@ type Host struct {
 // New returns a host that is ready to run.
 func New(config Config) *Host {
 	config.setDefaults()
-	h := &Host{config: config, signer: protocol.Signer{Network: config.Network, Key: config.Key}, log: config.Log}
+	h := &Host{config: config, signer: protocol.Signer{Network: config.Network, Key: config.Key}, log: config.Log, started: time.Now()}
 	h.outputs = writer{
 		pool: config.Pool, log: h.log, warning: "cannot save the outputs",
 		advice: "Claims go on, but a restart would compute them again. " + adviceDisk,

@@ -16,7 +16,7 @@ type Status struct {
 	Left time.Duration
 	// NextWork is the least time until another work phase begins.
 	NextWork time.Duration
-	// Silence is the time since a keeper last answered a Watch, to within seconds.
+	// Silence is the time since a keeper last answered a Watch, to within seconds, or since the start if none has.
 	Silence time.Duration
 	// Units have been computed, and Score is claimed on the record.
 	Units, Score uint64
@@ -44,7 +44,7 @@ func (h *Host) Status() Status {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	v, t := h.view.Load(), h.term.Load()
-	s := Status{Leaving: v.leaving, Outdated: v.rulesDiffer}
+	s := Status{Leaving: v.leaving, Outdated: v.rulesDiffer, Silence: time.Since(h.started)}
 	if t == nil {
 		return s
 	}

@@ -99,7 +99,7 @@ func (b *addressBook) serveContacts(w http.ResponseWriter, _ *http.Request) {
 func (b *addressBook) askAround(ctx context.Context) error {
 	for pause(ctx, askInterval, nil) {
 		var heard []*pb.Keeper
-		if !b.ready() {
+		if !b.upToDate(b.moment()) {
 			answers, err := askPeers[pb.Roster](ctx, b.Keeper, b.contacts(), contactsPath)
 			if err != nil {
 				b.log.Debug("not every keeper gave its contacts", "reason", err)

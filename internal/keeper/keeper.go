@@ -242,7 +242,7 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	k.events.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.archiveSettled, k.watchLeader, k.watchProgress, k.prover.Run, k.awaitHalt,
-		k.book.follow, k.book.askAround, k.followRoster, k.tendShares, k.proofs.Run, k.gatherProofs, k.takePosts,
+		k.book.follow, k.book.askAround, k.followRoster, k.tendShares, k.proofs.Run, k.gatherProofs, k.takePosts, k.metrics.epochs.follow,
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },
 	} {

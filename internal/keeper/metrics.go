@@ -6,9 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"kestrelgrid.example/assay/internal/spool"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -17,6 +15,7 @@ const metricsPrefix = "assay_keeper_"
 // metrics are one keeper's, so that several keepers can share a process.
 type metrics struct {
 	registry                      *prometheus.Registry
+	epochs                        *epochCollector
 	reruns                        prometheus.Counter
 	proposalErrors, damagedShares prometheus.Counter
 }
@@ -25,15 +24,15 @@ type metrics struct {
 func newMetrics(k *Keeper) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	with := promauto.With(prometheus.WrapRegistererWithPrefix(metricsPrefix, registry))
+	prefixed, epochs := prometheus.WrapRegistererWithPrefix(metricsPrefix, registry), &epochCollector{keeper: k}
+	prefixed.MustRegister(epochs)
+	with := promauto.With(prefixed)
 	for _, g := range slices.Concat(replicaGauges(k), rosterGauges(k), epochGauges(k)) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: g.name, Help: g.help}, g.read)
 	}
-	registerCounts(k, with)
-	with.NewCounterFunc(counter("log_dropped_lines_total", "Lines of output that nobody read in time."),
-		func() float64 { return float64(spool.Dropped()) })
 	return &metrics{
 		registry:       registry,
+		epochs:         epochs,
 		reruns:         with.NewCounter(counter("reruns_total", "Rulings that this keeper worked out.")),
 		proposalErrors: with.NewCounter(counter("proposal_errors_total", "Failed tries to propose.")),
 		damagedShares:  with.NewCounter(counter("damaged_shares_total", "Its partial signatures that did not verify.")),
@@ -88,6 +87,7 @@ func epochGauges(k *Keeper) []gauge {
 		{"epoch", "The open epoch.", func() float64 { return float64(open().GetNumber()) }},
 		{"phase", "Its phase, numbered as in the schema.", func() float64 { return float64(open().GetPhase()) }},
 		{"due_seconds", "When it is to begin, or was to.", func() float64 { return seconds(open().GetDueAt()) }},
+		{"seal_seconds", "When its work phase ends, or 0.", func() float64 { return seconds(open().GetSealAt()) }},
 		{"deadline_seconds", "Its deadline, or 0.", func() float64 { return seconds(open().GetDeadline()) }},
 		{"held", "1 if the operator's hold covers it.", func() float64 {
 			e := open()
@@ -97,29 +97,11 @@ func epochGauges(k *Keeper) []gauge {
 			p := open().GetParams()
 			return seconds(p.GetWorkMs() + p.GetValidationMs() + p.GetEscalationMs())
 		}},
-		{"carried_epochs", "Settlements in a row that carried old weights over, as much weight was absent.",
+		{"carried_epochs", "Settlements in a row at which the old weights stood, for lack of any score.",
 			func() float64 { return float64(open().GetCarriedEpochs()) }},
 		{"unfound_proofs", "Proofs that it lacks, and that no keeper within reach had.",
 			func() float64 { return float64(k.proofs.Progress().Unfound) }},
 		{"archived_epoch", "The last epoch in the archive.", func() float64 { return float64(k.archived.Load()) }},
-	}
-}
-
-// registerCounts adds a series for each number in the open epoch's Counts.
-func registerCounts(k *Keeper, with promauto.Factory) {
-	fields := new(pb.Counts).ProtoReflect().Descriptor().Fields()
-	for i := range fields.Len() {
-		field := fields.Get(i)
-		if field.Kind() != protoreflect.Uint32Kind && field.Kind() != protoreflect.Uint64Kind {
-			continue
-		}
-		options := prometheus.GaugeOpts{
-			Name: "epoch_counts", Help: "The open epoch's running counts.",
-			ConstLabels: prometheus.Labels{"of": string(field.Name())},
-		}
-		with.NewGaugeFunc(options, func() float64 {
-			return float64(k.announced.Load().epoch.GetCounts().ProtoReflect().Get(field).Uint())
-		})
 	}
 }
 

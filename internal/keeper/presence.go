@@ -1,17 +1,12 @@
 package keeper
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/replica"
-	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -94,43 +89,6 @@ func (k *Keeper) enterService(ctx context.Context) {
 	}
 	k.presence.begin()
 	k.log.Info("serving", "leader", k.replica.Status().Leader)
-}
-
-// ready reports whether the keeper has a leader, and keeps up with it.
-func (k *Keeper) ready() bool {
-	moment := k.moment()
-	return k.presence.active() && k.keepingUp.active() && moment.Ready() && !moment.Lagging
-}
-
-// waiting says what is amiss, if anything. A keeper that has been removed hears nobody, and that is no fault.
-func (k *Keeper) waiting(status replica.Status) string {
-	if last := k.announced.Load(); last.removed && status.Leader == 0 {
-		return fmt.Sprintf("this keeper has been removed; the keepers are now %v", setup.IDs(last.roster.GetKeepers()))
-	}
-	return status.Waiting
-}
-
-// health says why the keeper is not ready, or why the record makes no progress although it has a leader.
-func (k *Keeper) health() error {
-	if !k.ready() {
-		return k.unavailable()
-	}
-	if waiting := k.replica.Status().Waiting; waiting != "" {
-		return errors.New(waiting)
-	}
-	return nil
-}
-
-// unavailable is the refusal of a keeper that cannot reach a quorum, or keep up with it.
-func (k *Keeper) unavailable() error {
-	status := k.replica.Status()
-	reason := cmp.Or(k.waiting(status), "no quorum has confirmed that this keeper is up to date")
-	if status.Leader == 0 && !status.Lagging && !k.announced.Load().removed {
-		reason = "this keeper has no quorum: " + reason
-	}
-	// The longer the trouble has lasted, the less a quick retry is likely to gain.
-	retryAfter := min(max(k.presence.endedFor()/2, shortestRetry), longestRetry)
-	return &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: reason, RetryAfterMs: retryAfter.Milliseconds()}
 }
 
 // barrier returns once all that was committed before the call is applied here.

@@ -63,11 +63,15 @@ func parseHost(text string) (string, error) {
 }
 
 func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	trouble, waiting := s.health(), s.proofsNote()
+	if trouble != nil {
+		waiting = trouble.Error()
+	}
 	moment, last := s.moment(), s.announced.Load()
 	return &pb.GetStatusResponse{
 		Keeper: s.ID(), Leader: moment.Leader, Term: moment.Term, Applied: moment.Applied, Commit: moment.Commit,
-		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: cmp.Or(s.waiting(moment.Status), s.proofsNote()),
-		Ready: s.ready(), Removed: last.removed, HoldsShare: s.holdsShare(last.roster),
+		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: waiting,
+		Ready: trouble == nil, Removed: last.removed, HoldsShare: s.holdsShare(last.roster),
 		Epoch: last.epoch, Roster: last.roster, AppliedAt: last.stamp, Now: moment.Record,
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
 		StartId: s.startID, NetworkId: s.networkID(),

@@ -88,7 +88,7 @@ func (k *Keeper) tendShares(ctx context.Context) error {
 			continue
 		}
 		// Until it is ready, a keeper may be replaying rosters that are long gone.
-		if !k.ready() && protocol.FindKeeper(roster.GetKeepers(), k.ID()) != nil {
+		if !k.upToDate(k.moment()) && protocol.FindKeeper(roster.GetKeepers(), k.ID()) != nil {
 			continue
 		}
 		if err := k.adopt(ctx, roster); err != nil {

@@ -12,7 +12,7 @@ import (
 
 const metricsPrefix = "assay_relay_"
 
-// metrics are one relay's, besides those of its server. docs/relays.md lists them.
+// metrics are one relay's, besides those of its server. docs/monitoring.md lists them.
 type metrics struct {
 	registry                          *prometheus.Registry
 	questions, batches, failedBatches *prometheus.CounterVec
@@ -33,6 +33,9 @@ func newMetrics(r *Relay) *metrics {
 		return 1
 	})
 	gauge("epoch", "The open epoch in its copy.", func() float64 { return float64(r.state.Load().epoch.GetNumber()) })
+	gauge("certificate_expiry_seconds", "When its TLS certificate expires.", func() float64 {
+		return float64(r.identity.TLS.Certificates[0].Leaf.NotAfter.Unix())
+	})
 	gauge("feed_age_seconds", "Time since a keeper last fed it.", func() float64 { return time.Since(r.state.Load().fedAt).Seconds() })
 	gauge("keepers_ready", "Keepers that it reaches, and that are ready.", r.sumOverKeepers(func(u *uplink) float64 {
 		if u.condition() != ready {

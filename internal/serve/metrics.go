@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/spool"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -35,6 +36,8 @@ func newMetrics(s *Server) *metrics {
 			prometheus.CounterOpts{Name: "turned_away_total", Help: "Requests refused unread."}, []string{"lane"}),
 	}
 	with.NewGauge(prometheus.GaugeOpts{Name: "memory_limit_bytes", Help: "The memory limit."}).Set(float64(s.config.Memory))
+	with.NewCounterFunc(prometheus.CounterOpts{Name: "log_dropped_lines_total", Help: "Lines of output that nobody read in time."},
+		func() float64 { return float64(spool.Dropped()) })
 	for pool, name := range admit.PoolNames {
 		m.showFullness(name, func() float64 { return s.memory.Fullness(admit.Pool(pool)) })
 	}

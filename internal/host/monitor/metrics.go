@@ -33,7 +33,7 @@ var gauges = []struct {
 		func(s status) float64 { return float64(s.Epoch.GetPhase()) }},
 	{"seconds_left", "Time until the epoch is due, is sealed or has its deadline.",
 		func(s status) float64 { return s.Left.Seconds() }},
-	{"contact_age_seconds", "Time since a keeper last said where the epoch stands.",
+	{"contact_age_seconds", "Time since a keeper last said where the epoch stands, or since the start.",
 		func(s status) float64 { return s.Silence.Seconds() }},
 	{"score", "The score claimed in the open epoch.", func(s status) float64 { return float64(s.Score) }},
 	{"opened", "1 once the claim is opened.", func(s status) float64 { return flag(s.Opened) }},

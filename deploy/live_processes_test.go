@@ -1,0 +1,72 @@
+//go:build external && linux
+
+package deploy
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+)
+
+// spawn runs a node as a process whose log nobody reads, and returns once it has dropped a line.
+func (n *network) spawn(as *node, program string, args ...string) (stop func()) {
+	reader, writer, err := os.Pipe()
+	get(0, err)
+	get(0, reader.Close())
+	defer writer.Close()
+	process := exec.CommandContext(n.t.Context(), program, args...)
+	process.Stderr = writer
+	get(0, process.Start())
+	dropped := strings.ReplaceAll(as.job, "-", "_") + "_log_dropped_lines_total"
+	n.Until("the process has dropped a line", func() bool { return as.value(dropped) > 0 })
+	return func() {
+		get(0, process.Process.Kill())
+		_ = process.Wait() // it reports the kill
+	}
+}
+
+func TestProcessesThatKeepRestartingOrDropTheirLogAlert(t *testing.T) {
+	t.Parallel()
+	program := build(t)
+	n := newNetwork(t, keepertest.Options{})
+	n.Stop(1)
+	file, dir := n.Layout.Network(), t.TempDir()
+	runIn(t, ".", nil, program, "host", "init", "--dir", filepath.Join(dir, "host"))
+	address := freePair(t)
+	for _, c := range []struct {
+		node  *node
+		args  []string
+		alert string
+	}{
+		{
+			secureNode("assay-keeper", address, n.Authority.CertPEM),
+			[]string{"keeper", "--keys", string(n.Layout.Keys(1)), "--data", n.Layout.Data(1), "--listen", address, "--peer-listen", freePair(t)},
+			"AssayKeeperRestarting",
+		},
+		{
+			&node{job: "assay-host", url: "http://" + address, web: &http.Client{Transport: new(http.Transport)}},
+			[]string{"host", "--dir", filepath.Join(dir, "host"), "--metrics", address},
+			"AssayNodeRestarting",
+		},
+	} {
+		p := &prometheus{t: t, nodes: &[]*node{c.node}, start: time.Now()}
+		for start := range 5 {
+			stop := n.spawn(c.node, program, append(c.args, "--network", file)...)
+			if c.node.job == "assay-keeper" {
+				n.await(c.node, "assay_keeper_ready", 1)
+			}
+			p.scrape(1)
+			stop()
+			if start == 0 {
+				p.wantFiring("AssayLogDropped")
+			}
+		}
+		p.wantFiring("AssayLogDropped", c.alert)
+	}
+}

@@ -1,0 +1,89 @@
+package keeper
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// rereadGap is the wait after the last settled epoch could not be read.
+const rereadGap = time.Minute
+
+var (
+	openCounts    = prometheus.NewDesc("epoch_counts", "The open epoch's running counts.", []string{"of"}, nil)
+	settledCounts = prometheus.NewDesc("settled_counts", "The last settled epoch's counts.", []string{"of"}, nil)
+	unbackedRatio = prometheus.NewDesc("unbacked_weight_ratio",
+		"The share of the weight that had no accepted work behind it at the last settlement.", nil, nil)
+	workRate = prometheus.NewDesc("work_rate",
+		"All pace of the last settled epoch, times the cost, for each second of its work phase.", []string{"puzzle"}, nil)
+)
+
+// epochCollector reports on the open epoch and on the one before it. What is known only
+// at an epoch's end would be gone from the open one before any scrape saw it.
+type epochCollector struct {
+	keeper  *Keeper
+	settled atomic.Pointer[pb.Epoch]
+}
+
+func (c *epochCollector) Describe(to chan<- *prometheus.Desc) {
+	for _, desc := range []*prometheus.Desc{openCounts, settledCounts, unbackedRatio, workRate} {
+		to <- desc
+	}
+}
+
+func (c *epochCollector) Collect(to chan<- prometheus.Metric) {
+	open, settled := c.keeper.announced.Load().epoch, c.settled.Load()
+	collectCounts(to, openCounts, open.GetCounts())
+	// Older rules have no pace, and another meaning for backed weight.
+	if settled.GetNumber()+1 != open.GetNumber() || protocol.RulesOf(settled) < protocol.Version3 {
+		return
+	}
+	collectCounts(to, settledCounts, settled.GetCounts())
+	staying, params := settled.GetStayingWeight(), settled.GetParams()
+	unbacked := float64(staying-settled.GetBackedWeight()) / float64(max(staying, 1))
+	to <- prometheus.MustNewConstMetric(unbackedRatio, prometheus.GaugeValue, unbacked)
+	// The ledger converts weights by the same ratios when the cost or the work phase changes.
+	rate := float64(settled.GetTotalPace()) * float64(params.GetCost()) / seconds(params.GetWorkMs())
+	to <- prometheus.MustNewConstMetric(workRate, prometheus.GaugeValue, rate, params.GetPuzzle())
+}
+
+// collectCounts sends a series for each number in counts.
+func collectCounts(to chan<- prometheus.Metric, desc *prometheus.Desc, counts *pb.Counts) {
+	message := counts.ProtoReflect()
+	fields := message.Descriptor().Fields()
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		if field.Kind() == protoreflect.Uint32Kind || field.Kind() == protoreflect.Uint64Kind {
+			to <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(message.Get(field).Uint()), string(field.Name()))
+		}
+	}
+}
+
+// follow keeps the last settled epoch at hand, so that no scrape waits for the archive.
+func (c *epochCollector) follow(ctx context.Context) error {
+	k := c.keeper
+	for {
+		revised := k.events.revised.wait()
+		if last := k.openEpoch() - 1; last != c.settled.Load().GetNumber() {
+			c.read(last)
+		}
+		if !pause(ctx, rereadGap, revised) {
+			return nil
+		}
+	}
+}
+
+func (c *epochCollector) read(number uint64) {
+	epoch, err := c.keeper.core.Epoch(number)
+	if err != nil {
+		c.keeper.log.Warn("cannot read the last settled epoch for the metrics", "epoch", number, "reason", err)
+		return
+	}
+	c.settled.Store(epoch.Summary())
+}
