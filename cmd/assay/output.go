@@ -18,7 +18,7 @@ const flushLimit = time.Second
 // services are the commands that run until they are stopped, and whose output is only a log.
 // What any other command prints is its result, so it waits for its reader and ends with it.
 var services = []string{
-	"assay keeper", "assay host", "assay host leave", "assay swarm", "assay observe", "assay explore",
+	"assay keeper", "assay relay", "assay host", "assay host leave", "assay swarm", "assay observe", "assay explore",
 }
 
 // spoolOutput keeps a service from waiting for the readers of its standard output
