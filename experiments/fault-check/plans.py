@@ -1,4 +1,4 @@
-"""Which faults come when. A delay of 1 to 5 s into validation meets votes in flight."""
+"""Which faults come when. A delay of up to 4 s into validation meets openings in flight, and up to 6 s votes."""
 
 import signal
 import time
@@ -10,7 +10,7 @@ from time import sleep
 
 from faults import copy_disk, disk_full, disk_hung, disk_replaced, power_cut
 from faults import dropped, killed, log_blocked, paused, throttled
-from rig import HOST_MACHINES, KEEPERS, Command, Node, Rig, run
+from rig import HOST_MACHINES, KEEPERS, RELAYS, Command, Node, Rig, run
 
 Plan = Callable[[Rig, Path], None]
 VOUCH_TRIES = 3
@@ -61,6 +61,51 @@ def processes(rig: Rig, _: Path) -> None:
         rig.reach("work", 1)
 
 
+def peaks(rig: Rig, _: Path) -> None:
+    """Keepers fail in the thick of the openings and ballots."""
+    rig.reach("validation", 0)
+    with power_cut(rig, rig.leader_first()[:2]):
+        sleep(2)
+    rig.await_health()
+    with paused(rig, keepers(rig, 1)):
+        sleep(4)
+    rig.reach("validation", 0.1)
+    with dropped(rig, [rig.leader], KEEPERS, both_ways=False):
+        sleep(3)
+    with dropped(rig, KEEPERS, [rig.leader], both_ways=False):
+        sleep(3)
+    rig.reach("validation", 6)  # the epoch in which the fickle are silent has no outage
+    with killed(rig, rig.hosts):
+        pass
+    rig.reach("validation", 1)
+    with power_cut(rig, KEEPERS), rig.without_quorum():
+        sleep(1)
+    rig.reach("validation", 1)
+    a, b, c, d, e = rig.leader_first()
+    with dropped(rig, [a, b], [c, d, e]), dropped(rig, [c, d], [e]), rig.without_quorum():
+        sleep(4)
+    with killed(rig, rig.relays):
+        sleep(1)
+
+
+def relays(rig: Rig, _: Path) -> None:
+    """Relays fail, but never all of them for long."""
+    rig.note("only relays fail", keeps_places=1)
+    first, second, _third = rig.relays
+    rig.reach("validation", 0)
+    with killed(rig, [first, second]):
+        sleep(3)
+    rig.reach("work", 8)
+    with paused(rig, [first]):
+        rig.reach("validation", 8)
+    rig.reach("validation", 0)
+    with dropped(rig, [second.machine], KEEPERS), dropped(rig, [first.machine], HOST_MACHINES, both_ways=False):
+        sleep(10)
+    rig.reach("validation", 1)
+    with killed(rig, rig.relays):
+        sleep(1)
+
+
 def elections(rig: Rig, _: Path) -> None:
     """The leader is paused just as the last one restarts, so all three keepers that have caught up must agree."""
     for _epoch in range(5):
@@ -94,10 +139,10 @@ def network(rig: Rig, _: Path) -> None:
     with dropped(rig, [a, b], [d, e]):  # c alone hears both sides
         sleep(10)
     rig.reach("work", 9)
-    with dropped(rig, KEEPERS, KEEPERS + HOST_MACHINES, percent=20):
+    with dropped(rig, KEEPERS, KEEPERS + RELAYS + HOST_MACHINES, percent=20):
         sleep(12)
     rig.reach("work", 9.5)
-    with dropped(rig, HOST_MACHINES, KEEPERS):
+    with dropped(rig, HOST_MACHINES, KEEPERS + RELAYS):
         rig.reach("work", 1)
     rig.reach("escalation", 3)
 
@@ -106,20 +151,20 @@ def forgetful_majority(rig: Rig, old_copy: bool) -> None:
     """Three keepers commit alone and die. One returns without those entries, to the two that never had them."""
     a, b, c, d, e = rig.leader_first()
     copy = copy_disk(rig, c) if old_copy else None
-    rig.reach("validation", 0.5)
+    rig.reach("validation", 0)
     with ExitStack() as down:
         with dropped(rig, [d, e], [a, b, c]):
-            sleep(5)
+            sleep(3)
             down.enter_context(killed(rig, [rig.keepers[a], rig.keepers[b]]))
             with disk_replaced(rig, c, copy):
                 pass
         with rig.without_quorum():
-            sleep(10)
+            sleep(8)
     rig.await_health()
 
 
 def disks(rig: Rig, _: Path) -> None:
-    rig.reach("validation", 2)
+    rig.reach("validation", 0)
     with disk_full(rig, rig.leader):
         sleep(5)
     rig.await_health()
@@ -196,7 +241,7 @@ def outages(rig: Rig, _: Path) -> None:
     rig.note("only outages follow", keeps_places=1)
     for phase, delay, length in (("work", 9.5, 8), ("validation", 0, 35), ("escalation", 1, 8)):
         rig.reach(phase, delay)
-        with dropped(rig, KEEPERS, KEEPERS + HOST_MACHINES), rig.without_quorum():
+        with dropped(rig, KEEPERS, KEEPERS + RELAYS + HOST_MACHINES), rig.without_quorum():
             sleep(length)
     for phase, delay, length in (("work", 9, 1), ("validation", 0, 12)):
         rig.reach(phase, delay)
@@ -209,20 +254,21 @@ def outages(rig: Rig, _: Path) -> None:
 
 
 def mixed(rig: Rig, _: Path) -> None:
-    """Rounds of four overlapping faults, drawn from the seed. At most one disk is old or empty at a time."""
+    """Rounds of five overlapping faults, drawn from the seed. At most one disk is old or empty at a time."""
     end, draw = time.time() + 200, rig.draw
     while time.time() < end:
         a, b, c, d, e = rig.leader_first()
         x, y, z = draw.sample([a, b, c], 3)
         copy = copy_disk(rig, x)
         sleep(draw.uniform(1, 8))
-        hosts, slowed = some_hosts(rig), [rig.keepers[y]]
+        hosts, slowed, relay = some_hosts(rig), [rig.keepers[y]], draw.choice(rig.relays)
         choices: list[list[AbstractContextManager[None]]] = [
             [disk_replaced(rig, x, copy), disk_replaced(rig, x, None), disk_full(rig, x), disk_hung(rig, x)],
             [power_cut(rig, [y]), power_cut(rig, [y, z]), paused(rig, slowed), throttled(rig, slowed)],
             [dropped(rig, [a, d], [b, c, e]), dropped(rig, [d], KEEPERS, both_ways=False),
-             dropped(rig, [e], HOST_MACHINES), dropped(rig, KEEPERS, KEEPERS, percent=15)],
+             dropped(rig, [e], RELAYS + HOST_MACHINES), dropped(rig, KEEPERS, KEEPERS, percent=15)],
             [killed(rig, hosts), paused(rig, hosts), throttled(rig, hosts), log_blocked(rig, hosts)],
+            [killed(rig, [relay]), paused(rig, [relay]), dropped(rig, [relay.machine], KEEPERS, both_ways=False)],
         ]
         with ExitStack() as faults:
             for kind in draw.sample(choices, len(choices)):
@@ -234,7 +280,7 @@ def mixed(rig: Rig, _: Path) -> None:
 
 
 def upgrade(phase: str, delay: float, stop: signal.Signals) -> Plan:
-    """The first release plays one epoch and part of another. Half the host processes are upgraded an epoch late."""
+    """The last release plays one epoch and part of another. Half the host processes are upgraded an epoch late."""
 
     def plan(rig: Rig, new: Path) -> None:
         rig.reach("escalation", 0)
@@ -245,7 +291,9 @@ def upgrade(phase: str, delay: float, stop: signal.Signals) -> Plan:
         rig.build = new
         for node in keepers(rig, 5) + prompt:
             node.start(new)
-        sleep(4)
+        rig.await_health()
+        rig.add_relays()
+        sleep(2)
         with power_cut(rig, [rig.leader]):
             sleep(1)
         rig.await_health()
@@ -257,15 +305,15 @@ def upgrade(phase: str, delay: float, stop: signal.Signals) -> Plan:
         rig.reach("validation", 2)
         with power_cut(rig, KEEPERS):
             sleep(1)
-        rig.reach("work", 1)
 
     return plan
 
 
 PLANS: dict[str, Plan] = {
-    plan.__name__: plan for plan in (calm, processes, elections, network, disks, repairs, outages, mixed)
+    plan.__name__: plan
+    for plan in (calm, peaks, relays, processes, elections, network, disks, repairs, outages, mixed)
 }
 PLANS["upgrade-in-work"] = upgrade("work", 8, signal.SIGKILL)
 PLANS["upgrade-at-seal"] = upgrade("validation", 0, signal.SIGKILL)
-PLANS["upgrade-in-votes"] = upgrade("validation", 4.5, signal.SIGKILL)
+PLANS["upgrade-in-votes"] = upgrade("validation", 3, signal.SIGKILL)
 PLANS["upgrade-in-escalation"] = upgrade("escalation", 2, signal.SIGTERM)

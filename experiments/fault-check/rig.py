@@ -1,4 +1,4 @@
-"""Five keepers and their hosts on one machine, each keeper with a network namespace and a disk of its own."""
+"""Five keepers, three relays and their hosts on one machine, in network namespaces. Each keeper has its own disk."""
 
 import contextlib
 import fcntl
@@ -16,12 +16,15 @@ from pathlib import Path
 KEEPERS = [1, 2, 3, 4, 5]
 # Machines are numbered too. These two hold the hosts. The operator and the readers sit on the bridge.
 HOST_MACHINES = [11, 12]
+RELAYS = [21, 22, 23]
 CROWDS = 4
 MIN_SCORE = 256
-WINDOWS = ["--work", "10s", "--validation", "20s", "--escalation", "10s"]
+WINDOWS = ["--work", "10s", "--validation", "16s", "--escalation", "10s"]
 # For each thousand hosts. The rest are honest.
 ROLES = {"real": 24, "leaver": 6, "silent": 30, "vanish": 5, "late": 3, "rogue": 10}
-ROLES |= {"fake": 20, "inflate": 20, "lazy": 5, "accuser": 3}
+ROLES |= {"fake": 20, "inflate": 40, "lazy": 20, "cartel": 40, "fickle": 20}
+# The percentage of the first weight table that some roles hold. The whale is one honest host.
+SHARES = {"cartel": 35, "fickle": 20, "honest-whale": 15}
 EXT4_IOC_SHUTDOWN, DROP_UNSYNCED = 0x8004587D, 2
 # The longest wait for a phase, or for the keepers to be well, before a run counts as stalled.
 PATIENCE_S = 180
@@ -43,18 +46,21 @@ def on(machine: int) -> Command:
 
 
 def found(folder: Path, assay: Path, hosts: int, seed: int, keepers: list[str]) -> dict[str, int]:
-    """Writes a network's folder, and returns each host's score. One honest host has a quarter of the weight."""
+    """Writes a network's folder, and returns each host's score."""
     draw = random.Random(seed)
     roles = [role for role, share in ROLES.items() for _ in range(max(1, share * hosts // 1000))]
     roles += ["honest"] * (hosts - len(roles) - 1)
     scores = {f"{role}-{i}": int(MIN_SCORE * min(draw.paretovariate(1.5), 50)) for i, role in enumerate(roles)}
-    scores["honest-whale"] = sum(scores.values()) // 3
+    scores["honest-whale"] = 0
+    groups = {role: [name for name in scores if name.startswith(role)] for role in SHARES}
+    rest = sum(score for name, score in scores.items() if not name.startswith(tuple(SHARES)))
+    for role, names in groups.items():
+        scores |= dict.fromkeys(names, rest * SHARES[role] // (100 - sum(SHARES.values())) // len(names))
     for part in ("calls", "copies", "logs"):
         (folder / part).mkdir(parents=True)
     rows = "".join(f"{name},{score},1000000000\n" for name, score in scores.items())
     (folder / "hosts.csv").write_text("name,weight,balance\n" + rows)
-    knows_period = "--period" in subprocess.check_output([assay, "init", "--help"], text=True)
-    settings = [*WINDOWS, "--cost", "4", "--min-score", str(MIN_SCORE), *(["--period", "1s"] if knows_period else [])]
+    settings = [*WINDOWS, "--cost", "4", "--min-score", str(MIN_SCORE), "--period", "1s"]
     run(assay, "init", "--deal", "--dir", folder, "--hosts", folder / "hosts.csv", *settings, *keepers)
     return scores
 
@@ -136,6 +142,7 @@ class Rig:
             arguments: Command = ["keeper", "--config", home / "keeper.toml", "--data", disk.data]
             self.keepers[k] = Node(folder, f"keeper-{k}", k, "assay", arguments)
             run("sync", "-f", disk.data)
+        self.relays: list[Node] = []
         self.hosts: list[Node] = []
         for part in range(CROWDS):
             arguments = ["--dir", folder, "--part", str(part), "--parts", str(CROWDS)]
@@ -146,16 +153,23 @@ class Rig:
                 arguments += ["--max-score", str(score)]
                 self.hosts.append(Node(folder, name, HOST_MACHINES[i % 2], "assay", arguments))
 
+    def add_relays(self) -> None:
+        run(self.build / "assay", "relays", "add", *self.network, *[f"{address(m)}:7400" for m in RELAYS])
+        for number, machine in enumerate(RELAYS, 1):
+            arguments: Command = ["relay", *self.network, "--keys", self.folder / f"relay-{number}", "--memory", "2GiB"]
+            self.relays.append(Node(self.folder, f"relay-{number}", machine, "assay", arguments))
+            self.relays[-1].start(self.build)
+
     def wire(self) -> None:
         Path("/run/netns").mkdir(exist_ok=True)
         run("mount", "-t", "tmpfs", "netns", "/run/netns")
         script = ["link set lo up", "link add hub type bridge", "link set hub up"]
         script += [f"addr add {address(100)}/24 dev hub"]
-        for m in KEEPERS + HOST_MACHINES:
+        for m in KEEPERS + HOST_MACHINES + RELAYS:
             script += [f"netns add m{m}", f"link add v{m} type veth peer name eth0 netns m{m}"]
             script += [f"link set v{m} master hub up"]
         run("ip", "-batch", "-", text="\n".join(script))
-        for m in KEEPERS + HOST_MACHINES:
+        for m in KEEPERS + HOST_MACHINES + RELAYS:
             script = ["link set lo up", f"addr add {address(m)}/24 dev eth0", "link set eth0 up"]
             run(*on(m), "ip", "-batch", "-", text="\n".join(script))
 

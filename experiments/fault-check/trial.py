@@ -32,13 +32,16 @@ def send_leavers_away(rig: Rig, assay: Path) -> None:
 def play(options: argparse.Namespace) -> None:
     build: Path = options.build
     rig = Rig(options.dir, options.old or build, options.hosts, options.seed)
-    nodes = [*rig.keepers.values(), *rig.hosts]
-    for node in nodes:
+    for node in rig.keepers.values():
         node.start(rig.build)
     rig.await_health()
+    if not options.old:
+        rig.add_relays()
+    for node in rig.hosts:
+        node.start(rig.build)
     watch = subprocess.Popen([build / "watch", "--dir", rig.folder], stdout=subprocess.PIPE, text=True)
     rig.follow(watch.stdout or [])
-    time.sleep(5)  # for the hosts to connect
+    time.sleep(2)  # for the hosts to connect
     run(rig.build / "assay", "release", *rig.network)
     threading.Thread(target=send_leavers_away, args=(rig, build / "assay"), daemon=True).start()
     try:
@@ -52,7 +55,7 @@ def play(options: argparse.Namespace) -> None:
         watch.wait(2 * PATIENCE_S)
     except subprocess.TimeoutExpired:
         rig.note("the last epoch did not settle", broken=1)
-    rig.stop(nodes)
+    rig.stop([*rig.keepers.values(), *rig.relays, *rig.hosts])
 
 
 def main() -> int:
@@ -63,8 +66,8 @@ def main() -> int:
     parser.add_argument("plan", choices=[*PLANS, "prepare"])
     parser.add_argument("dir", type=path, help="a new folder for the run")
     parser.add_argument("--build", type=path, required=True, help="a folder made by ./build")
-    parser.add_argument("--old", type=path, help="for an upgrade, the same for the first release")
-    parser.add_argument("--hosts", type=int, default=1000)
+    parser.add_argument("--old", type=path, help="for an upgrade, the same for the last release")
+    parser.add_argument("--hosts", type=int, default=300)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--keepers", nargs="+", metavar="HOST:PORT", help="for prepare, which only writes the folder")
     options = parser.parse_args()
