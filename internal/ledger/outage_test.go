@@ -126,3 +126,11 @@ func TestDutiesAreExcusedOnceOverAFiftiethOfTheWindowIsLost(t *testing.T) {
 		tr.wantSlots(owed, 0, tr.validators[1:]...)
 	}
 }
+
+func TestAnOutageInEscalationPutsOffAbandonmentByAsLong(t *testing.T) {
+	tr := sealedTrial(t, score)
+	tr.pastDeadline()
+	tr.outage(6000)
+	tr.Settle()
+	equal(t, "delay", tr.claim().GetResolution().GetStamp()-tr.epoch().Summary().GetSecondDeadline(), 6000)
+}

@@ -173,10 +173,14 @@ func (u upgraded) checkLateVotes() {
 		var want []pb.Fate
 		for _, p := range h.Places(first) {
 			position, _ := e.Claimant(p.Claim)
-			if recorded := e.Host(position).GetClaim().GetFirstVotes(); len(recorded) > 0 {
-				votes = append(votes, h.VoteOn(first, p, guessed))
-				want = append(want, map[bool]pb.Fate{true: pb.Fate_FATE_LATE, false: pb.Fate_FATE_DUPLICATE}[recorded[p.Slot] == protocol.SlotSilent])
+			recorded, fate := e.Host(position).GetClaim().GetFirstVotes(), pb.Fate_FATE_LATE
+			switch {
+			case len(recorded) == 0 && u.Now > e.Summary().GetMidpoint():
+				fate = pb.Fate_FATE_NOT_CALLED
+			case len(recorded) > 0 && recorded[p.Slot] != protocol.SlotSilent:
+				fate = pb.Fate_FATE_DUPLICATE
 			}
+			votes, want = append(votes, h.VoteOn(first, p, guessed)), append(want, fate)
 		}
 		if len(votes) > 0 {
 			wantFates(u.t, u.Log(h.BallotCommand(h.BallotOf(first, votes...)))[0], want...)
@@ -187,7 +191,7 @@ func (u upgraded) checkLateVotes() {
 func (u upgraded) checkEpoch(e ledger.Record) {
 	s, was := e.Summary(), u.old.Summary()
 	if !slices.EqualFunc(e.Facts()[:len(u.old.Facts())], u.old.Facts(), func(a, b *pb.Fact) bool { return proto.Equal(a, b) }) ||
-		was.GetSeal() != nil && !proto.Equal(s.GetSeal(), was.GetSeal()) || s.GetRules() != protocol.Version {
+		was.GetSeal() != nil && !proto.Equal(s.GetSeal(), was.GetSeal()) || s.GetRules() != protocol.Version || s.GetSettledAt() < u.old.GraceUntil {
 		u.t.Fatalf("the epoch was {%v}, and ends as {%v}", was, s)
 	}
 	for _, a := range u.old.Accounts {
@@ -215,20 +219,28 @@ func (u upgraded) checkHost(s *pb.Epoch, a *pb.Account, record *pb.HostRecord) {
 	}
 	isHonest, opened := honest(slices.Index(u.Hosts, u.hostOf(a))), claim.GetOpenedAt() != 0
 	isAccepted := protocol.Accepted(protocol.FinalFact(claim).GetOutcome())
+	valid, invalid := protocol.CountSlots(old.GetFirstVotes())
+	lacksQuorum := len(old.GetFirstVotes()) > 0 && max(valid, invalid) < 86
+	var runSince vote.Samples
+	for _, r := range claim.GetRulings() {
+		runSince = runSince.Union(vote.ParseSamples(r.GetClean())) // rulings of rules 2 have no such set
+	}
 	for broken, is := range map[string]bool{
-		"an honest host is punished":              isHonest && (p.GetBurnt() > 0 || p.GetOffence() != noOffence),
-		"an honest, opened claim is not accepted": isHonest && opened && !isAccepted,
-		"an unopened claim pays a fee":            !opened && p.GetFee() > 0,
-		"duties are not excused":                  p.GetSlotsOwed() != p.GetSlotsDone(),
-		"an accepted claim is not paid in full":   isHonest && isAccepted && p.GetReward() != 10*(4*p.GetPace()+min(p.GetWeight(), p.GetPace()))/5,
-		"a false claim is not punished":           claim.GetRuledFalse() && (p.GetBurnt() == 0 || p.GetReward() > 0),
-		"a claim is no longer false":              old.GetRuledFalse() && !claim.GetRuledFalse(),
-		"its recorded votes have changed":         !bytes.Equal(claim.GetFirstVotes(), old.GetFirstVotes()) || !bytes.Equal(claim.GetSecondVotes(), old.GetSecondVotes()),
-		"its verdict has changed":                 old.GetVerdict() != nil && !proto.Equal(claim.GetVerdict(), old.GetVerdict()),
-		"its back pay is not what was unpaid":     p.GetBackPay() != a.GetUnpaid(),
-		"its goodbye is forgotten":                p.GetLeft() != u.old.Leaving[protocol.Key(a.GetKey())],
-		"it has lost its name":                    record.GetName() != a.GetName(),
-		"old votes have covered it":               s.GetInheritedVotes() && isAccepted && protocol.FinalFact(old) == nil && len(claim.GetRulings()) == len(old.GetRulings()),
+		"an honest host is punished":                     isHonest && (p.GetBurnt() > 0 || p.GetOffence() != noOffence),
+		"an honest, opened claim is not accepted":        isHonest && opened && !isAccepted,
+		"an unopened claim pays a fee":                   !opened && p.GetFee() > 0,
+		"duties are not excused":                         p.GetSlotsOwed() != p.GetSlotsDone(),
+		"an accepted claim is not paid in full":          isHonest && isAccepted && p.GetReward() != 10*(4*p.GetPace()+min(p.GetWeight(), p.GetPace()))/5,
+		"a false claim is not punished":                  claim.GetRuledFalse() && (p.GetBurnt() == 0 || p.GetReward() > 0),
+		"a claim is no longer false":                     old.GetRuledFalse() && !claim.GetRuledFalse(),
+		"its recorded votes have changed":                !bytes.Equal(claim.GetFirstVotes(), old.GetFirstVotes()) || !bytes.Equal(claim.GetSecondVotes(), old.GetSecondVotes()),
+		"its verdict has changed":                        old.GetVerdict() != nil && !proto.Equal(claim.GetVerdict(), old.GetVerdict()),
+		"its back pay is not what was unpaid":            p.GetBackPay() != a.GetUnpaid(),
+		"its goodbye is forgotten":                       p.GetLeft() != u.old.Leaving[protocol.Key(a.GetKey())],
+		"it has lost its name":                           record.GetName() != a.GetName(),
+		"old votes have covered it":                      s.GetInheritedVotes() && isAccepted && protocol.FinalFact(old) == nil && runSince != vote.All(),
+		"its verdict waits for votes that cannot come":   lacksQuorum && claim.GetVerdict().GetStamp() > s.GetUpgradedAt(),
+		"it is abandoned sooner than it would have been": claim != nil && !opened && claim.GetResolution().GetStamp() < u.old.AbandonAt,
 	} {
 		if is {
 			u.t.Fatalf("%s: {%v}, which was {%v}", broken, record, old)

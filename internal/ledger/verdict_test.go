@@ -92,6 +92,19 @@ func TestAQuorumPassesNoClaimWithAnUncoveredSample(t *testing.T) {
 	tr.wantFacts(passed)
 }
 
+func TestTheVoteThatCoversTheLastNineSamplesIsNoticedAtOnce(t *testing.T) {
+	tr := sealedTrial(t, score).openWith()
+	for position := range tr.validators {
+		if !slices.Contains([]int{44, 47, 50, 53, 56}, position) {
+			tr.cast(tr.validators[position:position+1], first, tr.right())
+		}
+	}
+	tr.RuleOn(vote.Spot())
+	equal(t, "uncovered", tr.uncovered(), span(50, 58))
+	tr.cast(tr.validators[50:51], first, tr.right())
+	tr.wantFacts(passed)
+}
+
 func TestAcceptanceIsPublishedBeforeTheVerdictAndIsFinal(t *testing.T) {
 	tr := openTrial(t, score)
 	tr.Rule()

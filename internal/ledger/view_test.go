@@ -173,6 +173,15 @@ func TestWhenEachKindOfClaimIsBriefed(t *testing.T) {
 	want("after the deadline", nothing, nothing, nothing, nothing, nothing)
 }
 
+func TestAKnownHostThatMissedTheLastEpochIsNotBriefedBeforeItOpens(t *testing.T) {
+	m := steadyMarket(t, 2)
+	m.play(m.Hosts[:1])
+	accept(t, m.Hosts[1].Claim(score, score))
+	m.Seal()
+	equal(t, "known claims", m.Open().Summary().GetSeal().GetKnownClaims(), 1)
+	equal(t, "need", m.Open().Need(0, first), ledger.NeedWait)
+}
+
 func TestBriefsTellAValidatorWhatItHasVotedOn(t *testing.T) {
 	tr := openTrial(t, score)
 	tr.cast(tr.validators[:1], first, tr.right())

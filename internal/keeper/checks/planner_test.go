@@ -124,6 +124,32 @@ func TestAJobFillsItsLanesFromSeveralClaims(t *testing.T) {
 	}
 }
 
+func TestAKeeperWaitsBrieflyForEnoughSamplesToFillItsLanes(t *testing.T) {
+	const hosts = 200
+	w := newWorld(t, 1, equalWeights(hosts), 0)
+	w.sampleTime = 4 * ms
+	w.open(w.Hosts[:1])
+	w.runTo(100 * ms)
+	width := w.keepers[0].epoch.checker.Width()
+	for i := 1; i < hosts; i++ {
+		w.at(w.now+time.Duration(i)*10*ms, func() { w.open(w.Hosts[i : i+1]) })
+	}
+	w.runTo(2500 * ms)
+	// The first claim after a pause must not take the lanes for itself.
+	if w.samplesRun() != 2*hosts || 2*w.jobs[1] < width {
+		t.Errorf("with %d lanes, the jobs have %v samples", width, w.jobs)
+	}
+}
+
+func TestASlowLogMakesNoKeeperTakeOver(t *testing.T) {
+	w := newWorld(t, 3, equalWeights(30), 0)
+	w.logDelay = 3 * takeover / 2
+	w.open(w.Hosts)
+	w.vote(w.Hosts, protocol.FirstRound, 10*ms, 10*ms)
+	w.runTo(w.logDelay)
+	w.wantNoSampleTwice()
+}
+
 func TestKeepersShareTheClaimsAndTakeOverThoseOfOneThatFails(t *testing.T) {
 	const hosts = 100
 	for name, c := range map[string]struct {
@@ -156,14 +182,15 @@ func TestKeepersShareTheClaimsAndTakeOverThoseOfOneThatFails(t *testing.T) {
 
 func TestAClaimWithNoWorkCostsThreeSamplesOfTwoKeepers(t *testing.T) {
 	const fakes = 50
-	for _, dead := range []int{0, 2} {
+	for dead, openedAt := range []time.Duration{0, 30_001 * ms, 0} {
 		w := newWorld(t, 5, append(equalWeights(1), make([]uint64, fakes)...), fakes)
+		w.runTo(openedAt)
 		for _, k := range w.keepers[:dead] {
 			k.dead = true
 		}
 		w.open(w.Hosts[1:])
-		w.wantFinalBy(50 * ms)
-		w.runTo(3 * takeover)
+		w.wantFinalBy(openedAt + takeover/10)
+		w.runTo(openedAt + 3*takeover)
 		if w.samplesRun() != 3*fakes || w.counts().GetAccepted() > 0 {
 			t.Errorf("keepers ran %d samples: {%v}", w.samplesRun(), w.counts())
 		}
@@ -262,5 +289,16 @@ func TestKeepersThatAreShortOfTimeCallSecondCommittees(t *testing.T) {
 func TestKeepersCallNoCommitteeThatIsTooSilentToCover(t *testing.T) {
 	if called := shortOfTime(t, 40, true).counts().GetCalled(); called > 0 {
 		t.Errorf("%d claims were called", called)
+	}
+}
+
+func TestKeepersThatNeedLessTimeThanTheFirstRoundTookCallNobody(t *testing.T) {
+	w := newWorld(t, 3, equalWeights(100), 0)
+	w.sampleTime = ms
+	w.open(w.Hosts)
+	w.vote(w.Hosts[25:], protocol.FirstRound, 3000*ms, 3100*ms)
+	w.wantFinalBy(7 * time.Second)
+	if w.now < 3100*ms+2*callDelay || w.counts().GetCalled() > 0 {
+		t.Errorf("it took %v: {%v}", w.now, w.counts())
 	}
 }

@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	score = 256
-	// logDelay is how long a keeper's command takes to be applied.
-	logDelay     = 5 * time.Millisecond
+	score        = 256
 	longestQuiet = time.Minute / longestQuietDivisor
 	longestWait  = time.Minute / longestWaitDivisor
 )
@@ -28,7 +26,9 @@ type world struct {
 	keepers []*keeper
 	// sampleTime is how long a worker takes for each sample of a job that fills its lanes.
 	sampleTime time.Duration
-	events     map[time.Duration][]func()
+	// logDelay is how long a keeper's command takes to be applied.
+	logDelay time.Duration
+	events   map[time.Duration][]func()
 	// batch holds the commands of the next entry, and applied what to do once it is in the log.
 	batch   []*pb.Command
 	applied []func()
@@ -68,7 +68,7 @@ func newWorld(t *testing.T, keepers int, weights []uint64, fakes int) *world {
 	}
 	n.Log(claims...)
 	n.Seal()
-	w := &world{Net: n, t: t, seedAt: n.Now, sampleTime: 10 * time.Microsecond, events: map[time.Duration][]func(){}}
+	w := &world{Net: n, t: t, seedAt: n.Now, sampleTime: 10 * time.Microsecond, logDelay: 5 * ms, events: map[time.Duration][]func(){}}
 	for _, listed := range n.Open().Roster().GetKeepers() {
 		w.addKeeper(listed.GetId())
 	}
@@ -80,7 +80,7 @@ func equalWeights(hosts int) []uint64 { return slices.Repeat([]uint64{score}, ho
 func (w *world) addKeeper(id uint64) {
 	k := new(keeper)
 	k.Planner = New(Config{Keeper: id, Network: w.Operator.Network, Workers: 1, Submit: func(cmd *pb.Command, done func()) {
-		w.at(max(w.now, k.freeAt)+logDelay, func() {
+		w.at(max(w.now, k.freeAt)+w.logDelay, func() {
 			if w.edit == nil || w.edit(cmd) {
 				w.batch = append(w.batch, cmd)
 			}
