@@ -240,7 +240,7 @@ func (u upgraded) checkHost(s *pb.Epoch, a *pb.Account, record *pb.HostRecord) {
 		"it has lost its name":                           record.GetName() != a.GetName(),
 		"old votes have covered it":                      s.GetInheritedVotes() && isAccepted && protocol.FinalFact(old) == nil && runSince != vote.All(),
 		"its verdict waits for votes that cannot come":   lacksQuorum && claim.GetVerdict().GetStamp() > s.GetUpgradedAt(),
-		"it is abandoned sooner than it would have been": claim != nil && !opened && claim.GetResolution().GetStamp() < u.old.AbandonAt,
+		"it is abandoned sooner than it would have been": claim != nil && !opened && old.GetResolution() == nil && claim.GetResolution().GetStamp() < u.old.AbandonAt,
 	} {
 		if is {
 			u.t.Fatalf("%s: {%v}, which was {%v}", broken, record, old)
@@ -270,4 +270,13 @@ func TestACheckpointOfVersion1CannotHoldUnpaidReward(t *testing.T) {
 	if _, err := ledger.New(n.Network, n.Genesis, ledgertest.Combine); err == nil {
 		t.Error("it is accepted, although its hash does not cover that")
 	}
+}
+
+func TestAnUpgradeFromRules1RaisesALowFeeFromTheNextEpochOn(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}, Tune: func(p *pb.Params) { p.Fee = 1 }})
+	n.Genesis.Version = protocol.Version1
+	n.Join(n.Network)
+	n.Log()
+	equal(t, "the open epoch's fee", n.Settle().Summary().GetParams().GetFee(), 1)
+	equal(t, "the next fee", n.Open().Summary().GetParams().GetFee(), protocol.DefaultFee(ledgertest.Params()))
 }

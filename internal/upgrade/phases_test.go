@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,18 +25,22 @@ var phases = map[string]string{
 	"validation": "validation", "voting": "validation", "escalation": "escalation", "undecided": "escalation",
 }
 
+// runBeside starts a subtest at once. These networks mostly wait, so t.Parallel's limit of one a core would be too low.
+func runBeside(t *testing.T, running *sync.WaitGroup, name string, test func(*testing.T)) {
+	running.Go(func() { t.Run(name, test) })
+}
+
 func TestAnOpenEpochFinishesAfterAnUpgrade(t *testing.T) {
 	eachFormat(t, func(t *testing.T, format uint32) {
+		var networks sync.WaitGroup
+		defer networks.Wait()
 		for fixture := range phases {
 			if format == protocol.Version1 && fixture != phases[fixture] {
 				continue
 			}
 			// The short stop leaves an epoch in its phase, and the long one outlasts every window.
 			for length, down := range map[string]time.Duration{"short": time.Second, "long": 5 * 365 * 24 * time.Hour} {
-				t.Run(fixture+"-"+length, func(t *testing.T) {
-					t.Parallel()
-					upgradeAndFinish(t, format, fixture, down)
-				})
+				runBeside(t, &networks, fixture+"-"+length, func(t *testing.T) { upgradeAndFinish(t, format, fixture, down) })
 			}
 		}
 	})
@@ -109,9 +114,10 @@ func settleAlone(t *testing.T, format uint32, fixture string) (n *network, numbe
 
 func TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds(t *testing.T) {
 	eachFormat(t, func(t *testing.T, format uint32) {
+		var networks sync.WaitGroup
+		defer networks.Wait()
 		for _, fixture := range []string{"sealed", "validation", "escalation"} {
-			t.Run(fixture, func(t *testing.T) {
-				t.Parallel()
+			runBeside(t, &networks, fixture, func(t *testing.T) {
 				n, number := settleAlone(t, format, fixture)
 				n.expectFundsKept(format)
 				abandoned := 0
