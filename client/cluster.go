@@ -75,21 +75,21 @@ func (c *cluster) replace(old, next *members) {
 // membersOf keeps the endpoints that stay.
 func (c *cluster) membersOf(generation uint64, keepers []*pb.Keeper, relays *pb.RelayList, old *members) *members {
 	next, existing := &members{generation: generation, keepers: keepers, relays: relays}, old.all()
-	endpointOf := func(t target) *endpoint {
+	keepOrMake := func(t target) *endpoint {
 		if i := slices.IndexFunc(existing, func(e *endpoint) bool { return e.id == t.id && e.relay == t.relay }); i >= 0 {
 			return existing[i]
 		}
 		return c.newEndpoint(t)
 	}
 	for _, keeper := range keepers {
-		next.direct = append(next.direct, endpointOf(target{id: keeper.GetId(), address: keeper.GetAddress()}))
+		next.direct = append(next.direct, keepOrMake(target{id: keeper.GetId(), address: keeper.GetAddress()}))
 	}
 	if c.direct || len(relays.GetRelays()) == 0 {
 		next.endpoints = next.direct
 		return next
 	}
 	for _, relay := range relays.GetRelays() {
-		next.endpoints = append(next.endpoints, endpointOf(relayTarget(relay)))
+		next.endpoints = append(next.endpoints, keepOrMake(relayTarget(relay)))
 	}
 	return next
 }

@@ -50,6 +50,8 @@ func (t target) secure(trust *pki.Trust) *tls.Config {
 	}
 	// All that a client sends is public or sealed already, so a post-quantum exchange would protect nothing.
 	config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+	// Otherwise an opening would be cut into small records, with a system call and a packet for each.
+	config.DynamicRecordSizingDisabled = true
 	return config
 }
 
@@ -64,34 +66,32 @@ type endpoint struct {
 	silentAt atomic.Pointer[time.Time]
 }
 
-// All endpoints share these services, and so their buffers: a process may have thousands of clients.
-// A call goes to the endpoint that is bound to its context.
+// anyEndpoint stands in every URL. A call goes to the endpoint that is bound to its context.
+const anyEndpoint = "https://endpoint.invalid"
+
+// All endpoints share these, and so their buffers: a process may have thousands of clients.
 var (
 	serviceOptions = connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxAnswer))
-	nodeService    = assayv1connect.NewNodeServiceClient(boundEndpoint{}, "https://endpoint.invalid", serviceOptions)
-	recordService  = assayv1connect.NewRecordServiceClient(boundEndpoint{}, "https://endpoint.invalid", serviceOptions)
+	callPlainly    = plainCaller(maxAnswer)
+	recordStreams  = assayv1connect.NewRecordServiceClient(boundEndpoint{}, anyEndpoint, serviceOptions)
 )
 
-func (e *endpoint) node() assayv1connect.NodeServiceClient {
+// unary returns the endpoint's unary calls. At a relay they become questions, and only a keeper's signed answer counts.
+func (e *endpoint) unary() envelope.Caller {
 	if e.relay {
-		return envelope.Caller(askKeeper)
+		return askKeeper
 	}
-	return nodeService
-}
-
-func (e *endpoint) record() assayv1connect.RecordServiceClient {
-	if e.relay {
-		return relayedRecord{askKeeper, plainRecord{recordService}}
-	}
-	return recordService
+	return callPlainly
 }
 
 // boundEndpoint is the key of a context's endpoint, and the HTTP client that sends to it.
 type boundEndpoint struct{}
 
 func (boundEndpoint) Do(r *http.Request) (*http.Response, error) {
-	return r.Context().Value(boundEndpoint{}).(*endpoint).Do(r)
+	return endpointOf(r.Context()).Do(r)
 }
+
+func endpointOf(ctx context.Context) *endpoint { return ctx.Value(boundEndpoint{}).(*endpoint) }
 
 func (e *endpoint) bind(ctx context.Context) context.Context {
 	return context.WithValue(ctx, boundEndpoint{}, e)
@@ -99,9 +99,9 @@ func (e *endpoint) bind(ctx context.Context) context.Context {
 
 // probe asks for the endpoint's status, which it gives without the log. An error means that no answer came.
 func (e *endpoint) probe(ctx context.Context) (ready bool, err error) {
-	status, err := recordService.GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
-	if connect.IsWireError(err) {
-		return connect.CodeOf(err) == connect.CodeResourceExhausted, nil
+	status, err := callPlainly.GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
+	if isRefusal(err) {
+		return pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED, nil
 	}
 	return status.GetReady(), err
 }

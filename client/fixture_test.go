@@ -10,6 +10,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,12 +85,12 @@ func startMocks(t testing.TB, n int) (*pb.Network, []*mock) {
 			TLSConfig: must[*pki.Identity](t)(pki.LoadIdentity(authority.CertPEM, cert, key)).APIConfig(),
 			ErrorLog:  log.New(io.Discard, "", 0),
 			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if m.paused.Load() {
-					<-t.Context().Done()
-				}
-				time.Sleep(time.Duration(m.delay.Load()))
+				m.stall(t)
 				mux.ServeHTTP(w, r)
 			}),
+		}
+		if !strings.HasSuffix(t.Name(), onlyConnect) {
+			m.speakFrames(t)
 		}
 		go func() { _ = m.server.ServeTLS(m.wire, "", "") }()
 		t.Cleanup(m.stop)
@@ -97,6 +98,14 @@ func startMocks(t testing.TB, n int) (*pb.Network, []*mock) {
 		network.Keepers = append(network.Keepers, &pb.Keeper{Id: m.id, Address: m.address(), PeerAddress: m.address(), Key: m.signer.Public()})
 	}
 	return network, mocks
+}
+
+// stall holds a call for as long as the mock is paused or slow.
+func (m *mock) stall(t testing.TB) {
+	if m.paused.Load() {
+		<-t.Context().Done()
+	}
+	time.Sleep(time.Duration(m.delay.Load()))
 }
 
 func (m *mock) address() string { return fmt.Sprintf("keeper%d.invalid:7400", m.id) }

@@ -114,11 +114,8 @@ func (g *guard) check(ctx context.Context) error {
 // Of one that is being dialled it asks no more than the handshake.
 func (e *endpoint) examine(ctx context.Context) error {
 	if !e.connected() {
-		connection, err := e.reserve(ctx)
-		if err == nil {
-			connection.Release()
-		}
-		return nil // a failed dial fails the call by itself
+		_, _ = e.open(ctx) // a failed dial fails the call by itself
+		return nil
 	}
 	ready, err := e.probe(ctx)
 	if err == nil && !ready {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/assay/internal/frames"
 	"kestrelgrid.example/assay/internal/pki"
 )
 
@@ -20,7 +22,14 @@ const (
 	maxFrame = 16 << 10
 )
 
-// link is the way to one endpoint: one connection, and more only if that runs out of streams.
+// These are the protocols that a dial offers.
+var (
+	onlyHTTP     = []string{"h2", "http/1.1"}
+	framesOrHTTP = append([]string{frames.Protocol}, onlyHTTP...)
+)
+
+// link is the way to one endpoint. It has one connection, which speaks frames if the endpoint can.
+// It adds connections of HTTP only for calls that frames do not carry, or when one runs out of streams.
 // It dials when a call needs it, and hangs up when it has no user left.
 type link struct {
 	target
@@ -32,6 +41,7 @@ type link struct {
 
 	mu          sync.Mutex
 	users       int
+	framed      *frames.Client
 	connections []*http.ClientConn
 	// dialling is the one dial under way, or nil. It goes on if its call leaves.
 	dialling *pendingDial
@@ -76,7 +86,10 @@ func (l *link) hangUpLocked() {
 	for _, connection := range l.connections {
 		go connection.Close() // which may wait for a full socket
 	}
-	l.connections, l.dialling = nil, nil
+	if l.framed != nil {
+		l.framed.Close()
+	}
+	l.framed, l.connections, l.dialling = nil, nil, nil
 }
 
 // closeIfIdle hangs up unless a call is under way on a connection.
@@ -84,7 +97,7 @@ func (l *link) closeIfIdle() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	busy := slices.ContainsFunc(l.connections, func(c *http.ClientConn) bool { return c.InFlight() > 0 })
-	if !busy {
+	if !busy && (l.framed == nil || l.framed.InFlight() == 0) {
 		l.hangUpLocked()
 	}
 }
@@ -93,8 +106,15 @@ func (l *link) closeIfIdle() {
 func (l *link) connected() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.connectedLocked()
+}
+
+func (l *link) connectedLocked() bool {
+	if l.framed != nil && l.framed.Err() != nil {
+		l.framed = nil
+	}
 	l.connections = slices.DeleteFunc(l.connections, isClosed)
-	return len(l.connections) > 0
+	return l.framed != nil || len(l.connections) > 0
 }
 
 // inHandshake reports whether the endpoint's machine has accepted a dial that is not finished.
@@ -121,64 +141,71 @@ func (l *link) Do(r *http.Request) (*http.Response, error) {
 	return connection.RoundTrip(r)
 }
 
-// reserve returns a connection on which the caller must make one request, or release it.
-func (l *link) reserve(ctx context.Context) (*http.ClientConn, error) {
+// open returns once the link is connected, with its connection of frames if it has one.
+func (l *link) open(ctx context.Context) (framed *frames.Client, _ error) {
+	err := l.await(ctx, framesOrHTTP, func() bool {
+		connected := l.connectedLocked()
+		framed = l.framed
+		return connected
+	})
+	return framed, err
+}
+
+// reserve returns a connection of HTTP, on which the caller must make one request.
+func (l *link) reserve(ctx context.Context) (reserved *http.ClientConn, _ error) {
+	err := l.await(ctx, onlyHTTP, func() bool {
+		for _, reserved = range l.connections {
+			if reserved.Reserve() == nil {
+				return true
+			}
+		}
+		return false
+	})
+	return reserved, err
+}
+
+// await dials with the given protocols until take, which runs under the lock, finds a connection.
+func (l *link) await(ctx context.Context, protocols []string, take func() bool) error {
 	for ctx.Err() == nil {
-		connection, dial := l.reserveOrDial()
-		if connection != nil {
-			return connection, nil
+		dial := l.takeOrDial(protocols, take)
+		if dial == nil {
+			return nil
 		}
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		case <-dial.done:
 		}
 		if dial.err != nil {
-			return nil, dial.err
+			return dial.err
 		}
 		if !l.connected() {
-			return nil, net.ErrClosed
+			return net.ErrClosed
 		}
 	}
-	return nil, ctx.Err()
+	return ctx.Err()
 }
 
-func (l *link) reserveOrDial() (*http.ClientConn, *pendingDial) {
+// takeOrDial returns the dial to wait for, or nil if take has found a connection.
+func (l *link) takeOrDial(protocols []string, take func() bool) *pendingDial {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, connection := range l.connections {
-		if connection.Reserve() == nil {
-			return connection, nil
-		}
+	if take() {
+		return nil
 	}
 	if l.dialling == nil {
 		// One deadline covers the name server, any proxy and the handshake.
 		ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
 		l.dialling = &pendingDial{cancel: cancel, done: make(chan struct{})}
-		go l.connect(ctx, l.dialling)
+		go l.connect(ctx, l.dialling, protocols)
 	}
-	return nil, l.dialling
+	return l.dialling
 }
 
-func (l *link) connect(ctx context.Context, dial *pendingDial) {
+func (l *link) connect(ctx context.Context, dial *pendingDial, protocols []string) {
 	defer close(dial.done)
 	defer dial.cancel()
-	dialMetered := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dialPromptly(ctx, l.dial, network, address)
-		if err != nil {
-			return nil, err
-		}
-		dial.accepted.Store(true)
-		return meteredConn{Conn: conn, link: l}, nil
-	}
-	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: dialMetered, TLSClientConfig: l.secure(l.trust),
-		ForceAttemptHTTP2: true, IdleConnTimeout: idleLimit,
-		// Answers are mostly hashes, which do not compress.
-		DisableCompression: true,
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter, MaxReadFrameSize: maxFrame},
-	}
-	connection, err := transport.NewClientConn(ctx, "https", l.address)
+	framed, connection, err := l.handshake(ctx, dial, protocols)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -189,13 +216,55 @@ func (l *link) connect(ctx context.Context, dial *pendingDial) {
 	switch {
 	case err != nil:
 		dial.err = err
+	case wanted && framed != nil:
+		l.framed = framed
 	case wanted:
 		l.connections = append(l.connections, connection)
+	case framed != nil:
+		dial.err = net.ErrClosed
+		framed.Close()
 	default:
 		dial.err = net.ErrClosed
 		go connection.Close()
 	}
 }
+
+// handshake returns a new connection, of frames or of HTTP. The HTTP transport makes both, since it knows proxies.
+func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []string) (framed *frames.Client, _ *http.ClientConn, _ error) {
+	dialMetered := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dialPromptly(ctx, l.dial, network, address)
+		if err != nil {
+			return nil, err
+		}
+		dial.accepted.Store(true)
+		return meteredConn{Conn: conn, link: l}, nil
+	}
+	takeOver := func(_ string, conn *tls.Conn) http.RoundTripper {
+		framed = frames.NewClient(conn, frames.Timeouts{Ping: pingAfter, Idle: idleLimit})
+		return takenOver{}
+	}
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: dialMetered, TLSClientConfig: l.secure(l.trust),
+		Protocols: new(http.Protocols), IdleConnTimeout: idleLimit,
+		TLSNextProto: map[string]func(string, *tls.Conn) http.RoundTripper{frames.Protocol: takeOver},
+		// Answers are mostly hashes, which do not compress.
+		DisableCompression: true,
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter, MaxReadFrameSize: maxFrame},
+	}
+	transport.Protocols.SetHTTP1(true)
+	transport.Protocols.SetHTTP2(true)
+	transport.TLSClientConfig.NextProtos = slices.Clone(protocols)
+	connection, err := transport.NewClientConn(ctx, "https", l.address)
+	if framed != nil {
+		return framed, nil, nil // the transport's error says only that it has no use for the connection
+	}
+	return nil, connection, err
+}
+
+// takenOver is what the transport gets in place of a connection that speaks frames.
+type takenOver struct{}
+
+func (takenOver) RoundTrip(*http.Request) (*http.Response, error) { return nil, http.ErrNotSupported }
 
 // meteredConn tells its link when bytes arrive.
 type meteredConn struct {

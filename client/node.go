@@ -20,7 +20,7 @@ func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespon
 	return call(ctx, c, r, r.GetWaitMs(), func(ctx context.Context, e *endpoint) (*pb.WatchResponse, error) {
 		request := proto.CloneOf(r)
 		request.KnownRelays = c.Relays().GetGeneration()
-		response, err := e.node().Watch(ctx, request)
+		response, err := e.unary().Watch(ctx, request)
 		c.cluster.learn(response.GetRoster())
 		c.cluster.learnRelays(response.GetRelays())
 		return response, err
@@ -30,7 +30,7 @@ func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespon
 // PostClaim makes or raises a claim.
 func (c *Client) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostClaimResponse, error) {
-		return e.node().PostClaim(ctx, r)
+		return e.unary().PostClaim(ctx, r)
 	})
 }
 
@@ -40,14 +40,14 @@ func (c *Client) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb
 		if c.options.SealOpenings {
 			return envelope.Caller(askKeeper).PostOpening(ctx, r)
 		}
-		return e.node().PostOpening(ctx, r)
+		return e.unary().PostOpening(ctx, r)
 	})
 }
 
 // PostOrder carries out the operator's order.
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostOrderResponse, error) {
-		return e.node().PostOrder(ctx, r)
+		return e.unary().PostOrder(ctx, r)
 	})
 }
 
@@ -62,7 +62,7 @@ func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Get
 		if e.relay {
 			return briefsThroughRelay(ctx, r)
 		}
-		return e.node().GetBriefs(ctx, r)
+		return e.unary().GetBriefs(ctx, r)
 	})
 }
 
@@ -72,7 +72,7 @@ func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb
 		if e.relay {
 			return callRelay(ctx, guardOf(ctx), 0, relayCopy.GetProgress, r)
 		}
-		return e.node().GetProgress(ctx, r)
+		return e.unary().GetProgress(ctx, r)
 	})
 }
 
@@ -80,7 +80,7 @@ func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb
 // a fate for each vote, and is signed by one of the keepers.
 func (c *Client) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostBallotResponse, error) {
-		response, err := e.node().PostBallot(ctx, r)
+		response, err := e.unary().PostBallot(ctx, r)
 		judgeBriefs(ctx, response.GetReceipt(), err)
 		if err != nil {
 			return nil, err

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"kestrelgrid.example/assay/internal/relay/envelope"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -103,9 +101,11 @@ func (c *Client) GetPrefix(ctx context.Context, r *pb.GetPrefixRequest) (*pb.Get
 // maxProofAnswer is several times the largest proof.
 const maxProofAnswer = 64 << 10
 
+var callForProof = plainCaller(maxProofAnswer)
+
 func (c *Client) proofs(e *endpoint) assayv1connect.ProofServiceClient {
 	if e.relay {
 		return envelope.Caller(askKeeper)
 	}
-	return assayv1connect.NewProofServiceClient(e, "https://"+e.address, connect.WithReadMaxBytes(maxProofAnswer))
+	return callForProof
 }

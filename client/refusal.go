@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"kestrelgrid.example/assay/internal/frames"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -47,12 +48,21 @@ func (e *endpoint) unavailable(cause error) error {
 	}
 }
 
+// isRefusal reports whether an error is a refusal itself. A wrapped one is a check that failed here, and is no server's word.
+func isRefusal(err error) bool {
+	_, is := err.(*pb.Refusal) //nolint:errorlint // as said above
+	return is
+}
+
 // refusalOf returns the refusal that a keeper sent, or the nearest one to an
 // error from the layers below it.
 func refusalOf(err error) *pb.Refusal {
-	// A wrapped one is a check that failed here, and is no keeper's word.
-	if refusal, ok := err.(*pb.Refusal); ok { //nolint:errorlint // as said above
+	if isRefusal(err) {
+		refusal, _ := errors.AsType[*pb.Refusal](err)
 		return refusal
+	}
+	if errors.Is(err, frames.ErrTooLarge) {
+		return &pb.Refusal{Reason: pb.Reason_REASON_LIMIT, Message: err.Error()}
 	}
 	if wire, ok := errors.AsType[*connect.Error](err); ok {
 		for _, detail := range wire.Details() {

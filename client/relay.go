@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/relay/envelope"
@@ -15,18 +14,12 @@ import (
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
-// At a relay, the services' calls become questions, and only a keeper's signed answer counts.
-// Streams have no such form, and stay as they are.
+// relayedOperator asks the operator's look-ups as questions. Its other calls have no such form, and stay as they are.
 type (
-	relayedRecord struct {
-		envelope.Caller
-		plainRecord
-	}
 	relayedOperator struct {
 		envelope.Caller
 		plainOperator
 	}
-	plainRecord   struct{ api.RecordServiceClient }
 	plainOperator struct{ api.OperatorServiceClient }
 )
 
@@ -34,10 +27,15 @@ type (
 const maxSignedAnswer, maxUnsignedAnswer = 32 << 20, 1 << 20
 
 var (
-	relayService = api.NewRelayServiceClient(boundEndpoint{}, "https://endpoint.invalid", serviceOptions, connect.WithReadMaxBytes(maxSignedAnswer))
+	callForSigned = plainCaller(maxSignedAnswer)
 	// relayCopy reads a relay's own copy of the open epoch.
-	relayCopy = api.NewNodeServiceClient(boundEndpoint{}, "https://endpoint.invalid", serviceOptions, connect.WithReadMaxBytes(maxUnsignedAnswer))
+	relayCopy = plainCaller(maxUnsignedAnswer)
 )
+
+func sendQuestion(ctx context.Context, request *pb.AskRequest) (*pb.AskResponse, error) {
+	reply := new(pb.AskResponse)
+	return reply, callForSigned(ctx, api.RelayServiceAskProcedure, request, reply)
+}
 
 // boundGuard is the key of a context's guard.
 type boundGuard struct{}
@@ -98,7 +96,7 @@ func (g *guard) ask(ctx context.Context, question *pb.Question, wait time.Durati
 	known := c.members.Load()
 	request := &pb.AskRequest{Question: question, KnownGeneration: known.generation, KnownRelays: known.relays.GetGeneration()}
 	start := time.Now()
-	reply, err := callRelay(ctx, g, wait, relayService.Ask, request)
+	reply, err := callRelay(ctx, g, wait, sendQuestion, request)
 	if err != nil {
 		return err
 	}
@@ -122,12 +120,8 @@ func (g *guard) ask(ctx context.Context, question *pb.Question, wait time.Durati
 // nothing tells a dropped call from a slow one. No error that it returns is final, as none is signed.
 func callRelay[Q, R any](ctx context.Context, g *guard, wait time.Duration, send func(context.Context, Q) (R, error), request Q) (none R, _ error) {
 	// The time runs from the handshake on: if that is slow, a further one at another relay would only add to the cause.
-	if !g.endpoint.connected() {
-		connection, err := g.endpoint.reserve(ctx)
-		if err != nil {
-			return none, err
-		}
-		connection.Release()
+	if _, err := g.endpoint.open(ctx); err != nil {
+		return none, err
 	}
 	patience := g.client.witness.patience()
 	// A deadline would be sent to the relay, which could then end the call before it is found late.
@@ -145,7 +139,7 @@ func callRelay[Q, R any](ctx context.Context, g *guard, wait time.Duration, send
 	if !Retryable(refusal) {
 		refusal.Reason = pb.Reason_REASON_UNAVAILABLE
 	}
-	if connect.IsWireError(err) {
+	if isRefusal(err) {
 		refusal.Message = fmt.Sprintf("the relay says %.300q", refusal.GetMessage())
 	}
 	refusal.RetryAfterMs = min(refusal.GetRetryAfterMs(), patience.Milliseconds())

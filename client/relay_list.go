@@ -25,7 +25,7 @@ func (c *Client) Relays() *pb.RelayList { return c.cluster.members.Load().relays
 func (c *Client) ProbeRelay(ctx context.Context, relay *pb.Relay) error {
 	e := c.cluster.newEndpoint(relayTarget(relay))
 	defer e.hangUp()
-	status, err := recordService.GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
+	status, err := callPlainly.GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
 	switch {
 	case err != nil:
 		return refusalOf(err)

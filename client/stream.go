@@ -41,7 +41,7 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 				err := c.pollFacts(ctx, e, &cursor, take)
 				return cursor > request.GetCursor(), err
 			}
-			err := receive(ctx, c, e, request, e.record().StreamFacts, take)
+			err := receive(ctx, c, e, request, recordStreams.StreamFacts, take)
 			if err == nil {
 				err = e.unavailable(errors.New("it ended the stream"))
 			}
@@ -78,7 +78,7 @@ func (c *Client) export(ctx context.Context, request *pb.ExportRequest) iter.Seq
 		resume := func(e *endpoint) (bool, error) {
 			before, seen := yielded, 0
 			var joiner pb.ExportJoiner
-			err := receive(ctx, c, e, request, e.record().Export, func(message *pb.ExportResponse) error {
+			err := receive(ctx, c, e, request, recordStreams.Export, func(message *pb.ExportResponse) error {
 				item := joiner.Add(message)
 				if item == nil {
 					return nil

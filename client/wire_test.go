@@ -11,13 +11,17 @@ import (
 	"time"
 )
 
-// virtual runs a test in virtual time.
+// virtual runs a test in virtual time, once for each protocol that the mocks can speak.
 func virtual(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Hour) }) // lets probes and dials run out
-		test(t)
-	})
+	for _, protocol := range []string{"frames", onlyConnect} {
+		t.Run(protocol, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				t.Cleanup(func() { time.Sleep(time.Hour) }) // lets probes and dials run out
+				test(t)
+			})
+		})
+	}
 }
 
 // wire is the way to one mock. It is a listener whose connections are in memory.

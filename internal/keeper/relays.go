@@ -56,6 +56,7 @@ func (k *Keeper) serveRelays(given *pb.RelayList) {
 	options := k.server.Options(serve.RelayLimits())
 	k.server.Handle(api.NewUplinkServiceHandler(s, options))
 	k.server.Handle(api.NewRelayServiceHandler(s, options))
+	k.server.HandleFramed(api.RelayServiceName, s)
 }
 
 func (k *Keeper) storedRelays() (*pb.RelayList, error) {

@@ -32,7 +32,7 @@ func Serve(ctx context.Context, server *http.Server, plain net.Listener, limit *
 		return context.WithValue(ctx, connectionKey{}, unwrap(conn))
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		limit.setIdle(unwrap(conn), state == http.StateNew || state == http.StateIdle)
+		SetIdle(conn, state == http.StateNew || state == http.StateIdle)
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	defer plain.Close()

@@ -92,6 +92,7 @@ func Open(config Config) (*Relay, error) {
 		Metrics: prometheus.WrapRegistererWithPrefix(metricsPrefix, r.metrics.registry), Gatherer: r.metrics.registry,
 	})
 	r.server.Handle(api.NewRelayServiceHandler(r, r.server.Options(serve.RelayLimits())))
+	r.server.HandleFramed(api.RelayServiceName, r)
 	return r, nil
 }
 

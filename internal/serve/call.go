@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/listen"
 	"kestrelgrid.example/assay/internal/serve/admit"
 )
@@ -36,15 +38,10 @@ func callOf(ctx context.Context) *call {
 // hold up every other call on its connection.
 func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 	ctx := r.Context()
-	from := listen.Accepted(ctx).(*connection)
-	c := &call{
-		server: s, limits: s.limitsOf(r.URL.Path), connection: from,
-		source: listen.SourceOf(ctx), hold: from.client.NewHold(),
-	}
+	c := s.newCall(r.URL.Path, listen.Accepted(ctx).(*connection), listen.SourceOf(ctx))
 	defer c.releaseOnceSent(w, r)
-	from.client.Charge(callWork + c.limits.ExtraWork)
 	w.Header().Set(cacheControl, changeable)
-	if err := c.admit(r); err != nil {
+	if err := c.admit(r.ContentLength); err != nil {
 		c.turnAway(w, r, err)
 		return
 	}
@@ -54,8 +51,15 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 	s.dispatch(c, &answer{ResponseWriter: w, call: c, ctx: ctx, statesLength: statesLength}, r)
 }
 
-func (c *call) admit(r *http.Request) error {
-	size := r.ContentLength
+// newCall charges a client for a call. The caller must release its hold.
+func (s *Server) newCall(path string, from *connection, source admit.Source) *call {
+	c := &call{server: s, limits: s.limitsOf(path), connection: from, source: source, hold: from.client.NewHold()}
+	from.client.Charge(callWork + c.limits.ExtraWork)
+	return c
+}
+
+// admit takes the room for a request of the given size, which is negative if it is not known.
+func (c *call) admit(size int64) error {
 	if size > c.limits.MaxBody {
 		return c.limits.tooLarge()
 	}
@@ -63,6 +67,19 @@ func (c *call) admit(r *http.Request) error {
 		size = c.limits.MaxBody
 	}
 	return c.grow(callBytes + c.limits.ExtraBytes + size*max(c.limits.DecodedPerByte, 1))
+}
+
+// holdAnswer takes the room for a large answer.
+func (c *call) holdAnswer(response proto.Message) error {
+	size := int64(proto.Size(response))
+	if size <= smallAnswer {
+		return nil
+	}
+	err := c.grow(answerGrowth * size)
+	if err != nil {
+		c.connection.client.Charge(time.Duration(size) * byteWork)
+	}
+	return err
 }
 
 func (c *call) grow(bytes int64) error {

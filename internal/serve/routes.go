@@ -49,6 +49,8 @@ func (s *Server) route() {
 	config, options := s.config, s.Options(nil)
 	names := []string{api.NodeServiceName, api.RecordServiceName}
 	s.Handle(api.NewNodeServiceHandler(config.Node, options))
+	s.HandleFramed(api.NodeServiceName, config.Node)
+	s.HandleFramed(api.RecordServiceName, config.Record)
 	// Caching comes first, so that it sees a refusal from any other interceptor.
 	caching := connect.WithInterceptors(connect.UnaryInterceptorFunc(s.markCacheable))
 	path, records := api.NewRecordServiceHandler(config.Record, caching, options)
@@ -56,6 +58,7 @@ func (s *Server) route() {
 	s.Handle(api.RecordServiceExportProcedure, inBulk(records))
 	if config.Proof != nil {
 		s.Handle(api.NewProofServiceHandler(config.Proof, options))
+		s.HandleFramed(api.ProofServiceName, config.Proof)
 		names = append(names, api.ProofServiceName)
 	}
 	if config.Admin != nil {

@@ -1,4 +1,4 @@
-// Package serve is the HTTP side of the API: routes, codecs, errors on the wire,
+// Package serve is the network side of the API: routes, codecs, errors on the wire,
 // and the admission of calls. It knows nothing of the record. A keeper or a relay
 // gives it the generated handler interfaces, and returns refusals from them as they are.
 package serve
@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kestrelgrid.example/assay/internal/frames"
 	"kestrelgrid.example/assay/internal/headroom"
 	"kestrelgrid.example/assay/internal/listen"
 	"kestrelgrid.example/assay/internal/serve/admit"
@@ -62,6 +63,7 @@ type Config struct {
 type Server struct {
 	config  Config
 	mux     *http.ServeMux
+	methods frames.Methods
 	limits  map[string]*Limits
 	memory  *admit.Memory
 	metrics *metrics
@@ -75,7 +77,7 @@ func New(config Config) *Server {
 	if config.Guard == nil {
 		config.Guard = func(_ string, call func() error) error { return call() }
 	}
-	s := &Server{config: config, mux: http.NewServeMux(), limits: limitsByPath(), memory: admit.NewMemory(0)}
+	s := &Server{config: config, mux: http.NewServeMux(), methods: frames.Methods{}, limits: limitsByPath(), memory: admit.NewMemory(0)}
 	s.fitCalls(0)
 	s.metrics = newMetrics(s)
 	s.route()
@@ -99,6 +101,7 @@ func (s *Server) Run(ctx context.Context, plain net.Listener) error {
 		},
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 	}
+	s.offerFrames(server)
 	connections := listen.Limit(s.part(connectionsPart) / connectionBytes)
 	s.metrics.showFullness("connections", connections.Used)
 	if err := listen.Serve(ctx, server, listener{plain, s.memory}, connections); err != nil {

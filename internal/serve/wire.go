@@ -37,11 +37,7 @@ func (s *Server) wireError(err error) error {
 	if _, sent := errors.AsType[*connect.Error](err); sent || err == nil || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
-	refusal, ok := errors.AsType[*pb.Refusal](err)
-	if !ok {
-		s.config.Logger.Error("could not answer a request", "reason", err)
-		refusal = &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: "this server could not read its record; its log says why"}
-	}
+	refusal := s.refusalOf(err)
 	wire := connect.NewError(codes[refusal.GetReason()], refusal)
 	if detail, err := connect.NewErrorDetail(refusal); err == nil {
 		wire.AddDetail(detail)
@@ -52,6 +48,23 @@ func (s *Server) wireError(err error) error {
 	return wire
 }
 
+var (
+	errUnknownCall = pb.Refuse(pb.Reason_REASON_MALFORMED, "the server does not know this call, so it runs another version of Assay")
+	errEnded       = &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: "the call ended before it had an answer"}
+)
+
+// refusalOf returns what a client is told of an error.
+func (s *Server) refusalOf(err error) *pb.Refusal {
+	if refusal, ok := errors.AsType[*pb.Refusal](err); ok {
+		return refusal
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return errEnded
+	}
+	s.config.Logger.Error("could not answer a request", "reason", err)
+	return &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: "this server could not read its record; its log says why"}
+}
+
 // Refuse answers a request that no Connect handler has taken, in Connect's form.
 func (s *Server) Refuse(w http.ResponseWriter, r *http.Request, refusal error) {
 	// This fails only if the client has gone.
@@ -60,7 +73,7 @@ func (s *Server) Refuse(w http.ResponseWriter, r *http.Request, refusal error) {
 
 var errorWriter = connect.NewErrorWriter()
 
-// interceptor guards, counts and times every call, and takes the room for its answer.
+// interceptor runs every call of Connect, and takes the room for its answer.
 type interceptor struct{ *Server }
 
 func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
@@ -70,23 +83,15 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			if err != nil {
 				return err
 			}
-			size := int64(proto.Size(response.Any().(proto.Message)))
-			if size <= smallAnswer {
-				return nil
-			}
-			if err := callOf(ctx).grow(answerGrowth * size); err != nil {
-				callOf(ctx).connection.client.Charge(time.Duration(size) * byteWork)
-				return err
-			}
-			return nil
+			return callOf(ctx).holdAnswer(response.Any().(proto.Message))
 		})
-		return response, err
+		return response, i.wireError(err)
 	}
 }
 
 func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return i.run(conn.Spec().Procedure, func() error { return next(ctx, conn) })
+		return i.wireError(i.run(conn.Spec().Procedure, func() error { return next(ctx, conn) }))
 	}
 }
 
@@ -94,15 +99,15 @@ func (interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect
 	return next
 }
 
-func (i interceptor) run(procedure string, handle func() error) (err error) {
+// run guards, counts and times one call.
+func (s *Server) run(procedure string, handle func() error) (err error) {
 	start := time.Now()
 	defer func() {
-		// The HTTP server would recover too, but would log it among its routine noise.
+		// A fault in one call must not end the process.
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%s panicked: %v\n%s", procedure, cause, debug.Stack())
 		}
-		i.metrics.observe(procedure, err, time.Since(start))
-		err = i.wireError(err)
+		s.metrics.observe(procedure, err, time.Since(start))
 	}()
-	return i.config.Guard(procedure, handle)
+	return s.config.Guard(procedure, handle)
 }

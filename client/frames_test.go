@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/frames"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+// onlyConnect ends the name of a test whose mocks do not speak frames.
+const onlyConnect = "connect"
+
+// speakFrames has a mock take its unary calls in frames too.
+func (m *mock) speakFrames(t testing.TB) {
+	methods := frames.Methods{}
+	methods.Add(api.NodeServiceName, m)
+	methods.Add(api.RecordServiceName, m)
+	m.server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{m.certificate}, NextProtos: framesOrHTTP}
+	m.server.Protocols = new(http.Protocols)
+	m.server.Protocols.SetHTTP2(true)
+	m.server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		frames.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { m.serveFrames(t, conn, methods) },
+	}
+}
+
+func (m *mock) serveFrames(t testing.TB, conn *tls.Conn, methods frames.Methods) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	for r := (&frames.Reader{From: conn}); ; {
+		h, err := r.Next()
+		if err != nil {
+			return
+		}
+		body, err := r.Body(h)
+		switch {
+		case err != nil:
+			return
+		case h.Kind == frames.Ping:
+			_, _ = conn.Write(frames.Signal(frames.Alive, 0).Bytes)
+		case h.Kind == frames.Call:
+			go func() {
+				m.stall(t)
+				_, _ = conn.Write(answerFrame(ctx, methods[h.Path], h, body))
+			}()
+		}
+	}
+}
+
+func answerFrame(ctx context.Context, method frames.Method, h frames.Header, body *frames.Buffer) []byte {
+	request, kind := method.NewRequest(), frames.Answer
+	_ = proto.Unmarshal(body.Bytes, request)
+	response, err := method.Call(ctx, request)
+	if err != nil {
+		kind, response = frames.Refusal, refusalOf(err)
+	}
+	frame, _ := frames.Encode(kind, h.Call, "", response)
+	return frame.Bytes
+}

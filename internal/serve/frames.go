@@ -1,0 +1,247 @@
+package serve
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/frames"
+	"kestrelgrid.example/assay/internal/listen"
+	"kestrelgrid.example/assay/internal/serve/admit"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// aliveEvery is how often a client is told that its upload is still being read. Its probes wait behind that upload.
+const aliveEvery = 500 * time.Millisecond
+
+// HandleFramed also takes a service's unary calls in frames. Like Handle, it must be called before Run.
+func (s *Server) HandleFramed(service string, handler any) { s.methods.Add(service, handler) }
+
+// offerFrames makes frames the first choice of an HTTP server's port.
+func (s *Server) offerFrames(server *http.Server) {
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){frames.Protocol: s.serveFrames}
+	own := server.TLSConfig
+	server.TLSConfig = withFrames(own)
+	if own.GetConfigForClient == nil {
+		return
+	}
+	server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		current, err := own.GetConfigForClient(hello)
+		if current == nil {
+			return nil, err
+		}
+		return withFrames(current), err
+	}
+}
+
+func withFrames(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.NextProtos = slices.Concat([]string{frames.Protocol}, config.NextProtos)
+	// Otherwise a connection's first answers would be cut into small records, with a system call for each.
+	config.DynamicRecordSizingDisabled = true
+	return config
+}
+
+// framedConnection is a connection that speaks frames. One goroutine reads it, and each call has one that writes its answer.
+type framedConnection struct {
+	*connection
+	server  *Server
+	secure  *tls.Conn
+	source  admit.Source
+	reader  frames.Reader
+	writing sync.Mutex
+
+	mu sync.Mutex
+	// calls are those that have been read and not yet answered.
+	calls map[uint32]context.CancelFunc
+	// busy counts those and the one that is being read.
+	busy int
+}
+
+// serveFrames reads a connection until it fails, or its client breaks the format.
+func (s *Server) serveFrames(_ *http.Server, secure *tls.Conn, _ http.Handler) {
+	accepted, source := listen.Origin(secure)
+	f := &framedConnection{
+		connection: accepted.(*connection), server: s, secure: secure, source: source,
+		reader: frames.Reader{From: secure}, calls: map[uint32]context.CancelFunc{},
+	}
+	defer f.hangUp()
+	for f.readFrame() {
+	}
+}
+
+// readFrame reports whether the connection can go on.
+func (f *framedConnection) readFrame() bool {
+	f.readWithin(idleTimeout)
+	h, err := f.reader.Next()
+	if err != nil {
+		return false
+	}
+	cancel := f.find(h.Call)
+	if h.Kind == frames.Call {
+		f.readWithin(readTimeout)
+		return cancel == nil && f.readCall(h) == nil
+	}
+	f.client.Charge(messageWork)
+	switch {
+	case h.Size > 0:
+		return false
+	case h.Kind == frames.Ping:
+		f.write(frames.Signal(frames.Alive, 0), f.client.NewHold())
+	case h.Kind != frames.Cancel:
+		return false
+	case cancel != nil:
+		cancel()
+	}
+	return true
+}
+
+func (f *framedConnection) readWithin(limit time.Duration) {
+	_ = f.secure.SetReadDeadline(time.Now().Add(limit)) // it fails only if the read does
+}
+
+// readCall admits a call as serveCall does, reads it and starts it. It fails only if the connection has.
+func (f *framedConnection) readCall(h frames.Header) error {
+	c := f.server.newCall(h.Path, f.connection, f.source)
+	method, known := f.server.methods[h.Path]
+	refusal := errUnknownCall
+	if known {
+		refusal = c.admit(h.Size)
+	}
+	if refusal != nil {
+		return f.turnAway(c, h, refusal)
+	}
+	f.countBusy(1)
+	body := frames.NewBuffer(h.Size)
+	defer body.Release()
+	if err := f.readBody(c, body.Bytes); err != nil {
+		c.hold.Release()
+		return err
+	}
+	request := method.NewRequest()
+	malformed := binaryCodec{}.Unmarshal(body.Bytes, request)
+	ctx, cancel := context.WithTimeout(context.WithValue(f.open, callKey{}, c), answerTimeout)
+	f.track(h.Call, cancel)
+	go func() {
+		defer f.finish(c, h.Call)
+		var response proto.Message
+		err := f.server.run(h.Path, func() (err error) {
+			if malformed != nil {
+				return pb.Refuse(pb.Reason_REASON_MALFORMED, "the request cannot be decoded: %v", malformed)
+			}
+			response, err = method.Call(ctx, request)
+			if err != nil {
+				return err
+			}
+			return c.holdAnswer(response)
+		})
+		f.answer(c, h.Call, response, err)
+	}()
+	return nil
+}
+
+// turnAway refuses a call unread. The reader itself waits for a client that leaves its refusals unread, so they take no room.
+func (f *framedConnection) turnAway(c *call, h frames.Header, refusal error) error {
+	f.server.metrics.turnedAway.WithLabelValues(c.limits.Name).Inc()
+	f.answer(c, h.Call, nil, refusal)
+	for left := h.Size; left > 0; left -= downloadStep {
+		step := min(left, downloadStep)
+		f.client.Charge(time.Duration(step) * byteWork)
+		if _, err := io.CopyN(io.Discard, f.secure, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readBody reads a request, and notes when the client stalls.
+func (f *framedConnection) readBody(c *call, body []byte) error {
+	defer c.hold.Resume()
+	toldAt := time.Now()
+	for step := range slices.Chunk(body, uploadStep) {
+		if time.Since(toldAt) >= aliveEvery {
+			toldAt = time.Now()
+			f.write(frames.Signal(frames.Alive, 0), c.hold)
+		}
+		c.hold.AwaitClient()
+		if _, err := io.ReadFull(f.secure, step); err != nil {
+			return err
+		}
+	}
+	f.client.Charge(time.Duration(int64(len(body))*c.limits.DecodedPerByte) * byteWork)
+	return nil
+}
+
+// answer sends a call's response or, if err is set, its refusal.
+func (f *framedConnection) answer(c *call, number uint32, response proto.Message, err error) {
+	kind := frames.Answer
+	if err != nil {
+		kind, response = frames.Refusal, f.server.refusalOf(err)
+	}
+	frame, err := frames.Encode(kind, number, "", response)
+	if err != nil {
+		f.answer(c, number, nil, err)
+		return
+	}
+	f.client.Charge(time.Duration(len(frame.Bytes)) * byteWork)
+	f.write(frame, c.hold)
+}
+
+// write sends a frame, and notes when the client stalls. It hangs up if it fails.
+func (f *framedConnection) write(frame *frames.Buffer, hold *admit.Hold) {
+	defer frame.Release()
+	hold.AwaitClient()
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	_ = f.secure.SetWriteDeadline(time.Now().Add(answerTimeout)) // it fails only if the write does
+	for step := range slices.Chunk(frame.Bytes, downloadStep) {
+		hold.AwaitClient()
+		if _, err := f.secure.Write(step); err != nil {
+			f.hangUp()
+			return
+		}
+	}
+}
+
+// find returns the function that ends a call, or nil if there is no such call.
+func (f *framedConnection) find(number uint32) context.CancelFunc {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.calls[number]
+}
+
+func (f *framedConnection) track(number uint32, cancel context.CancelFunc) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.calls[number] = cancel
+}
+
+// finish gives back all that an answered call has held.
+func (f *framedConnection) finish(c *call, number uint32) {
+	c.hold.Release()
+	f.countBusy(-1)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.calls[number]()
+	delete(f.calls, number)
+}
+
+// countBusy tells the limit on connections whether this one is idle, and so may give way to another.
+func (f *framedConnection) countBusy(change int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	wasIdle := f.busy == 0
+	f.busy += change
+	if wasIdle || f.busy == 0 {
+		listen.SetIdle(f.secure, f.busy == 0)
+	}
+}
