@@ -35,6 +35,9 @@ while keepers were idle. The likely cause is turns priced at the rate of a starv
 about the next ten seconds, and a keeper that idles costs more than a post sent again. The losing rows are in the history, before the commits
 "Let the window of posts follow what finishes" and "Ask for short, fixed waits in refusals".
 
+We tried twice to play 60,000 hosts on 4 cores, which had collapsed at 5291f35. Other jobs shared those cores, at load averages of
+120 to 345, and the run gave no result in 170 s and in 230 s. So that case is not measured.
+
 Not reading sockets while the apply loop is behind was planned, and not built: the window already bounds that backlog.
 
 ## Openings before ballots
