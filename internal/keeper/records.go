@@ -108,10 +108,7 @@ func (s recordService) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest
 	if err != nil {
 		return nil, err
 	}
-	accounts := make([]*pb.Account, len(hosts))
-	for i, host := range hosts {
-		accounts[i] = view.Account(host)
-	}
+	accounts := view.Accounts(hosts)
 	if missing := slices.Index(accounts, nil); missing >= 0 {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "host %q has no account", hosts[missing])
 	}

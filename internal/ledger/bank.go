@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -86,6 +87,8 @@ type bank struct {
 	// all is for the applying goroutine alone. It is in order of key unless accounts have been added.
 	all      []*account
 	unsorted bool
+	// transferring is locked while an order changes balances, so that View.Accounts shows all of it or none.
+	transferring sync.RWMutex
 }
 
 // newBank takes accounts in order of key.

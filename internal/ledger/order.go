@@ -36,17 +36,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
 	l.ordersByID.add(o.GetId(), past)
-	for _, t := range o.GetTransfers() {
-		a := l.bank.open(t.GetHost())
-		a.change(func(h *holding) {
-			h.name, h.balance = cmp.Or(h.name, t.GetName()), h.balance+t.GetCredit()-t.GetDebit()
-		})
-		if t.GetName() != "" {
-			l.bank.byName.add(t.GetName(), a)
-		}
-		l.totals.credited += t.GetCredit()
-		l.totals.debited += t.GetDebit()
-	}
+	l.transfer(o.GetTransfers())
 	if o.GetParams() != nil {
 		l.nextParams = o.GetParams()
 	}
@@ -61,6 +51,22 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 		l.roster, l.signing = o.GetRoster(), signing{}
 		l.restartDisputes()
 		l.revise()
+	}
+}
+
+func (l *Ledger) transfer(transfers []*pb.Transfer) {
+	l.bank.transferring.Lock()
+	defer l.bank.transferring.Unlock()
+	for _, t := range transfers {
+		a := l.bank.open(t.GetHost())
+		a.change(func(h *holding) {
+			h.name, h.balance = cmp.Or(h.name, t.GetName()), h.balance+t.GetCredit()-t.GetDebit()
+		})
+		if t.GetName() != "" {
+			l.bank.byName.add(t.GetName(), a)
+		}
+		l.totals.credited += t.GetCredit()
+		l.totals.debited += t.GetDebit()
 	}
 }
 

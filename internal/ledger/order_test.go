@@ -2,6 +2,9 @@ package ledger_test
 
 import (
 	"math"
+	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -44,6 +47,36 @@ func TestAnOrderThatFailsInPartDoesNothing(t *testing.T) {
 		wantRefusal(t, n.Order(&pb.Order{Id: "a", Transfers: []*pb.Transfer{{Host: key, Debit: 1}, bad}}), reason)
 	}
 	equal(t, "balance", n.Open().Account("host-1").GetBalance(), ledgertest.Funds)
+}
+
+func TestAccountsNeverShowPartOfAnOrder(t *testing.T) {
+	const orders, steps = 100, 200
+	n := smallNet(t)
+	view, hosts := n.Open(), []string{"host-0", "host-1"}
+	sum := func() uint64 {
+		accounts := view.Accounts(hosts)
+		return accounts[0].GetBalance() + accounts[1].GetBalance()
+	}
+	want := sum()
+	var over atomic.Bool
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for !over.Load() {
+			if got := sum(); got != want {
+				t.Errorf("the two accounts hold %d, not %d", got, want)
+				return
+			}
+		}
+	})
+	defer reader.Wait()
+	defer over.Store(true)
+	var transfers []*pb.Transfer
+	for range steps {
+		transfers = append(transfers, &pb.Transfer{Host: n.Hosts[0].Public(), Debit: 1}, &pb.Transfer{Host: n.Hosts[1].Public(), Credit: 1})
+	}
+	for i := range orders {
+		accept(t, n.Order(&pb.Order{Id: strconv.Itoa(i), Transfers: transfers}))
+	}
 }
 
 func TestNewSettingsWaitForTheNextEpoch(t *testing.T) {

@@ -37,6 +37,17 @@ func (v *View) Account(host string) *pb.Account {
 	return a.message(a.read())
 }
 
+// Accounts is Account for several hosts. It never shows part of an order, and so waits for one that is being carried out.
+func (v *View) Accounts(hosts []string) []*pb.Account {
+	v.bank.transferring.RLock()
+	defer v.bank.transferring.RUnlock()
+	accounts := make([]*pb.Account, len(hosts))
+	for i, host := range hosts {
+		accounts[i] = v.Account(host)
+	}
+	return accounts
+}
+
 // Known reports whether a key has had a claim accepted lately.
 func (v *View) Known(key []byte) bool {
 	if checkKey(key) != nil {
