@@ -163,6 +163,12 @@ def forgetful_majority(rig: Rig, old_copy: bool) -> None:
     rig.await_health()
 
 
+def lose_disks(rig: Rig, first: int, second: int) -> None:
+    with disk_replaced(rig, first, None), disk_replaced(rig, second, None):
+        pass
+    rig.await_health()
+
+
 def disks(rig: Rig, _: Path) -> None:
     rig.reach("validation", 0)
     with disk_full(rig, rig.leader):
@@ -174,11 +180,13 @@ def disks(rig: Rig, _: Path) -> None:
     with disk_replaced(rig, leader, copy):
         pass
     rig.await_health()
-    rig.reach("validation", 2)
-    a, b = rig.leader_first()[:2]
-    with disk_replaced(rig, a, None), disk_replaced(rig, b, None):
-        sleep(1)
-    rig.await_health()
+    rig.reach("validation", 1)
+    # Every disk is lost in one epoch, two at a time, and two more while its proofs are being gathered.
+    a, b, c, d, e = rig.leader_first()
+    for pair in ((a, b), (c, d), (e, a)):
+        lose_disks(rig, *pair)
+    rig.reach("work", 0)
+    lose_disks(rig, *rig.leader_first()[:2])
     rig.reach("validation", 1)
     with disk_hung(rig, rig.leader):
         sleep(12)
