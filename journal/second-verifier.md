@@ -111,3 +111,5 @@ The term `kept` came after these runs, and had no such change made to it.
 | `silent.toml`, epoch 1 | 3,145 | 0 | 855 | 855 | 0 |
 | `silent.toml`, epoch 2 | 3,142 | 0 | 858 | 858 | 0 |
 | `cartel.toml` | 1,963 | 0 | 12,037 | 2,037 | 10,000 |
+
+Later: rules 1 and 2 moved to `src/rules2/` when [rules 3](second-verifier-rules-3.md) came. A ruling before the seed is now passed over, as the audit does.

@@ -3,9 +3,9 @@ import assert from "node:assert/strict";
 import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Invention, planOf, type Plan } from "./invent/invention.js";
-import { situations } from "./invent/reach.js";
-import { assay, scratch, verifier, writeExport } from "./project.js";
+import { Invention, planOf, type Plan } from "./invention.js";
+import { situations } from "./reach.js";
+import { assay, scratch, verifier, writeExport } from "../project.js";
 
 const EPOCHS = 6;
 const NETWORKS = Math.max(30, Number(process.env.NETWORKS ?? 0));
@@ -28,7 +28,8 @@ function agree(plan: Plan, exports: string): Set<string> {
   return invention.reach.reached;
 }
 
-for (const rules of [2, 3]) {
+/** Each version of the rules has a test file of its own, so that they run side by side. */
+export function testInventedNetworks(rules: number): void {
   const missed = new Set(situations(rules));
   for (let seed = 1; seed <= NETWORKS; seed++) {
     const plan = planOf(seed, rules);
