@@ -62,4 +62,10 @@ On `checks-silent.toml` the recount was stopped after nearly 4 minutes: its 279,
 
 ## Do the logs decide anything?
 
-MUTANTS
+Reaching a situation does not show that a rule decided anything in it. So 76 one-line changes were made to the compiled verifier, such as 40 or 42 for 41, or a condition removed, and each was run on epochs that the ledger had confirmed. The first 30 networks, none of them upgraded during voting, caught 57. The generator then gained orders that repeat the params in force, and keys with nothing but a weight, and 120 networks caught 15 more. The two that took longest were both in the weight table. These rest on the page alone:
+
+- that an upgrade starts each host's count of posts again;
+- that a ballot for round 2 is refused whole in an epoch with inherited votes;
+- the cap of `(2^62 - 1) / members` on a weight, which needs over 4 million members.
+
+The last change can never show. A converted weight that passes 2^64-1 is still above the cap of 2^40 after the largest change of `work_ms`, so "counts as 2^64-1" decides nothing there.
