@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -94,21 +95,37 @@ func (l *Lottery) postForAll(command func(*player) *pb.Command) {
 
 // vote logs the cartel's ballots of a round, and then what it lets through of the others.
 func (l *Lottery) vote(round uint32) {
+	e := l.Open()
 	for _, p := range l.cartel {
-		l.cast(p, round, p.Votes(round, l.Colluding))
+		l.cast(p, round, func(place committee.Place) (vote.Vote, bool) {
+			_, opened := e.Opened(place.Claim)
+			return p.VoteOn(round, place, opened), true
+		})
 	}
 	if !l.adversary.PassesValid {
 		return
 	}
 	for _, p := range l.honest {
-		l.cast(p, round, slices.DeleteFunc(p.Votes(round, l.Honest), func(v vote.Vote) bool {
-			_, opened := l.Open().Opened(v.Claim)
-			return v != p.VoteOn(round, v.Place, opened)
-		}))
+		l.cast(p, round, func(place committee.Place) (vote.Vote, bool) {
+			_, opened := e.Opened(place.Claim)
+			honest := p.VoteOn(round, place, l.Right(place.Claim))
+			return honest, honest == p.VoteOn(round, place, opened)
+		})
 	}
 }
 
-func (l *Lottery) cast(p *player, round uint32, all []vote.Vote) {
+// cast logs a validator's votes on the claims that can still be covered.
+func (l *Lottery) cast(p *player, round uint32, voteOn func(committee.Place) (v vote.Vote, passed bool)) {
+	var all []vote.Vote
+	for _, place := range p.Places(round) {
+		checks := l.Round(round).Checks(place.Slot, l.Open().Brief(place.Claim, round).Listed)
+		if checks.Empty() || l.Open().Need(place.Claim, round) != ledger.NeedVotes {
+			continue
+		}
+		if v, passed := voteOn(place); passed {
+			all = append(all, v)
+		}
+	}
 	for votes := range slices.Chunk(all, protocol.MaxVotes) {
 		l.Log(p.ballot(round, votes))
 	}

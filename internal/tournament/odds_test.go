@@ -51,6 +51,19 @@ func TestPaddedClaimsAreAcceptedAtTheStatedOdds(t *testing.T) {
 	}
 }
 
+func TestHonestVotesHelpNoPaddedClaim(t *testing.T) {
+	t.Parallel()
+	const claims = 1000
+	for _, second := range []bool{false, true} {
+		a := tournament.Adversary{Share: 0.6, PadPercent: 2, Second: second}
+		without := tournament.NewLottery(t, a, claims).Play("one seed")
+		a.PassesValid = true
+		if with := tournament.NewLottery(t, a, claims).Play("one seed"); with != without || with == 0 {
+			t.Errorf("%+v had %d claims accepted, and %d with no honest vote", a, with, without)
+		}
+	}
+}
+
 // checkOdds compares a count of accepted claims with package odds, and returns its row.
 func checkOdds(t *testing.T, a tournament.Adversary, claims, paid int) string {
 	done, n := 100/float64(100+a.PadPercent), float64(claims)
