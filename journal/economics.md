@@ -1,5 +1,7 @@
 # Fees, bonds and the tournament
 
+> **Later:** These figures are from rules 2, and the tests at `5291f35`. Under rules 3 lazy votes lose, and an unopened claim pays by its score. The fee and the minimum score [were checked again](two-formulas.md#the-fee-and-the-minimum-score), and stay.
+
 **Decision.** A unit earns 10. A claim must score 65,536, pays a fee of 16,000, and locks 10,000 plus 20 a unit. When claims outnumber places, 15/16 of the places go to known hosts by weight, and the rest to anyone by score.
 
 [docs/security.md](../docs/security.md) has the results for every strategy, and the command behind all figures here. [weight-table.md](weight-table.md) and [pay.md](pay.md) have the rules that the tournament changed.

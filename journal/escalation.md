@@ -1,6 +1,8 @@
 # Escalation
 
 > **Later:** The cartel's earnings below are from rules 1. [The tournament](economics.md) has played abstention again under rules 2.
+>
+> **Later:** Under rules 3 a second committee covers listed samples and has no quorum, and its size is fixed. [What silence costs](cover-measured.md#silence) was measured again.
 
 **Decision.** A claim that is short of votes at the midpoint goes to a second committee of 512 slots, unless over a third of duties are undone. A quarter of a window later, keepers re-run whatever is still short.
 

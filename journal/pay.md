@@ -1,5 +1,7 @@
 # Paying weight as it serves
 
+> **Later:** Deferred pay lost honest hosts' money in several ways. Rules 3 owe nothing later: see [pay and weight in two formulas](two-formulas.md).
+
 **Decision.** A score's reward goes into the key's unpaid total, and is paid as the weight serves. A goodbye gives up what is left. While the table blends, what is unpaid runs down no faster than the weight. Arrears from blends are paid at up to double rate afterwards. Pay is at once only in the first epoch in other units, and when scores next become weights.
 
 Each design that lost is a patch under `experiments/rules/`, played by `experiments/rules/play PATCH`. Figures are earnings as a percentage of honest play, for a cartel with 49.9% of 40 machines over 100 epochs.

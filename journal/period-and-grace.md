@@ -1,5 +1,7 @@
 # The fixed period, and time to come back
 
+> **Later:** Paying for overtime made outages pay. Rules 3 [pay by pace](two-formulas.md#the-problem).
+
 **Decision.** Epochs begin on a grid one period apart, and drop whole periods that they missed. After an outage, the seal, the abandonment of claims and the settlement all wait for as long as it lasted, up to 30 s. An order can apply new settings at once.
 
 ## The period

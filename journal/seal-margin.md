@@ -1,6 +1,8 @@
 # How close to the seal a host works
 
 > **Later:** The fixed rate of 5 posts a millisecond gave way to [margins that each host measures](#margins-from-what-was-measured).
+>
+> **Later:** The first post is now at 30% of the phase, so that [a flood moves the table less](first-weights.md#letting-first-claims-through).
 
 The first host stopped 10 s before a production seal and made its last raise. Rules 2 move `seal_at`
 after an outage. Whatever time the shipped host leaves unused goes to a host that is patched to use it,

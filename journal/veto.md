@@ -1,5 +1,7 @@
 # The keepers' veto
 
+> **Later:** Rules 3 have no accusations, spot check of 8 or forfeits. A claim needs [every sample covered](cover-odds.md), two of them by keepers, and [captured committees](cover-measured.md#captured-committees) pass no fake. Two keepers must still agree that a sample is wrong.
+
 **Decision.** Votes decide, and keepers can only stop them. A claim passes only with a clean spot check of 8 samples and no accusation that stands. It fails only when two keepers find a wrong sample. A dispute that one keeper has ruled on goes ahead of all other work.
 
 ## The problem

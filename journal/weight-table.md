@@ -1,5 +1,7 @@
 # The weight table under mass absence
 
+> **Later:** A flood that grew slowly got past the 90%. Under rules 3 [every epoch blends](two-formulas.md), and [other units are scaled once](first-weights.md).
+
 **Decision.** Scores become the weights only if they back 90% of the weight that stays. Otherwise every key moves a fifth of the way. In other units, those who got through share out only a fifth of their own weight. A score counts by its pace, so that overtime adds no weight.
 
 Each design that lost is a patch under `experiments/rules/`, which names its commit. `experiments/rules/play PATCH` plays the tournament on it, and the tests that fail show why it lost. Figures are the cartel's peak share of the weight. Unless they say otherwise, it has 49.9% of the work, in 40 machines over 100 epochs; figures from 1% are for 400 machines. [docs/security.md](../docs/security.md) says what the tournament stands in for.

@@ -55,8 +55,8 @@ func DefaultParams() *pb.Params {
 	return p
 }
 
-// DefaultFee returns the fee that suits the other settings: the reward of the
-// 1,600 samples that a claim's checks stand for. Where the minimum score is
+// DefaultFee returns the fee that suits the other settings: the reward of 1,600
+// samples, which covers a claim's first committee and keepers. Where the minimum score is
 // small it is less, so that it stays under a tenth of any claim's reward.
 func DefaultFee(p *pb.Params) uint64 {
 	const samples, leastScoreForAll = 1_600, 16_384
