@@ -34,7 +34,7 @@ The exit code is 1 if a promise is broken or a process crashes, and 3 if the rec
 	}
 	out := cmd.Flags().String("report", "", "write the report to this JSON `file`")
 	dir := cmd.Flags().String("dir", "", "keep keys, data, logs, the history and exports in this new `folder`")
-	profile := cmd.Flags().Bool("pprof", false, "make each keeper and relay serve Go's profiles, and print the addresses")
+	profile := cmd.Flags().Bool("pprof", false, "make each keeper and relay, and one swarm, serve Go's profiles, and print the addresses")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])

@@ -39,7 +39,7 @@ def begin():
 
 before, profilers, profiling, timer, sealed = collections.Counter(), {}, [], None, None
 for line in run.stdout:
-    if found := re.search(r"(relay|swarm|hosts)[ -]1 serves profiles at (\S+)", line):
+    if found := re.search(r"(relay|swarm) [01] serves profiles at (\S+)", line):
         profilers[found[1]] = found[2]
     if " work: " in line and not timer:
         timer = threading.Timer(work_s - 1, begin)

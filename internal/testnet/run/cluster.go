@@ -69,12 +69,16 @@ func (c *cluster) startRelay(ctx context.Context, id uint64, args []string) erro
 }
 
 // startHosts starts n host processes, a few at a time, and waits until all are ready.
-func (c *cluster) startHosts(ctx context.Context, n, nice int) error {
+func (c *cluster) startHosts(ctx context.Context, n, nice int, argsOf func(swarm int) ([]string, error)) error {
 	var group errgroup.Group
 	group.SetLimit(4 * runtime.GOMAXPROCS(0))
 	for i := 0; i < n && ctx.Err() == nil; i++ {
+		args, err := argsOf(i)
+		if err != nil {
+			return err
+		}
 		m := new(fault.Member)
-		if err := c.start(ctx, m, fmt.Sprintf("swarm-%d", i), c.SwarmArgs(i), nice); err != nil {
+		if err := c.start(ctx, m, fmt.Sprintf("swarm-%d", i), args, nice); err != nil {
 			return err
 		}
 		c.hosts = append(c.hosts, m)

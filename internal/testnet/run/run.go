@@ -34,7 +34,7 @@ type Config struct {
 	// temporary folder is used, and is kept only if the run goes wrong.
 	Dir      string
 	Progress io.Writer
-	// Profile makes each keeper and relay serve profiles, at an address that Progress is told.
+	// Profile makes each keeper and relay, and one swarm, serve profiles, at an address that Progress is told.
 	Profile bool
 	// EqualPriority runs hosts at the keepers' priority, and not below it.
 	EqualPriority bool
@@ -230,7 +230,15 @@ func (r *runner) startNetwork(ctx context.Context, population *scenario.Populati
 	if r.EqualPriority {
 		nice = 0
 	}
-	return r.startHosts(ctx, population.Processes(), nice)
+	return r.startHosts(ctx, population.Processes(), nice, r.swarmArgs)
+}
+
+// swarmArgs gives a profiler to the first swarm only, as there may be one for each host.
+func (r *runner) swarmArgs(swarm int) ([]string, error) {
+	if swarm > 0 {
+		return r.SwarmArgs(swarm), nil
+	}
+	return r.profiled("swarm 0", r.SwarmArgs(swarm))
 }
 
 // profiled returns a server's arguments, with a port for its profiler if the run wants that.
