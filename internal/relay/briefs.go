@@ -65,7 +65,9 @@ func (s *state) hasNews(request *pb.GetBriefsRequest) bool {
 }
 
 func (s *state) briefs(claims []uint32) *pb.GetBriefsResponse {
-	answer := &pb.GetBriefsResponse{Briefs: make([]byte, 0, len(claims)*vote.BriefSize(protocol.FirstRound))}
+	answer := &pb.GetBriefsResponse{
+		Briefs: make([]byte, 0, len(claims)*vote.BriefSize(protocol.FirstRound)), Unopened: make([]uint32, 0, len(claims)),
+	}
 	briefed, opened := s.marks.Of(marks.Briefed), s.marks.Of(marks.Opened)
 	for _, claim := range claims {
 		if !briefed.Has(claim) {

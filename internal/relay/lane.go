@@ -191,6 +191,8 @@ func (l *lane) forward(u *uplink, request *pb.ForwardRequest, finish func(uint32
 		if len(items) == 0 || slices.ContainsFunc(items, stray) {
 			return errStrayItem
 		}
+		// Only answers tell a relay the record's time.
+		l.relay.bursts.Expect(l.relay.state.Load().epoch.GetSealAt(), stream.Msg().GetAttestation().GetNow())
 		tree := envelope.NewTree(request.GetQuestions(), items)
 		for position, item := range items {
 			reply := &pb.AskResponse{

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/headroom"
 	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/pki"
 	"kestrelgrid.example/assay/internal/relay/envelope"
@@ -29,6 +30,9 @@ import (
 // grace is how long a relay holds its calls while no keeper serves it. An election ends
 // sooner, and then no host has to move: every other relay would have been waiting too.
 const grace = 3 * time.Second
+
+// burstGarbage is how much more garbage may gather between two collections. A host makes about 40 KB from the seal on.
+const burstGarbage = 512 << 20
 
 // Config is what a relay needs.
 type Config struct {
@@ -59,6 +63,7 @@ type Relay struct {
 	// serving is closed once the relay is first ready.
 	serving chan struct{}
 
+	bursts  headroom.Bursts
 	metrics *metrics
 	server  *serve.Server
 	running sync.WaitGroup
@@ -105,6 +110,7 @@ func (r *Relay) Serving() <-chan struct{} { return r.serving }
 // Run serves a plain TCP listener until ctx ends, and closes it.
 func (r *Relay) Run(ctx context.Context, listener net.Listener) error {
 	r.log.Info("starting", "network", r.config.Network.GetName(), "api", listener.Addr())
+	headroom.Reserve(burstGarbage)
 	defer r.exporter.Close()
 	defer r.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)

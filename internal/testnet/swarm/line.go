@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/headroom"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/testnet/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -21,6 +22,7 @@ type recorder struct {
 	network []byte
 	// efforts holds the *host.Counters of each epoch.
 	efforts sync.Map
+	bursts  headroom.Bursts
 }
 
 // counters returns what all the swarm's hosts count one epoch's checks in.
@@ -67,6 +69,7 @@ func (l *line) event(epoch uint64) *history.Event {
 
 func (l *line) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	response, err := l.Client.Watch(ctx, r)
+	l.record.bursts.Expect(response.GetEpoch().GetSealAt(), response.GetNow())
 	if seal := response.GetEpoch().GetSeal(); seal != nil {
 		seated := &history.Seated{SealId: seal.GetId(), Seat: response.GetStanding().GetSeat()}
 		if !proto.Equal(l.seated.Swap(seated), seated) {

@@ -30,7 +30,7 @@ import (
 )
 
 // garbagePerHost is how much more garbage may gather between two collections. It lets a swarm
-// get through the burst after a seal with about one, as a lone host does. GOMEMLIMIT bounds it.
+// get through the burst after a seal with none, as a lone host does. GOMEMLIMIT bounds it.
 const garbagePerHost = 256 << 10
 
 // Config describes a swarm.
