@@ -1,18 +1,26 @@
 package headroom
 
 import (
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
 )
 
-// A collection begins this long before a burst, or halfway to it if that is later.
-const collectAhead = 5 * time.Second
+const (
+	// Memory is prepared this long before a burst, or halfway to it if that is later.
+	prepareAhead = 5 * time.Second
+	// spanBytes is the unit in which Go's heap hands out memory for small objects.
+	spanBytes = 8 << 10
+)
 
-// Bursts collects garbage shortly before each burst of work that a process can foresee. The burst then needs no
-// collection of its own, and uses memory that has been touched before: on a virtual machine,
-// a first touch can cost more than the work. Its zero value is ready.
-type Bursts struct{ latest atomic.Int64 }
+// Bursts prepares memory shortly before each burst of work that a process can foresee. The burst then
+// needs no collection, and no page that the kernel must first find: on a virtual machine, that can cost more than the work.
+type Bursts struct {
+	// Bytes returns how much the next burst will allocate. Reserve must allow as much garbage.
+	Bytes  func() int
+	latest atomic.Int64
+}
 
 // Expect says that a burst is due at a time, by a clock in milliseconds that now reads nowMs. It may be said any number of times.
 func (b *Bursts) Expect(atMs, nowMs int64) {
@@ -24,9 +32,26 @@ func (b *Bursts) Expect(atMs, nowMs int64) {
 		return
 	}
 	left := time.Duration(atMs-nowMs) * time.Millisecond
-	time.AfterFunc(max(left-collectAhead, left/2), func() {
+	time.AfterFunc(max(left-prepareAhead, left/2), func() {
 		if b.latest.Load() == atMs {
-			runtime.GC()
+			prepare(b.Bytes(), time.Now().Add(min(prepareAhead, left/2)/2))
 		}
 	})
+}
+
+// garbage makes prepare's spans escape to the heap.
+var garbage atomic.Pointer[[spanBytes]byte]
+
+// prepare leaves the heap with no garbage, and with up to the given bytes of free pages that have been written to.
+// It stops writing at a deadline, so that its last collection ends before the burst.
+func prepare(bytes int, deadline time.Time) {
+	runtime.GC()
+	for ; bytes > 0 && time.Now().Before(deadline); bytes -= spanBytes {
+		span := new([spanBytes]byte)
+		for page := 0; page < spanBytes; page += os.Getpagesize() {
+			span[page] = 1
+		}
+		garbage.Store(span)
+	}
+	runtime.GC()
 }

@@ -31,8 +31,8 @@ import (
 // sooner, and then no host has to move: every other relay would have been waiting too.
 const grace = 3 * time.Second
 
-// burstGarbage is how much more garbage may gather between two collections. A host makes about 40 KB from the seal on.
-const burstGarbage = 512 << 20
+// A host's calls allocate burstPerHost from the seal on. burstGarbage is how much more garbage may gather between two collections.
+const burstPerHost, burstGarbage = 48 << 10, 512 << 20
 
 // Config is what a relay needs.
 type Config struct {
@@ -98,6 +98,7 @@ func Open(config Config) (*Relay, error) {
 	})
 	r.server.Handle(api.NewRelayServiceHandler(r, r.server.Options(serve.RelayLimits())))
 	r.server.HandleFramed(api.RelayServiceName, r)
+	r.bursts.Bytes = func() int { return min(r.server.KnownKeys()*burstPerHost, burstGarbage) }
 	return r, nil
 }
 

@@ -110,6 +110,9 @@ func (s *Server) Run(ctx context.Context, plain net.Listener) error {
 	return nil
 }
 
+// KnownKeys returns how many known keys have posted on the connections that are open.
+func (s *Server) KnownKeys() int { return s.memory.KnownKeys() }
+
 func (s *Server) part(share float64) int64 { return int64(share * float64(s.config.Memory)) }
 
 // fitCalls gives calls the memory that nothing else uses, given all that the collector found in use.

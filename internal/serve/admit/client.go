@@ -108,6 +108,13 @@ func (c *Client) Recognize(key Key) {
 	c.known.Add(1)
 }
 
+// KnownKeys returns how many keys have an open connection.
+func (m *Memory) KnownKeys() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.byKey)
+}
+
 // Charge counts work that the server has done for the client.
 func (c *Client) Charge(work time.Duration) {
 	throttle, cores := c.share()

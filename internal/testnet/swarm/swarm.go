@@ -33,6 +33,9 @@ import (
 // get through the burst after a seal with none, as a lone host does. GOMEMLIMIT bounds it.
 const garbagePerHost = 256 << 10
 
+// burstPerHost is what a host allocates in that burst.
+const burstPerHost = 144 << 10
+
 // Config describes a swarm.
 type Config struct {
 	Scenario *scenario.Scenario
@@ -84,6 +87,7 @@ func Run(ctx context.Context, c Config) (err error) {
 
 	members := population.HostsOf(c.Process)
 	headroom.Reserve(len(members) * garbagePerHost)
+	s.record.bursts.Bytes = func() int { return len(members) * burstPerHost }
 	weighted := len(members)
 	if i := slices.IndexFunc(members, func(h scenario.Host) bool { return h.Weight == 0 }); i >= 0 {
 		weighted = i
