@@ -1,4 +1,5 @@
 """What a process uses, and what a keeper says of itself."""
+import functools
 import os
 import re
 import ssl
@@ -8,12 +9,16 @@ from pathlib import Path
 Sample = dict[str, float]
 
 
+@functools.cache
+def opener() -> urllib.request.OpenerDirector:
+    tls = ssl.create_default_context(cafile="net/ca.pem")
+    return urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+
+
 def get(url: str, timeout: float = 5) -> bytes:
     """Return a page, or nothing if it cannot be had."""
-    tls = ssl.create_default_context(cafile="net/ca.pem")
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
     try:
-        return bytes(opener.open(url, timeout=timeout).read())
+        return bytes(opener().open(url, timeout=timeout).read())
     except OSError:
         return b""
 
