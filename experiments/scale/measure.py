@@ -35,6 +35,11 @@ def usage(pid: int) -> Sample:
     return {"cpu": (int(user) + int(system)) / os.sysconf("SC_CLK_TCK"), "rss": rss, "peak": peak, "read": read, "written": written}
 
 
+def stolen() -> float:
+    """Return the CPU seconds for which this virtual machine has waited for its host's cores."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def keeper_state(address: str) -> Sample:
     """Return the chief figures of a keeper's metrics, or nothing if it does not answer."""
     lines = get(f"https://{address}/metrics").decode().splitlines()

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 import drop
-from measure import Sample, get, keeper_state, usage
+from measure import Sample, get, keeper_state, stolen, usage
 
 Process = subprocess.Popen[bytes]
 
@@ -37,6 +37,7 @@ class Machine:
         self.processes: list[Process] = []
         self.stopped = False
         self.exit_code = 0
+        self.stolen_before = stolen()
         self.names = [f"{kind}-{i + 1}" for kind in ("keeper", "relay") for i in range(len(plan[kind + "s"]))]
         self.names += [f"hosts-{i + 1}" for i in range(len(plan["hosts"]))]
         places = [place.split(":")[0] for place in plan["keepers"] + plan["relays"] + plan["hosts"]]
@@ -84,8 +85,8 @@ class Machine:
     def send(self, path: Path) -> None:
         self.wait_for(f"the observer to take {path.name}", lambda: drop.put(self.plan["observer"], path))
 
-    def tell(self, name: str, figures: object = None) -> None:
-        Path(name).write_text(json.dumps(figures))
+    def tell(self, name: str, figures: Sample | None = None) -> None:
+        Path(name).write_text(json.dumps({**(figures or {}), "stolen": (stolen() - self.stolen_before) / len(self.mine)}))
         self.send(Path(name))
 
     def keeper(self, name: str, index: int) -> None:
@@ -242,7 +243,7 @@ def summarize(report: dict[str, Any], parts: dict[str, Sample]) -> str:
         lines += [f"{key}={epoch[key]}" for key in figures if key in epoch]
     for kind in ("keeper", "relay", "hosts"):
         own = [used for name, used in parts.items() if name.startswith(kind)]
-        for key in ("cpu", "peak", "written", "refused", "term", "restart_s", "crashed"):
+        for key in ("cpu", "stolen", "peak", "written", "refused", "term", "restart_s", "crashed"):
             if values := [used[key] for used in own if used.get(key)]:
                 lines.append(f"{kind} {key}: sum={sum(values):.1f} max={max(values):.1f}")
     return "\n".join(lines) + "\n"

@@ -11,9 +11,14 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// While checks go on, a vote waits for others for shortestHold, or for one part in holdParts of the round's time so far.
-// So a light host sends one ballot, and a heavy one a number that grows with the logarithm of the time it takes.
-const shortestHold, holdParts = time.Second, 10
+// While checks go on, a vote waits for others for one part in holdParts of the round's time so far, so a host's
+// ballots grow in number with the logarithm of the time that it takes. It waits at least shortestHold, and
+// holdAClaim for each claim of the epoch, since every host's extra ballots take keepers about that long.
+const (
+	holdParts    = 10
+	shortestHold = 200 * time.Millisecond
+	holdAClaim   = 100 * time.Microsecond
+)
 
 // draft is the tasks whose votes make up a ballot.
 type draft struct {
@@ -66,7 +71,8 @@ func (r *round) holdTime() time.Duration {
 	if r.number == protocol.SecondRound {
 		deadline = max(deadline, now.epoch.GetSecondDeadline())
 	}
-	return min(max(time.Since(r.began)/holdParts, shortestHold), millis(deadline-now.clock.now())/deadlineParts)
+	shortest := max(shortestHold, time.Duration(r.sealed.GetSeal().GetClaims())*holdAClaim)
+	return min(max(time.Since(r.began)/holdParts, shortest), millis(deadline-now.clock.now())/deadlineParts)
 }
 
 // startBallot empties the box into a ballot. The caller holds the lock.

@@ -52,6 +52,7 @@ func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
 		}
 		if !taken.samples.Empty() {
 			c := &e.claims[taken.claim]
+			e.spent += taken.samples.Without(vote.Spot()).Len()
 			c.running, room, tasks = c.running.Union(taken.samples), room-taken.samples.Len(), append(tasks, taken)
 		}
 	}

@@ -18,7 +18,7 @@ const (
 	// The claims that are not final are looked at again after this, and a little more for each
 	// of them. A look misses the processor's caches, and these keep it to a tenth of one core.
 	leastSurveyGap  = 2 * time.Millisecond
-	surveyGapAClaim = 500 * time.Nanosecond
+	surveyGapAClaim = time.Microsecond
 	// Only one survey in this many takes in the claims for which another keeper is ranked first.
 	surveysARound = 8
 )
@@ -77,6 +77,8 @@ type epoch struct {
 	// votesSeen and votesTime give the mean time from the seed to a vote.
 	votesSeen int64
 	votesTime float64
+	// spent counts the samples taken on beyond the first two of each claim, and allowance is how many each open claim may still have early.
+	spent, allowance int
 	// underWay counts the rulings that are being worked out or logged.
 	underWay int
 	calling  bool

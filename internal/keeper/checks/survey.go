@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// fewSamples is how many uncovered samples a keeper runs without waiting for more
-	// votes. With the two that it always runs, that is under a tenth of a claim's.
+	// fewSamples is how many uncovered samples of a claim a keeper runs without waiting for more
+	// votes. With the two that it always runs, that is under a tenth. What one claim does not
+	// use is left for the others, so the last claims need not wait for the slowest validators.
 	fewSamples = 8
 	// A tally has stalled once no vote has come for leastQuiet, and for this part of the time that its votes took.
 	leastQuiet      = 20 * time.Millisecond
@@ -52,6 +53,7 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 	if all {
 		e.idleAt = view.Index()
 	}
+	own := 0
 	e.pending = slices.DeleteFunc(e.pending, func(index uint32) bool {
 		c := &e.claims[index]
 		if c.othersFirst && !all {
@@ -63,12 +65,16 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 		}
 		rank := p.rank(view, now.Live, index, cover)
 		c.othersFirst = rank > 0
+		if rank == 0 {
+			own++
+		}
 		if cover.OpenedAt != 0 {
 			e.idleAt = 0
 			p.follow(view, now, index, cover, rank)
 		}
 		return false
 	})
+	e.allowance = (fewSamples*len(e.claims)/max(len(now.Live), 1) - e.spent) / max(own, 1)
 	slices.SortStableFunc(e.queue, func(a, b task) int {
 		byCost := cmp.Compare(a.samples.Len(), b.samples.Len())
 		if a.kind == takenOver && b.kind == takenOver {
@@ -132,7 +138,7 @@ func (e *epoch) stalled(view *ledger.View, c *claim, cover ledger.Cover, now tim
 	window := time.Duration(view.Summary().GetParams().GetValidationMs()) * time.Millisecond
 	quiet := now - max(c.lastVote, e.lastBehind)
 	switch {
-	case cover.ToCome == 0, cover.Called, cover.Uncovered.Without(vote.Spot()).Len() <= fewSamples:
+	case cover.ToCome == 0, cover.Called, cover.Uncovered.Without(vote.Spot()).Len() <= max(fewSamples, e.allowance):
 		return true
 	case now-c.openedSeen >= window/longestWaitDivisor, quiet >= window/longestQuietDivisor:
 		return true
