@@ -93,6 +93,8 @@ class Machine:
         address = self.plan["keepers"][index]
         profiler = profiler_of(address)
         line = f"{self.script['keepers'][index]} --pprof {profiler}"
+        if cores := self.plan["keeper_cores"]:
+            line = f"taskset -c 0-{cores - 1} {line}"
         process = self.start(name, line, len(self.mine))
         self.wait_for(name, lambda: get(f"https://{address}/readyz"))
         self.tell(f"{name}.ready")

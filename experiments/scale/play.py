@@ -44,7 +44,7 @@ def prepare(args: argparse.Namespace) -> None:
     own = str(scenario.get("own_connections", True)).lower()
     script["swarms"] = [f"{line} --own-connections={own}" for line in script["swarms"]]
     plan = {
-        "script": script, "keepers": keeper_addresses, "relays": relay_addresses,
+        "script": script, "keeper_cores": args.keeper_cores, "keepers": keeper_addresses, "relays": relay_addresses,
         "hosts": args.hosts[:len(script["swarms"])], "observer": f"{args.observer}:{args.port}",
     }
     (args.dir / "plan.json").write_text(json.dumps(plan, indent=1))
@@ -77,6 +77,7 @@ def main() -> None:
     p.add_argument("dir", type=Path, help="the new folder")
     p.add_argument("--assay", type=Path, required=True, help="the program, which is copied into the folder")
     p.add_argument("--keepers", type=machines, required=True, help="one machine for each keeper, as in m0..4")
+    p.add_argument("--keeper-cores", type=int, default=0, help="pin each keeper to this many of its machine's cores")
     p.add_argument("--relays", type=machines, default=[], help="the machines that share the relays")
     p.add_argument("--hosts", type=machines, required=True, help="the machines that share the host processes")
     p.add_argument("--observer", required=True, help="the machine that times and checks the run")

@@ -26,10 +26,10 @@ const (
 func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
 	e, counts := p.epoch, view.Summary().GetCounts()
 	tooManySilent := counts.GetSlotsVoted()*secondCheckers < counts.GetSlots()*vote.SecondNeed
-	if e.calling || e.votesSeen == 0 || tooManySilent {
+	if e.calling || e.voted == 0 || tooManySilent {
 		return
 	}
-	firstRound := e.votesTime / float64(e.votesSeen)
+	firstRound := float64(e.lastVotes) / float64(e.voted)
 	// These are the times that one sample adds. Every other keeper calls about as much as this one.
 	keeperCost := float64(e.sampleTime) / float64(p.config.Workers)
 	committeeCost := firstRound * secondCheckers * float64(max(len(now.Live), 1)) / (float64(counts.GetClaims()) * committee.Slots * vote.Window)

@@ -126,8 +126,11 @@ func (e *epoch) note(c *claim, cover ledger.Cover, now time.Duration) {
 		c.opened, c.openedSeen, c.lastVote = true, now, now
 	}
 	if votes := uint8(cover.Valid + cover.Invalid); votes > c.votes {
-		e.votesSeen += int64(votes - c.votes)
-		e.votesTime += float64(votes-c.votes) * float64(now-e.seedSeen)
+		if c.votes == 0 {
+			e.voted++
+			c.lastVote = e.seedSeen
+		}
+		e.lastVotes += now - c.lastVote
 		c.votes, c.lastVote = votes, now
 	}
 }
