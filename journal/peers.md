@@ -2,6 +2,8 @@
 
 > **Later:** Both systems were timed again in [the final figures](speed.md#final-figures), at a ratio of 2.8 to 2.9.
 
+> **Later:** [Under rules 3](#under-rules-3) proofs are beside the log on both sides, and the peer gossips its mempool.
+
 ## The problem
 
 The target is a p99 five times lower than on CometBFT. That figure means something only if the chain is built as well as a determined user would build it. [bench/README.md](../bench/README.md) describes the result. This page says how it got there.
@@ -96,6 +98,26 @@ We kept 500 ms, because a large block that misses a shorter timeout wastes a rou
 The hosts' pacing was tuned on Assay. The last two rows show that it does not hurt the peer. Repeating the checks on every validator costs it up to a fifth, so most of the gap is not the price of those checks.
 
 Not tried: the application-side mempool (`mempool.type = "app"`), and openings carried beside the chain.
+
+### Under rules 3
+
+The peer now has Assay's store of proofs too, so its blocks hold only outputs and digests. Its validators can then no
+longer check each proof again, and they check signatures in batches. Both favour it. With so much less in the log, the
+settings had to be tried again. These are on machine B, in turn, at a load average of 49 to 346, so only pairs say much.
+
+| change | p99 of each run, s | the runs beside them with no change, s |
+| --- | --- | --- |
+| **mempool gossip** | 2.05, 1.31, 1.22, 1.06, 1.09, 2.27 | 2.38, 1.53, 1.70, 1.12, 1.09, 1.22 |
+| gossip sleep 5 ms | 1.73, 1.28, 1.37 | 1.53, 1.70, 1.12 |
+| keepers' intake with no slow start (`firstFlight = 1 << 20`) | 1.86, 0.99, 1.11 | 1.53, 1.70, 1.12 |
+| gossip, and empty blocks only every 20 ms | 1.05, 1.24 | 1.09, 1.22 |
+| gossip, and validators trust each other's checks | 1.08, 1.05 | 1.09, 1.22 |
+
+Gossip won four pairs, tied one and lost one. It also had the seed sooner in all six: 0.04 to 0.06 s against 0.08 to 0.12 s.
+So it is on. The intake's slow start was tuned on Assay, and the third row shows no sign that it holds the peer back.
+
+`limit_s` used to count every sample that keepers ran. Under rules 3 keepers choose how long to wait for votes, so an
+impatient keeper would have raised its own limit. It now counts the validators' samples, and two a claim for keepers.
 
 ## Wrong guesses
 
