@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 
 	"kestrelgrid.example/assay/internal/canon"
@@ -22,7 +21,7 @@ func RelaysHash(network []byte, list *pb.RelayList) []byte {
 
 // Relays signs a list of relays as the operator.
 func (s Signer) Relays(list *pb.RelayList) *pb.RelayList {
-	list.Signature = ed25519.Sign(s.Key, RelaysHash(s.Network, list))
+	list.Signature = s.Sign(RelaysHash(s.Network, list))
 	return list
 }
 

@@ -4,7 +4,6 @@
 package envelope
 
 import (
-	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -97,7 +96,7 @@ func Leaf(q *pb.Question, a *pb.Answer) Hash {
 
 // Attest signs a tree. The attestation must have all its other fields.
 func Attest(signer protocol.Signer, a *pb.Attestation, tree Tree) *pb.Attestation {
-	a.Signature = ed25519.Sign(signer.Key, attestationHash(signer.Network, a, tree.root()))
+	a.Signature = signer.Sign(attestationHash(signer.Network, a, tree.root()))
 	return a
 }
 
