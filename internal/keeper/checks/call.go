@@ -24,15 +24,14 @@ const (
 // and the keeper finish together. A sample costs validators 64 times what it costs a keeper,
 // so it does that only if the keeper alone would take longer than the first round did.
 func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
-	e, counts := p.epoch, view.Summary().GetCounts()
-	tooManySilent := counts.GetSlotsVoted()*secondCheckers < counts.GetSlots()*vote.SecondNeed
-	if e.calling || e.voted == 0 || tooManySilent {
+	e := p.epoch
+	if e.calling || e.voted == 0 || e.tooManySilent(view.Summary().GetCounts()) {
 		return
 	}
 	firstRound := float64(e.lastVotes) / float64(e.voted)
 	// These are the times that one sample adds. Every other keeper calls about as much as this one.
 	keeperCost := float64(e.sampleTime) / float64(p.config.Workers)
-	committeeCost := firstRound * secondCheckers * float64(max(len(now.Live), 1)) / (float64(counts.GetClaims()) * committee.Slots * vote.Window)
+	committeeCost := firstRound * secondCheckers * float64(max(len(now.Live), 1)) / (float64(e.voted) * committee.Slots * vote.Window)
 	keeperTime, committeeTime := 0.0, float64(callDelay)
 	for _, t := range e.queue {
 		switch t.kind {
@@ -66,4 +65,11 @@ func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
 		defer p.mu.Unlock()
 		e.calling = false
 	})
+}
+
+// tooManySilent reports whether a second committee would have too few votes to cover a sample. The epoch's counts
+// include false claims, on which validators vote last. The planner's own leave those out, but may lag. Either will do.
+func (e *epoch) tooManySilent(counts *pb.Counts) bool {
+	tooFew := func(votes, slots uint64) bool { return votes*secondCheckers < slots*vote.SecondNeed }
+	return tooFew(counts.GetSlotsVoted(), counts.GetSlots()) && tooFew(uint64(e.votes), uint64(e.voted)*committee.Slots)
 }

@@ -74,9 +74,9 @@ type epoch struct {
 	idleAt uint64
 	// sampleTime is how long a sample has lately taken one worker. It is 0 until one has run.
 	sampleTime time.Duration
-	// voted counts the claims that have had a vote, and lastVotes sums the times from the seed to the latest of each.
-	voted     int
-	lastVotes time.Duration
+	// voted counts the claims that have had a vote, and votes their votes. lastVotes sums the times from the seed to the latest of each.
+	voted, votes int
+	lastVotes    time.Duration
 	// spent counts the samples taken on beyond the first two of each claim, and allowance is how many each open claim may still have early.
 	spent, allowance int
 	// underWay counts the rulings that are being worked out or logged.

@@ -286,6 +286,22 @@ func TestKeepersThatAreShortOfTimeCallSecondCommittees(t *testing.T) {
 	}
 }
 
+func TestAFloodOfFalseClaimsDoesNotPassForSilence(t *testing.T) {
+	const hosts, fakes = 100, 300
+	for silent, wantCalls := range map[int]bool{25: true, 40: false} {
+		w := newWorld(t, 3, append(equalWeights(hosts), make([]uint64, fakes)...), fakes)
+		w.sampleTime = 4 * ms
+		w.open(w.Hosts[:hosts])
+		// The fakes are opened after the ballots are made, so none has a vote.
+		w.vote(w.Hosts[silent:hosts], protocol.FirstRound, 600*ms, 600*ms)
+		w.at(600*ms, func() { w.open(w.Hosts[hosts:]) })
+		w.wantFinalBy(30 * time.Second)
+		if called := w.counts().GetCalled() > 0; called != wantCalls {
+			t.Errorf("with %d of %d validators silent: {%v}", silent, hosts, w.counts())
+		}
+	}
+}
+
 func TestKeepersCallNoCommitteeThatIsTooSilentToCover(t *testing.T) {
 	if called := shortOfTime(t, 40, true).counts().GetCalled(); called > 0 {
 		t.Errorf("%d claims were called", called)

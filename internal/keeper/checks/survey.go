@@ -130,6 +130,7 @@ func (e *epoch) note(c *claim, cover ledger.Cover, now time.Duration) {
 			e.voted++
 			c.lastVote = e.seedSeen
 		}
+		e.votes += int(votes - c.votes)
 		e.lastVotes += now - c.lastVote
 		c.votes, c.lastVote = votes, now
 	}
