@@ -10,6 +10,8 @@ import (
 const (
 	// Memory is prepared this long before a burst, or halfway to it if that is later.
 	prepareAhead = 5 * time.Second
+	// burstLength is how long after that the heap keeps its larger size.
+	burstLength = 20 * time.Second
 	// spanBytes is the unit in which Go's heap hands out memory for small objects.
 	spanBytes = 8 << 10
 )
@@ -17,7 +19,7 @@ const (
 // Bursts prepares memory shortly before each burst of work that a process can foresee. The burst then
 // needs no collection, and no page that the kernel must first find: on a virtual machine, that can cost more than the work.
 type Bursts struct {
-	// Bytes returns how much the next burst will allocate. Reserve must allow as much garbage.
+	// Bytes returns how much the next burst will allocate. The heap may grow by as much, whatever Reserve allows.
 	Bytes  func() int
 	latest atomic.Int64
 }
@@ -46,6 +48,11 @@ var garbage atomic.Pointer[[spanBytes]byte]
 // It stops writing at a deadline, so that its last collection ends before the burst.
 func prepare(bytes int, deadline time.Time) {
 	runtime.GC()
+	live := liveBytes()
+	size := live + int64(bytes)
+	burstHeap.Store(size)
+	setPercent(live)
+	time.AfterFunc(burstLength, func() { burstHeap.CompareAndSwap(size, 0) })
 	for ; bytes > 0 && time.Now().Before(deadline); bytes -= spanBytes {
 		span := new([spanBytes]byte)
 		for page := 0; page < spanBytes; page += os.Getpagesize() {

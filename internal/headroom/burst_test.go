@@ -1,11 +1,34 @@
 package headroom
 
 import (
+	"runtime/debug"
+	"runtime/metrics"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 )
+
+func TestTheHeapMayGrowByABurstOnlyWhileItLasts(t *testing.T) {
+	const burst = 1 << 30
+	reserved.Store(1)
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer reserved.Store(0)
+	goal := func() uint64 {
+		setPercent(liveBytes())
+		sample := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+		metrics.Read(sample)
+		return sample[0].Value.Uint64()
+	}
+	synctest.Test(t, func(t *testing.T) {
+		prepare(burst, time.Now())
+		during := goal()
+		time.Sleep(burstLength + time.Second)
+		if after := goal(); during < burst/2 || after > burst/4 {
+			t.Errorf("the heap may have %d bytes during the burst, and %d after it", during, after)
+		}
+	})
+}
 
 func TestMemoryIsPreparedOnceBeforeEachBurstThatIsStillDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

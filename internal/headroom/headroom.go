@@ -14,6 +14,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -24,18 +25,37 @@ const (
 	leastPercent = 30
 )
 
-var once sync.Once
+var (
+	once sync.Once
+	// reserved is what Reserve was given, or 0.
+	reserved atomic.Int64
+	// burstHeap is the size below which the heap is not collected, while a burst is expected or under way.
+	burstHeap atomic.Int64
+)
 
 // Reserve lets the process make about this many more bytes of garbage between
 // collections. Only the first call has any effect, and none if GOGC is set.
 func Reserve(bytes int) {
 	if os.Getenv("GOGC") == "" {
 		once.Do(func() {
-			AfterCollections(context.Background(), func(live int64) {
-				debug.SetGCPercent(percent(uint64(live), uint64(bytes)))
-			})
+			reserved.Store(int64(bytes))
+			AfterCollections(context.Background(), setPercent)
 		})
 	}
+}
+
+func setPercent(live int64) {
+	if reserve := reserved.Load(); reserve > 0 {
+		forBurst := burstHeap.Load() - live - min(live, doubledHeap)
+		debug.SetGCPercent(percent(uint64(live), uint64(max(reserve, forBurst))))
+	}
+}
+
+// liveBytes returns the bytes of heap and stacks that the last collection found in use.
+func liveBytes() int64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 }
 
 // AfterCollections calls note now and after each collection, until ctx ends, with the bytes of heap and stacks in use.
@@ -43,9 +63,7 @@ func AfterCollections(ctx context.Context, note func(live int64)) {
 	if ctx.Err() != nil {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	metrics.Read(samples)
-	note(int64(samples[0].Value.Uint64() + samples[1].Value.Uint64()))
+	note(liveBytes())
 	// An object with a pointer is never packed together with others that live on.
 	runtime.AddCleanup(new(*byte), func(ctx context.Context) { AfterCollections(ctx, note) }, ctx)
 }

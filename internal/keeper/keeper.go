@@ -46,8 +46,14 @@ const DefaultKeepOpenings = 48
 
 const mib = 1 << 20
 
-// burstGarbage is how much more garbage may gather between two collections.
-const burstGarbage = 128 * mib
+const (
+	// burstGarbage is how much more garbage may gather between two collections.
+	burstGarbage = 128 * mib
+	// burstBytesAClaim is how far the heap grows after a seal. That much is prepared before it, up to mostBurstBytes.
+	burstBytesAClaim, mostBurstBytes = 5500, 1024 * mib
+	// leastBurstClaims is the smallest epoch that is worth preparing for.
+	leastBurstClaims = 4096
+)
 
 // Config is what a keeper needs.
 type Config struct {
@@ -79,6 +85,7 @@ type Keeper struct {
 	log      *slog.Logger
 	started  time.Time
 	startID  []byte
+	bursts   headroom.Bursts
 
 	wal     *wal.Log
 	archive *archive.Archive
@@ -237,6 +244,9 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 		k.log.Error("this keeper's certificate has expired; run `assay keepers renew`", "expired", expires)
 	}
 	headroom.Reserve(burstGarbage)
+	k.bursts.Bytes = func() int {
+		return min(int(k.core.View().Summary().GetCounts().GetClaims())*burstBytesAClaim, mostBurstBytes)
+	}
 	k.book.update()
 	group, ctx := errgroup.WithContext(ctx)
 	k.events.stopped = ctx.Done()

@@ -96,6 +96,9 @@ func (m machine) announce(stamp int64) {
 	counts, counted := now.GetCounts(), was.GetCounts()
 	revised := now.GetRevision() != was.GetRevision()
 	m.putKnownHostsFirst()
+	if counts.GetClaims() >= leastBurstClaims {
+		m.bursts.Expect(now.GetSealAt(), m.replica.Now())
+	}
 	if revised {
 		events.revised.fire()
 	}
