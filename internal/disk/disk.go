@@ -47,6 +47,10 @@ type File interface {
 	// Sync makes the content durable. If it fails, the unsynced writes may be
 	// lost even though they can be read back and a later Sync succeeds.
 	Sync() error
+	// Release advises that the synced length has grown from one size to another, and that those bytes need not stay in memory.
+	Release(from, to int64)
+	// Reload advises that all of the file is about to be read.
+	Reload()
 }
 
 // CorruptError reports damage to data that was durable.

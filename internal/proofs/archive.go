@@ -11,6 +11,10 @@ import (
 
 // Gather has this keeper fetch a settled epoch's proofs for Archive. The digests are all that its log holds.
 func (s *Store) Gather(epoch uint64, digests []Digest) {
+	s.reads.push(func() error {
+		s.files.reload(epoch)
+		return nil
+	}, 0)
 	s.fetcher.forget(epoch, epoch)
 	s.fetcher.update(epoch, func(w *wanted) { w.logged, w.refill = digests, true })
 	s.config.Wake()

@@ -45,8 +45,8 @@ type file struct {
 	disk.File
 	name string
 	// number is its position in its epoch's files.
-	number uint32
-	size   int64
+	number       uint32
+	size, synced int64
 }
 
 // location is where a proof's record starts.
@@ -149,6 +149,8 @@ func (f *files) write(deliveries []delivery) error {
 		if err := w.Sync(); err != nil {
 			return err
 		}
+		w.Release(w.synced, w.size)
+		w.synced = w.size
 	}
 	return nil
 }
@@ -209,6 +211,19 @@ func (f *files) read(epoch uint64, digest Digest) (proof []byte, found bool, err
 	defer f.mu.Unlock()
 	delete(f.epochs[epoch].index, digest)
 	return nil, false, nil
+}
+
+// reload prepares for all of an epoch's proofs to be read.
+func (f *files) reload(epoch uint64) {
+	var all []*file
+	f.mu.RLock()
+	if e := f.epochs[epoch]; e != nil {
+		all = e.files
+	}
+	f.mu.RUnlock()
+	for _, in := range all {
+		in.Reload()
+	}
 }
 
 // remove deletes the files of epochs first to last. A crash may bring some back.

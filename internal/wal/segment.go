@@ -97,6 +97,7 @@ func (s *segment) sync() error {
 	if err := s.file.Sync(); err != nil {
 		return err
 	}
+	s.file.Release(s.synced, s.size)
 	s.synced = s.size
 	offset := len(segmentMagic) + s.nextMark*markSize
 	s.nextMark = 1 - s.nextMark

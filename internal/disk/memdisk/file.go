@@ -152,3 +152,7 @@ func (f *file) Close() error {
 	f.closed = true
 	return err
 }
+
+func (*file) Release(int64, int64) {}
+
+func (*file) Reload() {}
