@@ -1,10 +1,11 @@
-// Command plot draws the odds for docs/security.md. It is a module of its own,
-// which keeps the plotting library out of the product. Run it in its folder:
+// Command plot draws the odds for docs/security.md, and the measured times in silence.csv for docs/performance.md.
+// It is a module of its own, which keeps the plotting library out of the product. Run it in its folder:
 //
-//	go run . > ../odds.svg
+//	go run .
 package main
 
 import (
+	"bytes"
 	"log"
 	"os"
 
@@ -31,8 +32,21 @@ type curve struct {
 
 func main() {
 	plot.DefaultFont = font.Font{Typeface: "Liberation", Variant: "Sans"}
-	panels := []*plot.Plot{byPadding(), byWeight(), bySilence()}
-	canvas := vgsvg.New(12*vg.Inch, 4*vg.Inch)
+	must(save("../odds.svg", byPadding(), byWeight(), bySilence()))
+	runs, err := readRuns("silence.csv")
+	must(err)
+	must(save("../silence.svg", timesPanel("4,000 hosts", runs, "none"), timesPanel("One slow host holds 30% of the weight", runs, "slow")))
+}
+
+func must(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// save writes panels side by side.
+func save(path string, panels ...*plot.Plot) error {
+	canvas := vgsvg.New(vg.Length(len(panels))*4*vg.Inch, 4*vg.Inch)
 	page := draw.New(canvas)
 	// A blank plot gives the whole page a white ground, for readers with a dark theme.
 	blank := plot.New()
@@ -43,9 +57,11 @@ func main() {
 	for i, p := range panels {
 		p.Draw(tiles[0][i])
 	}
-	if _, err := canvas.WriteTo(os.Stdout); err != nil {
-		log.Fatal(err)
+	var picture bytes.Buffer
+	if _, err := canvas.WriteTo(&picture); err != nil {
+		return err
 	}
+	return os.WriteFile(path, picture.Bytes(), 0o644)
 }
 
 func byWeight() *plot.Plot {

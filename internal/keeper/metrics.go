@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const metricsPrefix = "assay_keeper_"
@@ -89,10 +90,7 @@ func epochGauges(k *Keeper) []gauge {
 		{"due_seconds", "When it is to begin, or was to.", func() float64 { return seconds(open().GetDueAt()) }},
 		{"seal_seconds", "When its work phase ends, or 0.", func() float64 { return seconds(open().GetSealAt()) }},
 		{"deadline_seconds", "Its deadline, or 0.", func() float64 { return seconds(open().GetDeadline()) }},
-		{"held", "1 if the operator's hold covers it.", func() float64 {
-			e := open()
-			return one(e.GetHoldEpoch() != 0 && e.GetHoldEpoch() <= e.GetNumber())
-		}},
+		{"held", "1 if the operator's hold covers it.", func() float64 { return one(protocol.Held(open())) }},
 		{"epoch_length_seconds", "Its three windows together.", func() float64 {
 			p := open().GetParams()
 			return seconds(p.GetWorkMs() + p.GetValidationMs() + p.GetEscalationMs())

@@ -46,8 +46,9 @@ func Serve(ctx context.Context, server *http.Server, plain net.Listener, limit *
 		err = server.ServeTLS(bounded, "", "")
 	}
 	if errors.Is(err, http.ErrServerClosed) {
-		return nil
+		err = nil
 	}
+	// Serving ends as soon as the closing begins. Closing again here leaves no connection open to answer after the return.
 	return errors.Join(err, server.Close())
 }
 
