@@ -196,8 +196,8 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	k.noteArchived()
 	k.replica, err = k.config.newReplica(replica.Config{
 		ID: k.ID(), Members: setup.IDs(k.config.Network.GetKeepers()), Log: data.Log, Machine: machine{k},
-		Send:  func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
-		Clock: k.config.Clock, Logger: k.log,
+		Send:      func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
+		ReadAhead: k.core.ReadAhead, Clock: k.config.Clock, Logger: k.log,
 	})
 	if err != nil {
 		return err

@@ -11,13 +11,9 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-const (
-	// maxRefusedVotes bounds how many of a validator's refused votes the record
-	// notes in an epoch. Past it, a ballot in which nothing counts is not logged.
-	maxRefusedVotes = 64
-	// ballotsAWorker is how many ballots make a piece of work worth handing to another core.
-	ballotsAWorker = 32
-)
+// maxRefusedVotes bounds how many of a validator's refused votes the record
+// notes in an epoch. Past it, a ballot in which nothing counts is not logged.
+const maxRefusedVotes = 64
 
 // voter is what the record notes of a validator's ballots.
 type voter struct {
@@ -34,14 +30,6 @@ func (v *voter) refusedVotes() []*pb.RefusedVote {
 	return nil
 }
 
-// loggedBallot is the least from which a ballot's receipt can be made again.
-type loggedBallot struct {
-	index uint64
-	stamp int64
-	// fates is nil if every vote counted.
-	fates []pb.Fate
-}
-
 // ballot is a ballot whose validator and seat have been checked.
 type ballot struct {
 	*pb.Ballot
@@ -52,6 +40,8 @@ type ballot struct {
 	key     vote.Key
 	// fates has an item for each vote. They are filled in as the votes are judged.
 	fates []pb.Fate
+	// marks has an item for each vote too, which is unmarked until its tag has been checked.
+	marks []mark
 }
 
 func (b *ballot) place(i int) committee.Place { return b.round.PlaceAt(b.GetVotes(), i) }
@@ -88,9 +78,10 @@ func (s *state) readBallot(posted *pb.Ballot) (*ballot, error) {
 	if round == nil {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no second committees", s.number())
 	}
+	votes := len(posted.GetVotes()) / vote.Size
 	return &ballot{
 		Ballot: posted, hash: [32]byte(protocol.BallotHash(s.network, posted)), row: row, round: round,
-		holding: round.Holding(seat), key: round.Key(posted.GetValidator()), fates: make([]pb.Fate, len(posted.GetVotes())/vote.Size),
+		holding: round.Holding(seat), key: round.Key(posted.GetValidator()), fates: make([]pb.Fate, votes), marks: make([]mark, votes),
 	}, nil
 }
 
@@ -148,37 +139,33 @@ func (v *voter) noteRefused(b *ballot) {
 }
 
 // runBallots carries out the commands at the given places, which are ballots, and then reviews all that the entry has changed.
-func (l *Ledger) runBallots(commands []*pb.Command, at []int, results []Result) {
-	ballots := make([]*ballot, len(at))
-	inParallel(len(at), ballotsAWorker, func(from, to int) {
-		for n := from; n < to; n++ {
-			result := &results[at[n]]
-			b, err := l.readBallot(commands[at[n]].GetBallot())
-			if err != nil {
-				result.Err = err
-				continue
-			}
-			result.Receipt = l.firstReceipt(b)
-			if result.Receipt == nil {
-				ballots[n] = b
-			}
+func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
+	ballots, from := make([]*ballot, 0, len(at)), make([]int, 0, len(at))
+	for _, i := range at {
+		b, result := l.foundIn(r, i).ballot, &results[i]
+		if b == nil {
+			b, result.Err = l.readBallot(r.GetBatch().GetCommands()[i].GetBallot())
 		}
-	})
-	l.count(slices.DeleteFunc(slices.Clone(ballots), func(b *ballot) bool { return b == nil }))
-	for n, b := range ballots {
 		if b != nil {
-			results[at[n]] = l.logBallot(b)
+			result.Receipt = l.firstReceipt(b)
 		}
+		if b != nil && result.Receipt == nil {
+			ballots, from = append(ballots, b), append(from, i)
+		}
+	}
+	l.count(ballots)
+	for n, b := range ballots {
+		results[from[n]] = l.logBallot(b)
 	}
 }
 
 // firstReceipt returns the receipt that a ballot got when it was logged, or nil if it has not been.
 func (s *state) firstReceipt(b *ballot) *pb.Receipt {
-	found, logged := s.voting.ballots.Load(b.hash)
-	if !logged {
+	earlier := s.voting.ballots.find(&b.hash)
+	if earlier == nil {
 		return nil
 	}
-	earlier, receipt := found.(*loggedBallot), s.receipt(b)
+	receipt := s.receipt(b)
 	receipt.Index, receipt.Stamp, receipt.Fates = earlier.index, earlier.stamp, slices.Clone(earlier.fates)
 	if earlier.fates == nil {
 		receipt.Fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_COUNTED}, len(b.fates))
@@ -210,13 +197,13 @@ func (l *Ledger) logBallot(b *ballot) Result {
 			return Result{Receipt: receipt}
 		}
 	}
-	voter, refused, logged := &l.voting.voters[b.row], len(b.fates)-counted, &loggedBallot{index: l.index, stamp: l.now}
+	voter, refused, logged := &l.voting.voters[b.row], len(b.fates)-counted, &loggedBallot{hash: b.hash, index: l.index, stamp: l.now}
 	if refused > 0 {
 		logged.fates = slices.Clone(b.fates)
 		voter.noteRefused(b)
 	}
 	voter.junk.Add(int64(refused - counted))
-	l.voting.ballots.Store(b.hash, logged)
+	l.voting.ballots.add(logged)
 	receipt := l.receipt(b)
 	receipt.Index, receipt.Stamp = l.index, l.now
 	return Result{Changes: true, Receipt: receipt}

@@ -12,31 +12,20 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-const (
-	// votesAShard is how many votes make a piece of work worth handing to another core.
-	votesAShard = 2048
-	// votesAStep is how many votes take each step together. What they touch fits the nearest cache.
-	votesAStep = 128
-)
+// votesAShard is how many votes make a piece of work worth handing to another core.
+const votesAShard = 2048
 
 // shard counts an entry's votes on one range of claims. Nothing that it
 // changes belongs to any other claim, so shards run side by side.
 type shard struct {
 	*Ledger
-	tagger vote.Tagger
-	// The votes of the step under way: where each is, and its slot.
-	votes  []voteRef
-	places []committee.Place
+	gathered
+	// marker takes the votes whose claims were not opened when their entry was read.
+	marker marker
 	// changed lists the claims that may need a review, and in the end those that do.
 	changed []uint32
 	// marked counts the first-round votes that it has marked.
 	marked int
-}
-
-// voteRef is the i-th vote of a ballot.
-type voteRef struct {
-	ballot *ballot
-	i      int
 }
 
 var shardPool = sync.Pool{New: func() any { return new(shard) }}
@@ -87,7 +76,7 @@ func (s *shard) run(l *Ledger, ballots []*ballot, first, end uint32) {
 	s.Ledger, s.changed, s.marked = l, s.changed[:0], 0
 	for _, index := range l.touched {
 		if first <= index && index < end {
-			s.marked += l.markEarlyVotes(index, &s.tagger)
+			s.marked += l.markEarlyVotes(index, &s.marker.tagger)
 			s.changed = append(s.changed, index)
 		}
 	}
@@ -97,41 +86,38 @@ func (s *shard) run(l *Ledger, ballots []*ballot, first, end uint32) {
 			if place.Claim >= end {
 				break
 			}
-			s.votes, s.places = append(s.votes, voteRef{b, i}), append(s.places, place)
-			if len(s.votes) == votesAStep {
+			s.add(voteRef{b, i}, place)
+			if s.full() {
 				s.step()
 			}
 		}
 	}
 	s.step()
 	slices.Sort(s.changed)
-	s.changed = slices.DeleteFunc(slices.Compact(s.changed), func(index uint32) bool { return !l.hasNews(index) })
+	s.changed = slices.Compact(s.changed)
+	l.voting.fetchStatuses(s.changed)
+	s.changed = slices.DeleteFunc(s.changed, func(index uint32) bool { return !l.hasNews(index) })
 }
 
 // step judges, marks and counts the votes that have been gathered, in their order.
 func (s *shard) step() {
 	voting := s.voting
-	voting.fetchClaims(s.places)
-	s.fetchTargets(s.places)
-	// Every vote on an opened claim gets its tag, though a few will not count. That keeps the lanes full.
 	for n, p := range s.places {
-		if b := s.votes[n].ballot; voting.opened(p.Claim) {
-			s.tagger.Add(b.round, &b.key, p, voting.listed(p.Claim, b.round.Number), &voting.outputs[p.Claim])
+		if v := s.votes[n]; v.ballot.marks[v.i] == unmarked && voting.opened(p.Claim) {
+			s.marker.add(v, p)
 		}
 	}
-	tags := s.tagger.Tags()
+	s.marker.flush(voting)
+	voting.fetchClaims(s.places)
+	s.fetchEarlyPlaces(s.places)
 	for n, p := range s.places {
-		b, i, m := s.votes[n].ballot, s.votes[n].i, unmarked
-		if voting.opened(p.Claim) {
-			m, tags = markOf(b.tag(i), tags[0]), tags[1:]
-		}
+		b, i := s.votes[n].ballot, s.votes[n].i
 		b.fates[i] = s.fateOf(b, i, p)
 		if b.fates[i] == pb.Fate_FATE_COUNTED {
-			s.countVote(b, i, p, m)
+			s.countVote(b, i, p, b.marks[i])
 		}
 	}
-	clear(s.votes)
-	s.votes, s.places = s.votes[:0], s.places[:0]
+	s.reset()
 }
 
 func (s *shard) countVote(b *ballot, i int, p committee.Place, m mark) {

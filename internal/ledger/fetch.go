@@ -20,18 +20,40 @@ func (v *voting) fetchClaims(places []committee.Place) {
 	runtime.KeepAlive(sum)
 }
 
-// fetchTargets reads both ends of each first-round slot's window, or the place where its early vote will go.
-func (l *Ledger) fetchTargets(places []committee.Place) {
+// fetchOutputs reads both ends of each first-round slot's window.
+func (v *voting) fetchOutputs(places []committee.Place) {
 	const size, last = uint(len(vote.Outputs{})), (vote.Window - 1) * puzzle.ShortSize
 	var sum byte
-	v := l.voting
+	for i := range places {
+		outputs, first := &v.outputs[places[i].Claim], uint(v.rounds[0].Position(places[i].Slot%committee.Slots))*puzzle.ShortSize
+		sum += outputs[first%size] + outputs[(first+last)%size]
+	}
+	runtime.KeepAlive(sum)
+}
+
+// fetchEarlyPlaces reads the place where each early vote will go.
+func (l *Ledger) fetchEarlyPlaces(places []committee.Place) {
+	var sum byte
 	for i := range places {
 		claim, slot := places[i].Claim, places[i].Slot%committee.Slots
-		if v.opened(claim) {
-			outputs, first := &v.outputs[claim], uint(v.rounds[0].Position(slot))*puzzle.ShortSize
-			sum += outputs[first%size] + outputs[(first+last)%size]
-		} else if early := l.early.byClaim[claim]; early != nil {
+		if l.voting.opened(claim) {
+			continue
+		}
+		if early := l.early.byClaim[claim]; early != nil {
 			sum += early[slot].tag[0] + byte(early[slot].row)
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// fetchStatuses reads the start, the middle and the end of each claim's status.
+func (v *voting) fetchStatuses(claims []uint32) {
+	var sum int
+	for _, claim := range claims {
+		s := v.status(claim)
+		sum += len(s.rulings) + len(s.disputes)
+		if s.verdict != nil {
+			sum++
 		}
 	}
 	runtime.KeepAlive(sum)

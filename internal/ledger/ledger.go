@@ -90,7 +90,10 @@ func (l *Ledger) publish() {
 // its stamp brings about, then its commands with the ballots last, then the review of the claims
 // that they touched, then the settlement if one is due. The commands must have passed Verify.
 // After an error the ledger must not be used.
-func (l *Ledger) Apply(entry *pb.Entry) (applied Applied, err error) {
+func (l *Ledger) Apply(entry *pb.Entry) (Applied, error) { return l.ApplyRead(l.View().Read(entry)) }
+
+// ApplyRead is Apply for an entry that a View has read.
+func (l *Ledger) ApplyRead(entry *Reading) (applied Applied, err error) {
 	version := entry.GetBatch().GetVersion()
 	if err := protocol.CheckVersion("its batch", version); err != nil {
 		return Applied{}, fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
@@ -100,7 +103,7 @@ func (l *Ledger) Apply(entry *pb.Entry) (applied Applied, err error) {
 	}
 	l.index = entry.GetIndex()
 	if l.old != nil && version < protocol.Version3 {
-		applied, err = l.replay(entry)
+		applied, err = l.replay(entry.Entry)
 	} else {
 		applied, err = l.apply(entry)
 	}
@@ -110,14 +113,14 @@ func (l *Ledger) Apply(entry *pb.Entry) (applied Applied, err error) {
 	return applied, err
 }
 
-func (l *Ledger) apply(entry *pb.Entry) (Applied, error) {
+func (l *Ledger) apply(entry *Reading) (Applied, error) {
 	if l.old != nil {
 		if err := l.upgrade(entry.GetStamp()); err != nil {
 			return Applied{}, err
 		}
 	}
 	l.advance(entry.GetStamp())
-	applied := Applied{Results: l.run(entry.GetBatch())}
+	applied := Applied{Results: l.run(entry)}
 	l.announceCalls()
 	if l.readyToSettle() {
 		settled, err := l.settle()
@@ -126,8 +129,9 @@ func (l *Ledger) apply(entry *pb.Entry) (Applied, error) {
 	return applied, l.fault
 }
 
-// run carries out a batch's commands, and reviews the claims that they change.
-func (l *Ledger) run(batch *pb.Batch) []Result {
+// run carries out an entry's commands, and reviews the claims that they change.
+func (l *Ledger) run(entry *Reading) []Result {
+	batch := entry.GetBatch()
 	commands := batch.GetCommands()
 	results := make([]Result, len(commands))
 	if batch.GetVersion() < protocol.Version3 {
@@ -142,13 +146,13 @@ func (l *Ledger) run(batch *pb.Batch) []Result {
 			ballots = append(ballots, i)
 			continue
 		}
-		change, err := l.plan(cmd)
+		change, err := l.plan(cmd, l.foundIn(entry, i))
 		if change != nil {
 			change(l)
 		}
 		results[i] = Result{Err: err, Changes: change != nil}
 	}
-	l.runBallots(commands, ballots, results)
+	l.runBallots(entry, ballots, results)
 	return results
 }
 
@@ -156,7 +160,7 @@ func (l *Ledger) run(batch *pb.Batch) []Result {
 type change func(*Ledger)
 
 // plan checks any command but a ballot, and changes nothing.
-func (s *state) plan(cmd *pb.Command) (change, error) {
+func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 	if err := checkShape(cmd); err != nil {
 		return nil, err
 	}
@@ -164,7 +168,7 @@ func (s *state) plan(cmd *pb.Command) (change, error) {
 	case *pb.Command_Claim:
 		return s.planClaim(kind.Claim)
 	case *pb.Command_Opening:
-		return s.planOpening(kind.Opening)
+		return s.planOpening(kind.Opening, read.opener)
 	case *pb.Command_Ruling:
 		return s.planRuling(kind.Ruling)
 	case *pb.Command_Call:

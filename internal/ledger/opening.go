@@ -7,7 +7,11 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 )
 
-func (s *state) planOpening(o *pb.Opening) (change, error) {
+// readOpening checks an opening against the seal, and returns its host's account.
+func (s *state) readOpening(o *pb.Opening) (*account, error) {
+	if err := checkOpeningShape(o); err != nil {
+		return nil, err
+	}
 	if err := s.needSeal(o.GetEpoch(), o.GetSealId()); err != nil {
 		return nil, err
 	}
@@ -15,12 +19,26 @@ func (s *state) planOpening(o *pb.Opening) (change, error) {
 	if a == nil || a.claim == absent {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no claim in the snapshot of epoch %d", o.GetEpoch())
 	}
-	index, h, size := uint32(a.claim), a.read(), puzzle.Samples*protocol.Layout(s.summary).OutputSize()
+	h, size := a.read(), puzzle.Samples*protocol.Layout(s.summary).OutputSize()
 	switch {
 	case !h.claims(o.GetScore(), o.GetRoot()):
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the sealed claim has score %d and root %x; open that one", h.score, h.root)
 	case len(o.GetOutputs()) != size:
 		return nil, malformed("an opening in epoch %d has %d bytes of outputs, not %d", o.GetEpoch(), size, len(o.GetOutputs()))
+	}
+	return a, nil
+}
+
+// planOpening takes the host's account if readOpening has found it already, and otherwise nil.
+func (s *state) planOpening(o *pb.Opening, a *account) (_ change, err error) {
+	if a == nil {
+		a, err = s.readOpening(o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	index := uint32(a.claim)
+	switch {
 	case s.voting.opened(index):
 		return nil, nil
 	case s.voting.status(index).closed():

@@ -86,7 +86,7 @@ func (v *View) Preview(cmd *pb.Command) Result {
 	if b := cmd.GetBallot(); b != nil {
 		return v.previewBallot(b)
 	}
-	change, err := v.plan(cmd)
+	change, err := v.plan(cmd, found{})
 	return Result{Err: err, Changes: change != nil}
 }
 

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math/bits"
-	"sync"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
@@ -20,10 +19,11 @@ type voting struct {
 	claims   []claim
 	outputs  []vote.Outputs
 	statuses []atomic.Pointer[status]
+	// openedBits has a bit for each claim, set after its openedAt. Unlike claims, it fits the nearest caches.
+	openedBits []atomic.Uint64
 	// voters is by row of the weight table.
-	voters []voter
-	// ballots holds a *loggedBallot for each ballot's hash.
-	ballots sync.Map
+	voters  []voter
+	ballots loggedBallots
 }
 
 // claim is the part of a claim that votes touch. It fills one cache line.
@@ -62,7 +62,7 @@ func (l *Ledger) beginVoting() {
 	l.voting = &voting{
 		rounds: [2]*vote.Round{vote.NewRound(l.summary, protocol.FirstRound), vote.NewRound(l.summary, protocol.SecondRound)},
 		claims: make([]claim, claims), outputs: make([]vote.Outputs, claims), statuses: make([]atomic.Pointer[status], claims),
-		voters: make([]voter, l.table.Len()),
+		openedBits: make([]atomic.Uint64, claims/64+1), voters: make([]voter, l.table.Len()), ballots: newLoggedBallots(len(l.snapshot.members)),
 	}
 	l.early = earlyVotes{byClaim: make([]*earlyPanel, claims), keys: make([]vote.Key, l.table.Len())}
 }
@@ -80,11 +80,12 @@ func (v *voting) change(claim uint32, edit func(*status)) {
 	v.statuses[claim].Store(&s)
 }
 
-func (v *voting) opened(claim uint32) bool { return v.claims[claim].openedAt.Load() != 0 }
+func (v *voting) opened(claim uint32) bool { return v.openedBits[claim/64].Load()&(1<<(claim%64)) != 0 }
 
 func (v *voting) open(claim uint32, outputs []byte, stamp int64) {
 	v.outputs[claim].SetOpened(outputs)
 	v.claims[claim].openedAt.Store(stamp)
+	v.openedBits[claim/64].Or(1 << (claim % 64))
 }
 
 // final reports whether it is known for good whether the claim is accepted.

@@ -40,6 +40,8 @@ type Entry struct {
 	Stamp int64
 	// Data is never empty. It may be kept, but not modified.
 	Data []byte
+	// Read is what Config.ReadAhead made of the entry, or nil.
+	Read any
 }
 
 // Machine is the state that the log builds.

@@ -31,6 +31,9 @@ type Config struct {
 	// Log is the Runner's to write until Run returns.
 	Log     *wal.Log
 	Machine Machine
+	// ReadAhead, if set, does the part of the Machine's work on an entry that need not wait
+	// for earlier ones. It runs beside Apply and Restore, and on several entries at once.
+	ReadAhead func(Entry) any
 	// Send carries a message to another keeper's Deliver, or drops it. It
 	// must not block. It may keep data, but not modify it.
 	Send func(to uint64, data []byte, urgent bool)
@@ -109,7 +112,9 @@ func (r *Runner) Run(ctx context.Context) error {
 	group.Go(func() error { return r.proposals.serve(ctx, r.forward) })
 	group.Go(func() error { return r.reads.serve(ctx, r.startRounds) })
 	group.Go(func() error { return r.writes.serve(ctx, r.persist) })
-	group.Go(func() error { return r.batches.serve(ctx, r.apply) })
+	ahead := make(chan Batch, batchesAhead)
+	group.Go(func() error { return r.readAhead(ctx, ahead) })
+	group.Go(func() error { return r.apply(ctx, ahead) })
 	group.Go(func() error {
 		return r.transfers.serve(ctx, func(transfers []*Transfer) error {
 			for _, t := range transfers {
@@ -151,16 +156,6 @@ func (r *Runner) persist(writes []Write) error {
 		return err
 	}
 	r.with(func(n *Node) { n.Written(writes) })
-	return nil
-}
-
-func (r *Runner) apply(batches []Batch) error {
-	for _, b := range batches {
-		if err := b.Run(r.cfg.Machine); err != nil {
-			return err
-		}
-		r.with(func(n *Node) { n.Applied(b) })
-	}
 	return nil
 }
 

@@ -148,6 +148,8 @@ type Batch struct {
 	snapshot *pb.Snapshot
 	entry    *pb.Entry
 	local    []*pb.Message
+	// read waits for the entry's Read. It is nil if the entry is not read ahead.
+	read func() any
 }
 
 // Run gives the batch to the machine. Batches must run in order, and may run
@@ -163,6 +165,9 @@ func (b Batch) Run(machine Machine) error {
 		}
 	}
 	if entry, ok := proposalOf(b.entry); ok {
+		if b.read != nil {
+			entry.Read = b.read()
+		}
 		if err := machine.Apply(entry); err != nil {
 			return fmt.Errorf("applying entry %d: %w", entry.Index, err)
 		}

@@ -113,20 +113,34 @@ func (c *Core) publish(change func(*state)) {
 	c.state.Store(&next)
 }
 
+// ReadAhead does the part of Apply that need not wait for earlier entries, and returns
+// the entry's Read. That is nil for a bad entry, so Apply reports it in its turn.
+func (c *Core) ReadAhead(committed replica.Entry) any {
+	entry, err := decodeEntry(committed)
+	if err != nil {
+		return nil
+	}
+	return c.View().Read(entry)
+}
+
 // Apply takes the next committed entry, and answers the commands in it that
 // were submitted here. After an error the keeper must halt.
 func (c *Core) Apply(committed replica.Entry) error {
-	entry, err := decodeEntry(committed)
-	if err != nil {
-		return err
+	entry, ok := committed.Read.(*ledger.Reading)
+	if !ok {
+		decoded, err := decodeEntry(committed)
+		if err != nil {
+			return err
+		}
+		entry = c.View().Read(decoded)
 	}
 	epoch := c.View().Number()
-	applied, err := c.ledger.Apply(entry)
+	applied, err := c.ledger.ApplyRead(entry)
 	if err != nil {
 		c.broken.Store(true)
 		return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 	}
-	if digests := epochs.ProofsOf(entry, epoch); len(digests) > 0 {
+	if digests := epochs.ProofsOf(entry.Entry, epoch); len(digests) > 0 {
 		c.config.Proofs.Logged(epoch, digests)
 	}
 	c.publish(func(s *state) {
