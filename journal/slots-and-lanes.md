@@ -14,7 +14,8 @@ wherever possible. The wall times of whole runs mostly showed that load, and are
 
 Each round is its own pipeline: pending, queue, worker, ballot box. It has goroutines only while it has work. Nothing waits for a
 turn, and the host is always watching. A keeper sets the pace by holding or refusing requests. The three lanes, the cache of
-checks, the review's ticker, accusations and the halving of refused ballots all went.
+checks, the review's ticker and accusations all went. So did the [halving of refused ballots](flipped-bits.md), which was a mistake:
+one brief that always arrived damaged then cost 128 slots of 128, in place of its own 16. It is back.
 
 ## Lanes across claims
 

@@ -83,12 +83,47 @@ func (r *round) startBallot() {
 	d := r.box.draft
 	r.box = ballotBox{sending: r.box.sending + 1}
 	r.host.running.Go(func() {
-		fates := r.send(d)
+		d, fates := r.sendSoundPart(d)
 		r.change(func() {
 			r.box.sending--
 			r.takeFates(d, fates)
 		})
 	})
+}
+
+// sendSoundPart sends a draft, and returns the part of it whose fates are still to be taken.
+//
+// One damaged brief has a whole ballot refused. Fetching again mends that as a rule. If it has not,
+// the ballot is sent in halves for as long as one of them is sound, so that the brief costs only its own slots.
+func (r *round) sendSoundPart(d draft) (rest draft, fates []pb.Fate) {
+	fates = r.send(d)
+	if !allDamaged(fates) || !r.refusedBefore.Swap(true) {
+		return d, fates
+	}
+	for allDamaged(fates) && len(d.tasks) > 1 && !r.damageIsWide.Load() {
+		sound, suspect := d.halves()
+		soundFates, suspectFates := r.send(sound), r.send(suspect)
+		if allDamaged(soundFates) {
+			sound, soundFates, suspect, suspectFates = suspect, suspectFates, sound, soundFates
+		}
+		r.damageIsWide.Store(allDamaged(soundFates))
+		r.change(func() { r.takeFates(sound, soundFates) })
+		d, fates = suspect, suspectFates
+	}
+	return d, fates
+}
+
+func allDamaged(fates []pb.Fate) bool {
+	return len(fates) > 0 && !slices.ContainsFunc(fates, func(f pb.Fate) bool { return f != pb.Fate_FATE_DAMAGED_BRIEF })
+}
+
+func (d draft) halves() (first, second draft) {
+	first.tasks, second.tasks = d.tasks[:len(d.tasks)/2], d.tasks[len(d.tasks)/2:]
+	for _, t := range first.tasks {
+		first.votes += len(t.tags)
+	}
+	second.votes = d.votes - first.votes
+	return first, second
 }
 
 // sign sorts a draft's tasks by claim, as a ballot must have them, and returns that ballot.

@@ -172,7 +172,7 @@ func TestHostKeepsAReceiptOfEachBallotDurably(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := newRecord(t, equalWeights(3)...), memdisk.New()
 		r.startFrom(1, honest)
-		h := r.start(0, Plan{Vote: slowVote(time.Second)}, onDisk(dir), keepReceipts)
+		h := r.start(0, Plan{Vote: slowVote(2 * shortestHold)}, onDisk(dir), keepReceipts)
 		r.settle()
 		dir.Crash(nil)
 		kept := keptReceipts(t, dir, r.net.Operator.Network, 1)

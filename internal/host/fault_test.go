@@ -2,6 +2,8 @@ package host
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -92,7 +94,7 @@ func TestFlippedBitInACheckCostsOnlyTheSlotsOverIt(t *testing.T) {
 }
 
 // A keeper or relay that lies could otherwise have a host compute the very outputs that a cheat has opened.
-func TestBriefThatIsAlwaysAlteredLeadsToNoVoteAndFewRequests(t *testing.T) {
+func TestBriefsThatAreAllAlteredLeadToNoVoteAndFewRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, ballots := newRecord(t, equalWeights(8)...), new(atomic.Int32)
 		alter := count[*pb.PostBallotRequest](ballots)
@@ -277,4 +279,54 @@ func TestOtherRefusalOfAWatchIsNoCallToUpgrade(t *testing.T) {
 			t.Errorf("a false alarm:\n%s", &h.log)
 		}
 	})
+}
+
+func TestBriefThatIsAlwaysAlteredCostsOnlyItsOwnSlots(t *testing.T) {
+	for claim := range uint32(8) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRecord(t, equalWeights(8)...)
+			alter := &tap{after: func(_, response proto.Message) error {
+				answer, _ := response.(*pb.GetBriefsResponse)
+				for brief := range slices.Chunk(answer.GetBriefs(), vote.BriefSize(protocol.FirstRound)) {
+					if binary.BigEndian.Uint32(brief) == claim {
+						brief[len(brief)-1] ^= 1
+					}
+				}
+				return nil
+			}}
+			r.start(0, honest, alter.install)
+			r.startFrom(1, honest)
+			r.until(sealed)
+			var altered uint64
+			r.read(func() {
+				for _, place := range r.net.Hosts[0].Places(protocol.FirstRound) {
+					if place.Claim == claim {
+						altered++
+					}
+				}
+			})
+			p := r.net.Hosts[0].In(r.settle()).GetPayout()
+			if p.GetBurnt() > 0 || p.GetNextWeight() != testScore || altered == 0 || p.GetSlotsOwed()-p.GetSlotsDone() != altered {
+				t.Errorf("with %d slots on the altered claim %d, the payout is %v", altered, claim, p)
+			}
+		})
+	}
+}
+
+func TestCheckerThatErrsOrRunsOutOfTimeCastsNoVote(t *testing.T) {
+	for name, fault := range map[string]func(*Config){
+		"error": afterStep(func(context.Context, []vote.Check) error { return errors.New("out of memory") }),
+		"time":  slowSamples(time.Hour),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRecord(t, testScore)
+				h := r.start(0, honest, fault)
+				own := r.net.Hosts[0].In(r.settle())
+				if slices.Max(own.GetClaim().GetFirstVotes()) != protocol.SlotSilent || h.Counters().Ballots.Load() > 0 || own.GetPayout().GetBurnt() > 0 {
+					t.Errorf("the host's record is %v", own)
+				}
+			})
+		})
+	}
 }

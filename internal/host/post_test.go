@@ -45,6 +45,7 @@ func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
 		"over the safe raise":   {{3 * time.Second, 6 * time.Second}},
 		"after the closing one": {{50 * time.Millisecond, 6 * time.Second}},
 		"over an early raise":   {{17 * time.Second, 8 * time.Second}},
+		"between two raises":    {{12 * time.Second, 8 * time.Second}},
 		"twice":                 {{time.Second, 6 * time.Second}, {2 * time.Second, 6 * time.Second}},
 	} {
 		t.Run(name, func(t *testing.T) {

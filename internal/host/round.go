@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,6 +34,9 @@ type round struct {
 	rules   *vote.Round
 	key     vote.Key
 	checker checker
+
+	// refusedBefore is set once a ballot was refused for its briefs, and damageIsWide once both halves of one were.
+	refusedBefore, damageIsWide atomic.Bool
 
 	mu      sync.Mutex
 	drawn   bool

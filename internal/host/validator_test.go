@@ -296,7 +296,7 @@ func TestSecondCommitteeVotesAsSoonAsItIsCalled(t *testing.T) {
 func TestHotValidatorSaysSoEarlyVotesAsItGoesAndPutsNeededVotesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const claims = 60
-		r := tunedRecord(t, func(p *pb.Params) { p.Cost = 16 }, append([]uint64{1 << 20, 1 << 23}, slices.Repeat([]uint64{1}, claims)...)...)
+		r := tunedRecord(t, func(p *pb.Params) { p.Cost = 1024 }, append([]uint64{1 << 20, 1 << 23}, slices.Repeat([]uint64{1}, claims)...)...)
 		r.claimAll(2)
 		// The heaviest validator decides a third of the claims at once. Another third is never opened.
 		const waiting, decided, unopened = 0, 1, 2
@@ -323,10 +323,10 @@ func TestHotValidatorSaysSoEarlyVotesAsItGoesAndPutsNeededVotesFirst(t *testing.
 			}
 			r.net.Rule()
 		})
-		time.Sleep(millis(e.GetParams().GetValidationMs()) / 3)
+		time.Sleep(millis(e.GetParams().GetValidationMs()) / 5)
 		h.log.want(t, "cannot finish the checks")
 		if s := h.Status(); !s.Behind || s.Voted == 0 {
-			t.Errorf("a third into the window, the status is %+v", s)
+			t.Errorf("a fifth into the window, the status is %+v", s)
 		}
 		r.until(func(e *pb.Epoch) bool { return e.GetPhase() != pb.Phase_PHASE_VALIDATION })
 		synctest.Wait()
@@ -407,5 +407,22 @@ func TestUnopenedClaimsAreNoReasonToWarn(t *testing.T) {
 		h := r.start(0, honest, oneCore, slowSamples(10*time.Millisecond))
 		r.wantPaid(r.settle(), 0, testScore)
 		h.log.wantCalm(t)
+	})
+}
+
+func TestUnopenedClaimOfANewcomerHoldsUpNoOtherVote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, fetches := newRecord(t, testScore, testScore, 0), new(atomic.Int32)
+		r.claimAll(2)
+		r.start(0, honest, count[*pb.GetBriefsRequest](fetches).install)
+		r.start(1, honest)
+		e := r.until(func(e *pb.Epoch) bool { return e.GetCounts().GetSlotsVoted() == 2*committee.Slots })
+		if waited := r.clock.now() - e.GetSeedAt(); waited > 500 {
+			t.Errorf("votes waited %d ms of virtual time for the third opening", waited)
+		}
+		r.wantPaid(r.settle(), 0, testScore)
+		if fetches.Load() > 12 {
+			t.Errorf("it asked for briefs %d times", fetches.Load())
+		}
 	})
 }
