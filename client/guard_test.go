@@ -100,6 +100,7 @@ func TestOverloadedKeepersAreLeftForOneThatIsFree(t *testing.T) {
 		network, mocks := startMocks(t, 5)
 		c, preferred := newClient(t, network, mocks, Options{Patience: time.Minute})
 		preferred[0].onClaim, preferred[1].onClaim = overload, overload
+		start := time.Now()
 		for range 3 {
 			if err := claim(t, c); err != nil {
 				t.Fatal(err)
@@ -107,6 +108,10 @@ func TestOverloadedKeepersAreLeftForOneThatIsFree(t *testing.T) {
 		}
 		if preferred[2].claims.Load() != 3 || total(mocks, dialsOf) != 3 {
 			t.Errorf("the free keeper got %d posts, after %d dials", preferred[2].claims.Load(), total(mocks, dialsOf))
+		}
+		// It stays for 4 s and then for 8 s, and leaves each keeper at its next refusal.
+		if took := time.Since(start); took > 16*time.Second || total(mocks, claimsOf) > 17 {
+			t.Errorf("it took %d posts and %v of virtual time", total(mocks, claimsOf), took)
 		}
 	})
 }
@@ -265,24 +270,49 @@ func TestRefusalsThatNameNoTimeAreRetriedEverMoreRarely(t *testing.T) {
 	})
 }
 
-func TestClientFindsTheMajorityAfterOneStayWithEachOtherKeeper(t *testing.T) {
-	const outage, limit = 5 * time.Second, 2 * (stayAfterMove + longestPause)
-	for first := range 5 {
-		t.Run(fmt.Sprint(first), func(t *testing.T) {
-			virtual(t, func(t *testing.T) {
-				network, mocks := startMocks(t, 5)
-				for _, m := range mocks {
-					m.cutOff.Store(true)
-				}
-				for i := range 3 {
-					time.AfterFunc(outage, func() { mocks[(first+i)%5].cutOff.Store(false) })
-				}
-				c, _ := newClient(t, network, mocks, Options{Patience: time.Minute})
-				back := time.Now().Add(outage)
-				if err := claim(t, c); err != nil || time.Since(back) > limit {
-					t.Errorf("%v of virtual time after the outage: %v", time.Since(back), err)
-				}
+// After an outage the record gives hosts as long again to come back, up to 30 s.
+func TestClientFindsTheMajorityInTheTimeThatTheRecordGivesIt(t *testing.T) {
+	for _, test := range []struct {
+		outage, limit time.Duration
+		toldMs        int64
+	}{
+		{5 * time.Second, 5 * time.Second, 0},
+		{5 * time.Second, 5 * time.Second, 1000},
+		{time.Minute, 6 * time.Second, 1000},
+	} {
+		for first := range 5 {
+			t.Run(fmt.Sprint(test, first), func(t *testing.T) {
+				virtual(t, func(t *testing.T) {
+					network, mocks := startMocks(t, 5)
+					back := time.Now().Add(test.outage)
+					for i, m := range mocks {
+						m.onClaim = func(context.Context) error {
+							if inMajority := (first+i)%5 < 3; inMajority && !time.Now().Before(back) {
+								return nil
+							}
+							return refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: test.toldMs})
+						}
+					}
+					c, _ := newClient(t, network, mocks, Options{Patience: time.Hour})
+					if err := claim(t, c); err != nil || time.Since(back) > test.limit {
+						t.Errorf("%v of virtual time after the outage: %v", time.Since(back), err)
+					}
+				})
 			})
-		})
+		}
 	}
+}
+
+func TestClientGoesBackToAKeeperThatServesAgain(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].cutOff.Store(true)
+		for limit := time.Now().Add(2*time.Minute + time.Second); preferred[0].claims.Load() < 2; preferred[0].cutOff.Store(false) {
+			if err := claim(t, c); err != nil || time.Now().After(limit) {
+				t.Fatalf("still away: %v", err)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
 }

@@ -56,6 +56,17 @@ func newFailures(patience time.Duration) *failures {
 	}
 }
 
+// pause waits before the next try. Once pauses have grown as long as a stay, none is cut shorter
+// by its jitter, or the client would sit out two of them with a keeper that cannot serve.
+func (f *failures) pause(ctx context.Context, refusal error) error {
+	d, start := f.pauses.NextBackOff(), time.Now()
+	if err := Pause(ctx, d, refusal); err != nil || d < stayAfterMove {
+		return err
+	}
+	sleep(ctx, stayAfterMove-time.Since(start))
+	return ctx.Err()
+}
+
 // failover runs try on one endpoint after another until it gives a final answer
 // or patience runs out. Progress, as in a stream, renews the patience.
 func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress bool, err error)) error {
@@ -88,7 +99,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 			return err
 		}
 		failed.unpaused = 0
-		if err := Pause(ctx, failed.pauses.NextBackOff(), err); err != nil {
+		if err := failed.pause(ctx, err); err != nil {
 			return err
 		}
 	}

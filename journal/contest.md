@@ -92,6 +92,9 @@ In it a majority restarts, and two keepers come back late. A host that landed on
 With a stay of 1 s, seeds 17 and 18 passed three times of three. The last row's worst in 1,800 runs of a 5 s outage was 6.2 s. That is the price of one connection and a fourteenth of the
 retries. A refusal that named a keeper that serves would remove it, and is the next thing to try.
 
+That worst case mattered, because the record gives hosts only as long to come back as an outage lasted. Its cause was jitter: a pause cut just short of the stay
+made the client sit out a second one. A pause that has grown to a stay is now never cut below it. After a 5 s outage, 1 of 1,200 runs took over 5 s before, and none of 2,000 after.
+
 ## What a call and a host cost
 
 `go test ./client -bench . -cpu 1`, the median of three on the same busy machine. All figures include the mock keeper's end. A host is a new client, its handshake and two calls.
