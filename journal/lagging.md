@@ -119,6 +119,8 @@ election, 2 s after the others. Barring it can stop the record for good, when it
 
 ## Calls that wait for the lock
 
+> **Later:** Reads take no lock now, so only look-ups and proofs, which read the disk, keep a goroutine of their own.
+
 A wait for a `sync.RWMutex` or for a hung read cannot be cancelled. So each unary call runs on a goroutine of its own, and
 the request stops waiting for it. The other way, `same-goroutine`, refuses only calls that start after the keeper lags.
 With it `TestKeeperWhoseLedgerIsStuckRefusesEvenCallsThatWaitForIt` hangs. Both figures include the client's share:

@@ -48,9 +48,9 @@ func (k *Keeper) lookUpsByProcedure() map[string]lookUpFunc {
 		api.RecordServiceListHostsProcedure:      decoding(record.ListHosts),
 		api.RecordServiceListHistoryProcedure:    decoding(record.ListHistory),
 		api.RecordServiceStreamFactsProcedure:    decoding(k.nextFacts),
-		api.ProofServiceGetProofProcedure:        decoding(k.prover.GetProof),
-		api.ProofServiceGetHeadProcedure:         decoding(k.prover.GetHead),
-		api.ProofServiceGetPrefixProcedure:       decoding(k.prover.GetPrefix),
+		api.ProofServiceGetProofProcedure:        decoding(proofService{k}.GetProof),
+		api.ProofServiceGetHeadProcedure:         decoding(proofService{k}.GetHead),
+		api.ProofServiceGetPrefixProcedure:       decoding(proofService{k}.GetPrefix),
 		api.OperatorServiceGetSettingsProcedure:  decoding(operator.GetSettings),
 		api.OperatorServiceListAccountsProcedure: decoding(operator.ListAccounts),
 	}

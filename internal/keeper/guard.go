@@ -3,6 +3,8 @@ package keeper
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime/debug"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/disk"
@@ -70,5 +72,28 @@ func (k *Keeper) untilLagging(ctx context.Context) (_ context.Context, release f
 	return ctx, func() {
 		stop()
 		cancel()
+	}
+}
+
+// unlessLagging returns what read gives, or a refusal as soon as the keeper lags. A read of a hung disk cannot be
+// cancelled, so it runs on a goroutine of its own. It may outlive the call, and must change nothing that the caller uses.
+func unlessLagging[T any](k *Keeper, read func() (T, error)) (none T, _ error) {
+	var answer T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer func() {
+			if cause := recover(); cause != nil {
+				err = fmt.Errorf("a read panicked: %v\n%s", cause, debug.Stack())
+			}
+		}()
+		answer, err = read()
+	}()
+	select {
+	case <-done:
+		return answer, err
+	case <-k.keepingUp.current().Done():
+		return none, k.unavailable()
 	}
 }

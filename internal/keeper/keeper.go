@@ -216,7 +216,7 @@ func (k *Keeper) assemble(data *setup.Data) (err error) {
 	k.metrics = newMetrics(k)
 	k.server = serve.New(serve.Config{
 		Network: k.networkID(), TLS: k.identity.APIConfig(), Memory: k.config.Memory,
-		Node: nodeService{k}, Record: recordService{k}, Proof: k.prover, Admin: adminService{k}, Operator: operatorService{k},
+		Node: nodeService{k}, Record: recordService{k}, Proof: proofService{k}, Admin: adminService{k}, Operator: operatorService{k},
 		OpenEpoch: k.openEpoch, Health: k.health, Guard: k.guard, Logger: k.log,
 		Metrics: prometheus.WrapRegistererWithPrefix(metricsPrefix, k.metrics.registry), Gatherer: k.metrics.registry,
 	})

@@ -9,10 +9,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -60,6 +63,87 @@ func TestFloodOfForgeriesFromTheSameAddressKeepsNoHostOut(t *testing.T) {
 	defer stop()
 	c.Until("the flood is under way", func() bool { return refused.Load() > 256 })
 	postAllOnce(t, c, e)
+}
+
+// stall sends a post that declares a body and sends only its start.
+// It reports whether the keeper refused it as overload, with a time to retry.
+func stall(ctx context.Context, web *http.Client, url string, start []byte, length int64) bool {
+	rest, writer := io.Pipe()
+	defer writer.Close()
+	defer context.AfterFunc(ctx, func() { _ = writer.Close() })()
+	body := io.MultiReader(bytes.NewReader(start), rest)
+	request := get(http.NewRequestWithContext(ctx, http.MethodPost, url, body))
+	request.ContentLength = length
+	request.Header.Set("Content-Type", "application/proto")
+	response, err := web.Do(request)
+	if err != nil {
+		return false
+	}
+	_ = writer.Close()
+	_ = response.Body.Close()
+	return response.StatusCode == http.StatusTooManyRequests && response.Header.Get("Retry-After") != ""
+}
+
+func TestUnfinishedBodiesFromTheSameAddressKeepNoHostOut(t *testing.T) {
+	for name, flood := range map[string]struct{ connections, posts, sent, declared int }{
+		"no body":     {4, 1900, 0, 100_000},
+		"half a body": {16, 32, 50_000, 100_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The posts ask for more room than this memory has, so the keeper must refuse some.
+			c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { config.Memory = serve.MinMemory }})
+			e := c.Seal(c.Hosts...)
+			ctx, stop := context.WithCancel(t.Context())
+			var senders sync.WaitGroup
+			defer senders.Wait()
+			defer stop()
+			var refused atomic.Bool
+			start := make([]byte, flood.sent)
+			for range flood.connections {
+				noisy, url := web(t, c, true)
+				fetch(noisy, url+"/livez", "")
+				for range flood.posts {
+					for _, path := range []string{api.NodeServicePostBallotProcedure, api.NodeServicePostOpeningProcedure} {
+						senders.Go(func() {
+							if stall(ctx, noisy, url+path, start, int64(flood.declared)) {
+								refused.Store(true)
+							}
+						})
+					}
+				}
+			}
+			c.Until("the keeper has refused one", refused.Load)
+			postAllOnce(t, c, e)
+		})
+	}
+}
+
+func TestOverloadIsTypedAndSparesOtherConnections(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
+	subscribe := func(records api.RecordServiceClient) error {
+		stream := get(records.StreamFacts(ctx, new(pb.StreamFactsRequest)))
+		stream.Receive()
+		return stream.Err()
+	}
+	greedy := api.NewRecordServiceClient(web(t, c, true))
+	var err error
+	for held := 0; err == nil; held++ {
+		if err = subscribe(greedy); held > 4000 {
+			t.Fatal("subscriptions have no bound")
+		}
+	}
+	if connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Fatalf("got %v", err)
+	}
+	refusal := get(err.(*connect.Error).Details()[0].Value()).(*pb.Refusal) //nolint:errorlint // the client does not wrap it
+	if refusal.GetReason() != pb.Reason_REASON_OVERLOADED || refusal.GetRetryAfterMs() <= 0 {
+		t.Errorf("the refusal is %v", refusal)
+	}
+	get(greedy.GetEpoch(ctx, new(pb.GetEpochRequest)))
+	if err := subscribe(api.NewRecordServiceClient(web(t, c, true))); err != nil {
+		t.Errorf("another connection got %v", err)
+	}
 }
 
 func TestUnreadExportsBlockNeitherDownloadsNorOtherExports(t *testing.T) {

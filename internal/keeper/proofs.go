@@ -37,3 +37,18 @@ func (r factRecord) Facts(from uint64, limit int) ([]*pb.Fact, error) {
 	facts, err := r.core.Facts(from, limit)
 	return facts, r.haltIfCorrupt(err)
 }
+
+// proofService is the prover as clients see it. Each of its calls reads the disk.
+type proofService struct{ *Keeper }
+
+func (s proofService) GetProof(ctx context.Context, r *pb.GetProofRequest) (*pb.GetProofResponse, error) {
+	return unlessLagging(s.Keeper, func() (*pb.GetProofResponse, error) { return s.prover.GetProof(ctx, r) })
+}
+
+func (s proofService) GetHead(ctx context.Context, r *pb.GetHeadRequest) (*pb.GetHeadResponse, error) {
+	return unlessLagging(s.Keeper, func() (*pb.GetHeadResponse, error) { return s.prover.GetHead(ctx, r) })
+}
+
+func (s proofService) GetPrefix(ctx context.Context, r *pb.GetPrefixRequest) (*pb.GetPrefixResponse, error) {
+	return unlessLagging(s.Keeper, func() (*pb.GetPrefixResponse, error) { return s.prover.GetPrefix(ctx, r) })
+}

@@ -28,26 +28,28 @@ func lookUp[T any](
 }
 
 // peek is lookUp on this keeper's own copy, which may lag.
-func peek[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error)) (answer T, err error) {
-	err = k.reading(ctx, func() error {
+func peek[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error)) (T, error) {
+	return readInTurn(ctx, k, func() (none T, _ error) {
 		epoch, err := k.core.Epoch(number)
-		if err == nil {
-			answer, err = read(epoch)
+		if err != nil {
+			return none, err
 		}
-		return err
+		return read(epoch)
 	})
-	return answer, err
 }
 
-// reading runs read in its turn, so that look-ups leave cores for posts.
-func (k *Keeper) reading(ctx context.Context, read func() error) error {
+// readInTurn runs read in its turn, so that look-ups leave cores for posts.
+func readInTurn[T any](ctx context.Context, k *Keeper, read func() (T, error)) (none T, _ error) {
 	bounded, release := k.untilLagging(ctx)
 	defer release()
 	if err := k.readers.Enter(bounded, serve.SourceOf(ctx)); err != nil {
-		return cmp.Or(ctx.Err(), k.unavailable())
+		return none, cmp.Or(ctx.Err(), k.unavailable())
 	}
-	defer k.readers.Leave()
-	return k.haltIfCorrupt(read())
+	return unlessLagging(k, func() (T, error) {
+		defer k.readers.Leave()
+		answer, err := read()
+		return answer, k.haltIfCorrupt(err)
+	})
 }
 
 // parseHost returns the spelling under which the record knows a host.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -195,4 +196,71 @@ func TestLeaderWhoseArchiveHangsIsSentAwayOnceItStopsApplying(t *testing.T) {
 	mend()
 	c.Until("it has caught up", func() bool { return c.Status(stuck).GetReady() })
 	get(exportOf(t, c, stuck, 4))
+}
+
+// unreadableFS is a disk on which no read of a file returns while hang is locked. It counts the reads that wait.
+type unreadableFS struct {
+	disk.FS
+	hang    *sync.RWMutex
+	waiting *atomic.Int32
+}
+
+type unreadableFile struct {
+	disk.File
+	on unreadableFS
+}
+
+func (u unreadableFS) Sub(name string) (disk.FS, error) {
+	sub, err := u.FS.Sub(name)
+	return unreadableFS{sub, u.hang, u.waiting}, err
+}
+
+func (u unreadableFS) Open(name string) (disk.File, error) {
+	file, err := u.FS.Open(name)
+	return unreadableFile{file, u}, err
+}
+
+func (u unreadableFile) ReadAt(into []byte, offset int64) (int, error) {
+	u.on.waiting.Add(1)
+	u.on.hang.RLock()
+	defer u.on.hang.RUnlock()
+	u.on.waiting.Add(-1)
+	return u.File.ReadAt(into, offset)
+}
+
+func TestKeeperThatLagsRefusesACallThatIsInsideAHungRead(t *testing.T) {
+	t.Parallel()
+	for path, body := range map[string]string{
+		api.RecordServiceGetHostProcedure: `{"epoch": 1, "host": "host-0"}`,
+		api.ProofServiceGetProofProcedure: `{"facts": [0]}`,
+	} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			var writes, reads sync.RWMutex
+			var waiting atomic.Int32
+			c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+				if id == 1 {
+					config.Data = unreadableFS{hangingFS{config.Data, &writes}, &reads, &waiting}
+				}
+			}})
+			c.Play()
+			get(exportOf(t, c, 1, 1))
+			e := c.Epoch()
+			reads.Lock()
+			defer reads.Unlock()
+			answered := make(chan int, 1)
+			go func() {
+				client, url := web(t, c, true)
+				code, _ := fetch(client, url+path, body)
+				answered <- code
+			}()
+			c.Until("the call is in a read", func() bool { return waiting.Load() > 0 })
+			writes.Lock()
+			defer writes.Unlock()
+			get(c.Client.PatientlyAt(2).PostClaim(t.Context(), c.Hosts[0].Claim(e)))
+			if code := <-answered; code != http.StatusServiceUnavailable {
+				t.Errorf("it gives %d", code)
+			}
+		})
+	}
 }

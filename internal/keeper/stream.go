@@ -57,12 +57,8 @@ func (s recordService) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest
 	}
 }
 
-func (k *Keeper) factsFrom(ctx context.Context, cursor uint64) (facts []*pb.Fact, err error) {
-	err = k.reading(ctx, func() (err error) {
-		facts, err = k.core.Facts(cursor, factsPerMessage)
-		return err
-	})
-	return facts, err
+func (k *Keeper) factsFrom(ctx context.Context, cursor uint64) ([]*pb.Fact, error) {
+	return readInTurn(ctx, k, func() ([]*pb.Fact, error) { return k.core.Facts(cursor, factsPerMessage) })
 }
 
 // needArchived waits until a settled epoch is in the archive. A keeper whose

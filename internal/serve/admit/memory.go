@@ -53,7 +53,8 @@ var poolSizes = [pools]struct {
 //
 // Outside KnownHosts, an address may grow only while its share of a pool is at most the square of the
 // share that is free. So n greedy addresses leave about 1/n to the rest even if they come first and
-// never leave, and nobody need be evicted for fairness.
+// never leave, and nobody need be evicted for fairness. In Shared, what a connection holds counts
+// twice against its own growth, so that it leaves room for the other connections of its address.
 type Memory struct {
 	cores float64
 
@@ -135,9 +136,13 @@ func (h *Hold) GrowToRefuse(bytes int64) bool {
 func (h *Hold) take(pool Pool, bytes int64) bool {
 	c, m := h.client, h.client.memory
 	free := m.size[pool] - m.used[pool]
+	charged := c.address.held[pool]
+	if pool == Shared {
+		charged += c.held[pool]
+	}
 	switch {
 	case bytes > free,
-		pool != KnownHosts && float64(c.address.held[pool]) > float64(free)*(1-m.fullness(pool)),
+		pool != KnownHosts && float64(charged) > float64(free)*(1-m.fullness(pool)),
 		pool == FirstCalls && c.held[pool]+bytes > firstRoom,
 		pool == KnownHosts && c.held[pool]+bytes > c.known.Load()*keyRoom:
 		return false
