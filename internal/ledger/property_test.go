@@ -14,7 +14,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-var seeds = flag.Uint64("seeds", 100, "how many seeds of random orders, outages and faults to play")
+var seeds = flag.Uint64("seeds", 150, "how many seeds of random orders, outages and faults to play")
 
 func TestTheRulesHoldInAnyOrderThroughOutagesAndKeepersMistakes(t *testing.T) {
 	seen := map[fmt.Stringer]int{}

@@ -280,3 +280,44 @@ func TestAnUpgradeFromRules1RaisesALowFeeFromTheNextEpochOn(t *testing.T) {
 	equal(t, "the open epoch's fee", n.Settle().Summary().GetParams().GetFee(), 1)
 	equal(t, "the next fee", n.Open().Summary().GetParams().GetFee(), protocol.DefaultFee(ledgertest.Params()))
 }
+
+// underRules1 returns a network in its first work phase, whose entries have the version that the caller then sets.
+func underRules1(t *testing.T) (n *ledgertest.Net, version *uint32) {
+	n, version = smallNet(t), new(uint32(protocol.Version1))
+	n.Genesis.Version = protocol.Version1
+	n.Join(n.Network)
+	n.OnEntry = func(e *pb.Entry) { e.Batch.Version = *version }
+	n.Log()
+	for _, k := range n.Network.GetKeepers() {
+		n.Log(&pb.Command{Kind: &pb.Command_Share{Share: &pb.Share{
+			Epoch: 1, Keeper: k.GetId(), Generation: 1, Purpose: pb.Purpose_PURPOSE_CHALLENGE, StateHash: protocol.CheckpointHash(n.Genesis),
+		}}})
+	}
+	equal(t, "phase", n.Open().Phase(), pb.Phase_PHASE_WORK)
+	return n, version
+}
+
+func TestAnUpgradePublishesASealTimeThatRules1Hid(t *testing.T) {
+	for _, to := range []uint32{protocol.Version2, protocol.Version3} {
+		n, version := underRules1(t)
+		published := n.Open().Summary().GetSealAt()
+		for n.Now < published-1000 {
+			n.Now += 1000
+			n.Log()
+		}
+		n.Now += 6000
+		n.Log()
+		equal(t, "seal time under rules 1", n.Open().Summary().GetSealAt(), published)
+		*version = to
+		n.Log()
+		equal(t, fmt.Sprint("seal time under rules ", to), n.Open().Summary().GetSealAt(), n.Now+window/4)
+	}
+}
+
+func TestABatchOfVersion1CannotHoldAGoodbye(t *testing.T) {
+	n, version := underRules1(t)
+	goodbye := &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: n.Hosts[0].Goodbye(&pb.Goodbye{Epoch: 1})}}
+	wantRefusal(t, n.Log(goodbye)[0], pb.Reason_REASON_MALFORMED)
+	*version = protocol.Version2
+	accept(t, n.Log(goodbye)[0])
+}

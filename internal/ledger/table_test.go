@@ -35,6 +35,9 @@ func TestShuttingOutAllButOnePercentBurnsNothingAndWinsUnderTwo(t *testing.T) {
 		"epoch 1, huge weights": func(t *testing.T) *market { return newMarket(t, hosts, math.MaxInt64/hosts) },
 		"a change of puzzle":    func(t *testing.T) *market { return changed(t, hosts, otherPuzzle) },
 		"a change of cost": func(t *testing.T) *market {
+			return changed(t, hosts, func(p *pb.Params) { p.Cost = 2 })
+		},
+		"a change of cost and work phase": func(t *testing.T) *market {
 			return changed(t, hosts, func(p *pb.Params) { p.Cost, p.WorkMs = 2, 2*window })
 		},
 	}

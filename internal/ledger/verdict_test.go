@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -228,4 +229,29 @@ func TestKeepersRejectHiddenPaddingWhenEveryValidatorIsSilent(t *testing.T) {
 	tr.Settle()
 	tr.wantFacts(undecided, rejected)
 	equal(t, "wrong sample", tr.claim().GetFinding().GetSample(), 127)
+}
+
+// Lazy validators that could say valid without a check would lift the cartel to a quorum. Most of the rest are silent.
+func TestNoPaddedClaimPassesWithHalfColludingAndAQuarterLazy(t *testing.T) {
+	const claims = 200
+	n := ledgertest.New(t, ledgertest.Config{Weights: append([]uint64{49, 25, 2, 24}, make([]uint64, claims)...)})
+	cheats := n.Hosts[4:]
+	for _, h := range cheats {
+		accept(t, h.Claim(score, score*100/115))
+	}
+	n.Seal()
+	for _, h := range cheats {
+		accept(t, h.Open())
+	}
+	n.RuleOn(vote.Spot())
+	for i, voter := range []ledgertest.Voter{n.Colluding, ledgertest.Guessing, n.Honest} {
+		for votes := range slices.Chunk(n.Hosts[i].Votes(first, voter), protocol.MaxVotes) {
+			accept(t, n.Hosts[i].Cast(n.Hosts[i].BallotOf(first, votes...)))
+		}
+	}
+	e := n.Settle()
+	counts, lazy := e.Summary().GetCounts(), n.Hosts[1].In(e).GetPayout()
+	equal(t, "claims accepted", counts.GetAccepted(), 0)
+	equal(t, "claims caught", counts.GetFailed()+counts.GetRejected(), claims)
+	equal(t, "the lazy validator's slots done", lazy.GetSlotsDone(), 0)
 }

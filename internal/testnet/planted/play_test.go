@@ -94,8 +94,9 @@ func TestEveryBehaviourMeetsItsFate(t *testing.T) {
 		}
 	}
 	// A colluder is caught only if one of its windows holds a wrong sample. P8 works out which those are.
+	// All four escape about once in 30,000 runs.
 	caught, share := e.CheatsPunished-3-20, e.AttackerWeightShare
-	if caught < 0 || caught > 4 || share.Before != 0.05 || (share.After == 0) != (caught == 4) {
+	if caught < 1 || caught > 4 || share.Before != 0.05 || (share.After == 0) != (caught == 4) {
 		t.Errorf("%d colluders were caught, and their share is %+v", caught, share)
 	}
 }
