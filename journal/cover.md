@@ -4,7 +4,7 @@
 
 ## The problem
 
-Under rules 2 all 128 slots re-ran the same 128 samples, about 15,000 a claim. `checks.toml` took 45 s in two releases running, and nine tenths of that was hashing, so no tuning could give a tenth. A vote also proved nothing: in `lazy.toml` padded claims passed. And with 30% silent, a fifth of the honest claims waited out the whole window.
+Under rules 2 all 128 slots re-ran the same 128 samples, about 15,000 a claim. `checks.toml` took 45 s in two releases running, and by arithmetic nearly all of that is hashing, so no tuning could give a tenth. A vote also proved nothing: in `lazy.toml` padded claims passed. And with 30% silent, a fifth of the honest claims waited out the whole window.
 
 ## The window
 
@@ -32,7 +32,7 @@ A slow host counts as silent until its vote comes, and in every run on separate 
 
 | change | why |
 | --- | --- |
-| A vote is for one slot, not for all of a validator's slots on a claim. | Checking that a validator holds a named slot is three rotations, about 3 ns. Finding all its slots on a claim takes either its whole list of duties, which is 3.8 million for a host with 30% of 100,000 claims, or the claim's whole committee. Rules 2 kept every list in memory. Every tag is also one block. The price is that a heavy host sends more votes, but a claim never has more than 128. Splitting a key could already do all that splitting a vote can. This was reasoned, not built both ways. |
+| A vote is for one slot, not for all of a validator's slots on a claim. | Checking that a validator holds a named slot is three rotations. Finding all its slots on a claim takes either its whole list of duties, which is 3.8 million for a host with 30% of 100,000 claims, or the claim's whole committee. Rules 2 kept every list in memory. Every tag is also one block. The price is that a heavy host sends more votes, but a claim never has more than 128. Splitting a key could already do all that splitting a vote can. This was reasoned, not built both ways. |
 | Votes are sorted by claim and slot. | No ballot can hold a duplicate, and a core finds its own range of claims by a search. |
 | Keepers choose when to run samples and when to call. The log only records it. | The right moment depends on their speed, which no rule can know. The odds assume the worst choice. See [What keepers check](keeper-checks.md). |
 | A ruling is a set of clean samples and at most one wrong one. It holds no output. | One keeper's mistake must not publish an output of a true claim. The wrong sample's opened output is served only once the claim is false. |
