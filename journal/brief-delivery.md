@@ -1,5 +1,7 @@
 # Briefs pushed by keepers, or pulled through a cache
 
+> **Later:** Under [rules 3](cover.md) a brief is 44 bytes and needs no opening, and [relays](relays.md) serve them.
+
 **Problem.** Each claim's brief goes to about 114 validators, and no two validators want the same set.
 That is 93 MB an epoch at 4,000 hosts, and grows in step with the hosts. A stock HTTP cache could carry
 it in the keepers' place, if the data had a URL that many hosts share.

@@ -1,5 +1,7 @@
 # One Ed25519 rule, and a full hash of the briefs
 
+> **Later:** The Ed25519 rule stands. Under [rules 3](cover.md) only the keeper that takes a ballot looks at the hash of its briefs.
+
 **Decision.** A signature is valid under the cofactored equation, with canonical encodings and no point of small order. A ballot signs one SHA-256 over all its briefs.
 
 ## The rule

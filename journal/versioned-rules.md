@@ -1,5 +1,7 @@
 # Versioned rules, and the upgrade
 
+> **Later:** Rules 1 and 2 are now [frozen apart](frozen-rules.md), and only replay stored epochs.
+
 **Decision.** One ledger runs both versions of the rules. The first log entry whose batch has version 2 upgrades it in place, in whatever phase it is, and the open epoch settles under rules 2.
 
 ## The problem
