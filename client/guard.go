@@ -21,6 +21,7 @@ const (
 var (
 	errSilent   = errors.New("it does not answer")
 	errNotReady = errors.New("it has no quorum, or has fallen behind")
+	errLeft     = errors.New("the client has left it")
 	errLate     = errors.New("it is slow to answer")
 )
 
@@ -45,6 +46,9 @@ func (c *Client) guard(ctx context.Context, e *endpoint, wait time.Duration, str
 	e.use()
 	g := &guard{client: c, endpoint: e, start: time.Now(), wait: wait, stream: stream}
 	g.ctx, g.cancel = context.WithCancelCause(e.bind(ctx))
+	if wait > 0 {
+		c.route.addPoll(g)
+	}
 	first := lateAfter
 	if wait > 0 && e.connected() {
 		first += wait
@@ -54,6 +58,9 @@ func (c *Client) guard(ctx context.Context, e *endpoint, wait time.Duration, str
 }
 
 func (g *guard) release() {
+	if g.wait > 0 {
+		g.client.route.removePoll(g)
+	}
 	g.timer.Stop()
 	g.cancel(nil)
 	g.endpoint.release()

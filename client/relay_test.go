@@ -84,3 +84,18 @@ func TestOnlyTheOperatorsLaterListIsFollowed(t *testing.T) {
 		t.Errorf("it follows generation %d", generation)
 	}
 }
+
+func TestPollsLeaveARelayWithTheirClientAlone(t *testing.T) {
+	for relays, leaves := range map[int]bool{1: false, 2: true} {
+		list := &pb.RelayList{Relays: []*pb.Relay{{Id: 1}, {Id: 2}}[:relays]}
+		c := newCluster(&pb.Network{Relays: list}, nil, Options{}).client(Options{})
+		home := c.route.current()
+		poll, neighbour := c.guard(t.Context(), home, time.Hour, false), c.Share(Options{}).guard(t.Context(), home, time.Hour, false)
+		_ = poll.distrust(errLate)
+		if left := poll.ctx.Err() != nil; left != leaves || neighbour.ctx.Err() != nil {
+			t.Errorf("with %d relays, the poll ended with %v, and another client's with %v", relays, poll.ctx.Err(), neighbour.ctx.Err())
+		}
+		poll.release()
+		neighbour.release()
+	}
+}

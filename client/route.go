@@ -37,6 +37,8 @@ type route struct {
 	// stay is how long the client puts up with refusals, from refusedAt on. An answer resets both.
 	stay      time.Duration
 	refusedAt time.Time
+	// polls are the attempts that wait for news, which may be for half a minute.
+	polls []*guard
 	// trustedUntil is when a contest may next ask a rival.
 	trustedUntil time.Time
 }

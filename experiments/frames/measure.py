@@ -1,43 +1,68 @@
-"""Print what each kind of process spends for a host from the seal until all claims have passed.
+"""Print what each kind of process spends for a host, from the seal until all claims have passed."""
+import argparse, collections, contextlib, os, pathlib, re, signal, subprocess, threading, time, tomllib, urllib.request
 
-Usage: measure.py ASSAY [PREFIX]. With a prefix, profiles are written to files that start with it.
-"""
-import collections, os, pathlib, re, signal, subprocess, sys, threading, time, tomllib, urllib.request
-
-SCENARIO = pathlib.Path(__file__).with_name("one-relay.toml")
-settings = tomllib.loads(SCENARIO.read_text())
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("assay", help="the program to measure")
+parser.add_argument("--profiles", metavar="PREFIX", help="write CPU profiles of a relay and a swarm to files that start with this")
+parser.add_argument("--squeeze", choices=["relay", "keeper"], help="use three relays, and put all processes of this kind on one core")
+parser.add_argument("--core", type=int, default=0, help="that core")
+parser.add_argument("--hogs", type=int, default=3, help="busy loops that share that core")
+args = parser.parse_args()
+scenario = pathlib.Path(__file__).with_name("three-relays.toml" if args.squeeze else "one-relay.toml")
+settings = tomllib.loads(scenario.read_text())
 hosts, work_s = settings["hosts"]["count"], float(settings["timing"]["work"].rstrip("s"))
-run = subprocess.Popen([sys.argv[1], "run", SCENARIO, "--pprof"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+run = subprocess.Popen([args.assay, "run", scenario, "--pprof"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def processes():
+    for children in pathlib.Path(f"/proc/{run.pid}/task").glob("*/children"):
+        for pid in children.read_text().split():
+            process = pathlib.Path("/proc", pid)
+            yield process.joinpath("cmdline").read_text().split("\0")[1], process
 
 
 def usage():
     total = collections.Counter()
-    for children in pathlib.Path(f"/proc/{run.pid}/task").glob("*/children"):
-        for pid in children.read_text().split():
-            process = pathlib.Path("/proc", pid)
-            kind = process.joinpath("cmdline").read_text().split("\0")[1]
-            stat = process.joinpath("stat").read_text().rsplit(")", 1)[1].split()
-            io = dict(line.split(": ") for line in process.joinpath("io").read_text().splitlines())
-            total[kind, "user ms"] += int(stat[11]) * 1000 / os.sysconf("SC_CLK_TCK")
-            total[kind, "system ms"] += int(stat[12]) * 1000 / os.sysconf("SC_CLK_TCK")
-            total[kind, "KB grown"] += int(stat[21]) * 4
-            total[kind, "writes"] += int(io["syscw"])
+    for kind, process in processes():
+        stat = process.joinpath("stat").read_text().rsplit(")", 1)[1].split()
+        io = dict(line.split(": ") for line in process.joinpath("io").read_text().splitlines())
+        total[kind, "user ms"] += int(stat[11]) * 1000 / os.sysconf("SC_CLK_TCK")
+        total[kind, "system ms"] += int(stat[12]) * 1000 / os.sysconf("SC_CLK_TCK")
+        total[kind, "KB grown"] += int(stat[21]) * 4
+        total[kind, "writes"] += int(io["syscw"])
     return total
 
 
-def profile(name, url):
-    urllib.request.urlretrieve(url + "profile?seconds=8", f"{sys.argv[2]}.{name}.cpu")
+def count_sockets():
+    while not ended.wait(0.3):
+        now = set()
+        for kind, process in processes():
+            for file in process.joinpath("fd").iterdir() if kind == "swarm" else ():
+                with contextlib.suppress(OSError):
+                    now.add(os.readlink(file))
+        sockets.update(now)
+        at_once.append(len(now))
+
+
+def start(task, *arguments):
+    threads.append(threading.Thread(target=task, args=arguments))
+    threads[-1].start()
 
 
 def begin():
     before.update(usage())
-    for name, url in profilers.items() if len(sys.argv) > 2 else ():
-        urllib.request.urlretrieve(url + "allocs", f"{sys.argv[2]}.{name}.allocs0")
-        profiling.append(threading.Thread(target=profile, args=(name, url)))
-        profiling[-1].start()
+    for name, url in profilers.items() if args.profiles else ():
+        start(urllib.request.urlretrieve, url + "profile?seconds=8", f"{args.profiles}.{name}.cpu")
+    if args.squeeze:
+        start(count_sockets)
+        hogs.extend(subprocess.Popen(["taskset", "-c", str(args.core), "sh", "-c", "while :; do :; done"]) for _ in range(args.hogs))
+    for kind, process in processes():
+        for thread in process.joinpath("task").iterdir() if kind == args.squeeze else ():
+            os.sched_setaffinity(int(thread.name), {args.core})
 
 
-before, profilers, profiling, timer, sealed = collections.Counter(), {}, [], None, None
+before, profilers, threads, timer, sealed = collections.Counter(), {}, [], None, None
+sockets, at_once, hogs, ended = set(), [], [], threading.Event()
 for line in run.stdout:
     if found := re.search(r"(relay|swarm) [01] serves profiles at (\S+)", line):
         profilers[found[1]] = found[2]
@@ -46,16 +71,18 @@ for line in run.stdout:
         timer.start()
     if " validation: " in line:
         sealed = sealed or time.time()
-    if f"{hosts} passed" in line:
+    if f"{hosts} passed" in line or sealed and " validation: " not in line:
         break
+for hog in hogs:
+    hog.kill()
 after = usage()
-print(f"{time.time() - sealed:.1f} s at a load of {os.getloadavg()[0]:.0f}")
+ended.set()
+print(f"{time.time() - sealed:.1f} s at a load of {os.getloadavg()[0]:.0f}:", line.strip())
 for kind in "relay", "swarm", "keeper":
     print(kind, *(f"{(after[key] - before[key]) / hosts:7.2f} {key[1]}" for key in after if key[0] == kind), f"{after[kind, 'KB grown'] / hosts:7.0f} KB")
-for name, url in profilers.items() if len(sys.argv) > 2 else ():
-    urllib.request.urlretrieve(url + "allocs?gc=1", f"{sys.argv[2]}.{name}.allocs1")
-    urllib.request.urlretrieve(url.replace("/debug/pprof/", "/debug/pprof/goroutine?debug=1"), f"{sys.argv[2]}.{name}.goroutines")
-for thread in profiling:
+for thread in threads:
     thread.join()
+if args.squeeze:
+    print(f"connections for a host: {len(sockets) / hosts:.2f} in all, {max(at_once) / hosts:.2f} at one time")
 run.send_signal(signal.SIGINT)
 run.communicate()
