@@ -7,8 +7,9 @@ parser.add_argument("--profiles", metavar="PREFIX", help="write CPU profiles of 
 parser.add_argument("--squeeze", choices=["relay", "keeper"], help="use three relays, and put all processes of this kind on one core")
 parser.add_argument("--core", type=int, default=0, help="that core")
 parser.add_argument("--hogs", type=int, default=3, help="busy loops that share that core")
+parser.add_argument("--scenario", type=pathlib.Path, help="another scenario than those beside this file")
 args = parser.parse_args()
-scenario = pathlib.Path(__file__).with_name("three-relays.toml" if args.squeeze else "one-relay.toml")
+scenario = args.scenario or pathlib.Path(__file__).with_name("three-relays.toml" if args.squeeze else "one-relay.toml")
 settings = tomllib.loads(scenario.read_text())
 hosts, work_s = settings["hosts"]["count"], float(settings["timing"]["work"].rstrip("s"))
 run = subprocess.Popen([args.assay, "run", scenario, "--pprof"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
@@ -55,7 +56,7 @@ def begin():
         start(urllib.request.urlretrieve, url + "profile?seconds=8", f"{args.profiles}.{name}.cpu")
     if args.squeeze:
         start(count_sockets)
-        hogs.extend(subprocess.Popen(["taskset", "-c", str(args.core), "sh", "-c", "while :; do :; done"]) for _ in range(args.hogs))
+        hogs.extend(subprocess.Popen(["taskset", "-c", str(args.core), "timeout", "60", "sh", "-c", "while :; do :; done"]) for _ in range(args.hogs))
     for kind, process in processes():
         for thread in process.joinpath("task").iterdir() if kind == args.squeeze else ():
             os.sched_setaffinity(int(thread.name), {args.core})
@@ -74,7 +75,7 @@ for line in run.stdout:
     if f"{hosts} passed" in line or sealed and " validation: " not in line:
         break
 for hog in hogs:
-    hog.kill()
+    hog.terminate()
 after = usage()
 ended.set()
 print(f"{time.time() - sealed:.1f} s at a load of {os.getloadavg()[0]:.0f}:", line.strip())

@@ -22,6 +22,9 @@ const (
 	batchBytes = 512 << 10
 	// Up to fullWindows relays have whole windows. More share as much, so that keepers' queues stay short, down to one part in leastWindowParts.
 	fullWindows, leastWindowParts = 16, 8
+	// While keepers are slow, a lane's gap grows to one part in gapParts of the time that its last batch took, up to longestGap.
+	// Its questions would only wait at the keepers, for whom each batch is a call and a signature.
+	gapParts, longestGap = 4, 100 * time.Millisecond
 	// overloadPause is how long questions that a keeper had no room for keep their places, so that no others follow them.
 	overloadPause = time.Second
 )
@@ -77,6 +80,8 @@ type lane struct {
 	next   []ticket
 	bytes  int
 	sentAt time.Time
+	// took is how long the last batch to finish took.
+	took time.Duration
 }
 
 // ticket is one question in a batch, and where its outcome goes.
@@ -116,8 +121,15 @@ func (l *lane) add(t ticket) {
 	case len(l.next) == envelope.MaxBatch || l.bytes >= batchBytes:
 		go l.send(l.takeLocked())
 	case len(l.next) == 1:
-		time.AfterFunc(laneLimits[l.kind].gap-time.Since(l.sentAt), func() { l.send(l.take()) })
+		gap := max(laneLimits[l.kind].gap, min(l.took/gapParts, longestGap))
+		time.AfterFunc(gap-time.Since(l.sentAt), func() { l.send(l.take()) })
 	}
+}
+
+func (l *lane) noteTime(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.took = took
 }
 
 func (l *lane) take() []ticket {
@@ -159,7 +171,9 @@ func (l *lane) send(batch []ticket) {
 	for i, t := range batch {
 		request.Questions[i] = t.question
 	}
+	start := time.Now()
 	err := l.forward(u, request, finish)
+	l.noteTime(time.Since(start))
 	if err != nil && !connect.IsWireError(err) {
 		u.note(unreachable)
 	}
