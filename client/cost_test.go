@@ -31,7 +31,16 @@ func newHosts(b *testing.B) func() *Client {
 	}
 }
 
-func BenchmarkCall(b *testing.B) {
+func BenchmarkCall(b *testing.B) { inEachProtocol(b, benchmarkCall) }
+func BenchmarkHost(b *testing.B) { inEachProtocol(b, benchmarkHost) }
+
+func inEachProtocol(b *testing.B, benchmark func(*testing.B)) {
+	for _, protocol := range mockProtocols {
+		b.Run(protocol, benchmark)
+	}
+}
+
+func benchmarkCall(b *testing.B) {
 	c := newHosts(b)()
 	b.ReportAllocs()
 	for b.Loop() {
@@ -39,7 +48,7 @@ func BenchmarkCall(b *testing.B) {
 	}
 }
 
-func BenchmarkHost(b *testing.B) {
+func benchmarkHost(b *testing.B) {
 	liveBytes := func() float64 {
 		var stats runtime.MemStats
 		runtime.GC()

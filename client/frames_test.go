@@ -5,15 +5,19 @@ import (
 	"crypto/tls"
 	"net/http"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/frames"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
 // onlyConnect ends the name of a test whose mocks do not speak frames.
 const onlyConnect = "connect"
+
+var mockProtocols = []string{"frames", onlyConnect}
 
 // speakFrames has a mock take its unary calls in frames too.
 func (m *mock) speakFrames(t testing.TB) {
@@ -60,4 +64,27 @@ func answerFrame(ctx context.Context, method frames.Method, h frames.Header, bod
 	}
 	frame, _ := frames.Encode(kind, h.Call, "", response)
 	return frame.Bytes
+}
+
+func TestOnlyAStreamNeedsASecondConnectionAndIdleOnesClose(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		c, _ := newClient(t, network, mocks, Options{})
+		must[*pb.GetStatusResponse](t)(c.GetStatus(t.Context(), new(pb.GetStatusRequest)))
+		framed := must[*frames.Client](t)(c.route.current().open(t.Context())) != nil
+		if speaks := mocks[0].server.TLSNextProto[frames.Protocol] != nil; framed != speaks {
+			t.Errorf("the keeper speaks frames: %v; the client does: %v", speaks, framed)
+		}
+		for range 2 {
+			must[int](t)(countExport(t, c))
+			must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest)))
+		}
+		if made := mocks[0].connections.Load(); (made == 2) != framed || made > 2 {
+			t.Errorf("it made %d connections", made)
+		}
+		time.Sleep(idleLimit + pingAfter + time.Second)
+		if live := mocks[0].live.Load(); live != 0 {
+			t.Errorf("%d idle connections are still open", live)
+		}
+	})
 }

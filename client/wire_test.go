@@ -14,7 +14,7 @@ import (
 // virtual runs a test in virtual time, once for each protocol that the mocks can speak.
 func virtual(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
-	for _, protocol := range []string{"frames", onlyConnect} {
+	for _, protocol := range mockProtocols {
 		t.Run(protocol, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				t.Cleanup(func() { time.Sleep(time.Hour) }) // lets probes and dials run out
