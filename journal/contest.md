@@ -106,3 +106,5 @@ made the client sit out a second one. A pause that has grown to a stay is now ne
 | and X25519 without ML-KEM | | 1.71 ms | 66 KB |
 
 We did not try session resumption: a keeper's ticket keys end with its process, and a restart is when handshakes pile up.
+
+**Later.** Unary calls now travel in [frames](frames.md), at a third of the cost above. The rules for leaving a keeper are the same.

@@ -78,3 +78,5 @@ A paused relay costs most, since nothing tells its hosts. They probe after 1 s a
 - Exports are not signed, and neither is the plain API that `curl` uses.
 - A known host that moves during a flood of newcomers shares the strangers' lanes until its next post.
 - Relays' certificates are replaced, not renewed.
+
+**Later.** [Frames](frames.md) replaced HTTP/2 between the Go client and a relay, and a lane's gap now grows while keepers are slow.

@@ -18,6 +18,7 @@ const (
 
 // Bursts prepares memory shortly before each burst of work that a process can foresee. The burst then
 // needs no collection, and no page that the kernel must first find: on a virtual machine, that can cost more than the work.
+// journal/frames.md has the figures.
 type Bursts struct {
 	// Bytes returns how much the next burst will allocate. The heap may grow by as much, whatever Reserve allows.
 	Bytes  func() int
