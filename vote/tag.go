@@ -110,7 +110,9 @@ func (t *Tagger) Add(r *Round, key *Key, p committee.Place, listed Samples, outp
 	}
 	// Nearly every tag is of a first-round window that does not wrap round, and those are written in place.
 	const header, window = len(key) + 4, Window * puzzle.ShortSize
-	if from := r.Position(p.Slot) * puzzle.ShortSize; r.Number == protocol.FirstRound && from+window <= len(outputs) && header+window == blockMessage {
+	from := r.Position(p.Slot) * puzzle.ShortSize
+	// Without the test for nil, Go makes its own by reading the first output, which misses the cache.
+	if outputs != nil && r.Number == protocol.FirstRound && from+window <= len(outputs) && header+window == blockMessage {
 		block := t.nextBlock()
 		*(*Key)(block[:]) = *key
 		binary.BigEndian.PutUint32(block[len(key):], r.placeNumber(p))

@@ -22,6 +22,8 @@ type shard struct {
 	gathered
 	// marker takes the votes whose claims were not opened when their entry was read.
 	marker marker
+	// unopened has the places of the step's votes that are early.
+	unopened []committee.Place
 	// changed lists the claims that may need a review, and in the end those that do.
 	changed []uint32
 	// marked counts the first-round votes that it has marked.
@@ -102,14 +104,18 @@ func (s *shard) run(l *Ledger, ballots []*ballot, first, end uint32) {
 // step judges, marks and counts the votes that have been gathered, in their order.
 func (s *shard) step() {
 	voting := s.voting
+	s.unopened = s.unopened[:0]
 	for n, p := range s.places {
-		if v := s.votes[n]; v.ballot.marks[v.i] == unmarked && voting.opened(p.Claim) {
+		switch v := s.votes[n]; {
+		case !voting.opened(p.Claim):
+			s.unopened = append(s.unopened, p)
+		case v.ballot.marks[v.i] == unmarked:
 			s.marker.add(v, p)
 		}
 	}
 	s.marker.flush(voting)
 	voting.fetchClaims(s.places)
-	s.fetchEarlyPlaces(s.places)
+	s.early.fetchPlaces(s.unopened)
 	for n, p := range s.places {
 		b, i := s.votes[n].ballot, s.votes[n].i
 		b.fates[i] = s.fateOf(b, i, p)
@@ -124,7 +130,7 @@ func (s *shard) countVote(b *ballot, i int, p committee.Place, m mark) {
 	votes, _ := s.voting.panel(p.Claim, b.round.Number)
 	votes.set(b.round.Position(p.Slot), m)
 	if m == unmarked {
-		s.early.keep(p, b.tag(i), b.row)
+		*s.early.placeFor(p) = earlyVote{b.tag(i), b.row}
 		return
 	}
 	if b.round.Number == protocol.FirstRound {

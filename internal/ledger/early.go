@@ -14,21 +14,24 @@ type earlyVotes struct {
 	keys []vote.Key
 }
 
-// earlyPanel has each slot's tag and its validator's row. The tag is zero if the slot has not voted.
-type earlyPanel [committee.Slots]struct {
+// earlyVote is a slot's tag and its validator's row. The tag is zero if the slot has not voted.
+type earlyVote struct {
 	tag vote.Tag
 	row int32
 }
 
+type earlyPanel [committee.Slots]earlyVote
+
 // earlyPanels holds empty panels.
 var earlyPanels = sync.Pool{New: func() any { return new(earlyPanel) }}
 
-func (e *earlyVotes) keep(p committee.Place, tag vote.Tag, row int32) {
-	if e.byClaim[p.Claim] == nil {
-		e.byClaim[p.Claim] = earlyPanels.Get().(*earlyPanel)
+// placeFor returns where a slot's early vote goes, and reads none of the panel.
+func (e *earlyVotes) placeFor(p committee.Place) *earlyVote {
+	if early := e.byClaim[p.Claim]; early != nil {
+		return &early[p.Slot]
 	}
-	kept := &e.byClaim[p.Claim][p.Slot]
-	kept.tag, kept.row = tag, row
+	e.byClaim[p.Claim] = earlyPanels.Get().(*earlyPanel)
+	return &e.byClaim[p.Claim][p.Slot]
 }
 
 // markEarlyVotes marks the votes that were waiting for a claim, if it is now opened. It returns how many.

@@ -31,15 +31,15 @@ func (v *voting) fetchOutputs(places []committee.Place) {
 	runtime.KeepAlive(sum)
 }
 
-// fetchEarlyPlaces reads the place where each early vote will go.
-func (l *Ledger) fetchEarlyPlaces(places []committee.Place) {
+// fetchPlaces reads the place where each early vote will go. Its first loop finds the panels.
+func (e *earlyVotes) fetchPlaces(places []committee.Place) {
+	var panels [votesAStep]*earlyPanel
+	for i := range places {
+		panels[i] = e.byClaim[places[i].Claim]
+	}
 	var sum byte
 	for i := range places {
-		claim, slot := places[i].Claim, places[i].Slot%committee.Slots
-		if l.voting.opened(claim) {
-			continue
-		}
-		if early := l.early.byClaim[claim]; early != nil {
+		if early, slot := panels[i], places[i].Slot%committee.Slots; early != nil {
 			sum += early[slot].tag[0] + byte(early[slot].row)
 		}
 	}
