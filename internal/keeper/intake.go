@@ -23,8 +23,8 @@ const (
 	// A key may have this many ballots, and this many other posts, on their way.
 	ballotsPerKey = 16
 	postsPerKey   = 4
-	// verifyBatch is the most posts whose signatures are checked together. More would save little.
-	verifyBatch = 64
+	// verifyBatch is the most posts whose signatures are checked together. From 95 on, the library needs a quarter of the memory.
+	verifyBatch = 128
 )
 
 var (
