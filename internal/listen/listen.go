@@ -46,6 +46,9 @@ func Serve(ctx context.Context, server *http.Server, plain net.Listener, limit *
 		err = server.ServeTLS(bounded, "", "")
 	}
 	if errors.Is(err, http.ErrServerClosed) {
+		if ctx.Err() == nil {
+			return nil // Shutdown is still letting answers finish
+		}
 		err = nil
 	}
 	// Serving ends as soon as the closing begins. Closing again here leaves no connection open to answer after the return.
