@@ -1,5 +1,7 @@
 # The promises under rules 2, judged from outside
 
+> **Later:** This check was of rules 2, and its planted bugs are at 5291f35. [A third one](fault-check-3.md) covers rules 3, relays, proofs and pay.
+
 [The first fault check](fault-check.md) was judged by the project's own checkers, and so shared their reading of the rules.
 It did not show that money adds up, that an order happens once, or that a restarted host never signs two different votes.
 Since then the rules, the client and the keeper have all changed, and there is an upgrade. So this check has its own

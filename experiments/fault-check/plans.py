@@ -28,7 +28,7 @@ def some_hosts(rig: Rig) -> list[Node]:
 
 def calm(rig: Rig, _: Path) -> None:
     for _epoch in range(2):
-        rig.reach("escalation", 0)
+        rig.reach("validation", 0)
 
 
 def processes(rig: Rig, _: Path) -> None:

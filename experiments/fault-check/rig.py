@@ -27,7 +27,7 @@ ROLES |= {"fake": 20, "inflate": 40, "lazy": 20, "cartel": 40, "fickle": 20}
 SHARES = {"cartel": 35, "fickle": 20, "honest-whale": 15}
 EXT4_IOC_SHUTDOWN, DROP_UNSYNCED = 0x8004587D, 2
 # The longest wait for a phase, or for the keepers to be well, before a run counts as stalled.
-PATIENCE_S = 180
+PATIENCE_S = 90
 
 Command = list[str | Path]
 

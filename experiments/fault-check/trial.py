@@ -52,7 +52,7 @@ def play(options: argparse.Namespace) -> None:
         rig.note(f"the plan stalled: {error}", broken=1)
     watch.terminate()
     try:
-        watch.wait(2 * PATIENCE_S)
+        watch.wait(3 * PATIENCE_S)
     except subprocess.TimeoutExpired:
         rig.note("the last epoch did not settle", broken=1)
     rig.stop([*rig.keepers.values(), *rig.relays, *rig.hosts])
