@@ -46,6 +46,9 @@ func (j *judge) judgeSecrecy() {
 // judgeFindings checks that each output that was served singly is a wrong one.
 func (j *judge) judgeFindings(e *epoch, findings []*pb.Finding) {
 	for _, f := range findings {
+		if !j.expect("P4", e != nil && int(f.GetClaim()) < len(e.claims), "the claim of the finding %v is gone", f) {
+			continue
+		}
 		c := e.claims[f.GetClaim()]
 		j.expect("secret", c.opened[f.GetSample()] != c.right[f.GetSample()] && proto.Equal(f, c.GetFinding()),
 			"epoch %d: the finding %v was served", e.GetNumber(), f)
