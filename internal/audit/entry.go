@@ -10,12 +10,25 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-func (r *replay) apply(entry *pb.Entry) error {
+// read has the ledger read the entries of a run, ahead of their turn.
+func (r *replay) read(run []item) {
+	for i := range run {
+		entry := run[i].GetEntry()
+		if entry == nil {
+			continue
+		}
+		for _, command := range entry.GetBatch().GetCommands() {
+			r.standIns.rewrite(command)
+		}
+		run[i].reading = r.ledger.View().Read(entry)
+	}
+}
+
+func (r *replay) apply(entry *ledger.Reading) error {
 	if r.settled != nil {
 		return discrepancy("entry %d comes after the settlement, at entry %d", entry.GetIndex(), r.ledger.View().Index())
 	}
 	commands := entry.GetBatch().GetCommands()
-	// A recount rewrites openings, so these come first.
 	ballots := make([][]byte, len(commands))
 	for i, command := range commands {
 		if b := command.GetBallot(); b != nil && len(r.logged) > 0 {
@@ -24,9 +37,8 @@ func (r *replay) apply(entry *pb.Entry) error {
 		if command.GetRuling() == nil && command.GetShare() == nil && command.GetCall() == nil {
 			r.tally.Signatures++
 		}
-		r.standIns.rewrite(command)
 	}
-	applied, err := r.ledger.Apply(entry)
+	applied, err := r.ledger.ApplyRead(entry)
 	if err != nil {
 		return discrepancy("entry %d: %v", entry.GetIndex(), err)
 	}

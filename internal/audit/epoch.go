@@ -98,18 +98,21 @@ func (r *replay) combineShares(roster *pb.Roster, message []byte, partials map[u
 
 // runLog applies the entries in order, while all cores check those ahead. It returns the item after them.
 func (r *replay) runLog(ctx context.Context, in *reader) (*pb.ExportResponse, error) {
-	in.readAhead(r.verify)
+	in.readAhead(func(run []item) {
+		r.verify(run)
+		r.read(run)
+	})
 	for {
-		next, err := in.next()
+		next := in.nextItem()
 		switch {
-		case err != nil || ctx.Err() != nil:
-			return nil, cmp.Or(ctx.Err(), err)
+		case next.err != nil || ctx.Err() != nil:
+			return nil, cmp.Or(ctx.Err(), next.err)
 		case next.GetEntry() == nil && r.settled == nil:
 			return nil, discrepancy("the log ends at entry %d, before the epoch is settled%s", r.ledger.View().Index(), r.whyUnsigned())
 		case next.GetEntry() == nil:
-			return next, nil
+			return next.ExportResponse, nil
 		}
-		if err := r.apply(next.GetEntry()); err != nil {
+		if err := r.apply(next.reading); err != nil {
 			return nil, err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -33,6 +34,8 @@ type item struct {
 	// number counts the file's items from 1.
 	number  int
 	encoded []byte
+	// reading is the item's entry as the ledger has read it, once it has been checked.
+	reading *ledger.Reading
 }
 
 // reader reads an export's items in order.
@@ -62,24 +65,30 @@ func (r *reader) Close() error {
 
 // next returns nil at the end of the file.
 func (r *reader) next() (*pb.ExportResponse, error) {
+	one := r.nextItem()
+	if one.err != nil {
+		return nil, one.err
+	}
+	return one.ExportResponse, nil
+}
+
+// nextItem returns an empty item at the end of the file.
+func (r *reader) nextItem() item {
 	if r.ahead == nil {
 		one, _ := r.read()
 		one.decode()
-		return one.ExportResponse, one.err
+		return one
 	}
 	if len(r.ready) == 0 {
 		run, more := <-r.ahead
 		if !more {
-			return nil, nil
+			return item{}
 		}
 		r.ready = <-run
 	}
 	one := r.ready[0]
 	r.ready[0], r.ready = item{}, r.ready[1:]
-	if one.err != nil {
-		return nil, one.err
-	}
-	return one.ExportResponse, nil
+	return one
 }
 
 // readAhead has all cores decode the rest of the file, and call check on runs of its items. Check may set their errors.

@@ -5,9 +5,11 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -17,7 +19,7 @@ import (
 )
 
 // BenchmarkEpoch applies an epoch of 100,000 hosts, in entries of the size that keepers make.
-// It times the part from the seed until every claim has passed.
+// It times the part from the seed until every claim has passed, with entries decoded and read ahead as a keeper does it.
 func BenchmarkEpoch(b *testing.B) {
 	const hosts, commandsAnEntry = 100_000, 150
 	random, weights := rand.New(rand.NewPCG(1, 1)), make([]uint64, hosts)
@@ -43,14 +45,22 @@ func BenchmarkEpoch(b *testing.B) {
 	for name, commands := range map[string][]*pb.Command{
 		"openings first": slices.Concat(openings, rulings, ballots),
 		"ballots first":  slices.Concat(ballots, openings, rulings),
+		"mixed":          mixed(random, openings, rulings, ballots),
 	} {
 		b.Run(name, func(b *testing.B) {
+			var batches [][]byte
+			for entry := range slices.Chunk(commands, commandsAnEntry) {
+				data, err := proto.Marshal(&pb.Batch{Version: protocol.Version, Commands: entry})
+				accept(b, ledger.Result{Err: err})
+				batches = append(batches, data)
+			}
 			for b.Loop() {
 				b.StopTimer()
 				restart(n, claims)
 				b.StartTimer()
-				for entry := range slices.Chunk(commands, commandsAnEntry) {
-					n.Log(entry...)
+				for read := range readAhead(b, n, batches) {
+					_, err := n.ApplyRead(read())
+					accept(b, ledger.Result{Err: err})
 				}
 				if passed := n.Open().Summary().GetCounts().GetPassed(); passed != hosts {
 					b.Fatalf("%d claims passed", passed)
@@ -75,6 +85,38 @@ func BenchmarkEpoch(b *testing.B) {
 			b.Fatal("the epoch did not settle")
 		}
 	})
+}
+
+// mixed has a third of the votes come before their claims' openings.
+func mixed(random *rand.Rand, openings, rulings, ballots []*pb.Command) []*pb.Command {
+	shuffled := func(parts ...[]*pb.Command) []*pb.Command {
+		all := slices.Concat(parts...)
+		random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		return all
+	}
+	first := len(ballots) * 2 / 3
+	return slices.Concat(shuffled(openings, ballots[:first]), shuffled(rulings, ballots[first:]))
+}
+
+// readAhead sends a function for each batch, which waits until it is decoded and read.
+func readAhead(b *testing.B, n *ledgertest.Net, batches [][]byte) <-chan func() *ledger.Reading {
+	const entriesAhead = 16
+	ahead, first := make(chan func() *ledger.Reading, entriesAhead), n.View().Index()+1
+	go func() {
+		defer close(ahead)
+		for i, data := range batches {
+			read := sync.OnceValue(func() *ledger.Reading {
+				entry := &pb.Entry{Index: first + uint64(i), Stamp: n.Now, Batch: new(pb.Batch)}
+				if err := proto.Unmarshal(data, entry.Batch); err != nil {
+					b.Error(err)
+				}
+				return n.View().Read(entry)
+			})
+			go read()
+			ahead <- read
+		}
+	}()
+	return ahead
 }
 
 // ballotsOf returns every host's ballots. It makes them on all cores, so every claim must have been checked already.

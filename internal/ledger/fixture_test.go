@@ -227,7 +227,7 @@ func changeRoster(n *ledgertest.Net, stays func(*pb.Keeper) bool) ledger.Result 
 	return n.Order(&pb.Order{Id: fmt.Sprint("roster-", r.GetGeneration()), Roster: r})
 }
 
-func accept(t *testing.T, r ledger.Result) {
+func accept(t testing.TB, r ledger.Result) {
 	t.Helper()
 	if r.Err != nil {
 		t.Fatalf("refused: %v", r.Err)

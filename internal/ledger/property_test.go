@@ -117,14 +117,18 @@ func (c *chaos) checkReplay(e ledger.Record, entries []*pb.Entry) {
 }
 
 // checkAgainstTwin replays the whole log beside the twin, on a number of cores that the seed decides.
+// Each entry is read by the latest View or by an earlier one, which may be of another epoch.
 func (c *chaos) checkAgainstTwin(seen map[fmt.Stringer]int) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(oneOf(c, 1, 2, 3, 16)))
 	l, err := ledger.New(c.Network, c.Genesis, ledgertest.Combine)
 	accept(c.t, ledger.Result{Err: err})
 	var w *twin
+	var views []*ledger.View
 	for _, entry := range c.entries {
 		before := l.View()
-		applied, err := l.Apply(entry)
+		views = append(views, before)
+		age := min(oneOf(c, 0, 0, 1, 16, 100), len(views)-1)
+		applied, err := l.ApplyRead(views[len(views)-1-age].Read(entry))
 		accept(c.t, ledger.Result{Err: err})
 		for _, r := range applied.Results {
 			for _, fate := range r.Receipt.GetFates() {

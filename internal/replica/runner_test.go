@@ -24,6 +24,8 @@ type journal struct {
 	last     Entry
 	prepared int
 	refuse   error // what Prepare returns
+	// readsAhead is set if each entry must come with its index as its Read.
+	readsAhead bool
 }
 
 func (j *journal) Apply(e Entry) error {
@@ -31,6 +33,9 @@ func (j *journal) Apply(e Entry) error {
 	defer j.mu.Unlock()
 	if e.Stamp < j.last.Stamp || e.Index <= j.last.Index {
 		return fmt.Errorf("entry %+v follows %+v", e, j.last)
+	}
+	if j.readsAhead && e.Read != any(e.Index) {
+		return fmt.Errorf("entry %d came with the reading of %v", e.Index, e.Read)
 	}
 	if string(e.Data) == "poison" {
 		return errors.New("poisoned")
@@ -143,10 +148,11 @@ func (f *farm) start(id uint64) {
 	}
 	lanes := map[lane]*queue[parcel]{}
 	var carriers sync.WaitGroup
-	p := &process{journal: &journal{}, cancel: cancel, exit: make(chan error, 1)}
+	p := &process{journal: &journal{readsAhead: true}, cancel: cancel, exit: make(chan error, 1)}
 	log := must(wal.Open(f.disks[id], wal.Options{}))
 	p.Runner = must(NewRunner(Config{
 		ID: id, Members: f.members, Log: log, Machine: p.journal,
+		ReadAhead: func(e Entry) any { return e.Index },
 		Send: func(to uint64, data []byte, urgent bool) {
 			q := lanes[lane{to, urgent}]
 			if q == nil {
