@@ -12,6 +12,9 @@ const (
 	prepareAhead = 5 * time.Second
 	// burstLength is how long after that the heap keeps its larger size.
 	burstLength = 20 * time.Second
+	// roomPercent is how far the heap may grow for a burst, relative to what is prepared. Go may collect once 70% of
+	// the room is used. If it did during prepare, the last collection would find a small heap, and give the pages back.
+	roomPercent = 160
 	// spanBytes is the unit in which Go's heap hands out memory for small objects.
 	spanBytes = 8 << 10
 )
@@ -20,7 +23,7 @@ const (
 // needs no collection, and no page that the kernel must first find: on a virtual machine, that can cost more than the work.
 // journal/frames.md has the figures.
 type Bursts struct {
-	// Bytes returns how much the next burst will allocate. The heap may grow by as much, whatever Reserve allows.
+	// Bytes returns how much the next burst will allocate. The heap may grow by that and more, whatever Reserve allows.
 	Bytes  func() int
 	latest atomic.Int64
 }
@@ -50,7 +53,7 @@ var garbage atomic.Pointer[[spanBytes]byte]
 func prepare(bytes int, deadline time.Time) {
 	runtime.GC()
 	live := liveBytes()
-	size := live + int64(bytes)
+	size := live + int64(bytes)*roomPercent/100
 	burstHeap.Store(size)
 	setPercent(live)
 	time.AfterFunc(burstLength, func() { burstHeap.CompareAndSwap(size, 0) })

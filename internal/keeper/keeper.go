@@ -49,8 +49,8 @@ const mib = 1 << 20
 const (
 	// burstGarbage is how much more garbage may gather between two collections.
 	burstGarbage = 128 * mib
-	// burstBytesAClaim is how far the heap grows after a seal. That much is prepared before it, up to mostBurstBytes.
-	burstBytesAClaim, mostBurstBytes = 5500, 1024 * mib
+	// burstBytesAClaim is how much memory is prepared before a seal, up to mostBurstBytes. More would raise the peak.
+	burstBytesAClaim, mostBurstBytes = 3500, 1024 * mib
 	// leastBurstClaims is the smallest epoch that is worth preparing for.
 	leastBurstClaims = 4096
 )
