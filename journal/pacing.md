@@ -85,3 +85,5 @@ Each option below ran at the same time as the base, on `experiments/serving/scen
 
 None is clear of the noise but the last. What is left is the price of a call in Go's HTTP/2 server. A server of our own might save a third,
 and would be the riskiest code that a stranger can reach. Relays take those calls off the keepers instead.
+
+Later: workers take up to 128 posts at a time. See [a keeper's processor time](keeper-cpu.md#each-step).
