@@ -54,7 +54,7 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question) (*pb.AskResponse, error
 		lanes := r.lanes
 		if q.GetKeeper() != 0 {
 			u := r.uplinkTo(q.GetKeeper())
-			if r.gone(u) {
+			if r.gone(u) || kind == envelope.Opening && r.passedOver(u) {
 				return &pb.AskResponse{KeeperGone: true}, nil
 			}
 			lanes = u.lanes

@@ -52,10 +52,10 @@ func (r *Relay) newLanes(choose func() *uplink) *lanes {
 	relays := min(max(len(r.config.Network.GetRelays().GetRelays()), fullWindows), fullWindows*leastWindowParts)
 	for kind, limits := range laneLimits {
 		window := max(limits.window*fullWindows/relays, 1)
-		newLane := func() *lane {
-			return &lane{relay: r, kind: envelope.Kind(kind), choose: choose, window: admit.NewGate(window)}
+		newLane := func(known bool) *lane {
+			return &lane{relay: r, kind: envelope.Kind(kind), known: known, choose: choose, window: admit.NewGate(window)}
 		}
-		all[kind].known, all[kind].strangers = newLane(), newLane()
+		all[kind].known, all[kind].strangers = newLane(true), newLane(false)
 	}
 	return all
 }
@@ -73,6 +73,7 @@ func (l *lanes) of(ctx context.Context, kind envelope.Kind) *lane {
 type lane struct {
 	relay  *Relay
 	kind   envelope.Kind
+	known  bool
 	choose func() *uplink
 	window *admit.Gate
 
@@ -174,7 +175,7 @@ func (l *lane) send(batch []ticket) {
 	start := time.Now()
 	err := l.forward(u, request, finish)
 	l.noteTime(time.Since(start))
-	if err != nil && !connect.IsWireError(err) {
+	if err != nil && !connect.IsWireError(err) && !errors.Is(err, errOvertaken) {
 		u.note(unreachable)
 	}
 	l.relay.metrics.noteBatch(l.kind, len(batch), err)
@@ -187,11 +188,28 @@ func (l *lane) send(batch []ticket) {
 }
 
 func (l *lane) forward(u *uplink, request *pb.ForwardRequest, finish func(uint32, outcome)) error {
+	// These waited for the window while their keeper was found slow.
+	if l.kind == envelope.Opening && l.relay.passedOver(u) {
+		return errOvertaken
+	}
+	ctx, answered, end := l.compare(u)
+	defer end(nil)
+	err := l.exchange(ctx, u, request, func(i uint32, result outcome) {
+		answered()
+		finish(i, result)
+	})
+	if err != nil && errors.Is(context.Cause(ctx), errOvertaken) {
+		return errOvertaken
+	}
+	return err
+}
+
+func (l *lane) exchange(ctx context.Context, u *uplink, request *pb.ForwardRequest, finish func(uint32, outcome)) error {
 	service := u.quick
 	if l.kind == envelope.Opening || l.kind == envelope.Order {
 		service = u.bulk
 	}
-	stream, err := service.Forward(*u.calls.Load(), request)
+	stream, err := service.Forward(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -51,6 +52,9 @@ type uplink struct {
 	known atomic.Int32
 	// underWay counts the questions that it has been sent and has not answered.
 	underWay atomic.Int64
+	// latest has, for each kind, the batch that it last began to answer. slowAt is when one was last overtaken.
+	latest [len(laneLimits)]atomic.Pointer[timing]
+	slowAt atomic.Pointer[time.Time]
 	// heard counts its messages.
 	heard atomic.Int64
 	// calls is the parent of every call's context. It ends, and is replaced, when the keeper is found silent.
@@ -150,13 +154,20 @@ func (r *Relay) uplinkTo(keeper uint64) *uplink {
 	return nil
 }
 
-// leastBusy returns, of the keepers in the best condition, one with the fewest questions under way.
+// leastBusy returns, of the keepers in the best condition, one with the fewest questions under way. Slow ones come last.
 func (r *Relay) leastBusy() *uplink {
 	keepers := *r.keepers.Load()
 	first := rand.N(len(keepers))
 	return slices.MinFunc(slices.Concat(keepers[first:], keepers[:first]), func(a, b *uplink) int {
-		return cmp.Or(cmp.Compare(a.condition(), b.condition()), cmp.Compare(a.underWay.Load(), b.underWay.Load()))
+		return cmp.Or(cmp.Compare(a.condition(), b.condition()), cmp.Compare(a.busy(), b.busy()))
 	})
+}
+
+func (u *uplink) busy() int64 {
+	if u.slow() {
+		return math.MaxInt64
+	}
+	return u.underWay.Load()
 }
 
 // gone reports whether a question that names a keeper would be better put to another.

@@ -1,0 +1,87 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrelgrid.example/assay/internal/relay/envelope"
+)
+
+// A keeper that is short of cores can be ready and yet answer late. Its posts would wait until their hosts
+// left the relay, while other keepers stood idle. So a relay compares keepers. docs/relays.md states these values.
+const (
+	// A batch is overtaken once it has had no answer for leastDelay, and a majority
+	// of keepers have each answered a later one of its kind in a part in slowFactor of its time.
+	leastDelay = time.Second
+	slowFactor = 3
+	// slowFor is how long its keeper then gets no batch that another can take.
+	slowFor      = 5 * time.Second
+	compareEvery = 200 * time.Millisecond
+)
+
+var errOvertaken = errors.New("other keepers answer much sooner")
+
+// timing is when a batch was sent, and how long its first answer took.
+type timing struct {
+	sentAt time.Time
+	took   time.Duration
+}
+
+// compared reports whether a lane's batches show how fast a keeper is. Keepers may hold strangers' posts back on purpose.
+func (l *lane) compared() bool {
+	return l.known && (l.kind == envelope.Post || l.kind == envelope.Opening)
+}
+
+// compare returns the context for a batch, which ends if its keeper is found slow. The caller must call answered at each answer, and end at last.
+func (l *lane) compare(u *uplink) (ctx context.Context, answered func(), end context.CancelCauseFunc) {
+	ctx, end = context.WithCancelCause(*u.calls.Load())
+	if !l.compared() {
+		return ctx, func() {}, end
+	}
+	sentAt := time.Now()
+	waiting, stopWaiting := context.WithCancel(ctx)
+	var look func()
+	look = func() {
+		if waiting.Err() != nil {
+			return
+		}
+		if l.relay.overtaken(u, l.kind, sentAt) {
+			u.slowAt.Store(new(time.Now()))
+		}
+		if l.relay.passedOver(u) {
+			end(errOvertaken)
+			return
+		}
+		time.AfterFunc(compareEvery, look)
+	}
+	time.AfterFunc(compareEvery, look)
+	return ctx, func() {
+		if waiting.Err() == nil {
+			u.latest[l.kind].Store(&timing{sentAt: sentAt, took: time.Since(sentAt)})
+		}
+		stopWaiting()
+	}, end
+}
+
+// overtaken reports whether a batch that a keeper has not answered is overtaken. Keepers that are slow overtake none, so they stay a minority.
+func (r *Relay) overtaken(u *uplink, kind envelope.Kind, sentAt time.Time) bool {
+	keepers, delay, faster := *r.keepers.Load(), time.Since(sentAt), 0
+	for _, other := range keepers {
+		latest := other.latest[kind].Load()
+		if other != u && other.fit() && latest != nil && latest.sentAt.After(sentAt) && latest.took*slowFactor < delay {
+			faster++
+		}
+	}
+	return delay >= leastDelay && faster > len(keepers)/2
+}
+
+func (u *uplink) slow() bool {
+	at := u.slowAt.Load()
+	return at != nil && time.Since(*at) < slowFor
+}
+
+func (u *uplink) fit() bool { return u.condition() == ready && !u.slow() }
+
+// passedOver reports whether a keeper is slow, and another can take its work.
+func (r *Relay) passedOver(u *uplink) bool { return u.slow() && r.leastBusy().fit() }
