@@ -31,16 +31,17 @@ func (o *Outputs) At(sample int) []byte { return o[sample*puzzle.ShortSize:][:pu
 // Set keeps the start of a unit's output as a sample's.
 func (o *Outputs) Set(sample int, output []byte) { copy(o.At(sample), output) }
 
-// SetOpened takes every sample's output from an opening of any layout.
-func (o *Outputs) SetOpened(opened []byte) {
+// Opened returns every sample's output from an opening of any layout. It shares the opening's memory if it can.
+func Opened(opened []byte) *Outputs {
 	size := len(opened) / puzzle.Samples
 	if size == puzzle.ShortSize {
-		copy(o[:], opened)
-		return
+		return (*Outputs)(opened)
 	}
+	o := new(Outputs)
 	for sample := range puzzle.Samples {
 		o.Set(sample, opened[sample*size:])
 	}
+	return o
 }
 
 // appendTo adds the outputs of some samples in rising order, one run of neighbours at a time.

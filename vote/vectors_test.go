@@ -114,8 +114,7 @@ func TestTagsMatchVectors(t *testing.T) {
 		if !bytes.Equal(key[:], want.Key) {
 			t.Errorf("round %d has the key %x", r.Number, key)
 		}
-		var outputs vote.Outputs
-		outputs.SetOpened(v.Outputs)
+		outputs := *vote.Opened(v.Outputs)
 		var tagger vote.Tagger
 		for _, c := range want.Votes {
 			place, listed := committee.Place{Claim: c.Claim, Slot: c.Slot}, vote.ParseSamples(c.Listed)

@@ -280,9 +280,7 @@ func TestAnOpeningOfEitherLayoutGivesShortOutputs(t *testing.T) {
 		wide = slices.Concat(wide, short, bytes.Repeat([]byte{1}, puzzle.OutputSize-puzzle.ShortSize))
 	}
 	for _, opened := range [][]byte{want[:], wide} {
-		var got vote.Outputs
-		got.SetOpened(opened)
-		if got != *want {
+		if got := *vote.Opened(opened); got != *want {
 			t.Errorf("from %d bytes: got %x", len(opened), got)
 		}
 	}

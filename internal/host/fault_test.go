@@ -124,7 +124,7 @@ func TestHostCastsNoVoteOnAFindingThatItsOwnRunRefutes(t *testing.T) {
 		})
 		leak := &tap{before: func(request proto.Message) error {
 			if q, ok := request.(*pb.PostOpeningRequest); ok {
-				opened.SetOpened(q.GetOpening().GetOutputs())
+				opened = *vote.Opened(q.GetOpening().GetOutputs())
 			}
 			return nil
 		}}

@@ -120,7 +120,7 @@ func (l *Ledger) advanceValidation() {
 	}
 	// The early votes that are left are void.
 	l.clock.pastMidpoint = true
-	clear(l.early.byClaim)
+	l.voting.early.drop()
 	l.reviewAll()
 }
 

@@ -38,7 +38,7 @@ func (l *Ledger) count(ballots []*ballot) {
 	for _, b := range ballots {
 		votes += len(b.fates)
 		if b.round.Number == protocol.FirstRound {
-			l.early.keys[b.row] = b.key
+			l.voting.early.keys[b.row] = b.key
 		}
 	}
 	if votes == 0 {
@@ -115,7 +115,7 @@ func (s *shard) step() {
 	}
 	s.marker.flush(voting)
 	voting.fetchClaims(s.places)
-	s.early.fetchPlaces(s.unopened)
+	voting.early.fetchPlaces(s.unopened)
 	for n, p := range s.places {
 		b, i := s.votes[n].ballot, s.votes[n].i
 		b.fates[i] = s.fateOf(b, i, p)
@@ -130,7 +130,7 @@ func (s *shard) countVote(b *ballot, i int, p committee.Place, m mark) {
 	votes, _ := s.voting.panel(p.Claim, b.round.Number)
 	votes.set(b.round.Position(p.Slot), m)
 	if m == unmarked {
-		*s.early.placeFor(p) = earlyVote{b.tag(i), b.row}
+		s.voting.early.keep(p, earlyVote{b.tag(i), b.row})
 		return
 	}
 	if b.round.Number == protocol.FirstRound {

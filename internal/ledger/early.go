@@ -2,14 +2,16 @@ package ledger
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/vote"
 )
 
-// earlyVotes holds the votes that came before their claims' openings. It is for Apply alone.
+// earlyVotes holds the votes that came before their claims' openings. Read makes the panels, so that Apply
+// does not wait for the kernel to find their memory. All else is for Apply alone.
 type earlyVotes struct {
-	byClaim []*earlyPanel
+	byClaim []atomic.Pointer[earlyPanel]
 	// keys has the key of each row of the weight table that has voted in the first round.
 	keys []vote.Key
 }
@@ -22,28 +24,43 @@ type earlyVote struct {
 
 type earlyPanel [committee.Slots]earlyVote
 
-// earlyPanels holds empty panels.
+// earlyPanels holds panels that are out of use. They are not empty.
 var earlyPanels = sync.Pool{New: func() any { return new(earlyPanel) }}
 
-// placeFor returns where a slot's early vote goes, and reads none of the panel.
-func (e *earlyVotes) placeFor(p committee.Place) *earlyVote {
-	if early := e.byClaim[p.Claim]; early != nil {
-		return &early[p.Slot]
+// panel returns a claim's panel, and makes it if need be. Any goroutine may call it.
+func (e *earlyVotes) panel(claim uint32) *earlyPanel {
+	if early := e.byClaim[claim].Load(); early != nil {
+		return early
 	}
-	e.byClaim[p.Claim] = earlyPanels.Get().(*earlyPanel)
-	return &e.byClaim[p.Claim][p.Slot]
+	fresh := earlyPanels.Get().(*earlyPanel)
+	clear(fresh[:])
+	e.byClaim[claim].CompareAndSwap(nil, fresh)
+	return e.byClaim[claim].Load()
+}
+
+func (e *earlyVotes) keep(p committee.Place, v earlyVote) {
+	// Without the test for nil, Go makes its own by reading the first slot, which misses the cache.
+	if early := e.panel(p.Claim); early != nil {
+		early[p.Slot] = v
+	}
+}
+
+func (e *earlyVotes) drop() {
+	for claim := range e.byClaim {
+		e.byClaim[claim].Store(nil)
+	}
 }
 
 // markEarlyVotes marks the votes that were waiting for a claim, if it is now opened. It returns how many.
 func (l *Ledger) markEarlyVotes(index uint32, tagger *vote.Tagger) int {
-	early, round := l.early.byClaim[index], l.voting.rounds[0]
+	early, round := l.voting.early.byClaim[index].Load(), l.voting.rounds[0]
 	if early == nil || !l.voting.opened(index) {
 		return 0
 	}
-	l.early.fetchKeys(early)
+	l.voting.early.fetchKeys(early)
 	for slot := range early {
 		if v := &early[slot]; v.tag != (vote.Tag{}) {
-			tagger.Add(round, &l.early.keys[v.row], committee.Place{Claim: index, Slot: uint16(slot)}, vote.All(), &l.voting.outputs[index])
+			tagger.Add(round, &l.voting.early.keys[v.row], committee.Place{Claim: index, Slot: uint16(slot)}, vote.All(), l.voting.outputs[index])
 		}
 	}
 	// The marks are gathered first, as each change to the claim's own takes a locked instruction.
@@ -53,14 +70,13 @@ func (l *Ledger) markEarlyVotes(index uint32, tagger *vote.Tagger) int {
 		if v := &early[slot]; v.tag != (vote.Tag{}) {
 			word, bit := bitOf(round.Position(uint16(slot)), markOf(v.tag, tags[marked]))
 			marks[word] |= bit
-			v.tag, v.row = vote.Tag{}, 0
 			marked++
 		}
 	}
 	for word, bits := range marks {
 		l.voting.claims[index].first[word].Or(bits)
 	}
-	l.early.byClaim[index] = nil
+	l.voting.early.byClaim[index].Store(nil)
 	earlyPanels.Put(early)
 	return marked
 }

@@ -20,13 +20,19 @@ func (v *voting) fetchClaims(places []committee.Place) {
 	runtime.KeepAlive(sum)
 }
 
-// fetchOutputs reads both ends of each first-round slot's window.
+// fetchOutputs reads both ends of each first-round slot's window. Its test for nil spares Go's own, which reads the first output.
 func (v *voting) fetchOutputs(places []committee.Place) {
 	const size, last = uint(len(vote.Outputs{})), (vote.Window - 1) * puzzle.ShortSize
+	var found [votesAStep]*vote.Outputs
+	for i := range places {
+		found[i] = v.outputs[places[i].Claim]
+	}
 	var sum byte
 	for i := range places {
-		outputs, first := &v.outputs[places[i].Claim], uint(v.rounds[0].Position(places[i].Slot%committee.Slots))*puzzle.ShortSize
-		sum += outputs[first%size] + outputs[(first+last)%size]
+		first := uint(v.rounds[0].Position(places[i].Slot%committee.Slots)) * puzzle.ShortSize
+		if outputs := found[i]; outputs != nil {
+			sum += outputs[first%size] + outputs[(first+last)%size]
+		}
 	}
 	runtime.KeepAlive(sum)
 }
@@ -35,7 +41,7 @@ func (v *voting) fetchOutputs(places []committee.Place) {
 func (e *earlyVotes) fetchPlaces(places []committee.Place) {
 	var panels [votesAStep]*earlyPanel
 	for i := range places {
-		panels[i] = e.byClaim[places[i].Claim]
+		panels[i] = e.byClaim[places[i].Claim].Load()
 	}
 	var sum byte
 	for i := range places {

@@ -29,7 +29,6 @@ type Ledger struct {
 	// orders lists the orders that are remembered, as they were carried out.
 	orders    []*pb.PastOrder
 	factsHash []byte
-	early     earlyVotes
 	// touched lists the claims that commands other than ballots have changed in the entry being applied.
 	touched []uint32
 	// fault is set if the entry being applied shows that the ledger cannot go on.

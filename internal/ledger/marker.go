@@ -38,12 +38,16 @@ type marker struct {
 	tagger vote.Tagger
 }
 
-// addBallot gathers those of a ballot's votes that can be marked by now.
+// addBallot gathers those of a ballot's votes that can be marked by now, and makes room for the early ones.
 func (m *marker) addBallot(v *voting, b *ballot) {
 	for i := range b.marks {
 		p := b.place(i)
-		if int(p.Claim) < len(v.claims) && v.opened(p.Claim) {
+		switch {
+		case int(p.Claim) >= len(v.claims):
+		case v.opened(p.Claim):
 			m.add(voteRef{b, i}, p)
+		default:
+			v.early.panel(p.Claim)
 		}
 		if m.full() {
 			m.flush(v)
@@ -59,7 +63,7 @@ func (m *marker) flush(v *voting) {
 	v.fetchOutputs(m.places)
 	for n, p := range m.places {
 		b := m.votes[n].ballot
-		m.tagger.Add(b.round, &b.key, p, v.listed(p.Claim, b.round.Number), &v.outputs[p.Claim])
+		m.tagger.Add(b.round, &b.key, p, v.listed(p.Claim, b.round.Number), v.outputs[p.Claim])
 	}
 	for n, right := range m.tagger.Tags() {
 		b, i := m.votes[n].ballot, m.votes[n].i

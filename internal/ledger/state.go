@@ -68,7 +68,7 @@ func (l *Ledger) load(before *pb.Checkpoint, accounts []*pb.Account, sums *pb.To
 		network: l.network, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
 		table: table, bank: newBank(accounts), totals: totalsOf(sums), ordersByID: newLookup[string, *pb.PastOrder](len(orders)),
 	}
-	l.orders, l.early = slices.Clone(orders), earlyVotes{}
+	l.orders = slices.Clone(orders)
 	for _, o := range orders {
 		l.ordersByID.first[o.GetId()] = o
 	}

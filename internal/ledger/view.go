@@ -123,5 +123,5 @@ func (v *View) Cover(claim uint32, keeper uint64) Cover {
 
 // Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.
 func (v *View) Opened(claim uint32) (vote.Brief, *vote.Outputs) {
-	return v.snapshot.brief(claim, vote.All()), &v.voting.outputs[claim]
+	return v.snapshot.brief(claim, vote.All()), v.voting.outputs[claim]
 }

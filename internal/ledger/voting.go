@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
@@ -10,17 +11,17 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// voting is all that happens to a sealed epoch's claims. What every vote touches
-// lies in flat arrays with no pointers, which the collector need not scan.
+// voting is all that happens to a sealed epoch's claims. What every vote touches lies in flat arrays.
 type voting struct {
 	// rounds has no second item if the epoch has no second committees.
 	rounds [2]*vote.Round
 	// These three are by claim. A claim's outputs are written before its openedAt, and read only after it.
 	claims   []claim
-	outputs  []vote.Outputs
+	outputs  []*vote.Outputs
 	statuses []atomic.Pointer[status]
 	// openedBits has a bit for each claim, set after its openedAt. Unlike claims, it fits the nearest caches.
 	openedBits []atomic.Uint64
+	early      earlyVotes
 	// voters is by row of the weight table.
 	voters  []voter
 	ballots loggedBallots
@@ -61,10 +62,10 @@ func (l *Ledger) beginVoting() {
 	claims := len(l.snapshot.claims)
 	l.voting = &voting{
 		rounds: [2]*vote.Round{vote.NewRound(l.summary, protocol.FirstRound), vote.NewRound(l.summary, protocol.SecondRound)},
-		claims: make([]claim, claims), outputs: make([]vote.Outputs, claims), statuses: make([]atomic.Pointer[status], claims),
+		claims: make([]claim, claims), outputs: slices.Repeat([]*vote.Outputs{new(vote.Outputs)}, claims), statuses: make([]atomic.Pointer[status], claims),
 		openedBits: make([]atomic.Uint64, claims/64+1), voters: make([]voter, l.table.Len()), ballots: newLoggedBallots(len(l.snapshot.members)),
+		early: earlyVotes{byClaim: make([]atomic.Pointer[earlyPanel], claims), keys: make([]vote.Key, l.table.Len())},
 	}
-	l.early = earlyVotes{byClaim: make([]*earlyPanel, claims), keys: make([]vote.Key, l.table.Len())}
 }
 
 func (v *voting) status(claim uint32) *status {
@@ -83,7 +84,7 @@ func (v *voting) change(claim uint32, edit func(*status)) {
 func (v *voting) opened(claim uint32) bool { return v.openedBits[claim/64].Load()&(1<<(claim%64)) != 0 }
 
 func (v *voting) open(claim uint32, outputs []byte, stamp int64) {
-	v.outputs[claim].SetOpened(outputs)
+	v.outputs[claim] = vote.Opened(outputs)
 	v.claims[claim].openedAt.Store(stamp)
 	v.openedBits[claim/64].Or(1 << (claim % 64))
 }
