@@ -80,7 +80,25 @@ Twelve relays send a keeper batches of a handful of questions, and each is a cal
 So a lane's gap now grows to a quarter of its last batch's time, up to 100 ms. In three pairs of runs of `twelve-relays.toml`, keepers spent 1.99 and 2.01, 1.99 and 1.92,
 and 2.36 and 2.05 ms on a host, without and with it. Only the last pair, which took 5 s, shows more than noise.
 
+## A keeper that is slow but ready
+
+A later run of 100,000 hosts had a median of 4.1 s and a p99 of 7.6 s, with 1.34 connections a host. One keeper's machine had lost much of its CPU to other tenants, and so had one relay's.
+At 4.8 s, 13% of the claims were unopened while the other keepers stood nearly idle. A fifth of all openings are sealed to each keeper, and a relay gave up only on one that was silent or not ready.
+So, by our reading, those hosts sat out their patience of 5 s, and then left a relay that was not at fault.
+
+A relay now [compares keepers](../docs/relays.md#pace), as a client does. A fixed timeout would fire on all of them under overload or in an election. The comparison needs a majority of faster keepers, so at most a minority is ever passed over.
+It leaves out strangers' posts, which keepers hold back on purpose.
+
+| `slow-keeper.toml`: 4,000 hosts, and one follower that runs for 4% of the time | p99 from the seal to the verdict, s |
+| --- | --- |
+| before | 3.90; 3.85; 4.60 |
+| **with the comparison** | 2.66; 2.18; 2.15 |
+
+With four runs of 8,000 hosts at once, at a load average of 218, every process was slow and it gained nothing: 11.0 and 10.0 s before, and 12.4 and 11.0 s with it.
+
 ## Not done
+
+- **A relay that is slow but answers probes** keeps its hosts for a whole patience.
 
 - **Briefs with the seed** would save one call of four, and so at most 0.1 ms in a relay. The relay would have to read each host's seat and draw its duties. We left it, since keepers had become the limit.
 - **Sealing's key exchange before the seed** would take 0.15 ms off a host. That matters to a swarm, and not to a host with a core of its own.
