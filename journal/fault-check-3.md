@@ -1,0 +1,108 @@
+# The promises under rules 3, judged from outside
+
+Rules 3 changed votes, acceptance and pay, moved proofs out of the log, and added relays and a ledger that is read without
+locks. [The second check](fault-check-2.md) knew none of that. Its judge was written anew from
+[the protocol](../docs/protocol.md) alone, without reading the ledger or the project's own checkers. It agreed with the
+keepers on every fate, mark, reward and weight from its first run, so the page was enough to write it.
+
+P1 to P10 held in every run. One smaller promise was broken, and is mended.
+
+## What it found
+
+**`GetAccounts` could show half of an order.** Orders move 1 between two accounts, and readers poll both. In three of the first
+five runs, two answers each did not add up, directly and through relays. No money was lost. The keeper read each account by
+itself while the ledger carried out the transfers one by one. Rules 2 had no such answer in 13 runs.
+
+An order's transfers now hold a lock that only this read takes, for at most 25 accounts. Posts and polls still take none. A read
+that repeats until no order has come between would need no lock, but a stream of orders could starve it, so it was not built.
+`TestAccountsNeverShowPartOfAnOrder` fails ten times in ten without the lock.
+
+## What is promised, and how it is judged
+
+The figures are observations in one `check` at dc98826. None was a violation. [The second check](fault-check-2.md) explains
+the rows that have not changed.
+
+| name | promise | what is new in the judge | judged |
+| --- | --- | --- | --- |
+| P1 | same committees | | 54,867 |
+| P2 | only proper votes count | It makes every tag itself. Each mark in the record, and each fate in a receipt, must be its own. | 861,257 |
+| P3 | 86 of 128 | | 5,150 |
+| P4 | facts stay | An acceptance stays too, and is followed only by *passed* or *upheld*. | 937,067 |
+| P5 | acknowledged means durable | | 27,106 |
+| P6 | no committee before the seal | | 37,072 |
+| P7 | no divergence | The five exports are the same bytes with their proofs. | 142 |
+| P8 | right outcomes | It runs all 128 samples of every claim, and holds each ruling against them. | 24,442 |
+| P9 | nothing stays open | | 6,288 |
+| P10 | honest bonds stay | Nor does a lazy validator lose one. | 5,657 |
+| proof | An acknowledged opening's proof is kept (faults.md). | Each exported proof is the one sent, and leads to the claim's root. | 11,231 |
+| cover | A claim is accepted only once every sample is covered (protocol.md). | Its own count at the fact's stamp, in both rounds. | 5,197 |
+| pay, weight | The two formulas (protocol.md). | Slots owed and done, pace, fee, offence, reward and next weight, from its own count. | 5,688 each |
+| secret | No output is served before settlement (protocol.md). | No answer has three outputs of one true claim, a finding shows only a wrong one, and no open epoch is exported. | 476,298 |
+| place | A relay costs only time (relays.md). | While only relays fail, each honest host is accepted and paid for all duties. | 972 |
+| fresh, quorum | A keeper that returns catches up before it answers or votes. | Readers go through relays too. | 163,536 and 4,643 |
+| money, once | Money adds up, and an order happens once and whole. | What rules 2 left unpaid is paid at the upgrade. | 12,485 and 94,450 |
+| steady | A host signs only right votes, whatever is done to it. | Each honest tag that counts is that of the right outputs. | 472,270 |
+| live | Faults cost only time. | | 73 |
+
+One output has only 4 bytes, and turns up in answers by chance. That is why a leak takes three.
+
+## Method
+
+The rig is the second check's, with three relays and 300 hosts. A third of the recorded hosts call the keepers directly.
+Windows are 10, 16 and 10 s. Half the openings are put off by up to 4 s and checks by up to 6 s, so that faults meet both.
+
+Six hosts do no work, 12 pad a tenth, and 6 guess their tags. A cartel with 35% of the first table votes with the cheats' own
+outputs in every third epoch. It loses its weight for that, so it is large only in epoch 1. In another epoch of the three,
+29% of the slots are silent.
+
+With a cheap puzzle keepers never call a second committee. A puzzle dear enough for that would have needed more of the
+machine than there was. When to call is not a rule, so `eager-calls.patch` makes them call whenever they may.
+
+## Runs
+
+Two at a time, on a shared 32-core AMD EPYC with a load average of 30 to 180. Upgrades start from the released binary of 5291f35.
+
+| commit | plan | faults | epochs | calls | result |
+| --- | --- | --- | --- | --- | --- |
+| df5cd7a | `peaks`, `disks`, `relays` | as below, with fewer lost disks | 15 | 495,516 | half an order, twice in each |
+| df5cd7a | `upgrade-in-votes` | | 3 | 80,560 | kept |
+| before the mend | `peaks`, with eager calls | 827 claims were called | 5 | 204,918 | kept |
+| 36957a4 | `disks` | | 6 | 264,355 | kept |
+| 36957a4 | `mixed` | rounds of five overlapping faults: a disk, keepers, the network, hosts and a relay | 6 | 326,647 | kept |
+| 36957a4 | `network`, `repairs`, `outages` | as in the second check | 17 | 734,671 | kept |
+| dc98826 | `peaks` | among openings and ballots: power cuts of two keepers and of all; the leader paused, mute and deaf; a split of 2, 2 and 1; all hosts killed; all relays killed | 5 | 181,161 | kept |
+| dc98826 | `disks` | a full, an old and a frozen disk; all five lost in one epoch, two at a time, and two more as it settles; an old and an empty disk that meet only the keepers that missed the last commits | 6 | 245,254 | kept |
+| dc98826 | `relays` | two killed at the seal; one paused across it; one cut off from keepers while one is mute; all killed | 4 | 103,788 | kept |
+| dc98826 | `upgrade-in-work`, `upgrade-in-votes` | the upgrade; relays are added; a power cut and an empty disk at the leader; a power cut of all | 6 | 170,816 | kept |
+
+The last four rows are `check`, which took 338 s.
+
+Honest claims went unaccepted in two epochs, with no bond burnt: 243 while all hosts were cut off, and 121 of hosts that had not
+been upgraded yet.
+
+## Planted bugs
+
+Each was played once, and the judge failed it. The first three were built before the mend, whose half orders are left out.
+
+| patch | plan | violations |
+| --- | --- | --- |
+| `wrong-sums` | `calm` | cover: 1,110, pay: 70, weight: 29 |
+| `wrong-ruling` | `calm` | secret: 113, P10: 77, P8: 48 |
+| `leaks-outputs` | `calm` | secret: 37 |
+| `unsynced-proofs` | `peaks` | proof: 589, live: 1 |
+| `stale-reads` | `peaks` | P4: 641, quorum: 559, fresh: 418, P6: 2 |
+| `trusts-old-disk` | `disks` | fresh: 4,595, quorum: 798, P5: 507, P2: 348, proof: 157, once: 50, secret: 1 |
+| `no-fsync` | `peaks` | fresh: 6,590, P6: 1,549, P5: 303, once: 253, P2: 239, P1: 151, P4: 4 |
+
+Two of them found faults in the check itself. With lost proofs it waited a minute for each keeper in turn, and a first run was
+stopped for that. With a lost seal the judge crashed, and that run was judged again. No planted bug trips P3, P7, P9, money,
+place or steady.
+
+## What it does not show
+
+- Wrong clocks, changes of keepers or of settings, torn writes, overload and separate machines.
+- A relay that lies, what a relay can read, and the downloads and the plain API at a relay.
+- The leak of one or two outputs outside a finding, or of outputs in another encoding.
+- The odds. The cartel never had half the weight, and a few hundred padded claims say nothing about 3.4e-5.
+- Proofs in the wide layout are compared with what was sent and with their digests, but not with the root.
+- Second committees as an unchanged keeper calls them, and the size of the bonds that stay locked.
