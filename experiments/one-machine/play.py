@@ -40,6 +40,7 @@ def describe(report):
     yield f"ballots={epoch['ballots']}"
     yield f"honest={outcomes(epoch['honest'])} fake={outcomes(epoch['fake'])}"
     yield f"cpu={report['keeper_cpu_s']:.0f}+{report['host_cpu_s']:.0f}"
+    yield f"keeper_ms={epoch.get('keeper_cpu_ms_per_host')}"
     yield f"violations={len(report['violations'] or [])}"
 
 
