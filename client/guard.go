@@ -72,8 +72,12 @@ func (g *guard) watch() error {
 	defer g.endpoint.release()
 	ctx, due := g.ctx, g.start.Add(g.wait)
 	if !g.stream {
+		limit := attemptLimit
+		if g.endpoint.relay {
+			limit = max(limit, g.client.witness.postPatience())
+		}
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadlineCause(ctx, due.Add(attemptLimit), errLate)
+		ctx, cancel = context.WithDeadlineCause(ctx, due.Add(limit), errLate)
 		defer cancel()
 	}
 	gap, wasUnready := lateAfter, false

@@ -96,7 +96,11 @@ func (g *guard) ask(ctx context.Context, question *pb.Question, wait time.Durati
 	known := c.members.Load()
 	request := &pb.AskRequest{Question: question, KnownGeneration: known.generation, KnownRelays: known.relays.GetGeneration()}
 	start := time.Now()
-	reply, err := callRelay(ctx, g, wait, sendQuestion, request)
+	patience := g.client.witness.patience()
+	if p := question.GetProcedure(); p == api.NodeServicePostOpeningProcedure || p == api.NodeServicePostBallotProcedure {
+		patience = g.client.witness.postPatience()
+	}
+	reply, err := callRelay(ctx, g, wait, patience, sendQuestion, request)
 	if err != nil {
 		return err
 	}
@@ -116,14 +120,13 @@ func (g *guard) ask(ctx context.Context, question *pb.Question, wait time.Durati
 	return err
 }
 
-// callRelay makes a call that a relay may hold for wait. It leaves a relay that takes much longer, since
+// callRelay makes a call that a relay may hold for wait. It leaves a relay that takes a patience longer, since
 // nothing tells a dropped call from a slow one. No error that it returns is final, as none is signed.
-func callRelay[Q, R any](ctx context.Context, g *guard, wait time.Duration, send func(context.Context, Q) (R, error), request Q) (none R, _ error) {
+func callRelay[Q, R any](ctx context.Context, g *guard, wait, patience time.Duration, send func(context.Context, Q) (R, error), request Q) (none R, _ error) {
 	// The time runs from the handshake on: if that is slow, a further one at another relay would only add to the cause.
 	if _, err := g.endpoint.open(ctx); err != nil {
 		return none, err
 	}
-	patience := g.client.witness.patience()
 	// A deadline would be sent to the relay, which could then end the call before it is found late.
 	limited, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -142,7 +145,7 @@ func callRelay[Q, R any](ctx context.Context, g *guard, wait time.Duration, send
 	if isRefusal(err) {
 		refusal.Message = fmt.Sprintf("the relay says %.300q", refusal.GetMessage())
 	}
-	refusal.RetryAfterMs = min(refusal.GetRetryAfterMs(), patience.Milliseconds())
+	refusal.RetryAfterMs = min(refusal.GetRetryAfterMs(), g.client.witness.patience().Milliseconds())
 	return none, refusal
 }
 

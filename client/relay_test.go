@@ -49,6 +49,24 @@ func TestARelayThatSitsOnNewsIsLeft(t *testing.T) {
 	}
 }
 
+func TestAPostMayQueueLongerInALargeEpoch(t *testing.T) {
+	for _, c := range []struct {
+		claims             uint32
+		window, post, poll time.Duration
+	}{
+		{4000, 10 * time.Minute, 30 * time.Second, 30 * time.Second},
+		{500_000, 10 * time.Minute, 100 * time.Second, 30 * time.Second},
+		{1_000_000, time.Hour, 150 * time.Second, 30 * time.Second},
+		{1_000_000, 80 * time.Second, 20 * time.Second, 10 * time.Second},
+	} {
+		var w witness
+		w.noteEpoch(&pb.Epoch{SealedAt: 1, Seal: &pb.Seal{Claims: c.claims}, Params: &pb.Params{ValidationMs: c.window.Milliseconds()}})
+		if w.postPatience() != c.post || w.patience() != c.poll {
+			t.Errorf("%+v: a post gets %v, and a poll %v", c, w.postPatience(), w.patience())
+		}
+	}
+}
+
 func TestTheFirstCallEndsTheWaitForOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var w witness

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/assay/internal/relay/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -15,6 +16,11 @@ const (
 	patienceParts = 8
 	leastPatience = 2 * time.Second
 	firstPatience = 5 * time.Second
+	// After the seal, all hosts' posts wait in relays for their turn at the keepers. A post may take
+	// queueAClaim for each sealed claim, which is five times what 8-core keepers need, but only one
+	// part in queueParts of the window: an opening must have time to make the midpoint elsewhere.
+	queueAClaim = 200 * time.Microsecond
+	queueParts  = 4
 	// epochLife is how long an epoch that was read counts as current. A host's polls are shorter.
 	epochLife = 30 * time.Second
 )
@@ -83,6 +89,17 @@ func (w *witness) patience() time.Duration {
 	}
 	const mostDoublings = 4
 	return min(patience<<min(max(w.moves-1, 0), mostDoublings), attemptLimit)
+}
+
+// postPatience is patience for an opening or a ballot. In a large epoch it is longer,
+// since hosts that leave an honest queue send all again and join another at its end.
+func (w *witness) postPatience() time.Duration {
+	patience := w.patience()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	queue := time.Duration(w.epoch.GetSeal().GetClaims()) * queueAClaim
+	window := time.Duration(w.epoch.GetParams().GetValidationMs()) * time.Millisecond
+	return max(patience, min(queue, window/queueParts, envelope.LongestQueue))
 }
 
 // awaitCalls waits while keepers have lately signed that an epoch has called no second committee, and reports whether

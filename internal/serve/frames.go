@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -129,7 +130,7 @@ func (f *framedConnection) readCall(h frames.Header) error {
 	}
 	request := method.NewRequest()
 	malformed := binaryCodec{}.Unmarshal(body.Bytes, request)
-	ctx, cancel := context.WithTimeout(context.WithValue(f.open, callKey{}, c), answerTimeout)
+	ctx, cancel := context.WithTimeout(context.WithValue(f.open, callKey{}, c), cmp.Or(c.limits.Timeout, answerTimeout))
 	f.track(h.Call, cancel)
 	go func() {
 		defer f.finish(c, h.Call)

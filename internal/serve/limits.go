@@ -54,8 +54,9 @@ type Limits struct {
 	// ExtraBytes and ExtraWork are what a call takes beyond an ordinary one.
 	ExtraBytes int64
 	ExtraWork  time.Duration
-	// Stream is set if the answer comes in parts. It may then take Timeout, or any time if that is 0.
-	Stream  bool
+	// Stream is set if the answer comes in parts.
+	Stream bool
+	// Timeout bounds the call. If it is 0, a stream may take any time, and any other call answerTimeout.
 	Timeout time.Duration
 	// Dialogue is set if the request goes on while it is answered. MaxBody then bounds each of its messages.
 	Dialogue bool

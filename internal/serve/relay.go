@@ -13,7 +13,9 @@ func RelayLimits() map[string]*Limits {
 	// A list of relays has up to a thousand entries.
 	const largestList = 512 * kib
 	return map[string]*Limits{
-		api.RelayServiceAskProcedure: {Name: "questions", MaxBody: envelope.MaxRequest + kib, DecodedPerByte: 3},
+		api.RelayServiceAskProcedure: {
+			Name: "questions", MaxBody: envelope.MaxRequest + kib, DecodedPerByte: 3, Timeout: envelope.LongestQueue + readTimeout,
+		},
 		api.UplinkServiceForwardProcedure: {
 			Name: "batches", MaxBody: 2 * envelope.MaxRequest, DecodedPerByte: 4, Stream: true, Timeout: answerTimeout,
 		},

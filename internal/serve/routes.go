@@ -100,12 +100,12 @@ func (s *Server) dispatch(c *call, w http.ResponseWriter, r *http.Request) {
 		s.Refuse(w, r, err)
 		return
 	}
-	if c.limits.Stream {
+	if c.limits.Stream || c.limits.Timeout > 0 {
 		var deadline time.Time
 		if c.limits.Timeout > 0 {
 			deadline = time.Now().Add(c.limits.Timeout)
 		}
-		// This fails only if the client has gone, which the stream finds out by itself.
+		// This fails only if the client has gone, which the call finds out by itself.
 		_ = http.NewResponseController(w).SetWriteDeadline(deadline)
 	}
 	s.mux.ServeHTTP(w, r)

@@ -17,6 +17,8 @@ const (
 	MaxRequest = 2048 * kib
 	// FactsWait is the longest that a relay holds a question for facts while there is no new one.
 	FactsWait = 5 * time.Second
+	// LongestQueue is the longest that a client lets a post wait in a relay.
+	LongestQueue = 150 * time.Second
 	// FeedBeat is the longest that a keeper's feed to a relay is silent.
 	FeedBeat = 250 * time.Millisecond
 )
