@@ -110,12 +110,17 @@ func (t *term) leaveIfDue(v *view) {
 
 func (t *term) sayGoodbye() {
 	request := &pb.PostGoodbyeRequest{Goodbye: t.host.signer.Goodbye(&pb.Goodbye{Epoch: t.epoch.GetNumber()})}
-	err := t.persist(t.ctx, "say goodbye", func() error {
+	const what = "say goodbye"
+	err := t.retry(t.ctx, what, func() error {
 		_, err := t.host.config.API.PostGoodbye(t.ctx, request)
 		return err
 	})
-	if err == nil {
+	switch reason := pb.ReasonOf(err); {
+	case err == nil:
 		t.host.log.Info("said goodbye: the bonds come free when this epoch settles", "epoch", t.epoch.GetNumber())
+	case reason == pb.Reason_REASON_TOO_LATE: // the epoch has just settled, and the next term says it again
+	case reason != pb.Reason_REASON_UNSPECIFIED:
+		t.reportRefusal(what, err)
 	}
 }
 
