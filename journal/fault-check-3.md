@@ -74,11 +74,12 @@ Two at a time, on a shared 32-core AMD EPYC with a load average of 30 to 180. Up
 | dc98826 | `disks` | a full, an old and a frozen disk; all five lost in one epoch, two at a time, and two more as it settles; an old and an empty disk that meet only the keepers that missed the last commits | 6 | 245,254 | kept |
 | dc98826 | `relays` | two killed at the seal; one paused across it; one cut off from keepers while one is mute; all killed | 4 | 103,788 | kept |
 | dc98826 | `upgrade-in-work`, `upgrade-in-votes` | the upgrade; relays are added; a power cut and an empty disk at the leader; a power cut of all | 6 | 170,816 | kept |
+| dc98826 | `upgrade-at-seal`, `upgrade-in-escalation` | the same | 7 | 200,434 | kept |
 
-The last four rows are `check`, which took 338 s.
+The four rows before the last are `check`, which took 338 s.
 
-Honest claims went unaccepted in two epochs, with no bond burnt: 243 while all hosts were cut off, and 121 of hosts that had not
-been upgraded yet.
+Honest hosts had no accepted claim in four epochs, and no bond was burnt for that: 243 while all hosts were cut off, and 121, 33
+and 121 while half of the hosts had not been upgraded yet.
 
 ## Planted bugs
 
