@@ -43,7 +43,7 @@ So neither gains or loses much on warm memory. Direct I/O needs aligned buffers,
 
 **The heap is prepared before the seal**, as in relays. A keeper grew from 300 to 750 MB in the first 1.6 s. It now collects 5 s before the seal, writes to 3.5 KB a claim, and lets its heap grow by 1.6 times that before it collects again.
 
-The first version did harm. It touched all the room that it allowed, which started a collection. The closing collection then found a small heap, and Go's scavenger took the process from 700 to 190 MB before the seal. At 30,000 hosts the five keepers had 354,000 page faults after the seal with no preparation, 480,000 with that version, and 363,000 with the fix. So it gains nothing at that size, where the garbage of the claims has touched as much already.
+The first version did harm. It touched all the room that it allowed, which started a collection. The closing collection then found a small heap, and Go's scavenger took the process from 700 to 190 MB before the seal. At 30,000 hosts the five keepers had 354,000 page faults after the seal with no preparation, 480,000 with that version, and 363,000 with the fix. So it gains nothing at that size, where the garbage of the claims has touched as much already. The fixed version has not been run at 100,000 hosts.
 
 ## Tried and dropped
 
