@@ -34,7 +34,7 @@ func keeperBackupCommand(file *networkFile) *cobra.Command {
 	}
 	data, asJSON := dataFlag(cmd), jsonFlag(cmd)
 	genesisFile := cmd.Flags().String("genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
-	keep := cmd.Flags().Uint64("keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings in the backup")
+	keep := cmd.Flags().Uint64("keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings' proofs in the backup")
 	verify := cmd.Flags().Bool("verify", false, "also read back all that earlier runs copied")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		network, genesis, err := file.readWithGenesis(*genesisFile)

@@ -60,7 +60,7 @@ state or its disk at fault says why and exits with code 1.`,
 	flags.StringVar(&f.listen, "listen", "", "`HOST:PORT` for the API (default: its address in the network file)")
 	flags.StringVar(&f.peerListen, "peer-listen", "", "`HOST:PORT` for other keepers (default: its peer address in the network file)")
 	flags.StringToStringVar(&f.dial, "peer", nil, "reach another keeper at `ID=HOST:PORT` in place of its peer address; may be repeated")
-	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep the openings that an audit needs")
+	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings' proofs, for a full audit")
 	flags.StringVar(&f.memory, "memory", "", "the keeper's memory limit, a `size` such as 4GiB (default: three quarters of the machine's or container's)")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
 	flags.StringVar(&f.clockOffsetFile, "clock-offset-file", "", "move the wall clock by the duration in a `file`, for tests")

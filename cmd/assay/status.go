@@ -31,7 +31,8 @@ func statusCommand() *cobra.Command {
 		Long: `Show each keeper, the open epoch, and what the record waits for.
 
 The exit code is 3 if no keeper is ready. With --wait, it is 3 unless every keeper
-is ready, votes and holds its seed share in time. Only then is it safe to stop one.`,
+is ready, votes, and holds its seed share and its proofs in time. Only then is it
+safe to stop one.`,
 		Args: cobra.NoArgs,
 	}
 	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
@@ -156,7 +157,7 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 	}
 	fmt.Fprintln(w)
 	if e.GetCarriedEpochs() > 0 {
-		fmt.Fprintf(w, "Much weight is absent, so old weights have been carried over since epoch %d.\n",
+		fmt.Fprintf(w, "For lack of accepted scores, old weights have been carried over since epoch %d.\n",
 			e.GetNumber()-uint64(e.GetCarriedEpochs()))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -44,6 +45,18 @@ func TestEveryListedCommandExists(t *testing.T) {
 			if _, _, err := root.Find([]string{name}); err != nil {
 				t.Error(err)
 			}
+		}
+	}
+}
+
+func TestEveryCommandIsListedForItsAudience(t *testing.T) {
+	listed := []string{"completion", "help", "version"} // these are for everyone
+	for _, a := range audiences {
+		listed = append(listed, a.commands...)
+	}
+	for _, cmd := range root.Commands() {
+		if !cmd.Hidden && !slices.Contains(listed, cmd.Name()) {
+			t.Errorf("the help has no heading for %s", cmd.Name())
 		}
 	}
 }
