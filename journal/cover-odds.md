@@ -42,4 +42,4 @@ The starting design had 40. The published 3.4e-5 then held only by sampling, so 
 | 42 | 2.49e-5 | 2.29e-5 | 1.1e-4 | 0.44 | 14.4 | 42 |
 | 43 | 2.25e-5 | 2.15e-5 | 7.9e-5 | 0.32 | 19.7 | 51 |
 
-41 is the least that proves the published figure. It costs keepers 3 more samples of each called claim in the brief's own case. Going on to 43 would double their share for a gain that lies outside the promise.
+41 is the least that proves the published figure. It costs keepers 3 more samples of each called claim at 30% silent. Going on to 43 would double their share for a gain that lies outside the promise.
