@@ -43,7 +43,7 @@ groups:
       - record: assay:work_rate
         expr: max by (puzzle) (assay_keeper_work_rate and ignoring(puzzle) assay_keeper_ready == 1)
       - alert: AssayWorkFell
-        # A slow flood never leaves 5% unbacked, because weight follows the scores down.
+        # A flood that grows slowly enough never leaves 5% unbacked, because weight follows the scores down.
         expr: assay:work_rate < 0.9 * max_over_time(assay:work_rate[1w])
         labels: {severity: page}
         annotations: {summary: "Accepted work is over 10% under its peak of the last week."}
