@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	adviceReach    = "The host keeps trying. If this lasts, check that it can reach the keepers, and run `assay status`."
+	adviceReach    = "The host keeps trying. If this lasts, check that it can reach the keepers or their relays, and run `assay status`."
 	adviceVersion  = "Check that this program and the network file are the ones that the market's operator publishes."
 	adviceWait     = "Nothing to do: the host tries again."
 	adviceRefetch  = "Nothing to do: the host fetches the data again, and there is no penalty."
