@@ -1,5 +1,9 @@
 """Print what each kind of process spends for a host, from the seal until all claims have passed."""
 import argparse, collections, contextlib, os, pathlib, re, signal, subprocess, threading, time, tomllib, urllib.request
+from collections.abc import Callable, Iterator
+
+# Usage is totals, by kind of process and unit.
+Usage = dict[tuple[str, str], float]
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("assay", help="the program to measure")
@@ -15,15 +19,15 @@ hosts, work_s = settings["hosts"]["count"], float(settings["timing"]["work"].rst
 run = subprocess.Popen([args.assay, "run", scenario, "--pprof"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
-def processes():
+def processes() -> Iterator[tuple[str, pathlib.Path]]:
     for children in pathlib.Path(f"/proc/{run.pid}/task").glob("*/children"):
         for pid in children.read_text().split():
             process = pathlib.Path("/proc", pid)
             yield process.joinpath("cmdline").read_text().split("\0")[1], process
 
 
-def usage():
-    total = collections.Counter()
+def usage() -> Usage:
+    total: Usage = collections.defaultdict(float)
     for kind, process in processes():
         stat = process.joinpath("stat").read_text().rsplit(")", 1)[1].split()
         io = dict(line.split(": ") for line in process.joinpath("io").read_text().splitlines())
@@ -34,7 +38,7 @@ def usage():
     return total
 
 
-def count_sockets():
+def count_sockets() -> None:
     while not ended.wait(0.3):
         now = set()
         for kind, process in processes():
@@ -45,12 +49,12 @@ def count_sockets():
         at_once.append(len(now))
 
 
-def start(task, *arguments):
+def start(task: Callable[..., object], *arguments: str) -> None:
     threads.append(threading.Thread(target=task, args=arguments))
     threads[-1].start()
 
 
-def begin():
+def begin() -> None:
     before.update(usage())
     for name, url in profilers.items() if args.profiles else ():
         start(urllib.request.urlretrieve, url + "profile?seconds=8", f"{args.profiles}.{name}.cpu")
@@ -62,8 +66,14 @@ def begin():
             os.sched_setaffinity(int(thread.name), {args.core})
 
 
-before, profilers, threads, timer, sealed = collections.Counter(), {}, [], None, None
-sockets, at_once, hogs, ended = set(), [], [], threading.Event()
+before: Usage = collections.defaultdict(float)
+profilers: dict[str, str] = {}
+threads: list[threading.Thread] = []
+sockets: set[str] = set()
+at_once: list[int] = []
+hogs: list[subprocess.Popen[bytes]] = []
+timer, sealed, ended = None, 0.0, threading.Event()
+assert run.stdout
 for line in run.stdout:
     if found := re.search(r"(relay|swarm) [01] serves profiles at (\S+)", line):
         profilers[found[1]] = found[2]

@@ -11,6 +11,8 @@ import pathlib
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
+from typing import Any
 
 SAMPLES_PER_CLAIM = 128
 LOG_TAIL_CHARACTERS = 400
@@ -23,12 +25,12 @@ SPREADS = {
 }
 
 
-def outcomes(claims):
+def outcomes(claims: dict[str, Any]) -> str:
     counts = (f"{name}:{n}" for name, n in claims.items() if n and name != "resolved_by")
     return ",".join(counts) or "none"
 
 
-def describe(report):
+def describe(report: dict[str, Any]) -> Iterator[str]:
     epoch = report["epochs"][-1]
     for label, field in SPREADS.items():
         if field in epoch:
@@ -44,7 +46,7 @@ def describe(report):
     yield f"violations={len(report['violations'] or [])}"
 
 
-def main(assay, scenario):
+def main(assay: str, scenario: str) -> int:
     with tempfile.TemporaryDirectory() as folder:
         report = pathlib.Path(folder, "report.json")
         run = subprocess.run([assay, "run", scenario, "--report", report], capture_output=True, text=True)

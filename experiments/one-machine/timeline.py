@@ -19,23 +19,24 @@ TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 USER_TICKS, SYSTEM_TICKS = 11, 12  # fields of /proc/PID/stat, counted after the name
 
 
-def children(parent):
+def children(parent: int) -> dict[str, str]:
     """Returns the subcommand of each child, by process ID."""
     lists = pathlib.Path(f"/proc/{parent}/task").glob("*/children")
     pids = [pid for file in lists for pid in file.read_text().split()]
     return {pid: pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1] for pid in pids}
 
 
-def cpu_seconds(kinds):
-    used = collections.Counter()
+def cpu_seconds(kinds: dict[str, str]) -> dict[str, float]:
+    used: dict[str, float] = collections.defaultdict(float)
     for pid, kind in kinds.items():
         fields = pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         used[kind] += (int(fields[USER_TICKS]) + int(fields[SYSTEM_TICKS])) / TICKS_PER_S
     return used
 
 
-def main(assay, scenario, seconds):
+def main(assay: str, scenario: str, seconds: str) -> None:
     run = subprocess.Popen([assay, "run", scenario], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    assert run.stderr
     for line in run.stderr:
         if "validation:" in line:
             break

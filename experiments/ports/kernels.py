@@ -45,7 +45,8 @@ def one_set(extending: bool) -> Code:
     for i in range(16):
         code += one_round(state, words[i], i, scratch)
         if extending:
-            code += extend(*(words[(i + k) % 16] for k in (0, 1, 9, 14)), scratch)
+            w, w1, w9, w14 = (words[(i + k) % 16] for k in (0, 1, 9, 14))
+            code += extend(w, w1, w9, w14, scratch)
     return code
 
 
