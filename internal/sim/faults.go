@@ -13,7 +13,7 @@ func (w *world) planFaults() {
 	var faults []func()
 	for _, fault := range []func(){
 		w.crash, w.crashMany, w.crashInWrite, w.pause, w.failDisk, w.slowDisk, w.wipe, w.rollBack,
-		w.partition, w.cutLinks, w.garble, w.clog, w.ambush, w.coup, w.skewer(), w.changeKeepers, w.vouchEarly,
+		w.partition, w.cutLinks, w.garble, w.clog, w.burst, w.ambush, w.coup, w.skewer(), w.changeKeepers, w.vouchEarly,
 	} {
 		if w.chance(0.45) {
 			faults = append(faults, fault)

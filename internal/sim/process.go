@@ -158,10 +158,7 @@ func (p *process) step() {
 		p.lostProofs = false
 		p.w.auditor.checkRefilled(p)
 	}
-	pause, err := p.core.Step(now, func(data []byte) error {
-		p.w.auditor.proposed(p, data)
-		return p.node.Propose(data)
-	})
+	pause, err := p.core.Step(now, p.propose)
 	if err != nil {
 		p.halt(err)
 		return
@@ -176,6 +173,11 @@ func (p *process) step() {
 	if !p.checking {
 		p.check(now)
 	}
+}
+
+func (p *process) propose(data []byte) error {
+	p.w.auditor.proposed(p, data)
+	return p.node.Propose(data)
 }
 
 // check starts the keeper's next job, if it has one.
