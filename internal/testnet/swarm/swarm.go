@@ -14,6 +14,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,6 +66,9 @@ type swarm struct {
 	director *behaviour.Director
 	pool     *host.Pool
 	seals    *host.Seals
+	// resolved maps an address to where a dial of it ended. Go's resolver has one lock for
+	// the process, behind which thousands of hosts that dial by name would wait for minutes.
+	resolved sync.Map
 }
 
 // Run plays the process's hosts until ctx ends.
@@ -182,8 +186,13 @@ func (s *swarm) cast(member scenario.Host, connections *client.Client) behaviour
 // connect returns a client that follows the routes, and calls accepted for each connection that it makes.
 func (s *swarm) connect(accepted func()) (*client.Client, error) {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, cmp.Or(s.Routes[address], address))
+		target := cmp.Or(s.Routes[address], address)
+		if resolved, found := s.resolved.Load(address); found {
+			target = resolved.(string)
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, target)
 		if err == nil {
+			s.resolved.Store(address, conn.RemoteAddr().String())
 			accepted()
 		}
 		return conn, err
