@@ -116,6 +116,9 @@ func (o *observer) followEpochs(ctx context.Context) error {
 func (o *observer) follow(ctx context.Context, settled chan<- uint64) error {
 	for fact, err := range o.Client.Share(client.Options{Observe: o.streamed}).Facts(ctx, 0) {
 		switch {
+		case pb.ReasonOf(err) == pb.Reason_REASON_TOO_EARLY:
+			// The record has lost facts. That is for the checkers to report, so the run goes on.
+			return o.follow(ctx, settled)
 		case err != nil:
 			return fmt.Errorf("follow the facts: %w", err)
 		case fact.GetOutcome() != pb.Outcome_OUTCOME_SETTLED:
