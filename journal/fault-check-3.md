@@ -99,9 +99,49 @@ Two of them found faults in the check itself. With lost proofs it waited a minut
 stopped for that. With a lost seal the judge crashed, and that run was judged again. No planted bug trips P3, P7, P9, money,
 place or steady.
 
+## Power cuts on separate machines
+
+Proofs beside the log, and keepers that drop synced pages from the file cache, had met only the power cuts of one machine's loop
+devices. So the same hosts, readers and judge ran at 65f007a on separate virtual machines (AMD EPYC, ext4, one site): five
+keepers and two relays with 2 cores each, and 2,000 hosts on one with 8. Windows and roles were as above. A cut kills a
+machine's programs without closing their connections, and drops every write to the data that was not synced.
+
+The *pause* is the longest time without an acknowledged opening or ballot. It includes the 1 to 3 s for which keepers were left off.
+
+| run | who loses power | when | openings, and ballots, acknowledged in the second before | pause |
+| --- | --- | --- | --- | --- |
+| 1 | the leader | seal + 0.5 s | 584, 10 | 0.36 s |
+| 1 | two followers, a second apart | seal + 0.5 s | 997, 49 | 0.02 s |
+| 1 | all five | seal + 1 s | 1,236, 472 | 4.4 s |
+| 1 | a relay | seal + 0.5 s | 1,041, 65 | 0.03 s |
+| 1 | a follower, which returns empty | seal + 1.5 s | 377, 668 | 0.03 s |
+| 1 | all five, and one returns empty | seal + 2 s | 291, 446 | 3.3 s |
+| 1 | all five again | as that epoch settles | | |
+| 1 | both relays, and a second later all five | seal + 1 s | 1,267, 435 | 2.9 s |
+| 2 | all five | seal + 1.5 s | 363, 311 | 1.9 s |
+| 2 | all five; two return empty, and three are vouched for | seal + 2 s | 370, 554 | 5.9 s |
+| 2 | the same, with two other disks lost | seal + 2 s | 338, 577 | 6.2 s |
+| 2 | all five | seal + 0.5 s | 908, 49 | 1.8 s |
+| 2 | all five again | 4.5 s later | 2, 394 | 2.2 s |
+| 2 | all five, and one returns empty | as that epoch settles | | |
+
+In run 2 each disk did at most 400 operations a second, so that a cut more often falls between a write and its fsync.
+Two lost disks leave some proofs with one copy, which must have been synced.
+
+| run | epochs | calls | judged for P5 | judged for proof | violations | `assay audit` with openings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 8 | 501,061 | 72,032 | 31,440 | none | no discrepancy, 1,559 receipts borne out |
+| 2 | 5 | 360,583 | 44,005 | 19,660 | none | no discrepancy, 829 receipts borne out |
+
+Every honest claim was accepted, and no honest host was short of a duty. As a control, keepers built with `unsynced-proofs` met one cut of all
+five. No keeper could then export that epoch with its proofs, `assay status --wait` failed, and the judge failed `proof` alone.
+
+These cuts tear no block, and any fsync there also saves every new name, so they cannot show a folder that was not synced.
+The hosts' own machine never lost power.
+
 ## What it does not show
 
-- Wrong clocks, changes of keepers or of settings, torn writes, overload and separate machines.
+- Wrong clocks, changes of keepers or of settings, torn writes and overload.
 - A relay that lies, what a relay can read, and the downloads and the plain API at a relay.
 - The leak of one or two outputs outside a finding, or of outputs in another encoding.
 - The odds. The cartel never had half the weight, and a few hundred padded claims say nothing about 3.4e-5.
