@@ -105,6 +105,11 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Brief delivery](brief-delivery.md) | Keepers push briefs: a cache saved no CPU. |
 | [Scale](scale.md) | The bottlenecks from 4,000 hosts to 100,000, and a plan for a million. |
 | [Commands and endpoints](interfaces.md) | What was slow at 100,000 hosts, and memory over 200 epochs. |
+| [Rules 3 on one machine](one-machine.md) | Old against new and CometBFT, the floor of `checks.toml`, and why two goals are missed. |
+| [Rules 3 on separate machines](roofline.md) | From 10.6 s to under 4 at 100,000 hosts, step by step, and what gave way at a million. |
+| [Frames](frames.md) | A lean protocol beside HTTP/2, memory that is ready before the seal, and why signs of life did not pay. |
+| [The ledger's speed](ledger-speed.md) | 12.8 million votes: shards, reading entries ahead of the log, and Go's nil checks. |
+| [A keeper's processor time](keeper-cpu.md) | Giving synced pages back, faster signing and unsealing, and false claims that passed for silence. |
 | [The speed of an audit](audit-speed.md) | Items are verified on all cores, and rulings re-run with full lanes. |
 
 ## Checking
@@ -123,3 +128,4 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Overload](overload.md) | The soak under a known load: starved hosts miss seals, and lose no bond. |
 | [The first fault check](fault-check.md) | Power cuts, partitions and lost disks on separate machines, under rules 1. |
 | [The second fault check](fault-check-2.md) | Rules 2 and the upgrade, before a judge that shares no logic with Assay. |
+| [The third fault check](fault-check-3.md) | Rules 3 and relays under faults and power cuts. It found a read that showed half an order. |

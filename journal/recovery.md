@@ -132,7 +132,7 @@ On the way there it found, in order:
    them from the page cache and took them for durable.
 5. An outage that left no gap in the stamps, and so cost a host its reward ([time](time.md)). This took 41,820 schedules.
 
-`go test ./internal/sim -tags mutants -run Planted` plants 22 bugs in the real source, one at a time. All are caught
-within 750 schedules. Two were missed until a fault was added for them. One rule is still covered by a scripted
+`go test ./internal/sim -tags mutants -run Planted` plants 33 bugs in the real source, one at a time. All are caught
+within 520 schedules. Three were missed until a fault was added for them. One rule is still covered by a scripted
 test only: without "were running when the leader campaigned", 3,000 schedules passed. Breaking it takes two
 rollbacks in turn under a leader that notices neither.
