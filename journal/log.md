@@ -1,5 +1,7 @@
 # The choice of log
 
+> **Later:** Large proposals no longer pass through the leader's link. See [the speed of the log](log-speed.md).
+
 ## The problem
 
 Every promise rests on one ordered, durable log. Three needs shaped it.

@@ -42,6 +42,13 @@ The obvious restore installs the backup's checkpoint and carries on. It would ru
 
 So there are two restores, and neither can fork. `assay keeper restore` fills only the archive, and the keeper counts as wiped until the others have refilled it. `assay init --from-backup` founds a network with another ID. It carries over order IDs, so that an operator who does not know which credits the backup has can give them all again. The costs are a new network file for hosts, and old epochs that are served only from the backup.
 
+## A crowded port
+
+`keepers replace` once failed with "unexpected EOF". Neither 720 foundings nor 696 replacements on a quiet network showed it again.
+But a new keeper often has the address of the old one, which hosts still call, and `keeper init` kept only 64 connections. With 2,000
+clients that each dialled twice a second, 30 of the operator's 200 calls ended in that error, and 17 in a reset. The port now keeps 4,096
+connections, and the operator repeats a call whose connection was dropped, for up to 30 s. All 200 then passed.
+
 ## Times
 
 Three keepers and the operator on one 32-core machine at a load of 90 to 150, one run each, with epoch 1 held. They show the order of size only.

@@ -89,6 +89,16 @@ A restarted follower with nothing to fetch is trusted, and has committed again, 
 round trip). In 1,000 simulated storms of 4 to 12 s on five keepers with no disk lost, the record was down for
 4.39 s a storm, against 3.69 s when trusting every disk (`variants.py downtime`). That is 19% more.
 
+## A good disk that comes late
+
+After a power cut, three good disks and an old one elected a leader. The fifth started after the election, so it counted for
+nothing in that term, and the first commit had to wait until the old disk was refilled: 38 and 50 s.
+
+Counting the latecomer in the same term would let a quorum be pieced together from several rollbacks. Waiting for the
+fifth before any election would slow every start in which it never comes. Instead the leader resigns once its oldest entry has waited 1 s
+and is on enough disks, if the latecomers counted. In the next term they do. Resigning is always safe, so the rule above is unchanged.
+`TestFourGoodDisksDoNotWaitForAnOldOneToBeRefilled` commits while the refill is held back for good.
+
 ## Where it ends
 
 - One *old* disk at a time, until its keeper has caught up. Two can outvote the truth in a cold quorum.

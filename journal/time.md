@@ -1,5 +1,7 @@
 # Record time
 
+> **Later:** The median is now over all voters, and the 500 ms are beyond one round trip. See the last two sections.
+
 ## The problem
 
 A vote counts or not by its entry's stamp, and the rules read a gap between stamps as an outage. If the leader
@@ -53,3 +55,32 @@ the gap that this leaves is what excuses the duty.
   until true time has caught up. A lone keeper's clock is the record's.
 - The monotonic clock must run while the machine is suspended. If it does not, a leader can stamp with the time
   at which it fell asleep, until the next beats arrive.
+
+## Two wrong clocks of five
+
+Two keepers' clocks were 15 s fast, and two other keepers were then cut off. The median of the three readings left was a wrong one, so
+record time jumped and a window closed early.
+
+| option | verdict |
+| --- | --- |
+| Limit how fast record time may move | Not built. A window still shrinks, only more slowly, and a true correction would take as long. |
+| Remember the readings of keepers that have gone silent | Not built. They never expire safely, and it comes to the same as the next. |
+| Move only as far as a majority of *all* voters agree | Kept. It is the rule for two readings, made general. |
+
+Time moves forward to what three clocks of five have reached, and back to what three are behind. In between it runs on by the
+monotonic clock. With all five read, that is the median. The test tries both signs, with the leader among the wrong and among the cut off.
+
+The price is at a start. Three keepers of five, of which one has a wrong clock, used to run. They cannot tell that from two wrong clocks, so now they
+wait, and say why. Such a start needs an operator's vouching anyway.
+
+## Distant keepers
+
+With keepers 260 ms apart and a 2 s window, no epoch ever sealed. A gap of 250 ms is an outage there, and there were three ways to get one:
+
+- The leader proposed a tick only once it had applied the last. Now it sends one every 50 ms while a tick is due, with at most 20 under way.
+- No ticks were wanted while an epoch waited for shares. The next phase begins a round trip before the leader knows it, so it began with a gap.
+- Stamping stopped once an entry was 500 ms old. I expected a gap of the round trip less 500 ms. But the oldest entry stays a round
+  trip old until the last is committed, so at 600 ms the work phase still began again every 6.5 s. The limit is now 500 ms beyond the round trip to a majority.
+
+A longer gap in the rules would have hidden all three, but also real outages in short windows, and it would have needed a new version.
+With 50 hosts, the p99 from seal to verdict is now 2.1 s at a round trip of 260 ms, and 4.9 s at 600 ms.
