@@ -76,7 +76,7 @@ Two at a time, on a shared 32-core AMD EPYC with a load average of 30 to 180. Up
 | dc98826 | `upgrade-in-work`, `upgrade-in-votes` | the upgrade; relays are added; a power cut and an empty disk at the leader; a power cut of all | 6 | 170,816 | kept |
 | dc98826 | `upgrade-at-seal`, `upgrade-in-escalation` | the same | 7 | 200,434 | kept |
 
-The four rows before the last are `check`, which took 338 s.
+The four rows before the last are `check`, which took 338 s. It was run again at 4ad38e4, after the last changes to keepers, hosts and the client, and all five plans kept every promise.
 
 Honest hosts had no accepted claim in four epochs, and no bond was burnt for that: 243 while all hosts were cut off, and 121, 33
 and 121 while half of the hosts had not been upgraded yet.

@@ -49,6 +49,8 @@ The floor is 11 s.
 | --- | --- | --- | --- |
 | 64 relays | Openings began at 21,000 a second, and fell to 2,500. 72% were opened after 73 s. | The honest queue in relays outlasted a client's patience. Hosts left, sent all again, and joined another queue at its end. | A post's patience grows with the sealed claims. |
 | the same | 34,000 hosts missed the seal. 91% of the rest were opened after 85 s, and 54,000 still were not after 220 s. | The stuck hosts were in 9 of the 80 swarms. Thousands of their dials waited for minutes for the one lock of Go's resolver, which no timeout ends. Some relays were also at their limit of 20,000 files. | A swarm resolves each address once, and there are 96 relays. A real host has the resolver to itself. |
+| 96 relays | Only 317,000 hosts made the seal. | The resolver's lock had also been slowing the dials. Swarms of 12,500 hosts, starved of cores, found relays slow, dialled others beside them, and ran out of files. | Smaller swarms. |
+| 500,000 hosts, in swarms of 6,250 | All passed, with a p99 of 28.8 s and every promise kept. | | |
 
 In the second try we first blamed the full relays, then the hosts' memory. Listing the unopened claims by swarm, and then one swarm's goroutines, found the cause.
 
