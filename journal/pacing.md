@@ -39,7 +39,7 @@ We tried twice to play 60,000 hosts on 4 cores, which had collapsed at 5291f35. 
 120 to 345, and the run gave no result in 170 s and in 230 s. So that case was not measured then.
 
 **Later,** at 4ad38e4 on four otherwise idle cores, all 60,000 were opened by the midpoint, with up to 550 committed entries waiting to be applied. That is with shared connections, as at 5291f35.
-With a connection for each host, and so with relays on the same four cores, only 100 were. Keepers had no backlog then. The likely cause is starved swarms dialling again and again, as [at a million hosts](roofline.md#a-million-hosts); we did not trace it.
+With a connection for each host, and so with relays on the same four cores, only 100 were. Keepers had no backlog then. In a second such run, swarms and relays took four fifths of the CPU time, hosts held 1.5 connections each, and only 17,560 made the seal. It looks like the starved swarms [at a million hosts](roofline.md#a-million-hosts).
 
 Not reading sockets while the apply loop is behind was planned, and not built: the window already bounds that backlog.
 

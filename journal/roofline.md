@@ -51,6 +51,9 @@ The floor is 11 s.
 | the same | 34,000 hosts missed the seal. 91% of the rest were opened after 85 s, and 54,000 still were not after 220 s. | The stuck hosts were in 9 of the 80 swarms. Thousands of their dials waited for minutes for the one lock of Go's resolver, which no timeout ends. Some relays were also at their limit of 20,000 files. | A swarm resolves each address once, and there are 96 relays. A real host has the resolver to itself. |
 | 96 relays | Only 317,000 hosts made the seal. | The resolver's lock had also been slowing the dials. Swarms of 12,500 hosts, starved of cores, found relays slow, dialled others beside them, and ran out of files. | Smaller swarms. |
 | 500,000 hosts, in swarms of 6,250 | All passed, with a p99 of 28.8 s and every promise kept. | | |
+| a million, in 144 swarms, with 80 relays | All made the seal. Openings came at 22,000 a second for half a minute, and stopped near 726,000. Keepers accepted those, mostly by running the samples themselves, and then idled. We ended the run after 170 s. | Several of the hosts' machines were full, with 62,500 hosts on 8 cores and up to 2.5 connections a host. Swarms ran out of files, and one machine out of memory. | None yet. It needs twice the machines for hosts. |
+
+A host that is short of processor time cannot tell that from a slow relay, and its further dials make both worse. One host on its own machine does not meet this, but it is what bounds a swarm.
 
 In the second try we first blamed the full relays, then the hosts' memory. Listing the unopened claims by swarm, and then one swarm's goroutines, found the cause.
 
