@@ -8,7 +8,7 @@ import (
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 // ErrTooFewPartials means that [Group.Combine] needs more partial signatures.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cloudflare/circl/dh/x25519"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/vote"
 )

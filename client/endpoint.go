@@ -11,8 +11,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"kestrelgrid.example/assay/internal/pki"
-	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )

@@ -17,7 +17,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelgrid.example/assay/internal/frames"
-	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/wire/frames"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"kestrelgrid.example/assay/internal/frames"
+	"kestrelgrid.example/assay/internal/wire/frames"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

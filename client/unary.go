@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 )
 
 // plainCaller returns a caller that sends to its context's endpoint, and reads answers of up to limit bytes.

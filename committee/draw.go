@@ -20,7 +20,7 @@ import (
 	"math/bits"
 	"sync"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 // Committee sizes.

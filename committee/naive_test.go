@@ -7,7 +7,7 @@ import (
 	"math/big"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 // naiveCommittee follows the protocol page word for word, in unbounded

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"kestrelgrid.example/assay/internal/bucketsort"
+	"kestrelgrid.example/assay/internal/support/bucketsort"
 )
 
 // Place is one slot of one claim's committee.

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 // MaxTotal is the largest total weight of a table.

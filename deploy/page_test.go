@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/backup"
-	"kestrelgrid.example/assay/internal/testnet/run"
+	"kestrelgrid.example/assay/internal/lab/testnet/run"
+	"kestrelgrid.example/assay/internal/operator/backup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -16,9 +16,9 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/buildtest"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/lab/buildtest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"

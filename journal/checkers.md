@@ -16,7 +16,7 @@ All figures here are from one 32-core machine that was shared with other work (l
 
 ## What each checker asks
 
-The checkers (`internal/testnet/promise`) import nothing from the ledger. They share the hashes in
+The checkers (`internal/lab/testnet/promise`) import nothing from the ledger. They share the hashes in
 `protocol` and the draw in `committee` with the product, so they cannot see a bug in those two.
 The test vectors and the draw's naive twin cover that.
 
@@ -44,7 +44,7 @@ time, so the report gives the observer's offset from record time beside it (-0.9
 | one `write` for each event (kept) | 4.3 to 4.6 µs | loses at most a torn frame |
 | 64 KiB buffer (`experiments/history/buffered.patch`) | 1.8 to 2.0 µs | loses the buffer |
 
-Method: `go test ./internal/testnet/history -bench Ballot`.
+Method: `go test ./internal/lab/testnet/history -bench Ballot`.
 
 The buffer is 2.4 times cheaper, but the saving is nothing beside the request. `flood.toml` wrote
 335,000 events. At 2.3 µs a write that is under 1 of its hosts' 95 core-seconds. And with a buffer,
@@ -83,7 +83,7 @@ thing. They also require that lawful oddities pass: a lost receipt, a retry, a d
 slow read that finds nothing.
 
 Doctored histories show only that a checker can read the evidence, not that a run produces it. So
-`go test -tags external ./internal/testnet/planted` patches the real source with
+`go test -tags external ./internal/lab/testnet/planted` patches the real source with
 `go build -overlay` and plays 80 hosts on 3 keepers.
 
 | bug | what exposes it | caught by |

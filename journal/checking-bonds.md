@@ -12,7 +12,7 @@ The checker takes no account of faults, so no kill or outage can serve as an exc
 
 ## What to look at
 
-Four bugs are planted in the ledger (`go test -tags external ./internal/testnet/planted`). Each is reported by a
+Four bugs are planted in the ledger (`go test -tags external ./internal/lab/testnet/planted`). Each is reported by a
 different clause of the checker.
 
 | planted bug | what shows it |

@@ -14,7 +14,7 @@ With 30% of the weight silent, 21% of honest claims miss 86 votes. They cannot g
 
 One epoch on the real rules, with log-normal weights (sigma 1.5) and 30% of the weight silent. Each size has its own seed.
 
-    go test ./internal/tournament -full -v -run LargerSecondCommittee
+    go test ./internal/lab/tournament -full -v -run LargerSecondCommittee
 
 Counts are measured. Every voter answers every call, so the second round's checks are an upper bound; a claim that a validator checked in the first round is not counted again. Seconds are computed: re-runs times 698 ms, or 105 ms with AVX-512 ([puzzle.md](puzzle.md)), over the 40 cores of five keepers.
 

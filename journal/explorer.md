@@ -5,7 +5,7 @@
 The three demands pull against each other. Many viewers call for a cache, a cache shows "no verdict" after there is
 one, and a quorum read for each viewer lets viewers load the keepers.
 
-All figures are from `BenchmarkScale` in `internal/explorer`: one keeper on a simulated disk, 100,000 hosts,
+All figures are from `BenchmarkScale` in `internal/record/explorer`: one keeper on a simulated disk, 100,000 hosts,
 GOMAXPROCS 16, on a shared 32-core EPYC. The load average is given with each, because it turned out to matter.
 
 ## A client, not a part of the keeper

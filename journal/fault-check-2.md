@@ -5,7 +5,7 @@
 [The first fault check](fault-check.md) was judged by the project's own checkers, and so shared their reading of the rules.
 It did not show that money adds up, that an order happens once, or that a restarted host never signs two different votes.
 Since then the rules, the client and the keeper have all changed, and there is an upgrade. So this check has its own
-clients, record and judge, in [experiments/fault-check](../experiments/fault-check/README.md).
+clients, record and judge, in [internal/lab/faultcheck](../internal/lab/faultcheck/README.md).
 
 No promise was broken. One command was mended.
 

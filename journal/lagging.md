@@ -14,7 +14,7 @@ Only another keeper can tell the two apart, so beats now carry the applied index
 rule lives in `replica.Node`, where the virtual-time cluster and the simulation run it. The watchdog's quorum reads are gone.
 
 Three rules were run on five keepers in virtual time, with 10 entries a second. The losers are patches in
-`experiments/lagging`, and `go test ./internal/replica -run 'LongApply|GetsNothingDone' -v` gives the figures.
+`experiments/lagging`, and `go test ./internal/consensus/replica -run 'LongApply|GetsNothingDone' -v` gives the figures.
 
 | a keeper lags after 2 s | one is stuck: found after | one entry takes all 40 s | 14 s on one, 20 s on the rest | 16, 18, 20, 22 and 24 s |
 | --- | --- | --- | --- | --- |

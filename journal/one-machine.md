@@ -7,9 +7,9 @@
 Three virtual machines, one for each new commit below. Each had 32 AMD EPYC threads with SHA-NI and no AVX-512, and ran Go 1.26.8. Their hosts had other tenants. A short run came first, as a warm-up.
 
 ```sh
-experiments/one-machine/play.py ./assay scenarios/checks.toml   # one line of times and outcomes
-experiments/one-machine/hash-rate.sh                            # the time of a hash, for the floor
-experiments/one-machine/timeline.py ./assay FILE 8              # who uses the cores after the seal
+bench/one-machine/play.py ./assay scenarios/checks.toml   # one line of times and outcomes
+bench/one-machine/hash-rate.sh                            # the time of a hash, for the floor
+bench/one-machine/timeline.py ./assay FILE 8              # who uses the cores after the seal
 bench/compare scenarios/kestrel.toml
 ```
 
@@ -41,7 +41,7 @@ The medians give 7.4 times in turns, and 8.2 times across machines.
 | 4 cores, and equal weights | 5.8, 5.4 | 158, 153 | 24, 22 |
 
 - **Hashing explains the swarms' time.** The samples need 147 to 166 core-seconds at 28.2 to 31.8 ns.
-- **The runner's limit on a swarm costs about 0.7 s.** One of the 16 swarms holds 10.2% of the weight, where 6.25% is the mean. A claim needs most of its votes, so cores idle while that swarm finishes. The limit is `shareOfCores` in `internal/testnet/run`. We kept it: `5291f35` has the same one, and lifting it would speed up the test and not the product.
+- **The runner's limit on a swarm costs about 0.7 s.** One of the 16 swarms holds 10.2% of the weight, where 6.25% is the mean. A claim needs most of its votes, so cores idle while that swarm finishes. The limit is `shareOfCores` in `internal/lab/testnet/run`. We kept it: `5291f35` has the same one, and lifting it would speed up the test and not the product.
 - **Keepers take three of the 32 cores,** though their samples need only one core-second in all. Their profile, from a busier machine, is flat: surveys of open claims 15%, `fsync` 10%, Go's scheduler 9%, reading entries ahead 9%, samples 6%. No single part is worth more than about 0.1 s.
 
 With both costs gone the gain would just reach 10. A real margin needs fewer samples.

@@ -5,14 +5,14 @@ goes to all five keepers through the leader. At 90,000 hosts the leader wrote 4.
 on links of 1 Gbit/s took 64 s ([scale](scale.md)). An [earlier trial](#the-first-trial-at-4000-hosts) had found a tie, on loopback and at 4,000 hosts.
 
 Now the log holds a proof's SHA-256, and the proof is durable on a majority before its opening is proposed. Otherwise a claim
-could pass while its proof is on one disk. `internal/proofs` does this.
+could pass while its proof is on one disk. `internal/storage/proofs` does this.
 
 ## Saving
 
 Five stores over TLS on loopback, on one ext4 disk, with 2,000 proofs under way at each. The machine had 32 threads (AMD EPYC) and a
 load average of 70 to 80 from other work, so the times are upper bounds. The links are held to their speed where they are read.
 
-    go test ./internal/proofs -run NONE -bench . -benchtime 1x -count 3
+    go test ./internal/storage/proofs -run NONE -bench . -benchtime 1x -count 3
 
 | 100,000 proofs of 7 KB | change in `save.go` | s | CPU of all five, s |
 | --- | --- | --- | --- |

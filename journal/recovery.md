@@ -3,7 +3,7 @@
 ## The problem
 
 Raft assumes that a keeper remembers its votes and acknowledgements. One restored from a backup does not, and
-nothing on its disk says so. `internal/replica/plainraft_test.go` plays three stories on plain etcd/raft 3.7 and
+nothing on its disk says so. `internal/consensus/replica/plainraft_test.go` plays three stories on plain etcd/raft 3.7 and
 then on our node.
 
 | story | plain Raft | ours |
@@ -109,14 +109,14 @@ and is on enough disks, if the latecomers counted. In the next term they do. Res
 
 ## The simulation
 
-`internal/sim` runs the real node, log, core, ledger and archive in virtual time, with 1 to 7 keepers and six
+`internal/lab/sim` runs the real node, log, core, ledger and archive in virtual time, with 1 to 7 keepers and six
 hosts. It does not run `Runner`, the API server, TLS, the real host or BLS.
 
 At commit 76b42d3, seeds 0 to 99,999 ran with no violation: 591 hours of virtual time in 14.6 minutes on ten
 threads, or 71 ms of CPU a schedule. They held 109,445 rollbacks, 79,118 wipes, 96,966 power cuts, 64,119 snapshot
 transfers, 29,545 changes of keepers, 13.6 million quorum reads and 157,728 settled epochs. To repeat it:
 
-    go test ./internal/sim -run Schedules -v -timeout 0 -schedules 100000
+    go test ./internal/lab/sim -run Schedules -v -timeout 0 -schedules 100000
 
 At 6c7836b, after changes to the ledger, 20,000 more seeds passed, and at 85662a5 all 100,000 again. `-replay SEED` traces one schedule.
 A seed names the same schedule only at the same commit.
@@ -132,7 +132,7 @@ On the way there it found, in order:
    them from the page cache and took them for durable.
 5. An outage that left no gap in the stamps, and so cost a host its reward ([time](time.md)). This took 41,820 schedules.
 
-`go test ./internal/sim -tags mutants -run Planted` plants 33 bugs in the real source, one at a time. All are caught
+`go test ./internal/lab/sim -tags mutants -run Planted` plants 33 bugs in the real source, one at a time. All are caught
 within 520 schedules. Three were missed until a fault was added for them. One rule is still covered by a scripted
 test only: without "were running when the leader campaigned", 3,000 schedules passed. Breaking it takes two
 rollbacks in turn under a leader that notices neither.

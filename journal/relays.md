@@ -8,7 +8,7 @@ At 90,000 hosts, each of five keepers was near its limit of 20,000 open files. A
 
 ## The floor
 
-From the seal to the verdict a host needs four calls: the news of the seed, its opening, its briefs and its ballot. Three of them must reach a keeper. Costs at the keeper that relays add, from `go test -bench . ./internal/relay/envelope`:
+From the seal to the verdict a host needs four calls: the news of the seed, its opening, its briefs and its ballot. Three of them must reach a keeper. Costs at the keeper that relays add, from `go test -bench . ./internal/wire/envelope`:
 
 | for each answer | µs |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 > **Later:** The client that redialled after a late probe is gone, and the fix planned below was not the one that worked: see [the storm of redials](redial.md).
 
-> **Later:** `one-machine.sh` and the `play.py` below are as at `5291f35`. [Today's script](../experiments/scale/README.md) has one command for all machines.
+> **Later:** `one-machine.sh` and the `play.py` below are as at `5291f35`. [Today's script](../bench/scale/README.md) has one command for all machines.
 
 **Problem.** The first run of `growth.toml` collapsed: 16,350 claims were opened by the midpoint, amid
 refusals and a change of leader. Hosts then took turns to open, at a guessed 5,000 a second. Nobody knew
@@ -16,7 +16,7 @@ connection to each keeper, unless a run says otherwise.
 ```sh
 go build -o assay ./cmd/assay
 sed 's/^work = .*/work = "20s"/; s/^validation = .*/validation = "80s"/' scenarios/growth.toml > g.toml
-experiments/scale/one-machine.sh assay g.toml out    # add --profile, or --own-connections
+bench/scale/one-machine.sh assay g.toml out    # add --profile, or --own-connections
 ```
 
 The script ends with `assay check`. Its parts, in `play.py`, run on separate machines too.
@@ -138,7 +138,7 @@ A process could open 20,000 files. Every run passed `assay check`, and every hon
 
 ```sh
 assay stage prepare FILE --dir net --keeper K1:8000,K2:8000,K3:8000,K4:8000,K5:8000    # copy net to each machine
-play() { experiments/scale/play.py "$@" --assay "$PWD/assay" --dir net --out "$PWD/out" --machines H1,H2,... --processes N; }
+play() { bench/scale/play.py "$@" --assay "$PWD/assay" --dir net --out "$PWD/out" --machines H1,H2,... --processes N; }
 play keeper --index 0      # on each keeper's machine, 0 to 4; add --kill-leader for sites.toml
 play hosts --index 0       # on each host machine; add --own-connections
 play observer --lead-in 20

@@ -24,7 +24,7 @@ The first real run agreed at the first try, and so did 17 of the first 20 invent
 | Does "until the work phase starts again" end only the wide layout, or the excuse for duties too? | 2 of 60 networks, both upgraded in a work phase that then restarted | the page | only the layout, as in the ledger |
 | A ruling or call for no claim, a later epoch or one with no seed, and a clean ruling with a stray `sample`: discrepancies, or passed over? | 5 of 25 planted commands | the verifier's guess; the page was silent | passed over, and stated |
 
-Neither fault of the ledger changed a verdict or a payout. The recorded upgrades in `internal/upgrade` had passed with both, because they are judged by the audit, which shares the ledger.
+Neither fault of the ledger changed a verdict or a payout. The recorded upgrades in `internal/lab/upgrade` had passed with both, because they are judged by the audit, which shares the ledger.
 
 Guessed right, but open to another reading:
 

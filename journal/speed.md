@@ -41,7 +41,7 @@ These went in together, so only the profile tells them apart.
   The price is paid by readers: a claim's votes in slot order take 128 look-ups.
 - **Two chains at a time on SHA-NI.** The fast path needed AVX-512, which this machine lacks. A sample at
   cost 4 fell from 370 ns to about 95, and the limit fell with it.
-- **A floor under the heap** (`internal/headroom`). Heaps of a few MB were collected over and over during
+- **A floor under the heap** (`internal/support/headroom`). Heaps of a few MB were collected over and over during
   the burst. It costs memory: a keeper peaks at 350 to 490 MB, against about 260.
 - **Each swarm gets twice its share of the cores,** not all 32. This is a change to the test network and not to
   the product. The CometBFT peer gets it too.

@@ -11,7 +11,7 @@
 
 Rules 2 [deferred pay](pay.md) so that a key could not be paid without serving, and chose among [four rules for the table](weight-table.md). Their tournament found no winning cheat. Running networks and a review then found these:
 
-| fault under rules 2 | now | test in `internal/tournament` |
+| fault under rules 2 | now | test in `internal/lab/tournament` |
 | --- | --- | --- |
 | A flood of just under a tenth an epoch took the whole table in seven epochs, with no alert. | At that rate it alerts in its first epoch, and heals. | `TestACreepingFlood...` |
 | Unopened fakes then kept its victims out, for a small fee. | Each such epoch costs the cartel more than all its pay. | `TestLockingOut...`, `TestCrowdingOut...` |

@@ -24,7 +24,7 @@ An epoch that is upgraded after its snapshot has its duties excused, and needs n
 
 ## One ledger or two
 
-A frozen copy of the old package cannot be broken by later work, which is a real merit. But it is 2,400 lines, nearly all the same as their twins, and an epoch upgraded midway would need its claims, votes, disputes and timers carried from one ledger to the other. We did not build it. Rules 1 turned out to be a special case of rules 2 (scores always become weights, pay is always at once, an abandoned claim is an offence), and the differences are about twenty tests of `rules` or of a batch's version. What guards them in place of a frozen copy is the released build's own output, in `internal/upgrade/testdata`.
+A frozen copy of the old package cannot be broken by later work, which is a real merit. But it is 2,400 lines, nearly all the same as their twins, and an epoch upgraded midway would need its claims, votes, disputes and timers carried from one ledger to the other. We did not build it. Rules 1 turned out to be a special case of rules 2 (scores always become weights, pay is always at once, an abandoned claim is an offence), and the differences are about twenty tests of `rules` or of a batch's version. What guards them in place of a frozen copy is the released build's own output, in `internal/lab/upgrade/testdata`.
 
 ## Hashes
 

@@ -6,7 +6,7 @@
 
 ## The problem
 
-With votes alone, 49% of the weight and 10,000 fakes capture a committee in 22% of epochs. The control in `internal/tournament` shows it on the real rules, with keepers that always rule clean; [economics.md](economics.md) has its figures. A committee large enough to be safe triples the checking of every epoch ([committee-size.md](committee-size.md)).
+With votes alone, 49% of the weight and 10,000 fakes capture a committee in 22% of epochs. The control in `internal/lab/tournament` shows it on the real rules, with keepers that always rule clean; [economics.md](economics.md) has its figures. A committee large enough to be safe triples the checking of every epoch ([committee-size.md](committee-size.md)).
 
 ## What rulings cost
 

@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

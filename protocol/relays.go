@@ -3,7 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

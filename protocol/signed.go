@@ -6,7 +6,7 @@ import (
 
 	faster "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

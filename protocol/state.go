@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

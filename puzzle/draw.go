@@ -1,6 +1,6 @@
 package puzzle
 
-import "kestrelgrid.example/assay/internal/bucketsort"
+import "kestrelgrid.example/assay/internal/support/bucketsort"
 
 // draw packs a picked unit above its sample number, so that plain integer
 // order is the order of the tree.

@@ -1,6 +1,6 @@
 package puzzle
 
-import "kestrelgrid.example/assay/internal/canon"
+import "kestrelgrid.example/assay/internal/support/canon"
 
 // Layout is the form of a claim's tree and of its opening.
 type Layout uint8

@@ -10,7 +10,7 @@ import (
 	"errors"
 	"fmt"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 const (

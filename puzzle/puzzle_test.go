@@ -14,7 +14,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 var (

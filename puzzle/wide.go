@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"math/bits"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 const (

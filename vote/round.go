@@ -12,7 +12,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"

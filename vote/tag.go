@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )

@@ -7,7 +7,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
-	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/consensus/replica"
 )
 
 const (

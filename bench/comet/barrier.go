@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/consensus/replica"
 )
 
 // barriers makes quorum reads. CometBFT has none, so each round of them is a

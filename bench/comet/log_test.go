@@ -14,8 +14,8 @@ import (
 
 	"github.com/cometbft/cometbft/mempool"
 
-	"kestrelgrid.example/assay/internal/replica"
-	"kestrelgrid.example/assay/internal/testnet/run"
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/lab/testnet/run"
 )
 
 // patience is how long a test waits before it fails.

@@ -9,7 +9,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
 )
 

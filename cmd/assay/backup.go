@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/backup"
-	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
 func dataFlag(cmd *cobra.Command) *string {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/testnet/report"
+	"kestrelgrid.example/assay/internal/lab/testnet/report"
 )
 
 func init() { root.AddCommand(checkCommand()) }

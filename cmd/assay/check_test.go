@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"kestrelgrid.example/assay/internal/testnet/history"
-	"kestrelgrid.example/assay/internal/testnet/history/historytest"
-	"kestrelgrid.example/assay/internal/testnet/report"
-	"kestrelgrid.example/assay/internal/testnet/scenario"
+	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/testnet/history/historytest"
+	"kestrelgrid.example/assay/internal/lab/testnet/report"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 )
 
 func TestCheckCommandPrintsTheReportOfARunFolder(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/weights"
+	"kestrelgrid.example/assay/internal/operator/weights"
 )
 
 func init() { root.AddCommand(committeeCommand()) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/explain"
+	"kestrelgrid.example/assay/internal/record/explain"
 )
 
 func init() { root.AddCommand(explainCommand()) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/explorer"
+	"kestrelgrid.example/assay/internal/record/explorer"
 )
 
 func init() { root.AddCommand(exploreCommand()) }

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"kestrelgrid.example/assay/internal/backup"
-	"kestrelgrid.example/assay/internal/disk"
-	"kestrelgrid.example/assay/internal/headroom"
+	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

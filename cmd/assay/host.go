@@ -17,11 +17,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/host/monitor"
-	"kestrelgrid.example/assay/internal/keys"
-	"kestrelgrid.example/assay/internal/listen"
+	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/listen"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/disk"
 	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

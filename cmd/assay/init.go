@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/backup"
-	"kestrelgrid.example/assay/internal/enrol"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/weights"
+	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/operator/enrol"
+	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

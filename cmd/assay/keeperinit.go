@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/enrol"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/operator/enrol"
+	"kestrelgrid.example/assay/internal/operator/setup"
 )
 
 func keeperInitCommand() *cobra.Command {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/enrol"
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/pki"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/operator/enrol"
+	"kestrelgrid.example/assay/internal/operator/setup"
 )
 
 type keepersFlags struct {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/testnet/observer"
-	"kestrelgrid.example/assay/internal/testnet/scenario"
+	"kestrelgrid.example/assay/internal/lab/testnet/observer"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 )
 
 func init() {

@@ -12,11 +12,11 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/weights"
+	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/spool"
+	"kestrelgrid.example/assay/internal/support/spool"
 )
 
 // flushLimit is how long a service that has ended waits for the reader of each of its outputs.

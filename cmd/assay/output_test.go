@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"testing"
 
-	"kestrelgrid.example/assay/internal/buildtest"
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/pki"
-	"kestrelgrid.example/assay/internal/testnet/run"
+	"kestrelgrid.example/assay/internal/lab/buildtest"
+	"kestrelgrid.example/assay/internal/lab/testnet/run"
 )
 
 // unreadPipe returns the writing end of a pipe that is full, or whose reader has gone.

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/weights"
+	"kestrelgrid.example/assay/internal/operator/weights"
 )
 
 // jsonFlag gives a reading command its --json flag.

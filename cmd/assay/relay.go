@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/keys"
+	"kestrelgrid.example/assay/internal/operator/keys"
 	"kestrelgrid.example/assay/internal/relay"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/headroom"
-	"kestrelgrid.example/assay/internal/results"
+	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/support/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/testnet/report"
-	"kestrelgrid.example/assay/internal/testnet/run"
-	"kestrelgrid.example/assay/internal/testnet/scenario"
+	"kestrelgrid.example/assay/internal/lab/testnet/report"
+	"kestrelgrid.example/assay/internal/lab/testnet/run"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 )
 
 func init() { root.AddCommand(runCommand()) }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/testnet/scenario"
-	"kestrelgrid.example/assay/internal/testnet/soak"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/lab/testnet/soak"
 )
 
 // maxLoad bounds --load.

@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/testnet/scenario"
-	"kestrelgrid.example/assay/internal/testnet/stage"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/lab/testnet/stage"
+	"kestrelgrid.example/assay/internal/operator/setup"
 )
 
 func init() {

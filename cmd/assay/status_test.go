@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"kestrelgrid.example/assay/internal/disk/memdisk"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/weights"
+	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/protocol"
 )
 

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/explain"
-	"kestrelgrid.example/assay/internal/textfile"
+	"kestrelgrid.example/assay/internal/record/explain"
+	"kestrelgrid.example/assay/internal/support/textfile"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )

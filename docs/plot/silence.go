@@ -13,7 +13,7 @@ import (
 	"gonum.org/v1/plot/plotutil"
 )
 
-// run is one line of experiments/silence/point.sh.
+// run is one line of bench/silence/point.sh.
 type run struct {
 	build, slow string
 	point       plotter.XY

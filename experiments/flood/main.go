@@ -25,8 +25,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/pki"
-	"kestrelgrid.example/assay/internal/serve/flood"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/lab/flood"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

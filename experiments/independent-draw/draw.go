@@ -13,7 +13,7 @@ import (
 	"math/bits"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 // Draw is every committee of one seal.

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )

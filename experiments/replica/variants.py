@@ -35,14 +35,14 @@ DOWNTIME = [
 ]
 
 GROUPS: dict[str, tuple[str, dict[str, list[Edit]]]] = {
-    "burst": ("./internal/replica -run NONE -bench Burst -benchtime 2x -count 5", {
+    "burst": ("./internal/consensus/replica -run NONE -bench Burst -benchtime 2x -count 5", {
         "kept": [],
         "an fsync a write": [("replica/storage.go", "err := w.store(log);", "err := errors.Join(w.store(log), log.Sync());")],
         "a message a proposal": [("replica/runner.go", "size < maxMessageBytes;", "count < 1;")],
         "one append in flight": [("replica/node.go", "maxInflightCount  = 1024", "maxInflightCount = 1")],
         "4 MiB in flight": [("replica/node.go", "maxInflightBytes  = 32 << 20", "maxInflightBytes = 4 << 20")],
     }),
-    "links": ("./internal/replica -run NONE -bench Links -benchtime 1x", {
+    "links": ("./internal/consensus/replica -run NONE -bench Links -benchtime 1x", {
         "kept": [],
         "no window": [NO_WINDOW],
         "one backlog for large proposals": [("replica/copies.go", "&n.intake.copied", "&n.intake.own")],
@@ -50,13 +50,13 @@ GROUPS: dict[str, tuple[str, dict[str, list[Edit]]]] = {
         "every entry whole": [WHOLE, LEADER_ONLY],
         "a name for the proposer only": [PROPOSER_ONLY, LEADER_ONLY],
     }),
-    "outage": ("./internal/replica -run NONE -bench Outage -benchtime 200x", {
+    "outage": ("./internal/consensus/replica -run NONE -bench Outage -benchtime 200x", {
         "kept": [],
         "trust every disk": [TRUST],
         "random timeouts": [NO_STAGGER, RANDOM],
         "equal timeouts": [NO_STAGGER],
     }),
-    "downtime": ("./internal/sim -run Schedules -v -schedules 1000", {
+    "downtime": ("./internal/lab/sim -run Schedules -v -schedules 1000", {
         "kept": DOWNTIME,
         "trust every disk": DOWNTIME + [TRUST],
     }),

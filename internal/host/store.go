@@ -6,7 +6,7 @@ import (
 	"errors"
 	"io/fs"
 
-	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/puzzle"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/peer"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/operator/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -9,10 +9,10 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/canon"
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/relay/envelope"
-	"kestrelgrid.example/assay/internal/relay/marks"
+	"kestrelgrid.example/assay/internal/support/canon"
+	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/marks"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

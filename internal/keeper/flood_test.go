@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/pki"
-	"kestrelgrid.example/assay/internal/serve/flood"
+	"kestrelgrid.example/assay/internal/lab/flood"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
-	"kestrelgrid.example/assay/internal/replica"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/operator/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

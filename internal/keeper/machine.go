@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrelgrid.example/assay/internal/archive"
-	"kestrelgrid.example/assay/internal/peer"
-	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"kestrelgrid.example/assay/internal/proofs"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/storage/proofs"
 )
 
 const (

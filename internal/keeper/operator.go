@@ -7,8 +7,8 @@ import (
 	"errors"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/keys"
-	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/operator/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -3,8 +3,8 @@ package keeper
 import (
 	"context"
 
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
-	"kestrelgrid.example/assay/internal/replica"
 )
 
 // Replica is the replicated log as a keeper uses it. [replica.Runner] is the

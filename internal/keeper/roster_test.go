@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/keys"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/pki"
+	"kestrelgrid.example/assay/internal/operator/keys"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"

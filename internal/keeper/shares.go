@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/peer"
+	"kestrelgrid.example/assay/internal/consensus/peer"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"kestrelgrid.example/assay/internal/canon"
-	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -7,10 +7,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"kestrelgrid.example/assay/internal/enrol"
-	"kestrelgrid.example/assay/internal/keys"
-	"kestrelgrid.example/assay/internal/pki"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/operator/enrol"
+	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/operator/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )

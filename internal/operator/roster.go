@@ -11,10 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/enrol"
-	"kestrelgrid.example/assay/internal/keys"
-	"kestrelgrid.example/assay/internal/pki"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/operator/enrol"
+	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/operator/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/internal/relay/marks"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/wire/marks"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"

@@ -11,9 +11,9 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/relay/envelope"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

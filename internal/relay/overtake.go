@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 )
 
 // A keeper that is short of cores can be ready and yet answer late. Its posts would wait until their hosts

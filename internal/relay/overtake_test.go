@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 )
 
 func TestOnlyAKeeperThatAMajorityOvertakesLosesItsBatches(t *testing.T) {

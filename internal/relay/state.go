@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"kestrelgrid.example/assay/internal/relay/marks"
+	"kestrelgrid.example/assay/internal/wire/marks"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

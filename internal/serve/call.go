@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/listen"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/support/listen"
 )
 
 var errNoRoom = Overloaded(time.Second, "this server has no room for more calls, or for more of this client's")

@@ -4,8 +4,8 @@ import (
 	"context"
 	"net"
 
-	"kestrelgrid.example/assay/internal/listen"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/support/listen"
 )
 
 // listener gives each connection a client in the server's memory.

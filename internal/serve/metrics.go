@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kestrelgrid.example/assay/internal/serve/admit"
-	"kestrelgrid.example/assay/internal/spool"
+	"kestrelgrid.example/assay/internal/support/spool"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

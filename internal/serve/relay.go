@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"kestrelgrid.example/assay/internal/relay/envelope"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 

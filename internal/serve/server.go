@@ -14,10 +14,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kestrelgrid.example/assay/internal/frames"
-	"kestrelgrid.example/assay/internal/headroom"
-	"kestrelgrid.example/assay/internal/listen"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/support/headroom"
+	"kestrelgrid.example/assay/internal/support/listen"
+	"kestrelgrid.example/assay/internal/wire/frames"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 

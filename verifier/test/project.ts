@@ -51,7 +51,7 @@ export function assay(...args: string[]) {
 
 /** Unpacks one of the archives of what a release stored. */
 export function unpackReleased(format: number, archive: string, folder: string): void {
-  const zip = readFileSync(join(ROOT, "internal/upgrade/testdata", `format-${format}`, archive));
+  const zip = readFileSync(join(ROOT, "internal/lab/upgrade/testdata", `format-${format}`, archive));
   for (const [name, bytes] of Object.entries(unzipSync(zip, { filter: (file) => !file.name.endsWith("/") }))) {
     mkdirSync(dirname(join(folder, name)), { recursive: true });
     writeFileSync(join(folder, name), bytes);

@@ -42,7 +42,7 @@ for (const format of FIXTURES.keys()) {
 
 test("released networks verify across an upgrade in each phase, after a short stop and a long one", () => {
   const upgraded = join(folder, "upgraded");
-  const made = go("test", "./internal/upgrade", "-count=1", "-run", "OpenEpochFinishes", "-exports", upgraded);
+  const made = go("test", "./internal/lab/upgrade", "-count=1", "-run", "OpenEpochFinishes", "-exports", upgraded);
   assert.equal(made.status, 0, made.stdout + made.stderr);
   for (const [format, fixtures] of FIXTURES) {
     const networks = join(upgraded, `format-${format}`);

@@ -14,9 +14,9 @@ import (
 
 	"kestrelgrid.example/assay/bench/checks"
 	"kestrelgrid.example/assay/bench/comet"
-	"kestrelgrid.example/assay/internal/testnet/report"
-	"kestrelgrid.example/assay/internal/testnet/run"
-	"kestrelgrid.example/assay/internal/testnet/scenario"
+	"kestrelgrid.example/assay/internal/lab/testnet/report"
+	"kestrelgrid.example/assay/internal/lab/testnet/run"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )

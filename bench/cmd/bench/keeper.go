@@ -14,11 +14,11 @@ import (
 
 	"kestrelgrid.example/assay/bench/comet"
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
-	"kestrelgrid.example/assay/internal/keys"
-	"kestrelgrid.example/assay/internal/replica"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/protocol"
 )
 

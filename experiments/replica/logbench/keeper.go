@@ -18,11 +18,11 @@ import (
 	"syscall"
 	"time"
 
-	"kestrelgrid.example/assay/internal/disk"
-	"kestrelgrid.example/assay/internal/peer"
-	"kestrelgrid.example/assay/internal/pki"
-	"kestrelgrid.example/assay/internal/replica"
-	"kestrelgrid.example/assay/internal/wal"
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
 const (

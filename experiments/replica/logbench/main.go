@@ -22,10 +22,10 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/internal/disk"
-	"kestrelgrid.example/assay/internal/pki"
-	"kestrelgrid.example/assay/internal/replica"
-	"kestrelgrid.example/assay/internal/wal"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
 var ids = []uint64{1, 2, 3, 4, 5}

@@ -13,9 +13,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"kestrelgrid.example/assay/experiments/storage/gauge"
-	"kestrelgrid.example/assay/internal/archive"
-	"kestrelgrid.example/assay/internal/disk"
-	"kestrelgrid.example/assay/internal/wal"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
 var openings = flag.Int("openings", 100000, "openings of 20 KB to archive")

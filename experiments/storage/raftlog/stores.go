@@ -12,8 +12,8 @@ import (
 
 	"kestrelgrid.example/assay/experiments/storage/gauge"
 	"kestrelgrid.example/assay/experiments/storage/lsm"
-	"kestrelgrid.example/assay/internal/disk"
-	"kestrelgrid.example/assay/internal/wal"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
 // store is the part of Raft's storage that costs time.

@@ -10,8 +10,8 @@ import (
 
 	"kestrelgrid.example/assay/experiments/storage/gauge"
 	"kestrelgrid.example/assay/experiments/storage/lsm"
-	"kestrelgrid.example/assay/internal/archive"
-	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
 // store writes each epoch atomically and durably.

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrelgrid.example/assay/internal/host"
-	"kestrelgrid.example/assay/internal/spool"
+	"kestrelgrid.example/assay/internal/support/spool"
 )
 
 // Source is the part of a host that can be watched.

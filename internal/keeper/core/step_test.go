@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/disk/memdisk"
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/replica"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

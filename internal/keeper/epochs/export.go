@@ -3,7 +3,7 @@ package epochs
 import (
 	"iter"
 
-	"kestrelgrid.example/assay/internal/archive"
+	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -5,8 +5,8 @@ import (
 	"io/fs"
 	"iter"
 
-	"kestrelgrid.example/assay/internal/archive"
-	"kestrelgrid.example/assay/internal/proofs"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

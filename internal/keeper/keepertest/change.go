@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/enrol"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/operator/enrol"
+	"kestrelgrid.example/assay/internal/operator/setup"
 )
 
 // AsOperator returns the network's operator.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/peer"
+	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"

@@ -12,11 +12,11 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/disk"
-	"kestrelgrid.example/assay/internal/disk/memdisk"
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/pki"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/disk"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 // openPlaceDivisor is the part of all places that goes by score alone, so that

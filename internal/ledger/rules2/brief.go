@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"kestrelgrid.example/assay/internal/canon"
+	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )

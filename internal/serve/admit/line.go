@@ -4,7 +4,7 @@ package admit
 import (
 	"container/list"
 
-	"kestrelgrid.example/assay/internal/listen"
+	"kestrelgrid.example/assay/internal/support/listen"
 )
 
 // Source is where a request comes from.

@@ -1,0 +1,102 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/support/listen"
+)
+
+// Serve accepts members' connections on a plain TCP listener until ctx ends,
+// when it returns nil, or the listener fails. It then closes the Transport.
+func (t *Transport) Serve(ctx context.Context, listener net.Listener) error {
+	defer t.Close()
+	config := t.config.Identity.PeerServerConfig(func(id uint64) bool { return t.member(id) != nil })
+	config.NextProtos = []string{httpProtocol}
+	server := &http.Server{
+		Handler:           http.HandlerFunc(t.serveHTTP),
+		TLSConfig:         config,
+		ReadHeaderTimeout: dialTimeout, // bounds the handshake too
+		IdleTimeout:       2 * silence,
+		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelDebug),
+		TLSNextProto:      map[string]func(*http.Server, *tls.Conn, http.Handler){},
+	}
+	for _, kind := range t.laneKinds() {
+		config.NextProtos = append(config.NextProtos, kind.protocol)
+		server.TLSNextProto[kind.protocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) { t.receive(conn, kind) }
+	}
+	// Only strangers count against the limit: a member is exempt once its handshake is done.
+	return listen.Serve(ctx, server, listener, listen.Limit(listen.Few))
+}
+
+// admit returns the member behind a connection, or nil. Close waits for an
+// admitted caller until it calls t.workers.Done.
+func (t *Transport) admit(state tls.ConnectionState) *member {
+	id, err := pki.PeerID(state)
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if err != nil || t.members[id] == nil {
+		return nil
+	}
+	t.workers.Add(1)
+	return t.members[id]
+}
+
+// reception is the one connection from which a member's lane is being read.
+type reception struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+// receive delivers a lane's messages until the connection fails or is replaced.
+func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
+	m := t.admit(conn.ConnectionState())
+	if m == nil {
+		return
+	}
+	defer t.workers.Done()
+	listen.Exempt(conn)
+	ctx, cancel := context.WithCancel(m.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { abort(conn) })
+	go sendPulses(ctx, conn)
+
+	current := &reception{cancel: cancel, done: make(chan struct{})}
+	defer close(current.done)
+	if old, ok := m.inbound.Swap(kind, current); ok {
+		old.(*reception).cancel()
+		<-old.(*reception).done
+	}
+	deliver := t.config.Deliver
+	if kind.proofs {
+		deliver = t.config.DeliverProofs
+	}
+	in := bufio.NewReaderSize(conn, bufferBytes)
+	for {
+		message, err := readFrame(in, kind.maxMessage)
+		if err != nil || ctx.Err() != nil {
+			t.config.Logger.Debug("peer's lane closed", "peer", m.id, "lane", kind.protocol, "error", err)
+			return
+		}
+		deliver(m.id, message)
+	}
+}
+
+func sendPulses(ctx context.Context, conn *tls.Conn) {
+	for {
+		if _, err := conn.Write([]byte{0}); err != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pulse):
+		}
+	}
+}

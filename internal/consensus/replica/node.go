@@ -1,0 +1,427 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/storage/wal"
+)
+
+// TickInterval is how often a Node's Tick must be called. Timeouts count
+// ticks, not time, so a keeper that was stalled does not blame the others.
+const TickInterval = 50 * time.Millisecond
+
+const (
+	heartbeatTicks = 2
+	beatTicks      = 4
+	liveTicks      = 20 // a keeper heard from within this many ticks is live
+	// A keeper halts after this long without a write finishing, which bounds
+	// the writes that can pile up.
+	deadDiskTicks = 6000
+
+	maxMessageBytes   = 1 << 20
+	maxInflightCount  = 1024
+	maxInflightBytes  = 32 << 20
+	maxApplyingBytes  = 16 << 20
+	maxUnappliedBytes = 256 << 20 // past this the leader drops proposals
+)
+
+// NodeConfig is what a Node needs.
+type NodeConfig struct {
+	ID uint64
+	// Members are the keepers named outside the data folder. The log decides
+	// who votes; these only tell a lone keeper from one whose disk is old.
+	Members []uint64
+	Log     *wal.Log
+	Clock   Clock
+	// Seed must differ at every start of every keeper.
+	Seed   [32]byte
+	Logger *slog.Logger
+}
+
+// Output is the work that a Node wants done.
+type Output struct {
+	// Messages are to be sent at once.
+	Messages []Message
+	// Writes go to Persist, in order, and then to Node.Written.
+	Writes []Write
+	// Batches are Run, in order, and then go to Node.Applied.
+	Batches []Batch
+	// Transfer, if any, is Run and then goes to Node.Transferred.
+	Transfer *Transfer
+	// Reads up to ReadsFailed have failed, unless they are up to ReadsDone.
+	// Neither number ever falls.
+	ReadsDone, ReadsFailed uint64
+}
+
+// Node is one keeper's part of the replicated log, as a deterministic state
+// machine. Its methods are inputs, and Output says what to do about them. It
+// is not safe for concurrent use.
+type Node struct {
+	cfg  NodeConfig
+	raft *raft.RawNode
+	rand *rand.Rand
+	out  Output
+	err  error // why the node halted
+
+	ticks int64
+	self  *link
+	links []*link // sorted by ID, self included
+
+	// What Raft last reported.
+	hard   *pb.HardState
+	role   raft.StateType
+	leader uint64
+
+	members []membership // since the last snapshot, oldest first
+	applied uint64
+	stamp   int64 // no earlier than any stamp in the log
+
+	disk        DiskEnd
+	writing     int   // writes handed out and not yet durable
+	writtenTick int64 // when the disk last made progress or was idle
+
+	election  election
+	progress  progress
+	intake    intake
+	filling   filling
+	reads     reads
+	snapshots snapshots
+	time      recordTime
+}
+
+// NewNode starts a node on a log, which is empty if the keeper is new or has
+// lost its disk.
+func NewNode(cfg NodeConfig) (n *Node, err error) {
+	if !slices.Contains(cfg.Members, cfg.ID) {
+		return nil, fmt.Errorf("keeper %d is not one of the keepers %v", cfg.ID, cfg.Members)
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	n = &Node{cfg: cfg, rand: rand.New(rand.NewChaCha8(cfg.Seed))}
+	n.self = n.link(cfg.ID)
+	n.self.incarnation = n.rand.Uint64() | 1
+	if err := n.load(); err != nil {
+		return nil, err
+	}
+	n.election = election{idle: electionTicks - hurryTicks, ledTerm: n.hard.GetTerm()}
+	n.raft, err = raft.NewRawNode(&raft.Config{
+		ID:      cfg.ID,
+		Storage: cfg.Log,
+		Applied: n.members[0].index, // the log may keep entries from before its snapshot
+		Logger:  raftLogger{},
+		// Raft's clock runs only on a leader, where it sends heartbeats and
+		// times a handover. Elections are timed in election.go.
+		HeartbeatTick:             heartbeatTicks,
+		ElectionTick:              electionTicks,
+		PreVote:                   true,
+		StepDownOnRemoval:         true,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxInflightMsgs:           maxInflightCount,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxUncommittedEntriesSize: maxUnappliedBytes,
+	})
+	return n, err
+}
+
+func (n *Node) load() error {
+	log := n.cfg.Log
+	switch meta := string(log.Meta()); meta {
+	case "":
+	case metaWhole:
+		n.self.standing = restarted
+	default:
+		return fmt.Errorf("the log has the unknown mark %q", meta)
+	}
+	snapshot, err := log.Snapshot()
+	if err != nil {
+		return err
+	}
+	if n.hard, _, err = log.InitialState(); err != nil {
+		return err
+	}
+	n.resetMembers(snapshot)
+	n.out.Batches = append(n.out.Batches, Batch{snapshot: snapshot})
+	n.disk, err = readDiskEnd(log, snapshot)
+	n.stamp = n.disk.Stamp
+	return err
+}
+
+// Output returns the work that has gathered since the last call. After an
+// error the node has halted and must not be used.
+func (n *Node) Output() (Output, error) {
+	out := n.out
+	n.out = Output{}
+	out.ReadsDone, out.ReadsFailed = n.reads.done, n.reads.failed
+	return out, n.err
+}
+
+// Tick tells the node that TickInterval has passed.
+func (n *Node) Tick() {
+	n.input(func() {
+		n.ticks++
+		n.self.heardTick = n.ticks
+		if n.writing == 0 {
+			n.writtenTick = n.ticks
+		} else if n.ticks-n.writtenTick > deadDiskTicks {
+			n.err = fmt.Errorf("the disk has finished no write for %v", deadDiskTicks*TickInterval)
+		}
+		_, n.time.agreed = n.readClocks()
+		n.time.tripMs = n.roundTripMs()
+		n.tickProgress()
+		if n.ticks%beatTicks == 1 {
+			n.sendBeats()
+		}
+		if n.role == raft.StateLeader {
+			n.raft.Tick()
+			n.proposeRejoins()
+			n.retrySnapshots()
+			n.checkLeadership()
+		} else {
+			n.tickElection()
+		}
+		n.fadeSlack()
+		n.tickCopies()
+		n.tickReads()
+	})
+}
+
+// Step takes a message from another keeper.
+func (n *Node) Step(m Message) {
+	n.input(func() {
+		from := n.link(m.From)
+		if from == n.self {
+			return
+		}
+		n.hear(from, m)
+		if m.kind == kindCopy { // it is meant for any run of any keeper
+			n.takeCopy(from, m.copy)
+			return
+		}
+		if m.receiver != n.self.incarnation {
+			return
+		}
+		switch m.kind {
+		case kindBeat:
+			n.takeBeat(from, m.beat)
+		case kindMembers:
+			n.steer(m.members)
+		case kindRaft:
+			n.route(from, m.standing, m.raft)
+		}
+	})
+}
+
+// Propose offers data for the log, through the leader. Success promises
+// nothing: the caller sees its data applied, or proposes it again.
+func (n *Node) Propose(data []byte) error {
+	proposal, err := newProposal(data)
+	if err != nil {
+		return err
+	}
+	if n.leader == raft.None {
+		return ErrNoLeader
+	}
+	n.propose([]*pb.Entry{proposal})
+	return nil
+}
+
+func (n *Node) propose(proposals []*pb.Entry) {
+	if n.leader == raft.None {
+		return
+	}
+	n.input(func() {
+		leading := n.leader == n.cfg.ID
+		var small []*pb.Entry
+		for _, p := range proposals {
+			switch {
+			case !isLarge(p):
+				small = append(small, p)
+			case n.isUnderWay(p):
+			case leading:
+				n.hold(&n.intake.own, copyName{}, p)
+			default:
+				n.sendCopies(p)
+			}
+		}
+		if leading {
+			n.hold(&n.intake.small, copyName{}, small...)
+		} else if len(small) > 0 {
+			n.append(small) // Raft passes them on to the leader
+		}
+	})
+}
+
+// Written reports that writes are durable.
+func (n *Node) Written(writes []Write) {
+	for _, w := range writes {
+		n.input(func() {
+			n.writing--
+			n.writtenTick = n.ticks
+			n.disk.extend(w)
+			if w.install != nil {
+				n.snapshots.installing--
+				n.out.Batches = append(n.out.Batches, Batch{snapshot: w.install})
+			}
+			if w.whole {
+				n.becomeCurrent()
+			}
+			for _, m := range w.local {
+				n.step(m)
+			}
+		})
+		for _, reply := range w.replies {
+			if reply.To == n.cfg.ID {
+				n.input(func() { n.route(n.self, reply.standing, reply.raft) })
+			} else {
+				n.out.Messages = append(n.out.Messages, reply)
+			}
+		}
+	}
+}
+
+// Applied reports that the Machine has taken a batch.
+func (n *Node) Applied(b Batch) {
+	n.input(func() {
+		n.applied, n.progress.appliedTick = b.lastIndex(), n.ticks
+		for _, m := range b.local {
+			n.step(m)
+		}
+		n.finishReads()
+		n.compactIfApplied()
+	})
+}
+
+// input runs one input and then drains Raft, so that the next input sees
+// current state and every message is addressed at the moment it is made.
+// Raft reports a failed read or a broken invariant by panicking; that halts
+// the node with the reason.
+func (n *Node) input(act func()) {
+	if n.err != nil {
+		return
+	}
+	defer func() {
+		if r := recover(); r != nil {
+			cause, ok := r.(error)
+			if !ok {
+				cause = errors.New(fmt.Sprint(r))
+			}
+			n.err = fmt.Errorf("the replicated log halted: %w", cause)
+		}
+	}()
+	act()
+	n.drain()
+	n.stampHeld()
+}
+
+// step passes a message to Raft. Raft refuses only what the network might as
+// well have lost.
+func (n *Node) step(m *pb.Message) {
+	if err := n.raft.Step(m); err != nil {
+		n.cfg.Logger.Debug("dropped a message", "type", m.GetType(), "from", m.GetFrom(), "reason", err)
+	}
+}
+
+func (n *Node) drain() {
+	for n.err == nil && n.raft.HasReady() {
+		ready := n.raft.Ready()
+		before := n.hard
+		if ready.HardState != nil {
+			n.hard = ready.HardState
+		}
+		newTerm := n.hard.GetTerm() != before.GetTerm()
+		if ready.SoftState != nil {
+			n.changeRole(ready.RaftState, ready.Lead)
+		}
+		if n.role == raft.StateLeader && len(ready.Entries) > 0 {
+			n.noteAppended(ready.Entries[len(ready.Entries)-1])
+		}
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgStorageAppend:
+				n.queueAppend(m, newTerm || n.hard.GetVote() != before.GetVote())
+			case pb.MsgStorageApply:
+				n.queueApply(m)
+			default:
+				n.sendRaft(m)
+			}
+		}
+		for _, read := range ready.ReadStates {
+			n.confirmRead(read)
+		}
+	}
+}
+
+func (n *Node) queueAppend(m *pb.Message, promise bool) {
+	w := Write{promise: promise, install: m.GetSnapshot(), entries: m.GetEntries()}
+	if w.install != nil {
+		n.acceptSnapshot(w.install)
+	}
+	for _, e := range w.entries {
+		if entry, ok := proposalOf(e); ok {
+			n.stamp = max(n.stamp, entry.Stamp)
+		}
+	}
+	for _, r := range m.GetResponses() {
+		if r.GetType() == pb.MsgStorageAppendResp {
+			w.local = append(w.local, r)
+		} else {
+			w.replies = append(w.replies, n.address(r.GetTo(), Message{kind: kindRaft, raft: r}))
+		}
+	}
+	if promise || len(w.local)+len(w.replies) > 0 {
+		n.queueWrite(w)
+	}
+}
+
+func (n *Node) queueWrite(w Write) {
+	w.hard = n.hard
+	n.writing++
+	n.out.Writes = append(n.out.Writes, w)
+}
+
+// queueApply acts on the entries that concern the log itself before the
+// Machine sees the rest. All of them are committed and durable here.
+func (n *Node) queueApply(m *pb.Message) {
+	for _, e := range m.GetEntries() {
+		n.err = cmp.Or(n.err, checkFormat(e))
+		if e.GetType() == pb.EntryConfChangeV2 {
+			n.err = cmp.Or(n.err, n.applyMembers(e))
+		} else if incarnation, ok := rejoinOf(e); ok && incarnation == n.self.incarnation {
+			n.rejoin()
+		}
+	}
+	// One entry a batch, so that keepers which are busy with the same entry report the same progress.
+	for _, e := range m.GetEntries() {
+		n.out.Batches = append(n.out.Batches, Batch{entry: e})
+	}
+	n.out.Batches[len(n.out.Batches)-1].local = m.GetResponses()
+}
+
+// raftLogger is silent, as the node logs what matters itself. Its fatal
+// reports panic, which halts the node.
+type raftLogger struct{}
+
+func (raftLogger) Debug(...any)              {}
+func (raftLogger) Debugf(string, ...any)     {}
+func (raftLogger) Info(...any)               {}
+func (raftLogger) Infof(string, ...any)      {}
+func (raftLogger) Warning(...any)            {}
+func (raftLogger) Warningf(string, ...any)   {}
+func (raftLogger) Error(...any)              {}
+func (raftLogger) Errorf(string, ...any)     {}
+func (raftLogger) Fatal(v ...any)            { panic(fmt.Sprint(v...)) }
+func (raftLogger) Fatalf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }
+func (raftLogger) Panic(v ...any)            { panic(fmt.Sprint(v...)) }
+func (raftLogger) Panicf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }

@@ -1,0 +1,338 @@
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"iter"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/storage/wal"
+)
+
+const (
+	// maxQueuedBytes bounds the proposals that wait to enter the node.
+	maxQueuedBytes = 128 << 20
+	// frozenMs without a tick mean that the node itself hangs, as it does on a read of a hung disk.
+	frozenMs = 5000
+)
+
+// Config is what a Runner needs.
+type Config struct {
+	ID uint64
+	// Members are the keepers named outside the data folder; see NodeConfig.
+	Members []uint64
+	// Log is the Runner's to write until Run returns.
+	Log     *wal.Log
+	Machine Machine
+	// ReadAhead, if set, does the part of the Machine's work on an entry that need not wait
+	// for earlier ones. It runs beside Apply and Restore, and on several entries at once.
+	ReadAhead func(Entry) any
+	// Send carries a message to another keeper's Deliver, or drops it. It
+	// must not block. It may keep data, but not modify it.
+	Send func(to uint64, data []byte, urgent bool)
+	// Clock is the wall clock; time.Now if nil.
+	Clock  func() time.Time
+	Logger *slog.Logger
+}
+
+// Runner drives a Node in a real process. Disk writes, the Machine and
+// snapshot transfers each have a goroutine, so none delays a heartbeat.
+// All methods are safe for concurrent use. Apply may call those that do not
+// wait for it, which leaves out Barrier and ChangeMembers.
+type Runner struct {
+	cfg   Config
+	start time.Time
+
+	mu       sync.Mutex // guards the node and the rounds
+	node     *Node
+	rounds   []*round
+	stopped  bool
+	halt     chan error
+	finished chan struct{}
+
+	// Clients reach the node only through queues and the view, so that
+	// thousands of them never stand between it and a heartbeat.
+	proposals   *queue[*pb.Entry]
+	queuedBytes atomic.Int64
+	nextRound   atomic.Pointer[round]
+	reads       *queue[*round]
+	view        atomic.Pointer[view]
+	commit      atomic.Uint64
+	applied     atomic.Uint64
+
+	writes    *queue[Write]
+	batches   *queue[Batch]
+	transfers *queue[*Transfer]
+}
+
+// view is the node's slowly changing state, published for any goroutine.
+type view struct {
+	status        Status
+	madeMs        int64 // by the monotonic clock
+	offsetMs      int64 // record time less the monotonic clock
+	leaderChanged chan struct{}
+}
+
+// NewRunner reads the log's state. Nothing happens until Run.
+func NewRunner(cfg Config) (*Runner, error) {
+	if cfg.Clock == nil {
+		cfg.Clock = time.Now
+	}
+	r := &Runner{
+		cfg: cfg, start: time.Now(), halt: make(chan error, 1), finished: make(chan struct{}),
+		proposals: newQueue[*pb.Entry](), reads: newQueue[*round](),
+		writes: newQueue[Write](), batches: newQueue[Batch](), transfers: newQueue[*Transfer](),
+	}
+	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Log: cfg.Log, Logger: cfg.Logger}
+	nodeConfig.Clock = func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() }
+	rand.Read(nodeConfig.Seed[:])
+	var err error
+	if r.node, err = NewNode(nodeConfig); err != nil {
+		return nil, err
+	}
+	r.view.Store(&view{leaderChanged: make(chan struct{})})
+	r.publish()
+	return r, nil
+}
+
+func (r *Runner) monoMs() int64 { return time.Since(r.start).Milliseconds() }
+
+// Run keeps the log until ctx ends, and then returns nil. If the keeper must
+// halt, as after a failed fsync, a full disk or damage, it returns the reason.
+func (r *Runner) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.tick(ctx) })
+	group.Go(func() error { return r.proposals.serve(ctx, r.forward) })
+	group.Go(func() error { return r.reads.serve(ctx, r.startRounds) })
+	group.Go(func() error { return r.writes.serve(ctx, r.persist) })
+	ahead := make(chan Batch, batchesAhead)
+	group.Go(func() error { return r.readAhead(ctx, ahead) })
+	group.Go(func() error { return r.apply(ctx, ahead) })
+	group.Go(func() error {
+		return r.transfers.serve(ctx, func(transfers []*Transfer) error {
+			for _, t := range transfers {
+				err := t.Run(ctx, r.cfg.Machine)
+				r.with(func(n *Node) { n.Transferred(t, err) })
+			}
+			return nil
+		})
+	})
+	return group.Wait()
+}
+
+func (r *Runner) tick(ctx context.Context) error {
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.stopped = true
+		close(r.finished)
+	}()
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		r.with(func(n *Node) {
+			n.Tick()
+			r.publish()
+		})
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-r.halt:
+			return err
+		case <-ticker.C:
+		}
+	}
+}
+
+func (r *Runner) persist(writes []Write) error {
+	if err := Persist(r.cfg.Log, writes); err != nil {
+		return err
+	}
+	r.with(func(n *Node) { n.Written(writes) })
+	return nil
+}
+
+// with gives the node an input and hands out the work that results.
+func (r *Runner) with(input func(*Node)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stopped {
+		return
+	}
+	input(r.node)
+	if err := r.flush(); err != nil {
+		r.stopped = true
+		r.halt <- err
+	}
+}
+
+func (r *Runner) flush() error {
+	out, err := r.node.Output()
+	if err != nil {
+		return err
+	}
+	r.commit.Store(r.node.hard.GetCommit())
+	r.applied.Store(r.node.applied)
+	if s := &r.view.Load().status; s.Leader != r.node.leader || s.Recovering != (r.node.self.standing < current) {
+		r.publish()
+	}
+	r.writes.push(out.Writes...)
+	r.batches.push(out.Batches...)
+	if out.Transfer != nil {
+		r.transfers.push(out.Transfer)
+	}
+	r.finishRounds(out)
+	for _, m := range out.Messages {
+		data, err := m.Encode()
+		if err != nil {
+			return err
+		}
+		r.cfg.Send(m.To, data, m.Urgent())
+	}
+	return nil
+}
+
+func (r *Runner) publish() {
+	old := r.view.Load()
+	mono := r.monoMs()
+	next := &view{status: r.node.Status(), madeMs: mono, offsetMs: r.node.Now() - mono, leaderChanged: old.leaderChanged}
+	if next.status.Leader != old.status.Leader || next.status.Leader != 0 && next.status.Term != old.status.Term {
+		next.leaderChanged = make(chan struct{})
+		defer close(old.leaderChanged)
+	}
+	r.view.Store(next)
+}
+
+// Deliver takes a message that another keeper's Send produced. It keeps no
+// reference to data.
+func (r *Runner) Deliver(from uint64, data []byte) {
+	m, err := DecodeMessage(from, r.cfg.ID, data)
+	if err != nil {
+		r.node.cfg.Logger.Warn("dropped a message", "from", from, "reason", err)
+		return
+	}
+	r.with(func(n *Node) { n.Step(m) })
+}
+
+// Propose copies data and offers it for the log, without waiting. Success
+// promises nothing: the caller sees its data applied, or proposes it again.
+func (r *Runner) Propose(data []byte) error {
+	if r.isFinished() {
+		return ErrStopped
+	}
+	if r.view.Load().status.Leader == 0 {
+		return ErrNoLeader
+	}
+	proposal, err := newProposal(data)
+	if err != nil {
+		return err
+	}
+	if size := int64(len(proposal.Data)); r.queuedBytes.Add(size) > maxQueuedBytes {
+		r.queuedBytes.Add(-size)
+		return ErrOverloaded
+	}
+	r.proposals.push(proposal)
+	return nil
+}
+
+// forward gives the node the waiting proposals, a message's worth at a time.
+func (r *Runner) forward(proposals []*pb.Entry) error {
+	for len(proposals) > 0 {
+		count, size := 0, 0
+		for ; count < len(proposals) && size < maxMessageBytes; count++ {
+			size += len(proposals[count].Data)
+		}
+		r.with(func(n *Node) { n.propose(proposals[:count:count]) })
+		r.queuedBytes.Add(-int64(size))
+		proposals = proposals[count:]
+	}
+	return nil
+}
+
+func (r *Runner) isFinished() bool {
+	select {
+	case <-r.finished:
+		return true
+	default:
+		return false
+	}
+}
+
+// Compact replaces the entries up to index, which Apply has been given, with
+// the Machine's state after that entry. It owns snapshot and does not wait.
+func (r *Runner) Compact(index uint64, snapshot []byte) error {
+	if index > r.commit.Load() {
+		return errors.New("cannot compact entries that are not committed")
+	}
+	r.with(func(n *Node) { n.Compact(index, snapshot) })
+	return nil
+}
+
+// Entries yields applied entries from one index to another, inclusive.
+func (r *Runner) Entries(from, to uint64) iter.Seq2[Entry, error] {
+	return Entries(r.cfg.Log, from, to)
+}
+
+// Now is the best estimate of record time, in Unix milliseconds.
+func (r *Runner) Now() int64 {
+	return r.view.Load().offsetMs + r.monoMs()
+}
+
+// Status is cheap. Its lists may be a tick old, and must not be modified.
+func (r *Runner) Status() Status {
+	last := r.view.Load()
+	s := last.status
+	if r.monoMs()-last.madeMs > frozenMs {
+		s.Lagging, s.Waiting = true, "this keeper's log has stopped running: its disk hangs, or it is overloaded"
+	}
+	s.Applied = r.applied.Load()
+	s.Commit = r.commit.Load()
+	return s
+}
+
+// LeaderChanged returns a channel that is closed when the leader next
+// changes, is lost or is found. Proposals in flight may then have been lost.
+func (r *Runner) LeaderChanged() <-chan struct{} {
+	return r.view.Load().leaderChanged
+}
+
+// Vouch passes on an operator's word that this keeper's disk is the one it
+// last wrote to. If that is false, acknowledged entries can be lost.
+func (r *Runner) Vouch(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	err := ErrStopped
+	r.with(func(n *Node) { err = n.Vouch() })
+	return err
+}
+
+// ChangeMembers returns once exactly the given keepers keep the record. New
+// ones start with an empty data folder, and catch up before they count. It
+// may be interrupted and called again, best on a keeper that stays.
+func (r *Runner) ChangeMembers(ctx context.Context, ids []uint64) error {
+	ticker := time.NewTicker(2 * TickInterval)
+	defer ticker.Stop()
+	for {
+		reached, err := false, ErrStopped
+		r.with(func(n *Node) {
+			reached, err = n.ChangeMembers(ids)
+			r.publish()
+		})
+		if reached || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+		}
+	}
+}

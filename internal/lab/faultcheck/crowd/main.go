@@ -1,0 +1,96 @@
+// Command crowd plays a share of a fault check's hosts, each with its own connection, and records their posts.
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"flag"
+	"log"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/operator/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+var (
+	dir   = flag.String("dir", ".", "the run's folder")
+	part  = flag.Int("part", 0, "which share to play, from 0")
+	parts = flag.Int("parts", 1, "how many shares there are")
+	limit = flag.Duration("limit", 30*time.Minute, "stop after this long")
+)
+
+func main() {
+	flag.Parse()
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run() error {
+	ctx, cancel := context.WithTimeout(context.Background(), *limit)
+	defer cancel()
+	network, err := client.ReadNetwork(filepath.Join(*dir, "network.json"))
+	if err != nil {
+		return err
+	}
+	hosts, err := record.Hosts(*dir)
+	if err != nil {
+		return err
+	}
+	calls, err := record.Create(*dir, "crowd")
+	if err != nil {
+		return err
+	}
+	config := host.Config{Network: protocol.NetworkID(network), Seals: host.NewSeals(network), Pool: host.NewPool(0)}
+	cast := cast{network: config.Network, roles: map[protocol.Key]record.Role{}}
+	secrets := make([]ed25519.PrivateKey, len(hosts))
+	for i, h := range hosts {
+		if secrets[i], err = keys.Load(filepath.Join(*dir, "hosts", h.Name, "host.key")); err != nil {
+			return err
+		}
+		cast.roles[protocol.Key(keys.Public(secrets[i]))] = record.RoleOf(h.Name)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for i, h := range hosts {
+		role := record.RoleOf(h.Name)
+		if i%*parts != *part || role == record.Real || role == record.Leaver {
+			continue
+		}
+		config.Key = secrets[i]
+		public := keys.Public(config.Key)
+		// A third of the hosts call the keepers even if there are relays.
+		c, err := client.New(network, client.Options{Spread: public, Observe: postsTo(calls), Direct: public[0]%3 == 0})
+		if err != nil {
+			return err
+		}
+		config.API = actor{c, role, protocol.Signer{Network: config.Network, Key: config.Key}}
+		config.Plan = func(epoch uint64) host.Plan { return cast.plan(role, h.Score, epoch) }
+		player := host.New(config)
+		group.Go(func() error { return player.Run(ctx) })
+	}
+	return group.Wait()
+}
+
+// postsTo records claims, ballots, and openings with a digest in place of the proof.
+func postsTo(calls *record.Writer) func(client.Attempt) {
+	return func(a client.Attempt) {
+		switch r := a.Request.(type) {
+		case *pb.PostClaimRequest, *pb.PostBallotRequest:
+			calls.Note(a)
+		case *pb.PostOpeningRequest:
+			sent := r.GetOpening()
+			digest := sha256.Sum256(sent.GetProof())
+			opening := &pb.Opening{Epoch: sent.GetEpoch(), Host: sent.GetHost(), ProofDigest: digest[:]}
+			a.Request = &pb.PostOpeningRequest{Opening: opening}
+			calls.Note(a)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+// Command watch is a fault check's operator and readers, which share one clock. It gives orders and polls
+// every keeper until SIGTERM. Then it holds the next epoch, lets the open one settle, and saves every
+// keeper's copy of every epoch.
+package main
+
+import (
+	"context"
+	"flag"
+	"log"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// callTimeout is how long one keeper gets for one call.
+const callTimeout = 2 * time.Second
+
+var (
+	dir   = flag.String("dir", ".", "the run's folder")
+	limit = flag.Duration("limit", 30*time.Minute, "give up after this long")
+)
+
+// watcher holds what the operator and the readers share.
+type watcher struct {
+	calls *record.Writer
+	hosts []record.Host
+	// roaming moves between keepers, and relayed between relays if there are any. Each of pinned calls one keeper.
+	roaming  *client.Client
+	relayed  *client.Client
+	pinned   []*client.Client
+	operator protocol.Signer
+	view     view
+}
+
+func main() {
+	flag.Parse()
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run() error {
+	ctx, cancel := context.WithTimeout(context.Background(), *limit)
+	defer cancel()
+	playing, stop := signal.NotifyContext(ctx, syscall.SIGTERM)
+	defer stop()
+	w, err := newWatcher()
+	if err != nil {
+		return err
+	}
+	go w.follow(ctx, 0, w.roaming)
+	go w.follow(ctx, 0, w.relayed)
+	go w.learnRelays(ctx)
+	w.poll(ctx, w.relayed)
+	for i, c := range w.pinned {
+		go w.follow(ctx, uint64(i+1), c)
+		go w.pollStatus(ctx, c)
+		w.poll(ctx, c)
+	}
+	if err := w.trade(ctx, playing); err != nil {
+		return err
+	}
+	last, err := w.hold(ctx)
+	if err != nil {
+		return err
+	}
+	return w.readBack(ctx, last)
+}
+
+func newWatcher() (*watcher, error) {
+	network, err := client.ReadNetwork(filepath.Join(*dir, "network.json"))
+	if err != nil {
+		return nil, err
+	}
+	w := &watcher{operator: protocol.Signer{Network: protocol.NetworkID(network)}}
+	if w.operator.Key, err = keys.Load(filepath.Join(*dir, "operator.key")); err != nil {
+		return nil, err
+	}
+	if w.hosts, err = record.Hosts(*dir); err != nil {
+		return nil, err
+	}
+	if w.calls, err = record.Create(*dir, "watch"); err != nil {
+		return nil, err
+	}
+	if w.relayed, err = client.New(network, client.Options{Observe: w.note}); err != nil {
+		return nil, err
+	}
+	options := client.Options{Observe: w.note, Direct: true}
+	for _, keeper := range network.GetKeepers() {
+		c, err := client.New(network, options)
+		if err != nil {
+			return nil, err
+		}
+		w.pinned = append(w.pinned, c.At(keeper.GetId()))
+	}
+	w.roaming, err = client.New(network, options)
+	return w, err
+}

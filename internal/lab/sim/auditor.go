@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+// auditor sees everything. It keeps the one true log, made of each entry as
+// the first keeper applied it, and holds every keeper and client to that.
+type auditor struct {
+	w       *world
+	ledger  *ledger.Ledger
+	entries map[uint64]logged
+	facts   []*pb.Fact
+	settled []ledger.Record
+	// proposedMs is the true time at which each batch was first proposed.
+	proposedMs map[batchName]int64
+	// counted holds the tag of every vote that counted.
+	counted map[voteName]vote.Tag
+	// opened holds the outputs that each claim was opened with.
+	opened map[claimName]*vote.Outputs
+	// proofs holds those of the open epoch's openings.
+	proofs []loggedProof
+	// sinceOutage holds the latest entries that follow each other with no outage, oldest first.
+	sinceOutage []entryTimes
+}
+
+type logged struct {
+	replica.Entry
+	previous uint64
+}
+
+type batchName struct{ keeper, nonce uint64 }
+
+type claimName struct {
+	epoch uint64
+	host  protocol.Key
+}
+
+type voteName struct {
+	epoch uint64
+	round uint32
+	place committee.Place
+}
+
+func newAuditor(w *world) (auditor, error) {
+	l, err := ledger.New(w.network, w.genesis, ledgertest.Combine)
+	return auditor{
+		w: w, ledger: l, entries: map[uint64]logged{},
+		proposedMs: map[batchName]int64{}, counted: map[voteName]vote.Tag{}, opened: map[claimName]*vote.Outputs{},
+	}, err
+}
+
+func (a *auditor) decode(data []byte, into proto.Message) {
+	if err := proto.Unmarshal(data, into); err != nil {
+		a.w.fail("P7", "a keeper made undecodable data: %v", err)
+	}
+}
+
+// proposed checks that no share of a seed leaves a keeper before the seal is
+// committed. No committee can be known without the seed.
+func (a *auditor) proposed(p *process, data []byte) {
+	batch := new(pb.Batch)
+	a.decode(data, batch)
+	if name := (batchName{batch.GetKeeper(), batch.GetNonce()}); a.proposedMs[name] == 0 {
+		a.proposedMs[name] = a.w.trueMs()
+		a.checkProofsSaved(p, batch)
+	}
+	for _, command := range batch.GetCommands() {
+		if share := command.GetShare(); share.GetPurpose() == pb.Purpose_PURPOSE_SEED {
+			if open := a.ledger.View(); share.GetEpoch() >= open.Number() && open.Summary().GetSealedAt() == 0 {
+				a.w.fail("P6", "keeper %d gave out its share of epoch %d's seed before the seal", p.id, share.GetEpoch())
+			}
+		}
+	}
+}
+
+// applying checks that all keepers apply the same entries in the same order.
+func (a *auditor) applying(p *process, e replica.Entry) {
+	if e.Index > a.ledger.View().Index() {
+		a.entries[e.Index] = logged{e, a.ledger.View().Index()}
+		a.checkDurable(p, e.Index)
+		a.extend(e)
+	}
+	if first := a.entries[e.Index]; first.previous != p.applied || first.Stamp != e.Stamp || !bytes.Equal(first.Data, e.Data) {
+		a.w.fail("P7", "keeper %d applies an entry %d, after entry %d, that is not in the log of the others", p.id, e.Index, p.applied)
+	}
+}
+
+func (a *auditor) restoring(p *process, index uint64, snapshot []byte) {
+	checkpoint := new(pb.Checkpoint)
+	a.decode(snapshot, checkpoint)
+	if index < p.applied || !slices.ContainsFunc(a.settled, func(e ledger.Record) bool { return proto.Equal(e.After(), checkpoint) }) {
+		a.w.fail("P7", "keeper %d goes from entry %d to a snapshot at %d that is old or wrong", p.id, p.applied, index)
+	}
+}
+
+// checkDurable runs before any client can have been told of an entry. A disk
+// that was since destroyed gets the benefit of the doubt.
+func (a *auditor) checkDurable(p *process, index uint64) {
+	term, _ := p.log.Term(index)
+	copies := 0
+	for _, k := range a.w.keepers {
+		if k.log != nil {
+			if held, err := k.log.Term(index); k.damage != intact || err == nil && held == term {
+				copies++
+			}
+		}
+	}
+	if copies < protocol.Majority(a.w.operator.smallest) {
+		a.w.fail("P5", "keeper %d applies entry %d, which is on %d disks", p.id, index, copies)
+	}
+}
+
+func (a *auditor) extend(e replica.Entry) {
+	entry := &pb.Entry{Index: e.Index, Stamp: e.Stamp, Batch: new(pb.Batch)}
+	a.decode(e.Data, entry.Batch)
+	a.checkStamp(entry)
+	a.checkOutageShows(entry)
+	before := a.ledger.View()
+	applied, err := a.ledger.Apply(entry)
+	if err != nil {
+		a.w.fail("P7", "the rules refuse the log: %v", err)
+		return
+	}
+	after := cmp.Or[ledger.Record](applied.Settled, a.ledger.View())
+	for i, command := range entry.GetBatch().GetCommands() {
+		if !applied.Results[i].Changes {
+			continue
+		}
+		if o := command.GetOpening(); o != nil {
+			a.opened[claimName{o.GetEpoch(), protocol.Key(o.GetHost())}] = (*vote.Outputs)(o.GetOutputs())
+			a.proofs = append(a.proofs, loggedProof{o.GetProofDigest(), a.w.now})
+		}
+		if b := command.GetBallot(); b != nil {
+			a.checkBallot(after, b, applied.Results[i].Receipt, e.Stamp)
+		}
+	}
+	a.facts = append(a.facts[:after.Before().GetFactCount()], after.Facts()...)
+	if after.Phase() != before.Phase() {
+		a.w.note(after.Phase().String(), "epoch", after.Number(), "entry", e.Index, "stamp", e.Stamp-startMs)
+	}
+	if applied.Settled != nil {
+		a.settled, a.proofs = append(a.settled, after), nil
+		a.checkSettlement(after)
+	}
+}
+
+// checkStamp holds record time to true time, which ties deadlines to it too.
+func (a *auditor) checkStamp(e *pb.Entry) {
+	const slack = replica.MaxClockErrorMs + clockSlackMs
+	proposed := a.proposedMs[batchName{e.GetBatch().GetKeeper(), e.GetBatch().GetNonce()}]
+	if e.GetStamp() < proposed-slack || e.GetStamp() > a.w.trueMs()+slack {
+		a.w.fail("time", "entry %d was proposed at %d ms and is stamped %d ms", e.GetIndex(), proposed-startMs, e.GetStamp()-startMs)
+	}
+}
+
+// entryTimes is when an entry was stamped, and when it was first applied.
+type entryTimes struct{ stamp, appliedMs int64 }
+
+// checkOutageShows checks that a long time in which nothing commits leaves a gap in the stamps.
+// The rules know of an outage only by that, and would otherwise charge it to the hosts.
+func (a *auditor) checkOutageShows(e *pb.Entry) {
+	const (
+		outageTicks = 5
+		// longMs is over what a leader may stamp ahead, with the slowest round trip and the clocks' error.
+		longMs = 3000
+	)
+	view := a.ledger.View()
+	if e.GetStamp()-view.Now() > outageTicks*ledger.TickMs(view.Summary().GetParams()) {
+		a.sinceOutage = nil
+	}
+	for ; len(a.sinceOutage) > 0 && e.GetStamp()-a.sinceOutage[0].stamp > longMs; a.sinceOutage = a.sinceOutage[1:] {
+		if a.sinceOutage[0].appliedMs > e.GetStamp() {
+			a.w.fail("time", "nothing was committed for %d ms before entry %d was stamped, yet the log shows no outage", longMs, e.GetIndex())
+		}
+	}
+	a.sinceOutage = append(a.sinceOutage, entryTimes{e.GetStamp(), a.w.trueMs()})
+}
+
+// answered checks that every vote that a receipt counts is in the true log.
+func (a *auditor) answered(command *pb.Command, result ledger.Result) {
+	ballot := command.GetBallot()
+	for i, fate := range result.Receipt.GetFates() {
+		if fate != pb.Fate_FATE_COUNTED {
+			continue
+		}
+		a.w.counts["vote acknowledged"]++
+		v := a.w.sealed[ballot.GetEpoch()].round(ballot.GetRound()).At(ballot.GetVotes(), i)
+		name := voteName{ballot.GetEpoch(), ballot.GetRound(), v.Place}
+		if tag, found := a.counted[name]; !found || tag != v.Tag {
+			a.w.fail("P5", "the acknowledged vote %v is not on the record", name)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/storage/wal"
+)
+
+// damage is what has happened to a disk since its keeper last caught up.
+type damage int
+
+const (
+	intact damage = iota
+	wiped
+	rolledBack
+)
+
+// keeper is a machine, which outlives the processes that run on it.
+type keeper struct {
+	w  *world
+	id uint64
+	// inUse is false until a keeper joins, and once it is switched off for good.
+	inUse   bool
+	process *process // nil while it is down
+
+	disk    *memdisk.Disk
+	log     *wal.Log // as last opened
+	backups []*memdisk.Disk
+	damage  damage
+	// lostProofs lasts from damage until the keeper has its proofs again, and everDamaged for good.
+	lostProofs, everDamaged bool
+	// failing is set while the disk is meant to give errors.
+	failing bool
+	syncMax time.Duration
+	skewMs  int64
+}
+
+const usualSync = 4 * time.Millisecond
+
+func (w *world) newKeeper(id uint64) (*keeper, error) {
+	k := &keeper{w: w, id: id, disk: memdisk.New(), inUse: slices.Contains(w.founders, id), syncMax: usualSync}
+	k.skewMs = w.rand.Int64N(2*clockSlackMs) - clockSlackMs
+	if !k.inUse {
+		return k, nil
+	}
+	if err := k.openLog(); err != nil {
+		return nil, err
+	}
+	return k, replica.Bootstrap(k.log, w.founders)
+}
+
+func (k *keeper) openLog() error {
+	folder, err := k.disk.Sub("log")
+	if err != nil {
+		return err
+	}
+	// Small sizes make segments roll over and reads miss the cache.
+	log, err := wal.Open(folder, wal.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10})
+	if err == nil {
+		k.log = log
+	}
+	return err
+}
+
+// start does nothing to a keeper that is running or not in use.
+func (k *keeper) start() {
+	if k.process != nil || !k.inUse {
+		return
+	}
+	k.w.note("start", k.id)
+	p := &process{keeper: k, started: k.w.now}
+	k.process = p
+	if err := p.open(); err != nil {
+		p.halt(err)
+		return
+	}
+	p.do(p.tick)
+}
+
+func (p *process) open() error {
+	w := p.w
+	if err := p.openLog(); err != nil {
+		return err
+	}
+	folder, err := p.disk.Sub("archive")
+	if err != nil {
+		return err
+	}
+	if p.archive, err = archive.Open(folder); err != nil {
+		return err
+	}
+	if err := p.openProofs(); err != nil {
+		return err
+	}
+	p.core, err = core.New(core.Config{
+		ID: p.id, Network: w.network, Genesis: w.genesis, Archive: p.archive, KeepOpenings: w.keepOpenings, Proofs: p.proofs,
+		Combine: ledgertest.Combine, Sign: sign, FirstNonce: w.rand.Uint64(),
+	})
+	if err != nil {
+		return err
+	}
+	members := slices.Concat(w.founders, w.operator.members)
+	slices.Sort(members)
+	config := replica.NodeConfig{
+		ID: p.id, Members: slices.Compact(members), Log: p.log, Logger: p.logger(),
+		Clock: func() (int64, int64) { return w.trueMs() + p.skewMs, (w.now - p.started).Milliseconds() },
+	}
+	binary.BigEndian.PutUint64(config.Seed[:], w.rand.Uint64())
+	p.node, err = replica.NewNode(config)
+	return err
+}
+
+func (k *keeper) logger() *slog.Logger {
+	if k.w.trace == nil {
+		return nil
+	}
+	virtualTime := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, k.w.now.Truncate(time.Millisecond))
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(k.w.trace, &slog.HandlerOptions{ReplaceAttr: virtualTime})).With("keeper", k.id)
+}
+
+// stop ends the process, and perhaps cuts the power too. The keeper is
+// started again after a while.
+func (k *keeper) stop(powerCut bool, downtime time.Duration) {
+	k.process = nil
+	if powerCut {
+		k.disk.Crash(k.w.rand)
+	} else {
+		k.disk.Kill()
+	}
+	k.disk.SetFull(false)
+	k.disk.SetFailSync(false)
+	k.failing = false
+	k.w.after(downtime, k.start)
+}
+
+// halt is a process giving up, which only a failing disk excuses.
+func (p *process) halt(reason error) {
+	if p.process != p {
+		return
+	}
+	if !p.failing {
+		p.w.fail("halt", "keeper %d halted on a sound disk: %v", p.id, reason)
+	}
+	p.w.note("halt", p.id, reason)
+	p.stop(p.w.chance(0.6), p.w.span())
+}

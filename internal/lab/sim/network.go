@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"time"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+)
+
+// network carries messages between keepers.
+type network struct {
+	delay time.Duration // one way
+	// cut marks the directions, by sender and receiver, that lose everything.
+	cut links[bool]
+	// These hold when the last bulk message on each connection arrives, for the log and for proofs.
+	bulkDue, proofsDue links[time.Duration]
+	// clogged loses all bulk messages, while heartbeats and votes pass.
+	clogged bool
+	// Chances for each message. A straggler is held up for seconds, so it may
+	// arrive after an election or a restart.
+	loss, repeat, straggle float64
+}
+
+type links[T any] [maxKeepers + 1][maxKeepers + 1]T
+
+func (w *world) send(m replica.Message) {
+	data, err := m.Encode()
+	if err != nil {
+		w.fail("halt", "keeper %d cannot encode a message: %v", m.From, err)
+	}
+	from, to := m.From, m.To
+	w.carry(from, to, m.Urgent(), &w.net.bulkDue, func() { w.deliver(from, to, data) })
+}
+
+// carry calls deliver when a message arrives, if it does. Bulk messages keep the order of their connection.
+func (w *world) carry(from, to uint64, urgent bool, connections *links[time.Duration], deliver func()) {
+	net := &w.net
+	if net.cut[from][to] || net.clogged && !urgent || w.chance(net.loss) {
+		return
+	}
+	delay := w.between(net.delay, net.delay*3/2)
+	if w.chance(net.repeat) {
+		w.after(delay+w.span(), deliver)
+	}
+	if w.chance(net.straggle) {
+		delay += w.span()
+	} else if !urgent {
+		delay = max(delay, connections[from][to]-w.now)
+		connections[from][to] = w.now + delay
+	}
+	w.after(delay, deliver)
+}
+
+func (w *world) deliver(from, to uint64, data []byte) {
+	p := w.keepers[to-1].process
+	if p == nil {
+		return
+	}
+	m, err := replica.DecodeMessage(from, to, data)
+	if err != nil {
+		w.fail("halt", "keeper %d cannot decode keeper %d's message: %v", to, from, err)
+		return
+	}
+	p.do(func() { p.node.Step(m) })
+}

@@ -1,0 +1,255 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/storage/proofs"
+)
+
+// process is one run of a keeper. It does with events what replica.Runner and
+// the keeper's server do with goroutines.
+type process struct {
+	*keeper
+	node    *replica.Node
+	core    *core.Core
+	archive *archive.Archive
+	proofs  *proofs.Store
+	started time.Duration
+
+	paused bool
+	held   []func() // what became due during the pause
+
+	// Each worker is busy while its queue is not empty or its flag is set.
+	writes                                                 []replica.Write
+	batches                                                []replica.Batch
+	writing, waking, archiving, storing, stirred, checking bool
+	reads                                                  []pendingRead
+
+	handover handoverState
+	applied  uint64 // the last entry or snapshot that the core was given
+}
+
+type pendingRead struct {
+	number uint64
+	done   func()
+}
+
+// do runs one of the process's own steps, unless it has died.
+func (p *process) do(step func()) {
+	switch {
+	case p.process != p:
+	case p.paused:
+		p.held = append(p.held, step)
+	default:
+		if step(); p.process == p {
+			p.dispatch()
+		}
+	}
+}
+
+func (p *process) later(d time.Duration, step func()) {
+	p.w.after(d, func() { p.do(step) })
+}
+
+func (p *process) resume() {
+	held := p.held
+	p.paused, p.held = false, nil
+	for _, step := range held {
+		p.do(step)
+	}
+}
+
+func (p *process) dispatch() {
+	out, err := p.node.Output()
+	if err != nil {
+		p.halt(err)
+		return
+	}
+	if strike := p.w.onElection; strike != nil && p.node.Leader() == p.id {
+		p.w.onElection = nil
+		strike(p.keeper)
+	}
+	for _, m := range out.Messages {
+		p.w.send(m)
+	}
+	if p.writes = append(p.writes, out.Writes...); len(p.writes) > 0 && !p.writing {
+		p.writing = true
+		p.later(p.w.between(0, p.syncMax), p.persist)
+	}
+	if len(out.Batches) > 0 && len(p.batches) == 0 {
+		p.later(p.w.between(0, time.Millisecond), p.apply)
+	}
+	p.batches = append(p.batches, out.Batches...)
+	if t := out.Transfer; t != nil {
+		p.later(p.w.span(), func() { p.node.Transferred(t, t.Run(context.Background(), p)) })
+	}
+	for ; len(p.reads) > 0 && p.reads[0].number <= max(out.ReadsDone, out.ReadsFailed); p.reads = p.reads[1:] {
+		if p.reads[0].number <= out.ReadsDone {
+			p.reads[0].done()
+		}
+	}
+}
+
+func (p *process) tick() {
+	p.node.Tick()
+	p.step()
+	p.storeProofsSoon()
+	p.later(replica.TickInterval, p.tick)
+}
+
+func (p *process) persist() {
+	writes := p.writes
+	p.writes, p.writing = nil, false
+	if err := replica.Persist(p.log, writes); err != nil {
+		p.halt(err)
+		return
+	}
+	p.node.Written(writes)
+}
+
+func (p *process) apply() {
+	if p.w.chance(0.2) {
+		p.step() // on a real keeper, Step can come between a commit and its Apply
+	}
+	if p.process != p {
+		return
+	}
+	batches := p.batches
+	p.batches = nil
+	for _, b := range batches {
+		if err := b.Run(p); err != nil {
+			p.halt(err)
+			return
+		}
+		p.node.Applied(b)
+	}
+	if p.core.Unarchived() > 0 && !p.archiving {
+		p.archiving = true
+		p.later(p.w.span()/4, p.archiveSettled)
+	}
+	p.step()
+}
+
+func (p *process) archiveSettled() {
+	p.archiving = false
+	for p.core.Unarchived() > 0 {
+		if _, err := p.core.Archive(p); err != nil {
+			p.halt(err)
+			return
+		}
+	}
+}
+
+// step lets the core propose what is due and start its rulings.
+func (p *process) step() {
+	now := core.Moment{Status: p.node.Status(), Now: p.w.now - p.started, Record: p.node.Now()}
+	if !now.Recovering {
+		p.damage = intact
+	}
+	if p.lostProofs && !p.core.RefillingProofs() {
+		p.lostProofs = false
+		p.w.auditor.checkRefilled(p)
+	}
+	pause, err := p.core.Step(now, p.propose)
+	if err != nil {
+		p.halt(err)
+		return
+	}
+	if pause < core.MaxPause && !p.waking {
+		p.waking = true
+		p.later(max(pause, p.w.net.delay/2), func() {
+			p.waking = false
+			p.step()
+		})
+	}
+	if !p.checking {
+		p.check(now)
+	}
+}
+
+func (p *process) propose(data []byte) error {
+	p.w.auditor.proposed(p, data)
+	return p.node.Propose(data)
+}
+
+// check starts the keeper's next job, if it has one.
+func (p *process) check(now core.Moment) {
+	job, _, err := p.core.NextJob(now)
+	if err != nil {
+		p.halt(err)
+	}
+	if job == nil {
+		return
+	}
+	p.checking = true
+	start := p.w.now
+	p.later(p.w.between(0, p.w.jobTime), func() {
+		// The job reads the clock before its work and after, with no virtual time in between.
+		readings := []time.Duration{start, p.w.now}
+		job.Run(context.Background(), func() time.Duration {
+			reading := readings[0]
+			readings = readings[len(readings)-1:]
+			return reading
+		})
+		p.checking = false
+		p.step()
+	})
+}
+
+// post submits a client's command. Clients learn most results by polling.
+func (p *process) post(command ledger.Verified, done func(ledger.Result)) {
+	if p.core.View().Preview(command.Command()).Changes {
+		p.core.Submit(command, done)
+		p.step()
+	}
+}
+
+// Apply, Restore and Prepare make a process the replica's Machine.
+
+func (p *process) Apply(e replica.Entry) error {
+	p.w.auditor.applying(p, e)
+	p.applied = e.Index
+	return p.core.Apply(e)
+}
+
+func (p *process) Restore(index uint64, snapshot []byte) error {
+	p.w.auditor.restoring(p, index, snapshot)
+	p.applied = index
+	return p.core.Restore(index, snapshot)
+}
+
+func (p *process) Prepare(ctx context.Context, from uint64, snapshot []byte) error {
+	source := p.w.keepers[from-1].process
+	if source == nil || source.paused || p.w.net.cut[from][p.id] {
+		return errors.New("the source is out of reach")
+	}
+	last, firstOpenings, err := p.core.Needs(snapshot)
+	if err != nil {
+		return err
+	}
+	p.w.note("snapshot transfer", p.id, "from", from)
+	err = p.archive.Fill(ctx, source.archive.Source(), 1, last, firstOpenings)
+	if errors.Is(err, memdisk.ErrStopped) {
+		p.halt(err)
+	}
+	return err
+}
+
+// Entries and Compact make a process the core's Log.
+
+func (p *process) Entries(from, to uint64) iter.Seq2[replica.Entry, error] {
+	return replica.Entries(p.log, from, to)
+}
+
+func (p *process) Compact(index uint64, snapshot []byte) error {
+	p.node.Compact(index, snapshot)
+	return nil
+}

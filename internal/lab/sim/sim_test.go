@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	schedules = flag.Uint64("schedules", 150, "how many schedules TestSchedules runs")
+	firstSeed = flag.Uint64("first", 0, "the seed of the first schedule")
+	stopAfter = flag.Int("violations", 10, "stop after this many schedules have failed")
+	replay    = flag.Int64("replay", -1, "trace this seed's schedule, and run no other")
+)
+
+// tally adds up the results of many schedules.
+type tally struct {
+	sync.Mutex
+	counts      map[string]int
+	length      time.Duration
+	ran, failed int
+}
+
+// add reports whether to go on.
+func (t *tally) add(result Result, err error) bool {
+	t.Lock()
+	defer t.Unlock()
+	for kind, count := range result.Counts {
+		t.counts[kind] += count
+	}
+	t.ran++
+	t.length += result.Length
+	if err != nil {
+		t.failed++
+	}
+	return t.failed < *stopAfter
+}
+
+// TestSchedules runs a quick set. For a long run:
+//
+//	go test ./internal/lab/sim -run Schedules -v -timeout 0 -schedules 100000
+func TestSchedules(t *testing.T) {
+	if *replay >= 0 {
+		if _, err := Run(uint64(*replay), os.Stdout); err != nil {
+			t.Error(err)
+		}
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the heap is small, and nearly all garbage
+	total := tally{counts: map[string]int{}}
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < *schedules; i = next.Add(1) - 1 {
+				result, err := Run(*firstSeed+i, nil)
+				if err != nil {
+					t.Errorf("-replay %d: %v", *firstSeed+i, err)
+				}
+				if !total.add(result, err) {
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d schedules, %d failed, %v of virtual time", total.ran, total.failed, total.length.Round(time.Second))
+	for _, kind := range slices.Sorted(maps.Keys(total.counts)) {
+		t.Logf("%12d %s", total.counts[kind], kind)
+	}
+	if t.Failed() || *schedules < 100 {
+		return
+	}
+	// A simulation in which these never happen would pass for the wrong reason.
+	for _, kind := range []string{
+		"rollback", "wipe", "halt", "skew", "burst", "snapshot transfer", "keepers changed", "quorum read",
+		"vote acknowledged", "proof exported", "second committee", "proofs handed over", "FATE_LATE", "OUTCOME_PASSED", "OUTCOME_FAILED", "OUTCOME_UNDECIDED",
+	} {
+		if total.counts[kind] == 0 {
+			t.Errorf("no schedule had any %s", kind)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(10) {
+		var first, second bytes.Buffer
+		a, _ := Run(seed, &first)
+		b, _ := Run(seed, &second)
+		quiet, _ := Run(seed, nil)
+		if first.String() != second.String() || !maps.Equal(a.Counts, b.Counts) {
+			t.Errorf("seed %d gave two traces", seed)
+		}
+		if quiet.Length != a.Length || !maps.Equal(quiet.Counts, a.Counts) {
+			t.Errorf("tracing changed the schedule of seed %d", seed)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+// Package fault plays a scenario's faults on a running test network.
+package fault
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/lab/testnet/monitor"
+	"kestrelgrid.example/assay/internal/lab/testnet/process"
+	"kestrelgrid.example/assay/internal/lab/testnet/proxy"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/lab/testnet/skew"
+	"kestrelgrid.example/assay/internal/lab/testnet/stall"
+)
+
+// Member is a keeper, a relay or a host process, as faults see it.
+type Member struct {
+	*process.Node
+	Keeper uint64     // 0 for a relay or a host process
+	Data   string     // a keeper's data folder
+	Clock  *skew.File // a keeper's, if the scenario moves it
+
+	// The rest exist if the scenario needs them. Links are the paths on which it dials each keeper, by ID.
+	Links      map[uint64]*proxy.Link
+	RelayLinks []*proxy.Link
+	Log        *process.LogPipe
+	Parts      *stall.Switch
+}
+
+// Player plays faults.
+type Player struct {
+	Scenario *scenario.Scenario
+	Keepers  []*Member
+	Relays   []*Member
+	Hosts    []*Member // the processes that a hosts: target chooses among
+	Crowds   []*Member // the processes that run only fakes
+	Monitor  *monitor.Monitor
+	// Say reports a fault as it begins and ends.
+	Say func(format string, args ...any)
+}
+
+// Play returns once every fault has begun and each that has an end is undone.
+// The others last until ctx ends.
+func (p *Player) Play(ctx context.Context) error {
+	group, playing := errgroup.WithContext(ctx)
+	for i, f := range p.Scenario.Faults {
+		group.Go(func() error {
+			if err := p.play(playing, ctx, i, f); err != nil {
+				return fmt.Errorf("fault %d: %w", i+1, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// play plays one fault. If that is never undone, it lasts until run ends.
+func (p *Player) play(ctx, run context.Context, index int, f scenario.Fault) error {
+	if f.Action == scenario.Rollback {
+		defer p.dropCopies(index)
+		if err := p.copyDisks(ctx, index, f); err != nil {
+			return err
+		}
+	}
+	if err := p.await(ctx, f.Epoch, f.At); err != nil {
+		return err
+	}
+	victims, err := p.choose(ctx, f.Target, p.Scenario.Random("fault", index))
+	if err != nil {
+		return err
+	}
+	p.Say("fault %d: %s %s (%s)", index+1, f.Action, f.Target, names(victims))
+	undo, err := p.inflict(run, index, f, victims)
+	if err != nil || f.For == nil {
+		return err
+	}
+	select {
+	case <-time.After(f.For.Duration):
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	p.Say("fault %d: undone", index+1)
+	return undo()
+}
+
+func names(members []*Member) string {
+	const most = 8
+	if len(members) > most {
+		return fmt.Sprintf("%d processes", len(members))
+	}
+	list := make([]string, len(members))
+	for i, m := range members {
+		list[i] = m.Name
+	}
+	return strings.Join(list, ", ")
+}

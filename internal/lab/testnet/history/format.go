@@ -1,0 +1,67 @@
+// Package history stores what clients sent and got during a run, and loads it
+// for the checkers.
+//
+// Each process appends to a file of its own. A file is the line in [magic],
+// then one frame for each [Event]: its length and its CRC-32C, 4 little-endian
+// bytes each, and its protobuf encoding. A run's history is a folder of such
+// files, from any number of machines.
+package history
+
+//go:generate sh -c "cd ../../../.. && buf generate --config '{\"version\":\"v2\",\"modules\":[{\"path\":\"proto\"},{\"path\":\"internal/lab/testnet/history\"}]}' --template internal/lab/testnet/history/buf.gen.yaml --path internal/lab/testnet/history/history.proto"
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	magic      = "assay history 2\n"
+	suffix     = ".hist"
+	headerSize = 8
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func appendFrame(b []byte, e *Event) ([]byte, error) {
+	start := len(b)
+	b, err := proto.MarshalOptions{}.MarshalAppend(append(b, make([]byte, headerSize)...), e)
+	if err != nil {
+		return nil, fmt.Errorf("encode a history event: %w", err)
+	}
+	body := b[start+headerSize:]
+	binary.LittleEndian.PutUint32(b[start:], uint32(len(body)))
+	binary.LittleEndian.PutUint32(b[start+4:], crc32.Checksum(body, castagnoli))
+	return b, nil
+}
+
+// Decode returns the events in a history file. A frame that the file ends in
+// the middle of is what a killed process leaves, and is dropped, as are zeros
+// at the end. Any other damage is an error.
+func Decode(file []byte) ([]*Event, error) {
+	rest, ok := bytes.CutPrefix(file, []byte(magic))
+	if !ok {
+		if bytes.HasPrefix([]byte(magic), file) {
+			return nil, nil
+		}
+		return nil, errors.New("not a history file of format version 2; check an older one with the release that wrote it")
+	}
+	var events []*Event
+	for len(rest) >= headerSize {
+		size, body := uint64(binary.LittleEndian.Uint32(rest)), rest[headerSize:]
+		if size > uint64(len(body)) || size == 0 && len(bytes.TrimLeft(rest, "\x00")) == 0 {
+			break
+		}
+		e := new(Event)
+		if crc32.Checksum(body[:size], castagnoli) != binary.LittleEndian.Uint32(rest[4:]) ||
+			proto.Unmarshal(body[:size], e) != nil || e.GetKind() == nil {
+			return nil, fmt.Errorf("the event at byte %d is damaged", len(file)-len(rest))
+		}
+		events, rest = append(events, e), body[size:]
+	}
+	return events, nil
+}

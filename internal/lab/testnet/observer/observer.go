@@ -1,0 +1,150 @@
+// Package observer watches a run as an outside client would, and writes what
+// it sees to the history.
+package observer
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Config describes an observer.
+type Config struct {
+	Scenario *scenario.Scenario
+	Client   *client.Client
+	// History is the folder to write to.
+	History string
+	// Until, if set, keeps the observer reading until it is closed, so that
+	// the last read-back can come after the last fault.
+	Until <-chan struct{}
+	// Ready, if set, is called once the observer has started.
+	Ready func()
+	Log   *slog.Logger
+}
+
+type observer struct {
+	Config
+	record  *history.Writer
+	targets *targets
+	web     *web
+	// stored holds the digests of the results that the history has.
+	storing sync.Mutex
+	stored  map[[sha256.Size]byte]bool
+}
+
+// Run observes until the scenario's last epoch is settled, every epoch has been
+// read back from every keeper that is up, and the hosts' accounts have been read.
+func Run(ctx context.Context, c Config) (err error) {
+	population := c.Scenario.Populate()
+	record, err := history.Create(c.History, &history.Start{
+		Process: "observer", Network: c.Client.Network(), Epochs: c.Scenario.Epochs, Hosts: uint32(population.Len()),
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, record.Close()) }()
+	o := &observer{Config: c, record: record, targets: newTargets(c.Scenario, population), stored: map[[sha256.Size]byte]bool{}}
+	if o.web, err = newWeb(c.Client.Network()); err != nil {
+		return err
+	}
+	defer o.web.close()
+
+	ctx, cancel := context.WithCancel(ctx)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer cancel()
+	for i := range readerCount {
+		readers.Go(func() { o.read(ctx, i) })
+	}
+	readers.Go(func() { o.probe(ctx) })
+	metered := make(chan struct{})
+	readers.Go(func() {
+		defer close(metered)
+		o.meter(ctx)
+	})
+	if c.Ready != nil {
+		c.Ready()
+	}
+	if err := o.followEpochs(ctx); err != nil {
+		return err
+	}
+	// Reading back costs keepers much, and must not count as part of the epoch.
+	<-metered
+	if c.Until != nil {
+		select {
+		case <-c.Until:
+		case <-ctx.Done():
+		}
+	}
+	if err := o.readBack(ctx, 1, c.Scenario.Epochs); err != nil {
+		return err
+	}
+	return o.readAccounts(ctx, population.PublicKeys(population.Weighted()))
+}
+
+// followEpochs follows the stream, and reads back each epoch but the last as it settles.
+func (o *observer) followEpochs(ctx context.Context) error {
+	settled := make(chan uint64, o.Scenario.Epochs)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(settled)
+		return o.follow(ctx, settled)
+	})
+	group.Go(func() error {
+		for epoch := range settled {
+			if err := o.readBack(ctx, epoch, epoch); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// follow uses one stream at a time, as any client would. Taking each fact from
+// whichever keeper sent it first would flatter the times.
+func (o *observer) follow(ctx context.Context, settled chan<- uint64) error {
+	for fact, err := range o.Client.Share(client.Options{Observe: o.streamed}).Facts(ctx, 0) {
+		switch {
+		case pb.ReasonOf(err) == pb.Reason_REASON_TOO_EARLY:
+			// The record has lost facts. That is for the checkers to report, so the run goes on.
+			return o.follow(ctx, settled)
+		case err != nil:
+			return fmt.Errorf("follow the facts: %w", err)
+		case fact.GetOutcome() != pb.Outcome_OUTCOME_SETTLED:
+			o.targets.sawFact(fact)
+		case fact.GetEpoch() >= o.Scenario.Epochs:
+			return nil
+		default:
+			settled <- fact.GetEpoch()
+		}
+	}
+	return nil
+}
+
+// streamed records a message as the keeper sent it, before the client can turn down a wrong one.
+func (o *observer) streamed(a client.Attempt) {
+	message, _ := a.Response.(*pb.StreamFactsResponse)
+	now := o.record.Now()
+	for facts := message.GetFacts(); len(facts) > 0; {
+		n := 1
+		for n < len(facts) && facts[n].GetEpoch() == facts[0].GetEpoch() {
+			n++
+		}
+		o.record.Write(&history.Event{
+			AtUs: now, Epoch: facts[0].GetEpoch(), Keeper: a.Keeper,
+			Kind: &history.Event_Streamed{Streamed: &history.Streamed{Facts: facts[:n]}},
+		})
+		facts = facts[n:]
+	}
+}

@@ -1,0 +1,111 @@
+package promise
+
+import (
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// onlyProperVotesCount checks the part of P2 that is about no single claim: no vote counts
+// on a committee that does not exist, and the deadlines never move once they are published.
+func onlyProperVotesCount(r *run, result *Result) {
+	for rec := range r.settled(result) {
+		checkDeadlinesStay(rec, result)
+		for _, b := range rec.Ballots {
+			round := rec.round(b.GetRound())
+			for i := range b.Len() {
+				if round != nil && int(round.At(b.GetVotes(), i).Claim) < len(rec.claims) {
+					continue
+				}
+				result.Checked++
+				if b.Receipt.Fate(i) == pb.Fate_FATE_COUNTED {
+					result.broken(rec.Number, "a vote of %s in round %d counted, and there is no such committee", r.Roles[b.Host].GetName(), b.GetRound())
+				}
+			}
+		}
+	}
+}
+
+func checkDeadlinesStay(rec *record, result *Result) {
+	for _, o := range rec.Observers {
+		for _, e := range o.EpochReads {
+			seen := e.GetEpochRead().GetSummary()
+			for _, d := range []struct{ shown, final int64 }{
+				{seen.GetDeadline(), rec.summary.GetDeadline()},
+				{seen.GetSecondDeadline(), rec.summary.GetSecondDeadline()},
+			} {
+				if d.shown != 0 && d.shown != d.final {
+					result.broken(rec.Number, "keeper %d published the deadline %d, and it moved to %d", e.GetKeeper(), d.shown, d.final)
+				}
+			}
+		}
+	}
+}
+
+// checkVotesProper checks P2 on one claim, from both ends. No receipt counts a vote that is late,
+// repeated, forged or for another's slot. Every vote on the record is one that the slot's
+// holder sent and was not told had failed, and it is valid only if its tag shows a check.
+func checkVotesProper(r *run, h *hearing, result *Result) {
+	for _, s := range h.sittings {
+		if len(s.marks) != 0 && len(s.marks) != s.Size() {
+			result.broken(h.Number, "%v: the record holds %d votes for %d slots", s, len(s.marks), s.Size())
+		}
+		var first [committee.SecondSlots]*cast
+		var sent, explained [committee.SecondSlots]bool
+		result.Checked += len(s.votes)
+		for i := range s.votes {
+			v := &s.votes[i]
+			if fault := improper(s, v, first[v.Slot]); fault != "" {
+				result.broken(h.Number, "%v, %s: %s", s, r.voter(v), fault)
+			}
+			if v.counted() && first[v.Slot] == nil {
+				first[v.Slot] = v
+			}
+			if v.holder && v.proper() && (v.counted() || v.fate == pb.Fate_FATE_UNSPECIFIED) {
+				sent[v.Slot] = true
+				explained[v.Slot] = explained[v.Slot] || v.due == s.mark(int(v.Slot))
+			}
+		}
+		for slot := range s.rows {
+			if fault := h.unexplained(s, slot, sent[slot], explained[slot]); fault != "" {
+				result.broken(h.Number, "%v, %s: %s", s, r.label(h.holderOf(s, slot)), fault)
+			}
+		}
+	}
+}
+
+// improper says why a vote counted and should not have, if so. First is an earlier one that counted in its slot.
+func improper(s *sitting, v, first *cast) string {
+	switch {
+	case !v.counted():
+		return ""
+	case !v.holder:
+		return "its vote counted, but it has no slot there"
+	case !v.proper():
+		return "its vote counted from a ballot with " + v.flaw.String()
+	case v.stamp > s.deadline:
+		return "its vote counted after the deadline"
+	case first != nil && (v.ballot.GetHash() != first.ballot.GetHash() || v.item != first.item):
+		// The same ballot sent again gets the same receipt, and is one vote.
+		return "two of its votes counted in one slot"
+	}
+	return ""
+}
+
+// unexplained says what is wrong with the record's vote in a slot, if anything.
+func (h *hearing) unexplained(s *sitting, slot int, sent, explained bool) string {
+	switch mark := s.mark(slot); {
+	case mark == protocol.SlotSilent:
+		return ""
+	case !sent:
+		return "the record holds a vote that it never sent, or that was turned down"
+	case !explained && mark == protocol.SlotValid:
+		return "an unchecked vote counts as valid: its tag does not follow from the opening"
+	case !explained:
+		return "its vote is not marked as the opening says"
+	case mark == protocol.SlotValid && h.lazy[s.rows[slot]] && string(h.holderOf(s, slot)) != string(h.host):
+		return "an unchecked vote counts as valid: its host is " + string(scenario.Lazy)
+	}
+	return ""
+}

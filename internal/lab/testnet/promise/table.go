@@ -1,0 +1,120 @@
+package promise
+
+import (
+	"math"
+
+	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// Weights in unknown units are scaled as if the hosts that scored held at least their total over this.
+	leastShareDivisor = 128
+	// A host with no score is dropped once its weight is under the least score over this.
+	dustDivisor = 16
+)
+
+// checkNextTable works out the weight that each honest host is owed.
+func checkNextTable(r *run, rec *record, result *Result) {
+	if rec.stands() {
+		checkTableStands(r, rec, result)
+		return
+	}
+	scale, known := r.scaleOf(rec)
+	for key, h := range rec.hosts {
+		role, payout := r.roles[key], h.GetPayout()
+		if role == nil || role.Cheats(rec.Number) {
+			continue
+		}
+		weight, pace, next := payout.GetWeight(), rec.pace(h), payout.GetNextWeight()
+		due := rec.nextWeight(weight, pace)
+		switch scaled := scale * float64(h.GetSeat().GetWeight()); {
+		case payout.GetLeft() && role.BehaviourIn(rec.Number) != scenario.Leave:
+			result.broken(rec.Number, "honest %s was punished: it is said to have left, and did not", role.GetName())
+		case payout.GetLeft() && next > 0:
+			result.broken(rec.Number, "%s left, and still has weight %d", role.GetName(), next)
+		case known && math.Abs(scaled-float64(weight)) > 1:
+			result.broken(rec.Number, "the weight %d of %s counts as %d, and not as %.0f", h.GetSeat().GetWeight(), role.GetName(), weight, scaled)
+		case !payout.GetLeft() && next != due:
+			result.broken(rec.Number, "honest %s was punished: weight %d and pace %d made weight %d, and not %d", role.GetName(), weight, pace, next, due)
+		}
+	}
+}
+
+// nextWeight returns the weight that a host which stays is due.
+func (rec *record) nextWeight(weight, pace uint64) uint64 {
+	if rec.summary.GetCarriedEpochs() > 0 {
+		weight = 0 // the table stood only because it would have been empty
+	}
+	next := (4*weight + pace) / 5
+	least := max(rec.summary.GetParams().GetMinScore()/dustDivisor, 1)
+	if rec.summary.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND_SHARES {
+		least = 1
+	}
+	if pace == 0 && next < least {
+		return 0
+	}
+	return max(next, 1)
+}
+
+func (rec *record) stands() bool {
+	return rec.summary.GetTableRule() == pb.TableRule_TABLE_RULE_STANDS
+}
+
+// checkTableStands requires that nobody who stays has a score, and that no honest host's weight moves.
+func checkTableStands(r *run, rec *record, result *Result) {
+	for key, h := range rec.hosts {
+		role, payout := r.roles[key], h.GetPayout()
+		if role == nil || role.Cheats(rec.Number) || payout.GetLeft() {
+			continue
+		}
+		if rec.pace(h) > 0 || payout.GetNextWeight() != payout.GetWeight() {
+			result.broken(rec.Number, "honest %s was punished: the table stands, and weight %d and pace %d made weight %d",
+				role.GetName(), payout.GetWeight(), rec.pace(h), payout.GetNextWeight())
+		}
+	}
+}
+
+// scaleOf returns what an epoch's weights are multiplied by before they meet its scores.
+// That is not known after an epoch that was not seen, or that had no score.
+func (r *run) scaleOf(rec *record) (scale float64, known bool) {
+	if rec.Number == 1 {
+		return rec.firstScale(), true
+	}
+	before := r.records[rec.Number-2]
+	if before.unusable != nil || before.stands() || before.summary.GetTotalPace() == 0 {
+		return 0, false
+	}
+	then, now := before.summary.GetParams(), rec.summary.GetParams()
+	if then.GetPuzzle() != now.GetPuzzle() {
+		return rec.firstScale(), true
+	}
+	return float64(then.GetCost()) / float64(now.GetCost()) * float64(now.GetWorkMs()) / float64(then.GetWorkMs()), true
+}
+
+// firstScale returns all pace over the weight of the hosts that scored, or
+// what makes the mean weight the least score if that is more.
+func (rec *record) firstScale() float64 {
+	var pace, scored uint64
+	for _, h := range rec.hosts {
+		if own := rec.pace(h); own > 0 {
+			pace, scored = pace+own, scored+h.GetSeat().GetWeight()
+		}
+	}
+	if pace == 0 {
+		return 1
+	}
+	least := float64(rec.summary.GetParams().GetMinScore()) * float64(rec.table.Len()) / float64(rec.table.Total())
+	return max(float64(pace)/float64(max(scored, rec.table.Total()/leastShareDivisor, 1)), least)
+}
+
+// pace returns a blameless host's accepted score, scaled down if outages lengthened the work phase.
+func (rec *record) pace(h *pb.HostRecord) uint64 {
+	if !history.Accepted(h.GetClaim()) || h.GetPayout().GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
+		return 0
+	}
+	usualMs := rec.summary.GetParams().GetWorkMs()
+	workedMs := max(rec.summary.GetSealAt()-rec.summary.GetWorkAt(), usualMs)
+	return max(h.GetClaim().GetScore()*uint64(usualMs)/uint64(workedMs), 1)
+}

@@ -1,0 +1,111 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// maxLoss leaves a link able to carry something.
+const maxLoss = 0.9
+
+// check fills in the defaults that depend on other keys, and reports the first mistake.
+func (s *Scenario) check(dir string) error {
+	s.Rules.Fee = new(s.Params().GetFee())
+	err := cmp.Or(
+		within("epochs", s.Epochs, 1, MaxEpochs),
+		within("keepers", s.Keepers, 1, protocol.MaxKeepers),
+		within("swarms", s.Swarms, 0, MaxProcesses),
+		within("relays", s.Relays, 0, MaxRelays),
+		within("the number of faults", len(s.Faults), 0, MaxFaults),
+		within("the number of changes", len(s.Changes), 0, MaxChanges),
+		within("network.keeper_delay", s.Network.KeeperDelay.Duration, 0, maxDelay),
+		within("network.host_delay", s.Network.HostDelay.Duration, 0, maxDelay),
+		within("network.loss", s.Network.Loss, 0, maxLoss),
+		protocol.CheckParams(s.Params()),
+	)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(s.checkHosts(dir), s.checkChanges()); err != nil {
+		return err
+	}
+	for i := range s.Groups {
+		if err := s.Groups[i].check(s); err != nil {
+			return fmt.Errorf("group %d: %w", i+1, err)
+		}
+	}
+	for i, f := range s.Faults {
+		if err := f.check(s); err != nil {
+			return fmt.Errorf("fault %d: %w", i+1, err)
+		}
+	}
+	if err := s.checkDisks(); err != nil {
+		return err
+	}
+	_, err = s.populate()
+	return err
+}
+
+func (s *Scenario) checkHosts(dir string) error {
+	h := &s.Hosts
+	if h.WeightsFile != "" {
+		if *h != (Hosts{WeightsFile: h.WeightsFile}) {
+			return errors.New("hosts.weights_file cannot go with count, weights or mean_score")
+		}
+		return s.readWeights(dir)
+	}
+	h.MeanScore = cmp.Or(h.MeanScore, max(defaultMeanScore, s.Rules.MinScore))
+	h.Weights = cmp.Or(h.Weights, Distribution{shape: "equal"})
+	return cmp.Or(
+		within("hosts.count", h.Count, 1, protocol.MaxClaims),
+		within("hosts.mean_score", h.MeanScore, s.Rules.MinScore, puzzle.MaxScore),
+	)
+}
+
+func (s *Scenario) readWeights(dir string) (err error) {
+	path := s.Hosts.WeightsFile
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(dir, path)
+	}
+	if s.rows, err = weights.ReadFile(path); err != nil {
+		return fmt.Errorf("hosts.weights_file: %w", err)
+	}
+	for _, row := range s.rows {
+		if err := cmp.Or(protocol.CheckName(row.Name), within("its weight", row.Weight, 1, puzzle.MaxScore)); err != nil {
+			return fmt.Errorf("%s: host %.40q: %w", path, row.Name, err)
+		}
+	}
+	return within("the number of hosts in "+path, len(s.rows), 1, protocol.MaxClaims)
+}
+
+// within refuses a value outside [low, high], and NaN.
+func within[T cmp.Ordered](key string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("%s must be from %v to %v, not %v", key, low, high, value)
+}
+
+// oneOf refuses a word that is not among the choices.
+func oneOf[T ~string](key string, word T, choices ...T) error {
+	for _, choice := range choices {
+		if word == choice {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s must be one of %q, not %q", key, choices, word)
+}
+
+// onlyIf refuses a key that is set where it would have no effect.
+func onlyIf(applies bool, key string, set bool, owner any) error {
+	if set && !applies {
+		return fmt.Errorf("%s does not apply to %q", key, owner)
+	}
+	return nil
+}

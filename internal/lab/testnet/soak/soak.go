@@ -1,0 +1,117 @@
+// Package soak plays many generated fault schedules with real processes.
+package soak
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/lab/testnet/report"
+	"kestrelgrid.example/assay/internal/lab/testnet/run"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+)
+
+// Config describes a soak.
+type Config struct {
+	Binary    string
+	FirstSeed int64
+	Runs      int
+	Parallel  int
+	// Load is how many threads for each core are kept busy beside the runs.
+	Load int
+	// EqualPriority is as in [run.Config].
+	EqualPriority bool
+	// Dir gets a folder, with its progress log and report, for each schedule that fails.
+	Dir string
+}
+
+// Result is how one schedule went.
+type Result struct {
+	Seed    int64  `json:"seed"`
+	Faults  int    `json:"faults"`
+	Failure string `json:"failure,omitempty"`
+	Dir     string `json:"dir,omitempty"`
+	// PromisesKept is set if every epoch settled and every promise held, even if the schedule failed in another way.
+	PromisesKept bool `json:"promises_kept"`
+}
+
+// Play plays the schedules, and hands each result to done, one at a time.
+func Play(ctx context.Context, config Config, done func(Result)) error {
+	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
+		return err
+	}
+	stopLoad, err := overload(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer stopLoad()
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(config.Parallel)
+	for i := 0; i < config.Runs && ctx.Err() == nil; i++ {
+		group.Go(func() error {
+			result, err := playOne(ctx, config, config.FirstSeed+int64(i))
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				done(result)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func playOne(ctx context.Context, config Config, seed int64) (Result, error) {
+	s := scenario.Generate(seed)
+	result := Result{Seed: seed, Faults: len(s.Faults)}
+	// A new name each time, so that playing a seed again keeps its earlier failure.
+	dir, err := os.MkdirTemp(config.Dir, fmt.Sprintf("seed-%d-", seed))
+	if err != nil {
+		return result, err
+	}
+	var progress strings.Builder
+	figures, err := run.Play(ctx, run.Config{
+		Scenario: s, Binary: config.Binary, Dir: dir, Progress: &progress, EqualPriority: config.EqualPriority,
+	})
+	result.Failure = judge(s, figures, err)
+	result.PromisesKept = err == nil && len(figures.Violations) == 0
+	if result.Failure == "" || ctx.Err() != nil {
+		os.RemoveAll(dir)
+		return result, context.Cause(ctx)
+	}
+	result.Dir = dir
+	err = os.WriteFile(filepath.Join(dir, "progress.log"), []byte(progress.String()), 0o600)
+	if err == nil && figures != nil {
+		err = figures.Save(filepath.Join(dir, "report.json"))
+	}
+	return result, err
+}
+
+// judge returns the first thing that is wrong with a run, or nothing.
+func judge(s *scenario.Scenario, r *report.Report, err error) string {
+	switch {
+	case err != nil:
+		return err.Error()
+	case len(r.Violations) > 0:
+		return fmt.Sprintf("%s: %s", r.Violations[0].Promise, r.Violations[0].Detail)
+	}
+	for _, e := range r.Epochs {
+		lost := e.Honest.Claims - e.Honest.Passed - e.Honest.Upheld - e.HonestClaimsShutOut
+		if lost > 0 || e.HonestHostsPunished > 0 {
+			return fmt.Sprintf("epoch %d: %d honest claims were not accepted, and %d honest hosts were punished", e.Epoch, lost, e.HonestHostsPunished)
+		}
+		// A host may miss a seal through its own outage, but never through its log or the keepers.
+		hitsHosts := func(f scenario.Fault) bool { return f.Epoch <= e.Epoch && f.OnHosts() && !f.Action.OnLog() }
+		if e.HonestHostsWithoutClaim > 0 && !slices.ContainsFunc(s.Faults, hitsHosts) {
+			return fmt.Sprintf("epoch %d: %d honest hosts have no claim in the seal", e.Epoch, e.HonestHostsWithoutClaim)
+		}
+	}
+	return ""
+}

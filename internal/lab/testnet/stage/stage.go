@@ -1,0 +1,119 @@
+// Package stage prepares a scenario's folder and knows the command lines that
+// play it, whether one runner starts them all or each has its own machine.
+package stage
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Stage is a prepared folder.
+type Stage struct {
+	Folder   scenario.Folder
+	Layout   setup.Layout
+	Scenario *scenario.Scenario
+	Network  *pb.Network
+}
+
+// Prepare deals a network for a scenario into dir, which must be empty or
+// missing. Epoch 1 is held until Release.
+func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses, relays ...string) (*Stage, error) {
+	if len(keepers) != s.Keepers {
+		return nil, fmt.Errorf("the scenario has %d keepers, but %d were given", s.Keepers, len(keepers))
+	}
+	if len(relays) != s.Relays {
+		return nil, fmt.Errorf("the scenario has %d relays, but %d were given", s.Relays, len(relays))
+	}
+	if empty, err := disk.IsEmpty(dir); err != nil {
+		return nil, err
+	} else if !empty {
+		return nil, fmt.Errorf("%s is not empty; name a new folder", dir)
+	}
+	dealt, err := setup.Deal(dir, setup.Plan{
+		Name:    "testnet",
+		Keepers: keepers,
+		Relays:  relays,
+		Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
+			return ledger.Genesis(s.Params(), roster, s.Populate().Accounts(), 1)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	folder := scenario.Folder(dir)
+	return &Stage{folder, dealt.Layout, s, dealt.Network}, folder.Save(s)
+}
+
+// Open returns the stage in a folder that Prepare wrote.
+func Open(dir string) (*Stage, error) {
+	st := &Stage{Folder: scenario.Folder(dir), Layout: setup.Layout(dir)}
+	var err error
+	if st.Scenario, err = scenario.Load(st.Folder.Scenario()); err != nil {
+		return nil, err
+	}
+	st.Network, err = client.ReadNetwork(st.Layout.Network())
+	return st, err
+}
+
+// KeeperArgs returns the arguments that start or restart a keeper. It keeps
+// the openings of all the scenario's epochs, so that each can be exported.
+func (st *Stage) KeeperArgs(id uint64) []string {
+	args := []string{"keeper", "--network", st.Layout.Network(), "--keys", string(st.Layout.Keys(id)), "--data", st.Layout.Data(id)}
+	if epochs := st.Scenario.Epochs; epochs > keeper.DefaultKeepOpenings {
+		args = append(args, "--keep-openings", strconv.FormatUint(epochs, 10))
+	}
+	return args
+}
+
+// RelayArgs returns the arguments that start or restart a relay.
+func (st *Stage) RelayArgs(id uint64) []string {
+	return []string{"relay", "--network", st.Layout.Network(), "--keys", string(st.Layout.Relay(id))}
+}
+
+// SwarmArgs returns the arguments that start or restart a host process.
+func (st *Stage) SwarmArgs(process int) []string {
+	return append(st.clientArgs("swarm"), "--data", st.Folder.Join("hosts"), "--process", strconv.Itoa(process))
+}
+
+// ObserverArgs returns the arguments that start the observer.
+func (st *Stage) ObserverArgs() []string { return st.clientArgs("observe") }
+
+func (st *Stage) clientArgs(command string) []string {
+	return []string{command, "--scenario", st.Folder.Scenario(), "--network", st.Layout.Network(), "--history", st.Folder.History()}
+}
+
+// Release lets epoch 1 begin, and holds the one after the scenario's last. It is safe to repeat.
+func (st *Stage) Release(ctx context.Context, c *client.Client) error {
+	return st.order(ctx, c, &pb.Order{Id: "release", Epoch: 1, HoldEpoch: new(st.Scenario.Epochs + 1)})
+}
+
+// Prolong lets epochs go on after the scenario's last.
+func (st *Stage) Prolong(ctx context.Context, c *client.Client) error {
+	return st.order(ctx, c, &pb.Order{Id: "prolong", Epoch: st.Scenario.Epochs, HoldEpoch: new(uint64(0))})
+}
+
+// Change orders the parameters that the scenario gives an epoch. The epoch before it must be open.
+func (st *Stage) Change(ctx context.Context, c *client.Client, epoch uint64) error {
+	params := st.Scenario.ParamsIn(epoch)
+	return st.order(ctx, c, &pb.Order{Id: fmt.Sprint("change-", epoch), Epoch: epoch - 1, Params: params})
+}
+
+func (st *Stage) order(ctx context.Context, c *client.Client, order *pb.Order) error {
+	operator, err := setup.LoadOperator(st.Layout.OperatorKey(), st.Network)
+	if err != nil {
+		return err
+	}
+	if _, err := c.PostOrder(ctx, &pb.PostOrderRequest{Order: operator.Order(order)}); err != nil {
+		return fmt.Errorf("post the order %q: %w", order.GetId(), err)
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+package stall
+
+import (
+	"context"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper"
+)
+
+// Keeper makes a keeper's disk and apply loop obey the stall folder dir.
+// With an empty dir it returns config as it is.
+func Keeper(ctx context.Context, dir string, config keeper.Config) keeper.Config {
+	if dir == "" {
+		return config
+	}
+	config.Data = Folder(config.Data, Waiter(ctx, dir, Disk))
+	config.NewReplica = func(c replica.Config) (keeper.Replica, error) {
+		c.Machine = machine{c.Machine, Waiter(ctx, dir, Loop)}
+		return replica.NewRunner(c)
+	}
+	return config
+}
+
+type machine struct {
+	replica.Machine
+	wait func()
+}
+
+func (m machine) Apply(entry replica.Entry) error {
+	m.wait()
+	return m.Machine.Apply(entry)
+}

@@ -1,0 +1,201 @@
+// Package swarm runs one process's share of a scenario's hosts, and records
+// their history.
+//
+// Every host is the real one, with its own key, watch, draw, checks and
+// ballots, and by default its own connections. They share the cores.
+package swarm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/lab/testnet/behaviour"
+	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/lab/testnet/stall"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/headroom"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// garbagePerHost is how much more garbage may gather between two collections. It lets a swarm
+// get through the burst after a seal with none, as a lone host does. GOMEMLIMIT bounds it.
+const garbagePerHost = 256 << 10
+
+// burstPerHost is what a host allocates in that burst.
+const burstPerHost = 144 << 10
+
+// Config describes a swarm.
+type Config struct {
+	Scenario *scenario.Scenario
+	Network  *pb.Network
+	// Process says which of the scenario's host processes this is, from 0.
+	Process int
+	// History is the folder to write to.
+	History string
+	// Data, if set, is where a host that has the process to itself keeps its
+	// work. Hosts that share a process work again after a restart, since
+	// thousands of them would share one disk too.
+	Data string
+	// Cores is how many the hosts share for work and checks; all if 0.
+	Cores int
+	// Routes maps a keeper's address to the one to dial in its place.
+	Routes map[string]string
+	// StallDir, if set, is the folder whose files stall the hosts' disks and their following of the record.
+	StallDir string
+	// Ready, if set, is called once every host has been set up.
+	Ready func()
+	Log   *slog.Logger
+}
+
+type swarm struct {
+	Config
+	record   *recorder
+	director *behaviour.Director
+	pool     *host.Pool
+	seals    *host.Seals
+	// resolved maps an address to where a dial of it ended. Go's resolver has one lock for
+	// the process, behind which thousands of hosts that dial by name would wait for minutes.
+	resolved sync.Map
+}
+
+// Run plays the process's hosts until ctx ends.
+func Run(ctx context.Context, c Config) (err error) {
+	population := c.Scenario.Populate()
+	if c.Process < 0 || c.Process >= population.Processes() {
+		return fmt.Errorf("the scenario has host processes 0 to %d, and no process %d", population.Processes()-1, c.Process)
+	}
+	writer, err := history.Create(c.History, &history.Start{
+		Process: fmt.Sprint("swarm-", c.Process), Network: c.Network, Epochs: c.Scenario.Epochs, Hosts: uint32(population.Len()),
+	})
+	if err != nil {
+		return err
+	}
+	s := &swarm{
+		Config: c, record: &recorder{Writer: writer, network: protocol.NetworkID(c.Network)},
+		director: behaviour.NewDirector(population), pool: host.NewPool(c.Cores), seals: host.NewSeals(c.Network),
+	}
+	defer func() { err = errors.Join(err, s.record.close()) }()
+
+	members := population.HostsOf(c.Process)
+	headroom.Reserve(len(members) * garbagePerHost)
+	s.record.bursts.Bytes = func() int { return len(members) * burstPerHost }
+	weighted := len(members)
+	if i := slices.IndexFunc(members, func(h scenario.Host) bool { return h.Weight == 0 }); i >= 0 {
+		weighted = i
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	if err := errors.Join(s.startHosts(ctx, group, members[:weighted]), s.startFakes(ctx, group, members[weighted:])); err != nil {
+		cancel()
+		return errors.Join(err, group.Wait())
+	}
+	if c.Ready != nil {
+		c.Ready()
+	}
+	return group.Wait()
+}
+
+func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members []scenario.Host) (err error) {
+	var connections *client.Client
+	for _, member := range members {
+		if connections == nil || s.Scenario.OwnConnections {
+			if connections, err = s.connect(s.record.connected); err != nil {
+				return err
+			}
+		}
+		player := s.cast(member, connections)
+		script := s.director.Script(player)
+		config := host.Config{
+			Network: s.record.network, Key: player.Signer.Key, API: script.API, Pool: s.pool, Seals: s.seals,
+			// The scenario says who claims, whether or not its fee makes that pay.
+			MaxLoss: s.Scenario.Rules.Fee, Log: s.Log.With("host", member.Name),
+			Plan: func(epoch uint64) host.Plan {
+				plan := script.Plan(epoch)
+				plan.Counters = s.record.counters(epoch)
+				return plan
+			},
+		}
+		if s.Data != "" && len(members) == 1 {
+			if config.Dir, err = disk.OS(filepath.Join(s.Data, fmt.Sprint("host-", member.Index+1))); err != nil {
+				return err
+			}
+		}
+		config = stall.Host(ctx, s.StallDir, config)
+		group.Go(func() error { return host.New(config).Run(ctx) })
+		if script.Beside != nil {
+			group.Go(func() error { script.Beside(ctx); return nil })
+		}
+	}
+	return nil
+}
+
+// startFakes gives fakes connections apart from the other hosts', as an attacker's would be.
+func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members []scenario.Host) error {
+	if len(members) == 0 {
+		return nil
+	}
+	connections, err := s.connect(func() {})
+	if err != nil {
+		return err
+	}
+	players := make([]behaviour.Player, len(members))
+	for i, member := range members {
+		players[i] = s.cast(member, connections)
+	}
+	crowd, err := behaviour.NewCrowd(connections, players)
+	if err != nil {
+		return err
+	}
+	group.Go(func() error { crowd.Run(ctx); return nil })
+	return nil
+}
+
+// cast gives a host its key and its line, and enters it in the history.
+func (s *swarm) cast(member scenario.Host, connections *client.Client) behaviour.Player {
+	signer := protocol.Signer{Network: s.record.network, Key: member.Key()}
+	role := &history.Role{Key: signer.Public(), Name: member.Name}
+	if member.Weight > 0 {
+		role.Funds = new(member.Funds())
+	}
+	if g := member.Group; g != nil {
+		role.Behaviour, role.Epochs, role.Factor = string(g.Behaviour), g.Epochs, g.Factor
+	}
+	s.record.Write(&history.Event{Host: uint32(member.Index), Kind: &history.Event_Role{Role: role}})
+	options := client.Options{Spread: role.GetKey()}
+	if member.Index < tappedHosts {
+		options.Observe = (&tap{record: s.record.Writer, host: uint32(member.Index)}).observe
+	}
+	recorded := &line{Client: connections.Share(options), record: s.record, host: uint32(member.Index)}
+	return behaviour.Player{Host: member, Signer: signer, Line: recorded}
+}
+
+// connect returns a client that follows the routes, and calls accepted for each connection that it makes.
+func (s *swarm) connect(accepted func()) (*client.Client, error) {
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		target := cmp.Or(s.Routes[address], address)
+		if resolved, found := s.resolved.Load(address); found {
+			target = resolved.(string)
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, target)
+		if err == nil {
+			s.resolved.Store(address, conn.RemoteAddr().String())
+			accepted()
+		}
+		return conn, err
+	}
+	return client.New(s.Network, client.Options{Dial: dial})
+}

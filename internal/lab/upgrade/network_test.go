@@ -1,0 +1,199 @@
+package upgrade_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// patience only turns a hang into a failure.
+	patience = 3 * time.Minute
+	// stepMs is short of the gap that counts as an outage, with the fixtures' windows.
+	stepMs = 600
+)
+
+// scores holds what each running host of the fixtures works to.
+var scores = map[string]uint64{"alice": 1600, "bob": 1200, "carol": 800, "dave": 600, "erin": 300}
+
+// network runs this build's keepers and hosts on a folder. The addresses in its
+// files stand for ports of the test's own, and the keepers' clock moves only
+// when the test moves it, so a slow machine changes no outcome.
+type network struct {
+	*pb.Network
+	t      *testing.T
+	layout setup.Layout
+	client *client.Client
+	wallMs atomic.Int64
+
+	ctx     context.Context
+	cancel  func()
+	running sync.WaitGroup
+	// apis gives the real address for each keeper's listed one.
+	apis map[string]string
+}
+
+// startKeepers starts every keeper of the folder's network file, with their clock at a given time.
+func startKeepers(t *testing.T, layout setup.Layout, wallMs int64) *network {
+	n := &network{Network: get(client.ReadNetwork(layout.Network())), t: t, layout: layout, apis: map[string]string{}}
+	n.wallMs.Store(wallMs)
+	n.ctx, n.cancel = context.WithCancel(t.Context())
+	// Cleanups run last to first, and the keepers must end before their listeners close.
+	defer t.Cleanup(n.stop)
+	genesis := get(setup.LoadGenesis(layout.Genesis(), n.Network))
+	// A removed keeper gets a port too, on which nothing answers.
+	peers, dial := map[uint64]net.Listener{}, map[uint64]string{}
+	for _, k := range genesis.GetRoster().GetKeepers() {
+		peers[k.GetId()] = n.listen()
+		dial[k.GetId()] = peers[k.GetId()].Addr().String()
+	}
+	for _, listed := range n.GetKeepers() {
+		id, api := listed.GetId(), n.listen()
+		n.apis[listed.GetAddress()] = api.Addr().String()
+		k, err := keeper.Open(keeper.Config{
+			Network: n.Network, Genesis: genesis, Keys: layout.Keys(id), Data: get(disk.OS(layout.Data(id))),
+			KeepOpenings: keeper.DefaultKeepOpenings, Dial: dial, Logger: n.logger(),
+			Clock: func() time.Time { return time.UnixMilli(n.wallMs.Load()) },
+		})
+		check(t, err)
+		n.run(fmt.Sprint("keeper ", id), func() error { return k.Run(n.ctx, api, peers[id]) })
+	}
+	n.client = n.connect()
+	return n
+}
+
+func (n *network) startHosts(dir string) {
+	for name, score := range scores {
+		folder := filepath.Join(dir, name)
+		h := host.New(host.Config{
+			Network: protocol.NetworkID(n.Network), Key: get(keys.Load(filepath.Join(folder, keys.HostFile))),
+			Seals: host.NewSeals(n.Network),
+			API:   n.connect(), Dir: get(disk.OS(folder)), Pool: host.NewPool(1), Log: n.logger().With("host", name),
+			Plan: func(uint64) host.Plan { return host.Plan{Target: score} },
+		})
+		n.run(name, func() error { return h.Run(n.ctx) })
+	}
+}
+
+func (n *network) run(name string, node func() error) {
+	n.running.Go(func() {
+		if err := node(); err != nil {
+			n.t.Errorf("%s ended: %v", name, err)
+		}
+	})
+}
+
+func (n *network) stop() {
+	n.cancel()
+	n.running.Wait()
+}
+
+func (n *network) logger() *slog.Logger { return slog.New(slog.NewTextHandler(n.t.Output(), nil)) }
+
+func (n *network) listen() net.Listener {
+	listener := get(net.Listen("tcp", "127.0.0.1:0"))
+	n.t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func (n *network) dial(ctx context.Context, protocol, listed string) (net.Conn, error) {
+	address, ok := n.apis[listed]
+	if !ok {
+		return nil, fmt.Errorf("no keeper runs at %s", listed)
+	}
+	return new(net.Dialer).DialContext(ctx, protocol, address)
+}
+
+func (n *network) connect() *client.Client {
+	c := get(client.New(n.Network, client.Options{Patience: patience, Dial: n.dial}))
+	n.t.Cleanup(c.Close)
+	return c
+}
+
+// await polls the open epoch until it meets a condition.
+func (n *network) await(what string, holds func(*pb.GetStatusResponse) bool) *pb.Epoch {
+	n.t.Helper()
+	giveUp := time.Now().Add(patience)
+	for {
+		status, err := n.client.GetStatus(n.ctx, new(pb.GetStatusRequest))
+		if err == nil && status.GetReady() && holds(status) {
+			return status.GetEpoch()
+		}
+		if time.Now().After(giveUp) {
+			n.t.Fatalf("gave up waiting until %s: %v, %v", what, status, err)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (n *network) operator() protocol.Signer {
+	return get(setup.LoadOperator(n.layout.OperatorKey(), n.Network))
+}
+
+func (n *network) release() {
+	check(n.t, operator.Operator{Client: n.client, Signer: n.operator()}.Release(n.ctx))
+}
+
+func (n *network) vouch(id uint64) {
+	at, signer := n.client.At(id), n.operator()
+	start := get(at.GetStatus(n.ctx, new(pb.GetStatusRequest))).GetStartId()
+	signature := ed25519.Sign(signer.Key, keeper.VouchHash(signer.Network, id, start))
+	get(at.Vouch(n.ctx, &pb.VouchRequest{Signature: signature}))
+}
+
+func (n *network) awaitUpgrade() *pb.Epoch {
+	n.t.Helper()
+	return n.await("the rules are upgraded", func(s *pb.GetStatusResponse) bool {
+		return s.GetEpoch().GetRules() == protocol.Version
+	})
+}
+
+// settle lets time pass, whenever the hosts have done all that they can, until an epoch is settled.
+func (n *network) settle(number uint64) {
+	n.t.Helper()
+	n.await(fmt.Sprintf("epoch %d settles", number), func(s *pb.GetStatusResponse) bool {
+		if s.GetEpoch().GetNumber() > number {
+			return true
+		}
+		if e := s.GetEpoch(); e.GetPhase() == pb.Phase_PHASE_WAITING {
+			n.wallMs.Store(max(n.wallMs.Load(), e.GetDueAt()))
+		} else if waitsForTime(e) {
+			n.wallMs.Store(max(n.wallMs.Load(), s.GetAppliedAt()+stepMs))
+		}
+		return false
+	})
+}
+
+func waitsForTime(e *pb.Epoch) bool {
+	counts, all := e.GetCounts(), uint32(len(scores))
+	switch e.GetPhase() {
+	case pb.Phase_PHASE_WORK:
+		return counts.GetClaims() == all
+	case pb.Phase_PHASE_VALIDATION:
+		// No more votes count in an epoch whose voting began before the upgrade.
+		if e.GetInheritedVotes() {
+			return counts.GetAccepted() == all
+		}
+		return counts.GetPassed() == all && counts.GetSlotsVoted() == counts.GetSlots()
+	case pb.Phase_PHASE_ESCALATION:
+		return counts.GetOpened() == all
+	}
+	return false
+}

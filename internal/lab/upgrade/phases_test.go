@@ -1,0 +1,224 @@
+package upgrade_test
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/record/audit"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+var exportsDir = flag.String("exports", "", "keep each upgraded network's exports under this `folder`")
+
+// phases gives the phase in which each fixture was stopped. Format 1 has only those that are named after theirs.
+var phases = map[string]string{
+	"waiting": "waiting", "challenge": "challenge", "work": "work", "sealed": "sealed",
+	"validation": "validation", "voting": "validation", "escalation": "escalation", "undecided": "escalation",
+}
+
+// runBeside starts a subtest at once. These networks mostly wait, so t.Parallel's limit of one a core would be too low.
+func runBeside(t *testing.T, running *sync.WaitGroup, name string, test func(*testing.T)) {
+	running.Go(func() { t.Run(name, test) })
+}
+
+func TestAnOpenEpochFinishesAfterAnUpgrade(t *testing.T) {
+	eachFormat(t, func(t *testing.T, format uint32) {
+		var networks sync.WaitGroup
+		defer networks.Wait()
+		for fixture := range phases {
+			if format == protocol.Version1 && fixture != phases[fixture] {
+				continue
+			}
+			// The short stop leaves an epoch in its phase, and the long one outlasts every window.
+			for length, down := range map[string]time.Duration{"short": time.Second, "long": 5 * 365 * 24 * time.Hour} {
+				runBeside(t, &networks, fixture+"-"+length, func(t *testing.T) { upgradeAndFinish(t, format, fixture, down) })
+			}
+		}
+	})
+}
+
+func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Duration) {
+	s, phase := unpackPhase(t, format, fixture), phases[fixture]
+	if pb.Word(s.epoch.GetPhase()) != phase || len(s.seen) != int(s.epoch.GetCounts().GetPassed()) {
+		t.Fatalf("the fixture has %d verdicts, and was stopped in %v", len(s.seen), s.epoch)
+	}
+	n := startKeepers(t, s.layout, s.atMs+down.Milliseconds())
+	n.startHosts(s.layout.Hosts())
+	upgraded := n.awaitUpgrade()
+	if s.epoch.GetSeal() != nil && !proto.Equal(upgraded.GetSeal(), s.epoch.GetSeal()) {
+		t.Errorf("the seal is %v, and was %v", upgraded.GetSeal(), s.epoch.GetSeal())
+	}
+	if phase == "waiting" {
+		// The operator's hold outlasts the upgrade.
+		if upgraded.GetPhase() != pb.Phase_PHASE_WAITING || upgraded.GetHoldEpoch() != openEpoch {
+			t.Fatalf("a held epoch became %v", upgraded)
+		}
+		n.release()
+	}
+	const further = openEpoch + 1
+	n.settle(further)
+	for _, seen := range s.seen {
+		n.expectStillProven(seen)
+	}
+	n.expectAllAccepted(openEpoch)
+	n.expectFundsKept(format)
+	n.expectAllAccepted(further)
+
+	for _, withOpenings := range []bool{true, false} {
+		options := audit.Options{Network: n.Network, Receipts: s.receipts, Proofs: s.seen}
+		options.WithoutOpenings = !withOpenings
+		var receipts, proven int
+		for _, e := range cleanAudit(t, n.saveExports(further, withOpenings), options).Epochs {
+			rules := format
+			if e.Number >= openEpoch {
+				rules = protocol.Version
+			}
+			if e.Rules != rules || e.Upgraded != (e.Number == openEpoch && format < protocol.Version) {
+				t.Errorf("the audit reports %+v", e)
+			}
+			receipts += e.Receipts
+			proven += e.Proven
+		}
+		if receipts != len(s.receipts) || proven != len(s.seen) {
+			t.Errorf("the audit bears out %d receipts and %d verdicts", receipts, proven)
+		}
+	}
+
+	// What the upgraded keepers stored opens again.
+	n.stop()
+	again := startKeepers(t, s.layout, n.wallMs.Load())
+	again.expectAllAccepted(further)
+}
+
+// settleAlone upgrades a fixture's keepers and no host, and returns once they have finished the open epoch from what the log holds.
+func settleAlone(t *testing.T, format uint32, fixture string) (n *network, number uint64) {
+	s := unpackPhase(t, format, fixture)
+	n = startKeepers(t, s.layout, s.atMs)
+	number = n.awaitUpgrade().GetNumber()
+	n.await("the epoch settles", func(s *pb.GetStatusResponse) bool {
+		n.wallMs.Store(max(n.wallMs.Load(), s.GetAppliedAt()+stepMs/2))
+		return s.GetEpoch().GetNumber() > number
+	})
+	cleanAudit(t, n.saveExports(number, true), audit.Options{Network: n.Network})
+	return n, number
+}
+
+func TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds(t *testing.T) {
+	eachFormat(t, func(t *testing.T, format uint32) {
+		var networks sync.WaitGroup
+		defer networks.Wait()
+		for _, fixture := range []string{"sealed", "validation", "escalation"} {
+			runBeside(t, &networks, fixture, func(t *testing.T) {
+				n, number := settleAlone(t, format, fixture)
+				n.expectFundsKept(format)
+				abandoned := 0
+				for h, err := range n.client.Hosts(n.ctx, number) {
+					check(t, err)
+					opened, p := h.GetClaim().GetOpenedAt() != 0, h.GetPayout()
+					if h.GetClaim() != nil && !opened {
+						abandoned++
+					}
+					if isAccepted(h.GetClaim()) != opened || (p.GetFee() > 0) != opened || (p.GetReward() > 0) != opened || p.GetBurnt() > 0 {
+						t.Errorf("the epoch ends with %v", h)
+					}
+				}
+				if abandoned == 0 {
+					t.Error("every claim was opened")
+				}
+			})
+		}
+	})
+}
+
+func TestAnOpenEpochWithCheatsFinishesAfterAnUpgrade(t *testing.T) {
+	n, number := settleAlone(t, protocol.Version2, "cheating")
+	for h, err := range n.client.Hosts(n.ctx, number) {
+		check(t, err)
+		// Of the four false claims, host-15's is inflated and fake-3's is never opened.
+		name := h.GetName()
+		honest := !strings.HasPrefix(name, "fake-") && name != "host-15"
+		punished := !honest && name != "fake-3"
+		if isAccepted(h.GetClaim()) != honest || (h.GetPayout().GetBurnt() > 0) != punished {
+			t.Errorf("the epoch ends with %v", h)
+		}
+	}
+}
+
+func isAccepted(claim *pb.ClaimRecord) bool {
+	return protocol.Accepted(claim.GetVerdict().GetOutcome()) || protocol.Accepted(claim.GetResolution().GetOutcome())
+}
+
+// expectAllAccepted wants every running host to keep its bond, to get its full pay and weight
+// in a settled epoch, and to pay no more than the usual fee.
+func (n *network) expectAllAccepted(number uint64) {
+	n.t.Helper()
+	accepted := 0
+	e := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: number})).GetEpoch()
+	// The time for hosts to come back can lengthen the work phase, and a pace is for its usual length.
+	usualMs, workedMs := uint64(e.GetParams().GetWorkMs()), uint64(e.GetSealAt()-e.GetWorkAt())
+	for h, err := range n.client.Hosts(n.ctx, number) {
+		check(n.t, err)
+		claim, p := h.GetClaim(), h.GetPayout()
+		var fee uint64
+		if isAccepted(claim) {
+			accepted, fee = accepted+1, e.GetParams().GetFee()
+		}
+		pace, weight := claim.GetScore()*usualMs/workedMs, h.GetSeat().GetWeight()
+		if e.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND_SHARES {
+			weight = p.GetWeight()
+		}
+		reward := e.GetParams().GetRewardPerUnit() * (4*pace + min(weight, pace)) / 5
+		if p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetFee() != fee ||
+			p.GetNextWeight() != (4*weight+pace)/5 || p.GetReward() != reward || p.GetSlotsDone() != p.GetSlotsOwed() {
+			n.t.Errorf("in epoch %d, %s claimed %d and got %v", number, h.GetName(), claim.GetScore(), p)
+		}
+	}
+	if accepted != len(scores) {
+		n.t.Errorf("epoch %d accepted %d claims", number, accepted)
+	}
+}
+
+// expectFundsKept wants each account to end the upgraded epoch with all that the release held or owed for it.
+func (n *network) expectFundsKept(format uint32) {
+	n.t.Helper()
+	var backPay uint64
+	for h, err := range n.client.Hosts(n.ctx, openEpoch) {
+		check(n.t, err)
+		p, old := h.GetPayout(), releasedAccount(n.t, format, h.GetName())
+		had := old.GetBalance() + old.GetBond() + old.GetUnpaid()
+		if p.GetBackPay() != old.GetUnpaid() || p.GetBalance()+p.GetBond() != had+p.GetReward()-p.GetFee() {
+			n.t.Errorf("%v ends the upgraded epoch with %v", old, p)
+		}
+		backPay += p.GetBackPay()
+	}
+	if (backPay > 0) != (format == protocol.Version2) {
+		n.t.Errorf("the upgrade from format %d pays %d", format, backPay)
+	}
+}
+
+// saveExports writes epochs 1 to last into a folder, and returns that.
+func (n *network) saveExports(last uint64, withOpenings bool) string {
+	root, name, export := n.t.TempDir(), "pruned", n.client.ExportWithoutOpenings
+	if withOpenings {
+		name, export = "exports", n.client.Export
+	}
+	if *exportsDir != "" {
+		root = filepath.Join(*exportsDir, strings.TrimPrefix(n.t.Name(), "TestAnOpenEpochFinishesAfterAnUpgrade/"))
+	}
+	dir := filepath.Join(root, name)
+	check(n.t, os.MkdirAll(dir, 0o755))
+	check(n.t, setup.WriteNetwork(setup.Layout(root).Network(), n.Network, n.GetKeepers()))
+	for number := uint64(1); number <= last; number++ {
+		check(n.t, os.WriteFile(filepath.Join(dir, epochName(number)), exportBytes(n.t, export(n.ctx, number)), 0o644))
+	}
+	return dir
+}

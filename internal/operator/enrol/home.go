@@ -1,0 +1,33 @@
+package enrol
+
+import (
+	"path/filepath"
+
+	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/support/config"
+)
+
+// Home says where a keeper has its files, and where it listens.
+type Home struct {
+	// Dir holds the config file and the key folder.
+	Dir string
+	// Public holds the network file and the genesis file.
+	Public setup.Layout
+	Data   string
+	// Listen and PeerListen are empty unless they differ from the roster's addresses.
+	Listen, PeerListen string
+}
+
+// Keys returns the key folder.
+func (h Home) Keys() keys.Folder { return keys.Folder(filepath.Join(h.Dir, "keys")) }
+
+// ConfigFile returns the path of the file for `assay keeper --config`.
+func (h Home) ConfigFile() string { return filepath.Join(h.Dir, "keeper.toml") }
+
+// WriteConfig writes the config file, unless there is one.
+func (h Home) WriteConfig() error {
+	return config.Create(h.ConfigFile(),
+		map[string]string{"network": h.Public.Network(), "keys": string(h.Keys()), "data": h.Data},
+		map[string]string{"listen": h.Listen, "peer-listen": h.PeerListen})
+}

@@ -1,0 +1,152 @@
+// Package keys reads and writes the secrets of hosts, keepers and the operator.
+//
+// Every file is PEM that only its owner can read. A secret is written durably
+// and never replaces another. Damage shows when it is read: an Ed25519 key is
+// saved with its public half, and every other secret is held against its
+// certificate or roster.
+package keys
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+
+	"kestrelgrid.example/assay/internal/storage/disk"
+)
+
+// HostFile is the name of the key in a host's folder.
+const HostFile = "host.key"
+
+const (
+	blockKey      = "PRIVATE KEY"
+	blockShare    = "ASSAY SEED SHARE"
+	blockHandover = "ASSAY HANDOVER"
+)
+
+// publicLabel starts the line that serves as a key's checksum. Keys from other
+// tools, and from the first release, have none.
+const publicLabel = "Public key:"
+
+var publicLine = regexp.MustCompile(`(?m)^` + publicLabel + `(.*)$`)
+
+// otherUsers are the mode bits of those outside a file's owner and group.
+const otherUsers = 0o007
+
+// Generate makes an Ed25519 key and saves it to a new file.
+func Generate(path string) (ed25519.PrivateKey, error) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	return key, Save(path, key)
+}
+
+// Save writes a private key to a new file as PKCS #8, making its folder if need be.
+// A line after the PEM block, which other readers ignore, gives the public half.
+func Save(path string, key ed25519.PrivateKey) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	text := pem.EncodeToMemory(&pem.Block{Type: blockKey, Bytes: der})
+	return WriteNew(path, fmt.Appendf(text, "%s %x\n", publicLabel, Public(key)))
+}
+
+// Load reads an Ed25519 key. A missing file is an error that matches fs.ErrNotExist.
+func Load(path string) (ed25519.PrivateKey, error) {
+	return load(path, parseKey)
+}
+
+// LoadPrivate is Load, but refuses a file that any user can reach. Its group
+// may, since that is how a container is given a mounted secret or volume.
+func LoadPrivate(path string) (ed25519.PrivateKey, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	// Windows has no such modes.
+	if info.Mode().Perm()&otherUsers != 0 && runtime.GOOS != "windows" {
+		return nil, fmt.Errorf(
+			"other users have access to %[1]s, and whoever reads it can burn the bond: run `chmod 600 %[1]s`", path)
+	}
+	return Load(path)
+}
+
+// Public returns the public half of a key.
+func Public(key ed25519.PrivateKey) []byte { return key.Public().(ed25519.PublicKey) }
+
+func parseKey(text []byte) (ed25519.PrivateKey, error) {
+	der, err := decodeBlock(text, blockKey)
+	if err != nil {
+		return nil, err
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(der)
+	if err != nil {
+		return nil, err
+	}
+	key, ok := parsed.(ed25519.PrivateKey)
+	if !ok {
+		return nil, errors.New("not an Ed25519 key")
+	}
+	stated := publicLine.FindSubmatch(text)
+	if stated != nil && !strings.EqualFold(strings.TrimSpace(string(stated[1])), hex.EncodeToString(Public(key))) {
+		return nil, errors.New("it is damaged, as it does not match the public key below it: restore it from a copy")
+	}
+	return key, nil
+}
+
+// load parses a file, and names it in any error.
+func load[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(text); err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+func decodeBlock(text []byte, kind string) ([]byte, error) {
+	block, _ := pem.Decode(text)
+	if block == nil || block.Type != kind {
+		return nil, fmt.Errorf("not a PEM file that starts with BEGIN %s", kind)
+	}
+	return block.Bytes, nil
+}
+
+func writeBlock(path, kind string, der []byte) error {
+	return WriteNew(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
+}
+
+// WriteNew durably writes a file that only its owner can read, making its
+// folder if need be. If the file exists, the error matches fs.ErrExist.
+func WriteNew(path string, data []byte) error {
+	err := disk.WriteNew(path, data)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%w, and a key is never replaced", err)
+	}
+	return err
+}
+
+// Replace is WriteNew for a file that holds no secret, and may exist.
+func Replace(path string, data []byte) error {
+	draft, err := disk.NewDraftBeside(path)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if _, err := draft.Write(data); err != nil {
+		return err
+	}
+	return draft.Commit(filepath.Base(path))
+}

@@ -1,0 +1,95 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/wal"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// What a data folder holds.
+const (
+	ArchiveFolder = "archive"
+	LogFolder     = "log"
+	// OpeningsFolder holds the proofs of openings until they are in the archive.
+	OpeningsFolder = "openings"
+)
+
+// Data is an open data folder.
+type Data struct {
+	// Log must be closed by the caller.
+	Log *wal.Log
+	// Archive is the folder of settled epochs.
+	Archive disk.FS
+}
+
+// OpenData opens a keeper's data folder, which may be empty. It refuses the
+// folder of another keeper or network, whose votes and log are not this one's.
+func OpenData(dir disk.FS, network *pb.Network, id uint64) (*Data, error) {
+	if err := claim(dir, network, id); err != nil {
+		return nil, err
+	}
+	archive, err := dir.Sub(ArchiveFolder)
+	if err != nil {
+		return nil, err
+	}
+	logFolder, err := dir.Sub(LogFolder)
+	if err != nil {
+		return nil, err
+	}
+	log, err := wal.Open(logFolder, wal.Options{})
+	if err != nil {
+		return nil, err
+	}
+	return &Data{Log: log, Archive: archive}, nil
+}
+
+// ReadArchive returns the archive's folder in a data folder of the network, which a keeper may be using.
+func ReadArchive(data string, network *pb.Network) (disk.FS, error) {
+	path := filepath.Join(data, ownerFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a keeper's data folder: %w", data, err)
+	}
+	found, err := parseOwner(path, text)
+	if err != nil {
+		return nil, err
+	}
+	if !found.isOf(network) {
+		return nil, fmt.Errorf("%s is a data folder of another network", data)
+	}
+	return disk.OS(filepath.Join(data, ArchiveFolder))
+}
+
+// Found makes the data folder of one of a new network's first keepers. It is
+// for set-up only: a keeper that lost its disk starts empty and is refilled.
+func Found(path string, network *pb.Network, id uint64) error {
+	lock, err := disk.Lock(path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	dir, err := disk.OS(path)
+	if err != nil {
+		return err
+	}
+	data, err := OpenData(dir, network, id)
+	if err != nil {
+		return err
+	}
+	return errors.Join(replica.Bootstrap(data.Log, IDs(network.GetKeepers())), data.Log.Close())
+}
+
+// IDs returns the keepers' IDs, in order.
+func IDs(keepers []*pb.Keeper) []uint64 {
+	ids := make([]uint64, len(keepers))
+	for i, k := range keepers {
+		ids[i] = k.GetId()
+	}
+	return ids
+}

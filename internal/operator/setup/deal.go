@@ -1,0 +1,136 @@
+package setup
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+
+	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/operator/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// FirstGeneration is the generation of the roster in genesis.
+const FirstGeneration = 1
+
+// Plan describes a new network.
+type Plan struct {
+	Name string
+	// Keepers get the IDs 1, 2 and so on.
+	Keepers []Addresses
+	// Relays are the addresses of the first relays, if any. Only Deal sets them up.
+	Relays []string
+	// Genesis returns the first checkpoint once the roster is known, as ledger.Genesis does.
+	Genesis func(*pb.Roster) (*pb.Checkpoint, error)
+}
+
+// Dealt is a new network, as its operator holds it.
+type Dealt struct {
+	Layout    Layout
+	Network   *pb.Network
+	Genesis   *pb.Checkpoint
+	Operator  protocol.Signer
+	Authority *pki.Authority
+}
+
+// Deal writes every file of a new network into dir, and founds each
+// keeper's data folder. The calling process sees all secrets, so this is
+// for a network whose keepers share one machine.
+func Deal(dir string, plan Plan) (*Dealt, error) {
+	layout := Layout(dir)
+	if err := layout.CheckNew(len(plan.Keepers)); err != nil {
+		return nil, err
+	}
+	roster, tlsKeys := &pb.Roster{Generation: FirstGeneration}, make([][]byte, len(plan.Keepers))
+	for i, at := range plan.Keepers {
+		entry, tlsKey, err := layout.Keys(uint64(i + 1)).Generate()
+		if err != nil {
+			return nil, err
+		}
+		entry.Id, entry.Address, entry.PeerAddress = uint64(i+1), at.API, at.Peer
+		roster.Keepers, tlsKeys[i] = append(roster.Keepers, entry), tlsKey
+	}
+	if err := CheckAddresses(roster.GetKeepers()); err != nil {
+		return nil, err
+	}
+	group, shares, err := beacon.Deal(IDs(roster.GetKeepers()), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	roster.Commits = group.Commits
+	dealt, err := layout.Charter(plan, roster)
+	if err != nil {
+		return nil, err
+	}
+	for i, k := range roster.GetKeepers() {
+		certificate, err := Certify(dealt.Authority, k, tlsKeys[i])
+		if err != nil {
+			return nil, err
+		}
+		folder := layout.Keys(k.GetId())
+		err = errors.Join(folder.SaveCertificate(certificate), folder.SaveShare(FirstGeneration, shares[i]), Found(layout.Data(k.GetId()), dealt.Network, k.GetId()))
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(plan.Relays) > 0 {
+		dealt.Network.Relays, err = layout.AddRelays(dealt.Operator, dealt.Authority, nil, plan.Relays)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return dealt, layout.Publish(dealt.Network, dealt.Genesis)
+}
+
+// CheckNew reports why the folder cannot take a new network of so many keepers.
+func (l Layout) CheckNew(keepers int) error {
+	for _, path := range []string{l.Network(), l.OperatorKey()} {
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s already holds a network, or part of one: %s exists", l, path)
+		}
+	}
+	if keepers == 0 || keepers > protocol.MaxKeepers {
+		return fmt.Errorf("a network has 1 to %d keepers, not %d", protocol.MaxKeepers, keepers)
+	}
+	return nil
+}
+
+// Charter defines a new network with the given first roster. It writes the
+// operator's key and the certificate authority, and leaves the rest to Publish.
+func (l Layout) Charter(plan Plan, roster *pb.Roster) (*Dealt, error) {
+	genesis, err := plan.Genesis(roster)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := pki.NewAuthority(plan.Name)
+	if err != nil {
+		return nil, err
+	}
+	operator, err := keys.Generate(l.OperatorKey())
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(keys.WriteNew(l.Authority(), authority.CertPEM), keys.WriteNew(l.AuthorityKey(), authority.KeyPEM)); err != nil {
+		return nil, err
+	}
+	network := &pb.Network{
+		Version: protocol.Version, Name: plan.Name, Keepers: roster.GetKeepers(), CaPem: string(authority.CertPEM),
+		GroupKey:    beacon.Group{Commits: roster.GetCommits()}.Key(),
+		OperatorKey: keys.Public(operator),
+		GenesisHash: protocol.CheckpointHash(genesis),
+	}
+	signer := protocol.Signer{Network: protocol.NetworkID(network), Key: operator}
+	return &Dealt{Layout: l, Network: network, Genesis: genesis, Operator: signer, Authority: authority}, nil
+}
+
+// Certify returns the TLS certificate for a keeper's entry in a roster.
+func Certify(authority *pki.Authority, k *pb.Keeper, tlsKey []byte) ([]byte, error) {
+	hosts, err := Addresses{API: k.GetAddress()}.Hosts()
+	if err != nil {
+		return nil, err
+	}
+	return authority.Sign(tlsKey, k.GetId(), hosts)
+}

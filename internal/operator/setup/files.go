@@ -1,0 +1,126 @@
+// Package setup reads and writes the files that define a network, and deals
+// all of them at once for a network on one machine.
+package setup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/operator/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Layout is the path of a folder that holds a network's files.
+type Layout string
+
+// Network returns the path of the network file, which is public.
+func (l Layout) Network() string { return l.path("network.json") }
+
+// Genesis returns the path of the first checkpoint, which only keepers need.
+func (l Layout) Genesis() string { return l.path("genesis.bin") }
+
+// Authority returns the path of the certificate that verifies keepers, for curl and browsers.
+func (l Layout) Authority() string { return l.path("ca.pem") }
+
+// AuthorityKey returns the path of the key that signs keepers' certificates.
+func (l Layout) AuthorityKey() string { return l.path("ca.key") }
+
+// OperatorKey returns the path of the key that signs orders.
+func (l Layout) OperatorKey() string { return l.path("operator.key") }
+
+// Hosts returns the folder of the hosts whose keys were made at set-up.
+func (l Layout) Hosts() string { return l.path("hosts") }
+
+// Keys returns a keeper's key folder.
+func (l Layout) Keys(id uint64) keys.Folder { return keys.Folder(l.keeperPath(id, "keys")) }
+
+// Data returns the path of a keeper's data folder.
+func (l Layout) Data(id uint64) string { return l.keeperPath(id, "data") }
+
+// Keeper returns the folder of a keeper that was dealt on this machine.
+func (l Layout) Keeper(id uint64) string { return l.keeperPath(id, "") }
+
+func (l Layout) path(name string) string { return filepath.Join(string(l), name) }
+
+func (l Layout) keeperPath(id uint64, name string) string {
+	return filepath.Join(string(l), fmt.Sprintf("keeper-%d", id), name)
+}
+
+// Publish writes the network file and the genesis file. The network file
+// comes last, so a folder that has one is complete.
+func (l Layout) Publish(network *pb.Network, genesis *pb.Checkpoint) error {
+	first, err := proto.Marshal(genesis)
+	if err != nil {
+		return err
+	}
+	if err := keys.Replace(l.Genesis(), first); err != nil {
+		return err
+	}
+	return WriteNetwork(l.Network(), network, network.GetKeepers())
+}
+
+// WriteNetwork writes a network file that lists the given keepers. Anyone may read it.
+func WriteNetwork(path string, network *pb.Network, keepers []*pb.Keeper) error {
+	network = proto.CloneOf(network)
+	network.Keepers = keepers
+	text, err := protocol.FormatNetwork(network)
+	if err != nil {
+		return err
+	}
+	if err := keys.Replace(path, append(text, '\n')); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644)
+}
+
+// LoadAuthority reads the key that signs a network's certificates.
+func LoadAuthority(keyPath string, network *pb.Network) (*pki.Authority, error) {
+	key, err := os.ReadFile(keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("read the certificate authority's key: %w", err)
+	}
+	return pki.LoadAuthority([]byte(network.GetCaPem()), key)
+}
+
+// LoadGenesis reads a genesis file and checks it against the network file's hash.
+func LoadGenesis(path string, network *pb.Network) (*pb.Checkpoint, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the genesis file: %w", err)
+	}
+	genesis, err := parseGenesis(data, network)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+func parseGenesis(data []byte, network *pb.Network) (*pb.Checkpoint, error) {
+	genesis := new(pb.Checkpoint)
+	if err := proto.Unmarshal(data, genesis); err != nil {
+		return nil, fmt.Errorf("not a genesis file: %w", err)
+	}
+	if !bytes.Equal(protocol.CheckpointHash(genesis), network.GetGenesisHash()) {
+		return nil, errors.New("it is damaged, or the genesis of another network")
+	}
+	return genesis, nil
+}
+
+// LoadOperator reads the operator's key and checks that it is this network's.
+func LoadOperator(path string, network *pb.Network) (protocol.Signer, error) {
+	key, err := keys.Load(path)
+	if err != nil {
+		return protocol.Signer{}, err
+	}
+	if !bytes.Equal(keys.Public(key), network.GetOperatorKey()) {
+		return protocol.Signer{}, fmt.Errorf("%s is not the operator key of network %q", path, network.GetName())
+	}
+	return protocol.Signer{Network: protocol.NetworkID(network), Key: key}, nil
+}

@@ -1,0 +1,131 @@
+package weights
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"kestrelgrid.example/assay/internal/support/textfile"
+)
+
+// MaxSize is the size in bytes of the largest file that Read accepts.
+const MaxSize = 64 << 20
+
+// headerLines is how far down the file the header may be.
+const headerLines = 50
+
+var lineEnds = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
+
+// Ignored is what a file holds besides its header and the cells that are read.
+type Ignored struct {
+	// Columns are the titles of the other columns.
+	Columns []string
+	// Lines counts those above the header.
+	Lines int
+}
+
+// scan passes each record and its line to add. There must be at least one.
+func scan(r io.Reader, l layout, add func(record, int) error) (Ignored, error) {
+	sheet, err := openSheet(r, l)
+	if err != nil {
+		return Ignored{}, err
+	}
+	for rows := 0; ; rows++ {
+		record, line, err := sheet.next()
+		switch {
+		case errors.Is(err, io.EOF) && rows == 0:
+			return Ignored{}, errors.New("there are no hosts below the header")
+		case errors.Is(err, io.EOF):
+			return Ignored{Columns: sheet.others, Lines: sheet.above - 1}, nil
+		case err != nil:
+			return Ignored{}, err
+		}
+		if err := add(record, line); err != nil {
+			return Ignored{}, fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+}
+
+// A sheet yields the records below a header.
+type sheet struct {
+	reader    *csv.Reader
+	width     int            // of the header
+	positions map[string]int // of the columns that are read
+	others    []string       // the titles of the rest
+	above     int            // lines that the reader did not see
+}
+
+func openSheet(r io.Reader, l layout) (*sheet, error) {
+	data, err := io.ReadAll(io.LimitReader(textfile.Decode(r), MaxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > MaxSize {
+		return nil, fmt.Errorf("the file is larger than %d MiB", MaxSize>>20)
+	}
+	text := lineEnds.Replace(string(data))
+	rest := text
+	for above := 0; above < headerLines && rest != ""; above++ {
+		var line string
+		line, rest, _ = strings.Cut(rest, "\n")
+		if header, separator, ok := l.parseHeader(line); ok {
+			s := &sheet{reader: newReader(rest, separator), width: len(header), above: above + 1}
+			if s.positions, s.others, err = l.locate(header); err != nil {
+				return nil, fmt.Errorf("line %d: %w", s.above, err)
+			}
+			return s, nil
+		}
+	}
+	first, _, _ := strings.Cut(text, "\n")
+	return nil, fmt.Errorf("line 1 is %.60q: %s is UTF-8 CSV that starts with the header %s", first, l.kind, l.example)
+}
+
+func newReader(text string, separator rune) *csv.Reader {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma = separator
+	reader.FieldsPerRecord = -1
+	reader.TrimLeadingSpace = separator != '\t' // it would swallow empty cells between tabs
+	return reader
+}
+
+// next returns the next record that is not blank and its line, or io.EOF.
+func (s *sheet) next() (record, int, error) {
+	for {
+		cells, err := s.reader.Read()
+		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
+			return record{}, 0, fmt.Errorf("line %d: %w", s.above+syntax.StartLine, syntax.Err)
+		}
+		if err != nil {
+			return record{}, 0, err
+		}
+		if cells = trim(cells); len(cells) == 0 {
+			continue
+		}
+		line, _ := s.reader.FieldPos(0)
+		line += s.above
+		if len(cells) > s.width {
+			return record{}, 0, fmt.Errorf("line %d: %.60q has no column: write numbers without separators, and quote a name that contains %q",
+				line, cells[len(cells)-1], s.reader.Comma)
+		}
+		cell := func(name string) string {
+			if i, found := s.positions[name]; found && i < len(cells) {
+				return cells[i]
+			}
+			return ""
+		}
+		return record{name: cell("name"), weight: cell("weight"), key: cell("key"), balance: cell("balance"), amount: cell("amount")}, line, nil
+	}
+}
+
+// trim removes the spaces around each cell, and the empty cells at the end.
+func trim(cells []string) []string {
+	used := 0
+	for i := range cells {
+		if cells[i] = strings.TrimSpace(cells[i]); cells[i] != "" {
+			used = i + 1
+		}
+	}
+	return cells[:used]
+}

@@ -1,0 +1,172 @@
+package explorer
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/record/explain"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+var (
+	markValid   = mark{"passed", "✓", "valid"}
+	markInvalid = mark{"failed", "✕", "invalid"}
+	markSilent  = mark{"waiting", "", "not voted"}
+	markUnasked = mark{"unasked", "", "with no sample to check"}
+)
+
+// claimView is one host's part in one epoch.
+type claimView struct {
+	Epoch             *pb.Epoch
+	Host              *pb.HostRecord
+	Panels            []panel
+	Cover             *cover
+	Story, Settlement []string
+}
+
+// panel is one committee of a claim.
+type panel struct {
+	Name  string
+	Seats []seat
+	// Validators has each host once for each way that it voted, those with the most slots first.
+	Validators []seat
+	// Parts counts the slots by vote, and Tally draws that. Valid slots grow from the left
+	// to a quorum at ValidPercent, and invalid ones, if any, from the right to InvalidPercent.
+	Parts []part
+	Tally []bar
+	// Quorum is 0 for a committee that only covers samples.
+	Quorum                       int
+	ValidPercent, InvalidPercent float64
+}
+
+// seat is one or more slots of one validator.
+type seat struct {
+	mark
+	Host  *pb.Slot
+	Vote  string
+	Slots int
+}
+
+// askedHost returns the name or key in an address.
+func askedHost(r *http.Request) (string, error) {
+	host := protocol.CanonicalHost(r.PathValue("host"))
+	if _, isKey := protocol.ParseKey(host); !isKey && protocol.CheckName(host) != nil {
+		return "", pb.Refuse(pb.Reason_REASON_MALFORMED, "%.40q is neither a host's name nor a key", host)
+	}
+	return host, nil
+}
+
+// claimByIndex leads to the page of the host that made a claim.
+func (x *Explorer) claimByIndex(ctx context.Context, r *http.Request) (page, error) {
+	index, err := strconv.ParseUint(r.PathValue("claim"), 10, 32)
+	if err != nil {
+		return page{}, pb.Refuse(pb.Reason_REASON_MALFORMED, "a claim is a number from 0, and %.40q is not", r.PathValue("claim"))
+	}
+	e, err := x.askedSealedEpoch(ctx, r)
+	if err != nil {
+		return page{}, err
+	}
+	if index >= uint64(e.GetSeal().GetClaims()) {
+		return page{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no claim %d", e.GetNumber(), index)
+	}
+	ask := &pb.ListHostsRequest{Epoch: e.GetNumber(), Claims: []uint32{uint32(index)}}
+	listed, err := call(ctx, x.record, x.record.client.ListHosts, ask)
+	if err != nil {
+		return page{}, err
+	}
+	if len(listed.GetHosts()) != 1 {
+		return page{}, notAsSealed(e)
+	}
+	return page{redirect: fmt.Sprintf("/epochs/%d/hosts/%x", e.GetNumber(), listed.GetHosts()[0].GetKey())}, nil
+}
+
+func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
+	name, err := askedHost(r)
+	if err != nil {
+		return page{}, err
+	}
+	e, err := x.askedSealedEpoch(ctx, r)
+	if err != nil {
+		return page{}, err
+	}
+	found, err := call(ctx, x.record, x.record.client.GetHost, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: name})
+	if err != nil {
+		return page{}, err
+	}
+	host := found.GetHost()
+	view := claimView{Epoch: e, Host: host, Story: explain.Claim(e, host, nil, nil), Settlement: explain.Settlement(e, host)}
+	view.Cover = newCover(explain.CoverOf(e, host.GetClaim()))
+	for _, round := range explain.Rounds(host.GetClaim()) {
+		ask := &pb.GetCommitteeRequest{Epoch: e.GetNumber(), Host: hex.EncodeToString(host.GetKey()), Round: round}
+		sitting, err := call(ctx, x.record, x.record.client.GetCommittee, ask)
+		if err != nil {
+			return page{}, err
+		}
+		votes := explain.Votes(host.GetClaim(), round)
+		if len(sitting.GetSlots()) != len(votes) || len(votes) != protocol.CommitteeSize(e, round) {
+			return page{}, fmt.Errorf("a committee of %d slots has %d votes", len(sitting.GetSlots()), len(votes))
+		}
+		view.Panels = append(view.Panels, newPanel(e, host.GetClaim(), vote.NewRound(e, round), sitting.GetSlots()))
+	}
+	title := fmt.Sprintf("%s in epoch %d", label(host.GetName(), host.GetKey()), e.GetNumber())
+	return page{template: "claim", Title: title, Section: "Hosts", Data: view, Live: !isSettled(e)}, nil
+}
+
+// newPanel takes the votes from the host's record and not from the slots, which
+// were read later, so that the picture agrees with the sentences.
+func newPanel(e *pb.Epoch, c *pb.ClaimRecord, round *vote.Round, slots []*pb.Slot) panel {
+	p := panel{Name: "First", Quorum: committee.Quorum(len(slots))}
+	if round.Number == protocol.SecondRound {
+		p.Name = "Second"
+	}
+	if round.Number == protocol.SecondRound && len(c.GetListed()) > 0 {
+		p.Quorum = 0
+	}
+	type voter struct{ key, vote string }
+	counts, place := map[mark]int{}, map[voter]int{}
+	for i, cast := range explain.Votes(c, round.Number) {
+		s := newSeat(slots[i], cast)
+		if !explain.Asked(e, round, c, uint16(i)) {
+			s.mark, s.Vote = markUnasked, markUnasked.Name
+		}
+		p.Seats = append(p.Seats, s)
+		counts[s.mark]++
+		who := voter{string(s.Host.GetKey()), s.Vote}
+		if at, seen := place[who]; seen {
+			p.Validators[at].Slots++
+		} else {
+			place[who] = len(p.Validators)
+			p.Validators = append(p.Validators, s)
+		}
+	}
+	slices.SortStableFunc(p.Validators, func(a, b seat) int { return cmp.Compare(b.Slots, a.Slots) })
+	for _, m := range []mark{markValid, markSilent, markUnasked, markInvalid} {
+		p.Parts = append(p.Parts, part{m, counts[m]})
+	}
+	p.Parts = occurring(p.Parts)
+	p.Tally, p.ValidPercent = strip(p.Parts, len(slots)), hundredths(share(p.Quorum, len(slots)))
+	if counts[markInvalid] > 0 {
+		p.InvalidPercent = hundredths(100 - p.ValidPercent)
+	}
+	return p
+}
+
+func newSeat(slot *pb.Slot, cast byte) seat {
+	switch cast {
+	case protocol.SlotSilent:
+		return seat{markSilent, slot, markSilent.Name, 1}
+	case protocol.SlotValid:
+		return seat{markValid, slot, markValid.Name, 1}
+	case protocol.SlotInvalid:
+		return seat{markInvalid, slot, markInvalid.Name, 1}
+	}
+	return seat{markInvalid, slot, fmt.Sprintf("invalid, naming sample %d", cast-1), 1}
+}

@@ -1,0 +1,116 @@
+// Package explorer serves a network's record as web pages.
+//
+// It is a client of the keepers' public API, so viewers never reach a keeper.
+// They share its reads, and its calls have a budget that no number of viewers
+// can raise. All that a page says is absent was confirmed by a quorum after the
+// page was asked for.
+package explorer
+
+import (
+	"context"
+	"embed"
+	"net"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/support/listen"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// docs/explorer.md states these limits.
+const (
+	maxViewers = 4096
+	// pageTimeout bounds the making of one page, waiting for the budget included.
+	pageTimeout = 8 * time.Second
+	// roundGap is the least time between two makings of a page, and between two quorum reads of the open epoch.
+	roundGap = 100 * time.Millisecond
+)
+
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+
+//go:embed assets
+var assets embed.FS
+
+// Explorer is the web site of one network.
+type Explorer struct {
+	record  *record
+	mux     *http.ServeMux
+	answers rounds[answer]
+	viewers chan struct{}
+}
+
+// New returns an explorer that reads through c until ctx ends.
+func New(ctx context.Context, c *client.Client) *Explorer {
+	x := &Explorer{record: newRecord(ctx, c), mux: http.NewServeMux(), viewers: make(chan struct{}, maxViewers)}
+	for pattern, read := range map[string]pageReader{
+		"/{$}":                           x.live,
+		"/epochs":                        x.epochs,
+		"/epochs/{epoch}":                x.epoch,
+		"/epochs/{epoch}/hosts":          x.hosts,
+		"/epochs/{epoch}/hosts/{host}":   x.claim,
+		"/epochs/{epoch}/claims/{claim}": x.claimByIndex,
+		"/hosts":                         x.latestHosts("all"),
+		"/escalations":                   x.latestHosts("escalated"),
+		"/hosts/{host}":                  x.history,
+		"/keepers":                       x.keepers,
+		"/odds":                          calculator,
+		"/search":                        x.search,
+		"/":                              nothing,
+	} {
+		x.mux.Handle("GET "+pattern, x.handler(read))
+	}
+	x.mux.Handle("GET /assets/{file}", http.FileServerFS(assets))
+	return x
+}
+
+func (x *Explorer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Security-Policy", policy)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Referrer-Policy", "no-referrer")
+	// A stored page could show "no verdict" after there is one.
+	w.Header().Set("Cache-Control", "no-store")
+	x.mux.ServeHTTP(w, r)
+}
+
+// pageReader reads what one page shows.
+type pageReader func(context.Context, *http.Request) (page, error)
+
+// handler makes a page once for all the viewers who are waiting for it.
+func (x *Explorer) handler(read pageReader) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case x.viewers <- struct{}{}:
+			defer func() { <-x.viewers }()
+		default:
+			x.render(problem(errBusy)).write(w)
+			return
+		}
+		// The copy outlives this viewer, since later rounds are read with it.
+		asked := r.Clone(x.record.ctx)
+		x.answers.join(r.URL.RequestURI(), func() answer {
+			ctx, cancel := context.WithTimeout(asked.Context(), pageTimeout)
+			defer cancel()
+			p, err := read(ctx, asked)
+			if err != nil {
+				p = problem(err)
+			}
+			return x.render(p)
+		}).write(w)
+	}
+}
+
+func nothing(context.Context, *http.Request) (page, error) {
+	return page{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "there is no page at this address")
+}
+
+// Serve serves an explorer over plain HTTP until ctx ends, and closes the listener.
+func Serve(ctx context.Context, listener net.Listener, c *client.Client) error {
+	server := &http.Server{
+		Handler: New(ctx, c), MaxHeaderBytes: 16 << 10,
+		ReadTimeout: 10 * time.Second, WriteTimeout: 2*pageTimeout + 10*time.Second, IdleTimeout: time.Minute,
+	}
+	// Over plain HTTP, each request under way has a connection of its own.
+	return listen.Serve(ctx, server, listener, listen.Limit(maxViewers))
+}

@@ -1,0 +1,214 @@
+// Package archive keeps settled epochs as immutable files, knowing nothing of
+// what they hold.
+//
+// An epoch has up to four parts, each a file holding a sorted, checksummed table.
+// The index and the proofs have the caller's keys. The record and the openings are
+// streams, keyed by position. The proofs are written apart from the rest, and
+// later. They and the openings can be pruned; the other two are kept for good. An
+// Archive holds no file open and nothing in memory between calls, so its cost does
+// not grow with its age. It starts no goroutine and is safe for concurrent use.
+//
+// A missing file is an error that matches fs.ErrNotExist, a damaged one is a
+// *disk.CorruptError, and one of another format is a *disk.VersionError.
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"kestrelgrid.example/assay/internal/storage/disk"
+)
+
+// Part is one of an epoch's files.
+type Part string
+
+// The parts of an epoch.
+const (
+	Index    Part = "index"
+	Record   Part = "record"
+	Openings Part = "openings"
+	Proofs   Part = "proofs"
+)
+
+// parts is in the order of copying: the index comes last and completes an epoch.
+// A Writer writes all but the proofs, in the same order.
+var (
+	parts       = []Part{Proofs, Openings, Record, Index}
+	writerParts = parts[1:]
+)
+
+func (p Part) prunable() bool { return p == Openings || p == Proofs }
+
+// File names one part of one epoch.
+type File struct {
+	Epoch uint64
+	Part  Part
+}
+
+// Name is the file's name in the folder.
+func (f File) Name() string { return fmt.Sprintf("%010d.%s", f.Epoch, f.Part) }
+
+// ParseName is the inverse of File.Name.
+func ParseName(name string) (File, bool) {
+	number, part, _ := strings.Cut(name, ".")
+	epoch, err := strconv.ParseUint(number, 10, 64)
+	f := File{epoch, Part(part)}
+	return f, err == nil && slices.Contains(parts, f.Part) && f.Name() == name
+}
+
+// Archive is a folder of settled epochs.
+type Archive struct {
+	dir    disk.FS
+	drafts atomic.Uint64
+	// naming is held while a file's name is visible but not yet durable.
+	naming sync.RWMutex
+}
+
+// Open takes over a folder and removes the drafts that a crash left in it.
+func Open(dir disk.FS) (*Archive, error) {
+	if _, err := disk.RemoveDrafts(dir); err != nil {
+		return nil, fmt.Errorf("open the archive: %w", err)
+	}
+	return &Archive{dir: dir}, nil
+}
+
+// Has reports whether an epoch's index and record are durably stored.
+func (a *Archive) Has(epoch uint64) (bool, error) {
+	if has, err := a.Exists(File{epoch, Index}); !has {
+		return false, err
+	}
+	return a.Exists(File{epoch, Record})
+}
+
+// Exists reports whether a file is durably stored.
+func (a *Archive) Exists(f File) (bool, error) {
+	a.naming.RLock()
+	defer a.naming.RUnlock()
+	file, err := a.dir.Open(f.Name())
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, file.Close()
+}
+
+// Files lists what is stored, oldest epoch first.
+func (a *Archive) Files() ([]File, error) { return List(a.dir) }
+
+// List is Files for a folder that another process may be using.
+func List(dir disk.FS) ([]File, error) {
+	names, err := dir.List()
+	var files []File
+	for _, name := range names {
+		if f, ok := ParseName(name); ok {
+			files = append(files, f)
+		}
+	}
+	return files, err
+}
+
+// Prune removes the openings and proofs of every epoch before the given one. A
+// crash may bring some back, for the next call to remove.
+func (a *Archive) Prune(before uint64) error {
+	files, err := a.Files()
+	if err != nil {
+		return err
+	}
+	for _, f := range files {
+		if !f.Part.prunable() || f.Epoch >= before {
+			continue
+		}
+		if err := a.dir.Remove(f.Name()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Get looks up one key in an epoch's index.
+func (a *Archive) Get(epoch uint64, key []byte) (value []byte, found bool, err error) {
+	table, err := a.Table(File{epoch, Index})
+	if err != nil {
+		return nil, false, err
+	}
+	defer table.Close()
+	return table.Get(key)
+}
+
+// Scan yields an epoch's index in order, from the first key at or after from.
+func (a *Archive) Scan(epoch uint64, from []byte) iter.Seq2[Row, error] {
+	return a.scan(File{epoch, Index}, from)
+}
+
+// Stream yields the items of an epoch's Record or Openings, from a position.
+func (a *Archive) Stream(epoch uint64, part Part, from uint64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for row, err := range a.scan(File{epoch, part}, PositionKey(from)) {
+			if !yield(row.Value, err) {
+				return
+			}
+		}
+	}
+}
+
+func (a *Archive) scan(f File, from []byte) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		table, err := a.Table(f)
+		if err != nil {
+			yield(Row{}, err)
+			return
+		}
+		defer table.Close()
+		table.Scan(from)(yield)
+	}
+}
+
+// Table opens one file for many reads. The caller must close it.
+func (a *Archive) Table(f File) (*Table, error) {
+	file, err := a.dir.Open(f.Name())
+	if err != nil {
+		return nil, err
+	}
+	size, err := file.Size()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	table, err := readTable(file, size, f, a.dir.Path(f.Name()))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	table.Closer = file
+	return table, nil
+}
+
+// Verify reads and checks every byte of a file.
+func (a *Archive) Verify(f File) error {
+	table, err := a.Table(f)
+	if err != nil {
+		return err
+	}
+	defer table.Close()
+	return table.verify()
+}
+
+func (a *Archive) newDraft(f File) (*disk.Draft, error) {
+	return disk.NewDraft(a.dir, fmt.Sprint(f.Name(), ".", a.drafts.Add(1)))
+}
+
+func (a *Archive) commit(draft *disk.Draft, f File) error {
+	if err := draft.Sync(); err != nil {
+		return err
+	}
+	a.naming.Lock()
+	defer a.naming.Unlock()
+	return draft.Commit(f.Name())
+}

@@ -1,0 +1,176 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io/fs"
+	"iter"
+
+	"kestrelgrid.example/assay/internal/storage/disk"
+)
+
+// Writer streams one epoch to disk, from one goroutine. Once a call has failed,
+// every later one returns that error, so it is enough to check Commit's.
+type Writer struct {
+	archive *Archive
+	epoch   uint64
+	tables  map[Part]*tableWriter
+	failure error
+}
+
+// Begin starts an epoch. The caller should defer Discard. An epoch that is
+// already stored is an error that matches fs.ErrExist.
+func (a *Archive) Begin(epoch uint64) (*Writer, error) {
+	if has, err := a.Has(epoch); has || err != nil {
+		return nil, fmt.Errorf("archive epoch %d: %w", epoch, cmp.Or(err, fs.ErrExist))
+	}
+	w := &Writer{archive: a, epoch: epoch, tables: map[Part]*tableWriter{}}
+	for _, part := range writerParts {
+		table, err := a.newTable(File{epoch, part})
+		if err != nil {
+			w.Discard()
+			return nil, fmt.Errorf("archive epoch %d: %w", epoch, err)
+		}
+		w.tables[part] = table
+	}
+	return w, nil
+}
+
+// WriteProofs durably stores an epoch's proofs, whose keys must come in strictly
+// ascending order. If the rows end with an error, it stores nothing.
+func (a *Archive) WriteProofs(epoch uint64, rows iter.Seq2[Row, error]) error {
+	table, err := a.newTable(File{epoch, Proofs})
+	if err != nil {
+		return err
+	}
+	defer table.draft.Discard()
+	for row, err := range rows {
+		if err == nil {
+			err = table.add(row.Key, row.Value)
+		}
+		if err != nil {
+			return fmt.Errorf("archive the proofs of epoch %d: %w", epoch, err)
+		}
+	}
+	if err := table.finish(); err != nil {
+		return err
+	}
+	return a.commit(table.draft, File{epoch, Proofs})
+}
+
+func (a *Archive) newTable(f File) (*tableWriter, error) {
+	draft, err := a.newDraft(f)
+	if err != nil {
+		return nil, err
+	}
+	table := &tableWriter{draft: draft}
+	if _, err := table.write([]byte(header(f))); err != nil {
+		draft.Discard()
+		return nil, err
+	}
+	return table, nil
+}
+
+// Put adds a row to the index. Keys must come in strictly ascending order.
+func (w *Writer) Put(key, value []byte) error {
+	return w.attempt(func() error { return w.tables[Index].add(key, value) })
+}
+
+// Append adds the next item to the Record or the Openings.
+func (w *Writer) Append(part Part, item []byte) error {
+	return w.attempt(func() error {
+		if part != Record && part != Openings {
+			return fmt.Errorf("%q is not a stream", part)
+		}
+		return w.tables[part].add(PositionKey(w.tables[part].rows), item)
+	})
+}
+
+// Commit stores the epoch durably. If it fails or is interrupted, Has is either
+// false, and the epoch can be written again, or true with all of it stored.
+func (w *Writer) Commit() error {
+	return w.attempt(func() error {
+		for _, part := range writerParts {
+			if err := w.tables[part].finish(); err != nil {
+				return err
+			}
+			if err := w.archive.commit(w.tables[part].draft, File{w.epoch, part}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Discard drops whatever was not committed.
+func (w *Writer) Discard() {
+	for _, part := range writerParts {
+		if table := w.tables[part]; table != nil {
+			table.draft.Discard()
+		}
+	}
+	w.failure = cmp.Or(w.failure, fs.ErrClosed)
+}
+
+func (w *Writer) attempt(work func() error) error {
+	if w.failure == nil {
+		if err := work(); err != nil {
+			w.failure = fmt.Errorf("archive epoch %d: %w", w.epoch, err)
+		}
+	}
+	return w.failure
+}
+
+// tableWriter holds only the open block and the directory in memory.
+type tableWriter struct {
+	draft                     *disk.Draft
+	size, rows                uint64
+	block, lastKey, directory []byte
+}
+
+func (t *tableWriter) add(key, value []byte) error {
+	switch {
+	case len(key) > MaxKeyBytes || len(value) > MaxValueBytes:
+		return fmt.Errorf("a key of %d bytes with a value of %d is over the limits of %d and %d", len(key), len(value), MaxKeyBytes, MaxValueBytes)
+	case t.rows > 0 && bytes.Compare(key, t.lastKey) <= 0:
+		return fmt.Errorf("key %x does not come after %x", key, t.lastKey)
+	case len(t.block)+len(key)+len(value) > blockBytes:
+		if err := t.closeBlock(); err != nil {
+			return err
+		}
+	}
+	t.block, t.lastKey = appendRow(t.block, key, value), append(t.lastKey[:0], key...)
+	t.rows++
+	return nil
+}
+
+func (t *tableWriter) closeBlock() error {
+	if len(t.block) == 0 {
+		return nil
+	}
+	written, err := t.write(t.block)
+	t.block, t.directory = t.block[:0], appendRow(t.directory, t.lastKey, written.encode())
+	return err
+}
+
+func (t *tableWriter) finish() error {
+	if err := t.closeBlock(); err != nil {
+		return err
+	}
+	directory, err := t.write(t.directory)
+	if err != nil {
+		return err
+	}
+	_, err = t.write(encodeFooter(directory, t.rows))
+	return err
+}
+
+func (t *tableWriter) write(data []byte) (extent, error) {
+	written := extent{t.size, uint32(len(data)), disk.Checksum(data)}
+	if t.size = written.end(); t.size > MaxFileBytes {
+		return written, fmt.Errorf("a file is over the limit of %d bytes", int64(MaxFileBytes))
+	}
+	_, err := t.draft.Write(data)
+	return written, err
+}

@@ -1,0 +1,91 @@
+package proofs
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/storage/archive"
+)
+
+// Gather has this keeper fetch a settled epoch's proofs for Archive. The digests are all that its log holds.
+func (s *Store) Gather(epoch uint64, digests []Digest) {
+	s.reads.push(func() error {
+		s.files.reload(epoch)
+		return nil
+	}, 0)
+	s.fetcher.forget(epoch, epoch)
+	s.fetcher.update(epoch, func(w *wanted) { w.logged, w.refill = digests, true })
+	s.config.Wake()
+}
+
+// Archive stores an epoch's proofs in the archive, keyed by digest, if Gather has
+// got them all. After an error the keeper must halt.
+func (s *Store) Archive(epoch uint64) error {
+	var digests []Digest
+	var complete bool
+	s.fetcher.update(epoch, func(w *wanted) { digests, complete = w.logged, w.refill && w.progress() == Progress{} })
+	if !complete {
+		return nil
+	}
+	sorted := slices.Clone(digests)
+	slices.SortFunc(sorted, func(a, b Digest) int { return bytes.Compare(a[:], b[:]) })
+	err := s.config.Archive.WriteProofs(epoch, func(yield func(archive.Row, error) bool) {
+		for _, digest := range slices.Compact(sorted) {
+			proof, found, err := s.files.read(epoch, digest)
+			if err == nil && !found {
+				err = errDamaged
+			}
+			if !yield(archive.Row{Key: digest[:], Value: proof}, err) {
+				return
+			}
+		}
+	})
+	if errors.Is(err, errDamaged) {
+		s.Gather(epoch, digests)
+		return nil
+	}
+	return err
+}
+
+var errDamaged = errors.New("a proof was damaged since it was stored")
+
+// Forget drops all that is held for epochs first to last, outside the archive.
+// It must not run beside an Archive of one of them.
+func (s *Store) Forget(first, last uint64) {
+	s.fetcher.forget(first, last)
+	s.reads.push(func() error {
+		s.archived.close() // its file may have been pruned
+		return s.files.remove(first, last)
+	}, 0)
+}
+
+// archivedProofs reads the archive for keepers that have yet to gather an epoch.
+// It keeps the last table open, since fetches come in runs.
+type archivedProofs struct {
+	archive *archive.Archive
+	epoch   uint64
+	table   *archive.Table
+}
+
+func (a *archivedProofs) read(epoch uint64, digest Digest) (proof []byte, found bool, err error) {
+	if a.table == nil || a.epoch != epoch {
+		a.close()
+		a.epoch = epoch
+		a.table, err = a.archive.Table(archive.File{Epoch: epoch, Part: archive.Proofs})
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	return a.table.Get(digest[:])
+}
+
+func (a *archivedProofs) close() {
+	if a.table != nil {
+		_ = a.table.Close() // it was only read
+		a.table = nil
+	}
+}

@@ -1,0 +1,127 @@
+// Package proofs keeps openings' proofs beside the log, which holds only their digests.
+//
+// A proof is saved on a majority of the roster before its opening is proposed.
+// A keeper that may have lost its copies fetches every proof that it lacks. Once
+// an epoch is settled, every keeper does that, and moves the proofs to its archive.
+// journal/proof-placement.md has the reasons.
+//
+// Only Run starts goroutines and nothing reads a clock, so the simulation can
+// drive a Store in virtual time.
+package proofs
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
+)
+
+// Digest is the SHA-256 of a proof.
+type Digest = [sha256.Size]byte
+
+// Config is what a Store needs.
+type Config struct {
+	ID uint64
+	// Dir holds the proofs that are not in the archive yet.
+	Dir     disk.FS
+	Archive *archive.Archive
+	// Send passes a message to another keeper's Deliver. It never blocks, and returns false if it dropped the message.
+	// Messages that are not urgent should arrive in order.
+	Send func(to uint64, message []byte, urgent bool) bool
+	// Wake is called when Step has something new to do. It must not block.
+	Wake func()
+	// FirstNonce must be drawn at random at every start, so that an old answer is not taken for a new one.
+	FirstNonce uint64
+}
+
+// Keepers says where proofs go, and where they may be.
+type Keepers struct {
+	// Roster holds the keepers of which a majority must have each new proof.
+	Roster []uint64
+	// Leaving holds those that are out of the roster, but can still be asked for proofs.
+	Leaving []uint64
+}
+
+// Store is one keeper's end. Step, Write, Read and Archive each belong to one
+// goroutine. All else is safe for concurrent use.
+type Store struct {
+	config Config
+	files  *files
+
+	answers queue[answer]
+	writes  queue[delivery]
+	reads   queue[func() error]
+
+	links   links
+	saver   saver
+	fetcher fetcher
+	// archived belongs to Read.
+	archived archivedProofs
+}
+
+// Open takes over a folder. It returns at once: the first Read finds the proofs that are in it.
+func Open(config Config) (*Store, error) {
+	names, err := config.Dir.List()
+	if err != nil {
+		return nil, fmt.Errorf("open the proofs: %w", err)
+	}
+	s := &Store{
+		config: config, files: newFiles(config.Dir, config.FirstNonce),
+		writes:   queue[delivery]{ready: make(chan struct{}, 1)},
+		reads:    queue[func() error]{ready: make(chan struct{}, 1)},
+		archived: archivedProofs{archive: config.Archive},
+	}
+	s.links = links{send: s.send, nonce: config.FirstNonce, byKeeper: map[uint64]*link{}}
+	s.saver.self, s.saver.links = config.ID, &s.links
+	s.fetcher.self, s.fetcher.links, s.fetcher.files = config.ID, &s.links, s.files
+	s.reads.push(func() error { return s.files.load(names) }, 0)
+	return s, nil
+}
+
+// Close releases the files. No other call may be under way.
+func (s *Store) Close() {
+	s.archived.close()
+	s.files.close()
+}
+
+// Step sends what is due, and calls back for proofs that are saved. Call it
+// after Wake, and at the latest when pause has passed. Now is monotonic time.
+func (s *Store) Step(now time.Duration, keepers Keepers) (pause time.Duration) {
+	for _, a := range s.answers.take() {
+		if a.kind == kindFound {
+			s.fetcher.answered(a.nonce)
+			continue
+		}
+		s.links.answered(a.from, a.nonce, now)
+		s.saver.answered(a.from, a.nonce)
+	}
+	s.links.watch(now, keepers)
+	s.fetcher.step(now, keepers)
+	return s.saver.step(now, keepers.Roster)
+}
+
+// Run calls Write and Read whenever they have work, until ctx ends. After an error the keeper must halt.
+func (s *Store) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return repeat(ctx, s.writes.ready, s.Write) })
+	group.Go(func() error { return repeat(ctx, s.reads.ready, s.Read) })
+	return group.Wait()
+}
+
+func repeat(ctx context.Context, ready <-chan struct{}, work func() error) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ready:
+		}
+		if err := work(); err != nil {
+			return err
+		}
+	}
+}

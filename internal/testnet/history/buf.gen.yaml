@@ -1,5 +1,0 @@
-version: v2
-plugins:
-  - local: protoc-gen-go
-    out: internal/testnet/history
-    opt: paths=source_relative
