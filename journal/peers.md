@@ -6,7 +6,7 @@
 
 ## The problem
 
-The target is a p99 five times lower than on CometBFT. That figure means something only if the chain is built as well as a determined user would build it. [bench/README.md](../bench/README.md) describes the result. This page says how it got there.
+The target is a p99 five times lower than on CometBFT. That figure means something only if the chain is built as well as a determined user would build it. [bench/cometbft/README.md](../bench/cometbft/README.md) describes the result. This page says how it got there.
 
 ## Result: three times, not five
 
@@ -38,7 +38,7 @@ One thing counts against it. Block time is taken from the votes on the block bef
 
 ## Settings tried
 
-All on machine A, with `bench/compare bench/tuning.toml --cometbft-only --set ...`. Each figure is the p99 of one run, and every run kept the promises. The same settings gave 3.40, 3.47 and 4.17 s, so differences under about 20% show nothing.
+All on machine A, with `bench/compare bench/cometbft/tuning.toml --cometbft-only --set ...`. Each figure is the p99 of one run, and every run kept the promises. The same settings gave 3.40, 3.47 and 4.17 s, so differences under about 20% show nothing.
 
 Every row has no indexer, no recheck, a mempool of 50,000 and no limit on send rates. Those were not varied.
 

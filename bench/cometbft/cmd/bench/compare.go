@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/bench/checks"
-	"kestrelgrid.example/assay/bench/comet"
+	"kestrelgrid.example/assay/bench/cometbft/checks"
+	"kestrelgrid.example/assay/bench/cometbft/comet"
 	"kestrelgrid.example/assay/internal/lab/testnet/report"
 	"kestrelgrid.example/assay/internal/lab/testnet/run"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"

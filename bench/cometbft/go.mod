@@ -1,4 +1,4 @@
-module kestrelgrid.example/assay/bench
+module kestrelgrid.example/assay/bench/cometbft
 
 go 1.26.8
 
@@ -168,4 +168,4 @@ require (
 	lukechampine.com/blake3 v1.4.1 // indirect
 )
 
-replace kestrelgrid.example/assay => ..
+replace kestrelgrid.example/assay => ../..

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/bench/checks"
+	"kestrelgrid.example/assay/bench/cometbft/checks"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/puzzle"
 )

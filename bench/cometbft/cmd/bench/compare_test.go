@@ -11,7 +11,7 @@ import (
 
 func TestCompareKeepsThePromisesThroughARestartAndEndsWithItsFigures(t *testing.T) {
 	var progress bytes.Buffer
-	cmd := exec.CommandContext(t.Context(), "../../compare", "testdata/restart.toml")
+	cmd := exec.CommandContext(t.Context(), "../../../compare", "testdata/restart.toml")
 	cmd.Stderr = &progress
 	out, err := cmd.Output()
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/bench/comet"
+	"kestrelgrid.example/assay/bench/cometbft/comet"
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
