@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/support/config"
+	"kestrelgrid.example/assay/internal/setup/config"
 )
 
 // configFlag lets a command and its subcommands take their flags from a file and the environment.

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/operator/setup"
-	"kestrelgrid.example/assay/internal/support/config"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/config"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

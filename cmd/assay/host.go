@@ -19,7 +19,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/host/monitor"
-	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/listen"
 	pb "kestrelgrid.example/assay/proto/assay/v1"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/setup/keys"
 )
 
 func hostInitCommand(f *hostFlags) *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/enrol"
-	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/setup"
 )
 
 type keepersFlags struct {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/setup/keys"
 )
 
 func TestRenewalNeedsNoQuorum(t *testing.T) {

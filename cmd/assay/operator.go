@@ -8,7 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/setup"
 )
 
 // operating holds the flags of a command that needs the operator's key.

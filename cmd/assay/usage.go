@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/support/config"
+	"kestrelgrid.example/assay/internal/setup/config"
 )
 
 // audiences sort the commands in the help. One that is not listed comes last.

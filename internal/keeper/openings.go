@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 )
 

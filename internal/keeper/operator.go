@@ -8,7 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/consensus/pki"
-	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/setup"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
-	"kestrelgrid.example/assay/internal/operator/keys"
-	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"

@@ -3,9 +3,9 @@ package enrol
 import (
 	"path/filepath"
 
-	"kestrelgrid.example/assay/internal/operator/keys"
-	"kestrelgrid.example/assay/internal/operator/setup"
-	"kestrelgrid.example/assay/internal/support/config"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/config"
+	"kestrelgrid.example/assay/internal/setup/keys"
 )
 
 // Home says where a keeper has its files, and where it listens.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/support/config"
+	"kestrelgrid.example/assay/internal/setup/config"
 )
 
 func main() {

@@ -14,7 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
-	"kestrelgrid.example/assay/internal/operator/keys"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

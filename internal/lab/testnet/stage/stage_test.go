@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
-	"kestrelgrid.example/assay/internal/operator/setup"
+	"kestrelgrid.example/assay/internal/setup"
 )
 
 func TestParseAddresses(t *testing.T) {
