@@ -1,6 +1,9 @@
 package puzzle
 
-import "context"
+import (
+	"cmp"
+	"context"
+)
 
 // Lanes is the largest [Width] on any processor, and a multiple of every other.
 const Lanes = 16
@@ -9,6 +12,31 @@ const Lanes = 16
 type Unit struct {
 	Job   Job
 	Index uint64
+}
+
+// Batcher is a puzzle whose units can be cancelled part-way, or can meet a
+// fault of the machine. [Compute] and [Work] use it in place of Unit.
+type Batcher interface {
+	Puzzle
+	// Compute sets outputs[i] to the output of units[i]. An error says nothing about any output.
+	Compute(ctx context.Context, units []Unit, outputs []Output) error
+	// Effort is what the function [Effort] returns.
+	Effort() uint64
+}
+
+// Effort returns about how many SHA-256 hashes take as long as one unit of p.
+// It is at least 1, and is only for choosing the sizes of batches.
+func Effort(p Puzzle) uint64 {
+	switch p := p.(type) {
+	case chain:
+		return uint64(p.steps)
+	case argon:
+		return uint64(p.memoryKiB)
+	case Batcher:
+		return max(p.Effort(), 1)
+	default:
+		return 1
+	}
 }
 
 // Width returns how many units of p this processor computes side by side.
@@ -24,9 +52,13 @@ func Width(p Puzzle) int {
 // different jobs. It panics if outputs is shorter than units.
 //
 // If ctx ends, it returns ctx's error and the outputs are void. A chain of any
-// cost stops within a millisecond, and any other puzzle after its unit.
+// cost stops within a millisecond, a [Batcher] as it says, and any other puzzle after its unit.
 func Compute(ctx context.Context, p Puzzle, units []Unit, outputs []Output) error {
 	outputs = outputs[:len(units):len(outputs)]
+	if b, isBatcher := p.(Batcher); isBatcher {
+		err := b.Compute(ctx, units, outputs)
+		return cmp.Or(ctx.Err(), err)
+	}
 	c, isChain := p.(chain)
 	for done := 0; done < len(units); {
 		end := done + 1

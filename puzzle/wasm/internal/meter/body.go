@@ -1,0 +1,106 @@
+package meter
+
+// The locals that are added to every function, counted from after its own.
+const (
+	// localStack is the size of the stack with this function's frame on it.
+	localStack = iota
+	localLength
+	localF32
+	localF64
+	localVector
+)
+
+var addedLocals = []byte{
+	localStack: typeI32, localLength: typeI32, localF32: typeF32, localF64: typeF64, localVector: typeV128,
+}
+
+// body writes the metered code of one function.
+type body struct {
+	writer
+	fuel, stack uint32
+	firstAdded  uint32
+}
+
+func (m *Module) meteredBody(f *function) []byte {
+	b := body{fuel: m.fuelGlobal(), stack: m.stackGlobal(), firstAdded: f.variables}
+	b.uint(f.declared + uint32(len(addedLocals)))
+	b.put(f.declarations...)
+	for _, valueType := range addedLocals {
+		b.put(1, valueType)
+	}
+	b.pushFrame(f.frame())
+	b.charge(f.steps[0])
+	loops := f.steps[1:]
+	for r := (reader{rest: f.code}); r.more(); {
+		switch i := r.instruction(); {
+		case i.op == opLoop:
+			b.put(i.bytes...)
+			b.charge(loops[0])
+			loops = loops[1:]
+		case i.op == opCall:
+			b.publishStack()
+			b.op(opCall, movedUp(i.operand))
+		case i.op == opCallIndirect:
+			b.publishStack()
+			b.put(i.bytes...)
+		case i.writesInBulk():
+			b.chargeForLength()
+			b.put(i.bytes...)
+		default:
+			b.put(i.bytes...)
+			b.fixNaN(floatShapeOf(i))
+		}
+	}
+	return b.writer
+}
+
+// local writes an instruction on one of the added locals.
+func (b *body) local(code byte, added uint32) { b.op(code, b.firstAdded+added) }
+
+// pushFrame adds a frame to the caller's stack, and traps if that is too much.
+// The sum is kept in a local, so nothing needs undoing when the function returns.
+func (b *body) pushFrame(size uint32) {
+	b.op(opGlobalGet, b.stack)
+	b.constant(opI32Const, size)
+	b.put(opI32Add)
+	b.local(opLocalTee, localStack)
+	b.constant(opI32Const, MaxStack)
+	b.put(opI32GtU, opIf, typeNone)
+	b.publishStack()
+	b.put(opUnreachable, opEnd)
+}
+
+// publishStack tells the next function that is called how large the stack is.
+func (b *body) publishStack() {
+	b.local(opLocalGet, localStack)
+	b.op(opGlobalSet, b.stack)
+}
+
+func (b *body) charge(steps uint32) {
+	b.op(opGlobalGet, b.fuel)
+	b.constant(opI64Const, steps)
+	b.spend()
+}
+
+// chargeForLength charges for the number of bytes on top of the operand stack, and leaves it there.
+func (b *body) chargeForLength() {
+	b.local(opLocalTee, localLength)
+	b.op(opGlobalGet, b.fuel)
+	b.local(opLocalGet, localLength)
+	b.constant(opI32Const, bytesPerStepShift)
+	b.put(opI32ShrU, opI64ExtendU)
+	b.spend()
+}
+
+// spend takes the fuel and a number of steps from the operand stack, stores
+// their difference, and asks for more fuel if that is below zero.
+func (b *body) spend() {
+	b.put(opI64Sub)
+	b.op(opGlobalSet, b.fuel)
+	b.op(opGlobalGet, b.fuel)
+	b.put(opI64Const, 0, opI64LtS, opIf, typeNone)
+	b.op(opGlobalGet, b.fuel)
+	b.op(opCall, refuelFunction)
+	b.op(opGlobalSet, b.fuel)
+	b.put(opEnd)
+}
