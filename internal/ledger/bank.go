@@ -41,6 +41,8 @@ type holding struct {
 	root  [32]byte
 	// posts counts how often the claim was posted in postsQuarter of the work phase.
 	posts, postsQuarter int32
+	// lines are those booked in this epoch. They are only added to.
+	lines []*pb.Line
 }
 
 // read returns a copy of the holding, which is empty for a key with no account.
@@ -174,7 +176,7 @@ func (t *totals) reward(amount uint64) uint64 {
 func (t totals) audit(accounts []*pb.Account) error {
 	var sum uint64
 	for _, a := range accounts {
-		sum += a.GetBalance() + a.GetBond() + a.GetStaked()
+		sum += protocol.Total(a)
 	}
 	if sum != t.held() {
 		return fmt.Errorf("the accounts hold %d, but the totals come to %d", sum, t.held())

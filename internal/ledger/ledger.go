@@ -25,6 +25,8 @@ type Ledger struct {
 	combine   Combine
 	// old replays entries of rules 1 and 2. It is nil once the rules are upgraded.
 	old *rules2.Ledger
+	// oldOrders are those that it has carried out in the open epoch.
+	oldOrders []CarriedOut
 
 	// orders lists the orders that are remembered, as they were carried out.
 	orders    []*pb.PastOrder

@@ -36,7 +36,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
 	l.ordersByID.add(o.GetId(), past)
-	l.transfer(o.GetTransfers())
+	l.transfer(o.GetId(), o.GetTransfers())
 	if o.GetParams() != nil {
 		l.nextParams = o.GetParams()
 	}
@@ -54,14 +54,13 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	}
 }
 
-func (l *Ledger) transfer(transfers []*pb.Transfer) {
+func (l *Ledger) transfer(order string, transfers []*pb.Transfer) {
 	l.bank.transferring.Lock()
 	defer l.bank.transferring.Unlock()
 	for _, t := range transfers {
 		a := l.bank.open(t.GetHost())
-		a.change(func(h *holding) {
-			h.name, h.balance = cmp.Or(h.name, t.GetName()), h.balance+t.GetCredit()-t.GetDebit()
-		})
+		a.change(func(h *holding) { h.name = cmp.Or(h.name, t.GetName()) })
+		l.bookTransfer(a, t, order)
 		if t.GetName() != "" {
 			l.bank.byName.add(t.GetName(), a)
 		}

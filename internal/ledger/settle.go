@@ -45,6 +45,7 @@ func (l *Ledger) settle() (Record, error) {
 			accounts = append(accounts, next)
 		}
 	}
+	l.bank.sorted() // for View.Booked, if the settlement has opened accounts
 	l.addFact(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: digest})
 	l.summary.SettledAt = l.now
 	l.enter(pb.Phase_PHASE_SETTLED)

@@ -38,6 +38,8 @@ type state struct {
 	snapshot *snapshot
 	voting   *voting
 	payouts  []*pb.Payout
+	// settlementLines are those that the settlement booked after its payouts.
+	settlementLines map[protocol.Key][]*pb.Line
 }
 
 // openEpoch starts the epoch that follows a checkpoint.
@@ -52,6 +54,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 		DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),
 		Counts: &pb.Counts{Validators: uint32(l.table.Len())},
 	}
+	l.bookOpeningFunds()
 	l.setParams(from.GetParams())
 	l.enter(pb.Phase_PHASE_WAITING)
 	l.beginIfDue()

@@ -25,6 +25,7 @@ func (l *Ledger) replay(entry *pb.Entry) (Applied, error) {
 	if old.Settled != nil {
 		applied.Settled = old.Settled
 	}
+	l.noteOldOrders(entry, applied)
 	return applied, err
 }
 
@@ -57,7 +58,8 @@ func (l *Ledger) upgrade(stamp int64) error {
 	e.WideOpenings, e.InheritedVotes = e.GetPhase() >= pb.Phase_PHASE_WORK, e.GetPhase() >= pb.Phase_PHASE_VALIDATION
 	// Hosts cannot vote until they too are upgraded.
 	e.DutiesExcused = e.GetDutiesExcused() || e.GetPhase() >= pb.Phase_PHASE_WORK
-	l.inheritAccounts(h)
+	l.inheritLines()
+	l.inheritAccounts(h, stamp)
 	if e.GetPhase() >= pb.Phase_PHASE_SEALED {
 		l.freeze()
 		for i := range l.snapshot.members {
@@ -72,11 +74,11 @@ func (l *Ledger) upgrade(stamp int64) error {
 }
 
 // inheritAccounts takes over claims and goodbyes, and pays what rules 2 had left unpaid.
-func (l *Ledger) inheritAccounts(h rules2.Handover) {
+func (l *Ledger) inheritAccounts(h rules2.Handover, stamp int64) {
 	for i, a := range l.bank.all {
 		a.backPay = l.totals.reward(h.Accounts[i].GetUnpaid())
+		l.move(a, &pb.Line{Kind: pb.LineKind_LINE_KIND_BACK_PAY, Amount: int64(a.backPay), Stamp: stamp})
 		a.change(func(to *holding) {
-			to.balance += a.backPay
 			to.score, to.root, to.leaving = h.Claims[a.key].Score, h.Claims[a.key].Root, h.Leaving[a.key]
 		})
 	}

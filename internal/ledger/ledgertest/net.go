@@ -157,6 +157,10 @@ func (n *Net) Log(commands ...*pb.Command) []ledger.Result {
 	if applied.Settled != nil {
 		n.Settled = applied.Settled
 	}
+	_, isBenchmark := n.tb.(*testing.B)
+	if settled, ok := applied.Settled.(*ledger.View); ok && !isBenchmark {
+		n.must(CheckLines(settled))
+	}
 	return applied.Results
 }
 

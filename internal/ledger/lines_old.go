@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// CarriedOut is an order with the stamp of the entry in which it took effect.
+type CarriedOut struct {
+	Order *pb.Order
+	Stamp int64
+}
+
+// BookedUnderOldRules is View.Booked for an epoch of rules 1 or 2, which booked
+// no lines. It takes the checkpoint before the epoch, and the epoch's orders.
+func BookedUnderOldRules(before *pb.Checkpoint, orders []CarriedOut) iter.Seq[[]*pb.Line] {
+	return bookOldOrders(before, orders).Booked()
+}
+
+// bookOldOrders returns a view that has only accounts. Their totals are right, though no stake is locked.
+func bookOldOrders(before *pb.Checkpoint, orders []CarriedOut) *View {
+	l := &Ledger{state: state{now: before.GetStamp(), bank: newBank(before.GetAccounts()), summary: &pb.Epoch{Number: before.GetEpoch()}}}
+	l.bookOpeningFunds()
+	for _, carried := range orders {
+		l.now = carried.Stamp
+		for _, t := range carried.Order.GetTransfers() {
+			a := l.bank.open(t.GetHost())
+			a.change(func(h *holding) { h.name = cmp.Or(h.name, t.GetName()) })
+			l.bookTransfer(a, t, carried.Order.GetId())
+		}
+	}
+	l.bank.sorted()
+	return &View{l.state}
+}
+
+// noteOldOrders remembers the orders that an entry of rules 1 or 2 carried out, in case its epoch is upgraded.
+func (l *Ledger) noteOldOrders(entry *pb.Entry, applied Applied) {
+	for i, command := range entry.GetBatch().GetCommands() {
+		if order := command.GetOrder(); order != nil && applied.Results[i].Changes {
+			l.oldOrders = append(l.oldOrders, CarriedOut{Order: order, Stamp: entry.GetStamp()})
+		}
+	}
+	if applied.Settled != nil {
+		l.oldOrders = nil
+	}
+}
+
+// inheritLines gives an upgraded epoch the lines of its time under the old rules.
+func (l *Ledger) inheritLines() {
+	for lines := range BookedUnderOldRules(l.before, l.oldOrders) {
+		l.bank.of(lines[0].GetHost()).change(func(h *holding) { h.lines = lines })
+	}
+	l.oldOrders = nil
+}
