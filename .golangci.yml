@@ -24,6 +24,11 @@ linters:
     generated: strict
     presets:
       - std-error-handling
+    rules:
+      # The schema documents each call of the API, so its handler need not.
+      - linters: [revive]
+        text: exported method .* should have comment
+        source: '\*pb\.\w+Request\b'
 formatters:
   enable:
     - gofmt

@@ -24,6 +24,12 @@ func CheckRoster(network *pb.Network, r *pb.Roster) error {
 	return CheckSignature(network.GetOperatorKey(), OrderedRosterHash(NetworkID(network), r), r.GetSignature())
 }
 
+// VouchHash returns what the operator signs to vouch for a keeper's disk. It
+// names one start of that keeper, so it cannot be replayed for another disk.
+func VouchHash(network []byte, keeper uint64, startID []byte) []byte {
+	return canon.New("vouch").Bytes(network).Uint(keeper).Bytes(startID).Sum()
+}
+
 // RenewalHash returns what the operator signs to replace a keeper's certificate.
 func RenewalHash(network []byte, certificatePEM string) []byte {
 	return canon.New("renewal").Bytes(network).Text(certificatePEM).Sum()

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // soundLag is how far a sound disk may end before another, when both stop at once.
@@ -56,7 +56,7 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 		if gap, lag := diskLag(status, disks); gap > soundLag && status.GetDiskIndex() > 0 && !*force {
 			return fmt.Errorf("%s. If it did stop then, add --force", lag)
 		}
-		signature := ed25519.Sign(o.Signer.Key, keeper.VouchHash(o.Signer.Network, id, status.GetStartId()))
+		signature := ed25519.Sign(o.Signer.Key, protocol.VouchHash(o.Signer.Network, id, status.GetStartId()))
 		if _, err := target.Vouch(cmd.Context(), &pb.VouchRequest{Signature: signature}); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/internal/keeper/checks"
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 // jobRecheck is how often a job that is under way is checked for being needed.
@@ -24,8 +25,8 @@ func (k *Keeper) runChecks(ctx context.Context) error {
 	busy := make(chan struct{}, checkWorkers())
 	for ctx.Err() == nil {
 		busy <- struct{}{}
-		applied := k.events.applied.wait()
-		job, wait, err := k.core.NextJob(k.moment())
+		applied := k.latest.OnEntry.Wait()
+		job, wait, err := k.core.NextJob(k.health.Moment())
 		if err != nil {
 			return cmp.Or(workers.Wait(), err)
 		}
@@ -41,7 +42,7 @@ func (k *Keeper) runChecks(ctx context.Context) error {
 		if wait > 0 {
 			applied = nil
 		}
-		pause(ctx, cmp.Or(wait, time.Second), applied)
+		wake.Sleep(ctx, cmp.Or(wait, time.Second), applied)
 	}
 	return workers.Wait()
 }
@@ -52,13 +53,13 @@ func (k *Keeper) runJob(ctx context.Context, job *checks.Job) {
 	defer cancel()
 	watch := time.AfterFunc(jobRecheck, func() {
 		for job.Needed() && ctx.Err() == nil {
-			pause(ctx, jobRecheck, nil)
+			wake.Sleep(ctx, jobRecheck, nil)
 		}
 		cancel()
 	})
 	defer watch.Stop()
 	start := time.Now()
 	rulings := job.Run(ctx, func() time.Duration { return time.Since(start) })
-	k.metrics.reruns.Add(float64(rulings))
-	k.events.toPropose.send()
+	k.metrics.Reruns.Add(float64(rulings))
+	k.toPropose.Send()
 }

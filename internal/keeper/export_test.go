@@ -1,19 +1,10 @@
 package keeper
 
 import (
-	"context"
-
-	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/ledger"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/keeper/posts"
 )
 
-// PostAll posts a batch of commands.
-func (k *Keeper) PostAll(ctx context.Context, commands []*pb.Command) ([]ledger.Result, error) {
-	return k.postAll(ctx, commands)
-}
+func (k *Keeper) Intake() *posts.Intake { return k.intake }
 
-// DamageShare puts a wrong share in the place of the one in memory.
-func (k *Keeper) DamageShare(wrong beacon.Share) {
-	k.held.Store(&heldShare{wrong, k.announced.Load().roster.GetGeneration()})
-}
+func (k *Keeper) Shares() *members.Shares { return k.shares }

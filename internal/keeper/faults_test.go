@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestWithoutAQuorumOnlyFinalAnswersAreGiven(t *testing.T) {
@@ -199,7 +200,7 @@ func TestOnlyTheOperatorVouchesAndOnlyForOneStart(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	vouch := func(id uint64, key ed25519.PrivateKey, startID []byte) error {
-		signature := ed25519.Sign(key, keeper.VouchHash(c.Operator.Network, id, startID))
+		signature := ed25519.Sign(key, protocol.VouchHash(c.Operator.Network, id, startID))
 		return failure(c.Client.At(id).Vouch(t.Context(), &pb.VouchRequest{Signature: signature}))
 	}
 	earlier := c.Status(1).GetStartId()

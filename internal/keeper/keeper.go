@@ -1,5 +1,5 @@
-// Package keeper is a record keeper's server. It drives package core with the
-// replica, goroutines and clocks, and serves the API over TLS.
+// Package keeper wires a record keeper together. It drives package core with the
+// replica, goroutines and clocks, and gives each call to the package that answers it.
 package keeper
 
 import (
@@ -14,22 +14,23 @@ import (
 	"log/slog"
 	mathrand "math/rand/v2"
 	"net"
-	"net/http"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/health"
+	"kestrelgrid.example/assay/internal/keeper/latest"
+	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/keeper/metrics"
+	"kestrelgrid.example/assay/internal/keeper/posts"
 	"kestrelgrid.example/assay/internal/keeper/prover"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
-	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -37,6 +38,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/internal/support/headroom"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -83,45 +85,30 @@ type Keeper struct {
 	identity *keys.Identity
 	signer   protocol.Signer
 	log      *slog.Logger
-	started  time.Time
 	startID  []byte
 	bursts   headroom.Bursts
+	metrics  *metrics.Metrics
 
 	wal     *wal.Log
 	archive *archive.Archive
 	// archiving keeps this keeper's own archiving apart from copies from others.
 	archiving sync.Mutex
 	proofs    *proofs.Store
+	shares    *members.Shares
 	core      *core.Core
+	latest    *latest.Record
 	replica   Replica
-	peers     *peer.Transport
-	prover    *prover.Prover
+	health    *health.Monitor
 
-	book *addressBook
-	// sharing guards the key folder, and adopted is the generation that it is in step with.
-	sharing sync.Mutex
-	adopted atomic.Uint64
-	// held is the share that was last read, so that signing waits for no disk.
-	held atomic.Pointer[heldShare]
-
-	// announced is the state after the last entry, as waiters were told of it.
-	announced atomic.Pointer[overview]
-	// archived is the last epoch in the archive, for the same readers. Its writers hold noting.
-	archived atomic.Uint64
-	noting   sync.Mutex
-	progress progressCache
-	events   *events
-	// presence lasts while the keeper takes posts and keeps clients waiting, and keepingUp while it does not lag.
-	presence, keepingUp presence
-	intake              *intake
-	verifier            ledger.Verifier
-	// readers leaves cores for posts while look-ups read the archive.
-	readers *admit.Gate
-	metrics *metrics
+	peers   *peer.Transport
+	members *members.Group
+	prover  *prover.Prover
+	intake  *posts.Intake
 	server  *serve.Server
-	uplink  *uplinkService
-	// halts carries the first damage that a request came upon.
-	halts chan error
+
+	toPropose, toArchive wake.Nudge
+	// stopped is closed when the keeper stops.
+	stopped <-chan struct{}
 }
 
 // Open checks a keeper's keys and opens its data. The caller must then call Run or Close.
@@ -130,27 +117,28 @@ func Open(config Config) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	var relays *pb.RelayList
-	config.Network, relays = splitRelays(config.Network)
+	// The record and its exports know the network without its list of relays.
+	relays := config.Network.GetRelays()
+	config.Network = proto.CloneOf(config.Network)
+	config.Network.Relays = nil
 	k := &Keeper{
 		config: config, identity: identity, log: cmp.Or(config.Logger, slog.Default()).With("keeper", identity.ID()),
 		signer:  protocol.Signer{Network: protocol.NetworkID(config.Network), Key: identity.Signing},
-		started: time.Now(), startID: []byte(rand.Text()),
-		events: newEvents(), halts: make(chan error, 1),
-		intake: newIntake(), verifier: ledger.NewVerifier(config.Network), readers: admit.NewGate(max(runtime.GOMAXPROCS(0)/2, 2)),
+		startID: []byte(rand.Text()), metrics: metrics.New(),
+		toPropose: make(wake.Nudge, 1), toArchive: make(wake.Nudge, 1),
 	}
-	k.keepingUp.begin()
-	k.presence.begin()
-	k.presence.end()
 	data, err := setup.OpenData(config.Data, config.Network, k.ID())
 	if err != nil {
 		return nil, explain(err)
 	}
 	k.wal = data.Log
-	if err := k.assemble(data); err != nil {
+	err = k.openRecord(data)
+	if err == nil {
+		err = k.openServices(relays)
+	}
+	if err != nil {
 		return nil, errors.Join(explain(err), data.Log.Close())
 	}
-	k.serveRelays(relays)
 	return k, nil
 }
 
@@ -178,49 +166,31 @@ func loadIdentity(config Config) (*keys.Identity, error) {
 	return identity, nil
 }
 
-func (k *Keeper) assemble(data *setup.Data) (err error) {
-	if k.archive, err = archive.Open(data.Archive); err != nil {
+// openRecord makes the parts that keep the record.
+func (k *Keeper) openRecord(data *setup.Data) (err error) {
+	k.archive, err = archive.Open(data.Archive)
+	if err != nil {
 		return err
 	}
 	if err := k.openProofs(); err != nil {
 		return err
 	}
+	k.shares = &members.Shares{Keys: k.config.Keys, Identity: k.identity, Damaged: k.metrics.DamagedShares.Inc}
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
-		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.signShare, Workers: checkWorkers(), FirstNonce: mathrand.Uint64(),
+		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: checkWorkers(), FirstNonce: mathrand.Uint64(),
 	})
 	if err != nil {
 		return err
 	}
-	k.refresh(0)
-	k.noteArchived()
+	k.latest = latest.New(k.ID(), k.core)
 	k.replica, err = k.config.newReplica(replica.Config{
 		ID: k.ID(), Members: setup.IDs(k.config.Network.GetKeepers()), Log: data.Log, Machine: machine{k},
 		Send:      func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
 		ReadAhead: k.core.ReadAhead, Clock: k.config.Clock, Logger: k.log,
 	})
-	if err != nil {
-		return err
-	}
-	peerMux := http.NewServeMux()
-	k.book = newAddressBook(k)
-	peerMux.Handle("/", k.archive.Handler())
-	peerMux.HandleFunc("GET "+handoverPath, k.serveHandover)
-	peerMux.HandleFunc("GET "+contactsPath, k.book.serveContacts)
-	k.peers = peer.New(peer.Config{
-		Identity: k.identity.Identity, Deliver: k.replica.Deliver, DeliverProofs: k.proofs.Deliver, Handler: peerMux, Logger: k.log,
-	})
-	if err := k.openProver(peerMux); err != nil {
-		return err
-	}
-	k.metrics = newMetrics(k)
-	k.server = serve.New(serve.Config{
-		Network: k.networkID(), TLS: k.identity.APIConfig(), Memory: k.config.Memory,
-		Node: nodeService{k}, Record: recordService{k}, Proof: proofService{k}, Admin: adminService{k}, Operator: operatorService{k},
-		OpenEpoch: k.openEpoch, Health: k.health, Guard: k.guard, Logger: k.log,
-		Metrics: prometheus.WrapRegistererWithPrefix(metricsPrefix, k.metrics.registry), Gatherer: k.metrics.registry,
-	})
-	return nil
+	k.health = health.New(k.replica, k.core, k.latest, k.log)
+	return err
 }
 
 // ID returns the keeper's ID.
@@ -247,12 +217,13 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	k.bursts.Bytes = func() int {
 		return min(int(k.core.View().Summary().GetCounts().GetClaims())*burstBytesAClaim, mostBurstBytes)
 	}
-	k.book.update()
+	k.members.UpdateAddresses()
 	group, ctx := errgroup.WithContext(ctx)
-	k.events.stopped = ctx.Done()
+	k.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
-		k.replica.Run, k.propose, k.runChecks, k.archiveSettled, k.watchLeader, k.watchProgress, k.prover.Run, k.awaitHalt,
-		k.book.follow, k.book.askAround, k.followRoster, k.tendShares, k.proofs.Run, k.gatherProofs, k.takePosts, k.metrics.epochs.follow,
+		k.replica.Run, k.propose, k.runChecks, k.archiveSettled, k.proofs.Run, k.gatherProofs, k.prover.Run,
+		k.intake.Run, k.members.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
+		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },
 	} {
@@ -265,56 +236,10 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	return errors.Join(err, k.Close())
 }
 
-func (k *Keeper) awaitHalt(ctx context.Context) error {
-	select {
-	case err := <-k.halts:
-		return err
-	case <-ctx.Done():
-		return nil
-	}
-}
-
 // explain adds the remedy to a failure after which the data folder cannot be trusted.
 func explain(err error) error {
 	if _, corrupt := errors.AsType[*disk.CorruptError](err); corrupt || errors.Is(err, ledger.ErrDrift) {
 		return fmt.Errorf("%w; move the data folder aside and start again, and the other keepers will refill this one", err)
 	}
 	return err
-}
-
-func (k *Keeper) moment() core.Moment {
-	return core.Moment{Status: k.replica.Status(), Now: time.Since(k.started), Record: k.replica.Now()}
-}
-
-// overview is the ledger in brief.
-type overview struct {
-	epoch  *pb.Epoch
-	roster *pb.Roster
-	facts  uint64
-	// listed is set if the keeper is in the roster, and removed if it was only in an earlier one.
-	listed, removed bool
-	// stamp is that of the last entry, or 0 at a checkpoint.
-	stamp int64
-}
-
-// refresh brings announced up to date, and returns it with the one before.
-func (k *Keeper) refresh(stamp int64) (was, now *overview) {
-	view := k.core.View()
-	now = &overview{epoch: view.Summary(), roster: view.Roster(), facts: k.core.Position().Facts, stamp: stamp}
-	was = cmp.Or(k.announced.Load(), new(overview))
-	now.listed = protocol.FindKeeper(now.roster.GetKeepers(), k.ID()) != nil
-	now.removed = !now.listed && (was.listed || was.removed)
-	k.announced.Store(now)
-	return was, now
-}
-
-// openEpoch returns the open epoch's number.
-func (k *Keeper) openEpoch() uint64 { return k.announced.Load().epoch.GetNumber() }
-
-// noteArchived brings archived up to date.
-func (k *Keeper) noteArchived() {
-	k.noting.Lock()
-	defer k.noting.Unlock()
-	k.archived.Store(k.core.Position().Archived)
-	k.events.archived.fire()
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 // propose gives the replica what the core wants in the log.
@@ -15,15 +16,15 @@ func (k *Keeper) propose(ctx context.Context) error {
 	// Step tries again many times a second.
 	warnings := rate.Sometimes{Interval: time.Second}
 	for {
-		wait, err := k.core.Step(k.moment(), k.replica.Propose)
+		wait, err := k.core.Step(k.health.Moment(), k.replica.Propose)
 		if errors.Is(err, core.ErrShareRejected) {
-			k.metrics.damagedShares.Inc()
+			k.metrics.DamagedShares.Inc()
 		}
 		if err != nil && ctx.Err() == nil {
-			k.metrics.proposalErrors.Inc()
+			k.metrics.ProposalErrors.Inc()
 			warnings.Do(func() { k.log.Warn("could not propose", "reason", err) })
 		}
-		if !pause(ctx, wait, k.events.toPropose) {
+		if !wake.Sleep(ctx, wait, k.toPropose) {
 			return nil
 		}
 	}
@@ -40,11 +41,11 @@ func (k *Keeper) archiveSettled(ctx context.Context) error {
 			return err
 		}
 		if number == 0 {
-			pause(ctx, time.Hour, k.events.toArchive)
+			wake.Sleep(ctx, time.Hour, k.toArchive)
 			continue
 		}
 		k.log.Info("archived an epoch", "epoch", number, "took", time.Since(start))
-		k.noteArchived()
+		k.latest.NoteArchived()
 	}
 	return nil
 }

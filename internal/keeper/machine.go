@@ -29,13 +29,13 @@ func (m machine) Apply(entry replica.Entry) error {
 	}
 	m.announce(entry.Stamp)
 	for {
-		archived := m.events.archived.wait()
+		archived := m.latest.OnArchive.Wait()
 		if m.core.Unarchived() <= maxUnarchived {
 			return nil
 		}
 		select {
 		case <-archived:
-		case <-m.events.stopped:
+		case <-m.stopped:
 			return nil
 		}
 	}
@@ -47,7 +47,7 @@ func (m machine) Restore(index uint64, snapshot []byte) error {
 	}
 	m.log.Info("restored a checkpoint", "index", index)
 	m.announce(0)
-	m.noteArchived()
+	m.latest.NoteArchived()
 	return nil
 }
 
@@ -91,30 +91,19 @@ func (m machine) fill(ctx context.Context, from, first, last, firstOpenings uint
 }
 
 func (m machine) announce(stamp int64) {
-	before, after := m.refresh(stamp)
-	events, was, now := m.events, before.epoch, after.epoch
-	counts, counted := now.GetCounts(), was.GetCounts()
-	revised := now.GetRevision() != was.GetRevision()
-	m.putKnownHostsFirst()
-	if counts.GetClaims() >= leastBurstClaims {
+	was := m.latest.State().Epoch
+	m.latest.NoteEntry(stamp)
+	now := m.latest.State().Epoch
+	claims := now.GetCounts().GetClaims()
+	m.intake.PutKnownHostsFirst()
+	if claims >= leastBurstClaims {
 		m.bursts.Expect(now.GetSealAt(), m.replica.Now())
 	}
-	if revised {
-		events.revised.fire()
-	}
-	if revised || counts.GetCalled() != counted.GetCalled() {
-		events.called.fire()
-	}
-	events.applied.fire()
-	if after.facts != before.facts {
-		events.facts.fire()
-	}
 	if now.GetNumber() != was.GetNumber() {
-		events.toArchive.send()
+		m.toArchive.Send()
 	}
 	if now.GetNumber() != was.GetNumber() || now.GetPhase() != was.GetPhase() {
-		phase := pb.Word(now.GetPhase())
-		m.log.Info("entered a phase", "epoch", now.GetNumber(), "phase", phase, "claims", counts.GetClaims())
+		m.log.Info("entered a phase", "epoch", now.GetNumber(), "phase", pb.Word(now.GetPhase()), "claims", claims)
 	}
-	events.toPropose.send()
+	m.toPropose.Send()
 }

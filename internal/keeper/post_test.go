@@ -38,7 +38,7 @@ func TestEachPostOfABatchGetsItsOwnResult(t *testing.T) {
 	want = append(want, pb.Reason_REASON_MALFORMED)
 
 	for _, repeat := range []bool{false, true} {
-		for i, result := range get(k.PostAll(t.Context(), commands)) {
+		for i, result := range get(k.Intake().PostAll(t.Context(), commands)) {
 			changes := !repeat && want[i] == pb.Reason_REASON_UNSPECIFIED
 			if pb.ReasonOf(result.Err) != want[i] || result.Changes != changes {
 				t.Errorf("post %d gives %+v, want %v", i, result, want[i])

@@ -154,7 +154,7 @@ func (n *network) release() {
 func (n *network) vouch(id uint64) {
 	at, signer := n.client.At(id), n.operator()
 	start := get(at.GetStatus(n.ctx, new(pb.GetStatusRequest))).GetStartId()
-	signature := ed25519.Sign(signer.Key, keeper.VouchHash(signer.Network, id, start))
+	signature := ed25519.Sign(signer.Key, protocol.VouchHash(signer.Network, id, start))
 	get(at.Vouch(n.ctx, &pb.VouchRequest{Signature: signature}))
 }
 

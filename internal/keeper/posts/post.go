@@ -1,4 +1,4 @@
-package keeper
+package posts
 
 import (
 	"context"
@@ -13,35 +13,32 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// nodeService serves hosts and the operator.
-type nodeService struct{ *Keeper }
-
-func (s nodeService) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+func (s *Intake) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
 	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Claim{Claim: r.GetClaim()}})
 	return new(pb.PostClaimResponse), result.Err
 }
 
-func (s nodeService) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
+func (s *Intake) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
 	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Opening{Opening: r.GetOpening()}})
 	return new(pb.PostOpeningResponse), result.Err
 }
 
-func (s nodeService) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
+func (s *Intake) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
 	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: r.GetGoodbye()}})
 	return new(pb.PostGoodbyeResponse), result.Err
 }
 
-func (s nodeService) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+func (s *Intake) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Order{Order: r.GetOrder()}})
 	return &pb.PostOrderResponse{Repeated: !result.Changes}, result.Err
 }
 
-func (s nodeService) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
+func (s *Intake) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
 	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Ballot{Ballot: r.GetBallot()}})
 	if result.Err != nil {
 		return nil, result.Err
 	}
-	return &pb.PostBallotResponse{Receipt: s.signer.Receipt(s.ID(), result.Receipt)}, nil
+	return &pb.PostBallotResponse{Receipt: s.Signer.Receipt(s.ID, result.Receipt)}, nil
 }
 
 // post is one command on its way from a client to the log.
@@ -71,30 +68,30 @@ func (p *post) finish() {
 	}
 }
 
-func (k *Keeper) postOne(ctx context.Context, command *pb.Command) ledger.Result {
-	results, err := k.postAll(ctx, []*pb.Command{command})
+func (s *Intake) postOne(ctx context.Context, command *pb.Command) ledger.Result {
+	results, err := s.PostAll(ctx, []*pb.Command{command})
 	if err != nil {
 		return ledger.Result{Err: err}
 	}
 	return results[0]
 }
 
-// postAll returns what became of each of some clients' commands, and needs no goroutine but the caller's.
+// PostAll returns what became of each of some clients' commands, and needs no goroutine but the caller's.
 // Every result rests on entries that a majority has made durable: the command's own, or a quorum read.
 // After an error, some of the commands may count all the same.
-func (k *Keeper) postAll(ctx context.Context, commands []*pb.Command) ([]ledger.Result, error) {
-	view, err := k.viewInService()
+func (s *Intake) PostAll(ctx context.Context, commands []*pb.Command) ([]ledger.Result, error) {
+	view, err := s.Health.ViewInService()
 	if err != nil {
 		return nil, err
 	}
 	posts := make([]*post, len(commands))
 	for i, command := range commands {
-		posts[i] = k.newPost(view, command)
+		posts[i] = s.newPost(view, command)
 	}
-	if err := k.playRound(ctx, posts); err != nil {
+	if err := s.playRound(ctx, posts); err != nil {
 		return nil, err
 	}
-	if err := k.confirmStale(ctx, posts); err != nil {
+	if err := s.confirmStale(ctx, posts); err != nil {
 		return nil, err
 	}
 	results := make([]ledger.Result, len(posts))
@@ -109,7 +106,7 @@ func (k *Keeper) postAll(ctx context.Context, commands []*pb.Command) ([]ledger.
 }
 
 // confirmStale gives a second round, after a quorum read, to the posts that changed nothing on this keeper's copy.
-func (k *Keeper) confirmStale(ctx context.Context, posts []*post) error {
+func (s *Intake) confirmStale(ctx context.Context, posts []*post) error {
 	var stale []*post
 	for _, p := range posts {
 		if p.stale {
@@ -120,20 +117,20 @@ func (k *Keeper) confirmStale(ctx context.Context, posts []*post) error {
 	if len(stale) == 0 {
 		return nil
 	}
-	if err := k.barrier(ctx); err != nil {
+	if err := s.Health.Barrier(ctx); err != nil {
 		return err
 	}
-	return k.playRound(ctx, stale)
+	return s.playRound(ctx, stale)
 }
 
 // playRound queues posts for the workers and waits for them all. If it fails, workers may still write to them.
-func (k *Keeper) playRound(ctx context.Context, posts []*post) error {
+func (s *Intake) playRound(ctx context.Context, posts []*post) error {
 	all, from := &round{done: make(chan struct{})}, serve.SourceOf(ctx)
 	all.left.Store(int64(len(posts)))
 	tickets := make([]*admit.Ticket[*post], 0, len(posts))
 	for _, p := range posts {
 		p.round = all
-		ticket := k.intake.queue.Push(p, int64(proto.Size(p.command)), p.class, from)
+		ticket := s.queue.Push(p, int64(proto.Size(p.command)), p.class, from)
 		if ticket != nil {
 			tickets = append(tickets, ticket)
 			continue
@@ -144,40 +141,58 @@ func (k *Keeper) playRound(ctx context.Context, posts []*post) error {
 	if len(tickets) == 0 {
 		return nil
 	}
-	_, err := k.await(ctx, all.done, nil)
+	_, err := s.Health.Await(ctx, all.done, nil)
 	if err != nil {
 		for _, ticket := range tickets {
-			k.intake.queue.Withdraw(ticket)
+			s.queue.Withdraw(ticket)
 		}
 	}
 	return err
 }
 
-func (k *Keeper) newPost(view *ledger.View, command *pb.Command) *post {
-	p := &post{command: command, class: admit.Newcomer}
-	var signer []byte
-	switch kind := command.GetKind().(type) {
-	case *pb.Command_Claim:
-		signer = kind.Claim.GetHost()
-	case *pb.Command_Opening:
-		signer = kind.Opening.GetHost()
-	case *pb.Command_Goodbye:
-		signer = kind.Goodbye.GetHost()
-	case *pb.Command_Ballot:
-		signer = kind.Ballot.GetValidator()
-	case *pb.Command_Order:
-		signer, p.class = k.config.Network.GetOperatorKey(), admit.Known
-	default:
-		// Rulings, shares and calls have no signature, so only keepers may make them. An empty command is refused.
+func (s *Intake) newPost(view *ledger.View, command *pb.Command) *post {
+	p := &post{command: command}
+	signer, ok := s.signerOf(command)
+	if !ok {
+		// An empty command is refused.
 		p.command = new(pb.Command)
 	}
 	copy(p.signer[:], signer)
-	if command.GetBallot() != nil && hasWeight(view, signer) {
-		p.class = admit.Ballot
-	} else if view.Known(signer) {
-		p.class = admit.Known
-	}
+	p.class = classOf(view, command, signer)
 	return p
+}
+
+// Classify returns the key that a command names, and its place in the queue. Neither is proved until it is verified.
+func (s *Intake) Classify(view *ledger.View, command *pb.Command) (protocol.Key, admit.Class) {
+	p := s.newPost(view, command)
+	return p.signer, p.class
+}
+
+// signerOf returns the key that a client's command names. Rulings, shares and calls have no signature, so only keepers may make them.
+func (s *Intake) signerOf(command *pb.Command) (key []byte, ok bool) {
+	switch kind := command.GetKind().(type) {
+	case *pb.Command_Claim:
+		return kind.Claim.GetHost(), true
+	case *pb.Command_Opening:
+		return kind.Opening.GetHost(), true
+	case *pb.Command_Goodbye:
+		return kind.Goodbye.GetHost(), true
+	case *pb.Command_Ballot:
+		return kind.Ballot.GetValidator(), true
+	case *pb.Command_Order:
+		return s.Network.GetOperatorKey(), true
+	}
+	return nil, false
+}
+
+func classOf(view *ledger.View, command *pb.Command, signer []byte) admit.Class {
+	switch {
+	case command.GetBallot() != nil && hasWeight(view, signer):
+		return admit.Ballot
+	case command.GetOrder() != nil || view.Known(signer):
+		return admit.Known
+	}
+	return admit.Newcomer
 }
 
 func hasWeight(view *ledger.View, key []byte) bool {

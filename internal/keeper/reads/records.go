@@ -1,36 +1,47 @@
-package keeper
+// Package reads answers anyone's questions about the record: epochs, accounts, verdicts, facts, exports and proofs.
+package reads
 
 import (
 	"cmp"
 	"context"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/keeper/health"
+	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// recordService reads the record.
-type recordService struct{ *Keeper }
+// Service is the RecordService, but for GetStatus.
+type Service struct {
+	Core   *core.Core
+	Latest *latest.Record
+	Health *health.Monitor
+	// Readers bounds the look-ups that run at once, so that they leave cores for posts.
+	Readers *admit.Gate
+}
 
 // lookUp calls read with an epoch that shows all that was committed before the
 // call. Number 0 is the open epoch. A settled epoch needs no quorum.
 func lookUp[T any](
-	ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error),
+	ctx context.Context, s *Service, number uint64, read func(epochs.Epoch) (T, error),
 ) (none T, err error) {
-	if number == 0 || number >= k.openEpoch() {
-		if _, err := k.confirmedView(ctx); err != nil {
+	if number == 0 || number >= s.Latest.OpenEpoch() {
+		if _, err := s.Health.ConfirmedView(ctx); err != nil {
 			return none, err
 		}
 	}
-	return peek(ctx, k, number, read)
+	return peek(ctx, s, number, read)
 }
 
 // peek is lookUp on this keeper's own copy, which may lag.
-func peek[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs.Epoch) (T, error)) (T, error) {
-	return readInTurn(ctx, k, func() (none T, _ error) {
-		epoch, err := k.core.Epoch(number)
+func peek[T any](ctx context.Context, s *Service, number uint64, read func(epochs.Epoch) (T, error)) (T, error) {
+	return readInTurn(ctx, s, func() (none T, _ error) {
+		epoch, err := s.Core.Epoch(number)
 		if err != nil {
 			return none, err
 		}
@@ -39,16 +50,16 @@ func peek[T any](ctx context.Context, k *Keeper, number uint64, read func(epochs
 }
 
 // readInTurn runs read in its turn, so that look-ups leave cores for posts.
-func readInTurn[T any](ctx context.Context, k *Keeper, read func() (T, error)) (none T, _ error) {
-	bounded, release := k.untilLagging(ctx)
+func readInTurn[T any](ctx context.Context, s *Service, read func() (T, error)) (none T, _ error) {
+	bounded, release := s.Health.UntilLagging(ctx)
 	defer release()
-	if err := k.readers.Enter(bounded, serve.SourceOf(ctx)); err != nil {
-		return none, cmp.Or(ctx.Err(), k.unavailable())
+	if err := s.Readers.Enter(bounded, serve.SourceOf(ctx)); err != nil {
+		return none, cmp.Or(ctx.Err(), s.Health.Unavailable())
 	}
-	return unlessLagging(k, func() (T, error) {
-		defer k.readers.Leave()
+	return health.UnlessLagging(s.Health, func() (T, error) {
+		defer s.Readers.Leave()
 		answer, err := read()
-		return answer, k.haltIfCorrupt(err)
+		return answer, s.Health.HaltIfCorrupt(err)
 	})
 }
 
@@ -64,29 +75,13 @@ func parseHost(text string) (string, error) {
 	return host, nil
 }
 
-func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	trouble, waiting := s.health(), s.proofsNote()
-	if trouble != nil {
-		waiting = trouble.Error()
-	}
-	moment, last := s.moment(), s.announced.Load()
-	return &pb.GetStatusResponse{
-		Keeper: s.ID(), Leader: moment.Leader, Term: moment.Term, Applied: moment.Applied, Commit: moment.Commit,
-		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: waiting,
-		Ready: trouble == nil, Removed: last.removed, HoldsShare: s.holdsShare(last.roster),
-		Epoch: last.epoch, Roster: last.roster, AppliedAt: last.stamp, Now: moment.Record,
-		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
-		StartId: s.startID, NetworkId: s.networkID(),
-	}, nil
-}
-
-func (s recordService) GetEpoch(ctx context.Context, r *pb.GetEpochRequest) (*pb.GetEpochResponse, error) {
-	return lookUp(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetEpochResponse, error) {
+func (s *Service) GetEpoch(ctx context.Context, r *pb.GetEpochRequest) (*pb.GetEpochResponse, error) {
+	return lookUp(ctx, s, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetEpochResponse, error) {
 		return &pb.GetEpochResponse{Epoch: e.Summary()}, nil
 	})
 }
 
-func (s recordService) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
+func (s *Service) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
 	answer, err := s.GetAccounts(ctx, &pb.GetAccountsRequest{Hosts: []string{r.GetHost()}})
 	if err != nil {
 		return nil, err
@@ -94,7 +89,7 @@ func (s recordService) GetAccount(ctx context.Context, r *pb.GetAccountRequest) 
 	return &pb.GetAccountResponse{Account: answer.GetAccounts()[0]}, nil
 }
 
-func (s recordService) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
+func (s *Service) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
 	hosts := slices.Clone(r.GetHosts())
 	if len(hosts) == 0 || len(hosts) > protocol.MaxAccounts {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for 1 to %d accounts, not %d", protocol.MaxAccounts, len(hosts))
@@ -106,7 +101,7 @@ func (s recordService) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest
 		}
 		hosts[i] = host
 	}
-	view, err := s.confirmedView(ctx)
+	view, err := s.Health.ConfirmedView(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +123,7 @@ func claimOf(e epochs.Epoch, host string) (*pb.ClaimRecord, error) {
 
 // GetVerdict serves a final outcome from this keeper's copy, with or without
 // a quorum. All else is an absence, which only a quorum read can confirm.
-func (s recordService) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) (*pb.GetVerdictResponse, error) {
+func (s *Service) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) (*pb.GetVerdictResponse, error) {
 	name, err := parseHost(r.GetHost())
 	if err != nil {
 		return nil, err
@@ -138,26 +133,26 @@ func (s recordService) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) 
 		return &pb.GetVerdictResponse{Verdict: claim.GetVerdict(), Resolution: claim.GetResolution(), Acceptance: claim.GetAcceptance()}, err
 	}
 	if r.GetEpoch() != 0 {
-		answer, err := peek(ctx, s.Keeper, r.GetEpoch(), read)
+		answer, err := peek(ctx, s, r.GetEpoch(), read)
 		if err == nil && serve.IsFinal(answer) {
 			return answer, nil
 		}
 	}
-	return lookUp(ctx, s.Keeper, r.GetEpoch(), read)
+	return lookUp(ctx, s, r.GetEpoch(), read)
 }
 
-func (s recordService) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostResponse, error) {
+func (s *Service) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostResponse, error) {
 	name, err := parseHost(r.GetHost())
 	if err != nil {
 		return nil, err
 	}
-	return lookUp(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetHostResponse, error) {
+	return lookUp(ctx, s, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetHostResponse, error) {
 		host, err := e.Host(name)
 		return &pb.GetHostResponse{Host: host}, err
 	})
 }
 
-func (s recordService) GetCommittee(ctx context.Context, r *pb.GetCommitteeRequest) (*pb.GetCommitteeResponse, error) {
+func (s *Service) GetCommittee(ctx context.Context, r *pb.GetCommitteeRequest) (*pb.GetCommitteeResponse, error) {
 	round := cmp.Or(r.GetRound(), protocol.FirstRound)
 	if round > protocol.SecondRound {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "round %d is neither the first nor the second", round)
@@ -166,7 +161,7 @@ func (s recordService) GetCommittee(ctx context.Context, r *pb.GetCommitteeReque
 	if err != nil {
 		return nil, err
 	}
-	return lookUp(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetCommitteeResponse, error) {
+	return lookUp(ctx, s, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetCommitteeResponse, error) {
 		claim, err := claimOf(e, name)
 		if err != nil {
 			return nil, err

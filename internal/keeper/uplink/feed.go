@@ -1,4 +1,4 @@
-package keeper
+package uplink
 
 import (
 	"bytes"
@@ -28,7 +28,7 @@ const (
 
 // feed is what one relay has been sent.
 type feed struct {
-	*uplinkService
+	*Service
 	rosterGeneration, relaysGeneration uint64
 	tableID, sealID                    []byte
 	rows, claims                       uint32
@@ -36,13 +36,13 @@ type feed struct {
 	marks marks.Marks
 }
 
-func (s *uplinkService) Follow(ctx context.Context, r *pb.FollowRequest, stream *connect.ServerStream[pb.FollowResponse]) error {
+func (s *Service) Follow(ctx context.Context, r *pb.FollowRequest, stream *connect.ServerStream[pb.FollowResponse]) error {
 	if err := s.adopt(r.GetRelays()); err != nil {
 		return err
 	}
-	f := &feed{uplinkService: s, tableID: r.GetTableId(), rows: r.GetRows(), sealID: r.GetSealId(), claims: r.GetClaims()}
+	f := &feed{Service: s, tableID: r.GetTableId(), rows: r.GetRows(), sealID: r.GetSealId(), claims: r.GetClaims()}
 	for {
-		revised, applied := s.events.revised.wait(), s.events.applied.wait()
+		revised, applied := s.Latest.OnRevision.Wait(), s.Latest.OnEntry.Wait()
 		if err := s.recognize(ctx, r.GetToken()); err != nil {
 			return err
 		}
@@ -56,21 +56,21 @@ func (s *uplinkService) Follow(ctx context.Context, r *pb.FollowRequest, stream 
 		if len(message.GetTableKeys())+len(message.GetScores()) > 0 {
 			continue
 		}
-		if _, err := s.await(ctx, revised, time.After(feedGap)); err != nil {
+		if _, err := s.Health.Await(ctx, revised, time.After(feedGap)); err != nil {
 			return err
 		}
-		if _, err := s.await(ctx, applied, time.After(envelope.FeedBeat-feedGap)); err != nil {
+		if _, err := s.Health.Await(ctx, applied, time.After(envelope.FeedBeat-feedGap)); err != nil {
 			return err
 		}
 	}
 }
 
 func (f *feed) next() (*pb.FollowResponse, error) {
-	view, err := f.viewInService()
+	view, err := f.Health.ViewInService()
 	if err != nil {
 		return nil, err
 	}
-	message := &pb.FollowResponse{Epoch: view.Summary(), Facts: f.announced.Load().facts, Relays: f.relaysAfter(f.relaysGeneration)}
+	message := &pb.FollowResponse{Epoch: view.Summary(), Facts: f.Latest.State().Facts, Relays: f.RelaysAfter(f.relaysGeneration)}
 	f.relaysGeneration = max(f.relaysGeneration, message.GetRelays().GetGeneration())
 	if roster := view.Roster(); roster.GetGeneration() != f.rosterGeneration {
 		message.Roster, f.rosterGeneration = roster, roster.GetGeneration()
@@ -126,7 +126,7 @@ func (f *feed) addClaims(view *ledger.View, message *pb.FollowResponse) {
 }
 
 func (f *feed) addMarks(view *ledger.View, message *pb.FollowResponse) error {
-	now, err := f.uplinkService.marks.of(view)
+	now, err := f.Service.marks.of(view)
 	if err != nil {
 		return err
 	}

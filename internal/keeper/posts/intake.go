@@ -1,4 +1,6 @@
-package keeper
+// Package posts takes clients' claims, openings, ballots and orders to the log. It queues
+// each post, previews it on the ledger, checks its signature and submits it to the core.
+package posts
 
 import (
 	"context"
@@ -8,9 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/health"
+	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -19,7 +26,7 @@ import (
 const (
 	// windowBytes bounds the posts that this keeper has between their preview and being applied here.
 	// So posts enter the log no faster than they are applied, and the rest wait in the queue.
-	windowBytes = 16 * mib
+	windowBytes = 16 << 20
 	// A key may have this many ballots, and this many other posts, on their way.
 	ballotsPerKey = 16
 	postsPerKey   = 4
@@ -33,8 +40,25 @@ var (
 	errQueueFull = serve.Overloaded(3*time.Second, "this keeper has more posts waiting than it can finish soon")
 )
 
-// intake takes clients' posts to the log. It is the one place that sets their pace.
-type intake struct {
+// Config is what an Intake needs.
+type Config struct {
+	ID      uint64
+	Network *pb.Network
+	// Signer signs receipts.
+	Signer protocol.Signer
+	Core   *core.Core
+	Latest *latest.Record
+	Health *health.Monitor
+	// Now returns record time.
+	Now func() int64
+	// Submitted is called when the core has more to propose.
+	Submitted func()
+}
+
+// Intake takes clients' posts to the log. It is the one place that sets their pace.
+type Intake struct {
+	Config
+	verifier ledger.Verifier
 	queue    *admit.Queue[*post]
 	underWay admit.Quota[poster]
 	// lastApplied holds, by a key's first two bytes, the log index by which its last post was applied.
@@ -47,25 +71,34 @@ type poster struct {
 	ballot bool
 }
 
-func newIntake() *intake { return &intake{queue: admit.NewQueue[*post](windowBytes)} }
+// New returns an intake, which takes posts while Run runs.
+func New(config Config) *Intake {
+	return &Intake{Config: config, verifier: ledger.NewVerifier(config.Network), queue: admit.NewQueue[*post](windowBytes)}
+}
 
-// takePosts runs the queue's workers. They leave almost half of the cores to the log and the connections.
-func (k *Keeper) takePosts(ctx context.Context) error {
+// Waiting returns how many posts wait for their turn at the log.
+func (s *Intake) Waiting() int { return s.queue.Len() }
+
+// Run runs the queue's workers. They leave almost half of the cores to the log and the connections.
+func (s *Intake) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0)/2 + 1 {
-		workers.Go(func() { k.intake.queue.Work(ctx, verifyBatch, k.take) })
+		workers.Go(func() { s.queue.Work(ctx, verifyBatch, s.take) })
+	}
+	for wake.Sleep(ctx, replica.TickInterval, nil) {
+		s.PutKnownHostsFirst()
 	}
 	workers.Wait()
 	return nil
 }
 
 // take previews a batch of posts, verifies those that are worth it, and submits those that change the record.
-func (k *Keeper) take(batch []*admit.Ticket[*post]) {
+func (s *Intake) take(batch []*admit.Ticket[*post]) {
 	finish := func(ticket *admit.Ticket[*post]) {
-		k.intake.queue.Finish(ticket)
+		s.queue.Finish(ticket)
 		ticket.Item.finish()
 	}
-	view := k.core.View()
+	view := s.Core.View()
 	var worthy []*admit.Ticket[*post]
 	var commands []*pb.Command
 	for _, ticket := range batch {
@@ -76,7 +109,7 @@ func (k *Keeper) take(batch []*admit.Ticket[*post]) {
 		}
 		worthy, commands = append(worthy, ticket), append(commands, ticket.Item.command)
 	}
-	verified, failures := k.verifier.VerifyAll(commands)
+	verified, failures := s.verifier.VerifyAll(commands)
 	for i, ticket := range worthy {
 		p := ticket.Item
 		switch {
@@ -86,10 +119,10 @@ func (k *Keeper) take(batch []*admit.Ticket[*post]) {
 		case !p.result.Changes:
 			finish(ticket)
 		default:
-			k.submit(p, verified[i], view, func() { finish(ticket) })
+			s.submit(p, verified[i], view, func() { finish(ticket) })
 		}
 	}
-	k.events.toPropose.send()
+	s.Submitted()
 }
 
 // preview turns away what cannot count, before it costs a signature check or a log entry.
@@ -100,41 +133,41 @@ func (p *post) preview(view *ledger.View) {
 
 // submit proposes a post, and calls finish once it has its result. Its key's quota
 // stays taken until then, even if the client leaves.
-func (k *Keeper) submit(p *post, verified ledger.Verified, previewed *ledger.View, finish func()) {
+func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.View, finish func()) {
 	who, quota := poster{key: p.signer, ballot: p.command.GetBallot() != nil}, int64(postsPerKey)
 	if who.ballot {
 		quota = ballotsPerKey
 	}
-	if !k.intake.underWay.Take(who, quota) {
+	if !s.underWay.Take(who, quota) {
 		p.result = ledger.Result{Err: errKeyBusy}
 		finish()
 		return
 	}
 	// A copy of the post may have been applied while this one was verified.
-	lastApplied := &k.intake.lastApplied[binary.BigEndian.Uint16(p.signer[:])]
+	lastApplied := &s.lastApplied[binary.BigEndian.Uint16(p.signer[:])]
 	if lastApplied.Load() > previewed.Index() {
-		p.preview(k.core.View())
+		p.preview(s.Core.View())
 	}
 	if !p.result.Changes {
-		k.intake.underWay.Return(who)
+		s.underWay.Return(who)
 		finish()
 		return
 	}
-	k.core.Submit(verified, func(result ledger.Result) {
-		lastApplied.Store(k.core.View().Index())
-		k.intake.underWay.Return(who)
+	s.Core.Submit(verified, func(result ledger.Result) {
+		lastApplied.Store(s.Core.View().Index())
+		s.underWay.Return(who)
 		p.result = result
 		finish()
 	})
 }
 
-// putKnownHostsFirst holds newcomers' posts back during a flood, until known hosts have
+// PutKnownHostsFirst holds newcomers' posts back during a flood, until known hosts have
 // their verdicts. Each opening sets keepers to work, so going last in this keeper's queue is
 // not enough. Hosts cannot prolong the wait: it ends at a fixed time after the seed.
-func (k *Keeper) putKnownHostsFirst() {
-	epoch := k.announced.Load().epoch
-	early := k.replica.Now() < epoch.GetSeedAt()+protocol.HeadStartMs(epoch.GetParams())
-	k.intake.queue.HoldNewcomers(early && protocol.Flooded(epoch.GetSeal()) && !knownJudged(epoch))
+func (s *Intake) PutKnownHostsFirst() {
+	epoch := s.Latest.State().Epoch
+	early := s.Now() < epoch.GetSeedAt()+protocol.HeadStartMs(epoch.GetParams())
+	s.queue.HoldNewcomers(early && protocol.Flooded(epoch.GetSeal()) && !knownJudged(epoch))
 }
 
 // knownJudged reports whether all but the stragglers among known hosts have a verdict.

@@ -1,9 +1,13 @@
-package keeper
+// Package polls answers hosts' questions about the open epoch, and keeps them waiting until there is news.
+package polls
 
 import (
 	"context"
 	"time"
 
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/health"
+	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -21,7 +25,21 @@ const (
 	seatWork  = time.Microsecond
 )
 
-func checkWatch(r *pb.WatchRequest) error {
+// Service answers Watch, GetBriefs and GetProgress.
+type Service struct {
+	Core   *core.Core
+	Latest *latest.Record
+	Health *health.Monitor
+	// Now returns record time.
+	Now func() int64
+	// RelaysAfter returns the list of relays if it is later than a generation.
+	RelaysAfter func(generation uint64) *pb.RelayList
+
+	progress progressCache
+}
+
+// CheckWatch refuses a malformed request, and one from a host that follows older rules.
+func CheckWatch(r *pb.WatchRequest) error {
 	if n := len(r.GetHost()); n != 0 && n != len(protocol.Key{}) {
 		return pb.Refuse(pb.Reason_REASON_MALFORMED, "a host's key has %d bytes, not %d", len(protocol.Key{}), n)
 	}
@@ -31,49 +49,35 @@ func checkWatch(r *pb.WatchRequest) error {
 	return nil
 }
 
-func (s nodeService) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	if err := checkWatch(r); err != nil {
+func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	if err := CheckWatch(r); err != nil {
 		return nil, err
 	}
-	if err := s.awaitRevision(ctx, r.GetAfterRevision(), serve.WaitOf(r.GetWaitMs())); err != nil {
+	if err := s.Health.AwaitRevision(ctx, r.GetAfterRevision(), serve.WaitOf(r.GetWaitMs())); err != nil {
 		return nil, err
 	}
-	view, err := s.viewInService()
+	view, err := s.Health.ViewInService()
 	if err != nil {
 		return nil, err
 	}
-	answer := s.watched(view, r)
-	answer.Epoch, answer.Now = view.Summary(), s.replica.Now()
+	answer := s.Watched(view, r)
+	answer.Epoch, answer.Now = view.Summary(), s.Now()
 	return answer, nil
 }
 
-// watched returns the part of an answer to Watch that depends on who asks.
-func (k *Keeper) watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchResponse {
-	answer := &pb.WatchResponse{Standing: view.Standing(r.GetHost()), Relays: k.uplink.relaysAfter(r.GetKnownRelays())}
+// Watched returns the part of an answer to Watch that depends on who asks.
+func (s *Service) Watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchResponse {
+	answer := &pb.WatchResponse{Standing: view.Standing(r.GetHost()), Relays: s.RelaysAfter(r.GetKnownRelays())}
 	if view.Roster().GetGeneration() != r.GetKnownGeneration() {
 		answer.Roster = view.Roster()
 	}
 	return answer
 }
 
-// awaitRevision returns once the open epoch's revision is above the given one, or the wait is over.
-func (k *Keeper) awaitRevision(ctx context.Context, after uint64, wait time.Duration) error {
-	for timeout := time.After(wait); ; {
-		revised := k.events.revised.wait()
-		if after == 0 || k.announced.Load().epoch.GetRevision() > after {
-			return nil
-		}
-		woken, err := k.await(ctx, revised, timeout)
-		if !woken {
-			return err
-		}
-	}
-}
-
 // inOpenEpoch reads the epoch that a host names, which must be the open one.
-func inOpenEpoch[T any](ctx context.Context, k *Keeper, number uint64, read func(*ledger.View) (T, error)) (T, error) {
-	return confirmed(ctx, k, func() (none T, err error) {
-		view, err := k.viewInService()
+func inOpenEpoch[T any](ctx context.Context, s *Service, number uint64, read func(*ledger.View) (T, error)) (T, error) {
+	return health.Confirmed(ctx, s.Health, func() (none T, err error) {
+		view, err := s.Health.ViewInService()
 		if err != nil {
 			return none, err
 		}
@@ -90,33 +94,33 @@ func inOpenEpoch[T any](ctx context.Context, k *Keeper, number uint64, read func
 
 // GetBriefs waits until it has a brief, or all claims are done. Claims become done one by one,
 // and to return for each would cost a validator that awaits a second committee hundreds of calls.
-func (s nodeService) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
+func (s *Service) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 	if err := serve.CheckBriefs(r); err != nil {
 		return nil, err
 	}
 	claims := len(r.GetClaims())
-	changes := s.events.applied
+	changes := &s.Latest.OnEntry
 	if r.GetRound() == protocol.SecondRound {
-		changes = s.events.called
+		changes = &s.Latest.OnCall
 	}
 	end := time.Now().Add(serve.WaitOf(r.GetWaitMs()))
 	for gap := firstRecheck; ; gap = min(2*gap, lastRecheck) {
-		changed, lookedAt := changes.wait(), time.Now()
+		changed, lookedAt := changes.Wait(), time.Now()
 		answer, err := s.briefs(ctx, r)
 		if err != nil || len(answer.GetBriefs()) > 0 || len(answer.GetDone()) == claims || !lookedAt.Before(end) {
 			return answer, err
 		}
-		if _, err := s.await(ctx, changed, time.After(time.Until(end))); err != nil {
+		if _, err := s.Health.Await(ctx, changed, time.After(time.Until(end))); err != nil {
 			return nil, err
 		}
-		if _, err := s.await(ctx, nil, time.After(min(time.Until(lookedAt.Add(gap)), time.Until(end)))); err != nil {
+		if _, err := s.Health.Await(ctx, nil, time.After(min(time.Until(lookedAt.Add(gap)), time.Until(end)))); err != nil {
 			return nil, err
 		}
 	}
 }
 
 // briefs answers what it can now.
-func (s nodeService) briefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
+func (s *Service) briefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 	// The charge comes first, so that no answer is held while its client waits for its share.
 	work := claimWork
 	if len(r.GetValidator()) > 0 {
@@ -125,18 +129,18 @@ func (s nodeService) briefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Ge
 	if err := serve.Spend(ctx, lookWork+time.Duration(len(r.GetClaims()))*work); err != nil {
 		return nil, err
 	}
-	return inOpenEpoch(ctx, s.Keeper, r.GetEpoch(), func(view *ledger.View) (*pb.GetBriefsResponse, error) {
+	return inOpenEpoch(ctx, s, r.GetEpoch(), func(view *ledger.View) (*pb.GetBriefsResponse, error) {
 		return view.Briefs(r)
 	})
 }
 
 // GetProgress starts with a quorum read, because a host asks once for each
 // revision and may have seen that revision on another keeper.
-func (s nodeService) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
-	if err := s.barrier(ctx); err != nil {
+func (s *Service) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
+	if err := s.Health.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	return inOpenEpoch(ctx, s.Keeper, r.GetEpoch(), func(view *ledger.View) (*pb.GetProgressResponse, error) {
-		return s.progress.of(view, s.core.View)
+	return inOpenEpoch(ctx, s, r.GetEpoch(), func(view *ledger.View) (*pb.GetProgressResponse, error) {
+		return s.progress.of(view, s.Core.View)
 	})
 }

@@ -1,43 +1,69 @@
-package keeper
+// Package metrics is what a keeper shows at /metrics. docs/monitoring.md lists it.
+package metrics
 
 import (
+	"log/slog"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/health"
+	"kestrelgrid.example/assay/internal/keeper/latest"
+	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/keeper/posts"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-const metricsPrefix = "assay_keeper_"
+// Metrics are one keeper's, so that several keepers can share a process.
+type Metrics struct {
+	// Registry gives all that /metrics shows, and Prefixed takes a metric under the keeper's prefix.
+	Registry *prometheus.Registry
+	Prefixed prometheus.Registerer
 
-// metrics are one keeper's, so that several keepers can share a process.
-type metrics struct {
-	registry                      *prometheus.Registry
-	epochs                        *epochCollector
-	reruns                        prometheus.Counter
-	proposalErrors, damagedShares prometheus.Counter
+	Reruns, ProposalErrors, DamagedShares prometheus.Counter
+	epochCollector
 }
 
-// newMetrics registers every metric. docs/monitoring.md lists them.
-func newMetrics(k *Keeper) *metrics {
+// Sources are the parts of a keeper that its gauges read.
+type Sources struct {
+	Core     *core.Core
+	Latest   *latest.Record
+	Health   *health.Monitor
+	Posts    *posts.Intake
+	Members  *members.Group
+	Proofs   *proofs.Store
+	Identity *keys.Identity
+	Logger   *slog.Logger
+}
+
+// New registers the counters.
+func New() *Metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	prefixed, epochs := prometheus.WrapRegistererWithPrefix(metricsPrefix, registry), &epochCollector{keeper: k}
-	prefixed.MustRegister(epochs)
+	prefixed := prometheus.WrapRegistererWithPrefix("assay_keeper_", registry)
 	with := promauto.With(prefixed)
-	for _, g := range slices.Concat(replicaGauges(k), rosterGauges(k), epochGauges(k)) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: g.name, Help: g.help}, g.read)
+	return &Metrics{
+		Registry:       registry,
+		Prefixed:       prefixed,
+		Reruns:         with.NewCounter(counter("reruns_total", "Rulings that this keeper worked out.")),
+		ProposalErrors: with.NewCounter(counter("proposal_errors_total", "Failed tries to propose.")),
+		DamagedShares:  with.NewCounter(counter("damaged_shares_total", "Its partial signatures that did not verify.")),
 	}
-	return &metrics{
-		registry:       registry,
-		epochs:         epochs,
-		reruns:         with.NewCounter(counter("reruns_total", "Rulings that this keeper worked out.")),
-		proposalErrors: with.NewCounter(counter("proposal_errors_total", "Failed tries to propose.")),
-		damagedShares:  with.NewCounter(counter("damaged_shares_total", "Its partial signatures that did not verify.")),
+}
+
+// Observe registers the gauges. Call it once, before Run.
+func (m *Metrics) Observe(s *Sources) {
+	for _, g := range slices.Concat(replicaGauges(s), rosterGauges(s), epochGauges(s)) {
+		promauto.With(m.Prefixed).NewGaugeFunc(prometheus.GaugeOpts{Name: g.name, Help: g.help}, g.read)
 	}
+	m.Sources = s
+	m.Prefixed.MustRegister(&m.epochCollector)
 }
 
 func counter(name, help string) prometheus.CounterOpts {
@@ -50,10 +76,10 @@ type gauge struct {
 	read       func() float64
 }
 
-func replicaGauges(k *Keeper) []gauge {
-	status := k.replica.Status
+func replicaGauges(s *Sources) []gauge {
+	status := s.Health.Moment
 	return []gauge{
-		{"ready", "1 while /readyz succeeds.", func() float64 { return one(k.health() == nil) }},
+		{"ready", "1 while /readyz succeeds.", func() float64 { return one(s.Health.Check() == nil) }},
 		{"recovering", "1 from a start until it has caught up.", func() float64 { return one(status().Recovering) }},
 		{"lagging", "1 while it does not keep up with the others.", func() float64 { return one(status().Lagging) }},
 		{"leader", "The leader's ID, or 0.", func() float64 { return float64(status().Leader) }},
@@ -63,27 +89,27 @@ func replicaGauges(k *Keeper) []gauge {
 		{"live_keepers", "Keepers heard from lately.", func() float64 { return float64(len(status().Live)) }},
 		{"voting_keepers", "Keepers that vote.", func() float64 { return float64(len(status().Members)) }},
 		{"waiting_posts", "Posts that wait for their turn at the log.", func() float64 {
-			return float64(k.intake.queue.Len())
+			return float64(s.Posts.Waiting())
 		}},
-		{"record_time_seconds", "Record time.", func() float64 { return seconds(k.replica.Now()) }},
+		{"record_time_seconds", "Record time.", func() float64 { return seconds(status().Record) }},
 	}
 }
 
-func rosterGauges(k *Keeper) []gauge {
-	roster := func() *pb.Roster { return k.announced.Load().roster }
+func rosterGauges(s *Sources) []gauge {
+	roster := func() *pb.Roster { return s.Latest.State().Roster }
 	return []gauge{
 		{"roster_generation", "Rises with each change.", func() float64 { return float64(roster().GetGeneration()) }},
 		{"roster_keepers", "Keepers in the roster.", func() float64 { return float64(len(roster().GetKeepers())) }},
-		{"removed", "1 once it has left the roster.", func() float64 { return one(k.announced.Load().removed) }},
-		{"holds_share", "1 if it has its seed share.", func() float64 { return one(k.holdsShare(roster())) }},
+		{"removed", "1 once it has left the roster.", func() float64 { return one(s.Latest.State().Removed) }},
+		{"holds_share", "1 if it has its seed share.", func() float64 { return one(s.Members.HoldsShare(roster())) }},
 		{"certificate_expiry_seconds", "When its TLS certificate expires.", func() float64 {
-			return float64(k.identity.Expires().Unix())
+			return float64(s.Identity.Expires().Unix())
 		}},
 	}
 }
 
-func epochGauges(k *Keeper) []gauge {
-	open := func() *pb.Epoch { return k.announced.Load().epoch }
+func epochGauges(s *Sources) []gauge {
+	open := func() *pb.Epoch { return s.Latest.State().Epoch }
 	return []gauge{
 		{"epoch", "The open epoch.", func() float64 { return float64(open().GetNumber()) }},
 		{"phase", "Its phase, numbered as in the schema.", func() float64 { return float64(open().GetPhase()) }},
@@ -98,8 +124,8 @@ func epochGauges(k *Keeper) []gauge {
 		{"carried_epochs", "Settlements in a row at which the old weights stood, for lack of any score.",
 			func() float64 { return float64(open().GetCarriedEpochs()) }},
 		{"unfound_proofs", "Proofs that it lacks, and that no keeper within reach had.",
-			func() float64 { return float64(k.proofs.Progress().Unfound) }},
-		{"archived_epoch", "The last epoch in the archive.", func() float64 { return float64(k.archived.Load()) }},
+			func() float64 { return float64(s.Proofs.Progress().Unfound) }},
+		{"archived_epoch", "The last epoch in the archive.", func() float64 { return float64(s.Latest.Archived()) }},
 	}
 }
 

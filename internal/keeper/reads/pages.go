@@ -1,4 +1,4 @@
-package keeper
+package reads
 
 import (
 	"cmp"
@@ -24,19 +24,52 @@ const (
 
 var errPageToken = pb.Refuse(pb.Reason_REASON_MALFORMED, "page_token is not one that this call returned")
 
+// pageKey returns the key at which a page starts.
+func pageKey(token string) (protocol.Key, error) {
+	key, ok := protocol.ParseKey(token)
+	if !ok && token != "" {
+		return key, errPageToken
+	}
+	return key, nil
+}
+
 func pageSize(asked uint32) int { return int(min(cmp.Or(asked, defaultPageSize), serve.MaxPageSize)) }
 
+// ListAccounts uses the next account's key as the page token.
+func (s *Service) ListAccounts(
+	ctx context.Context, r *pb.ListAccountsRequest,
+) (*pb.ListAccountsResponse, error) {
+	from, err := pageKey(r.GetPageToken())
+	if err != nil {
+		return nil, err
+	}
+	view, err := s.Health.ConfirmedView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	answer, table := new(pb.ListAccountsResponse), view.Table()
+	for row, _ := table.Find(from[:]); row < table.Len(); row++ {
+		key := hex.EncodeToString(table.Row(row).ID)
+		if len(answer.Accounts) == pageSize(r.GetPageSize()) {
+			answer.NextPageToken = key
+			break
+		}
+		answer.Accounts = append(answer.Accounts, view.Account(key))
+	}
+	return answer, nil
+}
+
 // ListHosts uses the next host's key as the page token.
-func (s recordService) ListHosts(ctx context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
+func (s *Service) ListHosts(ctx context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
 	if len(r.GetClaims()) > 0 {
 		return s.listClaimants(ctx, r)
 	}
-	from, ok := protocol.ParseKey(r.GetPageToken())
-	if !ok && r.GetPageToken() != "" {
-		return nil, errPageToken
+	from, err := pageKey(r.GetPageToken())
+	if err != nil {
+		return nil, err
 	}
 	size := pageSize(r.GetPageSize())
-	return lookUp(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
+	return lookUp(ctx, s, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
 		hosts, err := e.Hosts(from[:], size+1)
 		if len(hosts) <= size {
 			return &pb.ListHostsResponse{Hosts: hosts}, err
@@ -45,11 +78,11 @@ func (s recordService) ListHosts(ctx context.Context, r *pb.ListHostsRequest) (*
 	})
 }
 
-func (s recordService) listClaimants(ctx context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
+func (s *Service) listClaimants(ctx context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
 	if len(r.GetClaims()) > protocol.MaxClaimants || r.GetPageToken() != "" || r.GetPageSize() != 0 {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "give at most %d claims, and neither page_size nor page_token with them", protocol.MaxClaimants)
 	}
-	return lookUp(ctx, s.Keeper, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
+	return lookUp(ctx, s, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
 		hosts, err := e.Claimants(r.GetClaims())
 		return &pb.ListHostsResponse{Hosts: hosts}, err
 	})
@@ -57,7 +90,7 @@ func (s recordService) listClaimants(ctx context.Context, r *pb.ListHostsRequest
 
 // ListHistory uses the next epoch's number as the page token. A page may be
 // short, or empty, and still have a next one.
-func (s recordService) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*pb.ListHistoryResponse, error) {
+func (s *Service) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*pb.ListHistoryResponse, error) {
 	name, err := parseHost(r.GetHost())
 	if err != nil {
 		return nil, err
@@ -71,7 +104,7 @@ func (s recordService) ListHistory(ctx context.Context, r *pb.ListHistoryRequest
 		if err := serve.Spend(ctx, epochWork); err != nil {
 			return nil, err
 		}
-		host, err := peek(ctx, s.Keeper, number, func(e epochs.Epoch) (*pb.HostRecord, error) { return e.Host(name) })
+		host, err := peek(ctx, s, number, func(e epochs.Epoch) (*pb.HostRecord, error) { return e.Host(name) })
 		if reason := pb.ReasonOf(err); reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_NOT_SEALED {
 			continue
 		} else if err != nil {
@@ -86,15 +119,15 @@ func (s recordService) ListHistory(ctx context.Context, r *pb.ListHistoryRequest
 }
 
 // historyStart returns the newest epoch of a page, once this keeper is sure to have it.
-func (s recordService) historyStart(ctx context.Context, token string) (uint64, error) {
+func (s *Service) historyStart(ctx context.Context, token string) (uint64, error) {
 	number, err := strconv.ParseUint(token, 10, 64)
 	switch {
 	case token != "" && (err != nil || number == 0):
 		return 0, errPageToken
-	case token != "" && number < s.openEpoch():
+	case token != "" && number < s.Latest.OpenEpoch():
 		return number, nil
 	}
-	_, err = s.confirmedView(ctx)
-	open := s.openEpoch()
+	_, err = s.Health.ConfirmedView(ctx)
+	open := s.Latest.OpenEpoch()
 	return min(cmp.Or(number, open), open), err
 }

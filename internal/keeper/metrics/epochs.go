@@ -1,4 +1,4 @@
-package keeper
+package metrics
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -27,7 +28,7 @@ var (
 // epochCollector reports on the open epoch and on the one before it. What is known only
 // at an epoch's end would be gone from the open one before any scrape saw it.
 type epochCollector struct {
-	keeper  *Keeper
+	*Sources
 	settled atomic.Pointer[pb.Epoch]
 }
 
@@ -38,7 +39,7 @@ func (c *epochCollector) Describe(to chan<- *prometheus.Desc) {
 }
 
 func (c *epochCollector) Collect(to chan<- prometheus.Metric) {
-	open, settled := c.keeper.announced.Load().epoch, c.settled.Load()
+	open, settled := c.Latest.State().Epoch, c.settled.Load()
 	collectCounts(to, openCounts, open.GetCounts())
 	// Older rules have no pace, and another meaning for backed weight.
 	if settled.GetNumber()+1 != open.GetNumber() || protocol.RulesOf(settled) < protocol.Version3 {
@@ -65,24 +66,23 @@ func collectCounts(to chan<- prometheus.Metric, desc *prometheus.Desc, counts *p
 	}
 }
 
-// follow keeps the last settled epoch at hand, so that no scrape waits for the archive.
-func (c *epochCollector) follow(ctx context.Context) error {
-	k := c.keeper
+// Run keeps the last settled epoch at hand, so that no scrape waits for the archive.
+func (c *epochCollector) Run(ctx context.Context) error {
 	for {
-		revised := k.events.revised.wait()
-		if last := k.openEpoch() - 1; last != c.settled.Load().GetNumber() {
+		revised := c.Latest.OnRevision.Wait()
+		if last := c.Latest.OpenEpoch() - 1; last != c.settled.Load().GetNumber() {
 			c.read(last)
 		}
-		if !pause(ctx, rereadGap, revised) {
+		if !wake.Sleep(ctx, rereadGap, revised) {
 			return nil
 		}
 	}
 }
 
 func (c *epochCollector) read(number uint64) {
-	epoch, err := c.keeper.core.Epoch(number)
+	epoch, err := c.Core.Epoch(number)
 	if err != nil {
-		c.keeper.log.Warn("cannot read the last settled epoch for the metrics", "epoch", number, "reason", err)
+		c.Logger.Warn("cannot read the last settled epoch for the metrics", "epoch", number, "reason", err)
 		return
 	}
 	c.settled.Store(epoch.Summary())

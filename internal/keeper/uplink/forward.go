@@ -1,4 +1,4 @@
-package keeper
+package uplink
 
 import (
 	"cmp"
@@ -10,12 +10,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/keeper/polls"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -25,21 +27,21 @@ const (
 	questionWork = 100 * time.Microsecond
 )
 
-func (s *uplinkService) Forward(ctx context.Context, r *pb.ForwardRequest, stream *connect.ServerStream[pb.ForwardResponse]) error {
+func (s *Service) Forward(ctx context.Context, r *pb.ForwardRequest, stream *connect.ServerStream[pb.ForwardResponse]) error {
 	if err := s.recognize(ctx, r.GetToken()); err != nil {
 		return err
 	}
 	if count := len(r.GetQuestions()); count > envelope.MaxBatch {
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "a batch may have %d questions, not %d", envelope.MaxBatch, count)
 	}
-	if err := s.awaitRevision(ctx, max(r.GetRevision(), 1)-1, revisionWait); err != nil {
+	if err := s.Health.AwaitRevision(ctx, max(r.GetRevision(), 1)-1, revisionWait); err != nil {
 		return err
 	}
 	return s.answerAll(ctx, r.GetQuestions(), stream.Send)
 }
 
 // Ask answers a batch of one, for a client that does not trust what lies between it and this keeper.
-func (s *uplinkService) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskResponse, error) {
+func (s *Service) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskResponse, error) {
 	if kind, _ := envelope.KindOf(r.GetQuestion()); kind != envelope.Opening {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "a keeper takes only an opening as a question; make other calls directly")
 	}
@@ -56,7 +58,7 @@ func (s *uplinkService) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskRespo
 
 // batch is some questions that are being answered.
 type batch struct {
-	*uplinkService
+	*Service
 	view      *ledger.View
 	questions []*pb.Question
 	sending   sync.Mutex
@@ -86,17 +88,18 @@ func (p *part) add(question int, response proto.Message, err error, knownKey []b
 // relayedPost is a question that is a post.
 type relayedPost struct {
 	question int
-	*post
+	command  *pb.Command
+	signer   protocol.Key
 }
 
 // answerAll sends answers as they are ready: polls at once, each class of posts together, and look-ups one by one.
 // So newcomers that are held back, or a slow look-up, delay nobody else.
-func (s *uplinkService) answerAll(ctx context.Context, questions []*pb.Question, send func(*pb.ForwardResponse) error) error {
-	view, err := s.viewInService()
+func (s *Service) answerAll(ctx context.Context, questions []*pb.Question, send func(*pb.ForwardResponse) error) error {
+	view, err := s.Health.ViewInService()
 	if err != nil {
 		return err
 	}
-	b := &batch{uplinkService: s, view: view, questions: questions, send: send}
+	b := &batch{Service: s, view: view, questions: questions, send: send}
 	var group errgroup.Group
 	var atOnce part
 	posts := map[admit.Class][]relayedPost{}
@@ -111,14 +114,14 @@ func (s *uplinkService) answerAll(ctx context.Context, questions []*pb.Question,
 				atOnce.add(i, nil, err, nil)
 				continue
 			}
-			p := s.newPost(view, command)
-			posts[p.class] = append(posts[p.class], relayedPost{i, p})
+			signer, class := s.Posts.Classify(view, command)
+			posts[class] = append(posts[class], relayedPost{i, command, signer})
 		case kind == envelope.LookUp || !b.poll(i, &atOnce):
 			group.Go(func() error { return b.lookUp(ctx, i) })
 		}
 	}
-	for _, class := range posts {
-		group.Go(func() error { return b.post(ctx, class) })
+	for class, ofClass := range posts {
+		group.Go(func() error { return b.post(ctx, class, ofClass) })
 	}
 	err = b.finish(&atOnce)
 	return cmp.Or(err, group.Wait())
@@ -129,14 +132,14 @@ func (b *batch) finish(p *part) (err error) {
 	if len(p.items) == 0 {
 		return p.retry
 	}
-	attestation := &pb.Attestation{Keeper: b.ID(), Now: b.replica.Now()}
+	attestation := &pb.Attestation{Keeper: b.ID, Now: b.Now()}
 	if p.watched {
 		attestation.Epoch, err = proto.Marshal(b.view.Summary())
 		if err != nil {
 			return err
 		}
 	}
-	envelope.Attest(b.signer, attestation, envelope.NewTree(b.questions, p.items))
+	envelope.Attest(b.Signer, attestation, envelope.NewTree(b.questions, p.items))
 	b.sending.Lock()
 	defer b.sending.Unlock()
 	return cmp.Or(b.send(&pb.ForwardResponse{Items: p.items, Attestation: attestation}), p.retry)
@@ -148,7 +151,7 @@ func (b *batch) poll(question int, into *part) bool {
 	if q.GetProcedure() == api.NodeServiceWatchProcedure {
 		r := new(pb.WatchRequest)
 		err := decodeRequest(q.GetRequest(), r)
-		into.add(question, b.watched(b.view, r), cmp.Or(err, checkWatch(r)), nil)
+		into.add(question, b.Polls.Watched(b.view, r), cmp.Or(err, polls.CheckWatch(r)), nil)
 		into.watched = true
 		return true
 	}
@@ -168,23 +171,23 @@ func (b *batch) lookUp(ctx context.Context, question int) error {
 	q := b.questions[question]
 	response, err := b.lookUps[q.GetProcedure()](ctx, q.GetRequest())
 	var alone part
-	alone.add(question, response, b.haltIfCorrupt(err), nil)
+	alone.add(question, response, b.Health.HaltIfCorrupt(err), nil)
 	return b.finish(&alone)
 }
 
-func (b *batch) post(ctx context.Context, posts []relayedPost) error {
+func (b *batch) post(ctx context.Context, class admit.Class, posts []relayedPost) error {
 	commands := make([]*pb.Command, len(posts))
 	for i, p := range posts {
 		commands[i] = p.command
 	}
-	results, err := b.postAll(ctx, commands)
+	results, err := b.Posts.PostAll(ctx, commands)
 	if err != nil {
 		return err
 	}
 	var answers part
 	for i, result := range results {
 		var knownKey []byte
-		if result.Changes && posts[i].class != admit.Newcomer {
+		if result.Changes && class != admit.Newcomer {
 			knownKey = posts[i].signer[:]
 		}
 		answers.add(posts[i].question, b.responseTo(commands[i], result), result.Err, knownKey)
@@ -198,7 +201,7 @@ func (b *batch) responseTo(command *pb.Command, result ledger.Result) proto.Mess
 	case result.Err != nil:
 		return nil
 	case command.GetBallot() != nil:
-		return &pb.PostBallotResponse{Receipt: b.signer.Receipt(b.ID(), result.Receipt)}
+		return &pb.PostBallotResponse{Receipt: b.Signer.Receipt(b.ID, result.Receipt)}
 	case command.GetOrder() != nil:
 		return &pb.PostOrderResponse{Repeated: !result.Changes}
 	}
@@ -231,12 +234,12 @@ func (b *batch) commandOf(ctx context.Context, q *pb.Question) (*pb.Command, err
 		return nil, envelope.ErrUnsealed
 	}
 	// This refusal must not be final: a relay could bring it about by passing the question to another keeper.
-	if q.GetKeeper() != b.ID() {
-		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the opening is sealed to keeper %d, not to keeper %d", q.GetKeeper(), b.ID())
+	if q.GetKeeper() != b.ID {
+		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the opening is sealed to keeper %d, not to keeper %d", q.GetKeeper(), b.ID)
 	}
 	request, err := b.unseal(q.GetRequest())
 	if err != nil {
-		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "the opening is not sealed to the identity that keeper %d has", b.ID())
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "the opening is not sealed to the identity that keeper %d has", b.ID)
 	}
 	r := new(pb.PostOpeningRequest)
 	err = decodeRequest(request, r)

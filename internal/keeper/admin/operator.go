@@ -1,0 +1,121 @@
+// Package admin answers the operator's calls to one keeper: settings, resharing, renewal and vouching.
+// The operator's orders go through the log, like other posts.
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/keeper/health"
+	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Service is the AdminService, and the OperatorService but for ListAccounts.
+type Service struct {
+	Network  *pb.Network
+	Identity *keys.Identity
+	Keys     keys.Folder
+	Shares   *members.Shares
+	Health   *health.Monitor
+	// StartID names this start of the keeper.
+	StartID []byte
+	// VouchForDisk lets the replica trust its disk.
+	VouchForDisk func(context.Context) error
+	Logger       *slog.Logger
+
+	// renewing orders changes of the certificate.
+	renewing sync.Mutex
+}
+
+func (s *Service) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
+	view, err := s.Health.ConfirmedView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.GetSettingsResponse{
+		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
+	}, nil
+}
+
+// checkProposal returns the roster in force, if the operator has proposed next to follow it.
+func (s *Service) checkProposal(ctx context.Context, next *pb.Roster, signature []byte) (*pb.Roster, error) {
+	if err := protocol.CheckSignature(s.Network.GetOperatorKey(), protocol.ProposalHash(protocol.NetworkID(s.Network), next), signature); err != nil {
+		return nil, err
+	}
+	if err := protocol.CheckKeepers(next.GetKeepers()); err != nil {
+		return nil, err
+	}
+	settings, err := s.GetSettings(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	if want := settings.GetRoster().GetGeneration() + 1; next.GetGeneration() != want {
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the next roster is generation %d, not %d", want, next.GetGeneration())
+	}
+	return settings.GetRoster(), nil
+}
+
+func (s *Service) Reshare(ctx context.Context, r *pb.ReshareRequest) (*pb.ReshareResponse, error) {
+	current, err := s.checkProposal(ctx, r.GetRoster(), r.GetSignature())
+	if err != nil {
+		return nil, err
+	}
+	share, err := s.Shares.For(current)
+	if err != nil {
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this keeper has no seed share to deal: %v", err)
+	}
+	deal, err := keys.Ceremony(r.GetRoster(), current.GetCommits()).Reshare(share, rand.Reader)
+	if err != nil {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
+	}
+	return &pb.ReshareResponse{Deal: deal}, nil
+}
+
+func (s *Service) Prepare(ctx context.Context, r *pb.PrepareRequest) (*pb.PrepareResponse, error) {
+	next := r.GetHandover().GetRoster()
+	if _, err := s.checkProposal(ctx, next, r.GetSignature()); err != nil {
+		return nil, err
+	}
+	share, err := s.Identity.Open(r.GetHandover())
+	if err != nil {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
+	}
+	if err := s.Keys.SaveHandover(r.GetHandover()); err != nil {
+		return nil, cannotStore(err)
+	}
+	return &pb.PrepareResponse{Confirmation: beacon.Group{Commits: next.GetCommits()}.Confirm(share)}, nil
+}
+
+func (s *Service) GetCertificate(context.Context, *pb.GetCertificateRequest) (*pb.GetCertificateResponse, error) {
+	return &pb.GetCertificateResponse{CertificatePem: string(s.Identity.CertPEM())}, nil
+}
+
+func (s *Service) Renew(_ context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
+	hash := protocol.RenewalHash(protocol.NetworkID(s.Network), r.GetCertificatePem())
+	if err := protocol.CheckSignature(s.Network.GetOperatorKey(), hash, r.GetSignature()); err != nil {
+		return nil, err
+	}
+	s.renewing.Lock()
+	defer s.renewing.Unlock()
+	err := s.Identity.Renew([]byte(r.GetCertificatePem()), s.Keys.SaveCertificate)
+	if errors.Is(err, pki.ErrNotRenewal) {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
+	}
+	if err != nil {
+		return nil, cannotStore(err)
+	}
+	s.Logger.Info("renewed the certificate", "expires", s.Identity.Expires())
+	return new(pb.RenewResponse), nil
+}
+
+func cannotStore(err error) error {
+	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper cannot write to its key folder: %v", err)
+}

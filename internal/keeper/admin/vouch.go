@@ -1,0 +1,26 @@
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func (s *Service) Vouch(ctx context.Context, r *pb.VouchRequest) (*pb.VouchResponse, error) {
+	hash := protocol.VouchHash(protocol.NetworkID(s.Network), s.Identity.ID(), s.StartID)
+	if err := protocol.CheckSignature(s.Network.GetOperatorKey(), hash, r.GetSignature()); err != nil {
+		return nil, err
+	}
+	err := s.VouchForDisk(ctx)
+	if errors.Is(err, replica.ErrEmptyDisk) {
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "%v", err)
+	}
+	if err != nil {
+		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "%v", err)
+	}
+	s.Logger.Warn("the operator has vouched for this keeper's disk")
+	return new(pb.VouchResponse), nil
+}

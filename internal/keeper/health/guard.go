@@ -1,0 +1,109 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+// answeredWhileLagging are the calls that need nothing of the ledger, and serve to look after a keeper.
+var answeredWhileLagging = []string{
+	api.RecordServiceGetStatusProcedure, api.AdminServiceVouchProcedure,
+	api.OperatorServiceGetCertificateProcedure, api.OperatorServiceRenewProcedure,
+}
+
+var errHalting = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is halting")
+
+// Guard runs every call of a client. It sends the client to another keeper while this one lags or halts.
+func (m *Monitor) Guard(procedure string, call func() error) error {
+	if !m.keepingUp.active() && !slices.Contains(answeredWhileLagging, procedure) {
+		return m.Unavailable()
+	}
+	return m.HaltIfCorrupt(call())
+}
+
+// HaltIfCorrupt passes on the error of a read, and halts the keeper if it is damage
+// on disk. Once the ledger has failed, no read can be trusted.
+func (m *Monitor) HaltIfCorrupt(err error) error {
+	if _, corrupt := errors.AsType[*disk.CorruptError](err); corrupt {
+		select {
+		case m.halts <- err:
+		default:
+		}
+		return errHalting
+	}
+	if m.core.Broken() {
+		return errHalting
+	}
+	return err
+}
+
+// AwaitHalt returns the first damage that HaltIfCorrupt is shown, or nil once ctx ends.
+func (m *Monitor) AwaitHalt(ctx context.Context) error {
+	select {
+	case err := <-m.halts:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// WatchLag takes the keeper out of service while it lags. It may still hear the leader,
+// and would otherwise keep its hosts waiting on an old state until they had missed the seal.
+func (m *Monitor) WatchLag(ctx context.Context) error {
+	for wake.Sleep(ctx, replica.TickInterval, nil) {
+		status := m.replica.Status()
+		switch {
+		case status.Lagging:
+			if m.inService.active() {
+				m.log.Warn("out of service", "waiting", status.Waiting)
+			}
+			m.keepingUp.end()
+			m.inService.end()
+		case !m.keepingUp.active():
+			m.keepingUp.begin()
+		}
+	}
+	return nil
+}
+
+// UntilLagging returns a context that also ends once the keeper lags, for waits that a hung disk would prolong.
+func (m *Monitor) UntilLagging(ctx context.Context) (_ context.Context, release func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(m.keepingUp.current(), cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// UnlessLagging returns what read gives, or a refusal as soon as the keeper lags. A read of a hung disk cannot be
+// cancelled, so it runs on a goroutine of its own. It may outlive the call, and must change nothing that the caller uses.
+func UnlessLagging[T any](m *Monitor, read func() (T, error)) (none T, _ error) {
+	var answer T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer func() {
+			if cause := recover(); cause != nil {
+				err = fmt.Errorf("a read panicked: %v\n%s", cause, debug.Stack())
+			}
+		}()
+		answer, err = read()
+	}()
+	select {
+	case <-done:
+		return answer, err
+	case <-m.keepingUp.current().Done():
+		return none, m.Unavailable()
+	}
+}

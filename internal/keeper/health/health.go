@@ -1,0 +1,94 @@
+// Package health is the one place that judges whether a keeper can serve. Handlers
+// read the ledger and wait through its Monitor, which refuses them when it cannot.
+package health
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/latest"
+	"kestrelgrid.example/assay/internal/setup"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Replica is the part of the replicated log that a keeper's health depends on.
+type Replica interface {
+	Status() replica.Status
+	Now() int64
+	LeaderChanged() <-chan struct{}
+	Barrier(ctx context.Context) error
+}
+
+// Monitor judges one keeper. It does so while WatchLeader, WatchLag and AwaitHalt run.
+type Monitor struct {
+	replica Replica
+	core    *core.Core
+	latest  *latest.Record
+	log     *slog.Logger
+	started time.Time
+	// inService lasts while the keeper takes posts and keeps clients waiting, and keepingUp while it does not lag.
+	inService, keepingUp condition
+	// halts carries the first damage that a request came upon.
+	halts chan error
+}
+
+// New returns the monitor of a keeper that is not yet in service.
+func New(r Replica, c *core.Core, record *latest.Record, log *slog.Logger) *Monitor {
+	m := &Monitor{replica: r, core: c, latest: record, log: log, started: time.Now(), halts: make(chan error, 1)}
+	m.keepingUp.begin()
+	m.inService.begin()
+	m.inService.end()
+	return m
+}
+
+// Moment returns what the replica and the clocks say now.
+func (m *Monitor) Moment() core.Moment {
+	return core.Moment{Status: m.replica.Status(), Now: time.Since(m.started), Record: m.replica.Now()}
+}
+
+// Check says why the keeper is not ready, or returns nil. /readyz, GetStatus and the metrics all give this answer.
+func (m *Monitor) Check() error {
+	if !m.UpToDate() {
+		return m.Unavailable()
+	}
+	if _, err := m.currentView(); err != nil {
+		return err
+	}
+	// The keeper has a leader, and still the record makes no progress.
+	if waiting := m.replica.Status().Waiting; waiting != "" {
+		return errors.New(waiting)
+	}
+	return nil
+}
+
+// UpToDate reports whether the keeper has a leader, and keeps up with it.
+func (m *Monitor) UpToDate() bool {
+	moment := m.Moment()
+	return m.inService.active() && m.keepingUp.active() && moment.Ready() && !moment.Lagging
+}
+
+// waiting says what is amiss, if anything. A keeper that has been removed hears nobody, and that is no fault.
+func (m *Monitor) waiting(status replica.Status) string {
+	if last := m.latest.State(); last.Removed && status.Leader == 0 {
+		return fmt.Sprintf("this keeper has been removed; the keepers are now %v", setup.IDs(last.Roster.GetKeepers()))
+	}
+	return status.Waiting
+}
+
+// Unavailable is the refusal of a keeper that cannot reach a quorum, or keep up with it.
+func (m *Monitor) Unavailable() error {
+	status := m.replica.Status()
+	reason := cmp.Or(m.waiting(status), "no quorum has confirmed that this keeper is up to date")
+	if status.Leader == 0 && !status.Lagging && !m.latest.State().Removed {
+		reason = "this keeper has no quorum: " + reason
+	}
+	// The longer the trouble has lasted, the less a quick retry is likely to gain.
+	retryAfter := min(max(m.inService.endedFor()/2, shortestRetry), longestRetry)
+	return &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: reason, RetryAfterMs: retryAfter.Milliseconds()}
+}

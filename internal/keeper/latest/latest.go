@@ -1,0 +1,87 @@
+// Package latest holds a keeper's record in brief, as of the last entry that it
+// applied, and wakes those who wait for a change. Reading it takes no lock.
+package latest
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// State is the record in brief. It never changes.
+type State struct {
+	Epoch  *pb.Epoch
+	Roster *pb.Roster
+	// Facts is the number of all facts.
+	Facts uint64
+	// Listed is set if the keeper is in the roster, and Removed if it was only in an earlier one.
+	Listed, Removed bool
+	// Stamp is that of the last entry, or 0 at a checkpoint.
+	Stamp int64
+}
+
+// Record follows a keeper's core.
+type Record struct {
+	// There is one signal for each thing that clients wait for, so that an entry wakes only those whom it concerns.
+	// OnEntry fires after every entry, OnRevision when the open epoch's revision rises,
+	// and OnCall when a claim may have come before its second committee.
+	OnEntry, OnRevision, OnCall, OnFact, OnArchive wake.Signal
+
+	keeper   uint64
+	core     *core.Core
+	state    atomic.Pointer[State]
+	archived atomic.Uint64
+	// archiving orders the writers of archived.
+	archiving sync.Mutex
+}
+
+// New returns the record of the keeper with the given ID.
+func New(keeper uint64, c *core.Core) *Record {
+	r := &Record{keeper: keeper, core: c}
+	r.NoteEntry(0)
+	r.NoteArchived()
+	return r
+}
+
+// State returns the state after the last entry.
+func (r *Record) State() *State { return r.state.Load() }
+
+// OpenEpoch returns the open epoch's number.
+func (r *Record) OpenEpoch() uint64 { return r.State().Epoch.GetNumber() }
+
+// Archived returns the number of the last epoch in the archive.
+func (r *Record) Archived() uint64 { return r.archived.Load() }
+
+// NoteEntry reads the core after an entry or a checkpoint, and wakes those whom the change concerns.
+func (r *Record) NoteEntry(stamp int64) {
+	view, was := r.core.View(), cmp.Or(r.State(), new(State))
+	now := &State{Epoch: view.Summary(), Roster: view.Roster(), Facts: r.core.Position().Facts, Stamp: stamp}
+	now.Listed = protocol.FindKeeper(now.Roster.GetKeepers(), r.keeper) != nil
+	now.Removed = !now.Listed && (was.Listed || was.Removed)
+	r.state.Store(now)
+
+	revised := now.Epoch.GetRevision() != was.Epoch.GetRevision()
+	if revised {
+		r.OnRevision.Fire()
+	}
+	if revised || now.Epoch.GetCounts().GetCalled() != was.Epoch.GetCounts().GetCalled() {
+		r.OnCall.Fire()
+	}
+	r.OnEntry.Fire()
+	if now.Facts != was.Facts {
+		r.OnFact.Fire()
+	}
+}
+
+// NoteArchived reads the core after the archive has grown.
+func (r *Record) NoteArchived() {
+	r.archiving.Lock()
+	defer r.archiving.Unlock()
+	r.archived.Store(r.core.Position().Archived)
+	r.OnArchive.Fire()
+}

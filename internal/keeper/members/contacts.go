@@ -1,0 +1,195 @@
+// Package members keeps a keeper in step with the roster: whom it talks to,
+// who votes in the log, and which share of the seed key it holds.
+package members
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/health"
+	"kestrelgrid.example/assay/internal/keeper/latest"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/proofs"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const contactsPath = "/contacts/1"
+
+// Replica is the part of the replicated log that knows and changes its members.
+type Replica interface {
+	Status() replica.Status
+	Barrier(ctx context.Context) error
+	ChangeMembers(ctx context.Context, ids []uint64) error
+}
+
+// Config is what a Group needs.
+type Config struct {
+	ID      uint64
+	Network *pb.Network
+	// FirstRoster is that of the genesis.
+	FirstRoster *pb.Roster
+	// Dial gives, by keeper ID, addresses to dial in place of the roster's.
+	Dial map[uint64]string
+	// OnRoster, if set, is told of each later roster that this keeper is in, again until it returns nil.
+	OnRoster func(*pb.Roster) error
+
+	Replica Replica
+	Peers   *peer.Transport
+	Proofs  *proofs.Store
+	Shares  *Shares
+	Latest  *latest.Record
+	Health  *health.Monitor
+	Logger  *slog.Logger
+}
+
+// Group is a keeper's place among the others.
+type Group struct {
+	Config
+	// adopted is the generation of the roster that the key folder is in step with.
+	adopted atomic.Uint64
+
+	// mu guards the address book, which is the rest.
+	mu sync.Mutex
+	// known keeps the keepers of past rosters, since one that leaves the
+	// roster goes on voting until the log has removed it.
+	known map[uint64]*pb.Keeper
+	// heard are the keepers that others talk to, while this one is not ready.
+	heard   []uint64
+	current map[uint64]string
+}
+
+// New returns a group that serves the other keepers' questions on peerMux.
+func New(config Config, peerMux *http.ServeMux) *Group {
+	g := &Group{Config: config, known: map[uint64]*pb.Keeper{}}
+	// The network file comes first, so that it can give a proxy's address.
+	g.learn(config.Network.GetKeepers())
+	g.learn(config.FirstRoster.GetKeepers())
+	peerMux.HandleFunc("GET "+handoverPath, g.serveHandover)
+	peerMux.HandleFunc("GET "+contactsPath, g.serveContacts)
+	return g
+}
+
+// Run follows the roster until ctx ends.
+func (g *Group) Run(ctx context.Context) error {
+	var loops sync.WaitGroup
+	for _, loop := range []func(context.Context){g.followAddresses, g.askAround, g.followRoster, g.tendShares} {
+		loops.Go(func() { loop(ctx) })
+	}
+	loops.Wait()
+	return nil
+}
+
+// learn adds new keepers. An ID is never reused, so its address never changes.
+func (g *Group) learn(keepers []*pb.Keeper) {
+	for _, keeper := range keepers {
+		if g.known[keeper.GetId()] == nil {
+			g.known[keeper.GetId()] = keeper
+		}
+	}
+}
+
+func (g *Group) followAddresses(ctx context.Context) {
+	for wake.Sleep(ctx, rosterInterval, nil) {
+		g.UpdateAddresses()
+	}
+}
+
+// UpdateAddresses tells the transport which keepers to talk to, and where they are.
+func (g *Group) UpdateAddresses() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	roster, status := g.Latest.State().Roster, g.Replica.Status()
+	g.learn(roster.GetKeepers())
+	ids := slices.Concat(setup.IDs(roster.GetKeepers()), status.Members, status.Joining, g.heard)
+	if status.Recovering {
+		ids = append(ids, setup.IDs(g.Network.GetKeepers())...)
+	}
+	addresses := map[uint64]string{}
+	for _, id := range ids {
+		if address, ok := g.Dial[id]; ok {
+			addresses[id] = address
+		} else if keeper := g.known[id]; keeper != nil {
+			addresses[id] = keeper.GetPeerAddress()
+		}
+	}
+	if !maps.Equal(addresses, g.current) {
+		g.current = addresses
+		g.Peers.SetMembers(addresses)
+	}
+}
+
+// contacts returns the keepers that this one talks to.
+func (g *Group) contacts() (keepers []*pb.Keeper) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for id := range g.current {
+		if keeper := g.known[id]; keeper != nil {
+			keepers = append(keepers, keeper)
+		}
+	}
+	return keepers
+}
+
+func (g *Group) serveContacts(w http.ResponseWriter, _ *http.Request) {
+	peer.Answer(w, &pb.Roster{Keepers: g.contacts()}, nil)
+}
+
+// askAround finds a leader that joined while this keeper was down. Only the
+// leader could bring it the roster that names that leader, so a keeper that is
+// not ready also admits whomever its own contacts talk to.
+func (g *Group) askAround(ctx context.Context) {
+	for wake.Sleep(ctx, askInterval, nil) {
+		var heard []*pb.Keeper
+		if !g.Health.UpToDate() {
+			answers, err := askPeers[pb.Roster](ctx, g, g.contacts(), contactsPath)
+			if err != nil {
+				g.Logger.Debug("not every keeper gave its contacts", "reason", err)
+			}
+			for _, theirs := range answers {
+				heard = append(heard, theirs.GetKeepers()...)
+			}
+		}
+		g.mu.Lock()
+		g.learn(heard)
+		g.heard = setup.IDs(heard)
+		g.mu.Unlock()
+	}
+}
+
+// askPeers asks the other keepers at once, and returns the answers that come in time, and why others did not.
+func askPeers[T any, M interface {
+	*T
+	proto.Message
+}](ctx context.Context, g *Group, keepers []*pb.Keeper, path string) ([]M, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*askInterval)
+	defer cancel()
+	answers, failures := make([]M, len(keepers)), make([]error, len(keepers))
+	var asking sync.WaitGroup
+	for i, keeper := range keepers {
+		if keeper.GetId() == g.ID {
+			continue
+		}
+		asking.Go(func() {
+			answer := M(new(T))
+			if err := peer.Get(ctx, g.Peers.Client(), keeper.GetId(), path, answer); err != nil {
+				failures[i] = fmt.Errorf("keeper %d: %w", keeper.GetId(), err)
+				return
+			}
+			answers[i] = answer
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(answers, func(answer M) bool { return answer == nil }), errors.Join(failures...)
+}

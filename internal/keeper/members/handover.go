@@ -1,0 +1,99 @@
+package members
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	handoverPath = "/handover/1"
+	// askInterval paces, and bounds, the questions of a keeper that has missed a change of roster.
+	askInterval = time.Second
+)
+
+// HoldsShare reports whether the keeper is in a roster, has its share, and has destroyed older ones.
+func (g *Group) HoldsShare(roster *pb.Roster) bool {
+	return g.adopted.Load() == roster.GetGeneration() && protocol.FindKeeper(roster.GetKeepers(), g.ID) != nil
+}
+
+// tendShares keeps the key folder in step with the roster.
+func (g *Group) tendShares(ctx context.Context) {
+	for wait := time.Duration(0); wake.Sleep(ctx, wait, nil); {
+		wait = rosterInterval
+		roster := g.Latest.State().Roster
+		if roster.GetGeneration() == g.adopted.Load() {
+			continue
+		}
+		// Until it is ready, a keeper may be replaying rosters that are long gone.
+		if !g.Health.UpToDate() && protocol.FindKeeper(roster.GetKeepers(), g.ID) != nil {
+			continue
+		}
+		err := g.adopt(ctx, roster)
+		if err != nil {
+			g.Logger.Warn("cannot take up the roster", "generation", roster.GetGeneration(), "reason", err)
+			wait = askInterval
+			continue
+		}
+		g.adopted.Store(roster.GetGeneration())
+	}
+}
+
+// adopt gets this keeper's share of a roster, and only then destroys the old one.
+func (g *Group) adopt(ctx context.Context, roster *pb.Roster) error {
+	member := protocol.FindKeeper(roster.GetKeepers(), g.ID) != nil
+	if member {
+		_, err := g.Shares.For(roster)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = g.fetchShare(ctx, roster)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if roster.GetGeneration() == g.FirstRoster.GetGeneration() {
+		return nil
+	}
+	if err := g.Shares.retire(roster); err != nil {
+		return err
+	}
+	g.Logger.Info("took up a roster", "generation", roster.GetGeneration(), "member", member)
+	if member && g.OnRoster != nil {
+		return g.OnRoster(roster)
+	}
+	return nil
+}
+
+// fetchShare gets the handover from another keeper, for one that is new or was down.
+func (g *Group) fetchShare(ctx context.Context, roster *pb.Roster) error {
+	handovers, failures := askPeers[pb.Handover](ctx, g, roster.GetKeepers(), handoverPath)
+	for _, handover := range handovers {
+		if !bytes.Equal(protocol.RosterHash(handover.GetRoster()), protocol.RosterHash(roster)) {
+			continue
+		}
+		if _, err := g.Shares.Identity.Open(handover); err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		if err := g.Shares.Keys.SaveHandover(handover); err != nil {
+			return err
+		}
+		_, err := g.Shares.For(roster)
+		return err
+	}
+	missing := errors.New("this keeper has no seed share, and no other keeper gave it the deals for one")
+	return errors.Join(missing, failures)
+}
+
+func (g *Group) serveHandover(w http.ResponseWriter, _ *http.Request) {
+	handover, err := g.Shares.Keys.Handover(g.Latest.State().Roster)
+	peer.Answer(w, handover, err)
+}

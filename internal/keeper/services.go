@@ -1,0 +1,122 @@
+package keeper
+
+import (
+	"context"
+	"net/http"
+	"runtime"
+
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/keeper/admin"
+	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/keeper/metrics"
+	"kestrelgrid.example/assay/internal/keeper/polls"
+	"kestrelgrid.example/assay/internal/keeper/posts"
+	"kestrelgrid.example/assay/internal/keeper/prover"
+	"kestrelgrid.example/assay/internal/keeper/reads"
+	"kestrelgrid.example/assay/internal/keeper/uplink"
+	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/serve/admit"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// nodeService serves hosts.
+type nodeService struct {
+	*posts.Intake
+	*polls.Service
+}
+
+// recordService serves anyone who reads the record.
+type recordService struct {
+	*reads.Service
+	keeper *Keeper
+}
+
+// operatorService serves the operator.
+type operatorService struct {
+	*admin.Service
+	reads *reads.Service
+}
+
+func (s operatorService) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+	return s.reads.ListAccounts(ctx, r)
+}
+
+// openServices makes the parts that answer other keepers, clients and relays.
+func (k *Keeper) openServices(relays *pb.RelayList) error {
+	const leastReaders = 2
+	reader := &reads.Service{Core: k.core, Latest: k.latest, Health: k.health, Readers: admit.NewGate(max(runtime.GOMAXPROCS(0)/2, leastReaders))}
+	if err := k.openPeers(reader); err != nil {
+		return err
+	}
+	k.intake = posts.New(posts.Config{
+		ID: k.ID(), Network: k.config.Network, Signer: k.signer,
+		Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now, Submitted: k.toPropose.Send,
+	})
+	poller := &polls.Service{Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now}
+	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Health: k.health}
+	operator := operatorService{reads: reader, Service: &admin.Service{
+		Network: k.config.Network, Identity: k.identity, Keys: k.config.Keys, Shares: k.shares,
+		Health: k.health, StartID: k.startID, VouchForDisk: k.replica.Vouch, Logger: k.log,
+	}}
+	relayed := uplink.New(uplink.Config{
+		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Relays: relays, Data: k.config.Data,
+		Latest: k.latest, Health: k.health, Now: k.replica.Now, Logger: k.log,
+		Posts: k.intake, Polls: poller, Record: record, Proofs: proofs, Operator: operator, NextFacts: reader.NextFacts,
+	})
+	poller.RelaysAfter = relayed.RelaysAfter
+
+	k.metrics.Observe(&metrics.Sources{
+		Core: k.core, Latest: k.latest, Health: k.health, Posts: k.intake, Members: k.members, Proofs: k.proofs, Identity: k.identity, Logger: k.log,
+	})
+	k.server = serve.New(serve.Config{
+		Network: k.networkID(), TLS: k.identity.APIConfig(), Memory: k.config.Memory,
+		Node: nodeService{k.intake, poller}, Record: record, Proof: proofs, Admin: operator, Operator: operator,
+		OpenEpoch: k.latest.OpenEpoch, Health: k.health.Check, Guard: k.health.Guard,
+		Metrics: k.metrics.Prefixed, Gatherer: k.metrics.Registry, Logger: k.log,
+	})
+	relayed.Register(k.server)
+	return nil
+}
+
+// openPeers makes the parts that talk to other keepers.
+func (k *Keeper) openPeers(reader *reads.Service) error {
+	dir, err := k.config.Data.Sub("proofs")
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", k.archive.Handler())
+	k.peers = peer.New(peer.Config{
+		Identity: k.identity.Identity, Deliver: k.replica.Deliver, DeliverProofs: k.proofs.Deliver, Handler: mux, Logger: k.log,
+	})
+	k.members = members.New(members.Config{
+		ID: k.ID(), Network: k.config.Network, FirstRoster: k.config.Genesis.GetRoster(), Dial: k.config.Dial, OnRoster: k.config.OnRoster,
+		Replica: k.replica, Peers: k.peers, Proofs: k.proofs, Shares: k.shares, Latest: k.latest, Health: k.health, Logger: k.log,
+	}, mux)
+	k.prover, err = prover.New(prover.Config{
+		Network: k.config.Network, ID: k.ID(), Key: k.identity.Signing, SignShare: k.shares.Sign,
+		Record: reads.Facts{Service: reader}, Dir: dir, Peers: k.peers.Client(), Source: serve.SourceOf, Logger: k.log,
+	})
+	mux.HandleFunc("GET "+prover.PeerPath, k.prover.PeerHandler)
+	return err
+}
+
+// GetStatus reports on the whole keeper, so it is answered here.
+func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	k := s.keeper
+	trouble, waiting := k.health.Check(), ""
+	if trouble != nil {
+		waiting = trouble.Error()
+	} else if k.core.RefillingProofs() {
+		waiting = "this keeper is fetching the proofs that its disk lacks; replace no other disk until it has them"
+	}
+	moment, last := k.health.Moment(), k.latest.State()
+	return &pb.GetStatusResponse{
+		Keeper: k.ID(), Leader: moment.Leader, Term: moment.Term, Applied: moment.Applied, Commit: moment.Commit,
+		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: waiting,
+		Ready: trouble == nil, Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
+		Epoch: last.Epoch, Roster: last.Roster, AppliedAt: last.Stamp, Now: moment.Record,
+		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
+		StartId: k.startID, NetworkId: k.networkID(),
+	}, nil
+}
