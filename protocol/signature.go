@@ -30,7 +30,7 @@ func signs(version uint32, key, hash, signature []byte) bool {
 	if version < Version2 {
 		return ed25519.Verify(key, hash, signature)
 	}
-	return cofactored.VerifyWithOptions(key, hash, signature, signatureRule)
+	return cofactored.VerifyWithOptions(key, hash, signature, signatureRule) // guard: verify-signature
 }
 
 // CheckKey refuses a key for which no signature is valid.

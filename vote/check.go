@@ -91,7 +91,7 @@ func Differ(a, b *Outputs, samples Samples) (different Samples) {
 
 // Rule fills in a keeper's ruling on some samples, given their right outputs and the opened ones.
 func Rule(r *pb.Ruling, samples Samples, right, opened *Outputs) *pb.Ruling {
-	wrong := Differ(right, opened, samples)
+	wrong := Differ(right, opened, samples) // guard: find-wrong-samples
 	r.Clean = samples.Without(wrong).Append(nil)
 	for sample := range wrong.Each() {
 		r.Wrong, r.Sample = true, uint32(sample)

@@ -23,7 +23,7 @@ const (
 	// Window is how many samples a slot of a first committee checks, and so how many slots check each sample.
 	Window = 9
 	// Need is how many of those slots must vote valid to cover the sample.
-	Need = 7
+	Need = 7 // guard: slots-to-cover
 
 	// SecondWindow is how many samples lie in the window of a slot of a second committee.
 	SecondWindow = 16

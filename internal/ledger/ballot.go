@@ -105,17 +105,17 @@ func (s *state) fateOf(b *ballot, i int, p committee.Place) pb.Fate {
 	round := b.round.Number
 	votes, listed := s.voting.panel(p.Claim, round)
 	switch {
-	case !b.holding.Has(p):
+	case !b.holding.Has(p): // guard: outsider-vote
 		return pb.Fate_FATE_NOT_IN_COMMITTEE
 	case round == protocol.FirstRound && s.clock.pastMidpoint && !s.hasCommittee(p.Claim):
 		return pb.Fate_FATE_NOT_CALLED
 	case round == protocol.SecondRound && b.round.Checks(p.Slot, listed).Empty():
 		return pb.Fate_FATE_NOT_CALLED
-	case votes.voted(b.round.Position(p.Slot)):
+	case votes.voted(b.round.Position(p.Slot)): // guard: second-vote
 		return pb.Fate_FATE_DUPLICATE
 	case b.tag(i) == vote.Tag{} && !s.voting.status(p.Claim).ruledFalse:
 		return pb.Fate_FATE_DAMAGED_BRIEF
-	case s.votingClosed(round):
+	case s.votingClosed(round): // guard: late-vote
 		return pb.Fate_FATE_LATE
 	}
 	return pb.Fate_FATE_COUNTED

@@ -52,7 +52,7 @@ func (s *state) wantedShare(keeper uint64) *pb.Share {
 	case pb.Phase_PHASE_CHALLENGE:
 		share.Purpose, share.StateHash = pb.Purpose_PURPOSE_CHALLENGE, s.beforeHash
 	case pb.Phase_PHASE_SEALED:
-		share.Purpose, share.StateHash = pb.Purpose_PURPOSE_SEED, protocol.SnapshotHash(s.network, s.snapshot.seal)
+		share.Purpose, share.StateHash = pb.Purpose_PURPOSE_SEED, protocol.SnapshotHash(s.network, s.snapshot.seal) // guard: seed-after-seal
 	default:
 		return nil
 	}

@@ -62,7 +62,7 @@ func (v *View) NextTick() (stamp int64, wanted bool) {
 // advance moves record time to stamp, and does all that falls due by then.
 func (l *Ledger) advance(stamp int64) {
 	if from, needed := l.neededSince(); needed && stamp-from > outageTicks*TickMs(l.params()) {
-		l.noteOutage(from, stamp)
+		l.noteOutage(from, stamp) // guard: note-outage
 	}
 	l.now = stamp
 	switch l.phase() {

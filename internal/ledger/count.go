@@ -144,7 +144,7 @@ func (s *shard) countVote(b *ballot, i int, p committee.Place, m mark) {
 }
 
 func markOf(given, right vote.Tag) mark {
-	if given == right {
+	if given == right { // guard: right-tag
 		return valid
 	}
 	return invalid

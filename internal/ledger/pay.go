@@ -16,7 +16,7 @@ func (l *Ledger) pay(a *account, next *pb.Account, p *pb.Payout) {
 		next.WeightedEpoch = l.number() + 1
 	}
 	next.Weight = p.GetNextWeight()
-	p.Balance, p.Bond = next.GetBalance(), next.GetBond()
+	p.Balance, p.Bond = next.GetBalance(), next.GetBond() // guard: payout
 }
 
 // settleBonds takes the fee, burns what an offence costs, and frees all that the next weight does not need.
@@ -24,7 +24,7 @@ func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
 	var claimBond uint64
 	if a.claim != absent {
 		claimBond = protocol.Bond(l.params(), a.read().score)
-		p.Fee = l.feeOf(uint32(a.claim), next.GetStaked()-claimBond)
+		p.Fee = l.feeOf(uint32(a.claim), next.GetStaked()-claimBond) // guard: fee
 	}
 	weightBond := a.bond
 	switch p.GetOffence() {
@@ -35,7 +35,7 @@ func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
 		p.Burnt = claimBond + weightBond
 	}
 	var locked uint64
-	if stays(p) && p.GetNextWeight() > 0 {
+	if stays(p) && p.GetNextWeight() > 0 { // guard: lock-bond
 		if p.GetPace() > 0 {
 			weightBond = max(weightBond, claimBond) // the next weight lies between the two that these cover
 		}
@@ -44,7 +44,7 @@ func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
 	next.Balance += next.GetStaked() + a.bond - p.GetFee() - p.GetBurnt() - locked
 	next.Bond, next.Staked = locked, 0
 	l.totals.fees += p.GetFee()
-	l.totals.burnt += p.GetBurnt()
+	l.totals.burnt += p.GetBurnt() // guard: total-burnt
 }
 
 // feeOf returns a sealed claim's fee, given what was staked for it beside its bond.

@@ -134,7 +134,7 @@ func (v *View) claimRecord(index uint32, h *holding) *pb.ClaimRecord {
 		Index: index, Score: h.score, Root: h.root[:], Bond: protocol.Bond(v.params(), h.score),
 		OpenedAt: v.voting.claims[index].openedAt.Load(), Rulings: known.rulings, RuledFalse: known.ruledFalse,
 		Acceptance: v.published(known.acceptance), Verdict: v.published(known.verdict), Resolution: v.published(known.resolution),
-		Finding: v.finding(index, known),
+		Finding: v.finding(index, known), // guard: claim-record
 	}
 	if first, _ := v.voting.panel(index, protocol.FirstRound); v.hasCommittee(index) || first.count(unmarked) > 0 {
 		record.FirstVotes = first.recorded(v.voting.rounds[0])

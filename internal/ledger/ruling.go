@@ -59,7 +59,7 @@ func (s *state) planRuling(r *pb.Ruling) (change, error) {
 	}
 	return func(l *Ledger) {
 		l.voting.change(r.GetClaim(), func(to *status) {
-			to.rulings, to.byKeepers = append(slices.Clip(to.rulings), r), to.byKeepers.Union(covers)
+			to.rulings, to.byKeepers = append(slices.Clip(to.rulings), r), to.byKeepers.Union(covers) // guard: ruling-covers
 			for right := range confirms.Each() {
 				to.weigh(right, r.GetKeeper(), false, len(l.roster.GetKeepers()))
 			}

@@ -17,7 +17,7 @@ const (
 )
 
 func (s *state) readyToSettle() bool {
-	return s.phase() == pb.Phase_PHASE_ESCALATION && s.allClosed() && s.now >= s.clock.graceUntil
+	return s.phase() == pb.Phase_PHASE_ESCALATION && s.allClosed() && s.now >= s.clock.graceUntil // guard: all-closed
 }
 
 // settle pays and punishes, fixes the next weight table, and opens the next epoch. It returns the settled one.
@@ -110,9 +110,9 @@ func (s *state) assess(a *account, dues [2][]due, places *[]committee.Place) *pb
 		return p
 	}
 	switch known := s.voting.status(uint32(a.claim)); {
-	case known.ruledFalse:
+	case known.ruledFalse: // guard: bad-claim
 		p.Offence = pb.Offence_OFFENCE_BAD_CLAIM
-	case known.accepted:
+	case known.accepted: // guard: accepted-claim
 		p.Pace = protocol.Pace(s.summary, h.score)
 	}
 	return p
@@ -133,7 +133,7 @@ func (s *state) assessVotes(p *pb.Payout, round *vote.Round, places []committee.
 			if isValid {
 				p.SlotsDone++
 			}
-		case isValid && checks.Has(int(s.voting.status(place.Claim).wrongSample)):
+		case isValid && checks.Has(int(s.voting.status(place.Claim).wrongSample)): // guard: backed-false-claim
 			if p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED || place.Claim < p.GetOffenceClaim() {
 				p.Offence, p.OffenceClaim = pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, place.Claim
 			}

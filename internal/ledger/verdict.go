@@ -10,7 +10,7 @@ import (
 )
 
 // quorum is how many of a first committee's slots a verdict needs.
-var quorum = committee.Quorum(committee.Slots)
+var quorum = committee.Quorum(committee.Slots) // guard: quorum
 
 // touch has a claim reviewed at the end of the entry.
 func (l *Ledger) touch(index uint32) { l.touched = append(l.touched, index) }
@@ -136,11 +136,11 @@ func (s *state) judge(index uint32, known *status, t tally) conclusion {
 		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_UNOPENED}
 	case !s.hasCommittee(index):
 		return conclusion{}
-	case t.valid >= quorum && known.accepted:
+	case t.valid >= quorum && known.accepted: // guard: pass-needs-acceptance
 		return conclusion{pb.Outcome_OUTCOME_PASSED, pb.Basis_BASIS_COMMITTEE}
 	case t.invalid >= quorum && known.ruledFalse:
 		return conclusion{pb.Outcome_OUTCOME_FAILED, pb.Basis_BASIS_COMMITTEE}
-	case t.valid+t.toCome >= quorum && !known.ruledFalse, t.invalid+t.toCome >= quorum && !known.accepted:
+	case t.valid+t.toCome >= quorum && !known.ruledFalse, t.invalid+t.toCome >= quorum && !known.accepted: // guard: may-still-pass
 		return conclusion{} // more votes or rulings can still decide it
 	case s.votingClosed(protocol.FirstRound):
 		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_DEADLINE}

@@ -85,7 +85,7 @@ func (v *voting) opened(claim uint32) bool { return v.openedBits[claim/64].Load(
 
 func (v *voting) open(claim uint32, outputs []byte, stamp int64) {
 	v.outputs[claim] = vote.Opened(outputs)
-	v.claims[claim].openedAt.Store(stamp)
+	v.claims[claim].openedAt.Store(stamp) // guard: opening-time
 	v.openedBits[claim/64].Or(1 << (claim % 64))
 }
 

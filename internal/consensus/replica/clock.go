@@ -43,7 +43,7 @@ func (c *peerClock) echo(monoMs int64) int64 {
 // late votes as timely.
 func (c *peerClock) take(b beat, monoMs int64) {
 	c.heard, c.echoMs = true, b.sentMs-monoMs
-	trip := max(monoMs-b.echoMs, 0)
+	trip := max(monoMs-b.echoMs, 0) // guard: reading-age
 	if b.echoMs < 0 || trip > 2*MaxClockErrorMs {
 		return
 	}
@@ -84,7 +84,7 @@ func (t *recordTime) agree(offsets []int64, majority int) bool {
 // readClocks estimates record time, and reports whether a majority of fresh
 // readings stands behind the estimate.
 func (n *Node) readClocks() (nowMs int64, agreed bool) {
-	wall, mono := n.cfg.Clock()
+	wall, mono := n.cfg.Clock() // guard: own-clock
 	offsets := make([]int64, 0, 9)
 	for _, id := range n.voters() {
 		if c := &n.link(id).clock; id == n.cfg.ID {
@@ -97,7 +97,7 @@ func (n *Node) readClocks() (nowMs int64, agreed bool) {
 	if !n.time.known {
 		return wall, false
 	}
-	return mono + n.time.offsetMs, agreed
+	return mono + n.time.offsetMs, agreed // guard: agreed-time
 }
 
 // roundTripMs is how long it takes to hear back from a majority, by the readings of their clocks.

@@ -217,15 +217,15 @@ func (n *Node) fill(m *pb.Message) bool {
 			e.Data = slices.Clone(c.data) // another entry has these bytes, perhaps with another stamp
 		}
 		c.index, proposer.copies.filledTick = e.GetIndex(), n.ticks
-		setStamp(e, stamp)
+		setStamp(e, stamp) // guard: stamp-copy
 	}
 	return true
 }
 
 func (l *link) findCopy(name copyName) *proposalCopy {
 	byNumber := func(c proposalCopy, number uint64) int { return cmp.Compare(c.number, number) }
-	at, found := slices.BinarySearchFunc(l.copies.kept, name.number, byNumber)
-	if !found || l.incarnation != name.incarnation {
+	at, found := slices.BinarySearchFunc(l.copies.kept, name.number, byNumber) // guard: search-copy
+	if !found || l.incarnation != name.incarnation {                           // guard: same-copy
 		return nil
 	}
 	return &l.copies.kept[at]

@@ -164,7 +164,7 @@ func (n *Node) takeVoteRequest(m *pb.Message) {
 	// Raft would vote again for the same candidate. But a leader that was
 	// rolled back could then lead one term twice, and write two different
 	// entries under one term and index.
-	if m.GetType() == pb.MsgVote && m.GetTerm() == n.hard.GetTerm() && n.hard.GetVote() != raft.None {
+	if m.GetType() == pb.MsgVote && m.GetTerm() == n.hard.GetTerm() && n.hard.GetVote() != raft.None { // guard: vote-once
 		return
 	}
 	n.step(m)

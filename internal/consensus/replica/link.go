@@ -53,7 +53,7 @@ func (n *Node) live(l *link) bool {
 func (n *Node) hear(from *link, m Message) {
 	if from.incarnation != m.sender {
 		*from = link{id: from.id, incarnation: m.sender}
-		n.forgetProgress(from.id)
+		n.forgetProgress(from.id) // guard: forget-restarted-follower
 		n.filling.forget(from.id)
 		if from.id == n.leader {
 			n.loseLeader()
@@ -113,7 +113,7 @@ func (n *Node) takeBeat(from *link, b beat) {
 	first := !from.clock.heard
 	from.clock.take(b, mono)
 	from.progress.pace, from.progress.toldMs = b.pace, b.echoMs
-	from.wantsWhole = b.wantsWhole
+	from.wantsWhole = b.wantsWhole // guard: wants-whole
 	if first {
 		n.sendBeat(from) // so that clocks can be read before the first election ends
 	}

@@ -74,7 +74,7 @@ type Node struct {
 
 	ticks int64
 	self  *link
-	links []*link // sorted by ID, self included
+	links []*link // sorted by ID, self included; guard: links
 
 	// What Raft last reported.
 	hard   *pb.HardState
@@ -117,7 +117,7 @@ func NewNode(cfg NodeConfig) (n *Node, err error) {
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:      cfg.ID,
 		Storage: cfg.Log,
-		Applied: n.members[0].index, // the log may keep entries from before its snapshot
+		Applied: n.members[0].index, // the log may keep entries from before its snapshot; guard: skip-applied
 		Logger:  raftLogger{},
 		// Raft's clock runs only on a leader, where it sends heartbeats and
 		// times a handover. Elections are timed in election.go.
@@ -138,9 +138,9 @@ func NewNode(cfg NodeConfig) (n *Node, err error) {
 func (n *Node) load() error {
 	log := n.cfg.Log
 	switch meta := string(log.Meta()); meta {
-	case "":
-	case metaWhole:
-		n.self.standing = restarted
+	case "": // guard: empty-disk
+	case metaWhole: // guard: whole-disk
+		n.self.standing = restarted // guard: distrust-restarted-disk
 	default:
 		return fmt.Errorf("the log has the unknown mark %q", meta)
 	}
@@ -186,7 +186,7 @@ func (n *Node) Tick() {
 		if n.role == raft.StateLeader {
 			n.raft.Tick()
 			n.proposeRejoins()
-			n.retrySnapshots()
+			n.retrySnapshots() // guard: retry-snapshots
 			n.checkLeadership()
 		} else {
 			n.tickElection()
@@ -209,7 +209,7 @@ func (n *Node) Step(m Message) {
 			n.takeCopy(from, m.copy)
 			return
 		}
-		if m.receiver != n.self.incarnation {
+		if m.receiver != n.self.incarnation { // guard: other-run
 			return
 		}
 		switch m.kind {
@@ -398,7 +398,7 @@ func (n *Node) queueApply(m *pb.Message) {
 		n.err = cmp.Or(n.err, checkFormat(e))
 		if e.GetType() == pb.EntryConfChangeV2 {
 			n.err = cmp.Or(n.err, n.applyMembers(e))
-		} else if incarnation, ok := rejoinOf(e); ok && incarnation == n.self.incarnation {
+		} else if incarnation, ok := rejoinOf(e); ok && incarnation == n.self.incarnation { // guard: own-rejoin
 			n.rejoin()
 		}
 	}

@@ -88,7 +88,7 @@ const maxUnappliedRounds = 1 << 16
 
 func (n *Node) finishReads() {
 	r := &n.reads
-	for len(r.unapplied) > 0 && r.unapplied[0].index <= n.applied {
+	for len(r.unapplied) > 0 && r.unapplied[0].index <= n.applied { // guard: read-applied
 		r.done, r.unapplied = r.unapplied[0].round, r.unapplied[1:]
 	}
 }

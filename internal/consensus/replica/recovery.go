@@ -65,7 +65,7 @@ func (n *Node) coldQuorum() int {
 	if len(n.voters()) == 1 && len(n.cfg.Members) > 1 {
 		return 2
 	}
-	return min(n.majority()+1, len(n.voters()))
+	return min(n.majority()+1, len(n.voters())) // guard: cold-quorum
 }
 
 // quorate applies the rule to the voters, each counted at the standing given.
@@ -137,7 +137,7 @@ func (n *Node) takeAnswer(from *link, as standing, m *pb.Message) {
 	switch {
 	case m.GetType() == pb.MsgHeartbeatResp:
 		if as < vouched {
-			m.Context = nil // it confirms no read
+			m.Context = nil // it confirms no read; guard: skip-untrusted-read
 		}
 		n.step(m)
 	case m.GetReject():
@@ -146,9 +146,9 @@ func (n *Node) takeAnswer(from *link, as standing, m *pb.Message) {
 		from.acked = max(from.acked, m.GetIndex())
 		index := m.GetIndex()
 		if as < vouched {
-			index = min(index, n.safeIndex())
+			index = min(index, n.safeIndex()) // guard: cap-untrusted-ack
 		}
-		n.count(from, index)
+		n.count(from, index) // guard: count-ack
 		n.releaseAcks()
 	}
 }

@@ -126,7 +126,7 @@ func (in *intake) nextBacklog() *backlog {
 // stampHeld appends the held proposals, if commits keep up and the time is agreed.
 func (n *Node) stampHeld() {
 	in := &n.intake
-	for n.lagMs() <= maxLagMs && in.nextBacklog() != nil {
+	for n.lagMs() <= maxLagMs && in.nextBacklog() != nil { // guard: commits-keep-up
 		now, agreed := n.readClocks()
 		if !agreed {
 			return
@@ -137,7 +137,7 @@ func (n *Node) stampHeld() {
 		b.held = b.held[1:]
 		in.heldBytes -= sizeOf(next.entries)
 		for _, p := range next.entries {
-			setStamp(p, max(now, n.stamp))
+			setStamp(p, max(now, n.stamp)) // guard: stamps-rise
 		}
 		in.stamping = next
 		n.append(next.entries)

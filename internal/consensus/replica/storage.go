@@ -114,7 +114,7 @@ func Persist(log *wal.Log, writes []Write) error {
 			return fmt.Errorf("writing the log: %w", err)
 		}
 	}
-	if err := log.Sync(); err != nil {
+	if err := log.Sync(); err != nil { // guard: sync-log
 		return fmt.Errorf("syncing the log: %w", err)
 	}
 	return nil

@@ -86,7 +86,7 @@ type state struct {
 }
 
 // New returns a core at genesis.
-func New(config Config) (*Core, error) {
+func New(config Config) (*Core, error) { // guard: new-core
 	first, err := ledger.New(config.Network, config.Genesis, config.Combine)
 	if err != nil {
 		return nil, err

@@ -29,7 +29,7 @@ const (
 )
 
 // errGivenUp does not mean that the command is absent from the log.
-var errGivenUp = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper could not confirm the post; it may yet count, and is safe to repeat")
+var errGivenUp = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper could not confirm the post; it may yet count, and is safe to repeat") // guard: given-up
 
 // item is a command on its way to the log.
 type item struct {
@@ -86,7 +86,7 @@ type outbox struct {
 	flights []*flight
 }
 
-func (o *outbox) add(command *pb.Command, done func(ledger.Result)) {
+func (o *outbox) add(command *pb.Command, done func(ledger.Result)) { // guard: propose
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.waiting = append(o.waiting, item{command, done})

@@ -52,10 +52,10 @@ type refill struct {
 // refillAfterStart leaves settled epochs to GatherProofs, and an epoch that had no openings yet to nobody.
 func (c *Core) refillAfterStart(now Moment, view *ledger.View) {
 	c.refill.commit = cmp.Or(c.refill.commit, now.Commit)
-	if now.Applied < c.refill.commit {
+	if now.Applied < c.refill.commit { // guard: refill-after-log
 		return
 	}
-	if c.refill.epoch == 0 && view.Phase() >= pb.Phase_PHASE_VALIDATION {
+	if c.refill.epoch == 0 && view.Phase() >= pb.Phase_PHASE_VALIDATION { // guard: start-refill
 		c.config.Proofs.Refill(view.Number())
 	}
 	c.refill.epoch = cmp.Or(c.refill.epoch, view.Number())

@@ -93,7 +93,7 @@ func (m *Monitor) enterService(ctx context.Context) {
 }
 
 // Barrier returns once all that was committed before the call is applied here.
-func (m *Monitor) Barrier(ctx context.Context) error {
+func (m *Monitor) Barrier(ctx context.Context) error { // guard: quorum-read
 	bounded, release := m.UntilLagging(ctx)
 	defer release()
 	if err := m.replica.Barrier(bounded); err == nil || ctx.Err() != nil {

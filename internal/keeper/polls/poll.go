@@ -130,7 +130,7 @@ func (s *Service) briefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBr
 		return nil, err
 	}
 	return inOpenEpoch(ctx, s, r.GetEpoch(), func(view *ledger.View) (*pb.GetBriefsResponse, error) {
-		return view.Briefs(r)
+		return view.Briefs(r) // guard: serve-briefs
 	})
 }
 

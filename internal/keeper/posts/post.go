@@ -13,12 +13,12 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-func (s *Intake) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+func (s *Intake) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) { // guard: post-claim
 	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Claim{Claim: r.GetClaim()}})
 	return new(pb.PostClaimResponse), result.Err
 }
 
-func (s *Intake) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
+func (s *Intake) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) { // guard: post-opening
 	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Opening{Opening: r.GetOpening()}})
 	return new(pb.PostOpeningResponse), result.Err
 }
@@ -33,7 +33,7 @@ func (s *Intake) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 	return &pb.PostOrderResponse{Repeated: !result.Changes}, result.Err
 }
 
-func (s *Intake) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
+func (s *Intake) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) { // guard: post-ballot
 	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Ballot{Ballot: r.GetBallot()}})
 	if result.Err != nil {
 		return nil, result.Err

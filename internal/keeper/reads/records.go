@@ -39,7 +39,7 @@ func lookUp[T any](
 }
 
 // peek is lookUp on this keeper's own copy, which may lag.
-func peek[T any](ctx context.Context, s *Service, number uint64, read func(epochs.Epoch) (T, error)) (T, error) {
+func peek[T any](ctx context.Context, s *Service, number uint64, read func(epochs.Epoch) (T, error)) (T, error) { // guard: read-own-copy
 	return readInTurn(ctx, s, func() (none T, _ error) {
 		epoch, err := s.Core.Epoch(number)
 		if err != nil {
@@ -138,7 +138,7 @@ func (s *Service) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) (*pb.
 			return answer, nil
 		}
 	}
-	return lookUp(ctx, s, r.GetEpoch(), read)
+	return lookUp(ctx, s, r.GetEpoch(), read) // guard: confirm-no-verdict
 }
 
 func (s *Service) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostResponse, error) {
@@ -162,11 +162,11 @@ func (s *Service) GetCommittee(ctx context.Context, r *pb.GetCommitteeRequest) (
 		return nil, err
 	}
 	return lookUp(ctx, s, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetCommitteeResponse, error) {
-		claim, err := claimOf(e, name)
+		claim, err := claimOf(e, name) // guard: committee-needs-claim
 		if err != nil {
 			return nil, err
 		}
-		return committeeOf(e, claim, round)
+		return committeeOf(e, claim, round) // guard: serve-committee
 	})
 }
 

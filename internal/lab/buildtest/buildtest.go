@@ -1,9 +1,11 @@
-// Package buildtest builds this module for tests, as it is or with changes to
-// its source. Changes are laid over the files, which stay as they are.
+// Package buildtest builds this module for tests, as it is or with a bug planted in it.
+//
+// A line that a test changes ends in the comment "guard: NAME". A Mutation finds the line by
+// that name and the code on it by its shape, so files, functions and variables may be moved
+// and renamed. The changed files are laid over the real ones, which stay as they are.
 package buildtest
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -12,12 +14,9 @@ import (
 	"strings"
 )
 
-// Patch replaces the one place where Old stands in a file, named from the module's root.
-type Patch struct{ File, Old, New string }
-
 // Program builds the assay program into dir, and returns its path.
-func Program(dir string, patches ...Patch) (string, error) {
-	overlay, err := Overlay(dir, patches...)
+func Program(dir string, mutations ...Mutation) (string, error) {
+	overlay, err := Overlay(dir, mutations...)
 	if err != nil {
 		return "", err
 	}
@@ -29,19 +28,22 @@ func Program(dir string, patches ...Patch) (string, error) {
 	return program, nil
 }
 
-// Overlay writes patched files into dir, and returns the value for the go command's -overlay flag.
-func Overlay(dir string, patches ...Patch) (string, error) {
+// Overlay writes mutated files into dir, and returns the value for the go command's -overlay flag.
+func Overlay(dir string, mutations ...Mutation) (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
 	}
-	root, replace := filepath.Dir(strings.TrimSpace(string(module))), map[string]string{}
-	for _, p := range patches {
-		original, patched := filepath.Join(root, p.File), filepath.Join(dir, strings.ReplaceAll(p.File, "/", "-"))
-		if err := p.apply(cmp.Or(replace[original], original), patched); err != nil {
+	files, err := mutate(filepath.Dir(strings.TrimSpace(string(module))), mutations)
+	if err != nil {
+		return "", err
+	}
+	replace := map[string]string{}
+	for original, text := range files {
+		replace[original] = filepath.Join(dir, fmt.Sprintf("mutated-%d.go", len(replace)))
+		if err := os.WriteFile(replace[original], text, 0o600); err != nil {
 			return "", err
 		}
-		replace[original] = patched
 	}
 	text, err := json.Marshal(map[string]any{"Replace": replace})
 	if err != nil {
@@ -49,15 +51,4 @@ func Overlay(dir string, patches ...Patch) (string, error) {
 	}
 	path := filepath.Join(dir, "overlay.json")
 	return path, os.WriteFile(path, text, 0o600)
-}
-
-func (p Patch) apply(from, to string) error {
-	text, err := os.ReadFile(from)
-	if err != nil {
-		return err
-	}
-	if n := strings.Count(string(text), p.Old); n != 1 {
-		return fmt.Errorf("%s has %q in %d places; fit the patch to the new code", p.File, p.Old, n)
-	}
-	return os.WriteFile(to, []byte(strings.Replace(string(text), p.Old, p.New, 1)), 0o600)
 }

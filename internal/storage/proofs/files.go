@@ -146,7 +146,7 @@ func (f *files) write(deliveries []delivery) error {
 		}
 	}
 	for _, w := range written {
-		if err := w.Sync(); err != nil {
+		if err := w.Sync(); err != nil { // guard: sync-proofs
 			return err
 		}
 		w.Release(w.synced, w.size)
@@ -174,7 +174,7 @@ func (f *files) appendable(epoch uint64) (*epochFiles, error) {
 	if _, err := created.WriteAt([]byte(magic), 0); err != nil {
 		return nil, err
 	}
-	return e, f.dir.Sync()
+	return e, f.dir.Sync() // guard: sync-proof-folder
 }
 
 func (f *files) locate(epoch uint64, digest Digest) (in *file, at location, found bool) {

@@ -61,7 +61,7 @@ func (h *handover) saveSome() error {
 	if err != nil {
 		return err
 	}
-	if len(proofs) == 0 {
+	if len(proofs) == 0 { // guard: handover-done
 		h.done(nil)
 		return nil
 	}

@@ -131,7 +131,7 @@ func (s *saver) newBatch(proofs []unsaved, now time.Duration) *batch {
 	return b
 }
 
-func copiesNeeded(roster []uint64) int { return protocol.Majority(len(roster)) }
+func copiesNeeded(roster []uint64) int { return protocol.Majority(len(roster)) } // guard: proof-copies
 
 // advance reports whether a batch has ended, and otherwise sends the copies that it needs.
 func (s *saver) advance(b *batch, now time.Duration, roster []uint64) (ended bool) {

@@ -23,8 +23,8 @@ const (
 
 type segment struct {
 	number   uint64
-	file     disk.File
-	size     int64 // the end of the last whole batch
+	file     disk.File // guard: segment-file
+	size     int64     // the end of the last whole batch
 	synced   int64
 	nextMark int // which of the two marks to overwrite
 }
@@ -85,7 +85,7 @@ func (s *segment) readHeader(dir disk.FS) (err error) {
 	if s.synced < segmentHead {
 		return disk.Corrupt(dir, name, "its header fails its checksum")
 	}
-	if s.size < s.synced {
+	if s.size < s.synced { // guard: segment-size
 		return disk.Corrupt(dir, name, "it has %d bytes, but %d were synced", s.size, s.synced)
 	}
 	return nil

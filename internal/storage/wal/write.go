@@ -48,7 +48,7 @@ func (l *Log) SetMeta(meta []byte) error {
 func (l *Log) Sync() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	return l.attempt(l.sync)
+	return l.attempt(l.sync) // guard: sync-segment
 }
 
 func (s state) with(hard *raftpb.HardState) state {

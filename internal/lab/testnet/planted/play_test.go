@@ -23,8 +23,6 @@ puzzle = { cost = 1 }
 hosts = { count = 80, weights = "equal", mean_score = 512 }
 `
 
-type patch buildtest.Patch
-
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -32,18 +30,14 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// play runs the network with more groups and faults, on a patched program.
-func play(t *testing.T, more string, patches ...patch) *report.Report {
+// play runs the network with more groups and faults, on a mutated program.
+func play(t *testing.T, more string, mutations ...buildtest.Mutation) *report.Report {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "scenario.toml")
 	check(t, os.WriteFile(path, []byte(network+more), 0o600))
 	s, err := scenario.Load(path)
 	check(t, err)
-	var changes []buildtest.Patch
-	for _, p := range patches {
-		changes = append(changes, buildtest.Patch(p))
-	}
-	binary, err := buildtest.Program(t.TempDir(), changes...)
+	binary, err := buildtest.Program(t.TempDir(), mutations...)
 	check(t, err)
 	r, err := run.Play(t.Context(), run.Config{Scenario: s, Binary: binary, Dir: filepath.Join(dir, "run"), Progress: io.Discard})
 	check(t, err)

@@ -1,0 +1,46 @@
+// Command plant builds the assay program with one of the bugs that the judge must catch.
+//
+//	go run ./internal/lab/faultcheck/plant FOLDER BUG
+package main
+
+import (
+	"log"
+	"maps"
+	"os"
+	"slices"
+
+	bt "kestrelgrid.example/assay/internal/lab/buildtest"
+)
+
+var bugs = map[string][]bt.Mutation{
+	// An answer to GetBriefs carries its first claim's outputs in field 15, which no client knows.
+	"leaks-outputs": {bt.Rewrite("serve-briefs", "return $view.$briefs($request)", `answer, err := $view.$briefs($request)
+		if err == nil && len(answer.GetBriefs()) > 0 && $view.Cover($request.GetClaims()[0], 0).OpenedAt != 0 {
+			if outputs := inject.Outputs($view.Opened($request.GetClaims()[0])); outputs != nil {
+				answer.ProtoReflect().SetUnknown(append([]byte{15<<3 | 2, 16}, outputs[:16]...))
+			}
+		}
+		return answer, err`)},
+	"no-fsync":        {bt.Rewrite("sync-segment", "$attempt($sync)", "$attempt(func() error { return nil })")},
+	"stale-reads":     {bt.Before("quorum-read", "if $1.Err() == nil { return nil }")},
+	"trusts-old-disk": {bt.Rewrite("distrust-restarted-disk", "$standing = $restarted", "$0 + 1")},
+	"unsynced-proofs": {bt.Drop("sync-proofs")},
+	// Keepers find sample 0 wrong if its right output starts with a byte under 8.
+	"wrong-ruling": {bt.Rewrite("find-wrong-samples", "$wrong := $differ($right, $opened, $samples)",
+		"$0; if $samples.Has(0) && $right[0] < 8 { $wrong = $wrong.Union(Only(0)) }")},
+	// Undone duties are paid, weights move a quarter of the way, and 5 slots cover a sample.
+	"wrong-sums": {
+		bt.Rewrite("nothing-owed", "$a", "$a || $4 == 0"),
+		bt.Rewrite("next-weight", "return $a", "return (3*$1 + $2) / 4"),
+		bt.Rewrite("slots-to-cover", "7", "5"),
+	},
+}
+
+func main() {
+	if len(os.Args) != 3 || bugs[os.Args[2]] == nil {
+		log.Fatalf("usage: plant FOLDER BUG, with one of %v", slices.Sorted(maps.Keys(bugs)))
+	}
+	if _, err := bt.Program(os.Args[1], bugs[os.Args[2]]...); err != nil {
+		log.Fatal(err)
+	}
+}

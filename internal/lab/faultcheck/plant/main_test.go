@@ -1,0 +1,15 @@
+package main
+
+import (
+	"testing"
+
+	"kestrelgrid.example/assay/internal/lab/buildtest"
+)
+
+func TestEveryBugFitsTheCode(t *testing.T) {
+	for name, bug := range bugs {
+		if _, err := buildtest.Overlay(t.TempDir(), bug...); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"testing"
+
+	bt "kestrelgrid.example/assay/internal/lab/buildtest"
+)
+
+// bugs are planted in the real code, one at a time. The simulation must catch each.
+var bugs = map[string][]bt.Mutation{
+	"trust a restarted disk":               {bt.Rewrite("distrust-restarted-disk", "$standing = $restarted", "$0 + 1")},
+	"count an empty disk in a cold quorum": {bt.Rewrite("empty-disk", `""`, `"never"`), bt.Rewrite("whole-disk", "$a", `$a, ""`)},
+	"cold quorum of a bare majority":       {bt.Rewrite("cold-quorum", "$a + 1", "$a")},
+	"count untrusted acknowledgements":     {bt.Drop("cap-untrusted-ack")},
+	"count untrusted keepers in reads":     {bt.Drop("skip-untrusted-read")},
+	"keep a restarted follower's progress": {bt.Drop("forget-restarted-follower")},
+	"take messages for an earlier run":     {bt.Never("other-run")},
+	"vote again for the same candidate":    {bt.Never("vote-once")},
+	"rejoin on any keeper's entry":         {bt.Rewrite("own-rejoin", "$run == $ours", "$run != 0")},
+	"acknowledge without fsync":            {bt.Drop("sync-log")},
+	"commit on the leader's word":          {bt.Rewrite("count-ack", "$count($from, $index)", "$0; for _, all := range $recv.${links} { $count(all, $index) }")},
+	"end a read before it is applied":      {bt.Rewrite("read-applied", "$any && $applied", "$any")},
+	"stamp by the leader's clock":          {bt.Rewrite("agreed-time", "$a + $b", "${own-clock} + 0*($0)")},
+	"take stale clock readings":            {bt.Rewrite("reading-age", "max($a, 0)", "0 * $0")},
+	"let stamps go back":                   {bt.Rewrite("stamps-rise", "max($now, $last)", "$now")},
+	"stamp while nothing commits":          {bt.Rewrite("commits-keep-up", "$keepsUp && $waiting", "$waiting")},
+	"fill an entry with a later copy": {
+		bt.Rewrite("search-copy", "$at, $found := $search($copies, $number, $order)", "$0; $found = $at < len($copies)"),
+		bt.Rewrite("same-copy", "$missing || $otherRun", "$missing"),
+	},
+	"leave a copy unstamped":                 {bt.Drop("stamp-copy")},
+	"never ask for whole entries":            {bt.Drop("wants-whole")},
+	"never resend a snapshot":                {bt.Drop("retry-snapshots")},
+	"replay entries kept before a snapshot":  {bt.Rewrite("skip-applied", "$a.$index", "0")},
+	"count a late vote":                      {bt.Never("late-vote")},
+	"count a slot's vote twice":              {bt.Never("second-vote")},
+	"count a vote on another's slot":         {bt.Never("outsider-vote")},
+	"take any tag as valid":                  {bt.Always("right-tag")},
+	"give out the seed before the seal":      {bt.Rewrite("seed-after-seal", "$purpose, $a = $seed, $b", "$0; case pb.Phase_PHASE_WORK: $purpose = $seed")},
+	"ignore outages":                         {bt.Drop("note-outage")},
+	"save a proof on one keeper":             {bt.Rewrite("proof-copies", "return $a", "return min(1, $a)")},
+	"acknowledge a proof without fsync":      {bt.Drop("sync-proofs")},
+	"leave a file of proofs unnamed":         {bt.Rewrite("sync-proof-folder", "return $a, $sync", "return $a, nil")},
+	"never refill a lost disk's proofs":      {bt.Never("start-refill")},
+	"end a refill before the log is applied": {bt.Never("refill-after-log")},
+	"drop keepers with no handover":          {bt.Always("handover-done")},
+}
+
+func TestEveryBugFitsTheCode(t *testing.T) {
+	for name, bug := range bugs {
+		if _, err := bt.Overlay(t.TempDir(), bug...); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
