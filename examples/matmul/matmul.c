@@ -6,7 +6,7 @@
 
 #include "matmul.h"
 
-enum { MAX_SIDE = 512 };
+enum { MAX_SIDE = 256 };
 
 static uint32_t left[MAX_SIDE * MAX_SIDE], right[MAX_SIDE * MAX_SIDE];
 

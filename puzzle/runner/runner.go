@@ -1,0 +1,143 @@
+// Package runner computes units with an external program, such as native code
+// or a GPU's, that gives the same outputs as a network's puzzle in less time.
+//
+// The program reads requests from its standard input, one a line:
+//
+//	JOB COST FIRST COUNT
+//
+// JOB is 64 hex digits, and the rest are decimal. It answers with COUNT lines of
+// 32 hex digits: the outputs of units FIRST, FIRST+1 and so on. It then flushes
+// its output and waits for the next request, and it exits when its input ends.
+//
+// A runner's word is good for nothing but its own host's work, and only until
+// the puzzle itself has run the samples.
+package runner
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/puzzle"
+)
+
+const (
+	// MaxCount is the most units in one request.
+	MaxCount = 1 << 20
+	// StartLimit is how long a program has to start and answer its tests.
+	StartLimit = time.Minute
+)
+
+// ErrWrong means that a runner's output is not the puzzle's.
+var ErrWrong = errors.New("the runner gave a wrong output")
+
+// Config says how to start a runner.
+type Config struct {
+	// Command is the program and its arguments.
+	Command []string
+	// Copies is how many processes to start. Each has one request at a time.
+	Copies int
+}
+
+// Runner is the running copies of a program. It is safe for concurrent use.
+type Runner struct {
+	cost   uint32
+	copies []*process
+	idle   chan *process
+}
+
+// Start starts a program's copies, and tests each against a puzzle of the given cost.
+// The caller closes the runner.
+func Start(ctx context.Context, config Config, right puzzle.Puzzle, cost uint32) (*Runner, error) {
+	if len(config.Command) == 0 || config.Copies < 1 {
+		return nil, errors.New("a runner needs a program and at least one copy of it")
+	}
+	tests, err := newTests(ctx, right, cost)
+	if err != nil {
+		return nil, err
+	}
+	r := &Runner{cost: cost, idle: make(chan *process, config.Copies)}
+	for range config.Copies {
+		p, err := startProcess(config.Command)
+		if err != nil {
+			r.Close()
+			return nil, fmt.Errorf("start the runner: %w", err)
+		}
+		r.copies = append(r.copies, p)
+		r.idle <- p
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, StartLimit, fmt.Errorf("it took over %v", StartLimit))
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range r.copies {
+		group.Go(func() error { return p.pass(ctx, tests) })
+	}
+	if err := group.Wait(); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// Copies returns how many requests the runner serves at once.
+func (r *Runner) Copies() int { return len(r.copies) }
+
+// Work fills outputs as [puzzle.Work] does, with at most [MaxCount] units. Only ctx
+// bounds the wait. After an error the outputs are void, and the runner is of no more use.
+func (r *Runner) Work(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
+	select {
+	case p := <-r.idle:
+		defer func() { r.idle <- p }()
+		return p.ask(ctx, request{job, r.cost, first, uint64(len(outputs) / puzzle.OutputSize)}, outputs)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Close ends the program's copies, and whatever they have started.
+func (r *Runner) Close() {
+	for _, p := range r.copies {
+		p.stop()
+	}
+}
+
+// test is a request and its right answer.
+type test struct {
+	request
+	want []byte
+}
+
+// newTests makes tests of new jobs, at the first units and at units whose numbers need over 32 bits.
+func newTests(ctx context.Context, right puzzle.Puzzle, cost uint32) ([]test, error) {
+	const count = 8
+	var tests []test
+	for _, first := range []uint64{0, puzzle.MaxScore - count} {
+		t := test{request{cost: cost, first: first, count: count}, make([]byte, count*puzzle.OutputSize)}
+		rand.Read(t.job[:])
+		if err := puzzle.Work(ctx, right, t.job, first, t.want); err != nil {
+			return nil, err
+		}
+		tests = append(tests, t)
+	}
+	return tests, nil
+}
+
+func (p *process) pass(ctx context.Context, tests []test) error {
+	for _, t := range tests {
+		got := make([]byte, len(t.want))
+		if err := p.ask(ctx, t.request, got); err != nil {
+			return err
+		}
+		for i := range t.count {
+			at := i * puzzle.OutputSize
+			if got, want := puzzle.Output(got[at:]), puzzle.Output(t.want[at:]); got != want {
+				return fmt.Errorf("%w: asked %q, it gave %x for unit %d, and the puzzle gives %x", ErrWrong, t.request, got, t.first+i, want)
+			}
+		}
+	}
+	return nil
+}
