@@ -1,14 +1,17 @@
-// A benchmark that multiplies two square matrices of 32-bit integers. The cost is their side.
+// A benchmark that multiplies 64 by 64 matrices of 32-bit integers. The cost is the number of products.
 //
-// The output is a digest of every entry of the product. The digest must not be
-// linear: a sum of the entries, weighted or not, follows from the rows and
-// columns in side^2 steps, and a host could skip the multiplication.
+// Each entry of a product is scrambled before it is used again. Without that a
+// host could skip work: a power of a matrix takes only a few squarings, and a
+// sum of a product's entries follows from the sums of rows and columns.
 
 #include "matmul.h"
 
-enum { MAX_SIDE = 256 };
+enum { SIDE = 64 };
 
-static uint32_t left[MAX_SIDE * MAX_SIDE], right[MAX_SIDE * MAX_SIDE];
+typedef uint32_t matrix[SIDE][SIDE];
+
+// The right-hand matrix is stored by columns.
+static matrix left, right;
 
 // mix scrambles a word. Each bit of the result depends on every bit of x.
 static uint64_t mix(uint64_t x) {
@@ -18,34 +21,42 @@ static uint64_t mix(uint64_t x) {
 }
 
 // fill makes a matrix from a key of two words.
-static void fill(uint32_t *matrix, uint32_t entries, uint64_t key0, uint64_t key1) {
-  for (uint32_t i = 0; i < entries; i++) matrix[i] = (uint32_t)mix(mix(key0 + i) ^ key1);
+static void fill(matrix m, uint64_t key0, uint64_t key1) {
+  for (int row = 0; row < SIDE; row++) {
+    for (int column = 0; column < SIDE; column++) m[row][column] = (uint32_t)mix(mix(key0++) ^ key1);
+  }
 }
 
-static uint32_t dot(const uint32_t *row, const uint32_t *column, uint32_t side) {
-  uint32_t sum = 0;
-  for (uint32_t i = 0; i < side; i++) sum += row[i] * column[i];
-  return sum;
+// multiply replaces a row of the left matrix with that row of the product, scrambled.
+static void multiply(uint32_t row[SIDE]) {
+  uint32_t product[SIDE];
+  for (int column = 0; column < SIDE; column++) {
+    uint32_t sum = 0;
+    for (int i = 0; i < SIDE; i++) sum += row[i] * right[column][i];
+    product[column] = sum;
+  }
+  for (int column = 0; column < SIDE; column++) row[column] = product[column] ^ product[column] >> 15;
 }
 
-const uint8_t *unit(uint64_t job0, uint64_t job1, uint64_t job2, uint64_t job3, uint64_t index, uint32_t side) {
-  static uint64_t digest[2];
-  if (side > MAX_SIDE) __builtin_trap();
-
+const uint8_t *unit(uint64_t job0, uint64_t job1, uint64_t job2, uint64_t job3, uint64_t index, uint32_t cost) {
   // Both matrices depend on the whole job and on the unit's number, so no work carries over.
-  uint64_t key0 = mix(mix(mix(mix(mix(index) ^ job0) ^ job1) ^ job2) ^ job3);
+  uint64_t key0 = mix(mix(mix(mix(mix(index + 1) ^ job0) ^ job1) ^ job2) ^ job3);
   uint64_t key1 = mix(mix(mix(mix(mix(~index) ^ job3) ^ job2) ^ job1) ^ job0);
-  fill(left, side * side, key0, key1);
-  fill(right, side * side, key1, key0);  // stored by columns
+  fill(left, key0, key1);
+  fill(right, key1, key0);
 
-  uint64_t chain = key0, sum = key1;
-  for (uint32_t row = 0; row < side; row++) {
-    for (uint32_t column = 0; column < side; column++) {
-      chain = mix(chain ^ dot(left + row * side, right + column * side, side));
-      sum += chain;
+  for (uint32_t round = 0; round < cost; round++) {
+    for (int row = 0; row < SIDE; row++) multiply(left[row]);
+  }
+
+  // Each half of the output depends on every entry.
+  static uint64_t digest[2];
+  digest[0] = digest[1] = 0;
+  for (int row = 0; row < SIDE; row++) {
+    for (int column = 0; column < SIDE; column++) {
+      digest[0] = mix(digest[0] ^ left[row][column]);
+      digest[1] += digest[0];
     }
   }
-  digest[0] = chain;
-  digest[1] = sum;
   return (const uint8_t *)digest;
 }

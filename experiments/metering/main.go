@@ -1,7 +1,7 @@
 // Command metering times one unit of a module under each way to bound it, and
 // how long a looping unit then holds up the garbage collector.
 //
-//	go run ./experiments/metering examples/matmul/matmul.wasm 120
+//	go run ./experiments/metering examples/matmul/matmul.wasm 18
 //
 // The ways take turns, and each figure is the least of its rounds, so that a busy machine affects all alike.
 package main

@@ -53,6 +53,12 @@ func Load(ctx context.Context, binary []byte) (*Module, error) {
 	return load(ctx, binary, wazero.NewRuntimeConfig())
 }
 
+// LoadInterpreted is [Load] for a second opinion: the module runs in wazero's
+// interpreter, which shares no generated code with its compiler and is far slower.
+func LoadInterpreted(ctx context.Context, binary []byte) (*Module, error) {
+	return load(ctx, binary, wazero.NewRuntimeConfigInterpreter())
+}
+
 func load(ctx context.Context, binary []byte, config wazero.RuntimeConfig) (*Module, error) {
 	metered, err := checkAndMeter(ctx, binary)
 	if err != nil {

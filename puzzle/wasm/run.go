@@ -85,8 +85,9 @@ func call(ctx context.Context, instance api.Module, job puzzle.Job, index uint64
 
 // failureOf returns why a unit failed, or nil if the error of its call is not the module's doing.
 func failureOf(instance api.Module, err error) error {
-	// wazero does not export the type of a trap. A test holds it to this wording.
-	const trapPrefix = "wasm error: "
+	// wazero does not export the type of a trap, so tests hold it to this wording. Its interpreter
+	// allows fewer nested calls than a module may make, and that is a limit of this machine.
+	const trapPrefix, overflowPrefix = "wasm error: ", "wasm error: stack overflow"
 	switch {
 	case err == nil:
 		return nil
@@ -94,7 +95,7 @@ func failureOf(instance api.Module, err error) error {
 		return ErrSteps
 	case errors.Is(err, ErrAddress):
 		return ErrAddress
-	case !strings.HasPrefix(err.Error(), trapPrefix):
+	case !strings.HasPrefix(err.Error(), trapPrefix), strings.HasPrefix(err.Error(), overflowPrefix):
 		return nil
 	case api.DecodeU32(instance.ExportedGlobal(meter.ExportStack).Get()) > meter.MaxStack:
 		return ErrStack
