@@ -16,7 +16,7 @@ from the honest hosts' own address.
 
 ## Options, measured
 
-`experiments/admission` runs a lone keeper with `GOMAXPROCS=2`. A noisy client keeps 4,000 forged claims
+`experiments/admission/main.go` (last in `ad5cdd3`; `bench/flood` has replaced it) runs a lone keeper with `GOMAXPROCS=2`. A noisy client keeps 4,000 forged claims
 in flight over 8 connections and ignores retry times. Honest claims come one at a time on a ninth
 connection from the same address, for 3 s. Each losing option is a patch in that folder, against
 the commit that it names.

@@ -44,7 +44,7 @@ Those figures are of the archive alone, with an index and empty streams.
 
 ## The same year through a keeper
 
-    go build -o B/ ./cmd/assay ./experiments/timing && B/timing --assay B/assay --year    # 6 minutes, 16 GB
+    go build -o B/ ./cmd/assay ./bench/timing && B/timing --assay B/assay --year    # 6 minutes, 16 GB
 
 This times one `assay keeper` process through TLS and the Go client, by host name, and checks each answer. Epoch 1 is real, with 4,000 hosts. **The other 17,499 are synthetic:** renumbered copies of its index, with empty logs and no openings, under a checkpoint moved to the end of the year.
 

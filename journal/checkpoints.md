@@ -20,7 +20,7 @@ The last makes one thing serve four uses. The checkpoint is Raft's snapshot. Its
 
 ## What it costs
 
-One keeper's restart, from one run of `experiments/timing` on a busy machine at commit `f876d2b`:
+One keeper's restart, from one run of `bench/timing` on a busy machine at commit `f876d2b`:
 
 | hosts | late in an epoch | after its settlement |
 | --- | --- | --- |

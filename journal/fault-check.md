@@ -20,7 +20,7 @@ other end: list what the design and the docs promise, ask what would fail if eac
 | P8: outcomes | yes | unchanged |
 | No honest host loses bond or weight | only as a figure in the report; `assay check` exited 0 | in P8 |
 | No honest host loses reward to an outage | no | `honest_hosts_short_of_reward` in the report |
-| One wrong clock neither shortens nor stretches a window | no: the checkers compare stamps only with stamps | `experiments/ack-gaps` holds each stamp against the hosts' clock |
+| One wrong clock neither shortens nor stretches a window | no: the checkers compare stamps only with stamps | `bench/ack-gaps` holds each stamp against the hosts' clock |
 | Anyone can recompute an epoch | not by the history | `assay audit` on each run, with signed receipts |
 | A damaged keeper says why, and can be refilled | by unit tests | by hand, which found the first bug below |
 

@@ -14,7 +14,7 @@ A host has to check four signatures, make two, seal its opening and run its samp
 
 ## Each step
 
-`experiments/frames/measure.py PROGRAM` plays 8,000 hosts with one relay and three keepers. Figures are for one host, from a second before the seal until all claims have passed.
+`bench/relay-cost/measure.py PROGRAM` plays 8,000 hosts with one relay and three keepers. Figures are for one host, from a second before the seal until all claims have passed.
 The machine was busy, at load averages of 50 to 400, so compare only within a group, whose builds ran side by side. Each figure is one run.
 
 | group | build | relay: CPU, ms | writes | memory grown, KB | swarm: CPU, ms | writes | memory grown, KB |
@@ -103,4 +103,4 @@ With four runs of 8,000 hosts at once, at a load average of 218, every process w
 - **Briefs with the seed** would save one call of four, and so at most 0.1 ms in a relay. The relay would have to read each host's seat and draw its duties. We left it, since keepers had become the limit.
 - **Sealing's key exchange before the seed** would take 0.15 ms off a host. That matters to a swarm, and not to a host with a core of its own.
 - **A burst that takes over 30 s** still makes each waiting host move, and send its post again.
-- `experiments/flood` floods only HTTP. The limits on frames have tests of their own in `internal/serve`.
+- `bench/flood` flooded only HTTP, and the limits on frames had tests of their own in `internal/serve`. Later: it floods frames too.

@@ -2,7 +2,7 @@
 
 The aim was to time each command and endpoint at 100 and at 100,000 hosts, and to fix the worst.
 
-    go build -o B/ ./cmd/assay ./experiments/timing && B/timing --assay B/assay
+    go build -o B/ ./cmd/assay ./bench/timing && B/timing --assay B/assay
 
 That founds a network of one keeper process (`GOMAXPROCS=8`) with lognormal weights (σ 1.5), and plays an epoch
 through the API in which every host claims, opens and votes. It times everything while the epoch is open, and again
@@ -60,7 +60,7 @@ A wrong guess: `GetCommittee` on an archived epoch was expected to be among the 
 
 ## Nothing piles up
 
-    experiments/flat/play B/assay NEW-FOLDER    # 17 minutes
+    bench/flat/play B/assay NEW-FOLDER    # 17 minutes
 
 That plays `scenarios/long-silence.toml`: five keeper processes, 200 epochs of 5 s, 300 hosts of which 30% by weight never
 vote, and 60 fakes. It reads each keeper's metrics every two seconds.

@@ -11,10 +11,10 @@ which is nearly an outage. Keepers then proposed again what was slow, so 380 MB 
 
 ## Two benchmarks
 
-- **Real.** `experiments/replica/logbench` runs five processes with real log folders on ext4 and real TLS. For slow
+- **Real.** `bench/logbench` runs five processes with real log folders on ext4 and real TLS. For slow
   links it holds packets back below TCP, with an MTU of 9,000 and BBR, so windows and slow start count.
 - **Virtual.** `BenchmarkLinks` runs five Nodes in virtual time, where only the links cost anything. It gives the same
-  figure every time, so it can tell designs apart. `experiments/replica/variants.py links` builds the losers.
+  figure every time, so it can tell designs apart. `experiments/replica/variants.py links` (last in `ad5cdd3`) builds the losers.
 
 In both, each keeper has up to 32 MB of its own under way, and repeats a proposal after 4 s or at a change of leader.
 Each also proposes a small entry every 20 ms. The state machine does nothing. Real runs were on 32 shared EPYC cores.

@@ -31,7 +31,7 @@ clients reach the node only through the queues, so thousands of them never conte
 
 `BenchmarkBurst` proposes 4,000 times 16 KiB across five Runners in one process, with real files on ext4, and
 waits until all five have applied everything. The figures are the median and range of five runs, in ms, on a
-shared machine of 32 EPYC cores at a load average of 45 or more. `experiments/replica/variants.py burst` builds
+shared machine of 32 EPYC cores at a load average of 45 or more. `experiments/replica/variants.py burst` (last in `ad5cdd3`) builds
 each variant.
 
 | variant | `GOMAXPROCS` 32 | `GOMAXPROCS` 3 |

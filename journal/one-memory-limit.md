@@ -58,7 +58,7 @@ found it: 0.58 cores for a share of 0.5.
 
 ## Beside 2,000 hosts
 
-`experiments/flood` sends every procedure and route from one address to three keepers with a limit of 1 GiB, on 8 connections each,
+`bench/flood` sends every procedure and route from one address to three keepers with a limit of 1 GiB, on 8 connections each,
 half of which read nothing. Everything shares one 32-core machine, with `GOMAXPROCS=8`. In every run all 2,000 claims passed and nobody was paid short.
 
 | load average from other jobs | p99 calm, s | p99 flooded, s | largest keeper, calm and flooded, MiB |

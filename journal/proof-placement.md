@@ -111,7 +111,7 @@ A third run of "inside" was the first on a fresh machine and took 2.0 s; [speed.
 git checkout 6c7836b
 go build -o inside ./cmd/assay
 git apply experiments/speed/proofs-beside.patch && go build -o beside ./cmd/assay
-experiments/speed/play ./beside scenarios/kestrel.toml
+bench/profile/play ./beside scenarios/kestrel.toml
 ```
 
 ### Why inside, then

@@ -77,7 +77,7 @@ The operator must vouch for a *majority* of disks, not one: the one that was not
 holder of a committed entry among those present. The status names the keepers. An empty disk cannot be vouched for.
 
 Time from the fault until a follower applies a new proposal, median of 200 seeds at a 2 ms round trip, against the
-same code trusting every disk (`experiments/replica/variants.py outage`):
+same code trusting every disk (`experiments/replica/variants.py outage`, last in `ad5cdd3`):
 
 | fault | every disk trusted | ours |
 | --- | --- | --- |

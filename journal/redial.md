@@ -66,7 +66,7 @@ With 15 ms between batches, in place of 2, one run passed 47 claims by vote.
 
 ## The host that got receipts and never opened
 
-`experiments/heal/play` drops every packet to and from the keepers for 40 s, just after the seal. We suspected calls stuck on dead connections,
+`bench/heal/play` drops every packet to and from the keepers for 40 s, just after the seal. We suspected calls stuck on dead connections,
 or dials in TCP's back-off. With 600 hosts 47fe53b showed neither: all had opened 1.9 s after the heal. With 4,000 it abandoned 2,508 claims,
 and 1,302 hosts got a receipt and no answer to their opening. A build that logs each attempt shows one, in seconds from the log's first new entry:
 

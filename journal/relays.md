@@ -20,7 +20,7 @@ So relays add about 0.085 ms a host to the 0.45 ms that keepers need, nearly all
 
 ## Each step by itself
 
-`experiments/relay/steps.sh` plays 4,000 hosts through two relays, once as it is and once without each step. It counts the calls that end at one relay, which has 2,020 hosts, from 1 s before the seal to 6 s after. Each row is one run, on 32 cores under a load of 125 to 190 from other work.
+`experiments/relay/steps.sh` (last in `ad5cdd3`) plays 4,000 hosts through two relays, once as it is and once without each step. It counts the calls that end at one relay, which has 2,020 hosts, from 1 s before the seal to 6 s after. Each row is one run, on 32 cores under a load of 125 to 190 from other work.
 
 | run | questions to keepers | batches | relay's CPU, s | keepers' CPU a host, ms | p99 to the verdict, s |
 | --- | --- | --- | --- | --- | --- |

@@ -8,7 +8,7 @@ first working version, the *baseline*, down, and says which targets were missed.
 **Method.** Times come from an otherwise idle virtual machine with 32 AMD EPYC threads (family 25: SHA-NI,
 no AVX-512) and Go 1.26.8. Its host has other tenants, which matters below. Every timed run passed all
 promise checkers. Each host has its own key, draw, checks and ballots; the 250 hosts of a swarm share one
-connection to each keeper. `experiments/speed/play` prints a run's times and how busy the cores were, and
+connection to each keeper. `bench/profile/play` prints a run's times and how busy the cores were, and
 samples the whole machine with `perf` from the seal on. Trials used work 3 or 4 s and validation 10 s.
 
 ## Where the time went

@@ -17,7 +17,7 @@ since their hashes chain the epochs. So only the archive's form could change.
 - **Chain:** each epoch stores the rows that it changed. A whole checkpoint is added once the changes since the last one
   have as many rows as it would.
 
-`go run ./experiments/archive-size` counts rows for a year of 4,000 active hosts. It is a model; only the first and the
+`go run ./bench/archive-size` counts rows for a year of 4,000 active hosts. It is a model; only the first and the
 last were built in the keeper. These are the rows written an epoch in the last month, and the most files that a read opens:
 
 | hosts replaced an epoch | whole | daily base | chain |
@@ -58,7 +58,7 @@ There is one reader, and no migration.
 
 The earlier figure of 47 GB counted the index alone. The record, which is also kept for good, is 4 to 10 times as large.
 
-    experiments/archive-size/measure.sh bin/assay 100ms    # 11 minutes
+    bench/archive-size/measure.sh bin/assay 100ms    # 11 minutes
 
 This plays 4,000 equal hosts with a 10-minute validation window. One run each, at commit 1c7cc8f:
 

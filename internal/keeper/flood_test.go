@@ -22,7 +22,7 @@ import (
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
-// experiments/flood plays the same flood against real processes, and also checks time and memory.
+// bench/flood plays the same flood against real processes, and also checks time and memory.
 func TestFloodOfEveryCallFromOneAddressCostsHostsNothing(t *testing.T) {
 	probe, err := net.ListenTCP("tcp", &net.TCPAddr{IP: flood.From})
 	if err != nil {

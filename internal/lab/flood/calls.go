@@ -17,6 +17,8 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
+const unaryType = "application/proto"
+
 // Call is one request.
 type Call struct {
 	Method, Path, ContentType string
@@ -53,7 +55,7 @@ func Calls(open *pb.Epoch, account *pb.Account) (calls []Call) {
 
 func post(path string, body []byte, stream bool) Call {
 	if !stream {
-		return Call{http.MethodPost, path, "application/proto", body}
+		return Call{http.MethodPost, path, unaryType, body}
 	}
 	envelope := binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body)))
 	return Call{http.MethodPost, path, "application/connect+proto", append(envelope, body...)}

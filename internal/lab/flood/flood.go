@@ -33,6 +33,8 @@ type Flood struct {
 	Calls   []Call
 	// Half of the connections read their answers. On each, every call has this many callers.
 	Connections, Callers int
+	// Framed is how many more connections send the unary calls in frames. Half of these read, too.
+	Framed int
 
 	mu       sync.Mutex
 	answered map[string]int
@@ -54,11 +56,15 @@ func (f *Flood) Run(ctx context.Context) error {
 			}
 		}
 	}
+	for connection := range f.Framed {
+		callers.Go(func() { f.repeatFramed(ctx, connection%2 == 0) })
+	}
 	callers.Wait()
 	return nil
 }
 
 // Answered returns how many answers have begun, refusals included, by path.
+// Answers in frames all count under frames.Protocol.
 func (f *Flood) Answered(path string) int {
 	f.mu.Lock()
 	defer f.mu.Unlock()

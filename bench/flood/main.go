@@ -2,7 +2,7 @@
 // every call of every keeper from one address. It fails if a host loses a claim or pay,
 // if the honest p99 doubles, or if a keeper passes its memory limit.
 //
-//	go build -o bin/ ./cmd/assay && go run ./experiments/flood bin/assay
+//	go build -o bin/ ./cmd/assay && go run ./bench/flood bin/assay
 package main
 
 import (
@@ -27,6 +27,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/lab/flood"
+	"kestrelgrid.example/assay/internal/wire/frames"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -40,6 +41,7 @@ var scenario []byte
 
 var (
 	connections = flag.Int("connections", 8, "connections to each keeper, half of which read no answer")
+	framed      = flag.Int("framed", 8, "more connections to each keeper that call in frames, half of which read no answer")
 	callers     = flag.Int("callers", 32, "callers for each call on each connection")
 	limitMiB    = flag.Uint64("memory", 1024, "each keeper's memory limit in MiB")
 )
@@ -146,12 +148,13 @@ func floodKeepers(ctx context.Context, networkFile string, answers *int) error {
 	var floods []*flood.Flood
 	var running errgroup.Group
 	for _, keeper := range network.GetKeepers() {
-		f := &flood.Flood{Address: keeper.GetAddress(), Trust: trust, Calls: calls, Connections: *connections, Callers: *callers}
+		f := &flood.Flood{Address: keeper.GetAddress(), Trust: trust, Calls: calls, Connections: *connections, Callers: *callers, Framed: *framed}
 		floods = append(floods, f)
 		running.Go(func() error { return f.Run(ctx) })
 	}
 	err = running.Wait()
 	for _, f := range floods {
+		log.Printf("%s sent the stranger %d frames", f.Address, f.Answered(frames.Protocol))
 		for _, call := range calls {
 			*answers += f.Answered(call.Path)
 		}

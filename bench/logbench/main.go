@@ -6,7 +6,7 @@
 // The keepers propose a burst of large entries, and each also proposes a small
 // entry every 20 ms. Then a follower is killed and started again.
 //
-//	go build -o bin/ ./experiments/replica/logbench
+//	go build -o bin/ ./bench/logbench
 //	bin/logbench
 //	unshare -rn bin/logbench -round-trip 80ms -mbit 1000 -kill-after 1s
 package main

@@ -3,7 +3,7 @@
 // Timing times every command and endpoint against a real keeper process, and
 // checks each answer. A wrong one ends it with a panic.
 //
-//	go build -o B/ ./cmd/assay ./experiments/timing
+//	go build -o B/ ./cmd/assay ./bench/timing
 //	B/timing --assay B/assay           # 100 and 100,000 hosts; needs 4 GB of disk
 //	B/timing --assay B/assay --year    # 70 million stored verdicts; needs 16 GB
 package main

@@ -1,7 +1,7 @@
 // Replay plays an exported epoch through one keeper's core, and times each stage.
 //
 //	assay run SCENARIO --dir RUN
-//	go run ./experiments/replay RUN/exports/EPOCH [CPU PROFILE]
+//	go run ./bench/replay RUN/exports/EPOCH [CPU PROFILE]
 package main
 
 import (
