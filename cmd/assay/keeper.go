@@ -16,8 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/keeper"
-	"kestrelgrid.example/assay/internal/lab/testnet/skew"
-	"kestrelgrid.example/assay/internal/lab/testnet/stall"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -34,7 +32,7 @@ type keeperFlags struct {
 	dial                      map[string]string
 	memory                    string
 	keepOpenings              uint64
-	clockOffsetFile, stallDir string
+	faults                    keeperFaults
 	logs                      *logging
 }
 
@@ -63,11 +61,9 @@ state or its disk at fault says why and exits with code 1.`,
 	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings' proofs, for a full audit")
 	flags.StringVar(&f.memory, "memory", "", "the keeper's memory limit, a `size` such as 4GiB (default: three quarters of the machine's or container's)")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
-	flags.StringVar(&f.clockOffsetFile, "clock-offset-file", "", "move the wall clock by the duration in a `file`, for tests")
-	flags.StringVar(&f.stallDir, "stall-dir", "", "stall the disk or the apply loop as a `folder` says, for tests")
+	f.faults.addFlags(cmd)
 	configFlag(cmd)
 	cmd.AddCommand(keeperInitCommand(), keeperBackupCommand(f.network), keeperRestoreCommand(f.network))
-	cobra.CheckErr(errors.Join(flags.MarkHidden("clock-offset-file"), flags.MarkHidden("stall-dir")))
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("keys"), cmd.MarkFlagRequired("data")))
 	return cmd
 }
@@ -89,7 +85,7 @@ func (f *keeperFlags) run(cmd *cobra.Command) error {
 	if config.Data, err = disk.OS(f.data); err != nil {
 		return err
 	}
-	k, err := keeper.Open(stall.Keeper(cmd.Context(), f.stallDir, config))
+	k, err := keeper.Open(f.faults.apply(cmd.Context(), config))
 	if err != nil {
 		return badIfDamaged(err)
 	}
@@ -109,10 +105,7 @@ func (f *keeperFlags) run(cmd *cobra.Command) error {
 }
 
 func (f *keeperFlags) config(cmd *cobra.Command) (config keeper.Config, err error) {
-	config = keeper.Config{
-		Keys: keys.Folder(f.keys), KeepOpenings: f.keepOpenings, Dial: map[uint64]string{},
-		Clock: skew.Clock(cmd.Context(), f.clockOffsetFile),
-	}
+	config = keeper.Config{Keys: keys.Folder(f.keys), KeepOpenings: f.keepOpenings, Dial: map[uint64]string{}}
 	for text, address := range f.dial {
 		id, idErr := strconv.ParseUint(text, 10, 64)
 		if _, _, err := net.SplitHostPort(address); err != nil || idErr != nil {

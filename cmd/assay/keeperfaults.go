@@ -1,0 +1,27 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/lab/testnet/skew"
+	"kestrelgrid.example/assay/internal/lab/testnet/stall"
+)
+
+// keeperFaults are the hidden flags by which a test network gives a keeper a wrong clock or a disk that hangs.
+type keeperFaults struct{ clockOffsetFile, stallDir string }
+
+func (f *keeperFaults) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.clockOffsetFile, "clock-offset-file", "", "move the wall clock by the duration in a `file`, for tests")
+	flags.StringVar(&f.stallDir, "stall-dir", "", "stall the disk or the apply loop as a `folder` says, for tests")
+	cobra.CheckErr(errors.Join(flags.MarkHidden("clock-offset-file"), flags.MarkHidden("stall-dir")))
+}
+
+func (f *keeperFaults) apply(ctx context.Context, config keeper.Config) keeper.Config {
+	config.Clock = skew.Clock(ctx, f.clockOffsetFile)
+	return stall.Keeper(ctx, f.stallDir, config)
+}
