@@ -22,7 +22,7 @@ func call[R proto.Message](ctx context.Context, c *Client, request proto.Message
 // attempt sends a request to one endpoint.
 func attempt[R proto.Message](ctx context.Context, c *Client, e *endpoint, request proto.Message, wait time.Duration,
 	send func(context.Context, *endpoint) (R, error)) (none R, _ error) {
-	g := c.guard(ctx, e, wait, false)
+	g := c.guard(ctx, e, request, wait, false)
 	defer g.release()
 	response, err := send(context.WithValue(g.ctx, boundGuard{}, g), e)
 	err = g.judge(ctx, err)

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"runtime"
 	"time"
 )
 
@@ -13,6 +16,8 @@ const (
 	// An endpoint that turns out to be only slow gets no rival for trustFactor times as long as it took, up to longestTrust.
 	trustFactor  = 8
 	longestTrust = 15 * time.Second
+	// A relay that is late is left only for one that connects and answers in one part in fasterFactor of that time.
+	fasterFactor = 3
 )
 
 // contest tells a silent endpoint from a slow one by comparison. It examines e, then probes ever more
@@ -49,8 +54,7 @@ func (r *route) contest(ctx context.Context, e *endpoint) error {
 			e.noteSilence()
 			return errSilent
 		case due := <-next.C:
-			// A timer that is noticed late shows that this process is short of cores, and may not have read the answer.
-			sleep(ctx, trustAfter(time.Since(due)))
+			awaitOwnBacklog(ctx, due)
 			gap *= 2
 			if e.inHandshake() {
 				gap *= 2
@@ -78,7 +82,60 @@ func (r *route) firstRivalAfter() time.Duration {
 	return max(headStart+2*r.stay, time.Until(r.trustedUntil))
 }
 
+// awaitOwnBacklog waits if this process is short of cores, since an answer may then lie unread.
+// It measures the delay from due, which is when the caller should have been running.
+func awaitOwnBacklog(ctx context.Context, due time.Time) {
+	// Go runs a goroutine that a timer has woken ahead of those that the network has woken. This puts it behind them.
+	runtime.Gosched()
+	sleep(ctx, trustAfter(time.Since(due)))
+}
+
+// leaveIfSlow looks for a faster relay than one that is late with a call, until ctx ends. The call goes on meanwhile.
+// It reports whether the client has left. Each rival that is no faster doubles the time until the next.
+func (r *route) leaveIfSlow(ctx context.Context, e *endpoint, late time.Duration) bool {
+	rivals := r.others(e)
+	for i := 0; len(rivals) > 0 && ctx.Err() == nil; i++ {
+		next := time.Now().Add(late)
+		err := r.moveIfPrompt(ctx, e, rivals[i%len(rivals)], late/fasterFactor)
+		if err == nil {
+			return true
+		}
+		// A rival that is down holds up no other.
+		if errors.Is(err, context.DeadlineExceeded) || (i+1)%len(rivals) == 0 {
+			sleep(ctx, time.Until(next))
+			late *= 2
+		}
+	}
+	return false
+}
+
+// moveIfPrompt moves the client from one endpoint to another, if that connects and says that it is ready within limit.
+// It returns nil if the client is no longer at the first.
+func (r *route) moveIfPrompt(ctx context.Context, from, to *endpoint, limit time.Duration) error {
+	if r.current() != from {
+		return nil
+	}
+	to.use()
+	defer to.release()
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	awaitOwnBacklog(ctx, time.Now())
+	ready, err := to.probe(ctx)
+	if !ready {
+		return cmp.Or(ctx.Err(), err, errNotReady)
+	}
+	r.move(from, to)
+	return nil
+}
+
 func trustAfter(delay time.Duration) time.Duration { return min(trustFactor*delay, longestTrust) }
+
+// trustLeft returns how much longer the client gives its endpoint for having been only slow.
+func (r *route) trustLeft() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Until(r.trustedUntil)
+}
 
 func (r *route) noteSlowAnswer(took time.Duration) {
 	r.mu.Lock()

@@ -16,8 +16,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -43,8 +45,10 @@ type mock struct {
 	onClaim   func(context.Context) error
 	onReceipt func(*pb.Receipt)
 	roster    *pb.Roster
-	claims    atomic.Int32
-	open      atomic.Uint64
+	// onWatch gives a relay's answer to Watch.
+	onWatch func(context.Context) *pb.WatchResponse
+	claims  atomic.Int32
+	open    atomic.Uint64
 }
 
 func must[T any](t testing.TB) func(T, error) T {
@@ -66,38 +70,55 @@ func signedRoster(network *pb.Network, generation uint64, keepers ...*pb.Keeper)
 }
 
 // startMocks returns a network of n mock keepers.
-func startMocks(t testing.TB, n int) (*pb.Network, []*mock) {
+func startMocks(t testing.TB, n int) (*pb.Network, []*mock) { return startServers(t, n, false) }
+
+// startRelays returns a network of n mock relays. Each signs its answers as the keeper with its own ID.
+func startRelays(t testing.TB, n int) (*pb.Network, []*mock) { return startServers(t, n, true) }
+
+func startServers(t testing.TB, n int, relays bool) (*pb.Network, []*mock) {
 	authority := must[*pki.Authority](t)(pki.NewAuthority("test"))
 	network := &pb.Network{Name: "test", CaPem: string(authority.CertPEM), OperatorKey: protocol.Signer{Key: operatorKey}.Public()}
+	issue := authority.Issue
+	if relays {
+		issue, network.Relays = authority.IssueRelay, new(pb.RelayList)
+	}
 	mocks := make([]*mock, n)
 	for i := range mocks {
 		m := &mock{id: uint64(i + 1), wire: newWire()}
 		m.signer = protocol.Signer{Network: protocol.NetworkID(network), Key: ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(i)))}
-		cert, key, err := authority.Issue(m.id, nil)
+		cert, key, err := issue(m.id, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
-		m.certificate = must[tls.Certificate](t)(tls.X509KeyPair(cert, key))
-		mux := http.NewServeMux()
-		mux.Handle(assayv1connect.NewNodeServiceHandler(m))
-		mux.Handle(assayv1connect.NewRecordServiceHandler(m))
-		m.server = &http.Server{
-			TLSConfig: must[*pki.Identity](t)(pki.LoadIdentity(authority.CertPEM, cert, key)).APIConfig(),
-			ErrorLog:  log.New(io.Discard, "", 0),
-			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				m.stall(t)
-				mux.ServeHTTP(w, r)
-			}),
-		}
-		if !strings.HasSuffix(t.Name(), onlyConnect) {
-			m.speakFrames(t)
-		}
-		go func() { _ = m.server.ServeTLS(m.wire, "", "") }()
-		t.Cleanup(m.stop)
+		m.serve(t, must[tls.Certificate](t)(tls.X509KeyPair(cert, key)))
 		mocks[i] = m
 		network.Keepers = append(network.Keepers, &pb.Keeper{Id: m.id, Address: m.address(), PeerAddress: m.address(), Key: m.signer.Public()})
+		if relays {
+			network.Relays.Relays = append(network.Relays.Relays, &pb.Relay{Id: m.id, Address: m.address()})
+		}
 	}
 	return network, mocks
+}
+
+func (m *mock) serve(t testing.TB, certificate tls.Certificate) {
+	mux := http.NewServeMux()
+	mux.Handle(assayv1connect.NewNodeServiceHandler(m))
+	mux.Handle(assayv1connect.NewRecordServiceHandler(m))
+	mux.Handle(assayv1connect.NewRelayServiceHandler(m))
+	m.certificate = certificate
+	m.server = &http.Server{
+		TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}},
+		ErrorLog:  log.New(io.Discard, "", 0),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			m.stall(t)
+			mux.ServeHTTP(w, r)
+		}),
+	}
+	if !strings.HasSuffix(t.Name(), onlyConnect) {
+		m.speakFrames(t)
+	}
+	go func() { _ = m.server.ServeTLS(m.wire, "", "") }()
+	t.Cleanup(m.stop)
 }
 
 // stall holds a call for as long as the mock is paused or slow.
@@ -183,6 +204,22 @@ func (m *mock) PostClaim(ctx context.Context, _ *pb.PostClaimRequest) (*pb.PostC
 // Watch answers at once, as if there were news.
 func (m *mock) Watch(context.Context, *pb.WatchRequest) (*pb.WatchResponse, error) {
 	return new(pb.WatchResponse), nil
+}
+
+// Ask takes any question but Watch for a claim.
+func (m *mock) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskResponse, error) {
+	attestation := &pb.Attestation{Keeper: m.id}
+	if r.GetQuestion().GetProcedure() != assayv1connect.NodeServiceWatchProcedure {
+		if _, err := m.PostClaim(ctx, nil); err != nil {
+			return nil, err
+		}
+	} else if m.onWatch != nil {
+		watched := m.onWatch(ctx)
+		attestation.Now = watched.GetNow()
+		attestation.Epoch, _ = proto.Marshal(watched.GetEpoch())
+	}
+	tree := envelope.NewTree([]*pb.Question{r.GetQuestion()}, []*pb.ForwardResponse_Item{{Answer: new(pb.Answer)}})
+	return &pb.AskResponse{Answer: new(pb.Answer), Attestation: envelope.Attest(m.signer, attestation, tree), Path: tree.Path(0)}, nil
 }
 
 func (m *mock) PostBallot(_ context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {

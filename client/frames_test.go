@@ -24,7 +24,8 @@ func (m *mock) speakFrames(t testing.TB) {
 	methods := frames.Methods{}
 	methods.Add(api.NodeServiceName, m)
 	methods.Add(api.RecordServiceName, m)
-	m.server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{m.certificate}, NextProtos: framesOrHTTP}
+	methods.Add(api.RelayServiceName, m)
+	m.server.TLSConfig.NextProtos = framesOrHTTP
 	m.server.Protocols = new(http.Protocols)
 	m.server.Protocols.SetHTTP2(true)
 	m.server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){

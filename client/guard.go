@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -39,15 +41,22 @@ type guard struct {
 	// wait is how long the endpoint may hold the attempt. A stream may last for ever.
 	wait   time.Duration
 	stream bool
+	// patience is how much longer a relay may take before the client looks for a faster one.
+	patience   time.Duration
+	stayBehind func() bool
 }
 
 // guard starts to watch an attempt. The caller must release it once.
-func (c *Client) guard(ctx context.Context, e *endpoint, wait time.Duration, stream bool) *guard {
+func (c *Client) guard(ctx context.Context, e *endpoint, request proto.Message, wait time.Duration, stream bool) *guard {
 	e.use()
 	g := &guard{client: c, endpoint: e, start: time.Now(), wait: wait, stream: stream}
+	if e.relay {
+		g.patience = c.witness.patienceFor(request)
+	}
 	g.ctx, g.cancel = context.WithCancelCause(e.bind(ctx))
-	if wait > 0 {
-		c.route.addPoll(g)
+	if wait > 0 && c.only == 0 {
+		// A poll moves with its client, which would otherwise hold two connections until the poll ended.
+		g.stayBehind = c.route.afterLeaving(e, func() { g.cancel(errLeft) })
 	}
 	first := lateAfter
 	if wait > 0 && e.connected() {
@@ -58,8 +67,8 @@ func (c *Client) guard(ctx context.Context, e *endpoint, wait time.Duration, str
 }
 
 func (g *guard) release() {
-	if g.wait > 0 {
-		g.client.route.removePoll(g)
+	if g.stayBehind != nil {
+		g.stayBehind()
 	}
 	g.timer.Stop()
 	g.cancel(nil)
@@ -72,16 +81,14 @@ func (g *guard) watch() error {
 	defer g.endpoint.release()
 	ctx, due := g.ctx, g.start.Add(g.wait)
 	if !g.stream {
-		limit := attemptLimit
-		if g.endpoint.relay {
-			limit = max(limit, g.client.witness.postPatience())
-		}
+		limit := attemptLimit + 2*g.patience
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadlineCause(ctx, due.Add(limit), errLate)
 		defer cancel()
 	}
 	gap, wasUnready := lateAfter, false
 	for ctx.Err() == nil {
+		awaitOwnBacklog(ctx, time.Now())
 		// On a slow link a probe would wait behind other answers, so any byte is a sign of life.
 		quiet := g.endpoint.quietFor()
 		if quiet < lateAfter && g.endpoint.connected() {
@@ -95,7 +102,7 @@ func (g *guard) watch() error {
 			return err
 		}
 		wasUnready = unready
-		sleep(ctx, max(gap, time.Until(due.Add(lateAfter))))
+		sleep(ctx, max(gap, g.client.route.trustLeft(), time.Until(due.Add(lateAfter))))
 		gap = min(2*gap, longestProbeGap)
 	}
 	return context.Cause(ctx)

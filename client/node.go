@@ -70,7 +70,7 @@ func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Get
 func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetProgressResponse, error) {
 		if e.relay {
-			return callRelay(ctx, guardOf(ctx), 0, c.witness.patience(), relayCopy.GetProgress, r)
+			return callRelay(ctx, guardOf(ctx), 0, relayCopy.GetProgress, r)
 		}
 		return e.unary().GetProgress(ctx, r)
 	})

@@ -96,11 +96,7 @@ func (g *guard) ask(ctx context.Context, question *pb.Question, wait time.Durati
 	known := c.members.Load()
 	request := &pb.AskRequest{Question: question, KnownGeneration: known.generation, KnownRelays: known.relays.GetGeneration()}
 	start := time.Now()
-	patience := g.client.witness.patience()
-	if p := question.GetProcedure(); p == api.NodeServicePostOpeningProcedure || p == api.NodeServicePostBallotProcedure {
-		patience = g.client.witness.postPatience()
-	}
-	reply, err := callRelay(ctx, g, wait, patience, sendQuestion, request)
+	reply, err := callRelay(ctx, g, wait, sendQuestion, request)
 	if err != nil {
 		return err
 	}
@@ -120,23 +116,21 @@ func (g *guard) ask(ctx context.Context, question *pb.Question, wait time.Durati
 	return err
 }
 
-// callRelay makes a call that a relay may hold for wait. It leaves a relay that takes a patience longer, since
-// nothing tells a dropped call from a slow one. No error that it returns is final, as none is signed.
-func callRelay[Q, R any](ctx context.Context, g *guard, wait, patience time.Duration, send func(context.Context, Q) (R, error), request Q) (none R, _ error) {
+// callRelay makes a call that a relay may hold for wait. Once that has taken a patience longer, the client looks for a
+// faster relay, since nothing tells a dropped call from a slow one. No error that it returns is final, as none is signed.
+func callRelay[Q, R any](ctx context.Context, g *guard, wait time.Duration, send func(context.Context, Q) (R, error), request Q) (none R, _ error) {
 	// The time runs from the handshake on: if that is slow, a further one at another relay would only add to the cause.
 	if _, err := g.endpoint.open(ctx); err != nil {
 		return none, err
 	}
-	// A deadline would be sent to the relay, which could then end the call before it is found late.
-	limited, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer time.AfterFunc(wait+patience, func() { cancel(errLate) }).Stop()
-	response, err := send(limited, request)
+	ctx, answered := context.WithCancel(ctx)
+	defer answered()
+	if g.endpoint.relay {
+		defer time.AfterFunc(wait+g.patience, func() { g.leaveIfSlow(ctx) }).Stop()
+	}
+	response, err := send(ctx, request)
 	if err == nil {
 		return response, nil
-	}
-	if ctx.Err() == nil && limited.Err() != nil {
-		return none, g.distrust(errLate)
 	}
 	refusal := refusalOf(err)
 	if !Retryable(refusal) {
@@ -149,10 +143,25 @@ func callRelay[Q, R any](ctx context.Context, g *guard, wait, patience time.Dura
 	return none, refusal
 }
 
-// distrust leaves the attempt's relay for good reason, and returns that reason. The relay becomes the client's last choice.
-func (g *guard) distrust(reason error) error {
-	if g.endpoint.relay && g.client.route.demote(g.endpoint) {
+// leaveIfSlow gives the attempt up if a faster relay is found before ctx ends.
+func (g *guard) leaveIfSlow(ctx context.Context) {
+	route := g.client.route
+	wasHome := route.current() == g.endpoint
+	if !route.leaveIfSlow(ctx, g.endpoint, g.patience) {
+		return
+	}
+	if wasHome {
 		g.client.witness.noteMove()
+	}
+	route.demote(g.endpoint)
+	g.cancel(errLate)
+}
+
+// distrust leaves a relay that has lied, and returns the reason. The relay becomes the client's last choice.
+func (g *guard) distrust(reason error) error {
+	if g.endpoint.relay {
+		g.client.route.leave(g.endpoint)
+		g.client.route.demote(g.endpoint)
 	}
 	return reason
 }
@@ -166,9 +175,15 @@ func (g *guard) judgeNews(watched *pb.WatchResponse, now int64, took time.Durati
 	}
 	watched.Now = now
 	g.client.witness.noteEpoch(e)
-	if now-newsAt > g.client.witness.patience().Milliseconds() {
-		_ = g.distrust(errLate)
+	patience, route := g.client.witness.patience(), g.client.route
+	if now-newsAt <= patience.Milliseconds() {
+		return
 	}
+	// All hosts are busiest just after news, and the next news is a phase away. So the move waits for a random time.
+	first := route.demote(g.endpoint)
+	time.AfterFunc(rand.N(patience), func() {
+		_ = route.moveIfPrompt(context.Background(), g.endpoint, first, patience/fasterFactor) // if not, route.current tries again
+	})
 }
 
 // pollFacts hands take each answer to a question for the facts from a cursor on, which take must move.

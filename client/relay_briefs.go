@@ -23,9 +23,8 @@ var (
 // About every other claim it asks a keeper, so a relay can neither withhold a brief nor call a claim done.
 func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 	g := guardOf(ctx)
-	patience := g.client.witness.patience()
-	wait := min(g.wait, patience)
-	unsigned, err := callRelay(ctx, g, wait, patience, relayCopy.GetBriefs, &pb.GetBriefsRequest{
+	wait := min(g.wait, g.patience)
+	unsigned, err := callRelay(ctx, g, wait, relayCopy.GetBriefs, &pb.GetBriefsRequest{
 		Epoch: r.GetEpoch(), Round: r.GetRound(), Claims: r.GetClaims(), WaitMs: wait.Milliseconds(),
 	})
 	if err != nil {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -78,35 +77,4 @@ func (c *cluster) seekRelays() {
 	defer cancel()
 	response, _ := offerRelays(ctx, e, new(pb.OfferRelaysRequest))
 	c.learnRelays(response.GetRelays())
-}
-
-// demote makes an endpoint the last choice until the members change, and leaves it. It reports whether that was home.
-//
-// Polls leave too. Otherwise, when slow keepers make all hosts move, each would hold two connections until its poll ended.
-func (r *route) demote(e *endpoint) (moved bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	moved = r.home == e
-	r.leaveLocked(e)
-	if at := slices.Index(r.order, e); at >= 0 {
-		r.order = append(slices.Delete(r.order, at, at+1), e)
-	}
-	for _, poll := range r.polls {
-		if poll.endpoint == e && r.home != e {
-			poll.cancel(errLeft)
-		}
-	}
-	return moved
-}
-
-func (r *route) addPoll(g *guard) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.polls = append(r.polls, g)
-}
-
-func (r *route) removePoll(g *guard) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.polls = slices.DeleteFunc(r.polls, func(poll *guard) bool { return poll == g })
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/ed25519"
 	"slices"
 	"testing"
@@ -28,7 +29,7 @@ func TestADelayedReadingSetsNoClockBack(t *testing.T) {
 }
 
 func TestARelayThatSitsOnNewsIsLeft(t *testing.T) {
-	const now, took = 100_000, 25 * time.Second
+	const now, took, patience = 100_000, 25 * time.Second, 5 * time.Second
 	for name, test := range map[string]struct {
 		signedAt, seedAt int64
 		left             bool
@@ -38,15 +39,75 @@ func TestARelayThatSitsOnNewsIsLeft(t *testing.T) {
 		"it held the answer":   {signedAt: now - 20_000, seedAt: 1, left: true},
 		"it held the question": {signedAt: now, seedAt: now - 20_000, left: true},
 	} {
-		list := &pb.RelayList{Relays: []*pb.Relay{{Id: 1}, {Id: 2}}}
-		c := newCluster(&pb.Network{Relays: list}, nil, Options{}).client(Options{})
-		home := c.route.current()
-		epoch := &pb.Epoch{SealedAt: 1, SeedAt: test.seedAt, Params: &pb.Params{ValidationMs: 40_000}}
-		(&guard{client: c, endpoint: home}).judgeNews(&pb.WatchResponse{Epoch: epoch, Now: test.signedAt}, now, took)
-		if left := c.route.current() != home; left != test.left {
-			t.Errorf("%s: left is %v", name, left)
-		}
+		t.Run(name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startRelays(t, 2)
+				c, preferred := newClient(t, network, mocks, Options{})
+				c.witness.noteTime(now-took.Milliseconds(), time.Now())
+				preferred[0].onWatch = func(context.Context) *pb.WatchResponse {
+					time.Sleep(took)
+					epoch := &pb.Epoch{SealedAt: 1, SeedAt: test.seedAt, Params: &pb.Params{ValidationMs: patienceParts * patience.Milliseconds()}}
+					return &pb.WatchResponse{Epoch: epoch, Now: test.signedAt}
+				}
+				must[*pb.WatchResponse](t)(c.Watch(t.Context(), &pb.WatchRequest{WaitMs: took.Milliseconds()}))
+				time.Sleep(patience)
+				err := claim(t, c)
+				if left := preferred[0].claims.Load() == 0; left != test.left || err != nil {
+					t.Errorf("left is %v: %v", left, err)
+				}
+			})
+		})
 	}
+}
+
+func dropCall(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestARelayThatDropsACallIsLeftForOneThatIsPrompt(t *testing.T) {
+	for name, test := range map[string]struct {
+		second func(*mock)
+		limit  time.Duration
+	}{
+		"is well":   {func(*mock) {}, firstPatience},
+		"is down":   {(*mock).stop, firstPatience},
+		"is paused": {func(m *mock) { m.paused.Store(true) }, 2 * firstPatience},
+		"drops too": {func(m *mock) { m.onClaim = dropCall }, 2 * firstPatience},
+	} {
+		t.Run("the next "+name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startRelays(t, 3)
+				c, preferred := newClient(t, network, mocks, Options{})
+				preferred[0].onClaim = dropCall
+				test.second(preferred[1])
+				start := time.Now()
+				if err := claim(t, c); err != nil || time.Since(start) > test.limit {
+					t.Errorf("after %v of virtual time: %v", time.Since(start), err)
+				}
+			})
+		})
+	}
+}
+
+func TestOverloadOfEveryRelayCostsOnlyTime(t *testing.T) {
+	const posts, queue = 5, 25 * time.Second
+	virtual(t, func(t *testing.T) {
+		network, mocks := startRelays(t, 5)
+		for _, m := range mocks {
+			m.onClaim, m.handshake = answerAfter(queue), queue/3
+		}
+		c, preferred := newClient(t, network, mocks, Options{})
+		for range posts {
+			if err := claim(t, c); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(queue)
+		if total(mocks, claimsOf) != posts || preferred[0].claims.Load() != posts || total(mocks, liveOf) != 1 {
+			t.Errorf("%d calls took %d posts, and left %d connections", posts, total(mocks, claimsOf), total(mocks, liveOf))
+		}
+	})
 }
 
 func TestAPostMayQueueLongerInALargeEpoch(t *testing.T) {
@@ -105,15 +166,19 @@ func TestOnlyTheOperatorsLaterListIsFollowed(t *testing.T) {
 
 func TestPollsLeaveARelayWithTheirClientAlone(t *testing.T) {
 	for relays, leaves := range map[int]bool{1: false, 2: true} {
-		list := &pb.RelayList{Relays: []*pb.Relay{{Id: 1}, {Id: 2}}[:relays]}
-		c := newCluster(&pb.Network{Relays: list}, nil, Options{}).client(Options{})
-		home := c.route.current()
-		poll, neighbour := c.guard(t.Context(), home, time.Hour, false), c.Share(Options{}).guard(t.Context(), home, time.Hour, false)
-		_ = poll.distrust(errLate)
-		if left := poll.ctx.Err() != nil; left != leaves || neighbour.ctx.Err() != nil {
-			t.Errorf("with %d relays, the poll ended with %v, and another client's with %v", relays, poll.ctx.Err(), neighbour.ctx.Err())
-		}
-		poll.release()
-		neighbour.release()
+		synctest.Test(t, func(t *testing.T) {
+			list := &pb.RelayList{Relays: []*pb.Relay{{Id: 1}, {Id: 2}}[:relays]}
+			c := newCluster(&pb.Network{Relays: list}, nil, Options{}).client(Options{})
+			home, other := c.route.current(), c.Share(c.options)
+			other.route.current()
+			poll, neighbour := c.guard(t.Context(), home, nil, time.Hour, false), other.guard(t.Context(), home, nil, time.Hour, false)
+			_ = poll.distrust(errLate)
+			synctest.Wait()
+			if left := poll.ctx.Err() != nil; left != leaves || neighbour.ctx.Err() != nil {
+				t.Errorf("with %d relays, the poll ended with %v, and another client's with %v", relays, poll.ctx.Err(), neighbour.ctx.Err())
+			}
+			poll.release()
+			neighbour.release()
+		})
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -89,6 +91,15 @@ func (w *witness) patience() time.Duration {
 	}
 	const mostDoublings = 4
 	return min(patience<<min(max(w.moves-1, 0), mostDoublings), attemptLimit)
+}
+
+// patienceFor returns how long a relay may take over a request.
+func (w *witness) patienceFor(request proto.Message) time.Duration {
+	switch request.(type) {
+	case *pb.PostOpeningRequest, *pb.PostBallotRequest:
+		return w.postPatience()
+	}
+	return w.patience()
 }
 
 // postPatience is patience for an opening or a ballot. In a large epoch it is longer,

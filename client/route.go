@@ -37,8 +37,9 @@ type route struct {
 	// stay is how long the client puts up with refusals, from refusedAt on. An answer resets both.
 	stay      time.Duration
 	refusedAt time.Time
-	// polls are the attempts that wait for news, which may be for half a minute.
-	polls []*guard
+	// atHome ends when the client leaves its home.
+	atHome    context.Context
+	leaveHome context.CancelFunc
 	// trustedUntil is when a contest may next ask a rival.
 	trustedUntil time.Time
 }
@@ -50,7 +51,8 @@ func (r *route) current() *endpoint {
 	r.followRoster()
 	if r.home != r.order[0] && time.Now().After(r.returnAt) {
 		r.returnAt = time.Now().Add(jitter(returnAfter))
-		go r.returnTo(r.order[0])
+		// Without this, a rolling restart would leave the loads uneven for good.
+		go r.moveIfPrompt(context.Background(), r.home, r.order[0], silenceLimit) //nolint:errcheck // it is tried again at returnAt
 	}
 	return r.home
 }
@@ -70,20 +72,6 @@ func (r *route) followRoster() {
 	r.returnAt = time.Now().Add(jitter(returnAfter))
 	if !slices.Contains(r.order, r.home) {
 		r.setHome(r.order[0])
-	}
-}
-
-// returnTo makes an endpoint home if it is ready. Without this, a rolling restart would leave the keepers' loads uneven for good.
-func (r *route) returnTo(first *endpoint) {
-	first.use()
-	defer first.release()
-	ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
-	defer cancel()
-	ready, _ := first.probe(ctx)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if ready && slices.Contains(r.order, first) {
-		r.setHome(first)
 	}
 }
 
@@ -155,7 +143,7 @@ func (r *route) leaveLocked(e *endpoint) {
 func (r *route) move(from, to *endpoint) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.home == from && slices.Contains(r.order, to) {
+	if r.home == from && to != from && slices.Contains(r.order, to) {
 		r.moveLocked(to)
 	}
 }
@@ -170,7 +158,29 @@ func (r *route) moveLocked(to *endpoint) {
 func (r *route) setHome(e *endpoint) {
 	e.use()
 	if r.home != nil {
+		r.leaveHome()
 		r.home.release()
 	}
 	r.home = e
+	r.atHome, r.leaveHome = context.WithCancel(context.Background())
+}
+
+// afterLeaving calls f once e is not the client's home, as context.AfterFunc does.
+func (r *route) afterLeaving(e *endpoint, f func()) (stop func() bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.home != e {
+		return func() bool { return false }
+	}
+	return context.AfterFunc(r.atHome, f)
+}
+
+// demote makes an endpoint the last choice until the members change, and returns the first choice.
+func (r *route) demote(e *endpoint) (first *endpoint) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if at := slices.Index(r.order, e); at >= 0 {
+		r.order = append(slices.Delete(r.order, at, at+1), e)
+	}
+	return r.order[0]
 }

@@ -131,7 +131,7 @@ func receive[Q proto.Message, R any, P interface {
 	proto.Message
 }](ctx context.Context, c *Client, e *endpoint, request Q,
 	open func(context.Context, Q) (*connect.ServerStreamForClient[R], error), take func(P) error) error {
-	g := c.guard(ctx, e, 0, true)
+	g := c.guard(ctx, e, request, 0, true)
 	defer g.release()
 	attempt := Attempt{Keeper: e.keeper(), Request: request, Start: time.Now()}
 	stream, err := open(g.ctx, request)
