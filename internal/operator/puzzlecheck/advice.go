@@ -1,0 +1,81 @@
+package puzzlecheck
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"time"
+
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm"
+)
+
+// The sizing of docs/security.md, for five keepers of 8 cores.
+const (
+	// keeperCores is their cores for samples.
+	keeperCores = 35
+	// slowestUnit is the longest sample with which they settle 200,000 claims within the default period.
+	slowestUnit = 1600 * time.Microsecond
+)
+
+// Settings are what a network should be given with the module.
+type Settings struct {
+	Cost     uint32 `json:"cost"`
+	MinScore uint64 `json:"min_score"`
+	// Fee is for the default reward of a unit.
+	Fee uint64 `json:"fee"`
+	// CoreScore is what one core scores in a work phase, with the module.
+	CoreScore uint64 `json:"core_score"`
+}
+
+// advise sets the minimum score against dust. Half the network can split its work into claims
+// of that score and open them late, which leaves keepers half a window to run all their samples:
+//
+//	(cores × speedup × window / unit / 2) / minimum × Samples × unit  ≤  keeperCores × window / 2
+//
+// The times of a unit and of a window cancel out.
+func advise(unit Timing, runner *Speedup, options Options) *Settings {
+	cores := float64(options.NetworkCores)
+	if runner != nil {
+		cores *= max(runner.Factor, 1)
+	}
+	least := uint64(min(max(math.Ceil(cores*puzzle.Samples/keeperCores), puzzle.Samples), puzzle.MaxScore))
+	params := protocol.DefaultParams()
+	params.MinScore = 1 << bits.Len64(least-1)
+	return &Settings{
+		Cost: unit.Cost, MinScore: params.GetMinScore(), Fee: protocol.DefaultFee(params),
+		CoreScore: uint64(options.Work.Seconds() / unit.Seconds),
+	}
+}
+
+func (r *Report) warn(results []wasm.Result) {
+	warn := func(format string, args ...any) { r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...)) }
+	if r.Unit.Seconds > slowestUnit.Seconds() {
+		warn("A unit takes over %v. With half the weight silent, five 8-core keepers then settle only %.0f%% of the default --max-claims within the period.",
+			slowestUnit, 100*slowestUnit.Seconds()/r.Unit.Seconds)
+	}
+	if power, known := growthPower(r.Growth); known && math.Abs(power-1) > 0.5 {
+		warn("Steps grow as the cost to the power %.1f. A change of cost scales weights as if they grew in proportion, so they will take some epochs to follow.", power)
+	}
+	fewest, most := r.Unit.Steps, r.Unit.Steps
+	for _, result := range results {
+		fewest, most = min(fewest, result.Steps), max(most, result.Steps)
+	}
+	if most > 2*fewest {
+		warn("Units take from %d to %d steps. A host gains more by skipping the dearest ones than the odds assume: give all units the same work.", fewest, most)
+	}
+	if r.Advice.CoreScore < r.Advice.MinScore {
+		warn("A host with no runner needs %d cores to reach the minimum score. If the network is smaller than assumed, give --network-cores.",
+			r.Advice.MinScore/max(r.Advice.CoreScore, 1)+1)
+	}
+}
+
+// growthPower returns the power of the cost by which steps grow between the two highest costs.
+func growthPower(growth []Timing) (power float64, known bool) {
+	if len(growth) < 2 {
+		return 0, false
+	}
+	low, high := growth[len(growth)-2], growth[len(growth)-1]
+	return math.Log(float64(high.Steps)/float64(low.Steps)) / math.Log(float64(high.Cost)/float64(low.Cost)), true
+}

@@ -1,0 +1,113 @@
+package puzzlecheck
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"runtime"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/runner"
+	"kestrelgrid.example/assay/puzzle/wasm"
+)
+
+// trialJob is fixed, so that an author who is told of a unit can run it again.
+var trialJob = puzzle.Job(sha256.Sum256([]byte("assay puzzle check")))
+
+// runMany runs the first units of trialJob on all cores: as many as take one core a few seconds.
+func runMany(ctx context.Context, module *wasm.Module, unit Timing) ([]wasm.Result, error) {
+	const seconds, fewest, most = 4, 16, 4096
+	results := make([]wasm.Result, int(min(max(seconds/unit.Seconds, fewest), most)))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range results {
+		group.Go(func() (err error) {
+			results[i], err = module.Run(ctx, trialJob, uint64(i), unit.Cost)
+			if err == nil && results[i].Failure != nil {
+				return failure(i, unit.Cost, results[i])
+			}
+			return err
+		})
+	}
+	return results, group.Wait()
+}
+
+// checkOutputs refuses outputs that are easy to guess. A claim commits only to their first bytes.
+func checkOutputs(results []wasm.Result, cost uint32) error {
+	// Among 4,096 even 32-bit numbers, three repeats have a chance of about one in a billion.
+	const mostRepeats = 2
+	distinct := map[[puzzle.ShortSize]byte]bool{}
+	for _, result := range results {
+		distinct[[puzzle.ShortSize]byte(result.Output[:])] = true
+	}
+	if len(results)-len(distinct) > mostRepeats {
+		return fmt.Errorf("at cost %d, the outputs of %d units begin in only %d ways, so a host could guess them: end the unit with a hash of its result",
+			cost, len(results), len(distinct))
+	}
+	return nil
+}
+
+// repeat runs some units again in reverse order, and the first in an interpreter too.
+func (r *Report) repeat(ctx context.Context, binary []byte, module *wasm.Module, results []wasm.Result) error {
+	const repeats = 8
+	for index := repeats - 1; index >= 0; index-- {
+		again, err := module.Run(ctx, trialJob, uint64(index), r.Unit.Cost)
+		if err != nil {
+			return err
+		}
+		if again != results[index] {
+			return differs(index, results[index], again, "when it ran again")
+		}
+	}
+	interpreter, err := wasm.LoadInterpreted(ctx, binary)
+	if err != nil {
+		return err
+	}
+	again, err := interpreter.Run(ctx, trialJob, 0, r.Unit.Cost)
+	if err != nil {
+		why, _, _ := strings.Cut(err.Error(), "\n")
+		r.Warnings = append(r.Warnings, "It was not compared with the interpreter, which could not run it: "+why)
+	} else if again != results[0] {
+		return differs(0, results[0], again, "in the interpreter")
+	}
+	return nil
+}
+
+func differs(index int, first, again wasm.Result, when string) error {
+	return fmt.Errorf("unit %d gave %x in %d steps, and %x in %d %s: this machine or the runtime is faulty",
+		index, first.Output, first.Steps, again.Output, again.Steps, when)
+}
+
+// Speedup is how one copy of a runner compares with the module on one core.
+type Speedup struct {
+	Seconds float64 `json:"seconds"`
+	Factor  float64 `json:"speedup"`
+}
+
+// tryRunner tests a runner as a host does, and then compares it on all the units that the module has run.
+func tryRunner(ctx context.Context, command []string, module *wasm.Module, unit Timing, results []wasm.Result) (*Speedup, error) {
+	r, err := runner.Start(ctx, runner.Config{Command: command, Copies: 1}, module.Puzzle(unit.Cost), unit.Cost)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	ctx, cancel := context.WithTimeout(ctx, runner.StartLimit)
+	defer cancel()
+	outputs := make([]byte, len(results)*puzzle.OutputSize)
+	start := time.Now()
+	if err := r.Work(ctx, trialJob, 0, outputs); err != nil {
+		return nil, err
+	}
+	seconds := time.Since(start).Seconds() / float64(len(results))
+	for i, result := range results {
+		if got := puzzle.Output(outputs[i*puzzle.OutputSize:]); got != result.Output {
+			return nil, fmt.Errorf("%w: for unit %d of job %x at cost %d it gave %x, and the module gives %x",
+				runner.ErrWrong, i, trialJob, unit.Cost, got, result.Output)
+		}
+	}
+	return &Speedup{Seconds: seconds, Factor: unit.Seconds / seconds}, nil
+}
