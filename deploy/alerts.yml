@@ -40,6 +40,10 @@ groups:
         expr: max(assay_keeper_unbacked_weight_ratio and assay_keeper_ready == 1) > 0.05
         labels: {severity: page}
         annotations: {summary: "Over 5% of the weight had no accepted work behind it at the last settlement."}
+      - alert: AssayModuleFails
+        expr: max(assay_keeper_module_fails and assay_keeper_ready == 1) == 1
+        labels: {severity: page}
+        annotations: {summary: "The open epoch's module fails on some units. Order another puzzle or cost."}
       - record: assay:work_rate
         expr: max by (puzzle) (assay_keeper_work_rate and ignoring(puzzle) assay_keeper_ready == 1)
       - alert: AssayWorkFell

@@ -31,9 +31,9 @@ func (n *network) play(claimants, voters []*keepertest.Host) {
 
 // change gives the open epoch other settings.
 func (n *network) change(edit func(*pb.Params)) {
-	get(n.AsOperator().ChangeParamsAtOnce(n.t.Context(), func(p *pb.Params) error {
+	get(n.AsOperator().ChangeParamsAtOnce(n.t.Context(), func(p *pb.Params) ([]byte, error) {
 		edit(p)
-		return nil
+		return nil, nil
 	}))
 	n.RunTo(n.Epoch().GetNumber(), pb.Phase_PHASE_WORK)
 }

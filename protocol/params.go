@@ -70,8 +70,8 @@ func PeriodMs(p *pb.Params) int64 {
 
 // CheckParams reports the first setting that is out of range.
 func CheckParams(p *pb.Params) error {
-	if _, err := puzzle.New(p.GetPuzzle(), p.GetCost()); err != nil {
-		return malformed("%v", err)
+	if err := checkPuzzle(p); err != nil {
+		return err
 	}
 	shortest, longest := uint64(minPhase.Milliseconds()), uint64(maxPhase.Milliseconds())
 	for _, s := range []struct {

@@ -45,7 +45,7 @@ type Puzzle interface {
 	Unit(job Job, i uint64) Output
 }
 
-// New returns the puzzle of the given kind and cost.
+// New returns the built-in puzzle of the given kind and cost. Package load also makes those of modules.
 func New(kind string, cost uint32) (Puzzle, error) {
 	if cost == 0 {
 		return nil, errors.New("puzzle cost must be at least 1")
@@ -56,7 +56,7 @@ func New(kind string, cost uint32) (Puzzle, error) {
 	case KindArgon2id:
 		return newArgon(cost)
 	default:
-		return nil, fmt.Errorf("unknown puzzle %q: use %q or %q", kind, KindChain, KindArgon2id)
+		return nil, fmt.Errorf("unknown puzzle %q: use %q, %q or a WebAssembly module", kind, KindChain, KindArgon2id)
 	}
 }
 

@@ -17,13 +17,18 @@ type Checker struct {
 	puzzle  puzzle.Puzzle
 }
 
-// NewChecker returns the checker of a sealed epoch.
+// NewChecker returns the checker of a sealed epoch whose puzzle is built in.
 func NewChecker(network []byte, e *pb.Epoch) (*Checker, error) {
 	p, err := puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost())
 	if err != nil {
 		return nil, err
 	}
-	return &Checker{network: network, seal: e.GetSeal(), puzzle: p}, nil
+	return CheckerOf(p, network, e), nil
+}
+
+// CheckerOf returns the checker of a sealed epoch, given the epoch's puzzle.
+func CheckerOf(p puzzle.Puzzle, network []byte, e *pb.Epoch) *Checker {
+	return &Checker{network: network, seal: e.GetSeal(), puzzle: p}
 }
 
 // Width returns how many samples cost no more together than one does alone.

@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
 )
 
 type initFlags struct {
@@ -91,14 +92,17 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost strin
 	if f.backup == "" {
 		params := protocol.DefaultParams()
 		rows, ignored, err := weights.ReadHostsFile(f.hosts)
-		if err := errors.Join(err, f.params.apply(params)); err != nil {
+		module, badParams := f.params.apply(cmd.Context(), params, load.From(nil))
+		if err := errors.Join(err, badParams); err != nil {
 			return nil, "", err
 		}
 		if !cmd.Flags().Changed("fee") {
 			params.Fee = protocol.DefaultFee(params)
 		}
 		printIgnored(cmd, f.hosts, ignored)
-		return operator.FromTable(rows, params), "", nil
+		start = operator.FromTable(rows, params)
+		start.Module = module
+		return start, "", nil
 	}
 	b, err := backup.Open(f.backup)
 	if err != nil {
@@ -111,7 +115,12 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost strin
 	}
 	lost = fmt.Sprintf("This is a new network. It starts from the end of epoch %d of %q, without any later verdict, payout or order.\n", b.Epoch, b.Network.GetName())
 	start = operator.Succeeding(last)
-	return start, lost, f.params.apply(start.Params)
+	kind := start.Params.GetPuzzle()
+	module, err := f.params.apply(cmd.Context(), start.Params, load.From(start.Module))
+	if start.Params.GetPuzzle() != kind {
+		start.Module = module
+	}
+	return start, lost, err
 }
 
 func foundInvited(ctx context.Context, layout setup.Layout, plan setup.Plan, keepers []string) (*setup.Dealt, error) {

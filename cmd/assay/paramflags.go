@@ -1,15 +1,19 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/proto"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
 )
 
 // milliseconds is a window of record time, as a flag.
@@ -37,8 +41,8 @@ func (m *milliseconds) Set(text string) error {
 func paramsAsFlags(p *pb.Params) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("params", pflag.ContinueOnError)
 	flags.SortFlags = false
-	flags.StringVar(&p.Puzzle, "puzzle", p.Puzzle, "sha256-chain or argon2id")
-	flags.Uint32Var(&p.Cost, "cost", p.Cost, "hashes a unit, or KiB a unit for argon2id")
+	flags.StringVar(&p.Puzzle, "puzzle", p.Puzzle, "sha256-chain, argon2id, or your own benchmark as FILE.wasm")
+	flags.Uint32Var(&p.Cost, "cost", p.Cost, "hashes a unit, KiB a unit for argon2id, or what a module is given as its cost")
 	flags.Uint64Var(&p.MinScore, "min-score", p.MinScore, "the least score that may be claimed")
 	flags.Uint32Var(&p.MaxClaims, "max-claims", p.MaxClaims, "the most claims in an epoch")
 	flags.Var((*milliseconds)(&p.WorkMs), "work", "the work phase")
@@ -69,19 +73,27 @@ func (c *paramChanges) given() (flags []*pflag.Flag) {
 	return slices.DeleteFunc(flags, func(f *pflag.Flag) bool { return !f.Changed })
 }
 
-// apply changes p, and checks the result.
-func (c *paramChanges) apply(p *pb.Params) error {
-	puzzle, fields := p.GetPuzzle(), paramsAsFlags(p)
+// apply changes p, and checks the result. If that changes the puzzle or the cost, it returns the module, if there is one.
+// The source has the module that p names beforehand.
+func (c *paramChanges) apply(ctx context.Context, p *pb.Params, source load.Source) (module []byte, err error) {
+	was, fields := proto.CloneOf(p), paramsAsFlags(p)
 	for _, f := range c.given() {
 		if err := fields.Set(f.Name, f.Value.String()); err != nil {
-			return err
+			return nil, err
 		}
 	}
+	// A change that leaves the work as it is goes through even if the module has turned out broken.
+	if p.GetPuzzle() == was.GetPuzzle() && p.GetCost() == was.GetCost() {
+		return nil, protocol.CheckParams(p)
+	}
+	if module, err = chooseModule(ctx, p, source); err != nil {
+		return nil, fmt.Errorf("--puzzle: %w", err)
+	}
 	if err := protocol.CheckParams(p); err != nil {
-		return err
+		return nil, err
 	}
-	if p.GetPuzzle() != puzzle && (!fields.Changed("cost") || !fields.Changed("min-score")) {
-		return errors.New("another puzzle has units of another size: give --cost and --min-score too")
+	if p.GetPuzzle() != was.GetPuzzle() && (!fields.Changed("cost") || !fields.Changed("min-score")) {
+		return nil, errors.New("another puzzle has units of another size: give --cost and --min-score too")
 	}
-	return nil
+	return module, tryModule(ctx, p, module)
 }

@@ -42,6 +42,7 @@ again under the new settings, and a sealed one has its windows shortened to them
 If the open epoch already has those settings, nothing changes, so it is safe to repeat.`,
 		Example: `  assay params
   assay params --cost 131072 --validation 5m
+  assay params --puzzle matmul.wasm --cost 64 --min-score 65536
   assay params --validation 10m --at-once`,
 		Args: cobra.NoArgs,
 	}
@@ -70,7 +71,7 @@ func (f *paramsFlags) show(cmd *cobra.Command) error {
 		return err
 	}
 	if f.dryRun {
-		if err := f.edit(cmd, operator.Operator{Client: c}, settings.GetNextParams()); err != nil {
+		if _, err := f.edit(cmd, operator.Operator{Client: c}, settings.GetNextParams()); err != nil {
 			return err
 		}
 		cmd.PrintErrln("This is a dry run: nothing was ordered.")
@@ -83,18 +84,23 @@ func (f *paramsFlags) change(cmd *cobra.Command, o operator.Operator, _ []string
 	if f.atOnce {
 		order = o.ChangeParamsAtOnce
 	}
-	settings, err := order(cmd.Context(), func(p *pb.Params) error { return f.edit(cmd, o, p) })
+	settings, err := order(cmd.Context(), func(p *pb.Params) ([]byte, error) { return f.edit(cmd, o, p) })
 	if err != nil {
 		return err
 	}
 	return f.print(cmd, settings)
 }
 
-// edit applies the changes to p, says what they would do, and refuses a harmful one.
-func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params) error {
-	if err := f.changes.apply(p); err != nil {
-		return err
+// edit applies the changes to p, says what they would do, and refuses a harmful one. It returns any module that the order must bring.
+func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params) ([]byte, error) {
+	module, err := f.changes.apply(cmd.Context(), p, o.Client.Module)
+	if err != nil {
+		return nil, err
 	}
+	return module, f.review(cmd, o, p)
+}
+
+func (f *paramsFlags) review(cmd *cobra.Command, o operator.Operator, p *pb.Params) error {
 	review, err := o.Review(cmd.Context(), p, f.atOnce)
 	if err != nil {
 		return err

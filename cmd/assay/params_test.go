@@ -17,13 +17,13 @@ func TestAChangeOfParamsKeepsOneThatOvertakesIt(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	overtaken := false
-	after, err := c.AsOperator().ChangeParams(t.Context(), func(p *pb.Params) error {
+	after, err := c.AsOperator().ChangeParams(t.Context(), func(p *pb.Params) ([]byte, error) {
 		if !overtaken {
 			overtaken = true
 			expectOn(t, c, paramsCommand(), 0, "", "--fee", "7")
 		}
 		p.BondFixed = 9
-		return nil
+		return nil, nil
 	})
 	if next := after.GetNextParams(); err != nil || next.GetFee() != 7 || next.GetBondFixed() != 9 {
 		t.Errorf("the next epoch has %v (%v)", next, err)

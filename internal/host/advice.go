@@ -20,6 +20,7 @@ const (
 		"To keep up, " + adviceSlow
 	adviceTwin = "Two machines with one key earn as one. Stop the other, or give it its own key. " +
 		"If you run no other, the key is stolen: move to a new one."
+	adviceModule  = "The fault is the module's, and the bond is safe. Tell the market's operator, who can order another puzzle."
 	adviceUpgrade = "Install the release that the market's operator names, and start it on the same folder. " +
 		"Until then the host neither claims nor votes, and its bond is safe."
 	adviceKeepersUpgrade = "Tell the market's operator, or run the keepers' release. " +

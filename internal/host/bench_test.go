@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -81,8 +82,8 @@ func BenchmarkSelfCheck(b *testing.B) {
 	picks := puzzle.Pick(opening.GetSealId(), own.Public(), puzzle.Samples)
 	for _, cores := range []int{1, 2, 8} {
 		b.Run(fmt.Sprint("cores=", cores), func(b *testing.B) {
-			h := New(Config{Network: own.Network, Key: own.Key, Pool: NewPool(cores)})
-			c := newClaimant(&term{host: h, epoch: sealed})
+			h := New(Config{Network: own.Network, Key: own.Key, Pool: NewPool(cores), API: new(client.Client)})
+			c := &claimant{term: &term{host: h, epoch: sealed}}
 			for b.Loop() {
 				if err := c.checkOwn(b.Context(), sealed, &picks, opening.GetOutputs()); err != nil {
 					b.Fatal(err)

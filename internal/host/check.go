@@ -50,7 +50,7 @@ func (r *round) startWorker(core *lease) {
 // checkAll checks tasks until the queue is empty or the round ends.
 func (r *round) checkAll(core *lease) {
 	w := idleWorkers.Get().(*worker)
-	size := int(min(batchUnits(r.params().GetCost()), maxStepSamples))
+	size := r.stepSamples
 	// The core comes first, so that the tasks are the most urgent ones by then.
 	for core.hold(r.ctx) == nil {
 		if !r.fill(w, size) {

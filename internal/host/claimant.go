@@ -19,8 +19,9 @@ const (
 // claimant makes, raises and opens the host's claim of one term.
 type claimant struct {
 	*term
-	work   work
-	worked bool
+	work     work
+	worked   bool
+	failures failures
 	// least is the lowest score that the host claims.
 	least uint64
 	// restoring yields the outputs that an earlier process saved. It is nil once it has, or if none are sought.
@@ -32,21 +33,29 @@ type claimant struct {
 	posts
 }
 
-func newClaimant(t *term) *claimant {
+// claim does the term's work once the puzzle is loaded, unless the term ends first.
+func (t *term) claim(working context.Context) {
 	config, params := t.host.config, t.params()
-	p, job := t.puzzleOf(t.epoch)
-	return &claimant{
+	p, job, err := t.puzzleOf(t.ctx, t.epoch)
+	if err != nil {
+		return
+	}
+	c := &claimant{
 		term:  t,
 		work:  work{pool: config.Pool, puzzle: p, cost: params.GetCost(), job: job},
 		least: leastClaim(params, *config.MaxLoss), savedAt: time.Now(),
 	}
+	c.run(working)
 }
 
-// puzzleOf returns the puzzle and the job of the host's own claim in an epoch.
-func (t *term) puzzleOf(e *pb.Epoch) (puzzle.Puzzle, puzzle.Job) {
-	p, _ := puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost()) // the settings have been checked
+// puzzleOf returns the puzzle and the job of the host's own claim in an epoch. It fails only if ctx ends.
+func (t *term) puzzleOf(ctx context.Context, e *pb.Epoch) (puzzle.Puzzle, puzzle.Job, error) {
+	p, err := t.host.loadPuzzle(ctx, e.GetParams())
+	if err != nil {
+		return nil, puzzle.Job{}, err
+	}
 	job := puzzle.NewJob(t.host.config.Network, e.GetNumber(), e.GetChallenge(), t.host.signer.Public())
-	return t.plan.work(p), job
+	return t.plan.work(p), job, nil
 }
 
 // run works until working ends, and then opens whatever claim was sealed.
@@ -88,16 +97,21 @@ func (c *claimant) goal(v *view) uint64 {
 	if c.plan.Target < c.least || v.rulesDiffer || c.staysOut(v) {
 		return 0
 	}
+	limit := c.plan.Target
+	if c.failures.hopeless() {
+		limit = min(limit, c.failures.claimable)
+	}
 	// Without funds it still tries the least: the refusal tells the operator what is missing.
-	return min(c.plan.Target, max(affordable(c.params(), funds(v.standing.GetAccount())), c.least))
+	return min(limit, max(affordable(c.params(), funds(v.standing.GetAccount())), c.least))
 }
 
 // advance takes the work phase one step on: it posts, works or waits. Work goes
 // on past the published time, until the seal is seen, as an outage may move it.
 func (c *claimant) advance(ctx context.Context, v *view) {
 	c.noteScore(v)
+	claimable := c.claimable()
 	goal := c.goal(v)
-	score := min(c.work.units(), goal)
+	score := min(claimable, goal)
 	now := v.clock.now()
 	next, early := c.nextPost(v)
 	// A post is made early if one more chunk of work would make it late.

@@ -24,6 +24,7 @@ type API interface {
 	PostGoodbye(context.Context, *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error)
 	GetBriefs(context.Context, *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error)
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.GetProgressResponse, error)
+	Module(ctx context.Context, kind string) ([]byte, error)
 }
 
 // Config describes one host. Network, Seals, Key, API and Plan are required.
@@ -48,8 +49,8 @@ type Config struct {
 	// Log defaults to none.
 	Log *slog.Logger
 
-	// newChecker is vote.NewChecker, except where a test plays a slow or faulty machine.
-	newChecker func(network []byte, sealed *pb.Epoch) (checker, error)
+	// newChecker is vote.CheckerOf, except where a test plays a slow or faulty machine.
+	newChecker func(p puzzle.Puzzle, network []byte, sealed *pb.Epoch) checker
 }
 
 func (c *Config) setDefaults() {
@@ -63,7 +64,9 @@ func (c *Config) setDefaults() {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
 	if c.newChecker == nil {
-		c.newChecker = func(network []byte, sealed *pb.Epoch) (checker, error) { return vote.NewChecker(network, sealed) }
+		c.newChecker = func(p puzzle.Puzzle, network []byte, sealed *pb.Epoch) checker {
+			return vote.CheckerOf(p, network, sealed)
+		}
 	}
 }
 

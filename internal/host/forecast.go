@@ -9,6 +9,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -21,8 +22,8 @@ type Pace struct {
 }
 
 // MeasurePace times the network's puzzle for about the given time.
-func MeasurePace(ctx context.Context, params *pb.Params, pool *Pool, length time.Duration) (Pace, error) {
-	p, err := puzzle.New(params.GetPuzzle(), params.GetCost())
+func MeasurePace(ctx context.Context, params *pb.Params, source load.Source, pool *Pool, length time.Duration) (Pace, error) {
+	p, err := load.Puzzle(ctx, params, source)
 	if err != nil {
 		return Pace{}, err
 	}

@@ -40,6 +40,8 @@ type Host struct {
 	twinEpoch atomic.Uint64
 	// resumed is set once a claim has looked for what an earlier process left.
 	resumed atomic.Bool
+	// fetchingAhead is set while a module is fetched before any epoch needs it.
+	fetchingAhead atomic.Bool
 
 	// mu orders changes of view and term.
 	mu      sync.Mutex
@@ -124,6 +126,7 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
 	}
 	h.update(func(old *view) *view { return old.next(response) })
+	h.fetchAhead(response.GetNextPuzzle())
 	return ctx.Err()
 }
 

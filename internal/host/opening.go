@@ -32,6 +32,9 @@ func (c *claimant) open() {
 	case err == nil:
 		c.opened.Store(true)
 	case c.view() == nil:
+	case errors.Is(err, errFailedSample):
+		c.givenUp.Store(true)
+		c.log.Error("the claim cannot be opened", "why", err, "advice", adviceModule)
 	case pb.ReasonOf(err) != pb.Reason_REASON_UNSPECIFIED:
 		c.givenUp.Store(true)
 		c.reportRefusal("open the claim", err)
@@ -42,7 +45,10 @@ func (c *claimant) open() {
 	}
 }
 
-var errResealed = errors.New("the epoch has another seal")
+var (
+	errResealed     = errors.New("the epoch has another seal")
+	errFailedSample = errors.New("the module failed on a sampled unit")
+)
 
 // openUnder opens the claim under a view's seal, unless that has been done.
 func (c *claimant) openUnder(v *view) error {
@@ -98,6 +104,8 @@ func (c *claimant) awaitSeal() *view {
 func (c *claimant) explainNoClaim(sealed *view) {
 	switch {
 	case sealed.standing.GetScore() > 0:
+	case c.failures.hopeless() && c.score.Load() == 0:
+		c.log.Error("no claim is made, as the module fails on too many units", "advice", adviceModule)
 	case c.score.Load() > 0:
 		c.log.Warn("the claim gave way to larger bonds at the seal",
 			"advice", "Nothing is lost but this epoch's reward. A higher score keeps a place.")
@@ -116,6 +124,9 @@ func (c *claimant) prepareOpening(v *view) (*pb.Opening, error) {
 	signer, sealID := c.host.signer, v.epoch.GetSeal().GetId()
 	picks := puzzle.Pick(sealID, signer.Public(), tree.Score())
 	outputs, proof := tree.Open(picks)
+	if protocol.CheckSamples(v.epoch, outputs) != nil {
+		return nil, errFailedSample
+	}
 	opening := signer.Opening(&pb.Opening{
 		Epoch: v.epoch.GetNumber(), SealId: sealID, Score: tree.Score(), Root: tree.Root(),
 		Outputs: outputs, Proof: proof,

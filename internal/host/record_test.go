@@ -202,6 +202,11 @@ func (r *record) GetBriefs(ctx context.Context, q *pb.GetBriefsRequest) (respons
 	return response, cmp.Or(err, refusal)
 }
 
+func (r *record) Module(_ context.Context, kind string) (module []byte, _ error) {
+	r.read(func() { module = r.net.View().Module(kind) })
+	return module, nil
+}
+
 func (r *record) GetProgress(context.Context, *pb.GetProgressRequest) (response *pb.GetProgressResponse, err error) {
 	r.read(func() { response, err = r.net.View().Progress() })
 	return response, err

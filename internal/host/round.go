@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -34,6 +35,8 @@ type round struct {
 	rules   *vote.Round
 	key     vote.Key
 	checker checker
+	// stepSamples is how many samples a worker computes at a time.
+	stepSamples int
 
 	// refusedBefore is set once a ballot was refused for its briefs, and damageIsWide once both halves of one were.
 	refusedBefore, damageIsWide atomic.Bool
@@ -82,7 +85,12 @@ func (r *round) draw() []duty {
 		return nil
 	}
 	r.key = r.rules.Key(r.host.signer.Public())
-	r.checker, _ = r.host.config.newChecker(r.host.config.Network, r.sealed) // the settings have been checked
+	p, err := r.host.loadPuzzle(r.ctx, r.sealed.GetParams())
+	if err != nil {
+		return nil // the round has ended
+	}
+	r.checker = r.host.config.newChecker(p, r.host.config.Network, r.sealed)
+	r.stepSamples = int(min(batchUnits(uint32(puzzle.Effort(p))), maxStepSamples))
 	places := r.rules.Places(committee.Seat{Offset: r.seat.GetOffset(), Weight: r.seat.GetWeight()}, nil)
 	duties := make([]duty, 0, min(len(places), int(r.sealed.GetSeal().GetClaims())))
 	for first, end := 0, 1; end <= len(places); end++ {

@@ -26,7 +26,10 @@ type ownSamples struct {
 // burn the bond, and not opening costs only the epoch's fee and reward. The puzzle and the
 // job come from the sealed epoch, in case the copies that the work used were damaged.
 func (c *claimant) checkOwn(ctx context.Context, sealed *pb.Epoch, picks *puzzle.Picks, opened []byte) error {
-	p, job := c.puzzleOf(sealed)
+	p, job, err := c.puzzleOf(ctx, sealed)
+	if err != nil {
+		return err
+	}
 	s := ownSamples{puzzle: p, job: job, picks: picks, opened: opened}
 	// Each core takes whole batches, since part of one costs as much.
 	const batches = puzzle.Samples / puzzle.Lanes
@@ -38,7 +41,7 @@ func (c *claimant) checkOwn(ctx context.Context, sealed *pb.Epoch, picks *puzzle
 	for i := 1; i < cores; i++ {
 		group.Go(func() error { return share(i) })
 	}
-	err := share(0)
+	err = share(0)
 	return cmp.Or(group.Wait(), err)
 }
 

@@ -48,11 +48,14 @@ func newTerm(h *Host, v *view, previous *term) *term {
 		t.log = h.log.With("epoch", v.epoch.GetNumber())
 		t.plan = h.config.Plan(v.epoch.GetNumber())
 	}
+	if len(v.epoch.GetChallenge()) == 0 {
+		h.fetchAhead(v.epoch.GetParams().GetPuzzle())
+	}
 	if t.plan.Counters != nil {
 		t.counters = t.plan.Counters
 	}
 	if t.plan.Target > 0 {
-		h.running.Go(func() { newClaimant(t).run(working) })
+		h.running.Go(func() { t.claim(working) })
 	}
 	return t
 }

@@ -26,7 +26,7 @@ func TestNoOtherKeyRunsAnOperatorsCommand(t *testing.T) {
 		for _, err := range []error{
 			failure(o.Transfer(ctx, "credit", rows, false)),
 			failure(o.Transfer(ctx, "debit", rows, true)),
-			failure(o.ChangeParams(ctx, func(p *pb.Params) error { p.Fee++; return nil })),
+			failure(o.ChangeParams(ctx, func(p *pb.Params) ([]byte, error) { p.Fee++; return nil, nil })),
 			failure(o.Hold(ctx, 0)),
 			o.Release(ctx),
 			failure(o.Renew(ctx, c.Authority)),

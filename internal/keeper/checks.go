@@ -26,10 +26,7 @@ func (k *Keeper) runChecks(ctx context.Context) error {
 	for ctx.Err() == nil {
 		busy <- struct{}{}
 		applied := k.latest.OnEntry.Wait()
-		job, wait, err := k.core.NextJob(k.health.Moment())
-		if err != nil {
-			return cmp.Or(workers.Wait(), err)
-		}
+		job, wait := k.core.NextJob(k.health.Moment())
 		if job != nil {
 			workers.Go(func() error {
 				k.runJob(ctx, job)

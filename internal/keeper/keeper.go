@@ -221,7 +221,7 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	k.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
-		k.replica.Run, k.propose, k.runChecks, k.archiveSettled, k.proofs.Run, k.gatherProofs, k.prover.Run,
+		k.replica.Run, k.propose, k.runChecks, k.watchModule, k.archiveSettled, k.proofs.Run, k.gatherProofs, k.prover.Run,
 		k.intake.Run, k.members.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },

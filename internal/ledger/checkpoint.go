@@ -14,6 +14,7 @@ import (
 // Genesis returns the checkpoint that a new network starts from. Of each account it takes
 // the key, name, weight and balance, and it locks the bond for the weight as far as the
 // balance reaches. Reward that rules 2 had left unpaid is added to the balance.
+// If the params name a module, the caller adds it to the checkpoint.
 func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64) (*pb.Checkpoint, error) {
 	c := &pb.Checkpoint{Version: protocol.Version, Epoch: 1, Params: params, Roster: roster, HoldEpoch: holdEpoch, Totals: new(pb.Totals)}
 	for _, from := range accounts {
@@ -45,7 +46,7 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.
 	return &pb.Checkpoint{
 		Version: protocol.Version3, Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
-		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin,
+		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule,
 		FactCount: l.nextFact(), FactsHash: l.factsHash,
 		Orders: slices.DeleteFunc(l.orders, func(o *pb.PastOrder) bool { return orderExpired(o.GetEpoch(), next) }),
 	}

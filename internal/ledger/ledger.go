@@ -7,6 +7,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -58,7 +59,7 @@ type Applied struct {
 // New returns the ledger at a checkpoint.
 func New(network *pb.Network, from *pb.Checkpoint, combine Combine) (*Ledger, error) {
 	l := &Ledger{state: state{network: protocol.NetworkID(network)}, combine: combine}
-	err := checkCheckpoint(from)
+	err := cmp.Or(checkCheckpoint(from), protocol.CheckModule(from.GetParams().GetPuzzle(), from.GetModule()))
 	switch {
 	case err != nil:
 	case from.GetVersion() < protocol.Version3:

@@ -26,6 +26,9 @@ func (s *state) readOpening(o *pb.Opening) (*account, error) {
 	case len(o.GetOutputs()) != size:
 		return nil, malformed("an opening in epoch %d has %d bytes of outputs, not %d", o.GetEpoch(), size, len(o.GetOutputs()))
 	}
+	if err := protocol.CheckSamples(s.summary, o.GetOutputs()); err != nil {
+		return nil, err
+	}
 	return a, nil
 }
 

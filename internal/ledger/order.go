@@ -27,6 +27,8 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 		return nil, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the order was signed over %d epochs ago", protocol.OrderEpochs)
 	case len(o.GetReplacesParams()) > 0 && !bytes.Equal(o.GetReplacesParams(), protocol.ParamsHash(s.nextParams)):
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the settings have changed since this order was made from them; make it again")
+	case s.lacksModule(o):
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the order changes the puzzle to %s, so it must bring that module", o.GetParams().GetPuzzle())
 	case refusal != nil:
 		return nil, refusal
 	}
@@ -38,7 +40,7 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.ordersByID.add(o.GetId(), past)
 	l.transfer(o.GetId(), o.GetTransfers())
 	if o.GetParams() != nil {
-		l.nextParams = o.GetParams()
+		l.setNextParams(o)
 	}
 	if o.HoldEpoch != nil {
 		l.hold(o.GetHoldEpoch())

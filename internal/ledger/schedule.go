@@ -54,6 +54,7 @@ func (l *Ledger) applyAtOnce(p *pb.Params) {
 		return
 	}
 	l.setParams(p)
+	l.module = l.nextModule
 	l.summary.DueAt = 0
 	if l.phase() == pb.Phase_PHASE_WORK {
 		l.restartWork()

@@ -109,6 +109,9 @@ func checkOrderShape(o *pb.Order) error {
 			return err
 		}
 	}
+	if err := checkOrderedModule(o); err != nil {
+		return err
+	}
 	if o.GetParams() != nil {
 		return protocol.CheckParams(o.GetParams())
 	}

@@ -23,6 +23,8 @@ type state struct {
 	totals     totals
 	bank       *bank
 	ordersByID *lookup[string, *pb.PastOrder]
+	// module and nextModule are those that the open and the next epoch's params name, if any.
+	module, nextModule []byte
 
 	// summary holds the open epoch's phase, times and counts, in the form that is published.
 	summary       *pb.Epoch
@@ -49,6 +51,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	}
 	l.index, l.now, l.factsHash = from.GetIndex(), from.GetStamp(), from.GetFactsHash()
 	l.roster, l.nextParams = from.GetRoster(), from.GetParams()
+	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.summary = &pb.Epoch{
 		Number: from.GetEpoch(), Rules: protocol.Version3, FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
 		DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),

@@ -23,7 +23,9 @@ const keyWriters = 64
 
 // Start is the state that a new network starts from.
 type Start struct {
-	Params   *pb.Params
+	Params *pb.Params
+	// Module is the one that Params names, if any.
+	Module   []byte
 	Accounts []*pb.Account
 	orders   []*pb.PastOrder
 	// MadeKeys counts the hosts that had no key, Funded those that had no
@@ -52,7 +54,7 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 // settings, and the IDs of its orders, so that none is carried out twice.
 // What rules 2 had left unpaid is paid, as in an upgrade.
 func Succeeding(last *pb.Checkpoint) *Start {
-	s := &Start{Params: last.GetParams()}
+	s := &Start{Params: last.GetParams(), Module: last.GetModule()}
 	if last.GetVersion() < protocol.Version2 {
 		// As in an upgrade: under rules 2 an unopened fake loses only its fee.
 		s.Params.Fee = max(s.Params.GetFee(), protocol.DefaultFee(s.Params))
@@ -91,7 +93,7 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesis.Orders = s.orders
+	genesis.Orders, genesis.Module = s.orders, s.Module
 	return genesis, nil
 }
 

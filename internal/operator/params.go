@@ -12,8 +12,8 @@ import (
 // paramsTries is how often a change is made before other changes are left to win.
 const paramsTries = 8
 
-// An Edit changes settings in place, or refuses to.
-type Edit = func(*pb.Params) error
+// An Edit changes settings in place, or refuses to. If it changes their puzzle to a module, it returns the module.
+type Edit = func(*pb.Params) (module []byte, _ error)
 
 // ChangeParams edits the settings that the next epoch has so far, so that two
 // changes in one epoch add up. If another order changes them meanwhile, edit is
@@ -35,10 +35,11 @@ func (o Operator) changeParams(ctx context.Context, edit Edit, atOnce bool) (*pb
 			return nil, err
 		}
 		params := proto.CloneOf(now.GetNextParams())
-		if err := edit(params); err != nil {
+		module, err := edit(params)
+		if err != nil {
 			return nil, err
 		}
-		order := &pb.Order{Params: params, ReplacesParams: protocol.ParamsHash(now.GetNextParams()), AtOnce: atOnce}
+		order := &pb.Order{Params: params, Module: module, ReplacesParams: protocol.ParamsHash(now.GetNextParams()), AtOnce: atOnce}
 		_, err = o.give(ctx, now, order)
 		if err == nil {
 			return o.settings(ctx)

@@ -55,8 +55,9 @@ type Relay struct {
 	keepers atomic.Pointer[[]*uplink]
 	// lanes take the questions that any keeper can answer.
 	lanes *lanes
-	// exporter calls the keepers for exports, which are too large for batches.
+	// exporter calls the keepers for exports and modules, which are too large for batches.
 	exporter *client.Client
+	modules  modules
 
 	state                  atomic.Pointer[state]
 	revised, marked, facts signal

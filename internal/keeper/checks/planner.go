@@ -5,12 +5,14 @@ package checks
 
 import (
 	"bytes"
+	"context"
 	"sync"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -21,6 +23,9 @@ const (
 	surveyGapAClaim = time.Microsecond
 	// Only one survey in this many takes in the claims for which another keeper is ranked first.
 	surveysARound = 8
+	// A keeper that cannot compile the module rules on nothing, and tries again after this. It goes on
+	// keeping the log, so that the operator can order another puzzle.
+	loadRetry = time.Second
 )
 
 // Config is what a Planner needs.
@@ -101,43 +106,47 @@ type claim struct {
 
 // Next returns the most urgent job that is this keeper's to do now. If there is none, it says
 // how long to wait before asking again. A wait of 0 means until the next entry is applied.
-func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Duration, err error) {
+func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	inRoster := protocol.FindKeeper(view.Roster().GetKeepers(), p.config.Keeper) != nil
 	if !inRoster || view.Upgrading() || view.Phase() < pb.Phase_PHASE_VALIDATION {
 		p.epoch = nil
-		return nil, 0, nil
+		return nil, 0
 	}
 	if p.epoch == nil || !bytes.Equal(p.epoch.sealID, view.Summary().GetSeal().GetId()) {
-		if p.epoch, err = p.newEpoch(view, now.Now); err != nil {
-			return nil, 0, err
-		}
+		p.epoch = p.newEpoch(view, now.Now)
 	}
 	e := p.epoch
+	if e == nil {
+		return nil, loadRetry
+	}
 	if now.Behind {
 		e.lastBehind = now.Now
 	}
 	if e.idleAt == view.Index() {
-		return nil, 0, nil
+		return nil, 0
 	}
 	if now.Now >= e.nextSurvey {
 		p.survey(view, now)
 		p.callSecondCommittees(view, now)
 		e.nextSurvey = now.Now + leastSurveyGap + time.Duration(len(e.pending))*surveyGapAClaim
 	}
-	return p.takeJob(view, now.Now), e.nextSurvey - now.Now, nil
+	return p.takeJob(view, now.Now), e.nextSurvey - now.Now
 }
 
-func (p *Planner) newEpoch(view *ledger.View, now time.Duration) (*epoch, error) {
-	checker, err := vote.NewChecker(p.config.Network, view.Summary())
+// newEpoch returns nil if the epoch's module cannot be compiled. The keeper's own trial of the module reports that.
+func (p *Planner) newEpoch(view *ledger.View, now time.Duration) *epoch {
+	params := view.Summary().GetParams()
+	work, err := load.Puzzle(context.Background(), params, load.From(view.Module(params.GetPuzzle())))
 	if err != nil {
-		return nil, err
+		return nil
 	}
+	checker := vote.CheckerOf(work, p.config.Network, view.Summary())
 	seal := view.Summary().GetSeal()
 	e := &epoch{sealID: seal.GetId(), checker: checker, seedSeen: now, claims: make([]claim, seal.GetClaims())}
 	for index := range seal.GetClaims() {
 		e.pending = append(e.pending, index)
 	}
-	return e, nil
+	return e
 }

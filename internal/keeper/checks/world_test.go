@@ -140,11 +140,7 @@ func (w *world) next(k *keeper) (*Job, time.Duration) {
 			moment.Live = append(moment.Live, other.config.Keeper)
 		}
 	}
-	job, wait, err := k.Next(w.Open(), moment)
-	if err != nil {
-		w.t.Fatal(err)
-	}
-	return job, wait
+	return k.Next(w.Open(), moment)
 }
 
 func (w *world) work(k *keeper) {

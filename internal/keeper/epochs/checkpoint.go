@@ -27,6 +27,8 @@ const (
 	recordLayout = 2
 	// fileRows is how many rows take as long to read as one more file does to open.
 	fileRows = 64
+	// A module counts as one row for each rowBytes of it.
+	rowBytes = 64
 )
 
 // newEnding returns what turns one checkpoint into the next.
@@ -35,6 +37,9 @@ func newEnding(before, after *pb.Checkpoint) *Ending {
 	accountKey := func(a *pb.Account) string { return string(a.GetKey()) }
 	ending.Accounts, ending.After.Accounts = split(before.GetAccounts(), after.GetAccounts(), accountKey)
 	ending.Orders, ending.After.Orders = split(before.GetOrders(), after.GetOrders(), (*pb.PastOrder).GetId)
+	if samePuzzle(before, after) {
+		ending.After.Module = nil
+	}
 	ending.ReplayRows = fileRows + rows(ending.GetAfter())
 	return ending
 }
@@ -45,10 +50,19 @@ func (x *Ending) apply(before *pb.Checkpoint) (*pb.Checkpoint, error) {
 	var accountsErr, ordersErr error
 	after.Accounts, accountsErr = join(before.GetAccounts(), x.GetAccounts(), after.GetAccounts())
 	after.Orders, ordersErr = join(before.GetOrders(), x.GetOrders(), after.GetOrders())
+	if samePuzzle(before, after) {
+		after.Module = before.GetModule()
+	}
 	return after, errors.Join(accountsErr, ordersErr)
 }
 
-func rows(c *pb.Checkpoint) uint64 { return uint64(len(c.GetAccounts()) + len(c.GetOrders())) }
+func samePuzzle(a, b *pb.Checkpoint) bool {
+	return a.GetParams().GetPuzzle() == b.GetParams().GetPuzzle()
+}
+
+func rows(c *pb.Checkpoint) uint64 {
+	return uint64(len(c.GetAccounts()) + len(c.GetOrders()) + len(c.GetModule())/rowBytes)
+}
 
 // shallowCopy returns a checkpoint that shares the other's lists and messages.
 func shallowCopy(c *pb.Checkpoint) *pb.Checkpoint {

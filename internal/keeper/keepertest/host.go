@@ -8,6 +8,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -23,13 +24,17 @@ type Host struct {
 	tree    *puzzle.Tree
 }
 
+func (c *Cluster) puzzleOf(e *pb.Epoch) puzzle.Puzzle {
+	work, err := load.Puzzle(c.t.Context(), e.GetParams(), c.Client.Module)
+	c.must(err)
+	return work
+}
+
 // Claim does the work for an epoch in its work phase, and claims it.
 func (h *Host) Claim(e *pb.Epoch) *pb.PostClaimRequest {
-	work, err := puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost())
-	h.cluster.must(err)
 	outputs := make([]byte, Score*puzzle.OutputSize)
 	job := puzzle.NewJob(h.Network, e.GetNumber(), e.GetChallenge(), h.Public())
-	h.cluster.must(puzzle.Work(h.cluster.t.Context(), work, job, 0, outputs))
+	h.cluster.must(puzzle.Work(h.cluster.t.Context(), h.cluster.puzzleOf(e), job, 0, outputs))
 	h.tree = protocol.Layout(e).NewTree(puzzle.NewSalt(h.Network, e.GetNumber(), h.Public()), outputs)
 	return &pb.PostClaimRequest{Claim: h.Signer.Claim(&pb.Claim{Epoch: e.GetNumber(), Challenge: e.GetChallenge(), Score: Score, Root: h.tree.Root()})}
 }
@@ -94,8 +99,7 @@ func (h *Host) briefs(keeper *client.Client, e *pb.Epoch, places []committee.Pla
 }
 
 func (h *Host) votes(e *pb.Epoch, round *vote.Round, places []committee.Place, briefs map[uint32]vote.Brief) (votes []byte) {
-	checker, err := vote.NewChecker(h.Network, e)
-	h.cluster.must(err)
+	checker := vote.CheckerOf(h.cluster.puzzleOf(e), h.Network, e)
 	var tagger vote.Tagger
 	key := round.Key(h.Public())
 	for _, p := range places {

@@ -27,6 +27,7 @@ type Metrics struct {
 	Prefixed prometheus.Registerer
 
 	Reruns, ProposalErrors, DamagedShares prometheus.Counter
+	ModuleFails                           prometheus.Gauge
 	epochCollector
 }
 
@@ -54,6 +55,7 @@ func New() *Metrics {
 		Reruns:         with.NewCounter(counter("reruns_total", "Rulings that this keeper worked out.")),
 		ProposalErrors: with.NewCounter(counter("proposal_errors_total", "Failed tries to propose.")),
 		DamagedShares:  with.NewCounter(counter("damaged_shares_total", "Its partial signatures that did not verify.")),
+		ModuleFails:    with.NewGauge(prometheus.GaugeOpts{Name: "module_fails", Help: "1 if the open epoch's module failed when it was tried here."}),
 	}
 }
 

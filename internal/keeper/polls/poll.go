@@ -71,6 +71,9 @@ func (s *Service) Watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchRespon
 	if view.Roster().GetGeneration() != r.GetKnownGeneration() {
 		answer.Roster = view.Roster()
 	}
+	if next := view.NextParams().GetPuzzle(); next != view.Summary().GetParams().GetPuzzle() {
+		answer.NextPuzzle = next
+	}
 	return answer
 }
 

@@ -112,6 +112,9 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 	verified, failures := s.verifier.VerifyAll(commands)
 	for i, ticket := range worthy {
 		p := ticket.Item
+		if failures[i] == nil && p.result.Changes {
+			failures[i] = checkModule(p.command.GetOrder())
+		}
 		switch {
 		case failures[i] != nil:
 			p.result = ledger.Result{Err: failures[i]}

@@ -182,10 +182,7 @@ func (p *process) propose(data []byte) error {
 
 // check starts the keeper's next job, if it has one.
 func (p *process) check(now core.Moment) {
-	job, _, err := p.core.NextJob(now)
-	if err != nil {
-		p.halt(err)
-	}
+	job, _ := p.core.NextJob(now)
 	if job == nil {
 		return
 	}

@@ -28,11 +28,9 @@ func (n *Net) NewHost(name string) *Host {
 // Work returns outputs for a score in the open epoch, of which only the first `done` are real.
 func (h *Host) Work(score, done uint64) []byte {
 	e := h.net.Open().Summary()
-	work, err := puzzle.New(e.GetParams().GetPuzzle(), e.GetParams().GetCost())
-	h.net.must(err)
 	outputs := make([]byte, score*puzzle.OutputSize)
 	job := puzzle.NewJob(h.Network, e.GetNumber(), e.GetChallenge(), h.Public())
-	h.net.must(puzzle.Work(context.Background(), work, job, 0, outputs[:done*puzzle.OutputSize]))
+	h.net.must(puzzle.Work(context.Background(), h.net.puzzle(), job, 0, outputs[:done*puzzle.OutputSize]))
 	return outputs
 }
 

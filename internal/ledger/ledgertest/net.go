@@ -3,6 +3,7 @@
 package ledgertest
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/load"
 )
 
 // Funds is each host's first balance.
@@ -25,6 +28,8 @@ type Config struct {
 	Keepers int
 	// Weights has one item a host. A host of weight 0 is funded, but is no validator.
 	Weights []uint64
+	// Module, if set, is the first puzzle.
+	Module []byte
 	// Tune changes the settings that Params returns.
 	Tune func(*pb.Params)
 }
@@ -90,6 +95,9 @@ func Roster(generation uint64, n int) *pb.Roster {
 func New(tb testing.TB, c Config) *Net {
 	tb.Helper()
 	params := Params()
+	if c.Module != nil {
+		params.Puzzle = puzzle.ModuleKind(c.Module)
+	}
 	if c.Tune != nil {
 		c.Tune(params)
 	}
@@ -106,6 +114,7 @@ func New(tb testing.TB, c Config) *Net {
 	var err error
 	n.Genesis, err = ledger.Genesis(params, roster, accounts, 0)
 	n.must(err)
+	n.Genesis.Module = c.Module
 	n.Start(c.Name)
 	return n
 }
@@ -144,6 +153,14 @@ func (n *Net) must(err error) {
 
 // Open returns the open epoch as it is now. Ask again after each entry.
 func (n *Net) Open() *ledger.View { return n.View() }
+
+// puzzle returns the open epoch's.
+func (n *Net) puzzle() puzzle.Puzzle {
+	params := n.Open().Summary().GetParams()
+	work, err := load.Puzzle(context.Background(), params, load.From(n.Open().Module(params.GetPuzzle())))
+	n.must(err)
+	return work
+}
 
 // Log applies one entry that holds the commands, unverified.
 func (n *Net) Log(commands ...*pb.Command) []ledger.Result {

@@ -24,10 +24,8 @@ type sealed struct {
 func (n *Net) fromSeal() *sealed {
 	e := n.Open().Summary()
 	if n.sealed == nil || !bytes.Equal(n.sealed.id, e.GetSeal().GetId()) {
-		checker, err := vote.NewChecker(n.Operator.Network, e)
-		n.must(err)
 		n.sealed = &sealed{
-			id: e.GetSeal().GetId(), checker: checker, right: map[uint32]*vote.Outputs{},
+			id: e.GetSeal().GetId(), checker: vote.CheckerOf(n.puzzle(), n.Operator.Network, e), right: map[uint32]*vote.Outputs{},
 			rounds: [2]*vote.Round{vote.NewRound(e, protocol.FirstRound), vote.NewRound(e, protocol.SecondRound)},
 		}
 	}

@@ -10,9 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -69,7 +71,7 @@ func (r *replay) checkRulings(ctx context.Context) error {
 		return nil
 	}
 	summary := r.settled.Summary()
-	work, err := puzzle.New(summary.GetParams().GetPuzzle(), summary.GetParams().GetCost())
+	work, err := load.Puzzle(ctx, summary.GetParams(), r.module)
 	if err != nil {
 		return err
 	}
@@ -93,6 +95,15 @@ func (r *replay) checkRulings(ctx context.Context) error {
 		return nil
 	}
 	return slices.MinFunc(reruns, func(a, b rerun) int { return cmp.Compare(a.refutedAt, b.refutedAt) }).refuted
+}
+
+// module returns the settled epoch's module, which its first checkpoint or one of its orders has brought.
+func (r *replay) module(_ context.Context, kind string) ([]byte, error) {
+	view, ok := r.settled.(*ledger.View)
+	if !ok {
+		return nil, discrepancy("it names a module, which rules 1 and 2 do not have")
+	}
+	return view.Module(kind), nil
 }
 
 // planReruns groups the rulings by claim. The rules count a ruling only on an opened claim.

@@ -294,7 +294,7 @@ func TestBrowserSaysWhatIsWrongAndOpensSettledEpochsWithoutAQuorum(t *testing.T)
 
 	// Shortening the window excuses the duties of epoch 2.
 	b.Open(b.Seal(b.Hosts...), b.Hosts...)
-	b.must(b.AsOperator().ChangeParamsAtOnce(t.Context(), func(p *pb.Params) error { p.ValidationMs /= 2; return nil }))
+	b.must(b.AsOperator().ChangeParamsAtOnce(t.Context(), func(p *pb.Params) ([]byte, error) { p.ValidationMs /= 2; return nil, nil }))
 	b.RunTo(3, pb.Phase_PHASE_WORK)
 	b.shows("#health", "duties are excused")
 

@@ -108,6 +108,11 @@ func (c Caller) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*pb.
 	return call[pb.ListHistoryResponse](ctx, c, api.RecordServiceListHistoryProcedure, r)
 }
 
+// GetModule is part of RecordService. It is too large to be a question, so a relay answers it from its own copy.
+func (c Caller) GetModule(ctx context.Context, r *pb.GetModuleRequest) (*pb.GetModuleResponse, error) {
+	return call[pb.GetModuleResponse](ctx, c, api.RecordServiceGetModuleProcedure, r)
+}
+
 // GetProof is part of ProofService.
 func (c Caller) GetProof(ctx context.Context, r *pb.GetProofRequest) (*pb.GetProofResponse, error) {
 	return call[pb.GetProofResponse](ctx, c, api.ProofServiceGetProofProcedure, r)

@@ -214,10 +214,12 @@ type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Record time when the answer was made.
-	Now           int64      `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
-	Standing      *Standing  `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
-	Roster        *Roster    `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
-	Relays        *RelayList `protobuf:"bytes,5,opt,name=relays,proto3" json:"relays,omitempty"`
+	Now      int64      `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	Standing *Standing  `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
+	Roster   *Roster    `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
+	Relays   *RelayList `protobuf:"bytes,5,opt,name=relays,proto3" json:"relays,omitempty"`
+	// The next epoch's puzzle, if it is not the open one's, so that a host can fetch its module ahead.
+	NextPuzzle    string `protobuf:"bytes,40,opt,name=next_puzzle,json=nextPuzzle,proto3" json:"next_puzzle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,13 @@ func (x *WatchResponse) GetRelays() *RelayList {
 		return x.Relays
 	}
 	return nil
+}
+
+func (x *WatchResponse) GetNextPuzzle() string {
+	if x != nil {
+		return x.NextPuzzle
+	}
+	return ""
 }
 
 type PostClaimRequest struct {
@@ -2257,6 +2266,96 @@ func (x *ListHistoryResponse) GetNextPageToken() string {
 	return ""
 }
 
+type GetModuleRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Params.puzzle.
+	Puzzle        string `protobuf:"bytes,1,opt,name=puzzle,proto3" json:"puzzle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetModuleRequest) Reset() {
+	*x = GetModuleRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetModuleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetModuleRequest) ProtoMessage() {}
+
+func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetModuleRequest.ProtoReflect.Descriptor instead.
+func (*GetModuleRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *GetModuleRequest) GetPuzzle() string {
+	if x != nil {
+		return x.Puzzle
+	}
+	return ""
+}
+
+// No keeper signs this answer. Check it against the hash in the name.
+type GetModuleResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Module        []byte                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetModuleResponse) Reset() {
+	*x = GetModuleResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetModuleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetModuleResponse) ProtoMessage() {}
+
+func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetModuleResponse.ProtoReflect.Descriptor instead.
+func (*GetModuleResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *GetModuleResponse) GetModule() []byte {
+	if x != nil {
+		return x.Module
+	}
+	return nil
+}
+
 type StreamFactsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The seq of the first fact wanted: one more than the last one seen.
@@ -2267,7 +2366,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2378,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2391,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -2311,7 +2410,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2422,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2435,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -2357,7 +2456,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2468,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2481,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -2410,7 +2509,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2521,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2534,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CheckpointPart) GetAccounts() []*Account {
@@ -2473,7 +2572,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2584,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2597,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -2648,7 +2747,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2759,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,13 +2823,15 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"claimIndex\x12\x16\n" +
 	"\x06opened\x18\x05 \x01(\bR\x06opened\x12\"\n" +
 	"\x04seat\x18\x06 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleaving\"\xcf\x01\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\"\xf0\x01\n" +
 	"\rWatchResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12.\n" +
 	"\bstanding\x18\x03 \x01(\v2\x12.assay.v1.StandingR\bstanding\x12(\n" +
 	"\x06roster\x18\x04 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12+\n" +
-	"\x06relays\x18\x05 \x01(\v2\x13.assay.v1.RelayListR\x06relays\"9\n" +
+	"\x06relays\x18\x05 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x1f\n" +
+	"\vnext_puzzle\x18( \x01(\tR\n" +
+	"nextPuzzle\"9\n" +
 	"\x10PostClaimRequest\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\"\x13\n" +
 	"\x11PostClaimResponse\"A\n" +
@@ -2865,7 +2966,11 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"i\n" +
 	"\x13ListHistoryResponse\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.assay.v1.HostRecordR\x05hosts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\",\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"*\n" +
+	"\x10GetModuleRequest\x12\x16\n" +
+	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\"+\n" +
+	"\x11GetModuleResponse\x12\x16\n" +
+	"\x06module\x18\x01 \x01(\fR\x06module\",\n" +
 	"\x12StreamFactsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\";\n" +
 	"\x13StreamFactsResponse\x12$\n" +
@@ -2895,7 +3000,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\vPostGoodbye\x12\x1c.assay.v1.PostGoodbyeRequest\x1a\x1d.assay.v1.PostGoodbyeResponse\x12D\n" +
 	"\tPostOrder\x12\x1a.assay.v1.PostOrderRequest\x1a\x1b.assay.v1.PostOrderResponse\x12D\n" +
 	"\tGetBriefs\x12\x1a.assay.v1.GetBriefsRequest\x1a\x1b.assay.v1.GetBriefsResponse\x12J\n" +
-	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\xd1\x06\n" +
+	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\x9c\a\n" +
 	"\rRecordService\x12I\n" +
 	"\tGetStatus\x12\x1a.assay.v1.GetStatusRequest\x1a\x1b.assay.v1.GetStatusResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bGetEpoch\x12\x19.assay.v1.GetEpochRequest\x1a\x1a.assay.v1.GetEpochResponse\"\x03\x90\x02\x01\x12L\n" +
@@ -2907,7 +3012,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\fGetCommittee\x12\x1d.assay.v1.GetCommitteeRequest\x1a\x1e.assay.v1.GetCommitteeResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aGetHost\x12\x18.assay.v1.GetHostRequest\x1a\x19.assay.v1.GetHostResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\tListHosts\x12\x1a.assay.v1.ListHostsRequest\x1a\x1b.assay.v1.ListHostsResponse\"\x03\x90\x02\x01\x12O\n" +
-	"\vListHistory\x12\x1c.assay.v1.ListHistoryRequest\x1a\x1d.assay.v1.ListHistoryResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\vListHistory\x12\x1c.assay.v1.ListHistoryRequest\x1a\x1d.assay.v1.ListHistoryResponse\"\x03\x90\x02\x01\x12I\n" +
+	"\tGetModule\x12\x1a.assay.v1.GetModuleRequest\x1a\x1b.assay.v1.GetModuleResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\vStreamFacts\x12\x1c.assay.v1.StreamFactsRequest\x1a\x1d.assay.v1.StreamFactsResponse0\x01\x12=\n" +
 	"\x06Export\x12\x17.assay.v1.ExportRequest\x1a\x18.assay.v1.ExportResponse0\x012H\n" +
 	"\fAdminService\x128\n" +
@@ -2925,7 +3031,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),         // 0: assay.v1.WatchRequest
 	(*Standing)(nil),             // 1: assay.v1.Standing
@@ -2966,70 +3072,72 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*ListHostsResponse)(nil),    // 36: assay.v1.ListHostsResponse
 	(*ListHistoryRequest)(nil),   // 37: assay.v1.ListHistoryRequest
 	(*ListHistoryResponse)(nil),  // 38: assay.v1.ListHistoryResponse
-	(*StreamFactsRequest)(nil),   // 39: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),  // 40: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),        // 41: assay.v1.ExportRequest
-	(*CheckpointPart)(nil),       // 42: assay.v1.CheckpointPart
-	(*ExportResponse)(nil),       // 43: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil), // 44: assay.v1.NetworkStatus.Report
-	(*Account)(nil),              // 45: assay.v1.Account
-	(*Seat)(nil),                 // 46: assay.v1.Seat
-	(*Epoch)(nil),                // 47: assay.v1.Epoch
-	(*Roster)(nil),               // 48: assay.v1.Roster
-	(*RelayList)(nil),            // 49: assay.v1.RelayList
-	(*Claim)(nil),                // 50: assay.v1.Claim
-	(*Opening)(nil),              // 51: assay.v1.Opening
-	(*Ballot)(nil),               // 52: assay.v1.Ballot
-	(*Receipt)(nil),              // 53: assay.v1.Receipt
-	(*Goodbye)(nil),              // 54: assay.v1.Goodbye
-	(*Order)(nil),                // 55: assay.v1.Order
-	(*Finding)(nil),              // 56: assay.v1.Finding
-	(*Fact)(nil),                 // 57: assay.v1.Fact
-	(*HostRecord)(nil),           // 58: assay.v1.HostRecord
-	(*PastOrder)(nil),            // 59: assay.v1.PastOrder
-	(*Network)(nil),              // 60: assay.v1.Network
-	(*Checkpoint)(nil),           // 61: assay.v1.Checkpoint
-	(*Entry)(nil),                // 62: assay.v1.Entry
+	(*GetModuleRequest)(nil),     // 39: assay.v1.GetModuleRequest
+	(*GetModuleResponse)(nil),    // 40: assay.v1.GetModuleResponse
+	(*StreamFactsRequest)(nil),   // 41: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),  // 42: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),        // 43: assay.v1.ExportRequest
+	(*CheckpointPart)(nil),       // 44: assay.v1.CheckpointPart
+	(*ExportResponse)(nil),       // 45: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil), // 46: assay.v1.NetworkStatus.Report
+	(*Account)(nil),              // 47: assay.v1.Account
+	(*Seat)(nil),                 // 48: assay.v1.Seat
+	(*Epoch)(nil),                // 49: assay.v1.Epoch
+	(*Roster)(nil),               // 50: assay.v1.Roster
+	(*RelayList)(nil),            // 51: assay.v1.RelayList
+	(*Claim)(nil),                // 52: assay.v1.Claim
+	(*Opening)(nil),              // 53: assay.v1.Opening
+	(*Ballot)(nil),               // 54: assay.v1.Ballot
+	(*Receipt)(nil),              // 55: assay.v1.Receipt
+	(*Goodbye)(nil),              // 56: assay.v1.Goodbye
+	(*Order)(nil),                // 57: assay.v1.Order
+	(*Finding)(nil),              // 58: assay.v1.Finding
+	(*Fact)(nil),                 // 59: assay.v1.Fact
+	(*HostRecord)(nil),           // 60: assay.v1.HostRecord
+	(*PastOrder)(nil),            // 61: assay.v1.PastOrder
+	(*Network)(nil),              // 62: assay.v1.Network
+	(*Checkpoint)(nil),           // 63: assay.v1.Checkpoint
+	(*Entry)(nil),                // 64: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	45, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	46, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	47, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	47, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	48, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	49, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	48, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	49, // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
-	50, // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	51, // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	52, // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	53, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	54, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	55, // 11: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	56, // 12: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	47, // 13: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	48, // 14: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	47, // 15: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	44, // 16: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	47, // 17: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	45, // 18: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	45, // 19: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	57, // 20: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	57, // 21: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	57, // 22: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	50, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	51, // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
+	52, // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	53, // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	54, // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	55, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	56, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	57, // 11: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	58, // 12: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	49, // 13: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	50, // 14: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	49, // 15: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	46, // 16: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	49, // 17: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	47, // 18: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	47, // 19: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	59, // 20: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	59, // 21: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	59, // 22: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
 	31, // 23: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	58, // 24: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	58, // 25: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	58, // 26: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	57, // 27: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	45, // 28: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	59, // 29: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	60, // 30: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	61, // 31: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	62, // 32: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	47, // 33: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	57, // 34: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	58, // 35: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	61, // 36: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	42, // 37: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	60, // 24: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	60, // 25: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	60, // 26: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	59, // 27: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	47, // 28: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	61, // 29: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	62, // 30: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	63, // 31: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	64, // 32: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	49, // 33: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	59, // 34: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	60, // 35: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	63, // 36: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	44, // 37: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
 	18, // 38: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
 	0,  // 39: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
 	3,  // 40: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
@@ -3048,31 +3156,33 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	33, // 53: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
 	35, // 54: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
 	37, // 55: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	39, // 56: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	41, // 57: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 58: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 59: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 60: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 61: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 62: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 63: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	12, // 64: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14, // 65: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	16, // 66: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 67: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 68: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 69: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 70: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	29, // 71: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	32, // 72: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	34, // 73: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	36, // 74: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	38, // 75: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	40, // 76: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	43, // 77: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 78: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	59, // [59:79] is the sub-list for method output_type
-	39, // [39:59] is the sub-list for method input_type
+	39, // 56: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	41, // 57: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	43, // 58: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 59: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 60: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 61: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 62: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 63: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 64: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	12, // 65: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14, // 66: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	16, // 67: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 68: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 69: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 70: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 71: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	29, // 72: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	32, // 73: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	34, // 74: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	36, // 75: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	38, // 76: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	40, // 77: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	42, // 78: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	45, // 79: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 80: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	60, // [60:81] is the sub-list for method output_type
+	39, // [39:60] is the sub-list for method input_type
 	39, // [39:39] is the sub-list for extension type_name
 	39, // [39:39] is the sub-list for extension extendee
 	0,  // [0:39] is the sub-list for field type_name
@@ -3084,7 +3194,7 @@ func file_assay_v1_api_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_init()
-	file_assay_v1_api_proto_msgTypes[43].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[45].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -3100,7 +3210,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -1023,18 +1023,19 @@ func (x *Roster) GetSignature() []byte {
 
 // The rules' settings for one epoch.
 type Params struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Puzzle        string                 `protobuf:"bytes,1,opt,name=puzzle,proto3" json:"puzzle,omitempty"`
-	Cost          uint32                 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`
-	MinScore      uint64                 `protobuf:"varint,3,opt,name=min_score,json=minScore,proto3" json:"min_score,omitempty"`
-	MaxClaims     uint32                 `protobuf:"varint,4,opt,name=max_claims,json=maxClaims,proto3" json:"max_claims,omitempty"`
-	WorkMs        int64                  `protobuf:"varint,5,opt,name=work_ms,json=workMs,proto3" json:"work_ms,omitempty"`
-	ValidationMs  int64                  `protobuf:"varint,6,opt,name=validation_ms,json=validationMs,proto3" json:"validation_ms,omitempty"`
-	EscalationMs  int64                  `protobuf:"varint,7,opt,name=escalation_ms,json=escalationMs,proto3" json:"escalation_ms,omitempty"`
-	Fee           uint64                 `protobuf:"varint,8,opt,name=fee,proto3" json:"fee,omitempty"`
-	BondFixed     uint64                 `protobuf:"varint,9,opt,name=bond_fixed,json=bondFixed,proto3" json:"bond_fixed,omitempty"`
-	BondPerUnit   uint64                 `protobuf:"varint,10,opt,name=bond_per_unit,json=bondPerUnit,proto3" json:"bond_per_unit,omitempty"`
-	RewardPerUnit uint64                 `protobuf:"varint,11,opt,name=reward_per_unit,json=rewardPerUnit,proto3" json:"reward_per_unit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// `sha256-chain`, `argon2id`, or `wasm:` and the SHA-256 of a WebAssembly module in lower-case hex.
+	Puzzle        string `protobuf:"bytes,1,opt,name=puzzle,proto3" json:"puzzle,omitempty"`
+	Cost          uint32 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`
+	MinScore      uint64 `protobuf:"varint,3,opt,name=min_score,json=minScore,proto3" json:"min_score,omitempty"`
+	MaxClaims     uint32 `protobuf:"varint,4,opt,name=max_claims,json=maxClaims,proto3" json:"max_claims,omitempty"`
+	WorkMs        int64  `protobuf:"varint,5,opt,name=work_ms,json=workMs,proto3" json:"work_ms,omitempty"`
+	ValidationMs  int64  `protobuf:"varint,6,opt,name=validation_ms,json=validationMs,proto3" json:"validation_ms,omitempty"`
+	EscalationMs  int64  `protobuf:"varint,7,opt,name=escalation_ms,json=escalationMs,proto3" json:"escalation_ms,omitempty"`
+	Fee           uint64 `protobuf:"varint,8,opt,name=fee,proto3" json:"fee,omitempty"`
+	BondFixed     uint64 `protobuf:"varint,9,opt,name=bond_fixed,json=bondFixed,proto3" json:"bond_fixed,omitempty"`
+	BondPerUnit   uint64 `protobuf:"varint,10,opt,name=bond_per_unit,json=bondPerUnit,proto3" json:"bond_per_unit,omitempty"`
+	RewardPerUnit uint64 `protobuf:"varint,11,opt,name=reward_per_unit,json=rewardPerUnit,proto3" json:"reward_per_unit,omitempty"`
 	// With 0, there are no second committees. Any other value gives them 512 slots.
 	// Under rules 1 and 2 it was their size.
 	EscalationSlots uint32 `protobuf:"varint,12,opt,name=escalation_slots,json=escalationSlots,proto3" json:"escalation_slots,omitempty"`
@@ -1490,8 +1491,10 @@ type Checkpoint struct {
 	// The hash of the checkpoint before this one.
 	PreviousHash []byte `protobuf:"bytes,13,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	// When the epoch is to begin. 0 is at once.
-	DueAt         int64        `protobuf:"varint,14,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
-	TableOrigin   *TableOrigin `protobuf:"bytes,15,opt,name=table_origin,json=tableOrigin,proto3" json:"table_origin,omitempty"`
+	DueAt       int64        `protobuf:"varint,14,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	TableOrigin *TableOrigin `protobuf:"bytes,15,opt,name=table_origin,json=tableOrigin,proto3" json:"table_origin,omitempty"`
+	// The module that params names, if any. Hashes cover only that name.
+	Module        []byte `protobuf:"bytes,40,opt,name=module,proto3" json:"module,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1627,6 +1630,13 @@ func (x *Checkpoint) GetDueAt() int64 {
 func (x *Checkpoint) GetTableOrigin() *TableOrigin {
 	if x != nil {
 		return x.TableOrigin
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetModule() []byte {
+	if x != nil {
+		return x.Module
 	}
 	return nil
 }
@@ -2581,7 +2591,9 @@ type Order struct {
 	// If set, the order is refused unless this is the hash of the next epoch's params.
 	ReplacesParams []byte `protobuf:"bytes,8,opt,name=replaces_params,json=replacesParams,proto3" json:"replaces_params,omitempty"`
 	// The params also restart the open epoch or, if it is sealed, shorten its windows.
-	AtOnce        bool `protobuf:"varint,9,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	AtOnce bool `protobuf:"varint,9,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	// The module that params names. It may be left out if the next epoch has that puzzle already.
+	Module        []byte `protobuf:"bytes,40,opt,name=module,proto3" json:"module,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2677,6 +2689,13 @@ func (x *Order) GetAtOnce() bool {
 		return x.AtOnce
 	}
 	return false
+}
+
+func (x *Order) GetModule() []byte {
+	if x != nil {
+		return x.Module
+	}
+	return nil
 }
 
 // One input to the rules.
@@ -4362,7 +4381,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"^\n" +
 	"\vTableOrigin\x12(\n" +
 	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
-	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\x95\x04\n" +
+	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xad\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -4383,7 +4402,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06orders\x18\f \x03(\v2\x13.assay.v1.PastOrderR\x06orders\x12#\n" +
 	"\rprevious_hash\x18\r \x01(\fR\fpreviousHash\x12\x15\n" +
 	"\x06due_at\x18\x0e \x01(\x03R\x05dueAt\x128\n" +
-	"\ftable_origin\x18\x0f \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\"\x97\x01\n" +
+	"\ftable_origin\x18\x0f \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x16\n" +
+	"\x06module\x18( \x01(\fR\x06module\"\x97\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x12\n" +
@@ -4464,7 +4484,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xc6\x02\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xde\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -4475,7 +4495,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"hold_epoch\x18\x06 \x01(\x04H\x00R\tholdEpoch\x88\x01\x01\x12\x1c\n" +
 	"\tsignature\x18\a \x01(\fR\tsignature\x12'\n" +
 	"\x0freplaces_params\x18\b \x01(\fR\x0ereplacesParams\x12\x17\n" +
-	"\aat_once\x18\t \x01(\bR\x06atOnceB\r\n" +
+	"\aat_once\x18\t \x01(\bR\x06atOnce\x12\x16\n" +
+	"\x06module\x18( \x01(\fR\x06moduleB\r\n" +
 	"\v_hold_epoch\"\xe8\x02\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +

@@ -79,6 +79,8 @@ const (
 	// RecordServiceListHistoryProcedure is the fully-qualified name of the RecordService's ListHistory
 	// RPC.
 	RecordServiceListHistoryProcedure = "/assay.v1.RecordService/ListHistory"
+	// RecordServiceGetModuleProcedure is the fully-qualified name of the RecordService's GetModule RPC.
+	RecordServiceGetModuleProcedure = "/assay.v1.RecordService/GetModule"
 	// RecordServiceStreamFactsProcedure is the fully-qualified name of the RecordService's StreamFacts
 	// RPC.
 	RecordServiceStreamFactsProcedure = "/assay.v1.RecordService/StreamFacts"
@@ -398,6 +400,8 @@ type RecordServiceClient interface {
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Pages through one host's epochs, newest first.
 	ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error)
+	// Returns the WebAssembly module of the open or the next epoch's puzzle.
+	GetModule(context.Context, *v1.GetModuleRequest) (*v1.GetModuleResponse, error)
 	// Sends every fact from a cursor on, in order and without gaps, as it is made.
 	StreamFacts(context.Context, *v1.StreamFactsRequest) (*connect.ServerStreamForClient[v1.StreamFactsResponse], error)
 	// Sends all that is needed to recompute a settled epoch.
@@ -478,6 +482,13 @@ func NewRecordServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getModule: connect.NewClient[v1.GetModuleRequest, v1.GetModuleResponse](
+			httpClient,
+			baseURL+RecordServiceGetModuleProcedure,
+			connect.WithSchema(recordServiceMethods.ByName("GetModule")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		streamFacts: connect.NewClient[v1.StreamFactsRequest, v1.StreamFactsResponse](
 			httpClient,
 			baseURL+RecordServiceStreamFactsProcedure,
@@ -504,6 +515,7 @@ type recordServiceClient struct {
 	getHost      *connect.Client[v1.GetHostRequest, v1.GetHostResponse]
 	listHosts    *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
 	listHistory  *connect.Client[v1.ListHistoryRequest, v1.ListHistoryResponse]
+	getModule    *connect.Client[v1.GetModuleRequest, v1.GetModuleResponse]
 	streamFacts  *connect.Client[v1.StreamFactsRequest, v1.StreamFactsResponse]
 	export       *connect.Client[v1.ExportRequest, v1.ExportResponse]
 }
@@ -589,6 +601,15 @@ func (c *recordServiceClient) ListHistory(ctx context.Context, req *v1.ListHisto
 	return nil, err
 }
 
+// GetModule calls assay.v1.RecordService.GetModule.
+func (c *recordServiceClient) GetModule(ctx context.Context, req *v1.GetModuleRequest) (*v1.GetModuleResponse, error) {
+	response, err := c.getModule.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StreamFacts calls assay.v1.RecordService.StreamFacts.
 func (c *recordServiceClient) StreamFacts(ctx context.Context, req *v1.StreamFactsRequest) (*connect.ServerStreamForClient[v1.StreamFactsResponse], error) {
 	return c.streamFacts.CallServerStream(ctx, connect.NewRequest(req))
@@ -617,6 +638,8 @@ type RecordServiceHandler interface {
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Pages through one host's epochs, newest first.
 	ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error)
+	// Returns the WebAssembly module of the open or the next epoch's puzzle.
+	GetModule(context.Context, *v1.GetModuleRequest) (*v1.GetModuleResponse, error)
 	// Sends every fact from a cursor on, in order and without gaps, as it is made.
 	StreamFacts(context.Context, *v1.StreamFactsRequest, *connect.ServerStream[v1.StreamFactsResponse]) error
 	// Sends all that is needed to recompute a settled epoch.
@@ -693,6 +716,13 @@ func NewRecordServiceHandler(svc RecordServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	recordServiceGetModuleHandler := connect.NewUnaryHandlerSimple(
+		RecordServiceGetModuleProcedure,
+		svc.GetModule,
+		connect.WithSchema(recordServiceMethods.ByName("GetModule")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	recordServiceStreamFactsHandler := connect.NewServerStreamHandlerSimple(
 		RecordServiceStreamFactsProcedure,
 		svc.StreamFacts,
@@ -725,6 +755,8 @@ func NewRecordServiceHandler(svc RecordServiceHandler, opts ...connect.HandlerOp
 			recordServiceListHostsHandler.ServeHTTP(w, r)
 		case RecordServiceListHistoryProcedure:
 			recordServiceListHistoryHandler.ServeHTTP(w, r)
+		case RecordServiceGetModuleProcedure:
+			recordServiceGetModuleHandler.ServeHTTP(w, r)
 		case RecordServiceStreamFactsProcedure:
 			recordServiceStreamFactsHandler.ServeHTTP(w, r)
 		case RecordServiceExportProcedure:
@@ -772,6 +804,10 @@ func (UnimplementedRecordServiceHandler) ListHosts(context.Context, *v1.ListHost
 
 func (UnimplementedRecordServiceHandler) ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.ListHistory is not implemented"))
+}
+
+func (UnimplementedRecordServiceHandler) GetModule(context.Context, *v1.GetModuleRequest) (*v1.GetModuleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.GetModule is not implemented"))
 }
 
 func (UnimplementedRecordServiceHandler) StreamFacts(context.Context, *v1.StreamFactsRequest, *connect.ServerStream[v1.StreamFactsResponse]) error {

@@ -1,0 +1,69 @@
+package keeper
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/load"
+)
+
+// watchModule tries each epoch's module as soon as the epoch opens, and reports one that fails.
+// Nothing else would show a keeper that, since honest hosts open no claim on which it fails.
+func (k *Keeper) watchModule(ctx context.Context) error {
+	var tried *pb.Epoch
+	for {
+		revised := k.latest.OnRevision.Wait()
+		view := k.core.View()
+		if open := view.Summary(); open.GetNumber() != tried.GetNumber() || !proto.Equal(open.GetParams(), tried.GetParams()) {
+			tried = open
+			k.reportModule(ctx, view)
+		}
+		if !wake.Sleep(ctx, time.Hour, revised) {
+			return nil
+		}
+	}
+}
+
+func (k *Keeper) reportModule(ctx context.Context, view *ledger.View) {
+	err := k.tryModule(ctx, view)
+	if err == nil || ctx.Err() != nil {
+		k.metrics.ModuleFails.Set(0)
+		return
+	}
+	k.metrics.ModuleFails.Set(1)
+	k.log.Error("the module fails, so hosts lose claims; order another puzzle or cost with `assay params`", "epoch", view.Number(), "reason", err)
+}
+
+// tryModule runs as many units as a claim has samples, picked from those of a host of average weight.
+func (k *Keeper) tryModule(ctx context.Context, view *ledger.View) error {
+	params, table := view.Summary().GetParams(), view.Table()
+	kind := params.GetPuzzle()
+	if !puzzle.IsModule(kind) {
+		return nil
+	}
+	module, err := load.Module(ctx, kind, load.From(view.Module(kind)))
+	if err != nil {
+		return err
+	}
+	job := puzzle.NewJob(k.signer.Network, view.Number(), nil, k.signer.Public())
+	score := min(max(table.Total()/uint64(table.Len()), params.GetMinScore()), puzzle.MaxScore)
+	for _, unit := range puzzle.Pick(job[:], k.signer.Public(), score) {
+		result, err := module.Run(ctx, job, unit, params.GetCost())
+		switch {
+		case err != nil:
+			return err
+		case result.Failure != nil:
+			return fmt.Errorf("unit %d: %w", unit, result.Failure)
+		case puzzle.Failed(result.Output[:]):
+			return fmt.Errorf("unit %d: its output starts with %d zero bytes", unit, puzzle.ShortSize)
+		}
+	}
+	return nil
+}

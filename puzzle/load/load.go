@@ -1,0 +1,98 @@
+// Package load makes the puzzle that an epoch's settings name, whether it is built in or a module.
+package load
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm"
+)
+
+// keptModules is how many compiled modules a process keeps. It needs the open epoch's and the next one's.
+const keptModules = 4
+
+// A Source returns the module of a kind of puzzle. It need not be trusted.
+type Source func(ctx context.Context, kind string) ([]byte, error)
+
+// From returns the source of a module that is at hand.
+func From(module []byte) Source {
+	return func(context.Context, string) ([]byte, error) { return module, nil }
+}
+
+// Puzzle returns the puzzle of some settings. It asks the source only for a module that this process has not compiled yet.
+func Puzzle(ctx context.Context, params *pb.Params, source Source) (puzzle.Puzzle, error) {
+	if !puzzle.IsModule(params.GetPuzzle()) {
+		return puzzle.New(params.GetPuzzle(), params.GetCost())
+	}
+	module, err := Module(ctx, params.GetPuzzle(), source)
+	if err != nil {
+		return nil, err
+	}
+	return module.Puzzle(params.GetCost()), nil
+}
+
+// Module returns the compiled module with the given name. It refuses bytes that have another hash.
+func Module(ctx context.Context, kind string, source Source) (*wasm.Module, error) {
+	if module := compiled.find(kind); module != nil {
+		return module, nil
+	}
+	binary, err := source(ctx, kind)
+	if err != nil {
+		return nil, err
+	}
+	if err := protocol.CheckModule(kind, binary); err != nil {
+		return nil, err
+	}
+	// Other callers may wait for the same compilation, so it outlasts this one's context.
+	module, err, _ := compiled.compiling.Do(kind, func() (any, error) { return compiled.add(context.WithoutCancel(ctx), kind, binary) })
+	if err != nil {
+		return nil, fmt.Errorf("the module %s cannot be run: %w", kind, err)
+	}
+	return module.(*wasm.Module), nil
+}
+
+// compiled is shared by the whole process, which may run thousands of hosts. A name is a hash, so it never goes stale.
+var compiled cache
+
+type cache struct {
+	compiling singleflight.Group
+	mu        sync.Mutex
+	// entries has the newest first.
+	entries []entry
+}
+
+type entry struct {
+	kind   string
+	module *wasm.Module
+}
+
+func (c *cache) find(kind string) *wasm.Module {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(c.entries, func(e entry) bool { return e.kind == kind }); i >= 0 {
+		return c.entries[i].module
+	}
+	return nil
+}
+
+func (c *cache) add(ctx context.Context, kind string, binary []byte) (*wasm.Module, error) {
+	if module := c.find(kind); module != nil {
+		return module, nil
+	}
+	module, err := wasm.Load(ctx, binary)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	older := c.entries[:min(len(c.entries), keptModules-1)]
+	c.entries = slices.Concat([]entry{{kind, module}}, older)
+	return module, nil
+}
