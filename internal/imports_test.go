@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"internal/operator", "internal/record"},
 	{"cmd"},
 	{"internal/lab"},
-	{"bench deploy docs examples experiments verifier"},
+	{"bench deploy docs examples experiments"},
 }
 
 // labCommands are the files of the program that play test networks, and so may import the lab.
@@ -71,7 +71,10 @@ func objection(file, pkg string) string {
 
 func TestImportsPointDown(t *testing.T) {
 	err := fs.WalkDir(os.DirFS(".."), ".", func(file string, _ fs.DirEntry, err error) error {
-		if err != nil || path.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") || strings.Contains(file, "node_modules") {
+		if file == "verifier" {
+			return fs.SkipDir // its build makes and removes many files, and its only Go is a test's
+		}
+		if err != nil || path.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") {
 			return err
 		}
 		parsed, err := parser.ParseFile(token.NewFileSet(), path.Join("..", file), nil, parser.ImportsOnly)

@@ -31,6 +31,9 @@ type guard struct {
 func findGuards(root string) (map[string]guard, error) {
 	guards := map[string]guard{}
 	return guards, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if path == filepath.Join(root, "verifier") {
+			return fs.SkipDir // its build makes and removes many files
+		}
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 			return err
 		}
