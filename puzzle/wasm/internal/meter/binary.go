@@ -96,7 +96,11 @@ func (r *reader) skipInt() {
 
 // count reads a number of things, of which there may be at most limit.
 func (r *reader) count(things string, limit uint32) uint32 {
-	n := r.uint()
+	return r.limit(r.uint(), things, limit)
+}
+
+// limit returns a number of things, or fails and returns 0 if they are too many.
+func (r *reader) limit(n uint32, things string, limit uint32) uint32 {
 	if n > limit {
 		r.failf("it has %d %s, and the limit is %d", n, things, limit)
 		return 0

@@ -19,7 +19,7 @@ func (m *Module) readCode(r *reader) {
 	if r.uint() != uint32(len(m.functions)) {
 		r.fail(errDamaged)
 	}
-	complexity := uint64(0)
+	instructions, complexity := uint32(0), uint64(0)
 	for i := range m.functions {
 		f := &m.functions[i]
 		body := reader{rest: r.sized()}
@@ -28,8 +28,11 @@ func (m *Module) readCode(r *reader) {
 		if err := body.finish(); err != nil {
 			r.fail(err)
 		}
-		complexity += uint64(f.instructions+f.variables+m.globals) * uint64(f.branches+1)
+		r.limit(f.instructions, "instructions in one function", maxFunctionInstructions)
+		instructions += f.instructions
+		complexity += uint64(f.instructions+variableSize*(f.variables+m.globals)) * uint64(f.branches+1)
 	}
+	r.limit(instructions, "instructions", maxInstructions)
 	if complexity > maxComplexity {
 		r.failf("it would take too long to compile, with a complexity of %d against a limit of %d: split its largest functions, or inline less",
 			complexity, maxComplexity)
@@ -46,9 +49,7 @@ func (f *function) readLocals(r *reader) {
 		r.valueType()
 	}
 	f.declarations = r.since(before)
-	if f.variables > maxLocals {
-		r.failf("it has %d %s, and the limit is %d", f.variables, things, maxLocals)
-	}
+	r.limit(f.variables, things, maxLocals)
 }
 
 // countSteps gives each instruction to the innermost loop around it, or else to the function.

@@ -30,9 +30,14 @@ const (
 	maxParams    = 64
 	maxLocals    = 4096
 	maxTargets   = 4096
+	// A compiler takes up to 10 KB for each instruction of the function that it is working on.
+	maxInstructions         = 1 << 18
+	maxFunctionInstructions = 1 << 15
 	// maxComplexity bounds the sum over all functions of size times branches.
 	// A compiler tracks each value through each branch, so its work grows with that product.
 	maxComplexity = 1 << 25
+	// variableSize is what a local or global adds to that size. It may need merging at every branch.
+	variableSize = 32
 )
 
 // The names under which the rewritten module imports and exports.

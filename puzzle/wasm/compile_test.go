@@ -1,0 +1,84 @@
+package wasm_test
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sort"
+	"testing"
+
+	"kestrelgrid.example/assay/puzzle/wasm"
+	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
+)
+
+// hardShapes build modules that are hard on a compiler, of a size that grows with n.
+var hardShapes = map[string]func(n int) []byte{
+	"loops in a row": func(n int) []byte { return running(bytes.Repeat([]byte{0x03, 0x40, 0x20, 5, 0x0d, 0, 0x0b}, n)...) },
+	"nested loops":   func(n int) []byte { return nested(n, nil, nil) },
+	"nested loops over locals": func(n int) []byte {
+		var code []byte
+		for local := range n {
+			code = join(code, []byte{0x20, 5, 0x20}, number(local+6), []byte{0x6a, 0x22}, number(local+6), []byte{0x21, 5})
+		}
+		return nested(n, join([]byte{1}, number(n), []byte{0x7f}), code)
+	},
+	"values held over branches": func(n int) []byte {
+		return running(join(
+			bytes.Repeat([]byte{0x20, 5, 0x28, 0, 0}, n), bytes.Repeat([]byte{0x20, 5, 0x04, 0x40, 0x0b}, n),
+			bytes.Repeat([]byte{0x6a}, n-1), []byte{0x0f})...)
+	},
+	"floats": func(n int) []byte {
+		return running(join([]byte{0x20, 5, 0xb2}, bytes.Repeat([]byte{0x91}, n), []byte{0xa8, 0x0f})...)
+	},
+	"divisions": func(n int) []byte {
+		return running(join([]byte{0x20, 5}, bytes.Repeat([]byte{0x20, 5, 0x6d}, n), []byte{0x0f})...)
+	},
+	"conversions": func(n int) []byte {
+		return running(join([]byte{0x20, 0}, bytes.Repeat([]byte{0xba, 0xb1}, n), []byte{0xa7, 0x0f})...)
+	},
+	"loads": func(n int) []byte {
+		return running(join([]byte{0x20, 5}, bytes.Repeat([]byte{0x28, 0, 0}, n), []byte{0x0f})...)
+	},
+	"loads held": func(n int) []byte {
+		return running(join(bytes.Repeat([]byte{0x20, 5, 0x67, 0x28, 0, 0}, n), bytes.Repeat([]byte{0x6a}, n-1), []byte{0x0f})...)
+	},
+	"many functions": func(n int) []byte {
+		return repeated(n, join([]byte{0x20, 0}, bytes.Repeat([]byte{0xba, 0xb1}, 16_000), []byte{0xa7}))
+	},
+	"fills": func(n int) []byte { return running(bytes.Repeat([]byte{0x20, 5, 0x20, 5, 0x20, 5, 0xfc, 11, 0}, n)...) },
+}
+
+// repeated is a module of several functions with the same code.
+func repeated(copies int, code []byte) []byte {
+	return module{sections: map[byte][]byte{
+		functions: join(number(copies), make([]byte, copies)),
+		codes:     join(number(copies), bytes.Repeat(sized(join([]byte{0}, code, []byte{0x0b})), copies)),
+	}}.binary()
+}
+
+func nested(depth int, locals, code []byte) []byte {
+	return module{locals: locals, code: join(bytes.Repeat([]byte{0x03, 0x40}, depth), code, bytes.Repeat([]byte{0x20, 5, 0x0d, 0, 0x0b}, depth))}.binary()
+}
+
+// BenchmarkLoadAtTheLimits loads the largest module of each shape that is not refused.
+func BenchmarkLoadAtTheLimits(b *testing.B) {
+	for _, name := range slices.Sorted(maps.Keys(hardShapes)) {
+		b.Run(name, func(b *testing.B) {
+			shape := hardShapes[name]
+			refused := func(n int) bool {
+				_, err := meter.Parse(shape(n))
+				return err != nil || len(shape(n)) > wasm.MaxSize
+			}
+			bound := 1
+			for !refused(bound) {
+				bound *= 2
+			}
+			binary := shape(sort.Search(bound, func(n int) bool { return refused(n + 1) }))
+			b.ReportAllocs()
+			for b.Loop() {
+				load(binary)
+			}
+			b.ReportMetric(float64(len(binary)), "bytes")
+		})
+	}
+}

@@ -1,0 +1,21 @@
+;; It changes all that an instance holds, and outputs what it found there first:
+;; a word of zeroed memory, a word of data, a global that start has raised, and a segment that it then drops.
+(module
+  (memory (export "memory") 1)
+  (global $runs (mut i32) (i32.const 40))
+  (data (i32.const 100) "data")
+  (data $once "once")
+  (start $start)
+  (func $start (call $raise))
+  (func $raise (global.set $runs (i32.add (global.get $runs) (i32.const 2))))
+  (func (export "unit") (param i64 i64 i64 i64) (param $index i64) (param $cost i32) (result i32)
+    (i32.store (i32.const 0) (i32.add (i32.load (i32.const 65532)) (memory.size)))
+    (i32.store (i32.const 4) (i32.load (i32.const 100)))
+    (i32.store (i32.const 8) (global.get $runs))
+    (memory.init $once (i32.const 12) (i32.const 0) (i32.const 4))
+    (data.drop $once)
+    (memory.fill (i32.const 16) (i32.const 7) (i32.const 65520))
+    (memory.copy (i32.const 32) (i32.const 0) (i32.const 23))
+    (drop (memory.grow (i32.const 1)))
+    (call $raise)
+    (i32.const 0)))
