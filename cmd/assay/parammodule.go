@@ -3,10 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
-	"strings"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -17,24 +13,14 @@ import (
 // If they name a file, they get its hash in its place. Otherwise the module comes from the source.
 func chooseModule(ctx context.Context, p *pb.Params, source load.Source) ([]byte, error) {
 	switch {
-	case strings.EqualFold(filepath.Ext(p.GetPuzzle()), ".wasm"):
-		module, err := readModule(p.GetPuzzle())
+	case load.IsFile(p.GetPuzzle()):
+		module, err := load.ReadFile(p.GetPuzzle())
 		p.Puzzle = puzzle.ModuleKind(module)
 		return module, err
 	case puzzle.IsModule(p.GetPuzzle()):
 		return source(ctx, p.GetPuzzle())
 	}
 	return nil, nil
-}
-
-func readModule(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	// One byte more than the limit is enough for the check to refuse it.
-	return io.ReadAll(io.LimitReader(file, puzzle.MaxModuleSize+1))
 }
 
 // tryModule refuses settings whose module is not valid, or is no use at their cost.

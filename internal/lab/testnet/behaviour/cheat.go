@@ -14,6 +14,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -53,11 +54,12 @@ func guess(_ context.Context, _ *pb.Epoch, check host.Check) (*vote.Outputs, err
 // Those follow from the scenario, so a friend in another process need not send them.
 type colluder struct {
 	network []byte
+	modules load.Source
 	group   *scenario.Group
 	friends map[protocol.Key]scenario.Host
 }
 
-func (c colluder) vote(_ context.Context, sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
+func (c colluder) vote(ctx context.Context, sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
 	friend, epoch := c.friends[check.Host], sealed.GetNumber()
 	switch {
 	case friend.Group == c.group: // its outputs are the right ones
@@ -65,7 +67,7 @@ func (c colluder) vote(_ context.Context, sealed *pb.Epoch, check host.Check) (*
 	case friend.Behaviour(epoch) == scenario.Fake:
 		return c.outputsOf(madeUp{}, sealed, check), nil
 	case friend.Behaviour(epoch) == scenario.Inflate:
-		honest, err := puzzle.New(sealed.GetParams().GetPuzzle(), sealed.GetParams().GetCost())
+		honest, err := load.Puzzle(ctx, sealed.GetParams(), c.modules)
 		if err != nil {
 			return nil, err
 		}

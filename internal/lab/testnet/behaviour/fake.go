@@ -130,7 +130,11 @@ func opens(p Player) bool { return p.Funded && !p.Group.Vanish }
 // tree commits to a fake's outputs. Each claim's tree has its own salt, so none can be shared.
 func (c *Crowd) tree(p Player, epoch *pb.Epoch) *puzzle.Tree {
 	salt := puzzle.NewSalt(p.Signer.Network, epoch.GetNumber(), p.Signer.Public())
-	return protocol.Layout(epoch).NewTree(salt, c.outputs[:p.Score*puzzle.OutputSize])
+	outputs := c.outputs[:p.Score*puzzle.OutputSize]
+	if p.Group.Zeros {
+		outputs = make([]byte, len(outputs)) // the right ones, if the module fails on every unit
+	}
+	return protocol.Layout(epoch).NewTree(salt, outputs)
 }
 
 func (c *Crowd) claim(ctx context.Context, p Player, epoch *pb.Epoch) error {

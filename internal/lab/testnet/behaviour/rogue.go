@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -93,12 +94,12 @@ func (r *rogue) withhold(ctx context.Context, sealed *pb.Epoch, check host.Check
 
 // validVote returns the honest vote of the host's first slot on a claim's first committee.
 func (r *rogue) validVote(ctx context.Context, sealed *pb.Epoch, check host.Check) (*backedVote, error) {
-	checker, err := vote.NewChecker(r.player.Signer.Network, sealed)
+	work, err := load.Puzzle(ctx, sealed.GetParams(), r.Module)
 	if err != nil {
 		return nil, err
 	}
 	var outputs vote.Outputs
-	err = checker.Run(ctx, []vote.Check{{Host: check.Host, Score: check.Score, Samples: check.Samples, Into: &outputs}})
+	err = vote.CheckerOf(work, r.player.Signer.Network, sealed).Run(ctx, []vote.Check{{Host: check.Host, Score: check.Score, Samples: check.Samples, Into: &outputs}})
 	if err != nil {
 		return nil, err
 	}

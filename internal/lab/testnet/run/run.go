@@ -195,6 +195,9 @@ func (r *runner) orderChanges(ctx context.Context) error {
 		if err := r.Change(ctx, r.client, c.Epoch); err != nil {
 			return err
 		}
+		if c.Kind != "" {
+			r.say("ordered the puzzle %s from epoch %d", c.Kind, c.Epoch)
+		}
 		r.say("ordered a cost of %d from epoch %d", c.Cost, c.Epoch)
 	}
 	return nil

@@ -8,27 +8,35 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// Change is the operator's order to change the puzzle's cost from an epoch on.
+// Change is the operator's order to change the puzzle or its cost from an epoch on.
 type Change struct {
 	Epoch uint64 `toml:"epoch"`
-	Cost  uint32 `toml:"cost"`
+	// Kind is as in Puzzle. If it is empty, the puzzle stays.
+	Kind string `toml:"kind,omitempty"`
+	Cost uint32 `toml:"cost"`
 }
 
 // ParamsIn returns the network's parameters in an epoch.
 func (s *Scenario) ParamsIn(epoch uint64) *pb.Params {
 	params := s.Params()
-	params.Cost = s.costIn(epoch)
+	now, _ := s.puzzleIn(epoch)
+	params.Puzzle, params.Cost = s.kindOf(now.Kind), now.Cost
 	return params
 }
 
-func (s *Scenario) costIn(epoch uint64) uint32 {
-	cost := s.Puzzle.Cost
+// puzzleIn returns an epoch's puzzle, and the cost that it had when it replaced the one before.
+func (s *Scenario) puzzleIn(epoch uint64) (now Puzzle, firstCost uint32) {
+	now, firstCost = s.Puzzle, s.Puzzle.Cost
 	for _, c := range s.Changes {
-		if c.Epoch <= epoch {
-			cost = c.Cost
+		if c.Epoch > epoch {
+			break
+		}
+		now.Cost = c.Cost
+		if c.Kind != "" && s.kindOf(c.Kind) != s.kindOf(now.Kind) {
+			now.Kind, firstCost = c.Kind, c.Cost
 		}
 	}
-	return cost
+	return now, firstCost
 }
 
 func (s *Scenario) checkChanges() error {

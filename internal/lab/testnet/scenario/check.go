@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/protocol"
@@ -16,6 +15,9 @@ const maxLoss = 0.9
 
 // check fills in the defaults that depend on other keys, and reports the first mistake.
 func (s *Scenario) check(dir string) error {
+	if err := s.readModules(dir); err != nil {
+		return err
+	}
 	s.Rules.Fee = new(s.Params().GetFee())
 	err := cmp.Or(
 		within("epochs", s.Epochs, 1, MaxEpochs),
@@ -69,10 +71,7 @@ func (s *Scenario) checkHosts(dir string) error {
 }
 
 func (s *Scenario) readWeights(dir string) (err error) {
-	path := s.Hosts.WeightsFile
-	if !filepath.IsAbs(path) {
-		path = filepath.Join(dir, path)
-	}
+	path := locateFile(dir, s.Hosts.WeightsFile)
 	if s.rows, err = weights.ReadFile(path); err != nil {
 		return fmt.Errorf("hosts.weights_file: %w", err)
 	}

@@ -31,10 +31,13 @@ func (f Folder) Logs() string { return f.Join("logs") }
 // Export returns the path of a settled epoch's export.
 func (f Folder) Export(epoch uint64) string { return f.Join("exports", fmt.Sprintf("epoch-%d", epoch)) }
 
-// Save writes the scenario into the folder, with a copy of any weights file,
-// so that the folder can be moved to another machine.
+// Save writes the scenario into the folder, with a copy of any weights file and
+// modules, so that the folder can be moved to another machine.
 func (f Folder) Save(s *Scenario) error {
 	saved := *s
+	if err := f.saveModules(&saved); err != nil {
+		return err
+	}
 	if s.rows != nil {
 		saved.Hosts.WeightsFile = weightsCopy
 		records := [][]string{{"name", "weight"}}

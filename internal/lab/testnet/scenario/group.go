@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/load"
 )
 
 // Behaviour is what a host does in one epoch.
@@ -30,10 +31,12 @@ const (
 	CannotOpen  Behaviour = "cannot_open"
 	// Leave is honest, says goodbye in one epoch, and is Offline afterwards.
 	Leave Behaviour = "leave"
+	// Runner is honest, and leaves its own work to an external program, which may be wrong.
+	Runner Behaviour = "runner"
 )
 
 var behaviours = []Behaviour{
-	Silent, Offline, Slow, Lazy, Collude, Inflate, Fake, Rogue, Drift, CannotClaim, CannotOpen, Leave,
+	Silent, Offline, Slow, Lazy, Collude, Inflate, Fake, Rogue, Drift, CannotClaim, CannotOpen, Leave, Runner,
 }
 
 // What colluders do on claims that they do not back.
@@ -64,6 +67,8 @@ type Group struct {
 	Vanish      bool      `toml:"vanish,omitempty"`      // Fake
 	Score       uint64    `toml:"score,omitempty"`       // Fake; read Host.Score instead
 	Funded      *bool     `toml:"funded,omitempty"`      // Fake; read Host.Funded instead
+	Zeros       bool      `toml:"zeros,omitempty"`       // Fake
+	Serves      string    `toml:"serves,omitempty"`      // Runner
 }
 
 // Active reports whether the group shows its behaviour in an epoch.
@@ -89,6 +94,9 @@ func (g *Group) check(s *Scenario) error {
 		onlyIf(b == Fake, "vanish", g.Vanish, b),
 		onlyIf(b == Fake, "score", g.Score != 0, b),
 		onlyIf(b == Fake, "funded", g.Funded != nil, b),
+		onlyIf(b == Fake, "zeros", g.Zeros, b),
+		onlyIf(b == Runner, "serves", g.Serves != "", b),
+		onlyIf(b != Runner, "epochs", g.Epochs != nil, b),
 		onlyIf(b != Fake, "weight_share", g.WeightShare != 0, b),
 		onlyIf(b != Fake, "pick", g.Pick != "", b),
 		oneOf("pick", cmp.Or(g.Pick, pickRandom), pickRandom, pickHeaviest, pickLightest),
@@ -115,6 +123,10 @@ func (g *Group) checkOwnKeys(s *Scenario) error {
 	switch g.Behaviour {
 	case Slow:
 		return within("check_delay", g.CheckDelay.Duration, time.Microsecond, time.Hour)
+	case Runner:
+		if !load.IsFile(g.Serves) {
+			return errors.New("a runner group needs serves, the .wasm file that its program computes")
+		}
 	case Leave:
 		return within("the length of epochs", len(g.Epochs), 0, 1)
 	case Collude:

@@ -60,9 +60,11 @@ func (h Host) Behaviour(epoch uint64) Behaviour {
 }
 
 // In returns the host as it is in an epoch. Its machine stays the same, so its score falls as the cost rises.
+// Under another puzzle it starts from its first score again.
 func (h Host) In(epoch uint64) Host {
 	if s := h.scenario; h.Weight > 0 && len(s.Changes) > 0 {
-		score := float64(h.Score) * float64(s.Puzzle.Cost) / float64(s.costIn(epoch))
+		now, firstCost := s.puzzleIn(epoch)
+		score := float64(h.Score) * float64(firstCost) / float64(now.Cost)
 		h.Score = max(uint64(min(score, puzzle.MaxScore)), s.Rules.MinScore)
 	}
 	return h

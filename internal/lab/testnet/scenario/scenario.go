@@ -58,7 +58,8 @@ type Scenario struct {
 	// Relays is the number of relay processes. If there are any, hosts reach the keepers only through them.
 	Relays int `toml:"relays,omitempty"`
 
-	rows []weights.Row // the content of Hosts.WeightsFile
+	rows    []weights.Row         // the content of Hosts.WeightsFile
+	modules map[string]moduleFile // by the names that the scenario gives their files
 }
 
 // Timing holds the lengths of an epoch and of its phases.
@@ -72,6 +73,7 @@ type Timing struct {
 
 // Puzzle selects the work that hosts do.
 type Puzzle struct {
+	// Kind is a built-in puzzle, or the file of a module.
 	Kind string `toml:"kind"`
 	Cost uint32 `toml:"cost"`
 }
@@ -158,7 +160,7 @@ func Load(path string) (*Scenario, error) {
 	return s, nil
 }
 
-// Parse reads and checks a scenario's text. A weights file is looked for in dir.
+// Parse reads and checks a scenario's text. The files that it names are looked for in dir.
 func Parse(text []byte, dir string) (*Scenario, error) {
 	if len(text) > MaxFileSize {
 		return nil, fmt.Errorf("a scenario is at most %d bytes", MaxFileSize)
@@ -197,7 +199,7 @@ func (s *Scenario) Format() ([]byte, error) { return toml.Marshal(s) }
 func (s *Scenario) Params() *pb.Params {
 	r := s.Rules
 	p := &pb.Params{
-		Puzzle: s.Puzzle.Kind, Cost: s.Puzzle.Cost,
+		Puzzle: s.kindOf(s.Puzzle.Kind), Cost: s.Puzzle.Cost,
 		WorkMs:       s.Timing.Work.Milliseconds(),
 		ValidationMs: s.Timing.Validation.Milliseconds(),
 		EscalationMs: s.Timing.Escalation.Milliseconds(),

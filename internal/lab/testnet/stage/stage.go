@@ -43,7 +43,12 @@ func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses, relays
 		Keepers: keepers,
 		Relays:  relays,
 		Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
-			return ledger.Genesis(s.Params(), roster, s.Populate().Accounts(), 1)
+			genesis, err := ledger.Genesis(s.Params(), roster, s.Populate().Accounts(), 1)
+			if err != nil {
+				return nil, err
+			}
+			genesis.Module = s.ModuleIn(1)
+			return genesis, nil
 		},
 	})
 	if err != nil {
@@ -104,7 +109,7 @@ func (st *Stage) Prolong(ctx context.Context, c *client.Client) error {
 // Change orders the parameters that the scenario gives an epoch. The epoch before it must be open.
 func (st *Stage) Change(ctx context.Context, c *client.Client, epoch uint64) error {
 	params := st.Scenario.ParamsIn(epoch)
-	return st.order(ctx, c, &pb.Order{Id: fmt.Sprint("change-", epoch), Epoch: epoch - 1, Params: params})
+	return st.order(ctx, c, &pb.Order{Id: fmt.Sprint("change-", epoch), Epoch: epoch - 1, Params: params, Module: st.Scenario.ModuleIn(epoch)})
 }
 
 func (st *Stage) order(ctx context.Context, c *client.Client, order *pb.Order) error {
