@@ -21,7 +21,7 @@ func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
 	answer, err := call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (answer *pb.GetModuleResponse, err error) {
 		if e.relay {
 			// On a slow link a module takes longer than any other answer.
-			answer, err = callRelay(ctx, guardOf(ctx), attemptLimit, 0, callForModule.GetModule, r)
+			answer, err = callRelay(ctx, guardOf(ctx), attemptLimit, callForModule.GetModule, r)
 		} else {
 			answer, err = callForModule.GetModule(ctx, r)
 		}

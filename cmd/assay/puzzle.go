@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"strings"
 	"text/tabwriter"
@@ -16,6 +15,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/operator/puzzlecheck"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/runner"
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
@@ -50,7 +50,7 @@ It needs no network. Exits with 1 if the module or its runner should not be used
 		if options.Work <= 0 || options.NetworkCores == 0 {
 			return errors.New("--work and --network-cores must be above 0")
 		}
-		binary, err := readModule(args[0])
+		binary, err := load.ReadFile(args[0])
 		if err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func puzzleServeCommand() *cobra.Command {
 		Example: `  printf '%064d 18 0 3\n' 0 | assay puzzle serve matmul.wasm`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			binary, err := readModule(args[0])
+			binary, err := load.ReadFile(args[0])
 			if err != nil {
 				return err
 			}
@@ -144,13 +144,4 @@ func puzzleServeCommand() *cobra.Command {
 			}
 		},
 	}
-}
-
-func readModule(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, wasm.MaxSize+1))
 }
