@@ -159,3 +159,6 @@ func CheckName(text string) error {
 
 // Held reports whether the operator's hold is on an epoch, so that it does not begin if it is still waiting.
 func Held(e *pb.Epoch) bool { return e.GetHoldEpoch() != 0 && e.GetNumber() >= e.GetHoldEpoch() }
+
+// KeptWaiting reports whether an epoch has not begun, and the operator's hold keeps it so.
+func KeptWaiting(e *pb.Epoch) bool { return e.GetPhase() == pb.Phase_PHASE_WAITING && Held(e) }

@@ -172,6 +172,9 @@ func FinalFact(c ClaimFacts) *pb.Fact {
 	return nil
 }
 
+// ClaimAccepted reports whether a claim is final, and accepted.
+func ClaimAccepted(c ClaimFacts) bool { return Accepted(FinalFact(c).GetOutcome()) }
+
 // IsVerdict reports whether an outcome is a verdict, not a resolution or settlement.
 func IsVerdict(o pb.Outcome) bool {
 	return o == pb.Outcome_OUTCOME_PASSED || o == pb.Outcome_OUTCOME_FAILED || o == pb.Outcome_OUTCOME_UNDECIDED

@@ -46,7 +46,8 @@ func keeperBackupCommand(file *networkFile) *cobra.Command {
 			return err
 		}
 		defer b.Close()
-		if err = b.Update(cmd.Context(), *data, *keep); err == nil && *verify {
+		err = b.Update(cmd.Context(), *data, *keep)
+		if err == nil && *verify {
 			err = b.Verify()
 		}
 		if err != nil {

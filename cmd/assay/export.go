@@ -118,7 +118,8 @@ func (x *exported) write(w io.Writer, items iter.Seq2[*pb.ExportResponse, error]
 		if err != nil {
 			return err
 		}
-		if x.Bytes += size; item.GetEntry() != nil {
+		x.Bytes += size
+		if item.GetEntry() != nil {
 			x.Entries++
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -136,7 +137,7 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 	}
 	switch e.GetPhase() {
 	case pb.Phase_PHASE_WAITING:
-		if e.GetHoldEpoch() != 0 && e.GetHoldEpoch() <= e.GetNumber() {
+		if protocol.KeptWaiting(e) {
 			fmt.Fprint(w, ", held by the operator")
 		} else if e.GetDueAt() > now {
 			fmt.Fprintf(w, ", %v until it is due", left(e.GetDueAt()))

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -81,10 +82,8 @@ func (w *watch) run(ctx context.Context, once bool, every time.Duration) error {
 		case client.Retryable(err):
 			w.cmd.PrintErrln(err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wake.Sleep(ctx, every, nil) {
 			return nil
-		case <-time.After(every):
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -27,10 +28,7 @@ func Leave(ctx context.Context, dir disk.FS) error {
 	if err := disk.WriteFile(dir, leavingFile, []byte(leavingText)); err != nil {
 		return err
 	}
-	select {
-	case <-time.After(leavingPoll + leavingPoll/2):
-	case <-ctx.Done():
-	}
+	wake.Sleep(ctx, leavingPoll+leavingPoll/2, nil)
 	return nil
 }
 
@@ -50,15 +48,9 @@ func Join(dir disk.FS) error {
 
 // followLeaving looks for the owner's word until ctx ends. It may hang with the disk, so nothing waits for it.
 func (h *Host) followLeaving(ctx context.Context) {
-	ticker := time.NewTicker(leavingPoll)
-	defer ticker.Stop()
-	for {
+	for ctx.Err() == nil {
 		h.readLeaving()
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+		wake.Sleep(ctx, leavingPoll, nil)
 	}
 }
 
@@ -146,7 +138,7 @@ func DepartureOf(now *pb.WatchResponse) Departure {
 	e, account := now.GetEpoch(), now.GetStanding().GetAccount()
 	return Departure{
 		Epoch: e.GetNumber(), In: millis(expectedDeadline(e, now.GetNow()) - now.GetNow()),
-		Held:   e.GetPhase() == pb.Phase_PHASE_WAITING && protocol.Held(e),
+		Held:   protocol.KeptWaiting(e),
 		Locked: account.GetBond() + account.GetStaked(), Done: holdsNothing(account),
 	}
 }

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// A key with no score leaves the table once its weight is under the minimum score divided by this.
+	// A key with no pace leaves the table once its weight is under the minimum score divided by this.
 	floorDivisor = 16
-	// When weights in unknown units are scaled, the keys that scored stand for at least this part of them.
+	// When weights in unknown units are scaled, the keys that have a pace stand for at least this part of them.
 	leastShareDivisor = 128
 )
 
@@ -32,7 +32,7 @@ func (l *Ledger) weigh() *pb.TableOrigin {
 	onlyStood, empty := e.GetCarriedEpochs() > 0, true
 	floor := max(l.params().GetMinScore()/floorDivisor, 1)
 	if rule == pb.TableRule_TABLE_RULE_BLEND_SHARES {
-		floor = 1 // those who scored chose the scale, so it must not decide who else stays
+		floor = 1 // those who have a pace chose the scale, so it must not decide who else stays
 	}
 	for i, p := range l.payouts {
 		p.Weight = convert(l.snapshot.members[i].weight)
@@ -79,17 +79,17 @@ func (s *state) conversion(was *pb.Params) (convert func(weight uint64) uint64, 
 	case s.summary.GetTotalPace() == 0:
 		return func(weight uint64) uint64 { return weight }, pb.TableRule_TABLE_RULE_STANDS
 	}
-	var scored uint64
+	var paced uint64
 	for i, p := range s.payouts {
 		if p.GetPace() > 0 {
-			scored += s.snapshot.members[i].weight
+			paced += s.snapshot.members[i].weight
 		}
 	}
-	scored = max(scored, s.table.Total()/leastShareDivisor, 1)
+	paced = max(paced, s.table.Total()/leastShareDivisor, 1)
 	// A cartel that alone gets through could otherwise claim so little that rounding takes the others' weights.
 	leastTotal := now.GetMinScore() * uint64(s.table.Len())
 	return func(weight uint64) uint64 {
-		byPace := protocol.MulDiv(weight, s.summary.GetTotalPace(), scored)
+		byPace := protocol.MulDiv(weight, s.summary.GetTotalPace(), paced)
 		return bounded(weight, max(byPace, protocol.MulDiv(weight, leastTotal, s.table.Total())))
 	}, pb.TableRule_TABLE_RULE_BLEND_SHARES
 }

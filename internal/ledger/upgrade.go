@@ -111,7 +111,7 @@ func (l *Ledger) inheritVoting(h rules2.Handover) {
 		}
 		known := &status{
 			verdict: old.GetVerdict(), resolution: old.GetResolution(), inherited: old,
-			accepted: protocol.Accepted(protocol.FinalFact(old).GetOutcome()),
+			accepted: protocol.ClaimAccepted(old),
 			evidence: evidence{rulings: old.GetRulings(), ruledFalse: old.GetRuledFalse()},
 		}
 		if known.accepted {

@@ -2,12 +2,11 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -17,26 +16,15 @@ import (
 // Keepers that are down get the list from the relays.
 func (o Operator) OfferRelays(ctx context.Context, list *pb.RelayList) (*pb.RelayList, error) {
 	keepers := o.Client.Keepers()
-	failures := make([]error, len(keepers))
-	var offering sync.WaitGroup
-	for i, k := range keepers {
-		offering.Go(func() {
-			answer, err := o.Client.At(k.GetId()).OfferRelays(ctx, &pb.OfferRelaysRequest{Relays: list})
-			if held := answer.GetRelays(); held != nil && held.GetGeneration() == list.GetGeneration() && !proto.Equal(held, list) {
-				err = pb.Refuse(pb.Reason_REASON_CONFLICT, "keeper %d has another list of generation %d; use its network file", k.GetId(), held.GetGeneration())
-			}
-			failures[i] = err
-		})
-	}
-	offering.Wait()
-	answered := 0
-	for _, err := range failures {
-		if err == nil {
-			answered++
+	took, failures := setup.AskEach(keepers, func(k *pb.Keeper) (uint64, error) {
+		answer, err := o.Client.At(k.GetId()).OfferRelays(ctx, &pb.OfferRelaysRequest{Relays: list})
+		if held := answer.GetRelays(); held != nil && held.GetGeneration() == list.GetGeneration() && !proto.Equal(held, list) {
+			err = pb.Refuse(pb.Reason_REASON_CONFLICT, "it has another list of generation %d; use its network file", held.GetGeneration())
 		}
-	}
-	if answered < protocol.Majority(len(keepers)) {
-		return nil, fmt.Errorf("only %d of %d keepers took the list of relays: %w", answered, len(keepers), errors.Join(failures...))
+		return k.GetId(), err
+	})
+	if len(took) < protocol.Majority(len(keepers)) {
+		return nil, fmt.Errorf("only %d of %d keepers took the list of relays: %w", len(took), len(keepers), failures)
 	}
 	return o.Client.Relays(), nil
 }

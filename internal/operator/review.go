@@ -118,7 +118,8 @@ type forecast struct {
 func (f forecast) causes(accounts []*pb.Account, p *pb.Params) []string {
 	causes, places := make([]string, len(accounts)), p.GetMaxClaims()
 	for i, a := range accounts {
-		if causes[i] = f.cause(a, p); causes[i] != "" {
+		causes[i] = f.cause(a, p)
+		if causes[i] != "" {
 			continue
 		}
 		if places == 0 {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -114,7 +113,7 @@ func (o Operator) reshare(ctx context.Context, current *pb.Roster, keepers []*pb
 		need = len(staying)
 	}
 	next := &pb.Roster{Generation: current.GetGeneration() + 1, Keepers: keepers}
-	deals, failures := askEach(current.GetKeepers(), func(k *pb.Keeper) ([]byte, error) {
+	deals, failures := setup.AskEach(current.GetKeepers(), func(k *pb.Keeper) ([]byte, error) {
 		answer, err := o.Client.At(k.GetId()).Reshare(ctx, &pb.ReshareRequest{Roster: next, Signature: o.sign(protocol.ProposalHash(o.Signer.Network, next))})
 		if err == nil {
 			_, err = keys.Ceremony(next, current.GetCommits()).Check(answer.GetDeal())
@@ -131,7 +130,7 @@ func (o Operator) reshare(ctx context.Context, current *pb.Roster, keepers []*pb
 		return nil, err
 	}
 	next = handover.GetRoster()
-	confirmed, failures := askEach(staying, func(k *pb.Keeper) (uint64, error) {
+	confirmed, failures := setup.AskEach(staying, func(k *pb.Keeper) (uint64, error) {
 		answer, err := o.Client.At(k.GetId()).Prepare(ctx, &pb.PrepareRequest{Handover: handover, Signature: o.sign(protocol.ProposalHash(o.Signer.Network, next))})
 		if err == nil {
 			err = beacon.Group{Commits: next.GetCommits()}.CheckConfirmation(k.GetId(), answer.GetConfirmation())
@@ -148,30 +147,12 @@ func tooFew(what string, have, need int, failures error) error {
 	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "nothing was changed: %d keepers must %s, and %d did\n%v", need, what, have, failures)
 }
 
-// askEach asks keepers at once. It returns the good answers, in order, and the failures.
-func askEach[T any](keepers []*pb.Keeper, ask func(*pb.Keeper) (T, error)) (good []T, _ error) {
-	answers, failures := make([]T, len(keepers)), make([]error, len(keepers))
-	var asking sync.WaitGroup
-	for i, k := range keepers {
-		asking.Go(func() { answers[i], failures[i] = ask(k) })
-	}
-	asking.Wait()
-	for i, k := range keepers {
-		if failures[i] == nil {
-			good = append(good, answers[i])
-		} else {
-			failures[i] = fmt.Errorf("keeper %d: %w", k.GetId(), failures[i])
-		}
-	}
-	return good, errors.Join(failures...)
-}
-
 // Renew gives every keeper a fresh certificate, with or without a quorum. It
 // returns the IDs of those that took one, even if others failed.
 func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64, error) {
 	// The survey brings the client's list of keepers up to the newest roster that any of them knows.
 	o.Client.Survey(ctx, surveyTimeout)
-	return askEach(o.Client.Keepers(), func(k *pb.Keeper) (uint64, error) {
+	return setup.AskEach(o.Client.Keepers(), func(k *pb.Keeper) (uint64, error) {
 		keeper := o.Client.At(k.GetId())
 		old, err := keeper.GetCertificate(ctx, new(pb.GetCertificateRequest))
 		if err != nil {

@@ -44,7 +44,7 @@ func (o Operator) measure(ctx context.Context, open *pb.Epoch, accounts []*pb.Ac
 				return m, err
 			}
 			key, claim := string(host.GetKey()), host.GetClaim()
-			if !unscored[key] || !protocol.Accepted(protocol.FinalFact(claim).GetOutcome()) {
+			if !unscored[key] || !protocol.ClaimAccepted(claim) {
 				continue
 			}
 			delete(unscored, key)

@@ -41,8 +41,9 @@ func markImmutable(ctx context.Context) {
 	}
 }
 
-// IsFinal reports whether an answer about a claim can never change.
-func IsFinal(answer *pb.GetVerdictResponse) bool {
+// CannotChange reports whether an answer about a claim stays as it is. An acceptance
+// makes the claim final, but its verdict is still to come.
+func CannotChange(answer *pb.GetVerdictResponse) bool {
 	return protocol.Final(answer.GetVerdict().GetOutcome()) || protocol.Final(answer.GetResolution().GetOutcome())
 }
 
@@ -59,7 +60,7 @@ func (s *Server) markCacheable(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		verdict, _ := response.Any().(*pb.GetVerdictResponse)
-		if settled || numbered && IsFinal(verdict) {
+		if settled || numbered && CannotChange(verdict) {
 			markImmutable(ctx)
 		}
 		return response, nil

@@ -63,7 +63,7 @@ func (s *Store) Write(epoch ledger.Record, entries iter.Seq2[*pb.Entry, error]) 
 		w.record(&pb.ExportResponse{Item: &pb.ExportResponse_Before{Before: epoch.Before()}})
 	}
 	for entry, err := range entries {
-		if err = cmp.Or(err, w.err); err != nil {
+		if err := cmp.Or(err, w.err); err != nil {
 			return fmt.Errorf("archive epoch %d: %w", epoch.Number(), err)
 		}
 		w.entry(entry, rules)

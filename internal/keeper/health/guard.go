@@ -7,9 +7,7 @@ import (
 	"runtime/debug"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/storage/disk"
-	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -54,25 +52,6 @@ func (m *Monitor) AwaitHalt(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
-}
-
-// WatchLag takes the keeper out of service while it lags. It may still hear the leader,
-// and would otherwise keep its hosts waiting on an old state until they had missed the seal.
-func (m *Monitor) WatchLag(ctx context.Context) error {
-	for wake.Sleep(ctx, replica.TickInterval, nil) {
-		status := m.replica.Status()
-		switch {
-		case status.Lagging:
-			if m.inService.active() {
-				m.log.Warn("out of service", "waiting", status.Waiting)
-			}
-			m.keepingUp.end()
-			m.inService.end()
-		case !m.keepingUp.active():
-			m.keepingUp.begin()
-		}
-	}
-	return nil
 }
 
 // UntilLagging returns a context that also ends once the keeper lags, for waits that a hung disk would prolong.

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/latest"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -25,10 +26,16 @@ type Replica interface {
 	Barrier(ctx context.Context) error
 }
 
+// Ledger is the part of the core that it depends on.
+type Ledger interface {
+	View() *ledger.View
+	Broken() bool
+}
+
 // Monitor judges one keeper. It does so while WatchLeader, WatchLag and AwaitHalt run.
 type Monitor struct {
 	replica Replica
-	core    *core.Core
+	core    Ledger
 	latest  *latest.Record
 	log     *slog.Logger
 	started time.Time
@@ -39,7 +46,7 @@ type Monitor struct {
 }
 
 // New returns the monitor of a keeper that is not yet in service.
-func New(r Replica, c *core.Core, record *latest.Record, log *slog.Logger) *Monitor {
+func New(r Replica, c Ledger, record *latest.Record, log *slog.Logger) *Monitor {
 	m := &Monitor{replica: r, core: c, latest: record, log: log, started: time.Now(), halts: make(chan error, 1)}
 	m.keepingUp.begin()
 	m.inService.begin()

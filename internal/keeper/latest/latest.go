@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -25,6 +26,12 @@ type State struct {
 	Stamp int64
 }
 
+// Core is the part of a keeper's core that a Record reads.
+type Core interface {
+	View() *ledger.View
+	Position() core.Position
+}
+
 // Record follows a keeper's core.
 type Record struct {
 	// There is one signal for each thing that clients wait for, so that an entry wakes only those whom it concerns.
@@ -33,7 +40,7 @@ type Record struct {
 	OnEntry, OnRevision, OnCall, OnFact, OnArchive wake.Signal
 
 	keeper   uint64
-	core     *core.Core
+	core     Core
 	state    atomic.Pointer[State]
 	archived atomic.Uint64
 	// archiving orders the writers of archived.
@@ -41,7 +48,7 @@ type Record struct {
 }
 
 // New returns the record of the keeper with the given ID.
-func New(keeper uint64, c *core.Core) *Record {
+func New(keeper uint64, c Core) *Record {
 	r := &Record{keeper: keeper, core: c}
 	r.NoteEntry(0)
 	r.NoteArchived()

@@ -4,8 +4,6 @@ package members
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -84,7 +82,7 @@ func New(config Config, peerMux *http.ServeMux) *Group {
 // Run follows the roster until ctx ends.
 func (g *Group) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){g.followAddresses, g.askAround, g.followRoster, g.tendShares} {
+	for _, loop := range []func(context.Context){g.followAddresses, g.askForContacts, g.followRoster, g.followShares} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
@@ -146,10 +144,10 @@ func (g *Group) serveContacts(w http.ResponseWriter, _ *http.Request) {
 	peer.Answer(w, &pb.Roster{Keepers: g.contacts()}, nil)
 }
 
-// askAround finds a leader that joined while this keeper was down. Only the
+// askForContacts finds a leader that joined while this keeper was down. Only the
 // leader could bring it the roster that names that leader, so a keeper that is
 // not ready also admits whomever its own contacts talk to.
-func (g *Group) askAround(ctx context.Context) {
+func (g *Group) askForContacts(ctx context.Context) {
 	for wake.Sleep(ctx, askInterval, nil) {
 		var heard []*pb.Keeper
 		if !g.Health.UpToDate() {
@@ -173,23 +171,11 @@ func askPeers[T any, M interface {
 	*T
 	proto.Message
 }](ctx context.Context, g *Group, keepers []*pb.Keeper, path string) ([]M, error) {
-	ctx, cancel := context.WithTimeout(ctx, 3*askInterval)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	answers, failures := make([]M, len(keepers)), make([]error, len(keepers))
-	var asking sync.WaitGroup
-	for i, keeper := range keepers {
-		if keeper.GetId() == g.ID {
-			continue
-		}
-		asking.Go(func() {
-			answer := M(new(T))
-			if err := peer.Get(ctx, g.Peers.Client(), keeper.GetId(), path, answer); err != nil {
-				failures[i] = fmt.Errorf("keeper %d: %w", keeper.GetId(), err)
-				return
-			}
-			answers[i] = answer
-		})
-	}
-	asking.Wait()
-	return slices.DeleteFunc(answers, func(answer M) bool { return answer == nil }), errors.Join(failures...)
+	others := slices.DeleteFunc(slices.Clone(keepers), func(k *pb.Keeper) bool { return k.GetId() == g.ID })
+	return setup.AskEach(others, func(k *pb.Keeper) (M, error) {
+		answer := M(new(T))
+		return answer, peer.Get(ctx, g.Peers.Client(), k.GetId(), path, answer)
+	})
 }

@@ -16,8 +16,8 @@ import (
 
 const (
 	handoverPath = "/handover/1"
-	// askInterval paces, and bounds, the questions of a keeper that has missed a change of roster.
-	askInterval = time.Second
+	// A keeper that has missed a change of roster asks the others every askInterval, and gives them askTimeout to answer.
+	askInterval, askTimeout = time.Second, 3 * time.Second
 )
 
 // HoldsShare reports whether the keeper is in a roster, has its share, and has destroyed older ones.
@@ -25,8 +25,8 @@ func (g *Group) HoldsShare(roster *pb.Roster) bool {
 	return g.adopted.Load() == roster.GetGeneration() && protocol.FindKeeper(roster.GetKeepers(), g.ID) != nil
 }
 
-// tendShares keeps the key folder in step with the roster.
-func (g *Group) tendShares(ctx context.Context) {
+// followShares keeps the key folder in step with the roster.
+func (g *Group) followShares(ctx context.Context) {
 	for wait := time.Duration(0); wake.Sleep(ctx, wait, nil); {
 		wait = rosterInterval
 		roster := g.Latest.State().Roster

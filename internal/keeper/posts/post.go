@@ -50,21 +50,22 @@ type post struct {
 	// confirmed is set once a quorum read has followed its arrival. Until then, a preview that changes nothing may be stale.
 	confirmed bool
 
-	// A worker sets result, or else stale, and then counts the post off its round.
+	// A worker sets result, or else stale, and then counts the post off its group.
 	result ledger.Result
 	stale  bool
-	round  *round
+	group  *group
 }
 
-// round is some posts that one caller waits for.
-type round struct {
+// group is some posts that one caller waits for.
+type group struct {
 	left atomic.Int64
 	done chan struct{}
 }
 
 func (p *post) finish() {
-	if round := p.round; round.left.Add(-1) == 0 {
-		close(round.done)
+	left := p.group.left.Add(-1)
+	if left == 0 {
+		close(p.group.done)
 	}
 }
 
@@ -88,7 +89,7 @@ func (s *Intake) PostAll(ctx context.Context, commands []*pb.Command) ([]ledger.
 	for i, command := range commands {
 		posts[i] = s.newPost(view, command)
 	}
-	if err := s.playRound(ctx, posts); err != nil {
+	if err := s.process(ctx, posts); err != nil {
 		return nil, err
 	}
 	if err := s.confirmStale(ctx, posts); err != nil {
@@ -105,7 +106,7 @@ func (s *Intake) PostAll(ctx context.Context, commands []*pb.Command) ([]ledger.
 	return results, nil
 }
 
-// confirmStale gives a second round, after a quorum read, to the posts that changed nothing on this keeper's copy.
+// confirmStale processes again, after a quorum read, the posts that changed nothing on this keeper's copy.
 func (s *Intake) confirmStale(ctx context.Context, posts []*post) error {
 	var stale []*post
 	for _, p := range posts {
@@ -120,16 +121,16 @@ func (s *Intake) confirmStale(ctx context.Context, posts []*post) error {
 	if err := s.Health.Barrier(ctx); err != nil {
 		return err
 	}
-	return s.playRound(ctx, stale)
+	return s.process(ctx, stale)
 }
 
-// playRound queues posts for the workers and waits for them all. If it fails, workers may still write to them.
-func (s *Intake) playRound(ctx context.Context, posts []*post) error {
-	all, from := &round{done: make(chan struct{})}, serve.SourceOf(ctx)
+// process queues posts for the workers and waits for them all. If it fails, workers may still write to them.
+func (s *Intake) process(ctx context.Context, posts []*post) error {
+	all, from := &group{done: make(chan struct{})}, serve.SourceOf(ctx)
 	all.left.Store(int64(len(posts)))
 	tickets := make([]*admit.Ticket[*post], 0, len(posts))
 	for _, p := range posts {
-		p.round = all
+		p.group = all
 		ticket := s.queue.Push(p, int64(proto.Size(p.command)), p.class, from)
 		if ticket != nil {
 			tickets = append(tickets, ticket)

@@ -17,6 +17,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -98,18 +99,12 @@ func (p *Prover) Run(ctx context.Context) error {
 		if err != nil && !failing {
 			p.Logger.Warn("could not extend the tree of facts", "reason", err)
 		}
-		if failing = err != nil; covered || failing {
-			sleep(ctx, growPause)
+		failing = err != nil
+		if covered || failing {
+			wake.Sleep(ctx, growPause, nil)
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }
 
 // inTurn does a client's work on the tree of the first size facts.

@@ -134,7 +134,7 @@ func (s *Service) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) (*pb.
 	}
 	if r.GetEpoch() != 0 {
 		answer, err := peek(ctx, s, r.GetEpoch(), read)
-		if err == nil && serve.IsFinal(answer) {
+		if err == nil && serve.CannotChange(answer) {
 			return answer, nil
 		}
 	}

@@ -120,9 +120,7 @@ func (s *Service) awaitProofs(ctx context.Context, epoch uint64) error {
 	}
 }
 
-func (s *Service) Export(
-	ctx context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse],
-) error {
+func (s *Service) Export(ctx context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
 	if err := s.needArchived(ctx, r.GetEpoch()); err != nil {
 		return err
 	}

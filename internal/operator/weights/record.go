@@ -33,7 +33,8 @@ func (r record) parse() (row Row, err error) {
 	if row.Key, err = parseKey(r.key); err != nil {
 		return Row{}, fmt.Errorf("key %.80q of %.80q %w", r.key, r.name, err)
 	}
-	if row.HasBalance = r.balance != ""; row.HasBalance {
+	row.HasBalance = r.balance != ""
+	if row.HasBalance {
 		if row.Balance, err = parseWhole(r.balance); err != nil {
 			return Row{}, fmt.Errorf("balance %.40q of %.80q %w", r.balance, r.name, err)
 		}

@@ -100,7 +100,8 @@ func (s *sheet) next() (record, int, error) {
 		if err != nil {
 			return record{}, 0, err
 		}
-		if cells = trim(cells); len(cells) == 0 {
+		cells = trim(cells)
+		if len(cells) == 0 {
 			continue
 		}
 		line, _ := s.reader.FieldPos(0)
@@ -123,7 +124,8 @@ func (s *sheet) next() (record, int, error) {
 func trim(cells []string) []string {
 	used := 0
 	for i := range cells {
-		if cells[i] = strings.TrimSpace(cells[i]); cells[i] != "" {
+		cells[i] = strings.TrimSpace(cells[i])
+		if cells[i] != "" {
 			used = i + 1
 		}
 	}

@@ -30,9 +30,6 @@ type Options struct {
 	Proofs   []*pb.Proof
 	// WithoutOpenings has an export whose openings were pruned recounted, which is less than an audit.
 	WithoutOpenings bool
-
-	// combine lets tests get past the group's signatures. It is ledger.CombineBLS if nil.
-	combine ledger.Combine
 }
 
 // Report is the result of an audit.
@@ -98,17 +95,14 @@ func Run(ctx context.Context, path string, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return run(ctx, exports, options)
+	return run(ctx, exports, options, ledger.CombineBLS)
 }
 
-func run(ctx context.Context, exports []export, options Options) (*Report, error) {
+func run(ctx context.Context, exports []export, options Options, combine ledger.Combine) (*Report, error) {
 	report := &Report{Epochs: []Epoch{}, Unchecked: []string{}}
 	if options.Network == nil {
 		options.Network = exports[0].network
 		report.unchecked("Whose network this is: the keys are the export's own. Pin them with the network file.")
-	}
-	if options.combine == nil {
-		options.combine = ledger.CombineBLS
 	}
 	report.Network = fmt.Sprintf("%x", protocol.NetworkID(options.Network))
 	if err := options.checkEvidence(exports); err != nil {
@@ -116,7 +110,7 @@ func run(ctx context.Context, exports []export, options Options) (*Report, error
 	}
 	unsigned := 0
 	for _, x := range exports {
-		epoch, err := auditEpoch(ctx, x, options, report.find(x.epoch-1))
+		epoch, err := auditEpoch(ctx, x, options, combine, report.find(x.epoch-1))
 		if d, found := errors.AsType[*Discrepancy](err); found {
 			d.Epoch, d.File, report.Discrepancy = x.epoch, x.name, d
 			return report, nil

@@ -216,7 +216,7 @@ func TestEvidenceThatProvesNothingIsAnError(t *testing.T) {
 		"not among the exports":  {Receipts: []*pb.Receipt{elsewhere}},
 		"proof is not valid":     {Proofs: []*pb.Proof{{}}},
 	} {
-		if _, err := auditBytes(t, options, data); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := auditBytes(t, options, ledger.CombineBLS, data); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -226,7 +226,7 @@ func TestPrunedExportIsRecountedOnlyOnRequest(t *testing.T) {
 	w := newWorld(t, ledger.CombineBLS)
 	whole := w.play()
 	f := whole.prune()
-	if _, err := auditBytes(t, Options{}, f.bytes()); !errors.Is(err, ErrPruned) {
+	if _, err := auditBytes(t, Options{}, ledger.CombineBLS, f.bytes()); !errors.Is(err, ErrPruned) {
 		t.Errorf("got %v, want ErrPruned", err)
 	}
 	options := Options{WithoutOpenings: true, Receipts: []*pb.Receipt{w.receipts["host-0"]}}
@@ -270,7 +270,7 @@ func TestFolderIsAuditedInOrderOfEpoch(t *testing.T) {
 func TestExportCutShortNeverPasses(t *testing.T) {
 	data := newWorld(t, ledgertest.Combine).play().bytes()
 	for size := len(data) - 1; size > 0; size -= 1 + (len(data)-size)/4 {
-		if report, err := auditBytes(t, Options{combine: ledgertest.Combine}, data[:size]); err == nil && report.Discrepancy == nil {
+		if report, err := auditBytes(t, Options{}, ledgertest.Combine, data[:size]); err == nil && report.Discrepancy == nil {
 			t.Fatalf("the first %d of %d bytes pass", size, len(data))
 		}
 	}

@@ -21,6 +21,7 @@ type replay struct {
 	ledger  *ledger.Ledger
 	settled ledger.Record
 
+	combine  ledger.Combine
 	verifier ledger.Verifier
 	// proofs counts the opening proofs that were checked. pruned is set once one is found missing.
 	proofs atomic.Int64
@@ -41,7 +42,7 @@ type replay struct {
 	standIns standIns
 }
 
-func auditEpoch(ctx context.Context, x export, options Options, previous *Epoch) (*Epoch, error) {
+func auditEpoch(ctx context.Context, x export, options Options, combine ledger.Combine, previous *Epoch) (*Epoch, error) {
 	in, before, err := x.start()
 	if err != nil {
 		return nil, err
@@ -51,7 +52,7 @@ func auditEpoch(ctx context.Context, x export, options Options, previous *Epoch)
 		return nil, err
 	}
 	r := &replay{
-		Options: options, export: x, id: protocol.NetworkID(options.Network), tally: Epoch{Number: x.epoch, File: x.name},
+		Options: options, combine: combine, export: x, id: protocol.NetworkID(options.Network), tally: Epoch{Number: x.epoch, File: x.name},
 		challenges: map[string]bool{}, logged: map[string]*pb.Receipt{}, openings: map[string]*opened{},
 		verifier: ledger.NewVerifier(options.Network),
 		keepers:  slices.Concat(options.Network.GetKeepers(), before.GetRoster().GetKeepers()),

@@ -254,7 +254,7 @@ func (w *world) neededRulings(e *ledger.View) (rulings []*pb.Command) {
 	return rulings
 }
 
-func auditBytes(t *testing.T, options Options, files ...[]byte) (*Report, error) {
+func auditBytes(t *testing.T, options Options, combine ledger.Combine, files ...[]byte) (*Report, error) {
 	exports := make([]export, len(files))
 	for i, data := range files {
 		var err error
@@ -262,7 +262,7 @@ func auditBytes(t *testing.T, options Options, files ...[]byte) (*Report, error)
 			return nil, err
 		}
 	}
-	return run(t.Context(), exports, options)
+	return run(t.Context(), exports, options, combine)
 }
 
 // expect audits files, and wants a discrepancy that has each of the phrases, or none if none is given.
@@ -272,7 +272,7 @@ func expect(t *testing.T, options Options, files []*file, phrases ...string) *Re
 	for _, f := range files {
 		encoded = append(encoded, f.bytes())
 	}
-	report, err := auditBytes(t, options, encoded...)
+	report, err := auditBytes(t, options, ledger.CombineBLS, encoded...)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,7 +16,7 @@ func FuzzExport(f *testing.F) {
 	f.Add(second.bytes())
 	f.Add(second.prune().bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		report, err := auditBytes(t, Options{WithoutOpenings: true, combine: ledgertest.Combine}, data)
+		report, err := auditBytes(t, Options{WithoutOpenings: true}, ledgertest.Combine, data)
 		if err == nil && (report.Discrepancy == nil) != (len(report.Epochs) == 1) {
 			t.Errorf("the report is %+v", report)
 		}
@@ -42,7 +42,7 @@ func FuzzForgedExport(f *testing.F) {
 		}
 		// Whether or not the rules accept the change, the audit must cope with it.
 		_ = w.reforge(forged)
-		report, err := auditBytes(t, Options{combine: ledgertest.Combine}, forged.bytes())
+		report, err := auditBytes(t, Options{}, ledgertest.Combine, forged.bytes())
 		if err != nil || report.Discrepancy != nil {
 			return
 		}

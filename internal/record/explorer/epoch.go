@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -134,7 +135,7 @@ func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
 	}
 	switch e.GetPhase() {
 	case pb.Phase_PHASE_WAITING:
-		if isHeld(e) {
+		if protocol.KeptWaiting(e) {
 			return "Held by the operator", 0
 		}
 		return until(e.GetDueAt(), "until it begins", "About to begin")

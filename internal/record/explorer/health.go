@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // A few escalated claims and a little silence are ordinary. Past these shares, in percent, the page reports them.
@@ -24,14 +25,10 @@ func keeperTroubles(h head) (found []trouble) {
 			found = append(found, trouble{fmt.Sprintf("Keeper %d is down or cut off.", id), "/keepers"})
 		}
 	}
-	if isHeld(h.open) {
+	if protocol.KeptWaiting(h.open) {
 		found = append(found, trouble{Text: "The operator holds the network, so no epoch begins."})
 	}
 	return found
-}
-
-func isHeld(e *pb.Epoch) bool {
-	return e.GetPhase() == pb.Phase_PHASE_WAITING && e.GetHoldEpoch() != 0 && e.GetHoldEpoch() <= e.GetNumber()
 }
 
 // epochTroubles lists what went wrong in a sealed epoch. A fake that is caught is no trouble.

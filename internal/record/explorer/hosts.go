@@ -84,7 +84,8 @@ func (x *Explorer) hosts(ctx context.Context, r *http.Request) (page, error) {
 	}
 	p := page{template: "hosts", Section: "Hosts", Data: &view, Live: true}
 	err = x.record.study(ctx, view.Epoch, func(s sealed) {
-		if view.Counting = s.census == nil; !view.Counting {
+		view.Counting = s.census == nil
+		if !view.Counting {
 			view.AgeMs, p.Live = s.census.ageMs(), !s.census.final
 			view.Rows, view.pager = turnTo(r, number, view.pick(s.census.members, s.claims))
 		}

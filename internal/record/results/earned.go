@@ -17,11 +17,7 @@ func Earned(epoch *pb.Epoch, host *pb.HostRecord) uint64 {
 
 func lacksEarned(host *pb.HostRecord) bool {
 	p := host.GetPayout()
-	return p != nil && p.GetEarned() == 0 && p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED && accepted(host)
-}
-
-func accepted(host *pb.HostRecord) bool {
-	return protocol.Accepted(protocol.FinalFact(host.GetClaim()).GetOutcome())
+	return p != nil && p.GetEarned() == 0 && p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED && protocol.ClaimAccepted(host.GetClaim())
 }
 
 // WithEarned fills in what hosts earned under rules 1. It calls summary only for the epochs that may need that.

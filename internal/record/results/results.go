@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Row is one host's result in one epoch. The columns of a CSV file are its JSON names, in order.
@@ -59,7 +60,7 @@ func NewRow(h *pb.HostRecord) Row {
 		SlotsOwed: p.GetSlotsOwed(), SlotsDone: p.GetSlotsDone(), Fee: p.GetFee(), Reward: p.GetReward(), Burnt: p.GetBurnt(),
 		NextWeight: p.GetNextWeight(), Balance: p.GetBalance(), Bond: p.GetBond(),
 		Earned: p.GetEarned(), Unpaid: p.GetUnpaid(), Left: p.GetLeft(),
-		Accepted: accepted(h), Pace: p.GetPace(), ScaledWeight: p.GetWeight(), BackPay: p.GetBackPay(),
+		Accepted: protocol.ClaimAccepted(h.GetClaim()), Pace: p.GetPace(), ScaledWeight: p.GetWeight(), BackPay: p.GetBackPay(),
 	}
 }
 
