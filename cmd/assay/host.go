@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/listen"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/runner"
 )
 
 // defaultMaxScore keeps the outputs to 256 MiB, which at production cost is
@@ -32,10 +33,12 @@ const defaultMaxScore = 1 << 24
 
 // hostFlags are the flags that `assay host` shares with its subcommands.
 type hostFlags struct {
-	network *networkFile
-	dir     string
-	cores   int
-	limits  host.Limits
+	network      *networkFile
+	dir          string
+	cores        int
+	runner       string
+	runnerCopies int
+	limits       host.Limits
 }
 
 func init() { root.AddCommand(hostCommand()) }
@@ -58,6 +61,9 @@ func hostCommand() *cobra.Command {
 		"stop working at this score; each unit takes 16 bytes of memory")
 	cmd.PersistentFlags().Uint64Var(&f.limits.Loss, "max-loss", 0,
 		"make no claim whose fee exceeds its reward by more than this")
+	cmd.PersistentFlags().StringVar(&f.runner, "runner", "",
+		"work with this `program`, with any arguments after spaces, which gives the puzzle's outputs faster")
+	cmd.PersistentFlags().IntVar(&f.runnerCopies, "runner-copies", 0, "run this many copies of it, such as 1 for a GPU (default one a core)")
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics at this `address`, such as 127.0.0.1:9464")
 	logs := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -89,6 +95,7 @@ type machine struct {
 	signer protocol.Signer
 	dir    disk.FS
 	pool   *host.Pool
+	runner runner.Config
 	client *client.Client
 }
 
@@ -96,6 +103,13 @@ type machine struct {
 func (f *hostFlags) open() (*machine, error) {
 	if f.cores < 0 {
 		return nil, fmt.Errorf("--cores cannot be %d", f.cores)
+	}
+	if f.runnerCopies < 0 {
+		return nil, fmt.Errorf("--runner-copies cannot be %d", f.runnerCopies)
+	}
+	command, err := runnerCommand(f.runner)
+	if err != nil {
+		return nil, err
 	}
 	key, err := f.key()
 	if err != nil {
@@ -110,7 +124,10 @@ func (f *hostFlags) open() (*machine, error) {
 		return nil, err
 	}
 	signer := protocol.Signer{Network: protocol.NetworkID(c.Network()), Key: key}
-	return &machine{flags: f, signer: signer, dir: dir, pool: host.NewPool(f.cores), client: c}, nil
+	return &machine{
+		flags: f, signer: signer, dir: dir, client: c,
+		pool: host.NewPool(f.cores), runner: runner.Config{Command: command, Copies: f.runnerCopies},
+	}, nil
 }
 
 // watch returns where the key stands, once the record is past a revision or a while has passed.
@@ -148,7 +165,7 @@ func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) err
 	h := host.New(host.Config{
 		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, API: m.client,
 		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss,
-		Dir: m.dir, KeepReceipts: true, Pool: m.pool, Log: log,
+		Dir: m.dir, KeepReceipts: true, Pool: m.pool, Runner: m.runner, Log: log,
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	if metrics != "" {

@@ -72,7 +72,7 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 		}
 		seal = last.GetEpoch().GetSeal()
 	}
-	pace, err := host.MeasurePace(ctx, epoch.GetParams(), m.client.Module, m.pool, length)
+	pace, err := host.MeasurePace(ctx, epoch.GetParams(), m.client.Module, m.pool, m.runner, length)
 	if err != nil {
 		return host.Forecast{}, "", err
 	}

@@ -22,6 +22,8 @@ type claimant struct {
 	work     work
 	worked   bool
 	failures failures
+	// supervisor is nil without a runner.
+	supervisor *supervisor
 	// least is the lowest score that the host claims.
 	least uint64
 	// restoring yields the outputs that an earlier process saved. It is nil once it has, or if none are sought.
@@ -42,9 +44,12 @@ func (t *term) claim(working context.Context) {
 	}
 	c := &claimant{
 		term:  t,
-		work:  work{pool: config.Pool, puzzle: p, cost: params.GetCost(), job: job},
+		work:  work{pool: config.Pool, puzzle: p, job: job},
 		least: leastClaim(params, *config.MaxLoss), savedAt: time.Now(),
 	}
+	untilOpened, stop := context.WithCancel(t.ctx)
+	defer stop()
+	c.startRunner(untilOpened)
 	c.run(working)
 }
 
@@ -124,7 +129,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 		c.begin(ctx, v, score, early)
 		return
 	}
-	length := min(longestStep, millis(c.params().GetWorkMs()/stepsPerPhase))
+	length := c.stepLength()
 	var due <-chan time.Time
 	if untilPost > 0 {
 		length, due = min(length, untilPost), time.After(untilPost)
@@ -147,8 +152,13 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	}
 }
 
+func (c *claimant) stepLength() time.Duration {
+	return min(longestStep, millis(c.params().GetWorkMs()/stepsPerPhase))
+}
+
 func (c *claimant) step(ctx context.Context, goal uint64, length time.Duration) {
 	before := c.work.units()
+	c.work.use(c.supervisor.current())
 	c.work.step(ctx, goal, length)
 	c.counters.Units.Add(c.work.units() - before)
 	if len(c.restoring) > 0 {

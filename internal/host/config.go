@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/runner"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -46,14 +47,22 @@ type Config struct {
 	KeepReceipts bool
 	// Pool bounds the cores in use. The default is one of its own, with all.
 	Pool *Pool
+	// Runner, if it has a command, computes the units of the host's own claims.
+	// Its copies are at most the pool's cores, and by default as many.
+	Runner runner.Config
 	// Log defaults to none.
 	Log *slog.Logger
 
 	// newChecker is vote.CheckerOf, except where a test plays a slow or faulty machine.
 	newChecker func(p puzzle.Puzzle, network []byte, sealed *pb.Epoch) checker
+	// startRunner is startProgram, except where a test plays a runner in virtual time.
+	startRunner runnerStarter
 }
 
 func (c *Config) setDefaults() {
+	if c.startRunner == nil {
+		c.startRunner = startProgram
+	}
 	if c.MaxLoss == nil {
 		c.MaxLoss = new(uint64)
 	}
@@ -94,7 +103,19 @@ func (p Plan) work(honest puzzle.Puzzle) puzzle.Puzzle {
 	if p.Work == nil {
 		return honest
 	}
-	return p.Work(honest)
+	return replaced{p.Work(honest), honest}
+}
+
+// replaced is a plan's own puzzle, worked in batches of the size that suits the honest one.
+type replaced struct {
+	puzzle.Puzzle
+	honest puzzle.Puzzle
+}
+
+func (r replaced) Effort() uint64 { return puzzle.Effort(r.honest) }
+
+func (r replaced) Compute(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) error {
+	return puzzle.Compute(ctx, r.Puzzle, units, outputs)
 }
 
 // Check is what a host's slots on one claim ask of it.

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
+	"kestrelgrid.example/assay/puzzle/runner"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -17,25 +18,41 @@ import (
 type Pace struct {
 	Cores int     `json:"cores"`
 	Units float64 `json:"units_per_second"`
-	// Checks is of one slot each. A sample costs as much as a unit.
+	// Checks is of one slot each. They never use a runner.
 	Checks float64 `json:"checks_per_second"`
 }
 
-// MeasurePace times the network's puzzle for about the given time.
-func MeasurePace(ctx context.Context, params *pb.Params, source load.Source, pool *Pool, length time.Duration) (Pace, error) {
+// MeasurePace times the network's puzzle for about the given time, and then the runner, if it has a command.
+func MeasurePace(ctx context.Context, params *pb.Params, source load.Source, pool *Pool, faster runner.Config, length time.Duration) (Pace, error) {
 	p, err := load.Puzzle(ctx, params, source)
 	if err != nil {
 		return Pace{}, err
 	}
-	w := work{pool: pool, puzzle: p, cost: params.GetCost()}
+	w := work{pool: pool, puzzle: p}
+	perSecond := w.measure(ctx, length)
+	pace := Pace{Cores: pool.Cores(), Units: perSecond, Checks: perSecond / vote.Window}
+	if len(faster.Command) == 0 {
+		return pace, ctx.Err()
+	}
+	s, err := startSession(ctx, startProgram, faster, pool, p, params.GetCost())
+	if err != nil {
+		return Pace{}, err
+	}
+	defer s.program.Close()
+	w.use(s)
+	pace.Units = w.measure(s.ctx, length)
+	return pace, context.Cause(s.ctx)
+}
+
+// measure returns the units done in a second, over about the given time.
+func (w *work) measure(ctx context.Context, length time.Duration) float64 {
 	units, start := uint64(0), time.Now()
 	for ; ctx.Err() == nil && (units == 0 || time.Since(start) < length); w.outputs = w.outputs[:0] {
 		const largestStep = 1 << 20
-		w.step(ctx, largestStep, length/4)
+		w.step(ctx, largestStep, min(length/4, longestStep))
 		units += w.units()
 	}
-	perSecond := float64(units) / time.Since(start).Seconds()
-	return Pace{Cores: pool.Cores(), Units: perSecond, Checks: perSecond / vote.Window}, ctx.Err()
+	return float64(units) / time.Since(start).Seconds()
 }
 
 // Forecast is what a host can expect of an epoch.
@@ -91,7 +108,7 @@ func NewForecast(params *pb.Params, pace Pace, limits Limits, account *pb.Accoun
 		Duties: int(math.Ceil(duties)), WindowSeconds: millis(params.GetValidationMs()).Seconds(),
 	}
 	f.Declines = score >= f.MinScore && score < leastClaim(params, limits.Loss)
-	f.DutySeconds = samples / pace.Units
+	f.DutySeconds = samples / vote.Window / pace.Checks
 	f.KeepsUp = f.DutySeconds <= f.WindowSeconds/2
 	return f
 }

@@ -40,6 +40,8 @@ type Host struct {
 	twinEpoch atomic.Uint64
 	// resumed is set once a claim has looked for what an earlier process left.
 	resumed atomic.Bool
+	// runnerWrongOn is the kind of puzzle on which the runner has got a claim's sample wrong, if any.
+	runnerWrongOn atomic.Value
 	// fetchingAhead is set while a module is fetched before any epoch needs it.
 	fetchingAhead atomic.Bool
 

@@ -37,15 +37,15 @@ func NewPool(cores int) *Pool {
 // Cores returns the size of the pool.
 func (p *Pool) Cores() int { return cap(p.cores) }
 
-// batchUnits returns how many units take some milliseconds. It is a multiple of puzzle.Lanes.
-func batchUnits(cost uint32) uint64 {
+// batchUnits returns how many units of a given puzzle.Effort take some milliseconds. It is a multiple of puzzle.Lanes.
+func batchUnits(effort uint64) uint64 {
 	const hashes = 1 << 18
-	return puzzle.Lanes * max(hashes/puzzle.Lanes/uint64(cost), 1)
+	return puzzle.Lanes * max(hashes/puzzle.Lanes/effort, 1)
 }
 
 // workers returns how many goroutines to spread the given number of units over, so that each has a batch.
-func (p *Pool) workers(units uint64, cost uint32) int {
-	return int(min(max(units/batchUnits(cost), 1), uint64(p.Cores())))
+func (p *Pool) workers(units, effort uint64) int {
+	return int(min(max(units/batchUnits(effort), 1), uint64(p.Cores())))
 }
 
 // write runs a function that waits for the disk.

@@ -261,7 +261,7 @@ func TestCancelledStepKeepsOnlyFinishedOutputs(t *testing.T) {
 		}
 		return false
 	})
-	w := work{pool: NewPool(4), puzzle: cancelling, cost: 1}
+	w := work{pool: NewPool(4), puzzle: cancelling}
 	w.step(ctx, 1<<20, time.Hour)
 	if w.units() > 100_000 {
 		t.Errorf("%d units were kept", w.units())

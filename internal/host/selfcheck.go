@@ -33,7 +33,7 @@ func (c *claimant) checkOwn(ctx context.Context, sealed *pb.Epoch, picks *puzzle
 	s := ownSamples{puzzle: p, job: job, picks: picks, opened: opened}
 	// Each core takes whole batches, since part of one costs as much.
 	const batches = puzzle.Samples / puzzle.Lanes
-	cores := min(c.host.config.Pool.workers(puzzle.Samples, sealed.GetParams().GetCost()), batches)
+	cores := min(c.host.config.Pool.workers(puzzle.Samples, puzzle.Effort(p)), batches)
 	share := func(i int) error {
 		return c.checkOwnRange(ctx, s, i*batches/cores*puzzle.Lanes, (i+1)*batches/cores*puzzle.Lanes)
 	}
@@ -42,7 +42,11 @@ func (c *claimant) checkOwn(ctx context.Context, sealed *pb.Epoch, picks *puzzle
 		group.Go(func() error { return share(i) })
 	}
 	err = share(0)
-	return cmp.Or(group.Wait(), err)
+	err = cmp.Or(group.Wait(), err)
+	if errors.Is(err, errWrongSample) {
+		c.blameRunner()
+	}
+	return err
 }
 
 // checkOwnRange checks samples from to to-1, which are whole batches. Where one

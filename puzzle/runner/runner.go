@@ -83,12 +83,12 @@ func Start(ctx context.Context, config Config, right puzzle.Puzzle, cost uint32)
 	return r, nil
 }
 
-// Copies returns how many requests the runner serves at once.
-func (r *Runner) Copies() int { return len(r.copies) }
-
 // Work fills outputs as [puzzle.Work] does, with at most [MaxCount] units. Only ctx
 // bounds the wait. After an error the outputs are void, and the runner is of no more use.
 func (r *Runner) Work(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
+	if len(outputs) < puzzle.OutputSize {
+		return nil
+	}
 	select {
 	case p := <-r.idle:
 		defer func() { r.idle <- p }()

@@ -22,12 +22,13 @@ import (
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
 
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
 )
 
 const (
 	// MaxSize is the size in bytes of the largest module.
-	MaxSize = 1 << 20
+	MaxSize = puzzle.MaxModuleSize
 	// MaxSteps is the most steps that a unit may take. A step is about one instruction.
 	MaxSteps = 1_000_000_000
 	// MaxMemory is the most bytes of memory that a unit may have.

@@ -28,7 +28,7 @@ func (m *Module) Try(ctx context.Context, cost uint32) error {
 			return fmt.Errorf("unit %d fails at cost %d: %w", index, cost, result.Failure)
 		}
 		short := [puzzle.ShortSize]byte(result.Output[:])
-		if short == [puzzle.ShortSize]byte{} {
+		if puzzle.Failed(short[:]) {
 			return fmt.Errorf("the output of unit %d begins with 4 zero bytes, which mark a unit that failed and earn nothing", index)
 		}
 		if seen[short] {

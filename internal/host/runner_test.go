@@ -1,0 +1,113 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/runner"
+)
+
+// playedRunner is a runner in virtual time. It counts what it is asked, and lets a test spoil each answer.
+type playedRunner struct {
+	right                 puzzle.Puzzle
+	starts, closes, units atomic.Int64
+	startError            error
+	spoil                 func(ctx context.Context, first uint64, outputs []byte) error
+}
+
+func (p *playedRunner) install(c *Config) {
+	c.Runner.Command = []string{"played"}
+	c.startRunner = func(_ context.Context, _ runner.Config, right puzzle.Puzzle, _ uint32) (program, error) {
+		p.right = right
+		p.starts.Add(1)
+		return p, p.startError
+	}
+}
+
+func (p *playedRunner) Close() { p.closes.Add(1) }
+
+func (p *playedRunner) Work(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
+	p.units.Add(int64(len(outputs) / puzzle.OutputSize))
+	if err := puzzle.Work(ctx, p.right, job, first, outputs); err != nil || p.spoil == nil {
+		return err
+	}
+	return p.spoil(ctx, first, outputs)
+}
+
+func TestARunnerDoesTheWorkButNoChecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, played := newRecord(t, equalWeights(3)...), new(playedRunner)
+		r.startFrom(1, honest)
+		h := r.start(0, honest, played.install)
+		r.until(sealed)
+		units := played.units.Load()
+		r.wantPaid(r.settle(), 0, testScore)
+		h.stop()
+		if units != testScore || played.units.Load()%testScore != 0 || played.closes.Load() != played.starts.Load() {
+			t.Errorf("it computed %d units by the seal and %d in all, and was closed %d of %d times",
+				units, played.units.Load(), played.closes.Load(), played.starts.Load())
+		}
+		h.log.wantCalm(t)
+	})
+}
+
+func TestAWrongRunnerCostsNoBondAndIsDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, equalWeights(3)...)
+		r.startFrom(1, honest)
+		played := &playedRunner{spoil: func(_ context.Context, _ uint64, outputs []byte) error {
+			for at := 0; at < len(outputs); at += puzzle.OutputSize {
+				outputs[at]++
+			}
+			return nil
+		}}
+		h := r.start(0, honest, played.install)
+		own := r.net.Hosts[0].In(r.settle())
+		if p := own.GetPayout(); own.GetClaim().GetOpenedAt() != 0 || p.GetBurnt() > 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
+			t.Errorf("the host's record is %v", own)
+		}
+		h.log.want(t, "the runner is no longer used")
+		r.wantPaid(r.settle(), 0, testScore)
+		if starts := played.starts.Load(); starts != 1 {
+			t.Errorf("it was started %d times", starts)
+		}
+	})
+}
+
+func TestAHostIsPaidThoughItsRunnerFails(t *testing.T) {
+	halfway := func(fail func(context.Context) error) *playedRunner {
+		return &playedRunner{spoil: func(ctx context.Context, first uint64, outputs []byte) error {
+			if first+uint64(len(outputs)/puzzle.OutputSize) < testScore/2 {
+				return nil
+			}
+			clear(outputs)
+			return fail(ctx)
+		}}
+	}
+	for want, played := range map[string]*playedRunner{
+		"not used in this epoch": {startError: runner.ErrWrong},
+		"no such device":         {startError: errors.New("no such device")},
+		"it crashed":             halfway(func(context.Context) error { return errors.New("it crashed") }),
+		"it took over": halfway(func(ctx context.Context) error {
+			<-ctx.Done()
+			return context.Cause(ctx)
+		}),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = time.Minute.Milliseconds() }, testScore)
+			h := r.start(0, honest, played.install)
+			r.until(sealed)
+			if restarted := played.starts.Load() > 1; restarted == errors.Is(played.startError, runner.ErrWrong) {
+				t.Errorf("%s: it was started %d times", want, played.starts.Load())
+			}
+			r.wantPaid(r.settle(), 0, testScore)
+			h.log.want(t, want)
+		})
+	}
+}

@@ -1,0 +1,103 @@
+package runner_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/runner"
+)
+
+const cost = 3
+
+func chain(cost uint32) puzzle.Puzzle {
+	p, _ := puzzle.New(puzzle.KindChain, cost)
+	return p
+}
+
+// narrow forgets the high bits of a unit's number.
+type narrow struct{ puzzle.Puzzle }
+
+func (n narrow) Unit(job puzzle.Job, i uint64) puzzle.Output {
+	return n.Puzzle.Unit(job, uint64(uint32(i)))
+}
+
+// TestMain lets the test's own program be a runner.
+func TestMain(m *testing.M) {
+	puzzles := map[string]func(uint32) puzzle.Puzzle{
+		"right":  chain,
+		"narrow": func(cost uint32) puzzle.Puzzle { return narrow{chain(cost)} },
+	}
+	atCost, isRunner := puzzles[os.Args[len(os.Args)-1]]
+	if !isRunner {
+		m.Run()
+		return
+	}
+	if err := runner.Serve(context.Background(), os.Stdin, os.Stdout, atCost); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func start(ctx context.Context, command ...string) (*runner.Runner, error) {
+	return runner.Start(ctx, runner.Config{Command: command, Copies: 2}, chain(cost), cost)
+}
+
+func TestARunnerGivesThePuzzlesOutputs(t *testing.T) {
+	r, err := start(t.Context(), os.Args[0], "right")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	// The largest answer is more than a pipe holds.
+	for _, count := range []int{1, 0, 10_000} {
+		job := puzzle.Job{0, byte(count)}
+		got, want := make([]byte, count*puzzle.OutputSize), make([]byte, count*puzzle.OutputSize)
+		err := errors.Join(r.Work(t.Context(), job, 77, got), puzzle.Work(t.Context(), chain(cost), job, 77, want))
+		if err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%d units differ: %v", count, err)
+		}
+	}
+}
+
+func TestABadRunnerIsRefusedWithItsReason(t *testing.T) {
+	for want, command := range map[string][]string{
+		"start the runner":                     {"./no such program"},
+		"wrong output":                         {os.Args[0], "narrow"},
+		`(exit status 7), and last said "no G`: {"sh", "-c", "read request; echo no GPU >&2; exit 7"},
+		`wrote "ready" in place of 32 hex`:     {"sh", "-c", "echo ready; cat"},
+		`wrote "\x00\x00`:                      {"cat", "/dev/zero"},
+		"more than the 8 lines":                {"yes", strings.Repeat("ab", puzzle.OutputSize)},
+	} {
+		_, err := start(t.Context(), command...)
+		if err == nil || !strings.Contains(err.Error(), want) || errors.Is(err, runner.ErrWrong) != (want == "wrong output") {
+			t.Errorf("%q: got %v, want %q", command, err, want)
+		}
+	}
+}
+
+func TestARunnerThatHangsEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	// The script's child holds the pipes open too.
+	_, err := start(ctx, "sh", "-c", "sleep 1000; true")
+	if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "flush") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestServeRefusesABadRequest(t *testing.T) {
+	job := strings.Repeat("0a", len(puzzle.Job{}))
+	for _, line := range []string{"\n", "0a 1 0 1", job + " 1 0", job + " 0 0 1", job + " 1 -1 1", job + " 1 0 9999999999", job + " 1 0 1 1"} {
+		var answers bytes.Buffer
+		err := runner.Serve(t.Context(), strings.NewReader(line), &answers, chain)
+		if err == nil || answers.Len() > 0 {
+			t.Errorf("%q got %q, %v", line, &answers, err)
+		}
+	}
+}
