@@ -1,5 +1,5 @@
 // Package proof verifies, from the network file alone, that a verdict,
-// resolution or settlement is on the record, and that keepers show one history.
+// resolution, settlement or line of a statement is on the record, and that keepers show one history.
 //
 // Facts are the leaves of an append-only RFC 6962 Merkle tree. A head is that
 // tree's size and hash, as a signed note. docs/verify.md states the formats.
@@ -28,10 +28,17 @@ func Leaf(network []byte, fact *pb.Fact) tlog.Hash {
 }
 
 // Verify checks that a majority of the network's keepers, past or present,
-// signed a tree that holds every fact of p. It returns that tree's head.
+// signed a tree that holds every fact of p, and any lines that it has. It returns
+// that tree's head, which is empty for a proof of lines alone.
 func Verify(network *pb.Network, p *pb.Proof) (Head, error) {
 	if err := checkVersion(p.GetVersion()); err != nil {
 		return Head{}, err
+	}
+	if p.GetStatement() != nil {
+		err := VerifyLines(network, p.GetStatement())
+		if err != nil || len(p.GetInclusions()) == 0 {
+			return Head{}, err
+		}
 	}
 	if n := len(p.GetInclusions()); n == 0 || n > MaxFacts {
 		return Head{}, fmt.Errorf("a proof holds 1 to %d facts, not %d", MaxFacts, n)

@@ -1,17 +1,14 @@
 package main
 
 import (
-	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
-	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/support/textfile"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -24,8 +21,9 @@ func verdictCommand() *cobra.Command {
 		Use:   "verdict {--epoch N --host NAME | --verify FILE}",
 		Short: "Show a claim's outcome with a proof, or verify such a proof offline",
 		Long: `Show a claim's acceptance, verdict and resolution, as far as it has them, and its epoch's
-settlement, as proven by a majority of keepers. --json prints the proof, which --verify
-checks with the network file alone. Its exit code is 1 if the proof is not valid.`,
+settlement with what it paid, as proven by a majority of keepers. --json prints the proof,
+which --verify checks with the network file alone.
+Its exit code is 1 if the proof is not valid.`,
 		Example: "  assay verdict --epoch 12 --host alice --json > proof.json\n  assay verdict --verify proof.json",
 		Args:    cobra.NoArgs,
 	}
@@ -49,14 +47,7 @@ checks with the network file alone. Its exit code is 1 if the proof is not valid
 		if err != nil {
 			return err
 		}
-		head, err := proof.Verify(trusted, p)
-		if err != nil {
-			return exitError{exitBadAnswer, fmt.Errorf("the proof is not valid: %w", err)}
-		}
-		if *asJSON {
-			return printJSON(cmd, p)
-		}
-		return printProven(cmd.OutOrStdout(), proof.Facts(p), head)
+		return showProof(cmd, trusted, p, *asJSON)
 	}
 	return cmd
 }
@@ -79,23 +70,15 @@ func proveOutcome(ctx context.Context, network *networkFile, epoch uint64, host 
 		return nil, err
 	}
 	defer c.Close()
-	return c.ProveOutcome(ctx, epoch, host)
-}
-
-func printProven(w io.Writer, facts []*pb.Fact, head proof.Head) error {
-	var last *pb.Fact
-	for _, f := range facts {
-		if f.GetOutcome() == pb.Outcome_OUTCOME_SETTLED {
-			fmt.Fprintf(w, "Epoch %d is settled.\n", f.GetEpoch())
-			continue
-		}
-		if last == nil || f.GetEpoch() != last.GetEpoch() || !bytes.Equal(f.GetHost(), last.GetHost()) {
-			fmt.Fprintf(w, "Epoch %d, host %x, score %d\n", f.GetEpoch(), f.GetHost(), f.GetScore())
-		}
-		last = f
-		kind := explain.Kind(f)
-		fmt.Fprintf(w, "%s: %s\n", strings.ToUpper(kind[:1])+kind[1:], explain.Fact(f))
+	p, err := c.ProveOutcome(ctx, epoch, host)
+	if err != nil {
+		return nil, err
 	}
-	_, err := fmt.Fprintf(w, "Verified: %s signed a tree of %d facts that holds the above.\n", head.Signers(), head.N)
-	return err
+	facts := proof.Facts(p)
+	if facts[len(facts)-1].GetOutcome() != pb.Outcome_OUTCOME_SETTLED {
+		return p, nil
+	}
+	lines := c.Statement(ctx, hex.EncodeToString(facts[0].GetHost()), facts[0].GetEpoch(), facts[0].GetEpoch())
+	p.Statement, err = proveLines(ctx, c, keepLines(lines, (*pb.Line).GetAtSettlement))
+	return p, err
 }

@@ -29,6 +29,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/metrics"
 	"kestrelgrid.example/assay/internal/keeper/posts"
 	"kestrelgrid.example/assay/internal/keeper/prover"
+	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup"
@@ -92,13 +93,14 @@ type Keeper struct {
 	wal     *wal.Log
 	archive *archive.Archive
 	// archiving keeps this keeper's own archiving apart from copies from others.
-	archiving sync.Mutex
-	proofs    *proofs.Store
-	shares    *members.Shares
-	core      *core.Core
-	latest    *latest.Record
-	replica   Replica
-	health    *health.Monitor
+	archiving  sync.Mutex
+	proofs     *proofs.Store
+	shares     *members.Shares
+	core       *core.Core
+	latest     *latest.Record
+	statements *statements.Index
+	replica    Replica
+	health     *health.Monitor
 
 	peers   *peer.Transport
 	members *members.Group
@@ -183,6 +185,10 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	if err != nil {
 		return err
 	}
+	k.statements, err = statements.Open(k.config.Data, k.core, k.log)
+	if err != nil {
+		return err
+	}
 	k.latest = latest.New(k.ID(), k.core)
 	k.replica, err = k.config.newReplica(replica.Config{
 		ID: k.ID(), Members: setup.IDs(k.config.Network.GetKeepers()), Log: data.Log, Machine: machine{k},
@@ -222,7 +228,7 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	k.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.watchModule, k.archiveSettled, k.proofs.Run, k.gatherProofs, k.prover.Run,
-		k.intake.Run, k.members.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
+		k.statements.Run, k.intake.Run, k.members.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

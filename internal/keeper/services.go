@@ -44,7 +44,10 @@ func (s operatorService) ListAccounts(ctx context.Context, r *pb.ListAccountsReq
 // openServices makes the parts that answer other keepers, clients and relays.
 func (k *Keeper) openServices(relays *pb.RelayList) error {
 	const leastReaders = 2
-	reader := &reads.Service{Core: k.core, Latest: k.latest, Health: k.health, Readers: admit.NewGate(max(runtime.GOMAXPROCS(0)/2, leastReaders))}
+	reader := &reads.Service{
+		Core: k.core, Latest: k.latest, Health: k.health, Statements: k.statements,
+		Readers: admit.NewGate(max(runtime.GOMAXPROCS(0)/2, leastReaders)),
+	}
 	if err := k.openPeers(reader); err != nil {
 		return err
 	}
@@ -95,9 +98,10 @@ func (k *Keeper) openPeers(reader *reads.Service) error {
 	}, mux)
 	k.prover, err = prover.New(prover.Config{
 		Network: k.config.Network, ID: k.ID(), Key: k.identity.Signing, SignShare: k.shares.Sign,
-		Record: reads.Facts{Service: reader}, Dir: dir, Peers: k.peers.Client(), Source: serve.SourceOf, Logger: k.log,
+		Record: reads.Facts{Service: reader}, Lines: reader.Lines, Dir: dir, Peers: k.peers.Client(), Source: serve.SourceOf, Logger: k.log,
 	})
 	mux.HandleFunc("GET "+prover.PeerPath, k.prover.PeerHandler)
+	mux.HandleFunc("GET "+prover.LinesPeerPath, k.prover.LinesPeerHandler)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -19,21 +20,34 @@ func (c *Core) Epoch(number uint64) (epochs.Epoch, error) {
 
 // inMemory returns nil for an epoch that is in the archive.
 func (c *Core) inMemory(number uint64) (epochs.Epoch, error) {
-	s := c.state.Load()
-	open := s.view
-	if number == 0 || number == open.Number() {
-		return epochs.InMemory(open), nil
+	if open := c.View().Number(); number > open {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_SEALED, "epoch %d has not begun, so it is not sealed; the open epoch is %d", number, open)
 	}
-	if number > open.Number() {
-		return nil, pb.Refuse(pb.Reason_REASON_NOT_SEALED, "epoch %d has not begun, so it is not sealed; the open epoch is %d", number, open.Number())
-	}
-	for _, settled := range s.settled {
-		if settled.Number() == number {
-			return epochs.InMemory(settled), nil
-		}
+	if record := c.InMemory(number); record != nil {
+		return epochs.InMemory(record), nil
 	}
 	return nil, nil
 }
+
+// InMemory returns the open epoch, also for number 0, or a settled one that is not archived yet. For any other it returns nil.
+func (c *Core) InMemory(number uint64) ledger.Record {
+	s := c.state.Load()
+	if number == 0 || number == s.view.Number() {
+		return s.view
+	}
+	for _, settled := range s.settled {
+		if settled.Number() == number {
+			return settled
+		}
+	}
+	return nil
+}
+
+// Store returns the archived epochs.
+func (c *Core) Store() *epochs.Store { return c.store }
+
+// Archived returns the last epoch in the archive.
+func (c *Core) Archived() uint64 { return c.Position().Archived }
 
 // Position is how far a keeper has come.
 type Position struct {

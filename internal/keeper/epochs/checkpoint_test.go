@@ -128,12 +128,13 @@ func TestAMissingOrForeignBaseIsDamage(t *testing.T) {
 
 func TestAnotherLayoutIsNamedAndIsNotDamage(t *testing.T) {
 	s := NewStore(get(archive.Open(memdisk.New())))
-	w := &writer{Writer: get(s.archive.Begin(1))}
-	w.put(numberKey(sectionSummary, layoutVersion+1), new(pb.Epoch))
+	begun := get(s.archive.Begin(1))
+	w := &writer{Writer: begun, putRow: begun.Put}
+	w.put(numberKey(sectionSummary, layoutWithLines+1), new(pb.Epoch))
 	w.record(&Ending{Layout: recordLayout + 1})
 	get(0, w.Commit())
 	_, _, recordErr := s.Checkpoints(1)
-	for want, err := range map[uint64]error{layoutVersion + 1: failure(s.Epoch(1)), recordLayout + 1: recordErr} {
+	for err, want := range map[error]uint64{failure(s.Epoch(1)): layoutWithLines + 1, recordErr: recordLayout + 1} {
 		if other, ok := errors.AsType[*disk.VersionError](err); !ok || other.Found != want {
 			t.Errorf("layout %d gives %v", want, err)
 		}

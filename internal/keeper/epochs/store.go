@@ -41,7 +41,10 @@ func NewStore(a *archive.Archive) *Store { return &Store{archive: a} }
 // Epoch reads an epoch that has been stored.
 func (s *Store) Epoch(number uint64) (Epoch, error) {
 	e := stored{store: s, number: number, summary: new(pb.Epoch)}
-	return e, e.read(index.readSummary)
+	return e, e.read(func(i index) error {
+		_, err := i.readSummary()
+		return err
+	})
 }
 
 // SealedBy reports whether a sealed epoch belongs to the network with the given ID.
@@ -50,21 +53,22 @@ func SealedBy(network []byte, epoch Epoch) bool {
 	return bytes.Equal(protocol.SealID(network, seal), seal.GetId())
 }
 
-// readSummary fills in the summary, whose key names the layout of the index.
-func (i index) readSummary() error {
-	for r, err := range i.table.Scan([]byte{sectionSummary}) {
+// readSummary fills in the summary, and returns the layout of the index, which its key names.
+func (i index) readSummary() (layout uint64, _ error) {
+	for r, err := range withPrefix(i.table, []byte{sectionSummary}) {
 		if err != nil {
-			return err
+			return 0, err
 		}
-		if len(r.Key) != len(numberKey(sectionSummary, 0)) || r.Key[0] != sectionSummary {
+		if len(r.Key) != len(numberKey(sectionSummary, 0)) {
 			break
 		}
-		if found := binary.BigEndian.Uint64(r.Key[1:]); found != layoutVersion {
-			return &disk.VersionError{Path: i.path(archive.Index), Found: found, Newest: layoutVersion}
+		layout = binary.BigEndian.Uint64(r.Key[1:])
+		if layout != layoutWithoutLines && layout != layoutWithLines {
+			return 0, &disk.VersionError{Path: i.path(archive.Index), Found: layout, Newest: layoutWithLines}
 		}
-		return i.decode(archive.Index, r.Value, nil, i.summary)
+		return layout, i.decode(archive.Index, r.Value, nil, i.summary)
 	}
-	return i.damaged(archive.Index, errors.New("it has no summary"))
+	return 0, i.damaged(archive.Index, errors.New("it has no summary"))
 }
 
 // FirstFact returns the seq of the first fact of an epoch that has been stored.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,16 +25,21 @@ import (
 // openings stream, in the same order, and so are their outputs in an epoch of rules
 // 1 or 2. Later batches hold digests, which are the keys of the epoch's proofs.
 const (
-	sectionClaims  = 'c' // claim index: HostRecord with only the key
-	sectionSummary = 'e' // layout version: Epoch
-	sectionFacts   = 'f' // seq: Fact
-	sectionHosts   = 'h' // host key: HostRecord
-	sectionNames   = 'n' // host name: HostRecord with only the key
-	sectionSeats   = 's' // host key: Account with only the name and weight
+	sectionClaims    = 'c' // claim index: HostRecord with only the key
+	sectionSummary   = 'e' // layout version: Epoch
+	sectionFacts     = 'f' // seq: Fact
+	sectionHosts     = 'h' // host key: HostRecord
+	sectionLines     = 'l' // host key and place: a booked Line without its epoch and host
+	sectionLineNames = 'm' // a name that only lines have: HostRecord with only the key
+	sectionNames     = 'n' // host name: HostRecord with only the key
+	sectionSeats     = 's' // host key: Account with only the name and weight
 )
 
-// layoutVersion is the version of the index's layout.
-const layoutVersion = 1
+// The versions of the index's layout. An epoch of rules 1 or 2 is always stored without lines.
+const (
+	layoutWithoutLines = 1
+	layoutWithLines    = 2
+)
 
 func numberKey(section byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{section}, n)
@@ -56,7 +60,7 @@ func (s *Store) Write(epoch ledger.Record, entries iter.Seq2[*pb.Entry, error]) 
 	if err != nil {
 		return fmt.Errorf("archive epoch %d: %w", epoch.Number(), err)
 	}
-	w := &writer{Writer: begun}
+	w := &writer{Writer: begun, putRow: begun.Put}
 	w.index(epoch)
 	rules := protocol.RulesOf(epoch.Summary())
 	if whole {
@@ -78,7 +82,9 @@ func (s *Store) Write(epoch ledger.Record, entries iter.Seq2[*pb.Entry, error]) 
 // writer encodes messages into an epoch's files, and keeps the first error.
 type writer struct {
 	*archive.Writer
-	err error
+	// putRow adds a row to the index.
+	putRow func(key, value []byte) error
+	err    error
 }
 
 func (w *writer) encode(m proto.Message) []byte {
@@ -89,7 +95,7 @@ func (w *writer) encode(m proto.Message) []byte {
 
 func (w *writer) note(err error) { w.err = cmp.Or(w.err, err) }
 
-func (w *writer) put(key []byte, m proto.Message) { w.note(w.Put(key, w.encode(m))) }
+func (w *writer) put(key []byte, m proto.Message) { w.note(w.putRow(key, w.encode(m))) }
 
 func (w *writer) record(item proto.Message) { w.note(w.Append(archive.Record, w.encode(item))) }
 
@@ -112,13 +118,14 @@ func (w *writer) index(epoch ledger.Record) {
 		position, _ := epoch.Claimant(claim)
 		w.put(numberKey(sectionClaims, uint64(claim)), &pb.HostRecord{Key: epoch.Key(position)})
 	}
-	w.put(numberKey(sectionSummary, layoutVersion), summary)
+	layout := uint64(layoutWithoutLines)
+	view, hasLines := epoch.(*ledger.View)
+	if hasLines {
+		layout = layoutWithLines
+	}
+	w.put(numberKey(sectionSummary, layout), summary)
 	for _, fact := range epoch.Facts() {
 		w.put(numberKey(sectionFacts, fact.GetSeq()), fact)
-	}
-	type named struct {
-		name string
-		key  []byte
 	}
 	var names []named
 	for position := range epoch.Hosts() {
@@ -128,10 +135,10 @@ func (w *writer) index(epoch ledger.Record) {
 			names = append(names, named{host.GetName(), host.GetKey()})
 		}
 	}
-	slices.SortFunc(names, func(a, b named) int { return cmp.Compare(a.name, b.name) })
-	for _, n := range names {
-		w.put(textKey(sectionNames, n.name), &pb.HostRecord{Key: n.key})
+	if hasLines {
+		w.putLines(view.Booked(), view.Name)
 	}
+	w.putNames(sectionNames, names)
 	table := epoch.Table()
 	for i := range table.Len() {
 		row := table.Row(i)

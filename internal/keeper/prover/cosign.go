@@ -54,28 +54,39 @@ func (p *Prover) agreedHead(ctx context.Context, size int64) (*proof.Head, error
 func (p *Prover) gather() error {
 	time.Sleep(gatherGap - time.Since(p.gatheredAt))
 	p.gatheredAt = time.Now()
-	ctx, cancel := context.WithTimeout(context.Background(), gatherTimeout)
-	defer cancel()
-
-	roster := p.Record.Roster()
 	head, err := p.ownHead(int64(p.Record.Count()))
 	if err != nil {
 		return err
 	}
+	ask := func(ctx context.Context, k *pb.Keeper) (*pb.Cosignature, error) { return p.ask(ctx, k, head.Tree) }
+	signature, notes, err := p.signTogether(context.Background(), proof.GroupMessage(proof.Text(p.network, head.Tree)), ask)
+	if err != nil {
+		return err
+	}
+	return p.agree(head.Tree, signature, notes)
+}
+
+// signTogether asks every keeper for its part of the group's signature of a message. It
+// returns as soon as a majority's parts combine, with the heads that came with them.
+func (p *Prover) signTogether(
+	ctx context.Context, message []byte, ask func(context.Context, *pb.Keeper) (*pb.Cosignature, error),
+) (signature []byte, notes []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
+	defer cancel()
 	type answer struct {
 		keeper uint64
 		*pb.Cosignature
 		err error
 	}
+	roster := p.Record.Roster()
 	answers := make(chan answer, len(roster.GetKeepers()))
 	for _, k := range roster.GetKeepers() {
 		go func() {
-			cosignature, err := p.ask(ctx, k, head.Tree)
+			cosignature, err := ask(ctx, k)
 			answers <- answer{k.GetId(), cosignature, err}
 		}()
 	}
-	text, partials := proof.Text(p.network, head.Tree), map[uint64][]byte{}
-	var notes []string
+	partials := map[uint64][]byte{}
 	var failures []error
 	for range roster.GetKeepers() {
 		a := <-answers
@@ -87,13 +98,13 @@ func (p *Prover) gather() error {
 		if len(partials) < protocol.Majority(len(roster.GetKeepers())) {
 			continue
 		}
-		signature, err := beacon.Group{Commits: roster.GetCommits()}.Combine(proof.GroupMessage(text), partials)
+		signature, err := beacon.Group{Commits: roster.GetCommits()}.Combine(message, partials)
 		if err == nil {
-			return p.agree(head.Tree, signature, notes)
+			return signature, notes, nil
 		}
 		failures = append(failures, err)
 	}
-	return errors.Join(failures...)
+	return nil, nil, errors.Join(failures...)
 }
 
 func (p *Prover) agree(tree tlog.Tree, signature []byte, notes []string) error {

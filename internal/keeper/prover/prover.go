@@ -55,6 +55,8 @@ type Config struct {
 	// SignShare returns this keeper's partial signature under a roster.
 	SignShare func(roster *pb.Roster, message []byte) ([]byte, error)
 	Record    Record
+	// Lines returns this keeper's copy of the lines that a well-formed request names.
+	Lines func(context.Context, *pb.ProveLinesRequest) ([]*pb.Line, error)
 	// Dir holds one file, which may be deleted while the keeper is stopped.
 	Dir disk.FS
 	// Peers reaches other keepers' PeerHandler by peer.URL.
@@ -109,17 +111,26 @@ func (p *Prover) Run(ctx context.Context) error {
 
 // inTurn does a client's work on the tree of the first size facts.
 func (p *Prover) inTurn(ctx context.Context, size int64, work func(tlog.HashReader) error) error {
-	if err := p.turns.Enter(ctx, p.Source(ctx)); err != nil {
+	done, err := p.takeTurn(ctx)
+	if err != nil {
 		return err
+	}
+	defer done()
+	return p.read(size, work)
+}
+
+// takeTurn waits for a client's turn. The next one's comes once the prover has rested after done.
+func (p *Prover) takeTurn(ctx context.Context) (done func(), _ error) {
+	if err := p.turns.Enter(ctx, p.Source(ctx)); err != nil {
+		return nil, err
 	}
 	start := time.Now()
 	turnEnd := time.AfterFunc(longestTurn, func() { p.turns.Leave() })
-	defer func() {
+	return func() {
 		if took := time.Since(start); turnEnd.Stop() {
 			turnEnd.Reset(min(restFactor*took, longestTurn-took))
 		}
-	}()
-	return p.read(size, work)
+	}, nil
 }
 
 func (p *Prover) read(size int64, work func(tlog.HashReader) error) error {

@@ -5,22 +5,16 @@ import (
 	"context"
 	"encoding/hex"
 	"strconv"
-	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// docs/limits.md states these values.
-const (
-	defaultPageSize = 100
-	// maxHistoryEpochs bounds the epochs searched for one page of a host's history.
-	maxHistoryEpochs = 1000
-	// epochWork is what a client is charged for each of those.
-	epochWork = 20 * time.Microsecond
-)
+// docs/limits.md states this value.
+const defaultPageSize = 100
 
 var errPageToken = pb.Refuse(pb.Reason_REASON_MALFORMED, "page_token is not one that this call returned")
 
@@ -95,39 +89,36 @@ func (s *Service) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	number, err := s.historyStart(ctx, r.GetPageToken())
+	last, err := strconv.ParseUint(cmp.Or(r.GetPageToken(), "0"), 10, 64)
+	if err != nil || last == 0 && r.GetPageToken() != "" {
+		return nil, errPageToken
+	}
+	if last, err = s.lastBegun(ctx, last); err != nil {
+		return nil, err
+	}
+	search := statements.Search{Host: name, First: 1, Last: last, Want: pageSize(r.GetPageSize())}
+	found, err := readInTurn(ctx, s, func() (statements.Found[*pb.HostRecord], error) {
+		return statements.Find(s.Statements, search, func(number uint64) ([]*pb.HostRecord, error) { return s.recordOf(name, number) })
+	})
 	if err != nil {
 		return nil, err
 	}
-	answer := new(pb.ListHistoryResponse)
-	for last := number - min(number, maxHistoryEpochs); number > last && len(answer.Hosts) < pageSize(r.GetPageSize()); number-- {
-		if err := serve.Spend(ctx, epochWork); err != nil {
-			return nil, err
-		}
-		host, err := peek(ctx, s, number, func(e epochs.Epoch) (*pb.HostRecord, error) { return e.Host(name) })
-		if reason := pb.ReasonOf(err); reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_NOT_SEALED {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		answer.Hosts = append(answer.Hosts, host)
+	answer := &pb.ListHistoryResponse{Hosts: found.Items}
+	if found.Next > 0 {
+		answer.NextPageToken = strconv.FormatUint(found.Next, 10)
 	}
-	if number > 0 {
-		answer.NextPageToken = strconv.FormatUint(number, 10)
-	}
-	return answer, nil
+	return answer, spendOnFiles(ctx, found.Reads)
 }
 
-// historyStart returns the newest epoch of a page, once this keeper is sure to have it.
-func (s *Service) historyStart(ctx context.Context, token string) (uint64, error) {
-	number, err := strconv.ParseUint(token, 10, 64)
-	switch {
-	case token != "" && (err != nil || number == 0):
-		return 0, errPageToken
-	case token != "" && number < s.Latest.OpenEpoch():
-		return number, nil
+// recordOf returns a host's record in an epoch, or none if it has no part in it.
+func (s *Service) recordOf(host string, number uint64) ([]*pb.HostRecord, error) {
+	epoch, err := s.Core.Epoch(number)
+	if err != nil {
+		return nil, err
 	}
-	_, err = s.Health.ConfirmedView(ctx)
-	open := s.Latest.OpenEpoch()
-	return min(cmp.Or(number, open), open), err
+	record, err := epoch.Host(host)
+	if reason := pb.ReasonOf(err); reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_NOT_SEALED {
+		return nil, nil
+	}
+	return []*pb.HostRecord{record}, err
 }

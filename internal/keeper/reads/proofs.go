@@ -36,6 +36,10 @@ func (s Proofs) GetProof(ctx context.Context, r *pb.GetProofRequest) (*pb.GetPro
 	return health.UnlessLagging(s.Health, func() (*pb.GetProofResponse, error) { return s.Prover.GetProof(ctx, r) })
 }
 
+func (s Proofs) ProveLines(ctx context.Context, r *pb.ProveLinesRequest) (*pb.ProveLinesResponse, error) {
+	return health.UnlessLagging(s.Health, func() (*pb.ProveLinesResponse, error) { return s.Prover.ProveLines(ctx, r) })
+}
+
 func (s Proofs) GetHead(ctx context.Context, r *pb.GetHeadRequest) (*pb.GetHeadResponse, error) {
 	return health.UnlessLagging(s.Health, func() (*pb.GetHeadResponse, error) { return s.Prover.GetHead(ctx, r) })
 }

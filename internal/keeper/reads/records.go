@@ -1,4 +1,4 @@
-// Package reads answers anyone's questions about the record: epochs, accounts, verdicts, facts, exports and proofs.
+// Package reads answers anyone's questions about the record: epochs, accounts, statements, verdicts, facts, exports and proofs.
 package reads
 
 import (
@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
+	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -18,9 +19,10 @@ import (
 
 // Service is the RecordService, but for GetStatus.
 type Service struct {
-	Core   *core.Core
-	Latest *latest.Record
-	Health *health.Monitor
+	Core       *core.Core
+	Latest     *latest.Record
+	Health     *health.Monitor
+	Statements *statements.Index
 	// Readers bounds the look-ups that run at once, so that they leave cores for posts.
 	Readers *admit.Gate
 }

@@ -1,4 +1,4 @@
-// Package results writes hosts' results as flat rows, in JSON Lines or CSV.
+// Package results writes hosts' results and statements as flat rows, in JSON Lines or CSV.
 package results
 
 import (
@@ -68,10 +68,12 @@ func NewRow(h *pb.HostRecord) Row {
 type Hosts = iter.Seq2[*pb.HostRecord, error]
 
 // Each calls write with each host's row, until the first error.
-func Each(hosts Hosts, write func(Row) error) error {
-	for host, err := range hosts {
+func Each(hosts Hosts, write func(Row) error) error { return each(hosts, NewRow, write) }
+
+func each[Item, Flat any](items iter.Seq2[Item, error], flatten func(Item) Flat, write func(Flat) error) error {
+	for item, err := range items {
 		if err == nil {
-			err = write(NewRow(host))
+			err = write(flatten(item))
 		}
 		if err != nil {
 			return err
@@ -81,23 +83,27 @@ func Each(hosts Hosts, write func(Row) error) error {
 }
 
 // WriteLines writes one JSON object a line.
-func WriteLines(w io.Writer, hosts Hosts) error {
-	encoder := json.NewEncoder(w)
-	return Each(hosts, func(row Row) error { return encoder.Encode(row) })
-}
+func WriteLines(w io.Writer, hosts Hosts) error { return writeJSON(w, hosts, NewRow) }
 
 // WriteCSV writes a header and one line a host.
-func WriteCSV(w io.Writer, hosts Hosts) error {
+func WriteCSV(w io.Writer, hosts Hosts) error { return writeCSV(w, hosts, NewRow) }
+
+func writeJSON[Item, Flat any](w io.Writer, items iter.Seq2[Item, error], flatten func(Item) Flat) error {
+	encoder := json.NewEncoder(w)
+	return each(items, flatten, func(row Flat) error { return encoder.Encode(row) })
+}
+
+// writeCSV writes a header of a struct's JSON names, and one line an item. No text can pass for a formula.
+func writeCSV[Item, Flat any](w io.Writer, items iter.Seq2[Item, error], flatten func(Item) Flat) error {
 	var cells []string
-	for column := range reflect.TypeFor[Row]().Fields() {
+	for column := range reflect.TypeFor[Flat]().Fields() {
 		cells = append(cells, column.Tag.Get("json"))
 	}
 	out := csv.NewWriter(w)
 	if err := out.Write(cells); err != nil {
 		return err
 	}
-	err := Each(hosts, func(row Row) error {
-		row.Name = asText(row.Name)
+	err := each(items, flatten, func(row Flat) error {
 		values := reflect.ValueOf(row)
 		for i := range cells {
 			cells[i] = cell(values.Field(i))
@@ -114,7 +120,9 @@ func WriteCSV(w io.Writer, hosts Hosts) error {
 func cell(value reflect.Value) string {
 	switch value.Kind() {
 	case reflect.String:
-		return value.String()
+		return asText(value.String())
+	case reflect.Int64:
+		return strconv.FormatInt(value.Int(), 10)
 	case reflect.Bool:
 		return strconv.FormatBool(value.Bool())
 	}

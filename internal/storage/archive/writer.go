@@ -37,10 +37,15 @@ func (a *Archive) Begin(epoch uint64) (*Writer, error) {
 	return w, nil
 }
 
-// WriteProofs durably stores an epoch's proofs, whose keys must come in strictly
-// ascending order. If the rows end with an error, it stores nothing.
+// WriteProofs is WriteTable for an epoch's proofs.
 func (a *Archive) WriteProofs(epoch uint64, rows iter.Seq2[Row, error]) error {
-	table, err := a.newTable(File{epoch, Proofs})
+	return a.WriteTable(File{epoch, Proofs}, rows)
+}
+
+// WriteTable durably stores one file, whose keys must come in strictly
+// ascending order. If the rows end with an error, it stores nothing.
+func (a *Archive) WriteTable(f File, rows iter.Seq2[Row, error]) error {
+	table, err := a.newTable(f)
 	if err != nil {
 		return err
 	}
@@ -50,13 +55,13 @@ func (a *Archive) WriteProofs(epoch uint64, rows iter.Seq2[Row, error]) error {
 			err = table.add(row.Key, row.Value)
 		}
 		if err != nil {
-			return fmt.Errorf("archive the proofs of epoch %d: %w", epoch, err)
+			return fmt.Errorf("archive the %s of epoch %d: %w", f.Part, f.Epoch, err)
 		}
 	}
 	if err := table.finish(); err != nil {
 		return err
 	}
-	return a.commit(table.draft, File{epoch, Proofs})
+	return a.commit(table.draft, f)
 }
 
 func (a *Archive) newTable(f File) (*tableWriter, error) {

@@ -113,6 +113,16 @@ func (c Caller) GetModule(ctx context.Context, r *pb.GetModuleRequest) (*pb.GetM
 	return call[pb.GetModuleResponse](ctx, c, api.RecordServiceGetModuleProcedure, r)
 }
 
+// ListStatement is part of RecordService.
+func (c Caller) ListStatement(ctx context.Context, r *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
+	return call[pb.ListStatementResponse](ctx, c, api.RecordServiceListStatementProcedure, r)
+}
+
+// ProveLines is part of ProofService.
+func (c Caller) ProveLines(ctx context.Context, r *pb.ProveLinesRequest) (*pb.ProveLinesResponse, error) {
+	return call[pb.ProveLinesResponse](ctx, c, api.ProofServiceProveLinesProcedure, r)
+}
+
 // GetProof is part of ProofService.
 func (c Caller) GetProof(ctx context.Context, r *pb.GetProofRequest) (*pb.GetProofResponse, error) {
 	return call[pb.GetProofResponse](ctx, c, api.ProofServiceGetProofProcedure, r)

@@ -2807,7 +2807,7 @@ var File_assay_v1_api_proto protoreflect.FileDescriptor
 
 const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\"\xc6\x01\n" +
+	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\xc6\x01\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\x12\x12\n" +
@@ -3000,7 +3000,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\vPostGoodbye\x12\x1c.assay.v1.PostGoodbyeRequest\x1a\x1d.assay.v1.PostGoodbyeResponse\x12D\n" +
 	"\tPostOrder\x12\x1a.assay.v1.PostOrderRequest\x1a\x1b.assay.v1.PostOrderResponse\x12D\n" +
 	"\tGetBriefs\x12\x1a.assay.v1.GetBriefsRequest\x1a\x1b.assay.v1.GetBriefsResponse\x12J\n" +
-	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\x9c\a\n" +
+	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\xf3\a\n" +
 	"\rRecordService\x12I\n" +
 	"\tGetStatus\x12\x1a.assay.v1.GetStatusRequest\x1a\x1b.assay.v1.GetStatusResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bGetEpoch\x12\x19.assay.v1.GetEpochRequest\x1a\x1a.assay.v1.GetEpochResponse\"\x03\x90\x02\x01\x12L\n" +
@@ -3013,7 +3013,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\aGetHost\x12\x18.assay.v1.GetHostRequest\x1a\x19.assay.v1.GetHostResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\tListHosts\x12\x1a.assay.v1.ListHostsRequest\x1a\x1b.assay.v1.ListHostsResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListHistory\x12\x1c.assay.v1.ListHistoryRequest\x1a\x1d.assay.v1.ListHistoryResponse\"\x03\x90\x02\x01\x12I\n" +
-	"\tGetModule\x12\x1a.assay.v1.GetModuleRequest\x1a\x1b.assay.v1.GetModuleResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\tGetModule\x12\x1a.assay.v1.GetModuleRequest\x1a\x1b.assay.v1.GetModuleResponse\"\x03\x90\x02\x01\x12U\n" +
+	"\rListStatement\x12\x1e.assay.v1.ListStatementRequest\x1a\x1f.assay.v1.ListStatementResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\vStreamFacts\x12\x1c.assay.v1.StreamFactsRequest\x1a\x1d.assay.v1.StreamFactsResponse0\x01\x12=\n" +
 	"\x06Export\x12\x17.assay.v1.ExportRequest\x1a\x18.assay.v1.ExportResponse0\x012H\n" +
 	"\fAdminService\x128\n" +
@@ -3033,71 +3034,73 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 
 var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_assay_v1_api_proto_goTypes = []any{
-	(*WatchRequest)(nil),         // 0: assay.v1.WatchRequest
-	(*Standing)(nil),             // 1: assay.v1.Standing
-	(*WatchResponse)(nil),        // 2: assay.v1.WatchResponse
-	(*PostClaimRequest)(nil),     // 3: assay.v1.PostClaimRequest
-	(*PostClaimResponse)(nil),    // 4: assay.v1.PostClaimResponse
-	(*PostOpeningRequest)(nil),   // 5: assay.v1.PostOpeningRequest
-	(*PostOpeningResponse)(nil),  // 6: assay.v1.PostOpeningResponse
-	(*PostBallotRequest)(nil),    // 7: assay.v1.PostBallotRequest
-	(*PostBallotResponse)(nil),   // 8: assay.v1.PostBallotResponse
-	(*PostGoodbyeRequest)(nil),   // 9: assay.v1.PostGoodbyeRequest
-	(*PostGoodbyeResponse)(nil),  // 10: assay.v1.PostGoodbyeResponse
-	(*PostOrderRequest)(nil),     // 11: assay.v1.PostOrderRequest
-	(*PostOrderResponse)(nil),    // 12: assay.v1.PostOrderResponse
-	(*GetBriefsRequest)(nil),     // 13: assay.v1.GetBriefsRequest
-	(*GetBriefsResponse)(nil),    // 14: assay.v1.GetBriefsResponse
-	(*GetProgressRequest)(nil),   // 15: assay.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),  // 16: assay.v1.GetProgressResponse
-	(*GetStatusRequest)(nil),     // 17: assay.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 18: assay.v1.GetStatusResponse
-	(*NetworkStatus)(nil),        // 19: assay.v1.NetworkStatus
-	(*VouchRequest)(nil),         // 20: assay.v1.VouchRequest
-	(*VouchResponse)(nil),        // 21: assay.v1.VouchResponse
-	(*GetEpochRequest)(nil),      // 22: assay.v1.GetEpochRequest
-	(*GetEpochResponse)(nil),     // 23: assay.v1.GetEpochResponse
-	(*GetAccountRequest)(nil),    // 24: assay.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),   // 25: assay.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),   // 26: assay.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),  // 27: assay.v1.GetAccountsResponse
-	(*GetVerdictRequest)(nil),    // 28: assay.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),   // 29: assay.v1.GetVerdictResponse
-	(*GetCommitteeRequest)(nil),  // 30: assay.v1.GetCommitteeRequest
-	(*Slot)(nil),                 // 31: assay.v1.Slot
-	(*GetCommitteeResponse)(nil), // 32: assay.v1.GetCommitteeResponse
-	(*GetHostRequest)(nil),       // 33: assay.v1.GetHostRequest
-	(*GetHostResponse)(nil),      // 34: assay.v1.GetHostResponse
-	(*ListHostsRequest)(nil),     // 35: assay.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),    // 36: assay.v1.ListHostsResponse
-	(*ListHistoryRequest)(nil),   // 37: assay.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),  // 38: assay.v1.ListHistoryResponse
-	(*GetModuleRequest)(nil),     // 39: assay.v1.GetModuleRequest
-	(*GetModuleResponse)(nil),    // 40: assay.v1.GetModuleResponse
-	(*StreamFactsRequest)(nil),   // 41: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),  // 42: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),        // 43: assay.v1.ExportRequest
-	(*CheckpointPart)(nil),       // 44: assay.v1.CheckpointPart
-	(*ExportResponse)(nil),       // 45: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil), // 46: assay.v1.NetworkStatus.Report
-	(*Account)(nil),              // 47: assay.v1.Account
-	(*Seat)(nil),                 // 48: assay.v1.Seat
-	(*Epoch)(nil),                // 49: assay.v1.Epoch
-	(*Roster)(nil),               // 50: assay.v1.Roster
-	(*RelayList)(nil),            // 51: assay.v1.RelayList
-	(*Claim)(nil),                // 52: assay.v1.Claim
-	(*Opening)(nil),              // 53: assay.v1.Opening
-	(*Ballot)(nil),               // 54: assay.v1.Ballot
-	(*Receipt)(nil),              // 55: assay.v1.Receipt
-	(*Goodbye)(nil),              // 56: assay.v1.Goodbye
-	(*Order)(nil),                // 57: assay.v1.Order
-	(*Finding)(nil),              // 58: assay.v1.Finding
-	(*Fact)(nil),                 // 59: assay.v1.Fact
-	(*HostRecord)(nil),           // 60: assay.v1.HostRecord
-	(*PastOrder)(nil),            // 61: assay.v1.PastOrder
-	(*Network)(nil),              // 62: assay.v1.Network
-	(*Checkpoint)(nil),           // 63: assay.v1.Checkpoint
-	(*Entry)(nil),                // 64: assay.v1.Entry
+	(*WatchRequest)(nil),          // 0: assay.v1.WatchRequest
+	(*Standing)(nil),              // 1: assay.v1.Standing
+	(*WatchResponse)(nil),         // 2: assay.v1.WatchResponse
+	(*PostClaimRequest)(nil),      // 3: assay.v1.PostClaimRequest
+	(*PostClaimResponse)(nil),     // 4: assay.v1.PostClaimResponse
+	(*PostOpeningRequest)(nil),    // 5: assay.v1.PostOpeningRequest
+	(*PostOpeningResponse)(nil),   // 6: assay.v1.PostOpeningResponse
+	(*PostBallotRequest)(nil),     // 7: assay.v1.PostBallotRequest
+	(*PostBallotResponse)(nil),    // 8: assay.v1.PostBallotResponse
+	(*PostGoodbyeRequest)(nil),    // 9: assay.v1.PostGoodbyeRequest
+	(*PostGoodbyeResponse)(nil),   // 10: assay.v1.PostGoodbyeResponse
+	(*PostOrderRequest)(nil),      // 11: assay.v1.PostOrderRequest
+	(*PostOrderResponse)(nil),     // 12: assay.v1.PostOrderResponse
+	(*GetBriefsRequest)(nil),      // 13: assay.v1.GetBriefsRequest
+	(*GetBriefsResponse)(nil),     // 14: assay.v1.GetBriefsResponse
+	(*GetProgressRequest)(nil),    // 15: assay.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),   // 16: assay.v1.GetProgressResponse
+	(*GetStatusRequest)(nil),      // 17: assay.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 18: assay.v1.GetStatusResponse
+	(*NetworkStatus)(nil),         // 19: assay.v1.NetworkStatus
+	(*VouchRequest)(nil),          // 20: assay.v1.VouchRequest
+	(*VouchResponse)(nil),         // 21: assay.v1.VouchResponse
+	(*GetEpochRequest)(nil),       // 22: assay.v1.GetEpochRequest
+	(*GetEpochResponse)(nil),      // 23: assay.v1.GetEpochResponse
+	(*GetAccountRequest)(nil),     // 24: assay.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),    // 25: assay.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),    // 26: assay.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),   // 27: assay.v1.GetAccountsResponse
+	(*GetVerdictRequest)(nil),     // 28: assay.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),    // 29: assay.v1.GetVerdictResponse
+	(*GetCommitteeRequest)(nil),   // 30: assay.v1.GetCommitteeRequest
+	(*Slot)(nil),                  // 31: assay.v1.Slot
+	(*GetCommitteeResponse)(nil),  // 32: assay.v1.GetCommitteeResponse
+	(*GetHostRequest)(nil),        // 33: assay.v1.GetHostRequest
+	(*GetHostResponse)(nil),       // 34: assay.v1.GetHostResponse
+	(*ListHostsRequest)(nil),      // 35: assay.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),     // 36: assay.v1.ListHostsResponse
+	(*ListHistoryRequest)(nil),    // 37: assay.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),   // 38: assay.v1.ListHistoryResponse
+	(*GetModuleRequest)(nil),      // 39: assay.v1.GetModuleRequest
+	(*GetModuleResponse)(nil),     // 40: assay.v1.GetModuleResponse
+	(*StreamFactsRequest)(nil),    // 41: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),   // 42: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),         // 43: assay.v1.ExportRequest
+	(*CheckpointPart)(nil),        // 44: assay.v1.CheckpointPart
+	(*ExportResponse)(nil),        // 45: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil),  // 46: assay.v1.NetworkStatus.Report
+	(*Account)(nil),               // 47: assay.v1.Account
+	(*Seat)(nil),                  // 48: assay.v1.Seat
+	(*Epoch)(nil),                 // 49: assay.v1.Epoch
+	(*Roster)(nil),                // 50: assay.v1.Roster
+	(*RelayList)(nil),             // 51: assay.v1.RelayList
+	(*Claim)(nil),                 // 52: assay.v1.Claim
+	(*Opening)(nil),               // 53: assay.v1.Opening
+	(*Ballot)(nil),                // 54: assay.v1.Ballot
+	(*Receipt)(nil),               // 55: assay.v1.Receipt
+	(*Goodbye)(nil),               // 56: assay.v1.Goodbye
+	(*Order)(nil),                 // 57: assay.v1.Order
+	(*Finding)(nil),               // 58: assay.v1.Finding
+	(*Fact)(nil),                  // 59: assay.v1.Fact
+	(*HostRecord)(nil),            // 60: assay.v1.HostRecord
+	(*PastOrder)(nil),             // 61: assay.v1.PastOrder
+	(*Network)(nil),               // 62: assay.v1.Network
+	(*Checkpoint)(nil),            // 63: assay.v1.Checkpoint
+	(*Entry)(nil),                 // 64: assay.v1.Entry
+	(*ListStatementRequest)(nil),  // 65: assay.v1.ListStatementRequest
+	(*ListStatementResponse)(nil), // 66: assay.v1.ListStatementResponse
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	47, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -3157,32 +3160,34 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	35, // 54: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
 	37, // 55: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
 	39, // 56: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	41, // 57: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	43, // 58: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 59: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 60: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 61: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 62: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 63: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 64: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	12, // 65: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14, // 66: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	16, // 67: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 68: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 69: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 70: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 71: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	29, // 72: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	32, // 73: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	34, // 74: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	36, // 75: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	38, // 76: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	40, // 77: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	42, // 78: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	45, // 79: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 80: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	60, // [60:81] is the sub-list for method output_type
-	39, // [39:60] is the sub-list for method input_type
+	65, // 57: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	41, // 58: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	43, // 59: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 60: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 61: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 62: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 63: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 64: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 65: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	12, // 66: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14, // 67: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	16, // 68: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 69: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 70: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 71: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 72: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	29, // 73: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	32, // 74: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	34, // 75: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	36, // 76: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	38, // 77: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	40, // 78: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	66, // 79: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	42, // 80: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	45, // 81: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 82: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	61, // [61:83] is the sub-list for method output_type
+	39, // [39:61] is the sub-list for method input_type
 	39, // [39:39] is the sub-list for extension type_name
 	39, // [39:39] is the sub-list for extension extendee
 	0,  // [0:39] is the sub-list for field type_name
@@ -3194,6 +3199,7 @@ func file_assay_v1_api_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_init()
+	file_assay_v1_statement_proto_init()
 	file_assay_v1_api_proto_msgTypes[45].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),

@@ -23,13 +23,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Facts with all that is needed to verify them from the network file.
+// Facts, lines or both, with all that is needed to verify them from the network file.
 type Proof struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Version    uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Inclusions []*Inclusion           `protobuf:"bytes,2,rep,name=inclusions,proto3" json:"inclusions,omitempty"`
-	// A signed note.
-	Head          string `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	// A signed note. Absent if there is no inclusion.
+	Head          string       `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	Statement     *SignedLines `protobuf:"bytes,50,opt,name=statement,proto3" json:"statement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +84,13 @@ func (x *Proof) GetHead() string {
 		return x.Head
 	}
 	return ""
+}
+
+func (x *Proof) GetStatement() *SignedLines {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
 }
 
 // A fact and its RFC 6962 audit path.
@@ -261,10 +269,10 @@ func (x *Fork) GetPrefix() *Prefix {
 	return nil
 }
 
-// One keeper's part of a head that a majority signs. It passes only between keepers.
+// One keeper's part of a head, or of lines, that a majority signs. It passes only between keepers.
 type Cosignature struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The head, under the keeper's own signature.
+	// The head, if it is one, under the keeper's own signature.
 	Head string `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
 	// Its part of the group's signature.
 	Partial       []byte `protobuf:"bytes,2,opt,name=partial,proto3" json:"partial,omitempty"`
@@ -586,13 +594,14 @@ var File_assay_v1_proof_proto protoreflect.FileDescriptor
 
 const file_assay_v1_proof_proto_rawDesc = "" +
 	"\n" +
-	"\x14assay/v1/proof.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\"j\n" +
+	"\x14assay/v1/proof.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\x9f\x01\n" +
 	"\x05Proof\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\n" +
 	"inclusions\x18\x02 \x03(\v2\x13.assay.v1.InclusionR\n" +
 	"inclusions\x12\x12\n" +
-	"\x04head\x18\x03 \x01(\tR\x04head\"C\n" +
+	"\x04head\x18\x03 \x01(\tR\x04head\x123\n" +
+	"\tstatement\x182 \x01(\v2\x15.assay.v1.SignedLinesR\tstatement\"C\n" +
 	"\tInclusion\x12\"\n" +
 	"\x04fact\x18\x01 \x01(\v2\x0e.assay.v1.FactR\x04fact\x12\x12\n" +
 	"\x04path\x18\x02 \x03(\fR\x04path\"0\n" +
@@ -618,9 +627,11 @@ const file_assay_v1_proof_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
 	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\"=\n" +
 	"\x11GetPrefixResponse\x12(\n" +
-	"\x06prefix\x18\x01 \x01(\v2\x10.assay.v1.PrefixR\x06prefix2\xe6\x01\n" +
+	"\x06prefix\x18\x01 \x01(\v2\x10.assay.v1.PrefixR\x06prefix2\xb4\x02\n" +
 	"\fProofService\x12F\n" +
-	"\bGetProof\x12\x19.assay.v1.GetProofRequest\x1a\x1a.assay.v1.GetProofResponse\"\x03\x90\x02\x01\x12C\n" +
+	"\bGetProof\x12\x19.assay.v1.GetProofRequest\x1a\x1a.assay.v1.GetProofResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\n" +
+	"ProveLines\x12\x1b.assay.v1.ProveLinesRequest\x1a\x1c.assay.v1.ProveLinesResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aGetHead\x12\x18.assay.v1.GetHeadRequest\x1a\x19.assay.v1.GetHeadResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\tGetPrefix\x12\x1a.assay.v1.GetPrefixRequest\x1a\x1b.assay.v1.GetPrefixResponse\"\x03\x90\x02\x01B2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
 
@@ -638,36 +649,42 @@ func file_assay_v1_proof_proto_rawDescGZIP() []byte {
 
 var file_assay_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_assay_v1_proof_proto_goTypes = []any{
-	(*Proof)(nil),             // 0: assay.v1.Proof
-	(*Inclusion)(nil),         // 1: assay.v1.Inclusion
-	(*Prefix)(nil),            // 2: assay.v1.Prefix
-	(*Fork)(nil),              // 3: assay.v1.Fork
-	(*Cosignature)(nil),       // 4: assay.v1.Cosignature
-	(*GetProofRequest)(nil),   // 5: assay.v1.GetProofRequest
-	(*GetProofResponse)(nil),  // 6: assay.v1.GetProofResponse
-	(*GetHeadRequest)(nil),    // 7: assay.v1.GetHeadRequest
-	(*GetHeadResponse)(nil),   // 8: assay.v1.GetHeadResponse
-	(*GetPrefixRequest)(nil),  // 9: assay.v1.GetPrefixRequest
-	(*GetPrefixResponse)(nil), // 10: assay.v1.GetPrefixResponse
-	(*Fact)(nil),              // 11: assay.v1.Fact
+	(*Proof)(nil),              // 0: assay.v1.Proof
+	(*Inclusion)(nil),          // 1: assay.v1.Inclusion
+	(*Prefix)(nil),             // 2: assay.v1.Prefix
+	(*Fork)(nil),               // 3: assay.v1.Fork
+	(*Cosignature)(nil),        // 4: assay.v1.Cosignature
+	(*GetProofRequest)(nil),    // 5: assay.v1.GetProofRequest
+	(*GetProofResponse)(nil),   // 6: assay.v1.GetProofResponse
+	(*GetHeadRequest)(nil),     // 7: assay.v1.GetHeadRequest
+	(*GetHeadResponse)(nil),    // 8: assay.v1.GetHeadResponse
+	(*GetPrefixRequest)(nil),   // 9: assay.v1.GetPrefixRequest
+	(*GetPrefixResponse)(nil),  // 10: assay.v1.GetPrefixResponse
+	(*SignedLines)(nil),        // 11: assay.v1.SignedLines
+	(*Fact)(nil),               // 12: assay.v1.Fact
+	(*ProveLinesRequest)(nil),  // 13: assay.v1.ProveLinesRequest
+	(*ProveLinesResponse)(nil), // 14: assay.v1.ProveLinesResponse
 }
 var file_assay_v1_proof_proto_depIdxs = []int32{
 	1,  // 0: assay.v1.Proof.inclusions:type_name -> assay.v1.Inclusion
-	11, // 1: assay.v1.Inclusion.fact:type_name -> assay.v1.Fact
-	2,  // 2: assay.v1.Fork.prefix:type_name -> assay.v1.Prefix
-	0,  // 3: assay.v1.GetProofResponse.proof:type_name -> assay.v1.Proof
-	2,  // 4: assay.v1.GetPrefixResponse.prefix:type_name -> assay.v1.Prefix
-	5,  // 5: assay.v1.ProofService.GetProof:input_type -> assay.v1.GetProofRequest
-	7,  // 6: assay.v1.ProofService.GetHead:input_type -> assay.v1.GetHeadRequest
-	9,  // 7: assay.v1.ProofService.GetPrefix:input_type -> assay.v1.GetPrefixRequest
-	6,  // 8: assay.v1.ProofService.GetProof:output_type -> assay.v1.GetProofResponse
-	8,  // 9: assay.v1.ProofService.GetHead:output_type -> assay.v1.GetHeadResponse
-	10, // 10: assay.v1.ProofService.GetPrefix:output_type -> assay.v1.GetPrefixResponse
-	8,  // [8:11] is the sub-list for method output_type
-	5,  // [5:8] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 1: assay.v1.Proof.statement:type_name -> assay.v1.SignedLines
+	12, // 2: assay.v1.Inclusion.fact:type_name -> assay.v1.Fact
+	2,  // 3: assay.v1.Fork.prefix:type_name -> assay.v1.Prefix
+	0,  // 4: assay.v1.GetProofResponse.proof:type_name -> assay.v1.Proof
+	2,  // 5: assay.v1.GetPrefixResponse.prefix:type_name -> assay.v1.Prefix
+	5,  // 6: assay.v1.ProofService.GetProof:input_type -> assay.v1.GetProofRequest
+	13, // 7: assay.v1.ProofService.ProveLines:input_type -> assay.v1.ProveLinesRequest
+	7,  // 8: assay.v1.ProofService.GetHead:input_type -> assay.v1.GetHeadRequest
+	9,  // 9: assay.v1.ProofService.GetPrefix:input_type -> assay.v1.GetPrefixRequest
+	6,  // 10: assay.v1.ProofService.GetProof:output_type -> assay.v1.GetProofResponse
+	14, // 11: assay.v1.ProofService.ProveLines:output_type -> assay.v1.ProveLinesResponse
+	8,  // 12: assay.v1.ProofService.GetHead:output_type -> assay.v1.GetHeadResponse
+	10, // 13: assay.v1.ProofService.GetPrefix:output_type -> assay.v1.GetPrefixResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_proof_proto_init() }
@@ -676,6 +693,7 @@ func file_assay_v1_proof_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_init()
+	file_assay_v1_statement_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -232,6 +232,7 @@ type ListStatementRequest struct {
 	LastEpoch uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	// Leaves out earlier epochs.
 	FirstEpoch    uint64 `protobuf:"varint,5,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	OldestFirst   bool   `protobuf:"varint,6,opt,name=oldest_first,json=oldestFirst,proto3" json:"oldest_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,12 +302,19 @@ func (x *ListStatementRequest) GetFirstEpoch() uint64 {
 	return 0
 }
 
+func (x *ListStatementRequest) GetOldestFirst() bool {
+	if x != nil {
+		return x.OldestFirst
+	}
+	return false
+}
+
 type ListStatementResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Newest first. A page may be short, or empty, and still have a next one.
+	// Newest first, unless asked otherwise. A page may be short, or empty, and still have a next one.
 	Lines         []*Line `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
 	NextPageToken string  `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The key that `host` stands for.
+	// The key that `host` stands for. Ask for later pages by it.
 	Host          []byte `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -427,7 +435,7 @@ func (x *ProveLinesRequest) GetLines() []uint32 {
 
 type ProveLinesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signed        *SignedLines           `protobuf:"bytes,1,opt,name=signed,proto3" json:"signed,omitempty"`
+	Statement     *SignedLines           `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,9 +470,9 @@ func (*ProveLinesResponse) Descriptor() ([]byte, []int) {
 	return file_assay_v1_statement_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *ProveLinesResponse) GetSigned() *SignedLines {
+func (x *ProveLinesResponse) GetStatement() *SignedLines {
 	if x != nil {
-		return x.Signed
+		return x.Statement
 	}
 	return nil
 }
@@ -473,7 +481,7 @@ func (x *ProveLinesResponse) GetSigned() *SignedLines {
 type SignedLines struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lines []*Line                `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
-	// The group's. Between keepers, one keeper's part of it.
+	// The group's.
 	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -540,7 +548,7 @@ const file_assay_v1_statement_proto_rawDesc = "" +
 	"\x05order\x18\t \x01(\tR\x05order\x12\x14\n" +
 	"\x05other\x18\n" +
 	" \x01(\fR\x05other\x12#\n" +
-	"\rat_settlement\x18\v \x01(\bR\fatSettlement\"\xa6\x01\n" +
+	"\rat_settlement\x18\v \x01(\bR\fatSettlement\"\xc9\x01\n" +
 	"\x14ListStatementRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -549,7 +557,8 @@ const file_assay_v1_statement_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12\x1f\n" +
 	"\vfirst_epoch\x18\x05 \x01(\x04R\n" +
-	"firstEpoch\"y\n" +
+	"firstEpoch\x12!\n" +
+	"\foldest_first\x18\x06 \x01(\bR\voldestFirst\"y\n" +
 	"\x15ListStatementResponse\x12$\n" +
 	"\x05lines\x18\x01 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x12\n" +
@@ -557,9 +566,9 @@ const file_assay_v1_statement_proto_rawDesc = "" +
 	"\x11ProveLinesRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12\x14\n" +
-	"\x05lines\x18\x03 \x03(\rR\x05lines\"C\n" +
-	"\x12ProveLinesResponse\x12-\n" +
-	"\x06signed\x18\x01 \x01(\v2\x15.assay.v1.SignedLinesR\x06signed\"Q\n" +
+	"\x05lines\x18\x03 \x03(\rR\x05lines\"I\n" +
+	"\x12ProveLinesResponse\x123\n" +
+	"\tstatement\x18\x01 \x01(\v2\x15.assay.v1.SignedLinesR\tstatement\"Q\n" +
 	"\vSignedLines\x12$\n" +
 	"\x05lines\x18\x01 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature*\xbc\x01\n" +
@@ -599,7 +608,7 @@ var file_assay_v1_statement_proto_goTypes = []any{
 var file_assay_v1_statement_proto_depIdxs = []int32{
 	0, // 0: assay.v1.Line.kind:type_name -> assay.v1.LineKind
 	1, // 1: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	6, // 2: assay.v1.ProveLinesResponse.signed:type_name -> assay.v1.SignedLines
+	6, // 2: assay.v1.ProveLinesResponse.statement:type_name -> assay.v1.SignedLines
 	1, // 3: assay.v1.SignedLines.lines:type_name -> assay.v1.Line
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type

@@ -81,6 +81,9 @@ const (
 	RecordServiceListHistoryProcedure = "/assay.v1.RecordService/ListHistory"
 	// RecordServiceGetModuleProcedure is the fully-qualified name of the RecordService's GetModule RPC.
 	RecordServiceGetModuleProcedure = "/assay.v1.RecordService/GetModule"
+	// RecordServiceListStatementProcedure is the fully-qualified name of the RecordService's
+	// ListStatement RPC.
+	RecordServiceListStatementProcedure = "/assay.v1.RecordService/ListStatement"
 	// RecordServiceStreamFactsProcedure is the fully-qualified name of the RecordService's StreamFacts
 	// RPC.
 	RecordServiceStreamFactsProcedure = "/assay.v1.RecordService/StreamFacts"
@@ -402,6 +405,8 @@ type RecordServiceClient interface {
 	ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error)
 	// Returns the WebAssembly module of the open or the next epoch's puzzle.
 	GetModule(context.Context, *v1.GetModuleRequest) (*v1.GetModuleResponse, error)
+	// Pages through the changes to one account's funds, those of the open epoch included.
+	ListStatement(context.Context, *v1.ListStatementRequest) (*v1.ListStatementResponse, error)
 	// Sends every fact from a cursor on, in order and without gaps, as it is made.
 	StreamFacts(context.Context, *v1.StreamFactsRequest) (*connect.ServerStreamForClient[v1.StreamFactsResponse], error)
 	// Sends all that is needed to recompute a settled epoch.
@@ -489,6 +494,13 @@ func NewRecordServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listStatement: connect.NewClient[v1.ListStatementRequest, v1.ListStatementResponse](
+			httpClient,
+			baseURL+RecordServiceListStatementProcedure,
+			connect.WithSchema(recordServiceMethods.ByName("ListStatement")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		streamFacts: connect.NewClient[v1.StreamFactsRequest, v1.StreamFactsResponse](
 			httpClient,
 			baseURL+RecordServiceStreamFactsProcedure,
@@ -506,18 +518,19 @@ func NewRecordServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // recordServiceClient implements RecordServiceClient.
 type recordServiceClient struct {
-	getStatus    *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	getEpoch     *connect.Client[v1.GetEpochRequest, v1.GetEpochResponse]
-	getAccount   *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
-	getAccounts  *connect.Client[v1.GetAccountsRequest, v1.GetAccountsResponse]
-	getVerdict   *connect.Client[v1.GetVerdictRequest, v1.GetVerdictResponse]
-	getCommittee *connect.Client[v1.GetCommitteeRequest, v1.GetCommitteeResponse]
-	getHost      *connect.Client[v1.GetHostRequest, v1.GetHostResponse]
-	listHosts    *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
-	listHistory  *connect.Client[v1.ListHistoryRequest, v1.ListHistoryResponse]
-	getModule    *connect.Client[v1.GetModuleRequest, v1.GetModuleResponse]
-	streamFacts  *connect.Client[v1.StreamFactsRequest, v1.StreamFactsResponse]
-	export       *connect.Client[v1.ExportRequest, v1.ExportResponse]
+	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getEpoch      *connect.Client[v1.GetEpochRequest, v1.GetEpochResponse]
+	getAccount    *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
+	getAccounts   *connect.Client[v1.GetAccountsRequest, v1.GetAccountsResponse]
+	getVerdict    *connect.Client[v1.GetVerdictRequest, v1.GetVerdictResponse]
+	getCommittee  *connect.Client[v1.GetCommitteeRequest, v1.GetCommitteeResponse]
+	getHost       *connect.Client[v1.GetHostRequest, v1.GetHostResponse]
+	listHosts     *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
+	listHistory   *connect.Client[v1.ListHistoryRequest, v1.ListHistoryResponse]
+	getModule     *connect.Client[v1.GetModuleRequest, v1.GetModuleResponse]
+	listStatement *connect.Client[v1.ListStatementRequest, v1.ListStatementResponse]
+	streamFacts   *connect.Client[v1.StreamFactsRequest, v1.StreamFactsResponse]
+	export        *connect.Client[v1.ExportRequest, v1.ExportResponse]
 }
 
 // GetStatus calls assay.v1.RecordService.GetStatus.
@@ -610,6 +623,15 @@ func (c *recordServiceClient) GetModule(ctx context.Context, req *v1.GetModuleRe
 	return nil, err
 }
 
+// ListStatement calls assay.v1.RecordService.ListStatement.
+func (c *recordServiceClient) ListStatement(ctx context.Context, req *v1.ListStatementRequest) (*v1.ListStatementResponse, error) {
+	response, err := c.listStatement.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StreamFacts calls assay.v1.RecordService.StreamFacts.
 func (c *recordServiceClient) StreamFacts(ctx context.Context, req *v1.StreamFactsRequest) (*connect.ServerStreamForClient[v1.StreamFactsResponse], error) {
 	return c.streamFacts.CallServerStream(ctx, connect.NewRequest(req))
@@ -640,6 +662,8 @@ type RecordServiceHandler interface {
 	ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error)
 	// Returns the WebAssembly module of the open or the next epoch's puzzle.
 	GetModule(context.Context, *v1.GetModuleRequest) (*v1.GetModuleResponse, error)
+	// Pages through the changes to one account's funds, those of the open epoch included.
+	ListStatement(context.Context, *v1.ListStatementRequest) (*v1.ListStatementResponse, error)
 	// Sends every fact from a cursor on, in order and without gaps, as it is made.
 	StreamFacts(context.Context, *v1.StreamFactsRequest, *connect.ServerStream[v1.StreamFactsResponse]) error
 	// Sends all that is needed to recompute a settled epoch.
@@ -723,6 +747,13 @@ func NewRecordServiceHandler(svc RecordServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	recordServiceListStatementHandler := connect.NewUnaryHandlerSimple(
+		RecordServiceListStatementProcedure,
+		svc.ListStatement,
+		connect.WithSchema(recordServiceMethods.ByName("ListStatement")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	recordServiceStreamFactsHandler := connect.NewServerStreamHandlerSimple(
 		RecordServiceStreamFactsProcedure,
 		svc.StreamFacts,
@@ -757,6 +788,8 @@ func NewRecordServiceHandler(svc RecordServiceHandler, opts ...connect.HandlerOp
 			recordServiceListHistoryHandler.ServeHTTP(w, r)
 		case RecordServiceGetModuleProcedure:
 			recordServiceGetModuleHandler.ServeHTTP(w, r)
+		case RecordServiceListStatementProcedure:
+			recordServiceListStatementHandler.ServeHTTP(w, r)
 		case RecordServiceStreamFactsProcedure:
 			recordServiceStreamFactsHandler.ServeHTTP(w, r)
 		case RecordServiceExportProcedure:
@@ -808,6 +841,10 @@ func (UnimplementedRecordServiceHandler) ListHistory(context.Context, *v1.ListHi
 
 func (UnimplementedRecordServiceHandler) GetModule(context.Context, *v1.GetModuleRequest) (*v1.GetModuleResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.GetModule is not implemented"))
+}
+
+func (UnimplementedRecordServiceHandler) ListStatement(context.Context, *v1.ListStatementRequest) (*v1.ListStatementResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.ListStatement is not implemented"))
 }
 
 func (UnimplementedRecordServiceHandler) StreamFacts(context.Context, *v1.StreamFactsRequest, *connect.ServerStream[v1.StreamFactsResponse]) error {

@@ -37,6 +37,8 @@ const (
 const (
 	// ProofServiceGetProofProcedure is the fully-qualified name of the ProofService's GetProof RPC.
 	ProofServiceGetProofProcedure = "/assay.v1.ProofService/GetProof"
+	// ProofServiceProveLinesProcedure is the fully-qualified name of the ProofService's ProveLines RPC.
+	ProofServiceProveLinesProcedure = "/assay.v1.ProofService/ProveLines"
 	// ProofServiceGetHeadProcedure is the fully-qualified name of the ProofService's GetHead RPC.
 	ProofServiceGetHeadProcedure = "/assay.v1.ProofService/GetHead"
 	// ProofServiceGetPrefixProcedure is the fully-qualified name of the ProofService's GetPrefix RPC.
@@ -47,6 +49,8 @@ const (
 type ProofServiceClient interface {
 	// Proves facts under a head that a majority of keepers have signed.
 	GetProof(context.Context, *v1.GetProofRequest) (*v1.GetProofResponse, error)
+	// Returns lines of a statement under the signature of a majority of keepers.
+	ProveLines(context.Context, *v1.ProveLinesRequest) (*v1.ProveLinesResponse, error)
 	// Returns this keeper's head under its own signature, with or without a quorum.
 	GetHead(context.Context, *v1.GetHeadRequest) (*v1.GetHeadResponse, error)
 	// Shows what a larger tree holds as its first facts.
@@ -71,6 +75,13 @@ func NewProofServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		proveLines: connect.NewClient[v1.ProveLinesRequest, v1.ProveLinesResponse](
+			httpClient,
+			baseURL+ProofServiceProveLinesProcedure,
+			connect.WithSchema(proofServiceMethods.ByName("ProveLines")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getHead: connect.NewClient[v1.GetHeadRequest, v1.GetHeadResponse](
 			httpClient,
 			baseURL+ProofServiceGetHeadProcedure,
@@ -90,14 +101,24 @@ func NewProofServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // proofServiceClient implements ProofServiceClient.
 type proofServiceClient struct {
-	getProof  *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
-	getHead   *connect.Client[v1.GetHeadRequest, v1.GetHeadResponse]
-	getPrefix *connect.Client[v1.GetPrefixRequest, v1.GetPrefixResponse]
+	getProof   *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
+	proveLines *connect.Client[v1.ProveLinesRequest, v1.ProveLinesResponse]
+	getHead    *connect.Client[v1.GetHeadRequest, v1.GetHeadResponse]
+	getPrefix  *connect.Client[v1.GetPrefixRequest, v1.GetPrefixResponse]
 }
 
 // GetProof calls assay.v1.ProofService.GetProof.
 func (c *proofServiceClient) GetProof(ctx context.Context, req *v1.GetProofRequest) (*v1.GetProofResponse, error) {
 	response, err := c.getProof.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ProveLines calls assay.v1.ProofService.ProveLines.
+func (c *proofServiceClient) ProveLines(ctx context.Context, req *v1.ProveLinesRequest) (*v1.ProveLinesResponse, error) {
+	response, err := c.proveLines.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -126,6 +147,8 @@ func (c *proofServiceClient) GetPrefix(ctx context.Context, req *v1.GetPrefixReq
 type ProofServiceHandler interface {
 	// Proves facts under a head that a majority of keepers have signed.
 	GetProof(context.Context, *v1.GetProofRequest) (*v1.GetProofResponse, error)
+	// Returns lines of a statement under the signature of a majority of keepers.
+	ProveLines(context.Context, *v1.ProveLinesRequest) (*v1.ProveLinesResponse, error)
 	// Returns this keeper's head under its own signature, with or without a quorum.
 	GetHead(context.Context, *v1.GetHeadRequest) (*v1.GetHeadResponse, error)
 	// Shows what a larger tree holds as its first facts.
@@ -143,6 +166,13 @@ func NewProofServiceHandler(svc ProofServiceHandler, opts ...connect.HandlerOpti
 		ProofServiceGetProofProcedure,
 		svc.GetProof,
 		connect.WithSchema(proofServiceMethods.ByName("GetProof")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	proofServiceProveLinesHandler := connect.NewUnaryHandlerSimple(
+		ProofServiceProveLinesProcedure,
+		svc.ProveLines,
+		connect.WithSchema(proofServiceMethods.ByName("ProveLines")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -164,6 +194,8 @@ func NewProofServiceHandler(svc ProofServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case ProofServiceGetProofProcedure:
 			proofServiceGetProofHandler.ServeHTTP(w, r)
+		case ProofServiceProveLinesProcedure:
+			proofServiceProveLinesHandler.ServeHTTP(w, r)
 		case ProofServiceGetHeadProcedure:
 			proofServiceGetHeadHandler.ServeHTTP(w, r)
 		case ProofServiceGetPrefixProcedure:
@@ -179,6 +211,10 @@ type UnimplementedProofServiceHandler struct{}
 
 func (UnimplementedProofServiceHandler) GetProof(context.Context, *v1.GetProofRequest) (*v1.GetProofResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.ProofService.GetProof is not implemented"))
+}
+
+func (UnimplementedProofServiceHandler) ProveLines(context.Context, *v1.ProveLinesRequest) (*v1.ProveLinesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.ProofService.ProveLines is not implemented"))
 }
 
 func (UnimplementedProofServiceHandler) GetHead(context.Context, *v1.GetHeadRequest) (*v1.GetHeadResponse, error) {

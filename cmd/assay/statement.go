@@ -1,0 +1,126 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/record/explain"
+	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func init() { root.AddCommand(statementCommand()) }
+
+func statementCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "statement HOST",
+		Short: "List every change to a host's funds, or prove some of them",
+		Long: `List every credit, debit, fee, reward and burn of a host, by name or key, oldest first and through
+the open epoch. Each line's total is all that the host then holds: free, bonded and staked.`,
+		Example: "  assay statement alice --csv > alice.csv\n  assay statement alice --order payout-17 --proof > proof.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	network, asJSON, flags := networkFlag(cmd), jsonFlag(cmd), cmd.Flags()
+	asCSV := flags.Bool("csv", false, "print the result as CSV")
+	asProof := flags.Bool("proof", false, "print a proof of the lines, which must be of one epoch, for assay verify")
+	first := flags.Uint64("from", 0, "leave out epochs before this `epoch`")
+	last := flags.Uint64("to", 0, "leave out epochs after this `epoch`")
+	epoch := flags.Uint64("epoch", 0, "list only this `epoch`")
+	order := flags.String("order", "", "list only the lines of the order with this `ID`")
+	cmd.MarkFlagsMutuallyExclusive("json", "csv", "proof")
+	cmd.MarkFlagsMutuallyExclusive("epoch", "from")
+	cmd.MarkFlagsMutuallyExclusive("epoch", "to")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *last > 0 && *first > *last {
+			return fmt.Errorf("--from %d is after --to %d", *first, *last)
+		}
+		c, err := network.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		lines := c.Statement(cmd.Context(), protocol.CanonicalHost(args[0]), cmp.Or(*epoch, *first), cmp.Or(*epoch, *last))
+		lines = keepLines(lines, func(l *pb.Line) bool { return *order == "" || l.GetOrder() == *order })
+		write := printStatement
+		switch {
+		case *asProof:
+			return printProofOfLines(cmd, c, lines)
+		case *asJSON:
+			write = results.WriteStatementLines
+		case *asCSV:
+			write = results.WriteStatementCSV
+		}
+		out := bufio.NewWriter(cmd.OutOrStdout())
+		return errors.Join(write(out, lines), out.Flush())
+	}
+	return cmd
+}
+
+func keepLines(lines results.Statement, keeps func(*pb.Line) bool) results.Statement {
+	return func(yield func(*pb.Line, error) bool) {
+		for line, err := range lines {
+			if (err != nil || keeps(line)) && !yield(line, err) {
+				return
+			}
+		}
+	}
+}
+
+func printStatement(w io.Writer, lines results.Statement) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "EPOCH\tTIME\tKIND\tAMOUNT\tTOTAL\tORDER\tOTHER ACCOUNT")
+	empty := true
+	for line, err := range lines {
+		if err != nil {
+			return err
+		}
+		empty = false
+		c := results.NewChange(line)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%+d\t%d\t%s\t%s\n", c.Epoch, c.Time, explain.LineKind(line), c.Amount, c.Total, c.Order, c.Other)
+	}
+	if empty {
+		_, err := fmt.Fprintln(w, "The statement has no such line.")
+		return err
+	}
+	return table.Flush()
+}
+
+func printProofOfLines(cmd *cobra.Command, c *client.Client, lines results.Statement) error {
+	signed, err := proveLines(cmd.Context(), c, lines)
+	if err != nil {
+		return err
+	}
+	if signed == nil {
+		return exitError{exitBadAnswer, errors.New("the statement has no such line to prove")}
+	}
+	return printJSON(cmd, &pb.Proof{Version: proof.Version, Statement: signed})
+}
+
+// proveLines returns one host's lines of one epoch under the keepers' signature, or nil if there are none.
+func proveLines(ctx context.Context, c *client.Client, lines results.Statement) (*pb.SignedLines, error) {
+	request := new(pb.ProveLinesRequest)
+	for line, err := range lines {
+		switch {
+		case err != nil:
+			return nil, err
+		case request.GetEpoch() != 0 && request.GetEpoch() != line.GetEpoch(), len(request.GetLines()) == proof.MaxLines:
+			return nil, fmt.Errorf("a proof holds up to %d lines of one epoch; choose them with --epoch or --order", proof.MaxLines)
+		}
+		request.Epoch, request.Host, request.Lines = line.GetEpoch(), line.GetHost(), append(request.Lines, line.GetIndex())
+	}
+	if len(request.GetLines()) == 0 {
+		return nil, nil
+	}
+	answer, err := c.ProveLines(ctx, request)
+	return answer.GetStatement(), err
+}

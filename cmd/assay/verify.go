@@ -1,0 +1,80 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/record/explain"
+	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func init() { root.AddCommand(verifyCommand()) }
+
+func verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check a proof of an outcome or a payment, with the network file alone",
+		Long: `Check a proof that "assay verdict --json" or "assay statement --proof" printed, and say what
+it proves. It asks no keeper. Its exit code is 1 if the proof is not valid.`,
+		Example: "  assay statement alice --order payout-17 --proof > proof.json\n  assay verify proof.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		trusted, err := network.read()
+		if err != nil {
+			return err
+		}
+		p := new(pb.Proof)
+		if err := readMessage(args[0], p); err != nil {
+			return err
+		}
+		return showProof(cmd, trusted, p, *asJSON)
+	}
+	return cmd
+}
+
+// showProof verifies a proof, and prints it or what it proves.
+func showProof(cmd *cobra.Command, trusted *pb.Network, p *pb.Proof, asJSON bool) error {
+	head, err := proof.Verify(trusted, p)
+	if err != nil {
+		return exitError{exitBadAnswer, fmt.Errorf("the proof is not valid: %w", err)}
+	}
+	if asJSON {
+		return printJSON(cmd, p)
+	}
+	var text bytes.Buffer
+	if facts := proof.Facts(p); len(facts) > 0 {
+		printFacts(&text, facts)
+		fmt.Fprintf(&text, "Verified: %s signed a tree of %d facts that holds the above.\n", head.Signers(), head.N)
+	}
+	if lines := p.GetStatement().GetLines(); len(lines) > 0 {
+		for _, line := range lines {
+			fmt.Fprintln(&text, explain.Line(line))
+		}
+		fmt.Fprintln(&text, "Verified: a majority of keepers signed these amounts.")
+	}
+	_, err = text.WriteTo(cmd.OutOrStdout())
+	return err
+}
+
+func printFacts(w io.Writer, facts []*pb.Fact) {
+	var last *pb.Fact
+	for _, f := range facts {
+		if f.GetOutcome() == pb.Outcome_OUTCOME_SETTLED {
+			fmt.Fprintf(w, "Epoch %d is settled.\n", f.GetEpoch())
+			continue
+		}
+		if last == nil || f.GetEpoch() != last.GetEpoch() || !bytes.Equal(f.GetHost(), last.GetHost()) {
+			fmt.Fprintf(w, "Epoch %d, host %x, score %d\n", f.GetEpoch(), f.GetHost(), f.GetScore())
+		}
+		last = f
+		kind := explain.Kind(f)
+		fmt.Fprintf(w, "%s: %s\n", strings.ToUpper(kind[:1])+kind[1:], explain.Fact(f))
+	}
+}

@@ -1,0 +1,61 @@
+package epochs
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// OldLines works out the rows that an index of layout 1 lacks. If the epoch has orders, that takes reading its whole log.
+func (s *Store) OldLines(number uint64) ([]archive.Row, error) {
+	before, after, err := s.Checkpoints(number)
+	if err != nil {
+		return nil, err
+	}
+	orders, err := stored{store: s, number: number}.carriedOut(before, after)
+	if err != nil {
+		return nil, err
+	}
+	var rows []archive.Row
+	w := &writer{putRow: func(key, value []byte) error {
+		rows = append(rows, archive.Row{Key: key, Value: value})
+		return nil
+	}}
+	w.putLines(ledger.BookedUnderOldRules(before, orders), func([]byte) string { return "" })
+	return rows, w.err
+}
+
+// carriedOut finds in the log the orders that the epoch added to its checkpoint. The
+// log may also hold refused orders and repeats, so each is the first of its content after the one before.
+func (e stored) carriedOut(before, after *pb.Checkpoint) (found []ledger.CarriedOut, _ error) {
+	// An order's epoch would not do: a network made from a backup starts with the old network's orders.
+	earlier := make(map[string]bool, len(before.GetOrders()))
+	for _, o := range before.GetOrders() {
+		earlier[o.GetId()] = true
+	}
+	sought := slices.DeleteFunc(slices.Clone(after.GetOrders()), func(o *pb.PastOrder) bool { return earlier[o.GetId()] })
+	if len(sought) == 0 {
+		return nil, nil
+	}
+	for entry, err := range e.entries() {
+		if err != nil {
+			return nil, err
+		}
+		for _, command := range entry.GetBatch().GetCommands() {
+			order, next := command.GetOrder(), sought[len(found)]
+			if order.GetId() != next.GetId() || !bytes.Equal(protocol.OrderContentHash(order), next.GetContentHash()) {
+				continue
+			}
+			found = append(found, ledger.CarriedOut{Order: order, Stamp: entry.GetStamp()})
+			if len(found) == len(sought) {
+				return found, nil
+			}
+		}
+	}
+	return nil, e.damaged(archive.Record, errors.New("its log lacks an order that its checkpoint lists"))
+}

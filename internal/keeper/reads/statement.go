@@ -1,0 +1,134 @@
+package reads
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper/statements"
+	"kestrelgrid.example/assay/internal/serve"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// placeToken is the form of a statement's page token: the epoch and index of the page's first line.
+const placeToken = "%d.%d"
+
+// ListStatement needs a quorum only for a page that reaches the open epoch.
+func (s *Service) ListStatement(ctx context.Context, r *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
+	host, err := parseHost(r.GetHost())
+	if err != nil {
+		return nil, err
+	}
+	query := statements.Query{First: max(r.GetFirstEpoch(), 1), OldestFirst: r.GetOldestFirst(), Size: pageSize(r.GetPageSize())}
+	if query.From, err = parsePlace(r.GetPageToken()); err != nil {
+		return nil, err
+	}
+	last := r.GetLastEpoch()
+	if !query.OldestFirst && query.From.Epoch > 0 {
+		last = min(cmp.Or(last, query.From.Epoch), query.From.Epoch)
+	}
+	if query.Last, err = s.lastBegun(ctx, last); err != nil {
+		return nil, err
+	}
+	if query.Key, err = s.keyOf(ctx, host); err != nil {
+		return nil, err
+	}
+	page, err := readInTurn(ctx, s, func() (statements.Page, error) { return s.Statements.List(query) })
+	if err != nil {
+		return nil, err
+	}
+	answer := &pb.ListStatementResponse{Host: query.Key[:], Lines: page.Lines}
+	if page.Next.Epoch > 0 {
+		answer.NextPageToken = fmt.Sprintf(placeToken, page.Next.Epoch, page.Next.Index)
+	}
+	return answer, spendOnFiles(ctx, page.Reads)
+}
+
+func parsePlace(token string) (place statements.Place, _ error) {
+	if token == "" {
+		return place, nil
+	}
+	_, err := fmt.Sscanf(token, placeToken, &place.Epoch, &place.Index)
+	if err != nil || place.Epoch == 0 || token != fmt.Sprintf(placeToken, place.Epoch, place.Index) {
+		return place, errPageToken
+	}
+	return place, nil
+}
+
+// lastBegun returns an epoch, or the open one if that is earlier or the number is 0, once this keeper is sure to have it.
+func (s *Service) lastBegun(ctx context.Context, number uint64) (uint64, error) {
+	if number > 0 && number < s.Latest.OpenEpoch() {
+		return number, nil
+	}
+	view, err := s.Health.ConfirmedView(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return min(cmp.Or(number, view.Number()), view.Number()), nil
+}
+
+// keyOf returns the key that a host stands for. A name whose account is gone stands for the key that had it last.
+func (s *Service) keyOf(ctx context.Context, host string) (protocol.Key, error) {
+	if key, isKey := protocol.ParseKey(host); isKey {
+		return key, nil
+	}
+	if account := s.Core.View().Account(host); account != nil {
+		return protocol.Key(account.GetKey()), nil
+	}
+	found, err := readInTurn(ctx, s, func() (statements.Found[[]byte], error) { return s.Statements.KeyOf(host, s.Core.View().Number()) })
+	switch err = cmp.Or(err, spendOnFiles(ctx, found.Reads)); {
+	case err != nil:
+		return protocol.Key{}, err
+	case len(found.Items) > 0:
+		return protocol.Key(found.Items[0]), nil
+	case found.Next > 0:
+		return protocol.Key{}, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is still indexing old epochs; give the key of %q", host)
+	}
+	// Only a quorum can confirm that the name has no account.
+	confirmed, err := s.GetAccount(ctx, &pb.GetAccountRequest{Host: host})
+	if err != nil {
+		return protocol.Key{}, err
+	}
+	return protocol.Key(confirmed.GetAccount().GetKey()), nil
+}
+
+// fileWork is what a client is charged for each file that a search looks for. docs/limits.md states it.
+const fileWork = 20 * time.Microsecond
+
+func spendOnFiles(ctx context.Context, files int) error {
+	return serve.Spend(ctx, time.Duration(files)*fileWork)
+}
+
+// Lines returns the lines that a request names, and halts the keeper if they are damaged. A quorum confirms that one is absent.
+func (s *Service) Lines(ctx context.Context, r *pb.ProveLinesRequest) ([]*pb.Line, error) {
+	lines, err := s.ownLines(r)
+	if pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+		return lines, err
+	}
+	if _, err := s.Health.ConfirmedView(ctx); err != nil {
+		return nil, err
+	}
+	return s.ownLines(r)
+}
+
+func (s *Service) ownLines(r *pb.ProveLinesRequest) (picked []*pb.Line, _ error) {
+	if open := s.Core.View().Number(); r.GetEpoch() > open {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has not begun; the open epoch is %d", r.GetEpoch(), open)
+	}
+	all, err := s.Statements.Lines(r.GetEpoch(), protocol.Key(r.GetHost()))
+	if err := s.Health.HaltIfCorrupt(err); err != nil {
+		return nil, err
+	}
+	if s.Core.Broken() {
+		return nil, s.Health.Unavailable()
+	}
+	for _, index := range r.GetLines() {
+		if uint64(index) >= uint64(len(all)) {
+			return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "key %x has %d lines in epoch %d, so none has index %d", r.GetHost(), len(all), r.GetEpoch(), index)
+		}
+		picked = append(picked, all[index])
+	}
+	return picked, nil
+}

@@ -1,0 +1,117 @@
+package statements
+
+import (
+	"encoding/hex"
+	"math"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+var errUpgrading = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is upgrading its record")
+
+// readEpoch reads an epoch that has begun, from memory or else from the archive.
+// One of rules 1 or 2 has lines only once it is archived or upgraded.
+func readEpoch[T any](x *Index, number uint64, inMemory func(*ledger.View) T, archived func(epochs.Books) (T, error)) (answer T, err error) {
+	if record := x.record.InMemory(number); record != nil {
+		view, isCurrent := record.(*ledger.View)
+		if !isCurrent || view.Upgrading() {
+			return answer, errUpgrading
+		}
+		return inMemory(view), nil
+	}
+	err = x.readBooks(span{number, 1}, func(b epochs.Books) (err error) {
+		answer, err = archived(b)
+		return err
+	})
+	return answer, err
+}
+
+// Lines returns a key's lines, oldest first, in an epoch that has begun.
+func (x *Index) Lines(number uint64, key protocol.Key) ([]*pb.Line, error) {
+	return readEpoch(x, number,
+		func(v *ledger.View) []*pb.Line { return v.Lines(key) },
+		func(b epochs.Books) ([]*pb.Line, error) { return b.Lines(key) })
+}
+
+// KeyOf finds the key that last had a name, in epochs up to the one given.
+func (x *Index) KeyOf(name string, last uint64) (Found[[]byte], error) {
+	return Find(x, Search{Host: name, First: 1, Last: last, Want: 1}, func(number uint64) ([][]byte, error) {
+		key, err := readEpoch(x, number,
+			func(v *ledger.View) []byte { return v.Account(name).GetKey() },
+			func(b epochs.Books) ([]byte, error) { return b.KeyOf(name) })
+		if key == nil {
+			return nil, err
+		}
+		return [][]byte{key}, err
+	})
+}
+
+// Place is where a line stands in an account's statement.
+type Place struct {
+	Epoch uint64
+	Index uint32
+}
+
+// Query asks for one page of a key's statement.
+type Query struct {
+	Key protocol.Key
+	// First and Last bound the epochs. Last must have begun.
+	First, Last uint64
+	OldestFirst bool
+	// From is the Next of the page before, or the zero Place.
+	From Place
+	Size int
+}
+
+// Page is some lines of a statement.
+type Page struct {
+	Lines []*pb.Line
+	// Next is the zero Place on the last page.
+	Next Place
+	// Reads counts the files that were looked for.
+	Reads int
+}
+
+// List returns one page of a statement. It may be short and still have a next one.
+func (x *Index) List(q Query) (Page, error) {
+	// The line after the page's last shows where the next page starts.
+	search := Search{Host: hex.EncodeToString(q.Key[:]), First: q.First, Last: q.Last, OldestFirst: q.OldestFirst, Want: q.Size + 1}
+	if q.OldestFirst {
+		search.First = max(q.First, q.From.Epoch)
+	} else if q.From.Epoch > 0 {
+		search.Last = min(q.Last, q.From.Epoch)
+	}
+	found, err := Find(x, search, func(number uint64) ([]*pb.Line, error) {
+		lines, err := x.Lines(number, q.Key)
+		return q.arrange(lines), err
+	})
+	page := Page{Lines: found.Items, Reads: found.Reads}
+	switch {
+	case len(found.Items) > q.Size:
+		next := found.Items[q.Size]
+		page.Lines, page.Next = found.Items[:q.Size], Place{next.GetEpoch(), next.GetIndex()}
+	case found.Next > 0 && q.OldestFirst:
+		page.Next = Place{found.Next, 0}
+	case found.Next > 0:
+		page.Next = Place{found.Next, math.MaxUint32}
+	}
+	return page, err
+}
+
+// arrange puts one epoch's lines into the query's order, without those of earlier pages.
+func (q Query) arrange(lines []*pb.Line) []*pb.Line {
+	lines = slices.DeleteFunc(lines, func(l *pb.Line) bool {
+		if q.OldestFirst {
+			return l.GetEpoch() == q.From.Epoch && l.GetIndex() < q.From.Index
+		}
+		return l.GetEpoch() == q.From.Epoch && l.GetIndex() > q.From.Index
+	})
+	if !q.OldestFirst {
+		slices.Reverse(lines)
+	}
+	return lines
+}

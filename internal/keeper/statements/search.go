@@ -1,0 +1,124 @@
+package statements
+
+import (
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+)
+
+const (
+	// readsAtOnce is how many files one search reads side by side. A disk answers them in about the time of one.
+	readsAtOnce = 16
+	// mostReads bounds the files read for one page. docs/limits.md states it.
+	mostReads = 1000
+)
+
+// Search says where to look for a host's epochs.
+type Search struct {
+	// Host is a name, or a key in hex.
+	Host string
+	// First and Last bound the epochs. Last must have begun.
+	First, Last uint64
+	OldestFirst bool
+	// Want is how many items are enough.
+	Want int
+}
+
+// Found is what a search has found.
+type Found[T any] struct {
+	// Items are those of whole epochs, so there may be more than were wanted.
+	Items []T
+	// Next is the first epoch that was not searched, or 0 if there is none.
+	Next uint64
+	// Reads counts the files that were looked for.
+	Reads int
+}
+
+// step is a span that a search has still to pass.
+type step[T any] struct {
+	span
+	// Once it is read, an epoch has its items, and a longer span the parts that may have any.
+	read  bool
+	items []T
+	parts mask
+}
+
+// Find calls read, side by side, for the epochs that may name a host, and returns their items in the search's order.
+// It stops early if that takes too many files.
+func Find[T any](x *Index, search Search, read func(epoch uint64) ([]T, error)) (found Found[T], _ error) {
+	term := epochs.Term(search.Host)
+	steps := stepsFor[T](search, widestSpans(search.First, search.Last))
+	for len(steps) > 0 && len(found.Items) < search.Want && found.Reads < mostReads {
+		var reading errgroup.Group
+		for _, s := range unread(steps) {
+			found.Reads++
+			reading.Go(func() (err error) {
+				s.read = true
+				if s.isEpoch() {
+					s.items, err = read(s.first)
+				} else {
+					s.parts, err = x.partsWith(s.span, term)
+				}
+				return err
+			})
+		}
+		if err := reading.Wait(); err != nil {
+			return found, err
+		}
+		steps = expand(search, steps)
+		for len(steps) > 0 && steps[0].read && len(found.Items) < search.Want {
+			found.Items, steps = append(found.Items, steps[0].items...), steps[1:]
+		}
+	}
+	switch {
+	case len(steps) == 0:
+	case search.OldestFirst:
+		found.Next = max(steps[0].first, search.First)
+	default:
+		found.Next = min(steps[0].last(), search.Last)
+	}
+	return found, nil
+}
+
+// stepsFor puts those of some spans, given oldest first, that the search covers into its order.
+func stepsFor[T any](search Search, spans []span) (steps []*step[T]) {
+	for _, s := range spans {
+		if max(s.first, search.First) <= min(s.last(), search.Last) {
+			steps = append(steps, &step[T]{span: s})
+		}
+	}
+	if !search.OldestFirst {
+		slices.Reverse(steps)
+	}
+	return steps
+}
+
+// unread returns the first steps that have not been read.
+func unread[T any](steps []*step[T]) (first []*step[T]) {
+	for _, s := range steps {
+		if !s.read && len(first) < readsAtOnce {
+			first = append(first, s)
+		}
+	}
+	return first
+}
+
+// expand replaces each longer span that has been read by the parts that may have the term.
+func expand[T any](search Search, steps []*step[T]) (expanded []*step[T]) {
+	for _, s := range steps {
+		if !s.read || s.isEpoch() {
+			expanded = append(expanded, s)
+			continue
+		}
+		var parts []span
+		for i := range fanOut {
+			if s.parts&(1<<i) != 0 {
+				parts = append(parts, s.part(i))
+			}
+		}
+		expanded = append(expanded, stepsFor[T](search, parts)...)
+	}
+	return expanded
+}
