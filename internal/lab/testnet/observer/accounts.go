@@ -13,7 +13,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-const accountReaders = 8
+const accountReaders = 64
 
 // readAccounts records the accounts that some keys have after the last epoch. The next one must be held.
 func (o *observer) readAccounts(ctx context.Context, keys []protocol.Key) error {
