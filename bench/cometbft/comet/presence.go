@@ -58,7 +58,8 @@ func (l *Log) Status() replica.Status {
 	s := replica.Status{ID: l.config.ID, Term: 1, Commit: applied, Applied: applied, Members: l.config.Members}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch s.Live = p.live; {
+	s.Live, s.Working = p.live, p.live
+	switch {
 	case time.Since(p.latest) > stallAfter:
 		s.Waiting = "this validator has no recent block"
 	case !slices.Contains(s.Live, s.ID):

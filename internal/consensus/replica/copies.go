@@ -31,6 +31,8 @@ const (
 	silentTicks = ticksASecond / 2
 	// wholeTicks is how long a follower that lacked a copy asks for that proposer's entries whole.
 	wholeTicks = 2 * ticksASecond
+	// A keeper that comes back has no copies from while it was away, nor from the backTicks that the others need to find it.
+	backTicks = ticksASecond
 	// A leader names copies among this many of its newest entries.
 	maxNamedEntries = 1 << 14
 )
@@ -77,6 +79,7 @@ type filling struct {
 type namedEntry struct {
 	index uint64
 	name  copyName
+	tick  int64 // when it was appended
 }
 
 func isLarge(proposal *pb.Entry) bool { return len(proposal.GetData()) > maxSmallBytes }
@@ -153,11 +156,12 @@ func (n *Node) tickCopies() {
 }
 
 // nameCopies returns a leader's entries for an append, with names in the place of those that the follower has copies of.
-func (n *Node) nameCopies(entries []*pb.Entry, wantsWhole keeperSet) []*pb.Entry {
+func (n *Node) nameCopies(entries []*pb.Entry, to *link) []*pb.Entry {
 	entries = slices.Clone(entries)
 	for i, e := range entries {
 		named := n.intake.named[e.GetIndex()%maxNamedEntries]
-		if named.index == e.GetIndex() && wantsWhole&setOf(named.name.keeper) == 0 {
+		hasCopy := named.tick >= to.backTick+backTicks && to.wantsWhole&setOf(named.name.keeper) == 0
+		if named.index == e.GetIndex() && hasCopy {
 			entries[i] = &pb.Entry{Index: e.Index, Term: e.Term, Data: frameName(stampOfEntry(e), named.name)}
 		}
 	}

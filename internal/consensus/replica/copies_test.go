@@ -16,6 +16,13 @@ const largeBytes = 256 << 10
 // large returns a large proposal that is made of its name, over and over.
 func large(name string) string { return strings.Repeat(fmt.Sprintf("%-32s", name), largeBytes/32) }
 
+// naming returns keepers that have run long enough for the leader to name copies.
+func naming(t *testing.T, count int) *cluster {
+	c := running(t, count)
+	c.run(time.Duration(backTicks) * TickInterval)
+	return c
+}
+
 // expectEverywhere waits until every running keeper has applied the large proposals, and compares their logs.
 func (c *cluster) expectEverywhere(names ...string) {
 	c.Helper()
@@ -56,7 +63,7 @@ func (c *cluster) countSent(divert func(Message) bool) map[uint64]int {
 }
 
 func TestTheLeaderDoesNotSendAFollowersLargeProposalOn(t *testing.T) {
-	c := running(t, 5)
+	c := naming(t, 5)
 	var late []flight
 	sent := c.countSent(func(m Message) bool {
 		overtaken := m.kind == kindCopy && m.To == 4
@@ -89,7 +96,7 @@ func TestFollowersThatGetNoCopyGetTheEntryFromTheLeader(t *testing.T) {
 		"the proposer returns": func(c *cluster) { c.start(2) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := running(t, 5)
+			c := naming(t, 5)
 			c.divert = func(m Message) bool { return m.kind == kindCopy && m.To != 1 }
 			c.propose(2, large("a"))
 			fault(c)
@@ -107,8 +114,28 @@ func TestFollowersThatGetNoCopyGetTheEntryFromTheLeader(t *testing.T) {
 	}
 }
 
+func TestAKeeperThatComesBackIsSentWholeWhatItMissed(t *testing.T) {
+	for name, c := range map[string]struct{ leave, comeBack func(*cluster) }{
+		"restarted": {func(c *cluster) { c.stop(5) }, func(c *cluster) { c.start(5) }},
+		"cut off":   {func(c *cluster) { c.partition([]uint64{5}) }, func(c *cluster) { c.partition() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			keepers := naming(t, 5)
+			c.leave(keepers)
+			keepers.propose(2, large("a"))
+			keepers.run(2 * time.Second)
+			keepers.propose(3, large("b"))
+			c.comeBack(keepers)
+			keepers.expectEverywhere("a", "b")
+			if lacked := keepers.keepers[5].wantsWhole(); lacked != 0 {
+				t.Errorf("the leader named copies that the keeper lacks, from the keepers in %b", lacked)
+			}
+		})
+	}
+}
+
 func TestACopyThatIsLoggedTwiceKeepsBothStamps(t *testing.T) {
-	c := running(t, 3)
+	c := naming(t, 3)
 	c.divert = func(m Message) bool {
 		if m.kind == kindCopy && m.To == 1 {
 			c.flying = append(c.flying, flight{m, c.nowMs + 3})
@@ -125,7 +152,7 @@ func TestACopyThatIsLoggedTwiceKeepsBothStamps(t *testing.T) {
 }
 
 func TestASmallProposalPassesABurstThatWaitsForAStamp(t *testing.T) {
-	c := running(t, 3)
+	c := naming(t, 3)
 	var slow []flight
 	c.divert = func(m Message) bool {
 		if m.raft.GetType() == pb.MsgAppResp {
@@ -147,7 +174,7 @@ func TestASmallProposalPassesABurstThatWaitsForAStamp(t *testing.T) {
 }
 
 func TestARepeatIsSentOnlyIfTheProposalIsNoLongerOnItsWay(t *testing.T) {
-	c := running(t, 3)
+	c := naming(t, 3)
 	c.propose(2, large("a"))
 	sent := c.countSent(func(m Message) bool { return m.kind == kindCopy })
 	c.propose(2, large("b"))

@@ -15,6 +15,8 @@ type link struct {
 	incarnation uint64
 	standing    standing
 	heardTick   int64
+	// backTick is when it was first heard from, or heard again after it had not been live.
+	backTick int64
 	// witness is true if this run was known when the node last campaigned.
 	witness  bool
 	clock    peerClock
@@ -51,8 +53,11 @@ func (n *Node) live(l *link) bool {
 // message from an earlier run also counts as a restart. That is safe, and
 // the next message from the live run undoes it.
 func (n *Node) hear(from *link, m Message) {
+	if !n.live(from) {
+		from.backTick = n.ticks
+	}
 	if from.incarnation != m.sender {
-		*from = link{id: from.id, incarnation: m.sender}
+		*from = link{id: from.id, incarnation: m.sender, backTick: n.ticks}
 		n.forgetProgress(from.id) // guard: forget-restarted-follower
 		n.filling.forget(from.id)
 		if from.id == n.leader {
@@ -85,7 +90,7 @@ func (n *Node) sendRaft(m *pb.Message) {
 		to.resendTick = n.ticks + snapshotPatience(m.GetSnapshot())
 	}
 	if m.GetType() == pb.MsgApp {
-		m.Entries = n.nameCopies(m.GetEntries(), to.wantsWhole)
+		m.Entries = n.nameCopies(m.GetEntries(), to)
 	}
 	if to.incarnation != 0 {
 		n.send(to.id, Message{kind: kindRaft, raft: m})

@@ -135,6 +135,12 @@ func (n *Node) findLag() string {
 	return ""
 }
 
+// keepsUp reports whether a keeper has caught up since it started, and does not lag.
+func (n *Node) keepsUp(l *link) bool {
+	lagging := l.progress.lagging || l == n.self && n.progress.lag != ""
+	return l.standing == current && !lagging
+}
+
 // workingVoters returns the other voters that are live and have caught up since they started.
 func (n *Node) workingVoters() (others []*link) {
 	for _, id := range n.voters() {

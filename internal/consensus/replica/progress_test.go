@@ -101,6 +101,19 @@ func TestAKeeperStopsLaggingOnceItHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestAKeeperThatLagsOrRecoversIsLiveButNotWorking(t *testing.T) {
+	c := running(t, 5)
+	c.keepers[2].applyMs = forever
+	c.start(3)
+	c.keepers[3].stalled = true
+	c.load(5 * time.Second)
+	for _, id := range []uint64{1, 2, 4} {
+		if s := c.keepers[id].Status(); len(s.Live) != 5 || !slices.Equal(s.Working, []uint64{1, 4, 5}) {
+			t.Errorf("keeper %d has %v live and %v working", id, s.Live, s.Working)
+		}
+	}
+}
+
 // takes returns an applyMs under which only the heavy entry takes time.
 func takes(d time.Duration) func(Entry) int64 {
 	return func(e Entry) int64 {

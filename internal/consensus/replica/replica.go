@@ -72,6 +72,8 @@ type Status struct {
 	Joining []uint64
 	// Live are the members heard from in the last second, this one included.
 	Live []uint64
+	// Working are the live members that have caught up and do not lag.
+	Working []uint64
 	// Recovering is true from a start until the keeper has caught up.
 	Recovering bool
 	// Lagging is true while the keeper does not keep up with the others, or applies

@@ -81,7 +81,7 @@ func (n *Node) noteAppended(last *pb.Entry) {
 	s.backlog.uncommittedBytes += s.bytes
 	in.uncommitted = append(in.uncommitted, s)
 	if name := in.stamping.name; name != (copyName{}) {
-		in.named[s.lastIndex%maxNamedEntries] = namedEntry{s.lastIndex, name}
+		in.named[s.lastIndex%maxNamedEntries] = namedEntry{s.lastIndex, name, n.ticks}
 	}
 	in.stamping = held{}
 }

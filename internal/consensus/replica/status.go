@@ -28,6 +28,7 @@ func (n *Node) Status() Status {
 		Disk:       n.disk,
 	}
 	s.Live = slices.DeleteFunc(slices.Clone(s.Members), func(id uint64) bool { return !n.live(n.link(id)) })
+	s.Working = slices.DeleteFunc(slices.Clone(s.Live), func(id uint64) bool { return !n.keepsUp(n.link(id)) })
 	s.Waiting = n.waiting(s)
 	return s
 }

@@ -37,7 +37,7 @@ type Config struct {
 type Moment struct {
 	// Now is monotonic time.
 	Now time.Duration
-	// Live lists the keepers that it hears.
+	// Live lists the keepers that can run samples: it hears them, and they keep up with the log.
 	Live []uint64
 	// Behind is set while it is not applying entries as they come. A lack of votes then means nothing.
 	Behind bool

@@ -27,5 +27,5 @@ func (c *Core) NextJob(now Moment) (job *checks.Job, wait time.Duration, err err
 		return nil, MaxPause, nil
 	}
 	behind := !now.Ready() || now.Lagging || now.Commit > now.Applied+behindEntries
-	return c.planner.Next(c.View(), checks.Moment{Now: now.Now, Live: now.Live, Behind: behind})
+	return c.planner.Next(c.View(), checks.Moment{Now: now.Now, Live: now.Working, Behind: behind})
 }

@@ -16,7 +16,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-var leading = core.Moment{Status: replica.Status{Leader: 1, Term: 1, Live: []uint64{1}}}
+var leading = core.Moment{Status: replica.Status{Leader: 1, Term: 1, Live: []uint64{1}, Working: []uint64{1}}}
 
 // newSoleKeeper returns the one keeper of a network. Each share that it signs passes through tamper.
 func newSoleKeeper(params *pb.Params, tamper func(partial []byte)) keeper {
