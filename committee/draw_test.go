@@ -102,6 +102,15 @@ func TestPlacesAreTheInverseOfCommittees(t *testing.T) {
 			if got := draw.Places(table.Seat(row), nil); !slices.Equal(got, want) {
 				t.Fatalf("shape %d, row %d: places are %v, committees say %v", i, row, got, want)
 			}
+			var held []Place
+			for claim := range uint32(s.claims) {
+				for slot := range draw.Holding(table.Seat(row)).SlotsOn(claim) {
+					held = append(held, Place{Claim: claim, Slot: slot})
+				}
+			}
+			if !slices.Equal(held, want) {
+				t.Fatalf("shape %d, row %d: it holds %v, committees say %v", i, row, held, want)
+			}
 		}
 	}
 }

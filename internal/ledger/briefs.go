@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -117,8 +116,8 @@ func (v *View) hasVoted(validator []byte, number uint32) (func(claim uint32) boo
 	holding := round.Holding(v.table.Seat(int(row)))
 	return func(claim uint32) (voted bool) {
 		votes, listed := v.voting.panel(claim, number)
-		for slot := range uint16(round.Size()) {
-			if !holding.Has(committee.Place{Claim: claim, Slot: slot}) || round.Checks(slot, listed).Empty() {
+		for slot := range holding.SlotsOn(claim) {
+			if round.Checks(slot, listed).Empty() {
 				continue
 			}
 			if !votes.voted(round.Position(slot)) {
