@@ -50,8 +50,12 @@ func epochName(number uint64) string { return fmt.Sprint("epoch-", number) }
 
 // eachFormat runs a test for every released format.
 func eachFormat(t *testing.T, test func(t *testing.T, format uint32)) {
+	t.Parallel()
 	for _, format := range upgrade.Formats {
-		t.Run(fmt.Sprint("format-", format), func(t *testing.T) { test(t, format) })
+		t.Run(fmt.Sprint("format-", format), func(t *testing.T) {
+			t.Parallel()
+			test(t, format)
+		})
 	}
 }
 

@@ -140,6 +140,7 @@ func TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds(t *testing.T) {
 }
 
 func TestAnOpenEpochWithCheatsFinishesAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
 	n, number := settleAlone(t, protocol.Version2, "cheating")
 	for h, err := range n.client.Hosts(n.ctx, number) {
 		check(t, err)

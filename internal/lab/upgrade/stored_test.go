@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,8 +19,9 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+// It is not parallel, because it changes the working folder.
 func TestReleasedExportsAuditAsBefore(t *testing.T) {
-	eachFormat(t, func(t *testing.T, format uint32) {
+	for _, format := range upgrade.Formats {
 		ours := get(client.ReadNetwork(unpackPhase(t, format, "waiting").layout.Network()))
 		cheats := get(client.ReadNetwork(filepath.Join(unpackFolder(t, format, "cheats"), "network.json")))
 		for _, c := range []struct {
@@ -30,7 +32,7 @@ func TestReleasedExportsAuditAsBefore(t *testing.T) {
 			{"answers", "pruned", "audit-pruned.json", audit.Options{Network: ours, WithoutOpenings: true}},
 			{"cheats", "exports", "audit.json", audit.Options{Network: cheats}},
 		} {
-			t.Run(c.fixture+"/"+c.exports, func(t *testing.T) {
+			t.Run(fmt.Sprintf("format-%d/%s/%s", format, c.fixture, c.exports), func(t *testing.T) {
 				t.Chdir(upgrade.Unpack(t, format, c.fixture)) // a report names its files
 				report := cleanAudit(t, c.fixture+"/"+c.exports, c.options)
 				expectAnswer(t, get(json.Marshal(report)), filepath.Join(c.fixture, c.report))
@@ -41,7 +43,7 @@ func TestReleasedExportsAuditAsBefore(t *testing.T) {
 				}
 			})
 		}
-	})
+	}
 }
 
 func TestReleasedProofsAndReceiptsAreBorneOut(t *testing.T) {
