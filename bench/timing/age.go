@@ -72,7 +72,8 @@ func newCopier(rows []archive.Row) copier {
 	for i, row := range rows {
 		// Package epochs names these sections.
 		kind := map[byte]proto.Message{'e': new(pb.Epoch), 'f': new(pb.Fact), 'h': new(pb.HostRecord)}[row.Key[0]]
-		if c.decoded[i] = kind; kind != nil {
+		c.decoded[i] = kind
+		if kind != nil {
 			check(proto.Unmarshal(row.Value, kind))
 		}
 	}

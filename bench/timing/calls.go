@@ -124,7 +124,8 @@ func (m *market) lookups(state string) {
 		seq := uint64(0)
 		for fact, err := range m.client.Facts(ctx, 0) {
 			expect(must(fact, err).GetSeq() == seq && fact.GetOutcome() == pb.Outcome_OUTCOME_PASSED, fact)
-			if seq++; seq == uint64(len(m.hosts)) {
+			seq++
+			if seq == uint64(len(m.hosts)) {
 				break
 			}
 		}

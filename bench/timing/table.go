@@ -28,7 +28,8 @@ type table struct {
 type cell struct{ row, column string }
 
 func (t *table) column(name string) {
-	if t.columns = append(t.columns, name); t.taken == nil {
+	t.columns = append(t.columns, name)
+	if t.taken == nil {
 		t.taken, t.notes = map[cell][]time.Duration{}, map[cell]string{}
 	}
 }

@@ -18,7 +18,8 @@ func (a *auditor) checkBallot(e ledger.Record, b *pb.Ballot, receipt *pb.Receipt
 		deadline = summary.GetSecondDeadline() // zero until the first has passed
 	}
 	for i, fate := range receipt.GetFates() {
-		if a.w.counts[fate.String()]++; fate != pb.Fate_FATE_COUNTED {
+		a.w.counts[fate.String()]++
+		if fate != pb.Fate_FATE_COUNTED {
 			continue
 		}
 		v := sealed.round(b.GetRound()).At(b.GetVotes(), i)

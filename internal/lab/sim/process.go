@@ -80,7 +80,8 @@ func (p *process) dispatch() {
 	for _, m := range out.Messages {
 		p.w.send(m)
 	}
-	if p.writes = append(p.writes, out.Writes...); len(p.writes) > 0 && !p.writing {
+	p.writes = append(p.writes, out.Writes...)
+	if len(p.writes) > 0 && !p.writing {
 		p.writing = true
 		p.later(p.w.between(0, p.syncMax), p.persist)
 	}

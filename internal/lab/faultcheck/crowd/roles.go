@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -49,10 +50,8 @@ func (c cast) plan(role record.Role, score, epoch uint64) host.Plan {
 		if role == record.Cartel && epoch%3 == 1 && c.roles[check.Host].Pads() {
 			return c.openedBy(sealed, check)
 		}
-		select {
-		case <-ctx.Done():
+		if !wake.Sleep(ctx, time.Until(begin()), nil) {
 			return nil, ctx.Err()
-		case <-time.After(time.Until(begin())):
 		}
 		if role == record.Lazy {
 			return (*vote.Outputs)(bytes.Repeat([]byte{guess}, len(vote.Outputs{}))), nil

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -30,12 +31,8 @@ func slowly(delay time.Duration) voteFunc {
 			return nil, err
 		}
 		defer turn.Release(1)
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(delay):
-			return nil, nil
-		}
+		wake.Sleep(ctx, delay, nil)
+		return nil, ctx.Err()
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/skew"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 // Member is a keeper, a relay or a host process, as faults see it.
@@ -78,9 +78,7 @@ func (p *Player) play(ctx, run context.Context, index int, f scenario.Fault) err
 	if err != nil || f.For == nil {
 		return err
 	}
-	select {
-	case <-time.After(f.For.Duration):
-	case <-ctx.Done():
+	if !wake.Sleep(ctx, f.For.Duration, nil) {
 		return context.Cause(ctx)
 	}
 	p.Say("fault %d: undone", index+1)

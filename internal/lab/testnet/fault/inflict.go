@@ -3,6 +3,7 @@ package fault
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
@@ -69,13 +70,11 @@ func starve(ctx context.Context, victims []*Member, share float64) (undo func() 
 
 // together acts on all members at once, as a power cut does.
 func together(members []*Member, do func(*Member) error) error {
-	results := make(chan error)
-	for _, m := range members {
-		go func() { results <- do(m) }()
+	errs := make([]error, len(members))
+	var all sync.WaitGroup
+	for i, m := range members {
+		all.Go(func() { errs[i] = do(m) })
 	}
-	var err error
-	for range members {
-		err = errors.Join(err, <-results)
-	}
-	return err
+	all.Wait()
+	return errors.Join(errs...)
 }

@@ -69,7 +69,8 @@ func (m *Monitor) poll(ctx context.Context, c *client.Client, keeper uint64) {
 		status, err := c.GetStatus(try, &pb.GetStatusRequest{})
 		cancel()
 		m.mu.Lock()
-		if delete(m.keepers, keeper); err == nil {
+		delete(m.keepers, keeper)
+		if err == nil {
 			m.note(keeper, status)
 		}
 		m.mu.Unlock()

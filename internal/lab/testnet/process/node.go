@@ -91,7 +91,8 @@ func (n *Node) end(how func(*Process)) Usage {
 func (n *Node) Restart() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.kills--; n.kills > 0 {
+	n.kills--
+	if n.kills > 0 {
 		return nil
 	}
 	if err := n.start(); err != nil || !n.held() {

@@ -3,6 +3,8 @@ package process
 import (
 	"context"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 // turn is how long a starved node runs at a time: enough to answer a probe.
@@ -16,18 +18,11 @@ func (n *Node) Starve(ctx context.Context, share float64) error {
 		if err := n.hold(&n.rests); err != nil {
 			return err
 		}
-		sleep(ctx, rest)
+		wake.Sleep(ctx, rest, nil)
 		if err := n.release(&n.rests); err != nil {
 			return err
 		}
-		sleep(ctx, turn)
+		wake.Sleep(ctx, turn, nil)
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

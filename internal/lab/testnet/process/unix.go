@@ -2,11 +2,11 @@
 
 package process
 
-import "syscall"
+import "golang.org/x/sys/unix"
 
 // Pause freezes the process.
 func (p *Process) Pause() error {
-	err := p.cmd.Process.Signal(syscall.SIGSTOP)
+	err := p.cmd.Process.Signal(unix.SIGSTOP)
 	if err == nil {
 		awaitStop(p.cmd.Process.Pid)
 	}
@@ -14,4 +14,6 @@ func (p *Process) Pause() error {
 }
 
 // Resume undoes Pause.
-func (p *Process) Resume() error { return p.cmd.Process.Signal(syscall.SIGCONT) }
+func (p *Process) Resume() error { return p.cmd.Process.Signal(unix.SIGCONT) }
+
+func makePipe(path string) error { return unix.Mkfifo(path, 0o600) }

@@ -42,7 +42,8 @@ func checkSeal(r *run, rec *record, result *Result) {
 		{"settings", seal.GetParamsHash(), protocol.ParamsHash(rec.summary.GetParams())},
 		{"snapshot and seed", seal.GetId(), protocol.SealID(r.network, seal)},
 	} {
-		if result.Checked++; !bytes.Equal(hash.sealed, hash.own) {
+		result.Checked++
+		if !bytes.Equal(hash.sealed, hash.own) {
 			result.broken(rec.Number, "the seal does not match the %s on the record", hash.of)
 		}
 	}
@@ -82,7 +83,8 @@ func checkSealsSeen(r *run, rec *record, result *Result) {
 	for _, o := range rec.Observers {
 		for _, e := range o.EpochReads {
 			if seen := e.GetEpochRead().GetSummary().GetSeal(); seen != nil {
-				if result.Checked++; !proto.Equal(seen, seal) {
+				result.Checked++
+				if !proto.Equal(seen, seal) {
 					result.broken(rec.Number, "keeper %d showed seal %.8x, not %.8x", e.GetKeeper(), seen.GetId(), seal.GetId())
 				}
 			}

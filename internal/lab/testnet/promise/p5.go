@@ -101,7 +101,8 @@ func checkPostsKept(r *run, rec *record, result *Result) {
 			continue
 		}
 		key := r.Roles[e.GetHost()].GetKey()
-		if result.Checked++; rec.hosts[string(key)].GetClaim().GetOpenedAt() == 0 {
+		result.Checked++
+		if rec.hosts[string(key)].GetClaim().GetOpenedAt() == 0 {
 			result.broken(rec.Number, "the opening of %s was acknowledged, and is not on the record", r.label(key))
 		}
 	}

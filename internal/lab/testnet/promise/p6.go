@@ -21,7 +21,8 @@ func noCommitteeBeforeSeal(r *run, result *Result) {
 			early += checkProbes(rec, o, result)
 			for _, e := range o.EpochReads {
 				seen := e.GetEpochRead().GetSummary()
-				if result.Checked++; seen.GetSeal() != nil && seen.GetPhase() < pb.Phase_PHASE_VALIDATION {
+				result.Checked++
+				if seen.GetSeal() != nil && seen.GetPhase() < pb.Phase_PHASE_VALIDATION {
 					result.broken(rec.Number, "keeper %d showed a seal in %v", e.GetKeeper(), seen.GetPhase())
 				}
 			}
@@ -38,7 +39,8 @@ func checkSeed(r *run, rec *record, result *Result) {
 		Epoch: rec.Number, Attempt: seal.GetAttempt(), Purpose: pb.Purpose_PURPOSE_SEED,
 		StateHash: protocol.SnapshotHash(r.network, seal),
 	})
-	if result.Checked++; beacon.Verify(r.Network.GetGroupKey(), message, seal.GetSeed()) != nil {
+	result.Checked++
+	if beacon.Verify(r.Network.GetGroupKey(), message, seal.GetSeed()) != nil {
 		result.broken(rec.Number, "the seed is not the keepers' signature over the snapshot")
 	}
 	if e.GetSealedAt() < e.GetSealAt() || e.GetSeedAt() < e.GetSealedAt() {

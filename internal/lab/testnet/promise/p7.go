@@ -49,7 +49,8 @@ func checkReadbacks(r *run, rec *record, result *Result) {
 func checkStream(rec *record, o *history.Observed, result *Result) {
 	next, settled := rec.summary.GetFirstFact(), false
 	for fact := range o.Facts() {
-		if result.Checked++; fact.GetSeq() != next {
+		result.Checked++
+		if fact.GetSeq() != next {
 			result.broken(rec.Number, "the stream gave fact %d where fact %d was due", fact.GetSeq(), next)
 		}
 		next, settled = fact.GetSeq()+1, fact.GetOutcome() == pb.Outcome_OUTCOME_SETTLED

@@ -107,7 +107,8 @@ func (r *Result) unproven(format string, args ...any) {
 }
 
 func (r *Result) add(prefix, format string, args []any) {
-	if r.Violations++; r.Violations <= maxDetails {
+	r.Violations++
+	if r.Violations <= maxDetails {
 		r.Details = append(r.Details, prefix+fmt.Sprintf(format, args...))
 	}
 }

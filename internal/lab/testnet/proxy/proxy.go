@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 const (
@@ -40,7 +42,7 @@ type Condition struct {
 type Link struct {
 	mu         sync.Mutex
 	conditions map[*Condition]bool
-	lifted     chan struct{} // closed and replaced whenever a condition is lifted
+	lifted     wake.Signal
 }
 
 // Impose adds a condition to those in force, until lift is called.
@@ -48,15 +50,14 @@ func (l *Link) Impose(c Condition) (lift func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.conditions == nil {
-		l.conditions, l.lifted = map[*Condition]bool{}, make(chan struct{})
+		l.conditions = map[*Condition]bool{}
 	}
 	l.conditions[&c] = true
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		delete(l.conditions, &c)
-		close(l.lifted)
-		l.lifted = make(chan struct{})
+		l.lifted.Fire()
 	}
 }
 
@@ -72,7 +73,7 @@ func (l *Link) state() (sum Condition, lifted <-chan struct{}) {
 	for c := range l.conditions {
 		sum = Condition{sum.Cut || c.Cut, sum.Drop || c.Drop, sum.Delay + c.Delay, max(sum.Loss, c.Loss)}
 	}
-	return sum, l.lifted
+	return sum, l.lifted.Wait()
 }
 
 // transit draws the time that one chunk takes.
@@ -87,9 +88,11 @@ func (l *Link) transit() time.Duration {
 // await waits until the given time has come and the link carries a packet.
 // One that is dropped is sent again after retry, then after twice that, and so on.
 func (l *Link) await(ctx context.Context, due time.Time, retry time.Duration) bool {
-	sleep(ctx, time.Until(due))
+	if wait := time.Until(due); wait > 0 {
+		wake.Sleep(ctx, wait, nil)
+	}
 	for ; l.Condition().Drop && ctx.Err() == nil; retry = min(2*retry, longestRetry) {
-		sleep(ctx, retry)
+		wake.Sleep(ctx, retry, nil)
 	}
 	for c, lifted := l.state(); c.Cut && ctx.Err() == nil; c, lifted = l.state() {
 		select {
@@ -98,16 +101,6 @@ func (l *Link) await(ctx context.Context, due time.Time, retry time.Duration) bo
 		}
 	}
 	return ctx.Err() == nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	if d <= 0 {
-		return
-	}
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }
 
 // Serve carries the listener's connections over the link to the target address

@@ -142,7 +142,8 @@ func startUntilPaused(t *testing.T) (cmd *exec.Cmd, dir string, stderr io.Reader
 	lines := bufio.NewReader(pipe)
 	for seen := ""; !strings.Contains(seen, "fault 1"); {
 		line, err := lines.ReadString('\n')
-		if seen += line; err != nil {
+		seen += line
+		if err != nil {
 			t.Fatalf("the run ended early:\n%s", seen)
 		}
 	}
