@@ -17,9 +17,10 @@ import (
 
 // These let one mutation tell another what this process has seen.
 var (
-	TookClaim, TookBallot atomic.Bool
-	Network               *pb.Network
-	Keeper                uint64
+	TookClaim  atomic.Bool
+	TookBallot atomic.Bool
+	Network    *pb.Network
+	Keeper     uint64
 )
 
 var (
