@@ -34,6 +34,9 @@ func ParseNetwork(text []byte) (*pb.Network, error) {
 	if len(n.GetOperatorKey()) != ed25519.PublicKeySize || len(n.GetGenesisHash()) != sha256.Size || len(n.GetGroupKey()) == 0 {
 		return nil, errors.New("the network file needs operator_key, genesis_hash and group_key")
 	}
+	if err := CheckSuccessions(n, n.GetSuccessions()); err != nil {
+		return nil, fmt.Errorf("the network file's successions: %w", err)
+	}
 	if n.GetRelays() != nil {
 		if err := CheckRelays(n, n.GetRelays()); err != nil {
 			return nil, fmt.Errorf("the network file's relays, which only `assay relays` may change: %w", err)

@@ -21,7 +21,7 @@ func CheckRoster(network *pb.Network, r *pb.Roster) error {
 	if err := CheckKeepers(r.GetKeepers()); err != nil {
 		return err
 	}
-	return CheckSignature(network.GetOperatorKey(), OrderedRosterHash(NetworkID(network), r), r.GetSignature())
+	return CheckOperator(network, r.GetSuccessions(), OrderedRosterHash(NetworkID(network), r), r.GetSignature())
 }
 
 // VouchHash returns what the operator signs to vouch for a keeper's disk. It

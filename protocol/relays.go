@@ -40,7 +40,14 @@ func CheckRelays(network *pb.Network, list *pb.RelayList) error {
 		}
 		last = relay.GetId()
 	}
-	return CheckSignature(network.GetOperatorKey(), RelaysHash(NetworkID(network), list), list.GetSignature())
+	return CheckOperator(network, list.GetSuccessions(), RelaysHash(NetworkID(network), list), list.GetSignature())
+}
+
+// LaterRelays reports whether a list of relays is to replace the one held, by someone who knows of the given
+// successions. A later key goes before a higher generation, so a thief cannot use up the generations.
+func LaterRelays(list, held *pb.RelayList, known []*pb.Succession) bool {
+	chain, was := list.GetSuccessions(), held.GetSuccessions()
+	return Extends(chain, known) && Extends(chain, was) && (len(chain) > len(was) || list.GetGeneration() > held.GetGeneration())
 }
 
 // FindRelay returns the relay with the given ID, or nil.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"slices"
 
@@ -79,14 +80,20 @@ func OrderContentHash(o *pb.Order) []byte {
 	if o.GetAtOnce() {
 		f = f.Uint(1)
 	}
+	if keys := orderedKeysHash(o); keys != nil {
+		f = f.Bytes(keys)
+	}
 	return f.Sum()
 }
 
 // OrderHash returns what the operator signs.
 func OrderHash(network []byte, o *pb.Order) []byte {
 	f := canon.New("order").Bytes(network).Text(o.GetId()).Uint(o.GetEpoch()).Bytes(OrderContentHash(o))
-	if len(o.GetReplacesParams()) > 0 {
+	if len(o.GetReplacesParams()) > 0 || o.GetSkipShort() {
 		f = f.Bytes(o.GetReplacesParams())
+	}
+	if o.GetSkipShort() {
+		f = f.Uint(1)
 	}
 	return f.Sum()
 }
@@ -96,38 +103,64 @@ func OrderHash(network []byte, o *pb.Order) []byte {
 type Signer struct {
 	Network []byte
 	Key     ed25519.PrivateKey
+	// For is the first key of the host or the operator for whom Key signs. Nil stands for Key's own.
+	For []byte
 }
 
-// Public returns the signer's public key.
-func (s Signer) Public() []byte { return s.Key.Public().(ed25519.PublicKey) }
+// Public returns the public key by which the record knows the signer. It stays the same when Key is replaced.
+func (s Signer) Public() []byte {
+	if s.For != nil {
+		return s.For
+	}
+	return s.SigningKey()
+}
+
+// SigningKey returns the public half of Key.
+func (s Signer) SigningKey() []byte { return s.Key.Public().(ed25519.PublicKey) }
+
+// laterKey returns a message's signer field, which is absent for a first key.
+func (s Signer) laterKey() []byte {
+	if s.For == nil || bytes.Equal(s.For, s.SigningKey()) {
+		return nil
+	}
+	return s.SigningKey()
+}
+
+// SigningKey returns the key that a message or an account names as its signer, or else the first key.
+func SigningKey(first, signer []byte) []byte {
+	if len(signer) > 0 {
+		return signer
+	}
+	return first
+}
 
 // Sign returns the signature of a hash. It has the standard library's bytes, and takes half its time.
 func (s Signer) Sign(hash []byte) []byte { return faster.Sign(faster.PrivateKey(s.Key), hash) }
 
 // Claim signs c.
 func (s Signer) Claim(c *pb.Claim) *pb.Claim {
-	c.Host = s.Public()
+	c.Host, c.Signer = s.Public(), s.laterKey()
 	c.Signature = s.Sign(ClaimHash(s.Network, c))
 	return c
 }
 
 // Opening signs o.
 func (s Signer) Opening(o *pb.Opening) *pb.Opening {
-	o.Host = s.Public()
+	o.Host, o.Signer = s.Public(), s.laterKey()
 	o.Signature = s.Sign(OpeningHash(s.Network, o))
 	return o
 }
 
 // Ballot signs b.
 func (s Signer) Ballot(b *pb.Ballot) *pb.Ballot {
-	b.Validator = s.Public()
+	b.Validator, b.Signer = s.Public(), s.laterKey()
 	b.Signature = s.Sign(BallotHash(s.Network, b))
 	return b
 }
 
 // Goodbye signs g.
 func (s Signer) Goodbye(g *pb.Goodbye) *pb.Goodbye {
-	g.Host = s.Public()
+	g.Host, g.Signer = s.Public(), s.laterKey()
 	g.Signature = s.Sign(GoodbyeHash(s.Network, g))
 	return g
 }
@@ -137,6 +170,7 @@ func (s Signer) Order(o *pb.Order) *pb.Order {
 	if roster := o.GetRoster(); roster != nil {
 		roster.Signature = s.Sign(OrderedRosterHash(s.Network, roster))
 	}
+	o.Signer = s.laterKey()
 	o.Signature = s.Sign(OrderHash(s.Network, o))
 	return o
 }

@@ -67,6 +67,9 @@ func CheckpointHash(c *pb.Checkpoint) []byte {
 	for _, a := range c.GetAccounts() {
 		f = f.Uint(a.GetUnpaid())
 	}
+	if holders := HoldersHash(c); holders != nil {
+		f = f.Bytes(holders)
+	}
 	return f.Sum()
 }
 

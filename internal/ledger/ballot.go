@@ -69,6 +69,9 @@ func (s *state) readBallot(posted *pb.Ballot) (*ballot, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkVoter(posted); err != nil {
+		return nil, err
+	}
 	seat := s.table.Seat(int(row))
 	if given := posted.GetSeat(); seat != (committee.Seat{Offset: given.GetOffset(), Weight: given.GetWeight()}) {
 		return nil, pb.Refuse(pb.Reason_REASON_DRIFTED, "the sealed table gives this validator weight %d at offset %d, not %d at %d; fetch the seat again",
@@ -143,7 +146,8 @@ func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 	ballots, from := make([]*ballot, 0, len(at)), make([]int, 0, len(at))
 	for _, i := range at {
 		b, result := l.foundIn(r, i).ballot, &results[i]
-		if b == nil {
+		// A ballot that was read ahead may be by a key that has been replaced since.
+		if b == nil || l.rekeyed && l.checkVoter(b.Ballot) != nil {
 			b, result.Err = l.readBallot(r.GetBatch().GetCommands()[i].GetBallot())
 		}
 		if b != nil {

@@ -24,6 +24,8 @@ type account struct {
 	weight, weightedEpoch, bond uint64
 	// row is its place in the weight table.
 	row int32
+	// ties is nil unless it is a machine or an owner.
+	ties atomic.Pointer[ties]
 	// claim and position are its places in the sealed list and among the members. The seal sets them.
 	claim, position int32
 	// backPay is what an upgrade from rules 2 paid it in this epoch.
@@ -35,6 +37,7 @@ type account struct {
 type holding struct {
 	name            string
 	balance, staked uint64
+	earnings        uint64
 	leaving         bool
 	// score is 0 if it has no claim.
 	score uint64
@@ -76,9 +79,11 @@ func (a *account) message(h holding) *pb.Account {
 	if a == nil {
 		return nil
 	}
+	t := a.readTies()
 	return &pb.Account{
 		Key: a.key[:], Name: h.name, Balance: h.balance, Bond: a.bond,
-		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked,
+		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked, Earnings: h.earnings,
+		Owner: t.owner, Signer: t.signer, Allowance: t.allowance, Nonce: t.nonce, LastOrder: t.lastOrder,
 	}
 }
 
@@ -106,13 +111,14 @@ func newBank(from []*pb.Account) *bank {
 			a.row = rows
 			rows++
 		}
-		holdings[i] = holding{name: stored.GetName(), balance: stored.GetBalance(), staked: stored.GetStaked()}
+		holdings[i] = holding{name: stored.GetName(), balance: stored.GetBalance(), staked: stored.GetStaked(), earnings: stored.GetEarnings()}
 		a.holding.Store(&holdings[i])
 		b.all[i], b.byKey.first[a.key] = a, a
 		if stored.GetName() != "" {
 			b.byName.first[stored.GetName()] = a
 		}
 	}
+	b.loadTies(from)
 	return b
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -12,7 +14,7 @@ import (
 )
 
 // Genesis returns the checkpoint that a new network starts from. Of each account it takes
-// the key, name, weight and balance, and it locks the bond for the weight as far as the
+// all but the locked funds and the weighted epoch, and it locks the bond for the weight as far as the
 // balance reaches. Reward that rules 2 had left unpaid is added to the balance.
 // If the params name a module, the caller adds it to the checkpoint.
 func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64) (*pb.Checkpoint, error) {
@@ -22,12 +24,14 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 		if from.GetBalance() > room || from.GetUnpaid() > room-from.GetBalance() {
 			return nil, malformed("the balances add up to more than %d", uint64(maxSupply))
 		}
-		a := &pb.Account{Key: from.GetKey(), Name: from.GetName(), Balance: from.GetBalance() + from.GetUnpaid(), Weight: from.GetWeight()}
+		a := proto.CloneOf(from)
+		a.Balance, a.Bond, a.Staked, a.Unpaid, a.WeightedEpoch = from.GetBalance()+from.GetUnpaid(), 0, 0, 0, 0
 		c.Totals.Credited += a.Balance
 		if a.Weight > 0 {
 			a.Bond, a.WeightedEpoch = min(a.Balance, protocol.Bond(params, a.Weight)), 1
 			a.Balance -= a.Bond
 		}
+		a.Earnings = min(a.Earnings, a.Balance)
 		c.Accounts = append(c.Accounts, a)
 	}
 	slices.SortFunc(c.Accounts, func(a, b *pb.Account) int { return bytes.Compare(a.GetKey(), b.GetKey()) })
@@ -46,7 +50,7 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.
 	return &pb.Checkpoint{
 		Version: protocol.Version3, Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
-		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule,
+		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule, PaymentsKey: l.paymentsKey,
 		FactCount: l.nextFact(), FactsHash: l.factsHash,
 		Orders: slices.DeleteFunc(l.orders, func(o *pb.PastOrder) bool { return orderExpired(o.GetEpoch(), next) }),
 	}
@@ -60,6 +64,9 @@ func checkCheckpoint(c *pb.Checkpoint) error {
 	if c.GetVersion() < protocol.Version2 && rules2.HoldsRules2State(c) {
 		return malformed("it has fields that rules 1 do not")
 	}
+	if c.GetVersion() < protocol.Version3 && protocol.HoldersHash(c) != nil {
+		return malformed("it has fields that rules %d do not", c.GetVersion())
+	}
 	if err := protocol.CheckParams(c.GetParams()); err != nil {
 		return err
 	}
@@ -71,7 +78,10 @@ func checkCheckpoint(c *pb.Checkpoint) error {
 	if err := protocol.CheckKeepers(c.GetRoster().GetKeepers()); err != nil {
 		return err
 	}
-	return checkAccounts(c.GetAccounts())
+	if err := checkAccounts(c.GetAccounts()); err != nil {
+		return err
+	}
+	return checkTies(c.GetAccounts())
 }
 
 func checkAccounts(accounts []*pb.Account) error {

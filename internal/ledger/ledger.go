@@ -46,6 +46,8 @@ type Result struct {
 	Changes bool
 	// Receipt answers a ballot. It is unsigned, and the caller's to keep.
 	Receipt *pb.Receipt
+	// Short lists the transfers that an order left out, when it was carried out.
+	Short []uint32
 }
 
 // Applied is what one entry did.
@@ -58,7 +60,7 @@ type Applied struct {
 
 // New returns the ledger at a checkpoint.
 func New(network *pb.Network, from *pb.Checkpoint, combine Combine) (*Ledger, error) {
-	l := &Ledger{state: state{network: protocol.NetworkID(network)}, combine: combine}
+	l := &Ledger{state: state{network: protocol.NetworkID(network), firstOperator: network.GetOperatorKey()}, combine: combine}
 	err := cmp.Or(checkCheckpoint(from), protocol.CheckModule(from.GetParams().GetPuzzle(), from.GetModule()))
 	switch {
 	case err != nil:
@@ -152,7 +154,7 @@ func (l *Ledger) run(entry *Reading) []Result {
 		if change != nil {
 			change(l)
 		}
-		results[i] = Result{Err: err, Changes: change != nil}
+		results[i] = l.result(cmd, change, err)
 	}
 	l.runBallots(entry, ballots, results)
 	return results
@@ -160,6 +162,15 @@ func (l *Ledger) run(entry *Reading) []Result {
 
 // change carries out a command that has been checked. It is nil if there is nothing to do.
 type change func(*Ledger)
+
+// result returns the answer to any command but a ballot.
+func (s *state) result(cmd *pb.Command, planned change, err error) Result {
+	r := Result{Err: err, Changes: planned != nil}
+	if o := cmd.GetOrder(); o != nil && err == nil {
+		r.Short = s.ordersByID.get(o.GetId()).GetShort()
+	}
+	return r
+}
 
 // plan checks any command but a ballot, and changes nothing.
 func (s *state) plan(cmd *pb.Command, read found) (change, error) {
@@ -179,6 +190,8 @@ func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 		return s.planShare(kind.Share)
 	case *pb.Command_Goodbye:
 		return s.planGoodbye(kind.Goodbye)
+	case *pb.Command_OwnerOrder:
+		return s.planOwnerOrder(kind.OwnerOrder)
 	default:
 		return s.planOrder(cmd.GetOrder())
 	}

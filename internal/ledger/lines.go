@@ -37,7 +37,7 @@ func (l *Ledger) moveAtSettlement(next *pb.Account, line *pb.Line) {
 	}
 	next.Balance += uint64(line.GetAmount())
 	line.AtSettlement = true
-	key := l.bank.open(next.GetKey()).key
+	key := protocol.Key(next.GetKey())
 	l.settlementLines[key] = append(l.settlementLines[key], l.completeLine(line, next))
 }
 

@@ -40,6 +40,9 @@ func (s *state) planOpening(o *pb.Opening, a *account) (_ change, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := a.checkSigner(o.GetSigner()); err != nil {
+		return nil, err
+	}
 	index := uint32(a.claim)
 	switch {
 	case s.voting.opened(index):

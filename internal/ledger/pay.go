@@ -16,6 +16,11 @@ func (l *Ledger) pay(a *account, next *pb.Account, p *pb.Payout) {
 		next.WeightedEpoch = l.number() + 1
 	}
 	next.Weight = p.GetNextWeight()
+	gained := next.GetEarnings() + p.GetReward()
+	next.Earnings = min(gained-min(gained, p.GetFee()+p.GetBurnt()), next.GetBalance())
+	if !stays(p) {
+		next.Allowance = 0
+	}
 	p.Balance, p.Bond = next.GetBalance(), next.GetBond() // guard: payout
 }
 

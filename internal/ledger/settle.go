@@ -41,11 +41,11 @@ func (l *Ledger) settle() (Record, error) {
 			digest = protocol.ChainPayout(digest, a.key[:], l.payouts[a.position])
 		}
 		// Accounts with nothing left are forgotten, so that throwaway identities do not pile up.
-		if next.GetBalance()|next.GetBond()|next.GetWeight() != 0 || protocol.Known(next.GetWeightedEpoch(), l.number()+1) {
+		if next.GetBalance()|next.GetBond()|next.GetWeight() != 0 || protocol.Known(next.GetWeightedEpoch(), l.number()+1) || protocol.Tied(next) {
 			accounts = append(accounts, next)
 		}
 	}
-	l.bank.sorted() // for View.Booked, if the settlement has opened accounts
+	l.sweepMachines(accounts)
 	l.addFact(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: digest})
 	l.summary.SettledAt = l.now
 	l.enter(pb.Phase_PHASE_SETTLED)

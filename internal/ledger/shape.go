@@ -33,6 +33,8 @@ func checkShape(cmd *pb.Command) error {
 		return nil
 	case *pb.Command_Order:
 		return checkOrderShape(kind.Order)
+	case *pb.Command_OwnerOrder:
+		return checkOwnerOrderShape(kind.OwnerOrder)
 	}
 	return malformed("the command is empty")
 }
@@ -103,6 +105,9 @@ func checkOrderShape(o *pb.Order) error {
 		if err := checkIdentity(t.GetHost(), t.GetName()); err != nil {
 			return err
 		}
+	}
+	if key := o.GetPaymentsKey(); len(key) > 0 && len(key) != ed25519.PublicKeySize {
+		return malformed("a payments key has %d bytes, not %d", ed25519.PublicKeySize, len(key))
 	}
 	if o.GetRoster() != nil {
 		if err := protocol.CheckKeepers(o.GetRoster().GetKeepers()); err != nil {

@@ -13,8 +13,10 @@ import (
 // reader needs no lock, and never sees anything older than its View.
 type state struct {
 	network []byte
-	index   uint64
-	now     int64
+	// firstOperator is the operator's key in the network file.
+	firstOperator []byte
+	index         uint64
+	now           int64
 	// upgrading is set in a View of rules 1 or 2, which has little more than the summary.
 	upgrading bool
 
@@ -25,6 +27,10 @@ type state struct {
 	ordersByID *lookup[string, *pb.PastOrder]
 	// module and nextModule are those that the open and the next epoch's params name, if any.
 	module, nextModule []byte
+	// paymentsKey is empty if there is none.
+	paymentsKey []byte
+	// rekeyed is set once any host's signer has been replaced in this epoch.
+	rekeyed bool
 
 	// summary holds the open epoch's phase, times and counts, in the form that is published.
 	summary       *pb.Epoch
@@ -50,8 +56,8 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 		return err
 	}
 	l.index, l.now, l.factsHash = from.GetIndex(), from.GetStamp(), from.GetFactsHash()
-	l.roster, l.nextParams = from.GetRoster(), from.GetParams()
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
+	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.summary = &pb.Epoch{
 		Number: from.GetEpoch(), Rules: protocol.Version3, FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
 		DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),
@@ -71,7 +77,7 @@ func (l *Ledger) load(before *pb.Checkpoint, accounts []*pb.Account, sums *pb.To
 		return err
 	}
 	l.state = state{
-		network: l.network, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
+		network: l.network, firstOperator: l.firstOperator, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
 		table: table, bank: newBank(accounts), totals: totalsOf(sums), ordersByID: newLookup[string, *pb.PastOrder](len(orders)),
 	}
 	l.orders = slices.Clone(orders)

@@ -20,7 +20,7 @@ func (l *Ledger) replay(entry *pb.Entry) (Applied, error) {
 	l.now = entry.GetStamp()
 	applied := Applied{Results: make([]Result, len(old.Results))}
 	for i, result := range old.Results {
-		applied.Results[i] = Result(result)
+		applied.Results[i] = Result{Err: result.Err, Changes: result.Changes, Receipt: result.Receipt}
 	}
 	if old.Settled != nil {
 		applied.Settled = old.Settled

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 
 	"kestrelgrid.example/assay/internal/ledger/rules2"
@@ -88,7 +89,7 @@ func (v Verifier) VerifyStored(version uint32, cmd *pb.Command) error {
 // VerifySigned is the part of VerifyStored that needs no proof: the command's form and its signature.
 func (v Verifier) VerifySigned(version uint32, cmd *pb.Command) (err error) {
 	if version < protocol.Version3 {
-		err = rules2.CheckShape(version, cmd)
+		err = cmp.Or(checkPredatesOwners(cmd), rules2.CheckShape(version, cmd))
 	} else {
 		err = checkShape(cmd)
 	}
@@ -105,22 +106,38 @@ func (v Verifier) VerifySigned(version uint32, cmd *pb.Command) (err error) {
 func (v Verifier) signed(cmd *pb.Command) (protocol.Signed, bool) {
 	switch kind := cmd.GetKind().(type) {
 	case *pb.Command_Claim:
-		return protocol.Signed{Key: kind.Claim.GetHost(), Hash: protocol.ClaimHash(v.id, kind.Claim), Signature: kind.Claim.GetSignature()}, true
+		return signedFor(kind.Claim.GetHost(), protocol.ClaimHash(v.id, kind.Claim), kind.Claim), true
 	case *pb.Command_Opening:
-		return protocol.Signed{Key: kind.Opening.GetHost(), Hash: protocol.OpeningHash(v.id, kind.Opening), Signature: kind.Opening.GetSignature()}, true
+		return signedFor(kind.Opening.GetHost(), protocol.OpeningHash(v.id, kind.Opening), kind.Opening), true
 	case *pb.Command_Ballot:
-		return protocol.Signed{Key: kind.Ballot.GetValidator(), Hash: protocol.BallotHash(v.id, kind.Ballot), Signature: kind.Ballot.GetSignature()}, true
+		return signedFor(kind.Ballot.GetValidator(), protocol.BallotHash(v.id, kind.Ballot), kind.Ballot), true
 	case *pb.Command_Goodbye:
-		return protocol.Signed{Key: kind.Goodbye.GetHost(), Hash: protocol.GoodbyeHash(v.id, kind.Goodbye), Signature: kind.Goodbye.GetSignature()}, true
+		return signedFor(kind.Goodbye.GetHost(), protocol.GoodbyeHash(v.id, kind.Goodbye), kind.Goodbye), true
 	case *pb.Command_Order:
-		return protocol.Signed{Key: v.network.GetOperatorKey(), Hash: protocol.OrderHash(v.id, kind.Order), Signature: kind.Order.GetSignature()}, true
+		return signedFor(v.network.GetOperatorKey(), protocol.OrderHash(v.id, kind.Order), kind.Order), true
+	case *pb.Command_OwnerOrder:
+		o := kind.OwnerOrder
+		return protocol.Signed{Key: o.GetOwner(), Hash: protocol.OwnerOrderHash(v.id, o), Signature: o.GetSignature()}, true
 	}
 	return protocol.Signed{}, false
+}
+
+// signedMessage may name the key that signed it. Whether that key may sign is for the rules to say.
+type signedMessage interface {
+	GetSigner() []byte
+	GetSignature() []byte
+}
+
+func signedFor(first, hash []byte, m signedMessage) protocol.Signed {
+	return protocol.Signed{Key: protocol.SigningKey(first, m.GetSigner()), Hash: hash, Signature: m.GetSignature()}
 }
 
 func (v Verifier) verifyContent(cmd *pb.Command) error {
 	if o := cmd.GetOpening(); o != nil {
 		return v.verifyProof(o)
+	}
+	if o := cmd.GetOwnerOrder(); o != nil {
+		return v.verifyOwnerOrder(o)
 	}
 	return v.verifyOrder(cmd.GetOrder())
 }
@@ -132,6 +149,11 @@ func (v Verifier) verifyOrder(o *pb.Order) error {
 			continue
 		}
 		if err := protocol.CheckKey(t.GetHost()); err != nil {
+			return err
+		}
+	}
+	if key := o.GetPaymentsKey(); len(key) > 0 {
+		if err := protocol.CheckKey(key); err != nil {
 			return err
 		}
 	}
@@ -158,7 +180,7 @@ func forLog(cmd *pb.Command) Verified {
 	digest := sha256.Sum256(o.GetProof())
 	logged := &pb.Opening{
 		Epoch: o.GetEpoch(), SealId: o.GetSealId(), Host: o.GetHost(), Score: o.GetScore(), Root: o.GetRoot(),
-		Outputs: o.GetOutputs(), Signature: o.GetSignature(), ProofDigest: digest[:],
+		Outputs: o.GetOutputs(), Signature: o.GetSignature(), Signer: o.GetSigner(), ProofDigest: digest[:],
 	}
 	return Verified{&pb.Command{Kind: &pb.Command_Opening{Opening: logged}}, o.GetProof()}
 }

@@ -87,7 +87,7 @@ func (v *View) Preview(cmd *pb.Command) Result {
 		return v.previewBallot(b)
 	}
 	change, err := v.plan(cmd, found{})
-	return Result{Err: err, Changes: change != nil}
+	return v.result(cmd, change, err)
 }
 
 // Cover is what keepers need to know of a claim to choose the samples that they run.

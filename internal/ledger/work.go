@@ -33,6 +33,9 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 		return nil, err
 	}
 	a := s.bank.of(posted.GetHost())
+	if err := a.checkSigner(posted.GetSigner()); err != nil {
+		return nil, err
+	}
 	h, stake := a.read(), protocol.Stake(s.params(), posted.GetScore())
 	// Each quarter of the work phase has its own limit on posts, so earlier ones cannot use up the last.
 	if quarter := int32(4 * (s.now - s.summary.GetWorkAt()) / s.params().GetWorkMs()); quarter > h.postsQuarter || h.posts == 0 {
@@ -85,6 +88,9 @@ func (s *state) planGoodbye(g *pb.Goodbye) (change, error) {
 		return nil, err
 	}
 	a := s.bank.of(g.GetHost())
+	if err := a.checkSigner(g.GetSigner()); err != nil {
+		return nil, err
+	}
 	if h := a.read(); a == nil || a.weight == 0 && h.score == 0 || h.leaving {
 		return nil, nil
 	}

@@ -29,6 +29,7 @@ var codes = map[pb.Reason]connect.Code{
 	pb.Reason_REASON_LIMIT:         connect.CodeOutOfRange,
 	pb.Reason_REASON_OVERLOADED:    connect.CodeResourceExhausted,
 	pb.Reason_REASON_OUTDATED:      connect.CodeFailedPrecondition,
+	pb.Reason_REASON_WRONG_KEY:     connect.CodePermissionDenied,
 	pb.Reason_REASON_UNAVAILABLE:   connect.CodeUnavailable,
 }
 

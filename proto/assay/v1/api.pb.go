@@ -624,9 +624,11 @@ func (*PostGoodbyeResponse) Descriptor() ([]byte, []int) {
 	return file_assay_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
+// It holds one of the two.
 type PostOrderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	OwnerOrder    *OwnerOrder            `protobuf:"bytes,60,opt,name=owner_order,json=ownerOrder,proto3" json:"owner_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,10 +670,19 @@ func (x *PostOrderRequest) GetOrder() *Order {
 	return nil
 }
 
+func (x *PostOrderRequest) GetOwnerOrder() *OwnerOrder {
+	if x != nil {
+		return x.OwnerOrder
+	}
+	return nil
+}
+
 type PostOrderResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The order had been carried out before.
-	Repeated      bool `protobuf:"varint,1,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,1,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// The transfers that were left out under skip_short, counted from 0. A repeat gives the same.
+	Short         []uint32 `protobuf:"varint,60,rep,packed,name=short,proto3" json:"short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +722,13 @@ func (x *PostOrderResponse) GetRepeated() bool {
 		return x.Repeated
 	}
 	return false
+}
+
+func (x *PostOrderResponse) GetShort() []uint32 {
+	if x != nil {
+		return x.Short
+	}
+	return nil
 }
 
 type GetBriefsRequest struct {
@@ -1305,7 +1323,9 @@ func (x *NetworkStatus) GetKeepers() []*NetworkStatus_Report {
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The operator's, over the keeper's ID and its start_id. It is void once the keeper restarts.
-	Signature     []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	// They lead to the key that signed. The keeper may have been down while it was replaced.
+	Successions   []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1363,13 @@ func (*VouchRequest) Descriptor() ([]byte, []int) {
 func (x *VouchRequest) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *VouchRequest) GetSuccessions() []*Succession {
+	if x != nil {
+		return x.Successions
 	}
 	return nil
 }
@@ -2844,11 +2871,14 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\areceipt\x18\x01 \x01(\v2\x11.assay.v1.ReceiptR\areceipt\"A\n" +
 	"\x12PostGoodbyeRequest\x12+\n" +
 	"\agoodbye\x18\x01 \x01(\v2\x11.assay.v1.GoodbyeR\agoodbye\"\x15\n" +
-	"\x13PostGoodbyeResponse\"9\n" +
+	"\x13PostGoodbyeResponse\"p\n" +
 	"\x10PostOrderRequest\x12%\n" +
-	"\x05order\x18\x01 \x01(\v2\x0f.assay.v1.OrderR\x05order\"/\n" +
+	"\x05order\x18\x01 \x01(\v2\x0f.assay.v1.OrderR\x05order\x125\n" +
+	"\vowner_order\x18< \x01(\v2\x14.assay.v1.OwnerOrderR\n" +
+	"ownerOrder\"E\n" +
 	"\x11PostOrderResponse\x12\x1a\n" +
-	"\brepeated\x18\x01 \x01(\bR\brepeated\"\x9e\x01\n" +
+	"\brepeated\x18\x01 \x01(\bR\brepeated\x12\x14\n" +
+	"\x05short\x18< \x03(\rR\x05short\"\x9e\x01\n" +
 	"\x10GetBriefsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1c\n" +
@@ -2907,9 +2937,10 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x123\n" +
 	"\x06status\x18\x03 \x01(\v2\x1b.assay.v1.GetStatusResponseR\x06status\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\",\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"d\n" +
 	"\fVouchRequest\x12\x1c\n" +
-	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x0f\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\x126\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\x0f\n" +
 	"\rVouchResponse\"'\n" +
 	"\x0fGetEpochRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"9\n" +
@@ -3092,15 +3123,17 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*Receipt)(nil),               // 55: assay.v1.Receipt
 	(*Goodbye)(nil),               // 56: assay.v1.Goodbye
 	(*Order)(nil),                 // 57: assay.v1.Order
-	(*Finding)(nil),               // 58: assay.v1.Finding
-	(*Fact)(nil),                  // 59: assay.v1.Fact
-	(*HostRecord)(nil),            // 60: assay.v1.HostRecord
-	(*PastOrder)(nil),             // 61: assay.v1.PastOrder
-	(*Network)(nil),               // 62: assay.v1.Network
-	(*Checkpoint)(nil),            // 63: assay.v1.Checkpoint
-	(*Entry)(nil),                 // 64: assay.v1.Entry
-	(*ListStatementRequest)(nil),  // 65: assay.v1.ListStatementRequest
-	(*ListStatementResponse)(nil), // 66: assay.v1.ListStatementResponse
+	(*OwnerOrder)(nil),            // 58: assay.v1.OwnerOrder
+	(*Finding)(nil),               // 59: assay.v1.Finding
+	(*Succession)(nil),            // 60: assay.v1.Succession
+	(*Fact)(nil),                  // 61: assay.v1.Fact
+	(*HostRecord)(nil),            // 62: assay.v1.HostRecord
+	(*PastOrder)(nil),             // 63: assay.v1.PastOrder
+	(*Network)(nil),               // 64: assay.v1.Network
+	(*Checkpoint)(nil),            // 65: assay.v1.Checkpoint
+	(*Entry)(nil),                 // 66: assay.v1.Entry
+	(*ListStatementRequest)(nil),  // 67: assay.v1.ListStatementRequest
+	(*ListStatementResponse)(nil), // 68: assay.v1.ListStatementResponse
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	47, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -3115,82 +3148,84 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	55, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
 	56, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
 	57, // 11: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	58, // 12: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	49, // 13: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	50, // 14: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	49, // 15: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	46, // 16: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	49, // 17: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	47, // 18: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	47, // 19: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	59, // 20: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	59, // 21: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	59, // 22: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	31, // 23: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	60, // 24: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	60, // 25: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	60, // 26: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	59, // 27: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	47, // 28: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	61, // 29: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	62, // 30: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	63, // 31: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	64, // 32: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	49, // 33: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	59, // 34: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	60, // 35: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	63, // 36: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	44, // 37: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	18, // 38: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 39: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 40: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 41: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 42: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 43: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	11, // 44: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13, // 45: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	15, // 46: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	17, // 47: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	22, // 48: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	24, // 49: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	26, // 50: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	28, // 51: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	30, // 52: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	33, // 53: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	35, // 54: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	37, // 55: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	39, // 56: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	65, // 57: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	41, // 58: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	43, // 59: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 60: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 61: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 62: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 63: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 64: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 65: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	12, // 66: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14, // 67: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	16, // 68: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 69: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 70: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 71: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 72: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	29, // 73: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	32, // 74: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	34, // 75: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	36, // 76: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	38, // 77: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	40, // 78: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	66, // 79: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	42, // 80: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	45, // 81: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 82: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	61, // [61:83] is the sub-list for method output_type
-	39, // [39:61] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	58, // 12: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	59, // 13: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	49, // 14: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	50, // 15: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	49, // 16: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	46, // 17: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	60, // 18: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	49, // 19: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	47, // 20: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	47, // 21: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	61, // 22: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	61, // 23: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	61, // 24: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	31, // 25: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	62, // 26: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	62, // 27: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	62, // 28: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	61, // 29: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	47, // 30: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	63, // 31: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	64, // 32: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	65, // 33: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	66, // 34: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	49, // 35: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	61, // 36: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	62, // 37: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	65, // 38: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	44, // 39: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	18, // 40: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 41: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 42: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 43: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 44: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 45: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	11, // 46: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13, // 47: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	15, // 48: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	17, // 49: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	22, // 50: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	24, // 51: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	26, // 52: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	28, // 53: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	30, // 54: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	33, // 55: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	35, // 56: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	37, // 57: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	39, // 58: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	67, // 59: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	41, // 60: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	43, // 61: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 62: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 63: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 64: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 65: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 66: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 67: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	12, // 68: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14, // 69: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	16, // 70: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 71: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 72: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 73: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 74: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	29, // 75: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	32, // 76: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	34, // 77: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	36, // 78: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	38, // 79: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	40, // 80: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	68, // 81: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	42, // 82: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	45, // 83: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 84: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	63, // [63:85] is the sub-list for method output_type
+	41, // [41:63] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }

@@ -138,7 +138,9 @@ type GetSettingsResponse struct {
 	// The settings of the epoch after it.
 	NextParams *Params `protobuf:"bytes,3,opt,name=next_params,json=nextParams,proto3" json:"next_params,omitempty"`
 	// Where the open epoch's weights come from.
-	TableOrigin   *TableOrigin `protobuf:"bytes,4,opt,name=table_origin,json=tableOrigin,proto3" json:"table_origin,omitempty"`
+	TableOrigin *TableOrigin `protobuf:"bytes,4,opt,name=table_origin,json=tableOrigin,proto3" json:"table_origin,omitempty"`
+	// Absent if there is none.
+	PaymentsKey   []byte `protobuf:"bytes,60,opt,name=payments_key,json=paymentsKey,proto3" json:"payments_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,11 +203,22 @@ func (x *GetSettingsResponse) GetTableOrigin() *TableOrigin {
 	return nil
 }
 
+func (x *GetSettingsResponse) GetPaymentsKey() []byte {
+	if x != nil {
+		return x.PaymentsKey
+	}
+	return nil
+}
+
 type ListAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 100 by default, and at most 1,000.
-	PageSize      uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Lists this owner's machines instead. It is a name, or a key in hex or base64.
+	Owner string `protobuf:"bytes,60,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Lists the accounts that have earnings instead.
+	WithEarnings  bool `protobuf:"varint,61,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +265,20 @@ func (x *ListAccountsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListAccountsRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ListAccountsRequest) GetWithEarnings() bool {
+	if x != nil {
+		return x.WithEarnings
+	}
+	return false
 }
 
 type ListAccountsResponse struct {
@@ -584,8 +611,10 @@ type RenewRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CertificatePem string                 `protobuf:"bytes,1,opt,name=certificate_pem,json=certificatePem,proto3" json:"certificate_pem,omitempty"`
 	Signature      []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in VouchRequest.
+	Successions   []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
@@ -628,6 +657,13 @@ func (x *RenewRequest) GetCertificatePem() string {
 func (x *RenewRequest) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *RenewRequest) GetSuccessions() []*Succession {
+	if x != nil {
+		return x.Successions
 	}
 	return nil
 }
@@ -962,17 +998,20 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\vold_commits\x18\x03 \x03(\fR\n" +
 	"oldCommits\x12\x14\n" +
 	"\x05deals\x18\x04 \x03(\fR\x05deals\"\x14\n" +
-	"\x12GetSettingsRequest\"\xd3\x01\n" +
+	"\x12GetSettingsRequest\"\xf6\x01\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
 	"\vnext_params\x18\x03 \x01(\v2\x10.assay.v1.ParamsR\n" +
 	"nextParams\x128\n" +
-	"\ftable_origin\x18\x04 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\"Q\n" +
+	"\ftable_origin\x18\x04 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12!\n" +
+	"\fpayments_key\x18< \x01(\fR\vpaymentsKey\"\x8c\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"m\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x14\n" +
+	"\x05owner\x18< \x01(\tR\x05owner\x12#\n" +
+	"\rwith_earnings\x18= \x01(\bR\fwithEarnings\"m\n" +
 	"\x14ListAccountsResponse\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"X\n" +
@@ -988,10 +1027,11 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\fconfirmation\x18\x01 \x01(\fR\fconfirmation\"\x17\n" +
 	"\x15GetCertificateRequest\"A\n" +
 	"\x16GetCertificateResponse\x12'\n" +
-	"\x0fcertificate_pem\x18\x01 \x01(\tR\x0ecertificatePem\"U\n" +
+	"\x0fcertificate_pem\x18\x01 \x01(\tR\x0ecertificatePem\"\x8d\x01\n" +
 	"\fRenewRequest\x12'\n" +
 	"\x0fcertificate_pem\x18\x01 \x01(\tR\x0ecertificatePem\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x0f\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x126\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\x0f\n" +
 	"\rRenewResponse\"\x12\n" +
 	"\x10IntroduceRequest\"]\n" +
 	"\x11IntroduceResponse\x12(\n" +
@@ -1057,9 +1097,10 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*Params)(nil),                 // 21: assay.v1.Params
 	(*TableOrigin)(nil),            // 22: assay.v1.TableOrigin
 	(*Account)(nil),                // 23: assay.v1.Account
-	(*Keeper)(nil),                 // 24: assay.v1.Keeper
-	(*Network)(nil),                // 25: assay.v1.Network
-	(*Checkpoint)(nil),             // 26: assay.v1.Checkpoint
+	(*Succession)(nil),             // 24: assay.v1.Succession
+	(*Keeper)(nil),                 // 25: assay.v1.Keeper
+	(*Network)(nil),                // 26: assay.v1.Network
+	(*Checkpoint)(nil),             // 27: assay.v1.Checkpoint
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	19, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
@@ -1070,34 +1111,35 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	23, // 5: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
 	19, // 6: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
 	0,  // 7: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	24, // 8: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	19, // 9: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	25, // 10: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	26, // 11: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 12: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	1,  // 13: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 14: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 15: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 16: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 17: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	11, // 18: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	13, // 19: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	15, // 20: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	17, // 21: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 22: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 23: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 24: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 25: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 26: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	12, // 27: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	14, // 28: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	16, // 29: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	18, // 30: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	24, // 8: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	25, // 9: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	19, // 10: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	26, // 11: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	27, // 12: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 13: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	1,  // 14: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 15: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 16: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 17: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 18: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	11, // 19: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	13, // 20: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	15, // 21: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	17, // 22: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 23: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 24: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 25: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 26: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 27: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	12, // 28: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	14, // 29: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	16, // 30: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	18, // 31: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

@@ -558,6 +558,8 @@ const (
 	Reason_REASON_UNAVAILABLE Reason = 13
 	// The host follows older rules than the network. Upgrade it.
 	Reason_REASON_OUTDATED Reason = 14
+	// The key that signed may not do this, or has been replaced.
+	Reason_REASON_WRONG_KEY Reason = 60
 )
 
 // Enum value maps for Reason.
@@ -578,6 +580,7 @@ var (
 		12: "REASON_OVERLOADED",
 		13: "REASON_UNAVAILABLE",
 		14: "REASON_OUTDATED",
+		60: "REASON_WRONG_KEY",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -595,6 +598,7 @@ var (
 		"REASON_OVERLOADED":    12,
 		"REASON_UNAVAILABLE":   13,
 		"REASON_OUTDATED":      14,
+		"REASON_WRONG_KEY":     60,
 	}
 )
 
@@ -631,7 +635,8 @@ type Network struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The BLS key that verifies every challenge and seed.
-	GroupKey    []byte `protobuf:"bytes,3,opt,name=group_key,json=groupKey,proto3" json:"group_key,omitempty"`
+	GroupKey []byte `protobuf:"bytes,3,opt,name=group_key,json=groupKey,proto3" json:"group_key,omitempty"`
+	// The operator's first key.
 	OperatorKey []byte `protobuf:"bytes,4,opt,name=operator_key,json=operatorKey,proto3" json:"operator_key,omitempty"`
 	// The hash of the checkpoint that epoch 1 starts from.
 	GenesisHash []byte `protobuf:"bytes,5,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
@@ -641,7 +646,9 @@ type Network struct {
 	// The generation of the roster that keepers lists. Absent means 1. Clients follow only later ones.
 	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	// If it lists any, clients call these in place of the keepers. It is no part of the record, or of an export.
-	Relays        *RelayList `protobuf:"bytes,9,opt,name=relays,proto3" json:"relays,omitempty"`
+	Relays *RelayList `protobuf:"bytes,9,opt,name=relays,proto3" json:"relays,omitempty"`
+	// The replacements of the operator's key that the file's maker knew of. Clients accept no key that these replace.
+	Successions   []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +746,76 @@ func (x *Network) GetRelays() *RelayList {
 	return nil
 }
 
+func (x *Network) GetSuccessions() []*Succession {
+	if x != nil {
+		return x.Successions
+	}
+	return nil
+}
+
+// One replacement of the operator's key. A list of them leads from Network.operator_key to the key in force.
+type Succession struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// By the key before.
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// By the new key, so that nobody hands over to a key that cannot sign.
+	Acceptance    []byte `protobuf:"bytes,3,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Succession) Reset() {
+	*x = Succession{}
+	mi := &file_assay_v1_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Succession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Succession) ProtoMessage() {}
+
+func (x *Succession) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
+func (*Succession) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Succession) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Succession) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Succession) GetAcceptance() []byte {
+	if x != nil {
+		return x.Acceptance
+	}
+	return nil
+}
+
 // The relays that the operator runs.
 type RelayList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -747,14 +824,16 @@ type RelayList struct {
 	// In ascending order of ID.
 	Relays []*Relay `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
 	// The operator's.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// They lead to the key that signed.
+	Successions   []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayList) Reset() {
 	*x = RelayList{}
-	mi := &file_assay_v1_record_proto_msgTypes[1]
+	mi := &file_assay_v1_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +845,7 @@ func (x *RelayList) String() string {
 func (*RelayList) ProtoMessage() {}
 
 func (x *RelayList) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[1]
+	mi := &file_assay_v1_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +858,7 @@ func (x *RelayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayList.ProtoReflect.Descriptor instead.
 func (*RelayList) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{1}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RelayList) GetGeneration() uint64 {
@@ -803,6 +882,13 @@ func (x *RelayList) GetSignature() []byte {
 	return nil
 }
 
+func (x *RelayList) GetSuccessions() []*Succession {
+	if x != nil {
+		return x.Successions
+	}
+	return nil
+}
+
 // One relay.
 type Relay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -818,7 +904,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_assay_v1_record_proto_msgTypes[2]
+	mi := &file_assay_v1_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +916,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[2]
+	mi := &file_assay_v1_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +929,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{2}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Relay) GetId() uint64 {
@@ -885,7 +971,7 @@ type Keeper struct {
 
 func (x *Keeper) Reset() {
 	*x = Keeper{}
-	mi := &file_assay_v1_record_proto_msgTypes[3]
+	mi := &file_assay_v1_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +983,7 @@ func (x *Keeper) String() string {
 func (*Keeper) ProtoMessage() {}
 
 func (x *Keeper) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[3]
+	mi := &file_assay_v1_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +996,7 @@ func (x *Keeper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
 func (*Keeper) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Keeper) GetId() uint64 {
@@ -958,14 +1044,16 @@ type Roster struct {
 	Commits [][]byte  `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
 	// The operator's, which shows clients that the roster was ordered. Absent from the
 	// first roster, and from one that was ordered under rules 1.
-	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// They lead to the key that signed, which is the operator's while this roster is in force.
+	Successions   []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_assay_v1_record_proto_msgTypes[4]
+	mi := &file_assay_v1_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1065,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[4]
+	mi := &file_assay_v1_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1078,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Roster) GetGeneration() uint64 {
@@ -1021,6 +1109,13 @@ func (x *Roster) GetSignature() []byte {
 	return nil
 }
 
+func (x *Roster) GetSuccessions() []*Succession {
+	if x != nil {
+		return x.Successions
+	}
+	return nil
+}
+
 // The rules' settings for one epoch.
 type Params struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1047,7 +1142,7 @@ type Params struct {
 
 func (x *Params) Reset() {
 	*x = Params{}
-	mi := &file_assay_v1_record_proto_msgTypes[5]
+	mi := &file_assay_v1_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1154,7 @@ func (x *Params) String() string {
 func (*Params) ProtoMessage() {}
 
 func (x *Params) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[5]
+	mi := &file_assay_v1_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1167,7 @@ func (x *Params) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Params.ProtoReflect.Descriptor instead.
 func (*Params) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Params) GetPuzzle() string {
@@ -1182,14 +1277,23 @@ type Account struct {
 	// The fee and bond of a claim in the open epoch. Always 0 in a checkpoint.
 	Staked uint64 `protobuf:"varint,7,opt,name=staked,proto3" json:"staked,omitempty"`
 	// Only under rules 2: reward that was earned and not yet paid.
-	Unpaid        uint64 `protobuf:"varint,8,opt,name=unpaid,proto3" json:"unpaid,omitempty"`
+	Unpaid uint64 `protobuf:"varint,8,opt,name=unpaid,proto3" json:"unpaid,omitempty"`
+	// Rewards, less fees and burns, that have not been debited. They are part of the balance, and hosts do not stake them unasked.
+	Earnings uint64 `protobuf:"varint,9,opt,name=earnings,proto3" json:"earnings,omitempty"`
+	// Of a machine: its owner's key, the key that signs for it if that is no longer `key`, and the most that it keeps at a settlement.
+	Owner     []byte `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
+	Signer    []byte `protobuf:"bytes,11,opt,name=signer,proto3" json:"signer,omitempty"`
+	Allowance uint64 `protobuf:"varint,12,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// Of an owner: how many orders it has given, and the hash of the last.
+	Nonce         uint64 `protobuf:"varint,13,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	LastOrder     []byte `protobuf:"bytes,14,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_assay_v1_record_proto_msgTypes[6]
+	mi := &file_assay_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1305,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[6]
+	mi := &file_assay_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1318,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Account) GetKey() []byte {
@@ -1273,6 +1377,48 @@ func (x *Account) GetUnpaid() uint64 {
 	return 0
 }
 
+func (x *Account) GetEarnings() uint64 {
+	if x != nil {
+		return x.Earnings
+	}
+	return 0
+}
+
+func (x *Account) GetOwner() []byte {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *Account) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+func (x *Account) GetAllowance() uint64 {
+	if x != nil {
+		return x.Allowance
+	}
+	return 0
+}
+
+func (x *Account) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Account) GetLastOrder() []byte {
+	if x != nil {
+		return x.LastOrder
+	}
+	return nil
+}
+
 // credited + rewarded - debited - fees - burnt is the sum of all accounts, modulo 2^64.
 type Totals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1287,7 +1433,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_assay_v1_record_proto_msgTypes[7]
+	mi := &file_assay_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1445,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[7]
+	mi := &file_assay_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1458,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Totals) GetCredited() uint64 {
@@ -1352,17 +1498,19 @@ func (x *Totals) GetBurnt() uint64 {
 
 // An order that was carried out, kept so that a retry changes nothing.
 type PastOrder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	ContentHash   []byte                 `protobuf:"bytes,2,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ContentHash []byte                 `protobuf:"bytes,2,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	Epoch       uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The transfers that were left out under skip_short, counted from 0.
+	Short         []uint32 `protobuf:"varint,60,rep,packed,name=short,proto3" json:"short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PastOrder) Reset() {
 	*x = PastOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1522,7 @@ func (x *PastOrder) String() string {
 func (*PastOrder) ProtoMessage() {}
 
 func (x *PastOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1535,7 @@ func (x *PastOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastOrder.ProtoReflect.Descriptor instead.
 func (*PastOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PastOrder) GetId() string {
@@ -1411,6 +1559,13 @@ func (x *PastOrder) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *PastOrder) GetShort() []uint32 {
+	if x != nil {
+		return x.Short
+	}
+	return nil
+}
+
 // Where the weights of a table come from.
 type TableOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1425,7 +1580,7 @@ type TableOrigin struct {
 
 func (x *TableOrigin) Reset() {
 	*x = TableOrigin{}
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1592,7 @@ func (x *TableOrigin) String() string {
 func (*TableOrigin) ProtoMessage() {}
 
 func (x *TableOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1605,7 @@ func (x *TableOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
 func (*TableOrigin) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TableOrigin) GetParams() *Params {
@@ -1494,14 +1649,16 @@ type Checkpoint struct {
 	DueAt       int64        `protobuf:"varint,14,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
 	TableOrigin *TableOrigin `protobuf:"bytes,15,opt,name=table_origin,json=tableOrigin,proto3" json:"table_origin,omitempty"`
 	// The module that params names, if any. Hashes cover only that name.
-	Module        []byte `protobuf:"bytes,40,opt,name=module,proto3" json:"module,omitempty"`
+	Module []byte `protobuf:"bytes,40,opt,name=module,proto3" json:"module,omitempty"`
+	// A key that may order debits, and nothing else.
+	PaymentsKey   []byte `protobuf:"bytes,60,opt,name=payments_key,json=paymentsKey,proto3" json:"payments_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1670,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1683,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -1641,22 +1798,31 @@ func (x *Checkpoint) GetModule() []byte {
 	return nil
 }
 
+func (x *Checkpoint) GetPaymentsKey() []byte {
+	if x != nil {
+		return x.PaymentsKey
+	}
+	return nil
+}
+
 // A host's score and its commitment to the work behind it.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Challenge     []byte                 `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Host          []byte                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	Score         uint64                 `protobuf:"varint,4,opt,name=score,proto3" json:"score,omitempty"`
-	Root          []byte                 `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Challenge []byte                 `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Host      []byte                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	Score     uint64                 `protobuf:"varint,4,opt,name=score,proto3" json:"score,omitempty"`
+	Root      []byte                 `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	Signature []byte                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The key that signed, if the host's owner has replaced its first.
+	Signer        []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1834,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1847,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -1726,6 +1892,13 @@ func (x *Claim) GetSignature() []byte {
 	return nil
 }
 
+func (x *Claim) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
 // The sampled outputs of a claim, with their proof.
 type Opening struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1739,14 +1912,16 @@ type Opening struct {
 	Proof     []byte `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
 	Signature []byte `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The SHA-256 of the proof. Keepers fill it in. Absent under rules 1 and 2.
-	ProofDigest   []byte `protobuf:"bytes,9,opt,name=proof_digest,json=proofDigest,proto3" json:"proof_digest,omitempty"`
+	ProofDigest []byte `protobuf:"bytes,9,opt,name=proof_digest,json=proofDigest,proto3" json:"proof_digest,omitempty"`
+	// The key that signed, if the host's owner has replaced its first.
+	Signer        []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1933,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1946,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -1837,6 +2012,13 @@ func (x *Opening) GetProofDigest() []byte {
 	return nil
 }
 
+func (x *Opening) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
 // A validator's range on the weight line of a sealed table.
 type Seat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1848,7 +2030,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2042,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2055,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -1908,14 +2090,16 @@ type Ballot struct {
 	Checks    []uint32 `protobuf:"fixed32,8,rep,packed,name=checks,proto3" json:"checks,omitempty"`
 	Signature []byte   `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
 	// One hash of the briefs that the votes were worked out from.
-	BriefsHash    []byte `protobuf:"bytes,10,opt,name=briefs_hash,json=briefsHash,proto3" json:"briefs_hash,omitempty"`
+	BriefsHash []byte `protobuf:"bytes,10,opt,name=briefs_hash,json=briefsHash,proto3" json:"briefs_hash,omitempty"`
+	// The key that signed, if the host's owner has replaced its first.
+	Signer        []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2111,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2124,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -2020,19 +2204,28 @@ func (x *Ballot) GetBriefsHash() []byte {
 	return nil
 }
 
+func (x *Ballot) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
 // A host's word that it leaves the weight table when the epoch settles.
 type Goodbye struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Host          []byte                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Host      []byte                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The key that signed, if the host's owner has replaced its first.
+	Signer        []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2237,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2250,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -2081,6 +2274,13 @@ func (x *Goodbye) GetSignature() []byte {
 	return nil
 }
 
+func (x *Goodbye) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
 // A keeper's signed word on a ballot.
 type Receipt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2098,7 +2298,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2310,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2323,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -2196,7 +2396,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2408,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2421,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -2299,7 +2499,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2511,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2524,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -2361,7 +2561,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2573,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2586,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -2427,7 +2627,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2639,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2652,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -2518,7 +2718,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2730,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2743,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -2574,7 +2774,7 @@ func (x *Transfer) GetDebit() uint64 {
 	return 0
 }
 
-// The operator's signed command. All of it happens, or none.
+// The operator's signed command. All of it happens, or none, but see skip_short.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the operator. An order sent again under its ID changes nothing.
@@ -2593,14 +2793,20 @@ type Order struct {
 	// The params also restart the open epoch or, if it is sealed, shorten its windows.
 	AtOnce bool `protobuf:"varint,9,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
 	// The module that params names. It may be left out if the next epoch has that puzzle already.
-	Module        []byte `protobuf:"bytes,40,opt,name=module,proto3" json:"module,omitempty"`
+	Module []byte `protobuf:"bytes,40,opt,name=module,proto3" json:"module,omitempty"`
+	// The key that signed, if it is not Network.operator_key: a later key of the operator's, or the payments key.
+	Signer []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
+	// Leaves out each transfer whose debit the free balance does not cover, where it would otherwise refuse the order.
+	SkipShort bool `protobuf:"varint,61,opt,name=skip_short,json=skipShort,proto3" json:"skip_short,omitempty"`
+	// Becomes the payments key. Empty revokes it.
+	PaymentsKey   []byte `protobuf:"bytes,62,opt,name=payments_key,json=paymentsKey,proto3,oneof" json:"payments_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2818,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2831,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Order) GetId() string {
@@ -2698,6 +2904,213 @@ func (x *Order) GetModule() []byte {
 	return nil
 }
 
+func (x *Order) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+func (x *Order) GetSkipShort() bool {
+	if x != nil {
+		return x.SkipShort
+	}
+	return false
+}
+
+func (x *Order) GetPaymentsKey() []byte {
+	if x != nil {
+		return x.PaymentsKey
+	}
+	return nil
+}
+
+// A host's signed word that an owner may adopt it, for good.
+type Consent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The open epoch when it was signed.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Host          []byte `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Owner         []byte `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Consent) Reset() {
+	*x = Consent{}
+	mi := &file_assay_v1_record_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consent) ProtoMessage() {}
+
+func (x *Consent) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consent.ProtoReflect.Descriptor instead.
+func (*Consent) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Consent) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Consent) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *Consent) GetOwner() []byte {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *Consent) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// An owner's signed command about one machine. All of it happens, or none.
+type OwnerOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner []byte                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// One more than the owner's Account.nonce.
+	Nonce uint64 `protobuf:"varint,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The open epoch when it was signed.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The machine's first key.
+	Machine []byte `protobuf:"bytes,4,opt,name=machine,proto3" json:"machine,omitempty"`
+	// Adopts the machine, for the fee of one claim.
+	Consent *Consent `protobuf:"bytes,5,opt,name=consent,proto3" json:"consent,omitempty"`
+	// Names a machine that has no name. It starts with the owner's name and a slash.
+	Name string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	// Signs for the machine from now on.
+	NewSigner []byte `protobuf:"bytes,7,opt,name=new_signer,json=newSigner,proto3" json:"new_signer,omitempty"`
+	// The machine is filled up to this from the owner's balance, or gives back what it has above it.
+	Allowance     *uint64 `protobuf:"varint,8,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
+	Signature     []byte  `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerOrder) Reset() {
+	*x = OwnerOrder{}
+	mi := &file_assay_v1_record_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerOrder) ProtoMessage() {}
+
+func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
+func (*OwnerOrder) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *OwnerOrder) GetOwner() []byte {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *OwnerOrder) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *OwnerOrder) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *OwnerOrder) GetMachine() []byte {
+	if x != nil {
+		return x.Machine
+	}
+	return nil
+}
+
+func (x *OwnerOrder) GetConsent() *Consent {
+	if x != nil {
+		return x.Consent
+	}
+	return nil
+}
+
+func (x *OwnerOrder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OwnerOrder) GetNewSigner() []byte {
+	if x != nil {
+		return x.NewSigner
+	}
+	return nil
+}
+
+func (x *OwnerOrder) GetAllowance() uint64 {
+	if x != nil && x.Allowance != nil {
+		return *x.Allowance
+	}
+	return 0
+}
+
+func (x *OwnerOrder) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // One input to the rules.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2711,6 +3124,7 @@ type Command struct {
 	//	*Command_Order
 	//	*Command_Goodbye
 	//	*Command_Call
+	//	*Command_OwnerOrder
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2718,7 +3132,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +3144,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +3157,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2825,6 +3239,15 @@ func (x *Command) GetCall() *Call {
 	return nil
 }
 
+func (x *Command) GetOwnerOrder() *OwnerOrder {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_OwnerOrder); ok {
+			return x.OwnerOrder
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -2861,6 +3284,10 @@ type Command_Call struct {
 	Call *Call `protobuf:"bytes,8,opt,name=call,proto3,oneof"`
 }
 
+type Command_OwnerOrder struct {
+	OwnerOrder *OwnerOrder `protobuf:"bytes,60,opt,name=owner_order,json=ownerOrder,proto3,oneof"`
+}
+
 func (*Command_Claim) isCommand_Kind() {}
 
 func (*Command_Opening) isCommand_Kind() {}
@@ -2877,6 +3304,8 @@ func (*Command_Goodbye) isCommand_Kind() {}
 
 func (*Command_Call) isCommand_Kind() {}
 
+func (*Command_OwnerOrder) isCommand_Kind() {}
+
 // The data of one log entry. With no commands it is a tick, which only shows that the record is up.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2892,7 +3321,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3333,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3346,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -2960,7 +3389,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3401,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3414,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -3031,7 +3460,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3472,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3485,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -3166,7 +3595,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3607,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3620,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -3304,7 +3733,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3745,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3758,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -3478,7 +3907,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3919,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3932,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -3637,7 +4066,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3649,7 +4078,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +4091,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -3705,7 +4134,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +4146,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +4159,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -3813,7 +4242,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3825,7 +4254,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3838,7 +4267,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -4010,7 +4439,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4451,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4464,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -4253,7 +4682,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4694,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4707,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -4306,7 +4735,7 @@ var File_assay_v1_record_proto protoreflect.FileDescriptor
 
 const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x15assay/v1/record.proto\x12\bassay.v1\"\xaa\x02\n" +
+	"\x15assay/v1/record.proto\x12\bassay.v1\"\xe2\x02\n" +
 	"\aNetwork\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -4318,13 +4747,22 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x06relays\x18\t \x01(\v2\x13.assay.v1.RelayListR\x06relays\"r\n" +
+	"\x06relays\x18\t \x01(\v2\x13.assay.v1.RelayListR\x06relays\x126\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\\\n" +
+	"\n" +
+	"Succession\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1e\n" +
+	"\n" +
+	"acceptance\x18\x03 \x01(\fR\n" +
+	"acceptance\"\xaa\x01\n" +
 	"\tRelayList\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x06relays\x18\x02 \x03(\v2\x0f.assay.v1.RelayR\x06relays\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"P\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x126\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"P\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -4335,14 +4773,15 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12\x1a\n" +
-	"\bidentity\x18\x05 \x01(\fR\bidentity\"\x8c\x01\n" +
+	"\bidentity\x18\x05 \x01(\fR\bidentity\"\xc4\x01\n" +
 	"\x06Roster\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12*\n" +
 	"\akeepers\x18\x02 \x03(\v2\x10.assay.v1.KeeperR\akeepers\x12\x18\n" +
 	"\acommits\x18\x03 \x03(\fR\acommits\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x98\x03\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\x126\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\x98\x03\n" +
 	"\x06Params\x12\x16\n" +
 	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x1b\n" +
@@ -4359,7 +4798,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	" \x01(\x04R\vbondPerUnit\x12&\n" +
 	"\x0freward_per_unit\x18\v \x01(\x04R\rrewardPerUnit\x12)\n" +
 	"\x10escalation_slots\x18\f \x01(\rR\x0fescalationSlots\x12\x1b\n" +
-	"\tperiod_ms\x18\r \x01(\x03R\bperiodMs\"\xcc\x01\n" +
+	"\tperiod_ms\x18\r \x01(\x03R\bperiodMs\"\xe9\x02\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -4368,20 +4807,29 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06weight\x18\x05 \x01(\x04R\x06weight\x12%\n" +
 	"\x0eweighted_epoch\x18\x06 \x01(\x04R\rweightedEpoch\x12\x16\n" +
 	"\x06staked\x18\a \x01(\x04R\x06staked\x12\x16\n" +
-	"\x06unpaid\x18\b \x01(\x04R\x06unpaid\"\x84\x01\n" +
+	"\x06unpaid\x18\b \x01(\x04R\x06unpaid\x12\x1a\n" +
+	"\bearnings\x18\t \x01(\x04R\bearnings\x12\x14\n" +
+	"\x05owner\x18\n" +
+	" \x01(\fR\x05owner\x12\x16\n" +
+	"\x06signer\x18\v \x01(\fR\x06signer\x12\x1c\n" +
+	"\tallowance\x18\f \x01(\x04R\tallowance\x12\x14\n" +
+	"\x05nonce\x18\r \x01(\x04R\x05nonce\x12\x1d\n" +
+	"\n" +
+	"last_order\x18\x0e \x01(\fR\tlastOrder\"\x84\x01\n" +
 	"\x06Totals\x12\x1a\n" +
 	"\bcredited\x18\x01 \x01(\x04R\bcredited\x12\x18\n" +
 	"\adebited\x18\x02 \x01(\x04R\adebited\x12\x1a\n" +
 	"\brewarded\x18\x03 \x01(\x04R\brewarded\x12\x12\n" +
 	"\x04fees\x18\x04 \x01(\x04R\x04fees\x12\x14\n" +
-	"\x05burnt\x18\x05 \x01(\x04R\x05burnt\"T\n" +
+	"\x05burnt\x18\x05 \x01(\x04R\x05burnt\"j\n" +
 	"\tPastOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\fR\vcontentHash\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"^\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05short\x18< \x03(\rR\x05short\"^\n" +
 	"\vTableOrigin\x12(\n" +
 	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
-	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xad\x04\n" +
+	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xd0\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -4403,14 +4851,16 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rprevious_hash\x18\r \x01(\fR\fpreviousHash\x12\x15\n" +
 	"\x06due_at\x18\x0e \x01(\x03R\x05dueAt\x128\n" +
 	"\ftable_origin\x18\x0f \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x16\n" +
-	"\x06module\x18( \x01(\fR\x06module\"\x97\x01\n" +
+	"\x06module\x18( \x01(\fR\x06module\x12!\n" +
+	"\fpayments_key\x18< \x01(\fR\vpaymentsKey\"\xaf\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\fR\x04host\x12\x14\n" +
 	"\x05score\x18\x04 \x01(\x04R\x05score\x12\x12\n" +
 	"\x04root\x18\x05 \x01(\fR\x04root\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"\xe7\x01\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x16\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\"\xff\x01\n" +
 	"\aOpening\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\aseal_id\x18\x02 \x01(\fR\x06sealId\x12\x12\n" +
@@ -4420,10 +4870,11 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\aoutputs\x18\x06 \x01(\fR\aoutputs\x12\x14\n" +
 	"\x05proof\x18\a \x01(\fR\x05proof\x12\x1c\n" +
 	"\tsignature\x18\b \x01(\fR\tsignature\x12!\n" +
-	"\fproof_digest\x18\t \x01(\fR\vproofDigest\"6\n" +
+	"\fproof_digest\x18\t \x01(\fR\vproofDigest\x12\x16\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\"6\n" +
 	"\x04Seat\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x04R\x06weight\"\xae\x02\n" +
+	"\x06weight\x18\x02 \x01(\x04R\x06weight\"\xc6\x02\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x17\n" +
@@ -4437,11 +4888,13 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tsignature\x18\t \x01(\fR\tsignature\x12\x1f\n" +
 	"\vbriefs_hash\x18\n" +
 	" \x01(\fR\n" +
-	"briefsHash\"Q\n" +
+	"briefsHash\x12\x16\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\"i\n" +
 	"\aGoodbye\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc8\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x16\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\"\xc8\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vballot_hash\x18\x02 \x01(\fR\n" +
@@ -4484,7 +4937,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xde\x02\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xce\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -4496,8 +4949,32 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tsignature\x18\a \x01(\fR\tsignature\x12'\n" +
 	"\x0freplaces_params\x18\b \x01(\fR\x0ereplacesParams\x12\x17\n" +
 	"\aat_once\x18\t \x01(\bR\x06atOnce\x12\x16\n" +
-	"\x06module\x18( \x01(\fR\x06moduleB\r\n" +
-	"\v_hold_epoch\"\xe8\x02\n" +
+	"\x06module\x18( \x01(\fR\x06module\x12\x16\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\x12\x1d\n" +
+	"\n" +
+	"skip_short\x18= \x01(\bR\tskipShort\x12&\n" +
+	"\fpayments_key\x18> \x01(\fH\x01R\vpaymentsKey\x88\x01\x01B\r\n" +
+	"\v_hold_epochB\x0f\n" +
+	"\r_payments_key\"g\n" +
+	"\aConsent\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\fR\x04host\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\fR\x05owner\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x97\x02\n" +
+	"\n" +
+	"OwnerOrder\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\fR\x05owner\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\amachine\x18\x04 \x01(\fR\amachine\x12+\n" +
+	"\aconsent\x18\x05 \x01(\v2\x11.assay.v1.ConsentR\aconsent\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"new_signer\x18\a \x01(\fR\tnewSigner\x12!\n" +
+	"\tallowance\x18\b \x01(\x04H\x00R\tallowance\x88\x01\x01\x12\x1c\n" +
+	"\tsignature\x18\t \x01(\fR\tsignatureB\f\n" +
+	"\n" +
+	"_allowance\"\xa1\x03\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
@@ -4506,7 +4983,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05share\x18\x05 \x01(\v2\x0f.assay.v1.ShareH\x00R\x05share\x12'\n" +
 	"\x05order\x18\x06 \x01(\v2\x0f.assay.v1.OrderH\x00R\x05order\x12-\n" +
 	"\agoodbye\x18\a \x01(\v2\x11.assay.v1.GoodbyeH\x00R\agoodbye\x12$\n" +
-	"\x04call\x18\b \x01(\v2\x0e.assay.v1.CallH\x00R\x04callB\x06\n" +
+	"\x04call\x18\b \x01(\v2\x0e.assay.v1.CallH\x00R\x04call\x127\n" +
+	"\vowner_order\x18< \x01(\v2\x14.assay.v1.OwnerOrderH\x00R\n" +
+	"ownerOrderB\x06\n" +
 	"\x04kind\"~\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
@@ -4731,7 +5210,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x11TABLE_RULE_SCORES\x10\x01\x12\x14\n" +
 	"\x10TABLE_RULE_BLEND\x10\x02\x12\x1b\n" +
 	"\x17TABLE_RULE_BLEND_SHARES\x10\x03\x12\x15\n" +
-	"\x11TABLE_RULE_STANDS\x10\x04*\xd2\x02\n" +
+	"\x11TABLE_RULE_STANDS\x10\x04*\xe8\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -4748,7 +5227,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\fREASON_LIMIT\x10\v\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\f\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\r\x12\x13\n" +
-	"\x0fREASON_OUTDATED\x10\x0eB2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
+	"\x0fREASON_OUTDATED\x10\x0e\x12\x14\n" +
+	"\x10REASON_WRONG_KEY\x10<B2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
 
 var (
 	file_assay_v1_record_proto_rawDescOnce sync.Once
@@ -4763,7 +5243,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),           // 0: assay.v1.Fate
 	(Scope)(0),          // 1: assay.v1.Scope
@@ -4775,94 +5255,102 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(TableRule)(0),      // 7: assay.v1.TableRule
 	(Reason)(0),         // 8: assay.v1.Reason
 	(*Network)(nil),     // 9: assay.v1.Network
-	(*RelayList)(nil),   // 10: assay.v1.RelayList
-	(*Relay)(nil),       // 11: assay.v1.Relay
-	(*Keeper)(nil),      // 12: assay.v1.Keeper
-	(*Roster)(nil),      // 13: assay.v1.Roster
-	(*Params)(nil),      // 14: assay.v1.Params
-	(*Account)(nil),     // 15: assay.v1.Account
-	(*Totals)(nil),      // 16: assay.v1.Totals
-	(*PastOrder)(nil),   // 17: assay.v1.PastOrder
-	(*TableOrigin)(nil), // 18: assay.v1.TableOrigin
-	(*Checkpoint)(nil),  // 19: assay.v1.Checkpoint
-	(*Claim)(nil),       // 20: assay.v1.Claim
-	(*Opening)(nil),     // 21: assay.v1.Opening
-	(*Seat)(nil),        // 22: assay.v1.Seat
-	(*Ballot)(nil),      // 23: assay.v1.Ballot
-	(*Goodbye)(nil),     // 24: assay.v1.Goodbye
-	(*Receipt)(nil),     // 25: assay.v1.Receipt
-	(*Ruling)(nil),      // 26: assay.v1.Ruling
-	(*Call)(nil),        // 27: assay.v1.Call
-	(*Finding)(nil),     // 28: assay.v1.Finding
-	(*Share)(nil),       // 29: assay.v1.Share
-	(*Transfer)(nil),    // 30: assay.v1.Transfer
-	(*Order)(nil),       // 31: assay.v1.Order
-	(*Command)(nil),     // 32: assay.v1.Command
-	(*Batch)(nil),       // 33: assay.v1.Batch
-	(*Entry)(nil),       // 34: assay.v1.Entry
-	(*Seal)(nil),        // 35: assay.v1.Seal
-	(*Fact)(nil),        // 36: assay.v1.Fact
-	(*Payout)(nil),      // 37: assay.v1.Payout
-	(*ClaimRecord)(nil), // 38: assay.v1.ClaimRecord
-	(*RefusedVote)(nil), // 39: assay.v1.RefusedVote
-	(*HostRecord)(nil),  // 40: assay.v1.HostRecord
-	(*Counts)(nil),      // 41: assay.v1.Counts
-	(*Epoch)(nil),       // 42: assay.v1.Epoch
-	(*Refusal)(nil),     // 43: assay.v1.Refusal
+	(*Succession)(nil),  // 10: assay.v1.Succession
+	(*RelayList)(nil),   // 11: assay.v1.RelayList
+	(*Relay)(nil),       // 12: assay.v1.Relay
+	(*Keeper)(nil),      // 13: assay.v1.Keeper
+	(*Roster)(nil),      // 14: assay.v1.Roster
+	(*Params)(nil),      // 15: assay.v1.Params
+	(*Account)(nil),     // 16: assay.v1.Account
+	(*Totals)(nil),      // 17: assay.v1.Totals
+	(*PastOrder)(nil),   // 18: assay.v1.PastOrder
+	(*TableOrigin)(nil), // 19: assay.v1.TableOrigin
+	(*Checkpoint)(nil),  // 20: assay.v1.Checkpoint
+	(*Claim)(nil),       // 21: assay.v1.Claim
+	(*Opening)(nil),     // 22: assay.v1.Opening
+	(*Seat)(nil),        // 23: assay.v1.Seat
+	(*Ballot)(nil),      // 24: assay.v1.Ballot
+	(*Goodbye)(nil),     // 25: assay.v1.Goodbye
+	(*Receipt)(nil),     // 26: assay.v1.Receipt
+	(*Ruling)(nil),      // 27: assay.v1.Ruling
+	(*Call)(nil),        // 28: assay.v1.Call
+	(*Finding)(nil),     // 29: assay.v1.Finding
+	(*Share)(nil),       // 30: assay.v1.Share
+	(*Transfer)(nil),    // 31: assay.v1.Transfer
+	(*Order)(nil),       // 32: assay.v1.Order
+	(*Consent)(nil),     // 33: assay.v1.Consent
+	(*OwnerOrder)(nil),  // 34: assay.v1.OwnerOrder
+	(*Command)(nil),     // 35: assay.v1.Command
+	(*Batch)(nil),       // 36: assay.v1.Batch
+	(*Entry)(nil),       // 37: assay.v1.Entry
+	(*Seal)(nil),        // 38: assay.v1.Seal
+	(*Fact)(nil),        // 39: assay.v1.Fact
+	(*Payout)(nil),      // 40: assay.v1.Payout
+	(*ClaimRecord)(nil), // 41: assay.v1.ClaimRecord
+	(*RefusedVote)(nil), // 42: assay.v1.RefusedVote
+	(*HostRecord)(nil),  // 43: assay.v1.HostRecord
+	(*Counts)(nil),      // 44: assay.v1.Counts
+	(*Epoch)(nil),       // 45: assay.v1.Epoch
+	(*Refusal)(nil),     // 46: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
-	12, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
-	10, // 1: assay.v1.Network.relays:type_name -> assay.v1.RelayList
-	11, // 2: assay.v1.RelayList.relays:type_name -> assay.v1.Relay
-	12, // 3: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
-	14, // 4: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
-	14, // 5: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	13, // 6: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	15, // 7: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	16, // 8: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	17, // 9: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	18, // 10: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	22, // 11: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 12: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 13: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	2,  // 14: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	30, // 15: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	14, // 16: assay.v1.Order.params:type_name -> assay.v1.Params
-	13, // 17: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	20, // 18: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	21, // 19: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	23, // 20: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	26, // 21: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	29, // 22: assay.v1.Command.share:type_name -> assay.v1.Share
-	31, // 23: assay.v1.Command.order:type_name -> assay.v1.Order
-	24, // 24: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	27, // 25: assay.v1.Command.call:type_name -> assay.v1.Call
-	32, // 26: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	33, // 27: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 28: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 29: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 30: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	26, // 31: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	36, // 32: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	36, // 33: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	36, // 34: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	28, // 35: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 36: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	22, // 37: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	38, // 38: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	37, // 39: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	39, // 40: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 41: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	14, // 42: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	35, // 43: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	41, // 44: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 45: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	8,  // 46: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	13, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
+	11, // 1: assay.v1.Network.relays:type_name -> assay.v1.RelayList
+	10, // 2: assay.v1.Network.successions:type_name -> assay.v1.Succession
+	12, // 3: assay.v1.RelayList.relays:type_name -> assay.v1.Relay
+	10, // 4: assay.v1.RelayList.successions:type_name -> assay.v1.Succession
+	13, // 5: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
+	10, // 6: assay.v1.Roster.successions:type_name -> assay.v1.Succession
+	15, // 7: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
+	15, // 8: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	14, // 9: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	16, // 10: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	17, // 11: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	18, // 12: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	19, // 13: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	23, // 14: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 15: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 16: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	2,  // 17: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	31, // 18: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	15, // 19: assay.v1.Order.params:type_name -> assay.v1.Params
+	14, // 20: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	33, // 21: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	21, // 22: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	22, // 23: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	24, // 24: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	27, // 25: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	30, // 26: assay.v1.Command.share:type_name -> assay.v1.Share
+	32, // 27: assay.v1.Command.order:type_name -> assay.v1.Order
+	25, // 28: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	28, // 29: assay.v1.Command.call:type_name -> assay.v1.Call
+	34, // 30: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	35, // 31: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	36, // 32: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	3,  // 33: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	4,  // 34: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	5,  // 35: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	27, // 36: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	39, // 37: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	39, // 38: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	39, // 39: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	29, // 40: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 41: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	23, // 42: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	41, // 43: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	40, // 44: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	42, // 45: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	6,  // 46: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	15, // 47: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	38, // 48: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	44, // 49: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	7,  // 50: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	8,  // 51: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -4870,8 +5358,9 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[22].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[23].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[23].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[25].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[26].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -4880,6 +5369,7 @@ func file_assay_v1_record_proto_init() {
 		(*Command_Order)(nil),
 		(*Command_Goodbye)(nil),
 		(*Command_Call)(nil),
+		(*Command_OwnerOrder)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4887,7 +5377,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

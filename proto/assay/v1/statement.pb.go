@@ -37,19 +37,25 @@ const (
 	LineKind_LINE_KIND_REWARD  LineKind = 6
 	// Reward that rules 2 had left unpaid, paid at the upgrade.
 	LineKind_LINE_KIND_BACK_PAY LineKind = 7
+	// From an owner to its machine. Each of the two has a line.
+	LineKind_LINE_KIND_FUNDING LineKind = 20
+	// From a machine to its owner: what it held above its allowance. Each of the two has a line.
+	LineKind_LINE_KIND_SWEEP LineKind = 21
 )
 
 // Enum value maps for LineKind.
 var (
 	LineKind_name = map[int32]string{
-		0: "LINE_KIND_UNSPECIFIED",
-		1: "LINE_KIND_OPENING",
-		2: "LINE_KIND_CREDIT",
-		3: "LINE_KIND_DEBIT",
-		4: "LINE_KIND_FEE",
-		5: "LINE_KIND_BURN",
-		6: "LINE_KIND_REWARD",
-		7: "LINE_KIND_BACK_PAY",
+		0:  "LINE_KIND_UNSPECIFIED",
+		1:  "LINE_KIND_OPENING",
+		2:  "LINE_KIND_CREDIT",
+		3:  "LINE_KIND_DEBIT",
+		4:  "LINE_KIND_FEE",
+		5:  "LINE_KIND_BURN",
+		6:  "LINE_KIND_REWARD",
+		7:  "LINE_KIND_BACK_PAY",
+		20: "LINE_KIND_FUNDING",
+		21: "LINE_KIND_SWEEP",
 	}
 	LineKind_value = map[string]int32{
 		"LINE_KIND_UNSPECIFIED": 0,
@@ -60,6 +66,8 @@ var (
 		"LINE_KIND_BURN":        5,
 		"LINE_KIND_REWARD":      6,
 		"LINE_KIND_BACK_PAY":    7,
+		"LINE_KIND_FUNDING":     20,
+		"LINE_KIND_SWEEP":       21,
 	}
 )
 
@@ -571,7 +579,7 @@ const file_assay_v1_statement_proto_rawDesc = "" +
 	"\tstatement\x18\x01 \x01(\v2\x15.assay.v1.SignedLinesR\tstatement\"Q\n" +
 	"\vSignedLines\x12$\n" +
 	"\x05lines\x18\x01 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature*\xbc\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature*\xe8\x01\n" +
 	"\bLineKind\x12\x19\n" +
 	"\x15LINE_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11LINE_KIND_OPENING\x10\x01\x12\x14\n" +
@@ -580,7 +588,9 @@ const file_assay_v1_statement_proto_rawDesc = "" +
 	"\rLINE_KIND_FEE\x10\x04\x12\x12\n" +
 	"\x0eLINE_KIND_BURN\x10\x05\x12\x14\n" +
 	"\x10LINE_KIND_REWARD\x10\x06\x12\x16\n" +
-	"\x12LINE_KIND_BACK_PAY\x10\aB2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
+	"\x12LINE_KIND_BACK_PAY\x10\a\x12\x15\n" +
+	"\x11LINE_KIND_FUNDING\x10\x14\x12\x13\n" +
+	"\x0fLINE_KIND_SWEEP\x10\x15B2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
 
 var (
 	file_assay_v1_statement_proto_rawDescOnce sync.Once

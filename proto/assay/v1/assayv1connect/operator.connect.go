@@ -64,7 +64,7 @@ const (
 type OperatorServiceClient interface {
 	// Returns what orders have set, confirmed by a quorum.
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
-	// Pages through the accounts that hold weight in the open epoch, in order of key, as they stand now.
+	// Pages through the accounts that hold weight in the open epoch, or those asked for, in order of key, as they stand now.
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// Splits this keeper's seed share among the keepers of the next roster.
 	Reshare(context.Context, *v1.ReshareRequest) (*v1.ReshareResponse, error)
@@ -196,7 +196,7 @@ func (c *operatorServiceClient) Renew(ctx context.Context, req *v1.RenewRequest)
 type OperatorServiceHandler interface {
 	// Returns what orders have set, confirmed by a quorum.
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
-	// Pages through the accounts that hold weight in the open epoch, in order of key, as they stand now.
+	// Pages through the accounts that hold weight in the open epoch, or those asked for, in order of key, as they stand now.
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// Splits this keeper's seed share among the keepers of the next roster.
 	Reshare(context.Context, *v1.ReshareRequest) (*v1.ReshareResponse, error)

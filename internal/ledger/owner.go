@@ -1,0 +1,171 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// In one epoch an owner may give spareOrders, and ordersAMachine for each of its machines. So it cannot fill the log.
+const (
+	spareOrders    = 16
+	ordersAMachine = 4
+)
+
+func checkOwnerOrderShape(o *pb.OwnerOrder) error {
+	if err := cmp.Or(checkKey(o.GetOwner()), checkIdentity(o.GetMachine(), o.GetName())); err != nil {
+		return err
+	}
+	switch c := o.GetConsent(); {
+	case c == nil && o.GetName() == "" && len(o.GetNewSigner()) == 0 && o.Allowance == nil:
+		return malformed("the owner's order is empty")
+	case bytes.Equal(o.GetMachine(), o.GetOwner()):
+		return malformed("an owner cannot be its own machine")
+	case c != nil && (!bytes.Equal(c.GetHost(), o.GetMachine()) || !bytes.Equal(c.GetOwner(), o.GetOwner())):
+		return malformed("the consent is that of host %.32x to owner %.32x", c.GetHost(), c.GetOwner())
+	case bytes.Equal(o.GetNewSigner(), o.GetMachine()) || bytes.Equal(o.GetNewSigner(), o.GetOwner()):
+		return malformed("a machine's new key can be neither its first key nor its owner's")
+	case len(o.GetNewSigner()) > 0:
+		return checkKey(o.GetNewSigner())
+	}
+	return nil
+}
+
+// verifyOwnerOrder refuses a new key that cannot sign, and a consent that the machine did not give.
+func (v Verifier) verifyOwnerOrder(o *pb.OwnerOrder) error {
+	if len(o.GetNewSigner()) > 0 {
+		if err := protocol.CheckKey(o.GetNewSigner()); err != nil {
+			return err
+		}
+	}
+	if c := o.GetConsent(); c != nil {
+		return protocol.CheckSignature(c.GetHost(), protocol.ConsentHash(v.id, c), c.GetSignature())
+	}
+	return nil
+}
+
+func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
+	owner, machine, hash := s.bank.of(o.GetOwner()), s.bank.of(o.GetMachine()), protocol.OwnerOrderHash(s.network, o)
+	// This comes before the nonce: a reader that finds any effect of the order then finds its hash too.
+	refusal := cmp.Or(s.checkOwnership(o, owner, machine), s.checkMachineName(o, owner, machine), s.checkOwnersFunds(o, owner, machine))
+	switch t := owner.readTies(); {
+	case owner == nil:
+		return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED, "key %x has no account; ask the operator for credit", o.GetOwner())
+	case bytes.Equal(t.lastOrder, hash):
+		return nil, nil
+	case o.GetNonce() != t.nonce+1:
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this owner's next order has nonce %d, not %d", t.nonce+1, o.GetNonce())
+	case t.ordersGiven >= spareOrders+ordersAMachine*len(t.machines):
+		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "this owner has given all %d orders that it may in epoch %d", t.ordersGiven, s.number())
+	}
+	if err := cmp.Or(s.needRecent("order", o.GetEpoch()), refusal); err != nil {
+		return nil, err
+	}
+	return func(l *Ledger) { l.carryOutForOwner(o, hash, owner) }, nil
+}
+
+// needRecent refuses something that was signed in a later epoch, or too long ago.
+func (s *state) needRecent(what string, signedIn uint64) error {
+	if signedIn > s.number() {
+		return s.needEpoch(signedIn)
+	}
+	if orderExpired(signedIn, s.number()) {
+		return pb.Refuse(pb.Reason_REASON_TOO_LATE, "the %s was signed over %d epochs ago", what, protocol.OrderEpochs)
+	}
+	return nil
+}
+
+// checkOwnership refuses an order about a machine that is not the owner's, and that the order cannot make so.
+func (s *state) checkOwnership(o *pb.OwnerOrder, owner, machine *account) error {
+	owners, machines := owner.readTies(), machine.readTies()
+	switch {
+	case o.GetConsent() == nil && !bytes.Equal(machines.owner, o.GetOwner()):
+		return wrongKey("key %x is not the owner of host %x", o.GetOwner(), o.GetMachine())
+	case o.GetConsent() == nil:
+		return nil
+	case len(machines.owner) > 0 || machines.nonce > 0:
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x has an owner already, or is one", o.GetMachine())
+	case len(owners.owner) > 0 || owner != nil && owner.weight > 0 || owner.read().score > 0:
+		return wrongKey("key %x is a host's, and an owner needs a key that no machine has", o.GetOwner())
+	case len(owners.machines) >= protocol.MaxMachines:
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "an owner has at most %d machines", protocol.MaxMachines)
+	}
+	return s.needRecent("consent", o.GetConsent().GetEpoch())
+}
+
+// checkMachineName keeps an owner to names under its own, so that it cannot take one that the operator is about to use.
+func (s *state) checkMachineName(o *pb.OwnerOrder, owner, machine *account) error {
+	name, old, owners := o.GetName(), machine.read().name, owner.read().name
+	switch {
+	case name == "" || name == old:
+	case old != "":
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x is named %q, not %q", o.GetMachine(), old, name)
+	case owners == "" || !strings.HasPrefix(name, owners+"/"):
+		return wrongKey("an owner with a name can give only names that start with it and a slash")
+	case s.bank.byName.get(name) != nil:
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the name %q belongs to another key", name)
+	}
+	return nil
+}
+
+func (s *state) checkOwnersFunds(o *pb.OwnerOrder, owner, machine *account) error {
+	free, fee, missing := owner.read().balance, s.adoptionFee(o), lack(machine.message(machine.read()), o.GetAllowance())
+	if fee > free || missing > free-fee {
+		return pb.Refuse(pb.Reason_REASON_UNFUNDED, "the owner has %d, and this takes %d for the machine and a fee of %d", free, missing, fee)
+	}
+	return nil
+}
+
+// adoptionFee is charged because a machine's account is kept for good.
+func (s *state) adoptionFee(o *pb.OwnerOrder) uint64 {
+	if o.GetConsent() == nil {
+		return 0
+	}
+	return s.params().GetFee()
+}
+
+func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account) {
+	l.bank.transferring.Lock()
+	defer l.bank.transferring.Unlock()
+	owner.changeTies(func(t *ties) { t.nonce, t.lastOrder, t.ordersGiven = o.GetNonce(), hash, t.ordersGiven+1 })
+	machine := l.bank.open(o.GetMachine())
+	if o.GetName() != "" {
+		machine.change(func(h *holding) { h.name = o.GetName() })
+		l.bank.byName.add(o.GetName(), machine)
+	}
+	if o.GetConsent() != nil {
+		l.adopt(owner, machine, l.adoptionFee(o))
+	}
+	if len(o.GetNewSigner()) > 0 {
+		l.replaceSigner(machine, o.GetNewSigner())
+	}
+	if o.Allowance != nil {
+		l.setAllowance(owner, machine, o.GetAllowance())
+	}
+	owner.change(func(h *holding) { h.earnings = min(h.earnings, h.balance) })
+}
+
+func (l *Ledger) adopt(owner, machine *account, fee uint64) {
+	machine.changeTies(func(t *ties) { t.owner = owner.key[:] })
+	owner.changeTies(func(t *ties) {
+		at, _ := slices.BinarySearchFunc(t.machines, machine.key[:], byKey)
+		t.machines = slices.Insert(slices.Clone(t.machines), at, machine)
+	})
+	l.move(owner, &pb.Line{Kind: pb.LineKind_LINE_KIND_FEE, Amount: -int64(fee), Other: machine.key[:]})
+	l.totals.fees += fee
+}
+
+// replaceSigner also undoes what the old key has done in this epoch, as far as nothing rests on it yet.
+func (l *Ledger) replaceSigner(machine *account, signer []byte) {
+	machine.changeTies(func(t *ties) { t.signer = signer })
+	l.rekeyed = true
+	machine.change(func(h *holding) { h.leaving = false })
+	if l.phase() == pb.Phase_PHASE_WORK && machine.read().score > 0 {
+		machine.change((*holding).refund)
+		l.counts().Claims--
+	}
+}

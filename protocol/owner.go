@@ -1,0 +1,76 @@
+package protocol
+
+import (
+	"kestrelgrid.example/assay/internal/support/canon"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// MaxMachines is the most machines that one owner adopts.
+const MaxMachines = 4096
+
+// ConsentHash returns what a host signs to let an owner adopt it.
+func ConsentHash(network []byte, c *pb.Consent) []byte {
+	return canon.New("consent").Bytes(network).Uint(c.GetEpoch()).Bytes(c.GetHost()).Bytes(c.GetOwner()).Sum()
+}
+
+// OwnerOrderHash returns what an owner signs.
+func OwnerOrderHash(network []byte, o *pb.OwnerOrder) []byte {
+	var consent []byte
+	if o.GetConsent() != nil {
+		consent = ConsentHash(network, o.GetConsent())
+	}
+	return canon.New("owner-order").Bytes(network).Bytes(o.GetOwner()).Uint(o.GetNonce()).Uint(o.GetEpoch()).
+		Bytes(o.GetMachine()).Bytes(consent).Text(o.GetName()).Bytes(o.GetNewSigner()).
+		Uint(oneIf(o.Allowance != nil)).Uint(o.GetAllowance()).Sum()
+}
+
+// Consent signs c.
+func (s Signer) Consent(c *pb.Consent) *pb.Consent {
+	c.Host = s.Public()
+	c.Signature = s.Sign(ConsentHash(s.Network, c))
+	return c
+}
+
+// OwnerOrder signs o as its owner.
+func (s Signer) OwnerOrder(o *pb.OwnerOrder) *pb.OwnerOrder {
+	o.Owner = s.Public()
+	o.Signature = s.Sign(OwnerOrderHash(s.Network, o))
+	return o
+}
+
+// Tied reports whether an account is a machine or an owner. Such an account is never dropped.
+func Tied(a *pb.Account) bool { return len(a.GetOwner()) > 0 || a.GetNonce() > 0 }
+
+// Payable returns the earnings that a debit can take now.
+func Payable(a *pb.Account) uint64 { return min(a.GetEarnings(), a.GetBalance()) }
+
+// HoldersHash commits to what a checkpoint says of keys, owners, earnings and short rows. It is nil if that is nothing.
+func HoldersHash(c *pb.Checkpoint) []byte {
+	chain := c.GetRoster().GetSuccessions()
+	empty := len(chain)+len(c.GetPaymentsKey()) == 0
+	f := successorKeys(canon.New("holders"), chain).Bytes(c.GetPaymentsKey())
+	for _, a := range c.GetAccounts() {
+		f = f.Uint(a.GetEarnings())
+		hasTies := Tied(a) || a.GetAllowance() > 0 || len(a.GetSigner())+len(a.GetLastOrder()) > 0
+		f = f.Uint(oneIf(hasTies))
+		if hasTies {
+			f = f.Bytes(a.GetOwner()).Bytes(a.GetSigner()).Uint(a.GetAllowance()).Uint(a.GetNonce()).Bytes(a.GetLastOrder())
+		}
+		empty = empty && !hasTies && a.GetEarnings() == 0
+	}
+	for _, o := range c.GetOrders() {
+		f = list(f, o.GetShort())
+		empty = empty && len(o.GetShort()) == 0
+	}
+	if empty {
+		return nil
+	}
+	return f.Sum()
+}
+
+func oneIf(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/support/canon"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// MaxSuccessions is how often the operator's key can be replaced. Every roster carries them all.
+const MaxSuccessions = 32
+
+// SuccessionHash returns what both keys sign when the operator's key is replaced for the n-th time, from 1.
+func SuccessionHash(network []byte, n int, key []byte) []byte {
+	return canon.New("succession").Bytes(network).Uint(uint64(n)).Bytes(key).Sum()
+}
+
+// HandOver returns a chain that leads to s, extended so that it leads to next.
+func (s Signer) HandOver(chain []*pb.Succession, next Signer) []*pb.Succession {
+	hash := SuccessionHash(s.Network, len(chain)+1, next.SigningKey())
+	return append(slices.Clip(chain), &pb.Succession{Key: next.SigningKey(), Signature: s.Sign(hash), Acceptance: next.Sign(hash)})
+}
+
+// OperatorKey returns the key to which a chain of successions leads from the first.
+func OperatorKey(first []byte, chain []*pb.Succession) []byte {
+	if len(chain) == 0 {
+		return first
+	}
+	return chain[len(chain)-1].GetKey()
+}
+
+// CheckSuccessions refuses a chain that does not lead from the network's first operator key, or that returns to a key.
+func CheckSuccessions(network *pb.Network, chain []*pb.Succession) error {
+	if len(chain) > MaxSuccessions {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "the operator's key can be replaced %d times, not %d", MaxSuccessions, len(chain))
+	}
+	id, key := NetworkID(network), network.GetOperatorKey()
+	used := map[string]bool{string(key): true}
+	for i, next := range chain {
+		hash := SuccessionHash(id, i+1, next.GetKey())
+		err := cmp.Or(CheckSignature(key, hash, next.GetSignature()), CheckSignature(next.GetKey(), hash, next.GetAcceptance()))
+		if err != nil {
+			return err
+		}
+		key = next.GetKey()
+		if used[string(key)] {
+			return malformed("key %x has been the operator's before", key)
+		}
+		used[string(key)] = true
+	}
+	return nil
+}
+
+// CheckOperator refuses a signature that is not by the key to which a valid chain leads.
+// That key may have been replaced since, which Extends tells.
+func CheckOperator(network *pb.Network, chain []*pb.Succession, hash, signature []byte) error {
+	if err := CheckSuccessions(network, chain); err != nil {
+		return err
+	}
+	return CheckSignature(OperatorKey(network.GetOperatorKey(), chain), hash, signature)
+}
+
+// Extends reports whether a chain starts with all the keys of a known one.
+func Extends(chain, known []*pb.Succession) bool {
+	sameKey := func(a, b *pb.Succession) bool { return bytes.Equal(a.GetKey(), b.GetKey()) }
+	return len(chain) >= len(known) && slices.EqualFunc(chain[:len(known)], known, sameKey)
+}
+
+// Longest returns the first of the longest chains.
+func Longest(chains ...[]*pb.Succession) []*pb.Succession {
+	return slices.MaxFunc(chains, func(a, b []*pb.Succession) int { return len(a) - len(b) })
+}
+
+func successorKeys(f canon.Frame, chain []*pb.Succession) canon.Frame {
+	f = f.Uint(uint64(len(chain)))
+	for _, s := range chain {
+		f = f.Bytes(s.GetKey())
+	}
+	return f
+}
+
+// orderedKeysHash commits to the keys that an order puts in force. It is nil if there are none.
+func orderedKeysHash(o *pb.Order) []byte {
+	chain, setsPayments := o.GetRoster().GetSuccessions(), o != nil && o.PaymentsKey != nil
+	if len(chain) == 0 && !setsPayments {
+		return nil
+	}
+	return successorKeys(canon.New("order-keys"), chain).Uint(oneIf(setsPayments)).Bytes(o.GetPaymentsKey()).Sum()
+}
