@@ -25,6 +25,9 @@ type cluster struct {
 	// soughtAt is when a keeper was last asked for the list of relays.
 	soughtAt atomic.Pointer[time.Time]
 
+	// successions is the longest chain of the operator's keys that it has been shown.
+	successions atomic.Pointer[[]*pb.Succession]
+
 	members  atomic.Pointer[members]
 	changing sync.Mutex
 }
@@ -43,13 +46,15 @@ func newCluster(network *pb.Network, trust *pki.Trust, options Options) *cluster
 	if c.dial == nil {
 		c.dial = new(net.Dialer).DialContext
 	}
+	c.successions.Store(new(protocol.Longest(network.GetSuccessions(), network.GetRelays().GetSuccessions())))
 	c.members.Store(c.membersOf(max(network.GetGeneration(), 1), network.GetKeepers(), network.GetRelays(), new(members)))
 	return c
 }
 
 // learn follows a later roster, if the operator has signed it.
 func (c *cluster) learn(roster *pb.Roster) {
-	if roster.GetGeneration() <= c.members.Load().generation || protocol.CheckRoster(c.network, roster) != nil {
+	byLatestKey := c.followOperator(roster.GetSuccessions())
+	if !byLatestKey || roster.GetGeneration() <= c.members.Load().generation || protocol.CheckRoster(c.network, roster) != nil {
 		return
 	}
 	c.changing.Lock()
@@ -118,6 +123,7 @@ func (m *members) find(keeper uint64) *endpoint {
 func WithRoster(network *pb.Network, roster *pb.Roster) *pb.Network {
 	next := proto.CloneOf(network)
 	next.Generation = roster.GetGeneration()
+	next.Successions = protocol.Longest(roster.GetSuccessions(), network.GetSuccessions())
 	next.Keepers = proto.CloneOf(roster).GetKeepers()
 	for _, keeper := range next.GetKeepers() {
 		if listed := protocol.FindKeeper(network.GetKeepers(), keeper.GetId()); listed != nil {

@@ -53,7 +53,8 @@ func offerRelays(ctx context.Context, e *endpoint, r *pb.OfferRelaysRequest) (*p
 // learnRelays follows a later list of relays, if the operator has signed it.
 func (c *cluster) learnRelays(list *pb.RelayList) {
 	later := func(m *members) bool { return list.GetGeneration() > m.relays.GetGeneration() }
-	if !later(c.members.Load()) || protocol.CheckRelays(c.network, list) != nil {
+	byLatestKey := c.followOperator(list.GetSuccessions())
+	if !byLatestKey || !later(c.members.Load()) || protocol.CheckRelays(c.network, list) != nil {
 		return
 	}
 	c.changing.Lock()

@@ -30,6 +30,11 @@ func VouchHash(network []byte, keeper uint64, startID []byte) []byte {
 	return canon.New("vouch").Bytes(network).Uint(keeper).Bytes(startID).Sum()
 }
 
+// LaterRoster reports whether a roster has later keepers than another, or a later key of the operator's.
+func LaterRoster(r, than *pb.Roster) bool {
+	return r.GetGeneration() > than.GetGeneration() || len(r.GetSuccessions()) > len(than.GetSuccessions())
+}
+
 // RenewalHash returns what the operator signs to replace a keeper's certificate.
 func RenewalHash(network []byte, certificatePEM string) []byte {
 	return canon.New("renewal").Bytes(network).Text(certificatePEM).Sum()

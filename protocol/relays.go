@@ -21,6 +21,7 @@ func RelaysHash(network []byte, list *pb.RelayList) []byte {
 
 // Relays signs a list of relays as the operator.
 func (s Signer) Relays(list *pb.RelayList) *pb.RelayList {
+	list.Successions = s.Successions
 	list.Signature = s.Sign(RelaysHash(s.Network, list))
 	return list
 }
@@ -41,13 +42,6 @@ func CheckRelays(network *pb.Network, list *pb.RelayList) error {
 		last = relay.GetId()
 	}
 	return CheckOperator(network, list.GetSuccessions(), RelaysHash(NetworkID(network), list), list.GetSignature())
-}
-
-// LaterRelays reports whether a list of relays is to replace the one held, by someone who knows of the given
-// successions. A later key goes before a higher generation, so a thief cannot use up the generations.
-func LaterRelays(list, held *pb.RelayList, known []*pb.Succession) bool {
-	chain, was := list.GetSuccessions(), held.GetSuccessions()
-	return Extends(chain, known) && Extends(chain, was) && (len(chain) > len(was) || list.GetGeneration() > held.GetGeneration())
 }
 
 // FindRelay returns the relay with the given ID, or nil.

@@ -105,6 +105,8 @@ type Signer struct {
 	Key     ed25519.PrivateKey
 	// For is the first key of the host or the operator for whom Key signs. Nil stands for Key's own.
 	For []byte
+	// Successions lead from the operator's first key to Key, if that is a later one.
+	Successions []*pb.Succession
 }
 
 // Public returns the public key by which the record knows the signer. It stays the same when Key is replaced.
@@ -165,9 +167,10 @@ func (s Signer) Goodbye(g *pb.Goodbye) *pb.Goodbye {
 	return g
 }
 
-// Order signs o, and any roster in it, as the operator.
+// Order signs o as the operator, and any roster in it that HandOver has not made.
 func (s Signer) Order(o *pb.Order) *pb.Order {
-	if roster := o.GetRoster(); roster != nil {
+	if roster := o.GetRoster(); roster != nil && len(roster.GetSuccessions()) <= len(s.Successions) {
+		roster.Successions = s.Successions
 		roster.Signature = s.Sign(OrderedRosterHash(s.Network, roster))
 	}
 	o.Signer = s.laterKey()

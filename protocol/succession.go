@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -17,10 +19,18 @@ func SuccessionHash(network []byte, n int, key []byte) []byte {
 	return canon.New("succession").Bytes(network).Uint(uint64(n)).Bytes(key).Sum()
 }
 
-// HandOver returns a chain that leads to s, extended so that it leads to next.
-func (s Signer) HandOver(chain []*pb.Succession, next Signer) []*pb.Succession {
-	hash := SuccessionHash(s.Network, len(chain)+1, next.SigningKey())
-	return append(slices.Clip(chain), &pb.Succession{Key: next.SigningKey(), Signature: s.Sign(hash), Acceptance: next.Sign(hash)})
+// HandOver returns the roster in force with one more succession. Ordering it makes next the operator's key.
+func (s Signer) HandOver(inForce *pb.Roster, next Signer) *pb.Roster {
+	r := proto.CloneOf(inForce)
+	hash := SuccessionHash(s.Network, len(r.GetSuccessions())+1, next.SigningKey())
+	r.Successions = append(r.Successions, &pb.Succession{Key: next.SigningKey(), Signature: s.Sign(hash), Acceptance: next.Sign(hash)})
+	r.Signature = next.Sign(OrderedRosterHash(s.Network, r))
+	return r
+}
+
+// IsOperator reports whether the signer's successions lead to its key.
+func (s Signer) IsOperator() bool {
+	return bytes.Equal(s.SigningKey(), OperatorKey(s.Public(), s.Successions))
 }
 
 // OperatorKey returns the key to which a chain of successions leads from the first.

@@ -17,6 +17,10 @@ bond     %d behind the weight
 staked   %d on a claim in the open epoch
 `
 
+const machineFormat = `owner    %x, who gets all above an allowance of %d
+signer   %x
+`
+
 func init() { root.AddCommand(accountCommand()) }
 
 func accountCommand() *cobra.Command {
@@ -36,8 +40,13 @@ func accountCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(cmd, a)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), accountFormat,
-			a.GetName(), a.GetKey(), a.GetWeight(), a.GetBalance(), a.GetBond(), a.GetStaked())
+		text := fmt.Sprintf(accountFormat, a.GetName(), a.GetKey(), a.GetWeight(), a.GetBalance(), a.GetBond(), a.GetStaked())
+		if len(a.GetOwner()) > 0 {
+			text += fmt.Sprintf(machineFormat, a.GetOwner(), a.GetAllowance(), protocol.SigningKey(a.GetKey(), a.GetSigner()))
+		} else {
+			text += fmt.Sprintf("earnings %d of the balance, ready to be paid\n", protocol.Payable(a))
+		}
+		_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 		return err
 	}
 	return cmd

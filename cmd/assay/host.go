@@ -64,6 +64,8 @@ func hostCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&f.runner, "runner", "",
 		"work with this `program`, with any arguments after spaces, which gives the puzzle's outputs faster")
 	cmd.PersistentFlags().IntVar(&f.runnerCopies, "runner-copies", 0, "run this many copies of it, such as 1 for a GPU (default one a core)")
+	cmd.PersistentFlags().BoolVar(&f.limits.Restake, "restake", false,
+		"stake earnings too; the score grows if funds limit it, but earnings cannot be paid out while they are staked")
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics at this `address`, such as 127.0.0.1:9464")
 	logs := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -73,7 +75,7 @@ func hostCommand() *cobra.Command {
 		}
 		return f.run(cmd.Context(), *metrics, log)
 	}
-	cmd.AddCommand(hostInitCommand(f), hostTestCommand(f), hostLeaveCommand(f), hostJoinCommand(f))
+	cmd.AddCommand(hostInitCommand(f), hostTestCommand(f), hostLeaveCommand(f), hostJoinCommand(f), hostConsentCommand(f))
 	return cmd
 }
 
@@ -115,6 +117,10 @@ func (f *hostFlags) open() (*machine, error) {
 	if err != nil {
 		return nil, err
 	}
+	first, err := f.firstKey()
+	if err != nil {
+		return nil, err
+	}
 	dir, err := disk.OS(f.dir)
 	if err != nil {
 		return nil, err
@@ -123,7 +129,7 @@ func (f *hostFlags) open() (*machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	signer := protocol.Signer{Network: protocol.NetworkID(c.Network()), Key: key}
+	signer := protocol.Signer{Network: protocol.NetworkID(c.Network()), Key: key, For: first}
 	return &machine{
 		flags: f, signer: signer, dir: dir, client: c,
 		pool: host.NewPool(f.cores), runner: runner.Config{Command: command, Copies: f.runnerCopies},
@@ -163,8 +169,8 @@ func (f *hostFlags) run(ctx context.Context, metrics string, log *slog.Logger) e
 func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) error {
 	network, limits := m.client.Network(), m.flags.limits
 	h := host.New(host.Config{
-		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, API: m.client,
-		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss,
+		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, For: m.signer.For, API: m.client,
+		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss, Restake: limits.Restake,
 		Dir: m.dir, KeepReceipts: true, Pool: m.pool, Runner: m.runner, Log: log,
 	})
 	group, ctx := errgroup.WithContext(ctx)

@@ -1,32 +1,83 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
+// firstKeyFile is in the folder of a key that replaces a host's first. It holds the public half of that first key.
+const firstKeyFile = "host.id"
+
 func hostInitCommand(f *hostFlags) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Make the host's key, unless it has one, and print the public half",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := keys.Generate(f.keyPath()); err != nil && !errors.Is(err, fs.ErrExist) {
-				return err
-			}
-			key, err := f.key()
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%x\n", keys.Public(key))
-			cmd.PrintErrf("The secret key is %s. Back it up, and run it on one machine only.\n"+
-				"Ask the market's operator to credit the public key above. `assay host test` says how much.\n", f.keyPath())
-			return nil
-		},
 	}
+	replaced := cmd.Flags().String("for", "", "make a new key for this `host`, by name or first key, whose owner will replace its old one")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		next := "Ask the market's operator to credit the public key above. `assay host test` says how much."
+		if *replaced != "" {
+			if err := f.saveFirstKey(cmd.Context(), *replaced); err != nil {
+				return err
+			}
+			next = "Have the host's owner run `assay owner replace` with the public key above."
+		}
+		if err := printNewKey(cmd, f.keyPath()); err != nil {
+			return err
+		}
+		cmd.PrintErrf("The secret key is %s. Back it up, and run it on one machine only.\n%s\n", f.keyPath(), next)
+		return nil
+	}
+	return cmd
+}
+
+// saveFirstKey makes a new folder that of a host's next key.
+func (f *hostFlags) saveFirstKey(ctx context.Context, host string) error {
+	c, err := f.network.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	first, err := owner.KeyOf(ctx, c, host)
+	if err != nil {
+		return err
+	}
+	saved, err := f.firstKey()
+	if err != nil || bytes.Equal(saved, first) {
+		return err
+	}
+	if _, err := keys.Load(f.keyPath()); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s has a key already: give the new one a new folder with --dir", f.dir)
+	}
+	return disk.WriteNew(filepath.Join(f.dir, firstKeyFile), fmt.Appendf(nil, "%x\n", first))
+}
+
+// firstKey returns the key by which the record knows the host, or nil if that is the folder's own.
+func (f *hostFlags) firstKey() ([]byte, error) {
+	path := filepath.Join(f.dir, firstKeyFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	key, err := parsePublicKey(strings.TrimSpace(string(text)))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
 }

@@ -192,7 +192,12 @@ func (l leaver) printDeparture(d host.Departure) {
 }
 
 func (l leaver) printGone(now *pb.WatchResponse) {
-	fmt.Fprintf(l.out, "The key has left, and its balance of %d is free. The host can be stopped.\n",
-		now.GetStanding().GetAccount().GetBalance())
+	account := now.GetStanding().GetAccount()
+	if len(account.GetOwner()) > 0 && account.GetBalance() == 0 {
+		fmt.Fprintln(l.out, "The key has left, and its owner has its funds. The host can be stopped.")
+		fmt.Fprintln(l.out, "To take part again, run `assay host join` here, and `assay owner fund` as the owner.")
+		return
+	}
+	fmt.Fprintf(l.out, "The key has left, and its balance of %d is free. The host can be stopped.\n", account.GetBalance())
 	fmt.Fprint(l.out, joinAgain)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -9,13 +10,19 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/keys"
 )
 
 // operating holds the flags of a command that needs the operator's key.
 type operating struct {
 	network *networkFile
 	keyFile string
+	// paymentsKeyFile is set if a debit is to be signed with the payments key.
+	paymentsKeyFile string
 }
+
+// operation is what such a command does.
+type operation func(*cobra.Command, operator.Operator, []string) error
 
 func operatorFlags(cmd *cobra.Command) *operating {
 	f := &operating{network: networkFlag(cmd)}
@@ -23,19 +30,50 @@ func operatorFlags(cmd *cobra.Command) *operating {
 	return f
 }
 
+func (f *operating) keyPath() string {
+	return cmp.Or(f.paymentsKeyFile, f.keyFile, f.network.beside().OperatorKey())
+}
+
 // run returns a RunE that connects as the operator.
-func (f *operating) run(act func(*cobra.Command, operator.Operator, []string) error) func(*cobra.Command, []string) error {
+func (f *operating) run(act operation) func(*cobra.Command, []string) error {
+	return f.runWithAnyKey(func(cmd *cobra.Command, o operator.Operator, args []string) error {
+		if f.paymentsKeyFile != "" {
+			return act(cmd, o, args)
+		}
+		o, err := f.confirmKey(cmd.Context(), o)
+		if err != nil {
+			return fmt.Errorf("only the operator's key can do this: %w", err)
+		}
+		return act(cmd, o, args)
+	})
+}
+
+// confirmKey refuses a key that is not the operator's. If the network file names another, the keepers may know of a later one.
+func (f *operating) confirmKey(ctx context.Context, o operator.Operator) (operator.Operator, error) {
+	if !o.Signer.IsOperator() {
+		o.Client.Survey(ctx, statusTimeout)
+		o.Signer.Successions = o.Client.Successions()
+	}
+	if !o.Signer.IsOperator() {
+		return o, setup.NotOperator(f.keyPath(), o.Client.Network())
+	}
+	return o, nil
+}
+
+// runWithAnyKey is run, but leaves it to the keepers to say what the key may do.
+func (f *operating) runWithAnyKey(act operation) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		c, err := f.network.connectDirectly()
+		// A payout service need not reach the keepers themselves.
+		c, err := f.network.connectWith(client.Options{Direct: f.paymentsKeyFile == ""})
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		signer, err := setup.LoadOperator(cmp.Or(f.keyFile, f.network.beside().OperatorKey()), c.Network())
+		key, err := keys.Load(f.keyPath())
 		if err != nil {
 			return fmt.Errorf("only the operator's key can do this: %w", err)
 		}
-		err = act(cmd, operator.Operator{Client: c, Signer: signer}, args)
+		err = act(cmd, operator.Operator{Client: c, Signer: setup.OperatorSigner(key, c.Network(), c.Successions())}, args)
 		if client.Retryable(err) {
 			return fmt.Errorf("%w\nIt may have been carried out all the same. Repeating the very same command is safe", err)
 		}

@@ -40,7 +40,9 @@ func TestCreditsAndDebitsAreWholeAndSafeToRepeat(t *testing.T) {
 	expectOn(t, c, creditCommand(), exitBadInput, "a different order", "--id", "a", "host-0", "5")
 	expectOn(t, c, creditCommand(), exitBadInput, "no account", "--id", "b", "nobody", "5")
 	expectOn(t, c, creditCommand(), exitBadInput, "line 3", "--id", "b", "--csv", fileHolding(t, "name,amount\nhost-0,1\nnew,-1"))
-	expectOn(t, c, debitCommand(), exitBadInput, "cannot be debited", "--id", "b", "--csv", fileHolding(t, "name,amount\nhost-0,1\nnew,51"))
+	expectOn(t, c, debitCommand(), exitBadInput, "cannot be debited", "--id", "b", "new", "51")
+	expectOn(t, c, debitCommand(), exitBadInput, "is named", "--id", "b", "--csv",
+		fileHolding(t, fmt.Sprintf("name,key,amount\nhost-0,,1\nother,%x,1", c.Hosts[1].Public())))
 	expectOn(t, c, debitCommand(), exitBadInput, "not the operator key", "--id", "b", "new", "1", "--operator-key", c.Layout.Keys(1).Path(keys.SigningFile))
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "b", "new", "20")
 	expectOn(t, c, accountCommand(), 0, "balance  30 free", "new")
@@ -64,8 +66,8 @@ func TestAnyLegalIDCarriesOutEveryRowOnce(t *testing.T) {
 	rows, longest := manyRows(c.Hosts[0].Public()), strings.Repeat("x", protocol.MaxNameSize-1)
 	for _, id := range []string{longest + "a", longest + "b"} {
 		for _, want := range []operator.Transferred{{Done: len(rows)}, {Repeated: len(rows)}} {
-			if got, err := c.AsOperator().Transfer(t.Context(), id, rows, false); err != nil || got != want {
-				t.Errorf("got %+v (%v), want %+v", got, err, want)
+			if got, err := c.AsOperator().Transfer(t.Context(), id, rows, operator.Credit); err != nil || got.Done != want.Done || got.Repeated != want.Repeated {
+				t.Errorf("got %d done and %d repeated (%v), want %+v", got.Done, got.Repeated, err, want)
 			}
 		}
 	}
@@ -88,7 +90,7 @@ func TestAFileThatTheFirstReleasePaidIsNotPaidTwice(t *testing.T) {
 	paid(whole+" from row 10001", 1)
 	paid(part, protocol.MaxTransfers)
 	for id, left := range map[string]int{whole: 0, part: 1} {
-		if got, err := c.AsOperator().Transfer(t.Context(), id, manyRows(key), false); err != nil || got.Done != left {
+		if got, err := c.AsOperator().Transfer(t.Context(), id, manyRows(key), operator.Credit); err != nil || got.Done != left {
 			t.Errorf("an ID of %d bytes gives %+v (%v), want %d done", len(id), got, err, left)
 		}
 	}

@@ -19,15 +19,23 @@ func jsonFlag(cmd *cobra.Command) *bool {
 // printJSON writes v to standard output. API messages keep the field names of the schema.
 func printJSON(cmd *cobra.Command, v any) error {
 	if message, ok := v.(proto.Message); ok {
-		text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+		text, err := messageJSON(message)
 		if err != nil {
-			return fmt.Errorf("encode the result: %w", err)
+			return err
 		}
-		v = json.RawMessage(text)
+		v = text
 	}
 	encoder := json.NewEncoder(cmd.OutOrStdout())
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(v)
+}
+
+func messageJSON(message proto.Message) (json.RawMessage, error) {
+	text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	if err != nil {
+		return nil, fmt.Errorf("encode the result: %w", err)
+	}
+	return text, nil
 }
 
 // printIgnored says on standard error what a CSV file holds that was not read.

@@ -54,7 +54,7 @@ func (f *relaysFlags) add(cmd *cobra.Command, o operator.Operator, addresses []s
 	if err != nil {
 		return err
 	}
-	list, err := f.change(cmd.Context(), o, func(old *pb.RelayList) (*pb.RelayList, error) {
+	list, err := f.changeRelays(cmd.Context(), o, func(old *pb.RelayList) (*pb.RelayList, error) {
 		return layout.AddRelays(o.Signer, authority, old, addresses)
 	})
 	if err != nil {
@@ -78,7 +78,7 @@ func (f *relaysFlags) remove(cmd *cobra.Command, o operator.Operator, args []str
 		}
 		ids[i] = id
 	}
-	list, err := f.change(cmd.Context(), o, func(old *pb.RelayList) (*pb.RelayList, error) { return setup.RemoveRelays(o.Signer, old, ids) })
+	list, err := f.changeRelays(cmd.Context(), o, func(old *pb.RelayList) (*pb.RelayList, error) { return setup.RemoveRelays(o.Signer, old, ids) })
 	if err != nil {
 		return err
 	}
@@ -90,9 +90,9 @@ func (f *relaysFlags) remove(cmd *cobra.Command, o operator.Operator, args []str
 	return err
 }
 
-// change makes the list that follows from the latest one. The file comes before the keepers,
+// changeRelays makes the list that follows from the latest one. The file comes before the keepers,
 // so that a command that is cut short leaves a list which the next one hands out.
-func (f *relaysFlags) change(ctx context.Context, o operator.Operator, next func(*pb.RelayList) (*pb.RelayList, error)) (*pb.RelayList, error) {
+func (f *operating) changeRelays(ctx context.Context, o operator.Operator, next func(*pb.RelayList) (*pb.RelayList, error)) (*pb.RelayList, error) {
 	settings, err := o.Client.GetSettings(ctx, new(pb.GetSettingsRequest))
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -8,6 +9,8 @@ import (
 
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -36,22 +39,58 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	asJSON := jsonFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("id"))
 	cmd.MarkFlagsMutuallyExclusive("csv", "name")
-	cmd.RunE = operatorFlags(cmd).run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
+	f, receipt := operatorFlags(cmd), new(string)
+	if debit {
+		cmd.Long += `
+
+A row of a file that its free balance does not cover is left out, and the others are
+carried out. The command then exits with 1, unless --receipt says which rows to pay.`
+		cmd.Flags().StringVar(&f.paymentsKeyFile, "payments-key", "", "sign with the payments key in this `file`")
+		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`; a repeat writes the same")
+		cmd.MarkFlagsMutuallyExclusive("payments-key", "operator-key")
+	}
+	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		rows, err := readAmounts(cmd, *file, *name, args, debit)
 		if err != nil {
 			return err
 		}
-		count, err := o.Transfer(cmd.Context(), *id, rows, debit)
+		count, err := o.Transfer(cmd.Context(), *id, rows, directionOf(debit, *file))
 		if err != nil {
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd, count)
+			err = printJSON(cmd, count)
+		} else {
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Order %q: %d %sed now, %d already before.\n", *id, count.Done, verb, count.Repeated)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Order %q: %d %sed now, %d already before.\n", *id, count.Done, verb, count.Repeated)
-		return err
+		return cmp.Or(err, reportShort(cmd, rows, count, *receipt))
 	})
 	return cmd
+}
+
+func directionOf(debit bool, file string) operator.Direction {
+	switch {
+	case !debit:
+		return operator.Credit
+	case file == "":
+		return operator.Debit
+	}
+	return operator.DebitCovered
+}
+
+// reportShort names the rows that were left out. Without a receipt they are an error, so that no script pays them.
+func reportShort(cmd *cobra.Command, rows []weights.Amount, count operator.Transferred, receipt string) error {
+	for _, number := range count.Short {
+		row := rows[number-1]
+		cmd.PrintErrf("row %d is left out: %s did not have %d free\n", number, accountLabel(&pb.Account{Name: row.Name, Key: row.Key}), row.Amount)
+	}
+	if receipt != "" {
+		return keys.Replace(receipt, amountsFile(count.Carried))
+	}
+	if len(count.Short) > 0 {
+		return exitError{exitBadAnswer, fmt.Errorf("%d of %d rows are left out, and stay so under this ID; all others are debited", len(count.Short), len(rows))}
+	}
+	return nil
 }
 
 func readAmounts(cmd *cobra.Command, file, name string, args []string, debit bool) ([]weights.Amount, error) {

@@ -17,8 +17,8 @@ var audiences = []struct {
 	commands []string
 }{
 	{"Try it out:", []string{"demo", "odds", "committee"}},
-	{"Run a node:", []string{"host", "keeper", "relay"}},
-	{"Operate a market:", []string{"init", "puzzle", "credit", "debit", "params", "hold", "release", "keepers", "relays", "vouch"}},
+	{"Run a node:", []string{"host", "owner", "keeper", "relay"}},
+	{"Operate a market:", []string{"init", "puzzle", "credit", "debit", "earnings", "params", "hold", "release", "keepers", "relays", "keys", "vouch"}},
 	{"Read the record:", []string{"status", "account", "statement", "results", "explain", "explore"}},
 	{"Verify the record:", []string{"verdict", "verify", "watch", "export", "audit"}},
 	{"Test with cheats and faults:", []string{"run", "soak", "stage", "swarm", "observe", "check"}},

@@ -57,7 +57,7 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 			return fmt.Errorf("%s. If it did stop then, add --force", lag)
 		}
 		signature := ed25519.Sign(o.Signer.Key, protocol.VouchHash(o.Signer.Network, id, status.GetStartId()))
-		if _, err := target.Vouch(cmd.Context(), &pb.VouchRequest{Signature: signature}); err != nil {
+		if _, err := target.Vouch(cmd.Context(), &pb.VouchRequest{Signature: signature, Successions: o.Signer.Successions}); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Keeper %d now counts in quorums.\n", id)

@@ -19,7 +19,7 @@ const (
 	adviceBehind   = "Claims that still need a vote go first, and the pay shrinks by the share left undone. " +
 		"To keep up, " + adviceSlow
 	adviceTwin = "Two machines with one key earn as one. Stop the other, or give it its own key. " +
-		"If you run no other, the key is stolen: move to a new one."
+		"If you run no other, the key is stolen: have its owner replace it, or leave and move to a new one."
 	adviceModule  = "The fault is the module's, and the bond is safe. Tell the market's operator, who can order another puzzle."
 	adviceUpgrade = "Install the release that the market's operator names, and start it on the same folder. " +
 		"Until then the host neither claims nor votes, and its bond is safe."
@@ -32,8 +32,10 @@ var refusalAdvice = map[pb.Reason]string{
 	pb.Reason_REASON_MALFORMED:     adviceVersion,
 	pb.Reason_REASON_BAD_SIGNATURE: adviceVersion,
 	pb.Reason_REASON_BAD_PROOF:     "The outputs changed after they were claimed. Test this machine's memory.",
-	pb.Reason_REASON_UNFUNDED: "Ask the market's operator to credit this host's key. " +
+	pb.Reason_REASON_UNFUNDED: "Ask the market's operator to credit this host's key, or its owner to fund it. " +
 		"`assay host test` says how much. The host claims once it has the funds.",
+	pb.Reason_REASON_WRONG_KEY: "If this is a new key, the host starts once its owner has run `assay owner replace`. " +
+		"If it has been replaced, stop this process.",
 	pb.Reason_REASON_TOO_EARLY: adviceWait,
 	pb.Reason_REASON_TOO_LATE: "Whatever was accepted earlier stands. " +
 		"If this recurs, check the machine's load and its link to the keepers.",

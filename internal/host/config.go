@@ -35,11 +35,16 @@ type Config struct {
 	// Seals verifies that network's seals.
 	Seals *Seals
 	Key   ed25519.PrivateKey
-	API   API
+	// For is the host's first key, if its owner has replaced that with Key.
+	For []byte
+	API API
 	// Plan says what to do in an epoch. It is asked once an attempt.
 	Plan func(epoch uint64) Plan
 	// MaxLoss is the most by which a claim's fee may exceed its reward. Nil is 0.
 	MaxLoss *uint64
+	// Restake lets claims stake earnings, so that a host which is short of funds grows by itself. It is off because
+	// staked earnings cannot be paid out. Turn it on for a host that is not waiting for pay. See journal/getting-paid.md.
+	Restake bool
 	// Dir keeps the outputs behind the claim, and the word to leave. A host without
 	// one has to compute them again if it restarts before its claim is opened.
 	Dir disk.FS

@@ -71,7 +71,7 @@ type Forecast struct {
 	// Declines is set if Reward falls so far short of the fee that the host would make no claim.
 	Declines bool `json:"declines"`
 	// Needed lets the host claim Score in every epoch: the last claim's bond
-	// is still locked when the next is made. Held is all that it has.
+	// is still locked when the next is made. Held is what it has for that.
 	Needed uint64 `json:"funds_needed"`
 	Held   uint64 `json:"funds_held"`
 	// Duties is the number of claims that Score's weight brings to check, which take
@@ -85,7 +85,11 @@ type Forecast struct {
 }
 
 // Limits are the highest score that a host works for, and the most that a claim may lose.
-type Limits struct{ Score, Loss uint64 }
+type Limits struct {
+	Score, Loss uint64
+	// Restake is as in Config.
+	Restake bool
+}
 
 // NewForecast works out what a machine of the given pace can expect. The
 // account is nil for an unfunded key. The seal, a recent one, gives the size of
@@ -104,7 +108,7 @@ func NewForecast(params *pb.Params, pace Pace, limits Limits, account *pb.Accoun
 		Pace: pace, Score: score, MinScore: params.GetMinScore(),
 		Fee: params.GetFee(), Bond: protocol.Bond(params, score),
 		Reward: reward(params, score, score), FirstReward: reward(params, score, account.GetWeight()),
-		Needed: fundsNeeded(params, account, score), Held: funds(account) + account.GetBond(),
+		Needed: fundsNeeded(params, account, score), Held: capital(account, limits.Restake) + account.GetBond(),
 		Duties: int(math.Ceil(duties)), WindowSeconds: millis(params.GetValidationMs()).Seconds(),
 	}
 	f.Declines = score >= f.MinScore && score < leastClaim(params, limits.Loss)

@@ -8,6 +8,7 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -54,7 +55,7 @@ type Host struct {
 // New returns a host that is ready to run.
 func New(config Config) *Host {
 	config.setDefaults()
-	h := &Host{config: config, signer: protocol.Signer{Network: config.Network, Key: config.Key}, log: config.Log, started: time.Now()}
+	h := &Host{config: config, signer: protocol.Signer{Network: config.Network, Key: config.Key, For: config.For}, log: config.Log, started: time.Now()}
 	h.outputs = writer{
 		pool: config.Pool, log: h.log, warning: "cannot save the outputs",
 		advice: "Claims go on, but a restart would compute them again. " + adviceDisk,
@@ -124,12 +125,23 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	if err != nil {
 		return err
 	}
+	if err := h.checkSigner(response.GetStanding().GetAccount()); err != nil {
+		return err
+	}
 	if err := h.config.Seals.check(h.config.Network, response.GetEpoch()); err != nil {
 		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
 	}
 	h.update(func(old *view) *view { return old.next(response) })
 	h.fetchAhead(response.GetNextPuzzle())
 	return ctx.Err()
+}
+
+// checkSigner keeps the host from starting on an epoch while another key signs for it.
+func (h *Host) checkSigner(account *pb.Account) error {
+	if signer := protocol.SigningKey(h.signer.Public(), account.GetSigner()); !bytes.Equal(signer, h.signer.SigningKey()) {
+		return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "key %x signs for this host, and this folder has key %x", signer, h.signer.SigningKey())
+	}
+	return nil
 }
 
 var (

@@ -11,6 +11,14 @@ import (
 // funds returns what a host can stake on a claim in the open epoch.
 func funds(account *pb.Account) uint64 { return account.GetBalance() + account.GetStaked() }
 
+// capital returns what a host means to stake: its funds, without its earnings unless it restakes them.
+func capital(account *pb.Account, restake bool) uint64 {
+	if restake {
+		return funds(account)
+	}
+	return protocol.Capital(account)
+}
+
 // firstScore returns the lowest score that passes a test, which all higher ones pass too.
 // If none does, it is above any score.
 func firstScore(passes func(score uint64) bool) uint64 {

@@ -24,8 +24,8 @@ func TestNoOtherKeyRunsAnOperatorsCommand(t *testing.T) {
 		o := operator.Operator{Client: c.Client, Signer: protocol.Signer{Network: c.Operator.Network, Key: key}}
 		rows, proposal := []weights.Amount{{Name: "host-0", Amount: 1}}, ed25519.Sign(key, protocol.ProposalHash(c.Operator.Network, next))
 		for _, err := range []error{
-			failure(o.Transfer(ctx, "credit", rows, false)),
-			failure(o.Transfer(ctx, "debit", rows, true)),
+			failure(o.Transfer(ctx, "credit", rows, operator.Credit)),
+			failure(o.Transfer(ctx, "debit", rows, operator.Debit)),
 			failure(o.ChangeParams(ctx, func(p *pb.Params) ([]byte, error) { p.Fee++; return nil, nil })),
 			failure(o.Hold(ctx, 0)),
 			o.Release(ctx),

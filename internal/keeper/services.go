@@ -59,7 +59,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Health: k.health}
 	operator := operatorService{reads: reader, Service: &admin.Service{
 		Network: k.config.Network, Identity: k.identity, Keys: k.config.Keys, Shares: k.shares,
-		Health: k.health, StartID: k.startID, VouchForDisk: k.replica.Vouch, Logger: k.log,
+		Health: k.health, Latest: k.latest, StartID: k.startID, VouchForDisk: k.replica.Vouch, Logger: k.log,
 	}}
 	relayed := uplink.New(uplink.Config{
 		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Relays: relays, Data: k.config.Data,

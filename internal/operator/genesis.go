@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/operator/weights"
@@ -50,7 +51,7 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 	return s
 }
 
-// Succeeding starts from another network's checkpoint: its funds, weights and
+// Succeeding starts from another network's checkpoint: its funds, owners, weights and
 // settings, and the IDs of its orders, so that none is carried out twice.
 // What rules 2 had left unpaid is paid, as in an upgrade.
 func Succeeding(last *pb.Checkpoint) *Start {
@@ -60,13 +61,12 @@ func Succeeding(last *pb.Checkpoint) *Start {
 		s.Params.Fee = max(s.Params.GetFee(), protocol.DefaultFee(s.Params))
 	}
 	for _, a := range last.GetAccounts() {
-		s.Accounts = append(s.Accounts, &pb.Account{
-			Key: a.GetKey(), Name: a.GetName(), Weight: a.GetWeight(),
-			Balance: a.GetBalance() + a.GetBond() + a.GetUnpaid(),
-		})
+		a = proto.CloneOf(a)
+		a.Balance, a.Bond, a.Unpaid = a.GetBalance()+a.GetBond()+a.GetUnpaid(), 0, 0
+		s.Accounts = append(s.Accounts, a)
 	}
 	for _, o := range last.GetOrders() {
-		s.orders = append(s.orders, &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Epoch: 1})
+		s.orders = append(s.orders, &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Epoch: 1, Short: o.GetShort()})
 	}
 	return s
 }

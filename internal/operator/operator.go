@@ -26,13 +26,12 @@ func (o Operator) settings(ctx context.Context) (*pb.GetSettingsResponse, error)
 }
 
 // give signs an order and has it carried out. One with no ID gets a random one.
-func (o Operator) give(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) (repeated bool, err error) {
+func (o Operator) give(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) (*pb.PostOrderResponse, error) {
 	order.Epoch = now.GetEpoch().GetNumber()
 	if order.GetId() == "" {
 		order.Id = rand.Text()
 	}
-	answer, err := o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: o.Signer.Order(order)})
-	return answer.GetRepeated(), err
+	return o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: o.Signer.Order(order)})
 }
 
 // Hold keeps an epoch and later ones from beginning, and returns the first

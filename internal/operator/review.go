@@ -62,9 +62,6 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params, atOnce bool) 
 func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured, proposed *pb.Params, atOnce bool) *Review {
 	open, next := now.GetEpoch().GetParams(), now.GetNextParams()
 	f := forecast{measured: speeds, weightUnits: cmp.Or(now.GetTableOrigin().GetParams(), open)}
-	if !atOnce {
-		f.between = open
-	}
 	slices.SortStableFunc(accounts, func(a, b *pb.Account) int { return cmp.Compare(b.GetWeight(), a.GetWeight()) })
 	before, after := f.causes(accounts, next), f.causes(accounts, proposed)
 
@@ -110,8 +107,6 @@ type forecast struct {
 	measured
 	// weightUnits are the settings under which a weight is taken to be a score, for a host that has none.
 	weightUnits *pb.Params
-	// between are those of an epoch that hosts earn in first, or nil.
-	between *pb.Params
 }
 
 // causes returns why each account, heaviest first, cannot claim under p. The cause is empty if it can.
@@ -134,7 +129,7 @@ func (f forecast) causes(accounts []*pb.Account, p *pb.Params) []string {
 func (f forecast) cause(a *pb.Account, p *pb.Params) string {
 	score := f.score(a, p)
 	// Short of funds, a host claims less. It counts as locked out once that is under half of its work.
-	stake, funds := protocol.Stake(p, max(score/2, p.GetMinScore())), f.funds(a)
+	stake, funds := protocol.Stake(p, max(score/2, p.GetMinScore())), protocol.Capital(a)
 	switch {
 	case score < p.GetMinScore():
 		return fmt.Sprintf("would score about %d, and the minimum is %d", score, p.GetMinScore())
@@ -170,14 +165,4 @@ func (f forecast) score(a *pb.Account, p *pb.Params) uint64 {
 	longer := float64(p.GetWorkMs()) / float64(last.under.GetWorkMs())
 	cheaper := float64(last.under.GetCost()) / float64(p.GetCost())
 	return uint64(min(float64(last.score)*longer*cheaper, puzzle.MaxScore))
-}
-
-// funds returns what a host will have free for a claim. The bond behind its weight stays locked.
-func (f forecast) funds(a *pb.Account) uint64 {
-	funds := a.GetBalance() + a.GetStaked()
-	if f.between == nil {
-		return funds
-	}
-	reward := protocol.Reward(f.between.GetRewardPerUnit(), f.score(a, f.between), a.GetWeight(), 0, 0)
-	return funds + reward - min(reward, f.between.GetFee())
 }

@@ -66,7 +66,7 @@ func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.
 	}
 	// The certificate follows the order, so a failed change leaves none for an ID that is still free.
 	network := proto.CloneOf(o.Client.Network())
-	network.Keepers, network.Generation = roster.GetKeepers(), roster.GetGeneration()
+	network.Keepers, network.Generation, network.Successions = roster.GetKeepers(), roster.GetGeneration(), roster.GetSuccessions()
 	if err := newcomer.install(ctx, change.Authority, &pb.InstallRequest{Network: network, Genesis: change.Genesis}); err != nil {
 		return nil, 0, fmt.Errorf("keeper %d is in the roster and lacks its files, so repeat this command: %w", newcomer.entry.GetId(), err)
 	}
@@ -112,7 +112,7 @@ func (o Operator) reshare(ctx context.Context, current *pb.Roster, keepers []*pb
 		}
 		need = len(staying)
 	}
-	next := &pb.Roster{Generation: current.GetGeneration() + 1, Keepers: keepers}
+	next := &pb.Roster{Generation: current.GetGeneration() + 1, Keepers: keepers, Successions: o.Signer.Successions}
 	deals, failures := setup.AskEach(current.GetKeepers(), func(k *pb.Keeper) ([]byte, error) {
 		answer, err := o.Client.At(k.GetId()).Reshare(ctx, &pb.ReshareRequest{Roster: next, Signature: o.sign(protocol.ProposalHash(o.Signer.Network, next))})
 		if err == nil {
@@ -162,7 +162,9 @@ func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64
 		if err != nil {
 			return 0, err
 		}
-		_, err = keeper.Renew(ctx, &pb.RenewRequest{CertificatePem: string(fresh), Signature: o.sign(protocol.RenewalHash(o.Signer.Network, string(fresh)))})
+		_, err = keeper.Renew(ctx, &pb.RenewRequest{
+			CertificatePem: string(fresh), Signature: o.sign(protocol.RenewalHash(o.Signer.Network, string(fresh))), Successions: o.Signer.Successions,
+		})
 		return k.GetId(), err
 	})
 }

@@ -21,13 +21,28 @@ type Transferred struct {
 	Done int `json:"done"`
 	// Repeated rows had been carried out under the same ID before.
 	Repeated int `json:"repeated"`
+	// Short rows were left out, now or before, since the free balance did not cover them. They count from 1.
+	Short []int `json:"short"`
+	// Carried has the other rows, with their keys.
+	Carried []weights.Amount `json:"-"`
 }
 
-// Transfer credits the amounts, or debits them. The same rows under the same
-// ID are carried out once. Each protocol.MaxTransfers of them are one order,
-// which is carried out whole or not at all.
-func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount, debit bool) (Transferred, error) {
-	var count Transferred
+// Direction says what Transfer does with amounts.
+type Direction int
+
+const (
+	// Credit adds them.
+	Credit Direction = iota
+	// Debit takes them, and is refused if a free balance does not cover one.
+	Debit
+	// DebitCovered takes those that the free balance covers, and leaves out the others.
+	DebitCovered
+)
+
+// Transfer credits the amounts, or debits them. The same rows under the same ID are carried out once, and
+// the same ones are left out. Each protocol.MaxTransfers of them are one order, which is atomic.
+func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount, direction Direction) (Transferred, error) {
+	count := Transferred{Short: []int{}}
 	if err := protocol.CheckName(id); err != nil {
 		return count, fmt.Errorf("the ID: %w", err)
 	}
@@ -35,26 +50,39 @@ func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount
 	if err != nil {
 		return count, err
 	}
-	transfers, err := o.resolve(ctx, rows, debit)
+	transfers, err := o.resolve(ctx, rows, direction != Credit)
 	if err != nil {
 		return count, err
 	}
 	for part := range slices.Chunk(transfers, protocol.MaxTransfers) {
-		before := count.Done + count.Repeated
-		repeated, err := o.give(ctx, now, &pb.Order{Id: partID(id, before), Transfers: part})
+		before := len(count.Carried) + len(count.Short)
+		answer, err := o.give(ctx, now, &pb.Order{Id: partID(id, before), Transfers: part, SkipShort: direction == DebitCovered})
 		switch {
 		case err != nil && before > 0:
 			return count, fmt.Errorf("the first %d rows are carried out, and the same ID will skip them; the next part: %w",
 				before, err)
 		case err != nil:
 			return count, err
-		case repeated:
-			count.Repeated += len(part)
-		default:
-			count.Done += len(part)
 		}
+		count.add(part, answer)
 	}
 	return count, nil
+}
+
+// add counts the rows of the next order.
+func (t *Transferred) add(part []*pb.Transfer, answer *pb.PostOrderResponse) {
+	for i, row := range part {
+		if _, short := slices.BinarySearch(answer.GetShort(), uint32(i)); short {
+			t.Short = append(t.Short, len(t.Carried)+len(t.Short)+1)
+			continue
+		}
+		t.Carried = append(t.Carried, weights.Amount{Name: row.GetName(), Key: row.GetHost(), Amount: row.GetCredit() + row.GetDebit()})
+		if answer.GetRepeated() {
+			t.Repeated++
+		} else {
+			t.Done++
+		}
+	}
 }
 
 // partID returns the order ID of the part that follows the given number of rows.

@@ -43,7 +43,7 @@ type state struct {
 func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err error) {
 	next := *s
 	next.epoch, next.facts, next.fedAt, next.trouble = message.GetEpoch(), message.GetFacts(), time.Now(), ""
-	if message.GetRoster().GetGeneration() > s.roster.GetGeneration() {
+	if protocol.LaterRoster(message.GetRoster(), s.roster) {
 		next.roster = message.GetRoster()
 	}
 	if message.GetRelays().GetGeneration() > s.relays.GetGeneration() {

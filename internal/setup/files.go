@@ -4,6 +4,7 @@ package setup
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -119,8 +120,19 @@ func LoadOperator(path string, network *pb.Network) (protocol.Signer, error) {
 	if err != nil {
 		return protocol.Signer{}, err
 	}
-	if !bytes.Equal(keys.Public(key), network.GetOperatorKey()) {
-		return protocol.Signer{}, fmt.Errorf("%s is not the operator key of network %q", path, network.GetName())
+	signer := OperatorSigner(key, network, network.GetSuccessions())
+	if !signer.IsOperator() {
+		return protocol.Signer{}, NotOperator(path, network)
 	}
-	return protocol.Signer{Network: protocol.NetworkID(network), Key: key}, nil
+	return signer, nil
+}
+
+// OperatorSigner returns a signer of orders, whose key may be the operator's first, a later one or the payments key.
+func OperatorSigner(key ed25519.PrivateKey, network *pb.Network, successions []*pb.Succession) protocol.Signer {
+	return protocol.Signer{Network: protocol.NetworkID(network), Key: key, For: network.GetOperatorKey(), Successions: successions}
+}
+
+// NotOperator is the error for a key file that is not the operator's.
+func NotOperator(path string, network *pb.Network) error {
+	return fmt.Errorf("%s is not the operator key of network %q, or has been replaced", path, network.GetName())
 }

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/health"
+	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -25,6 +26,7 @@ type Service struct {
 	Keys     keys.Folder
 	Shares   *members.Shares
 	Health   *health.Monitor
+	Latest   *latest.Record
 	// StartID names this start of the keeper.
 	StartID []byte
 	// VouchForDisk lets the replica trust its disk.
@@ -42,12 +44,13 @@ func (s *Service) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (*p
 	}
 	return &pb.GetSettingsResponse{
 		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
+		PaymentsKey: view.PaymentsKey(),
 	}, nil
 }
 
 // checkProposal returns the roster in force, if the operator has proposed next to follow it.
 func (s *Service) checkProposal(ctx context.Context, next *pb.Roster, signature []byte) (*pb.Roster, error) {
-	if err := protocol.CheckSignature(s.Network.GetOperatorKey(), protocol.ProposalHash(protocol.NetworkID(s.Network), next), signature); err != nil {
+	if err := s.checkOperator(next.GetSuccessions(), protocol.ProposalHash(protocol.NetworkID(s.Network), next), signature); err != nil {
 		return nil, err
 	}
 	if err := protocol.CheckKeepers(next.GetKeepers()); err != nil {
@@ -56,6 +59,10 @@ func (s *Service) checkProposal(ctx context.Context, next *pb.Roster, signature 
 	settings, err := s.GetSettings(ctx, nil)
 	if err != nil {
 		return nil, err
+	}
+	// This keeper may have lagged when it checked the signature.
+	if !protocol.Extends(next.GetSuccessions(), settings.GetRoster().GetSuccessions()) {
+		return nil, pb.Refuse(pb.Reason_REASON_WRONG_KEY, "the proposal is signed by a key that is no longer the operator's")
 	}
 	if want := settings.GetRoster().GetGeneration() + 1; next.GetGeneration() != want {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the next roster is generation %d, not %d", want, next.GetGeneration())
@@ -100,7 +107,7 @@ func (s *Service) GetCertificate(context.Context, *pb.GetCertificateRequest) (*p
 
 func (s *Service) Renew(_ context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
 	hash := protocol.RenewalHash(protocol.NetworkID(s.Network), r.GetCertificatePem())
-	if err := protocol.CheckSignature(s.Network.GetOperatorKey(), hash, r.GetSignature()); err != nil {
+	if err := s.checkOperator(r.GetSuccessions(), hash, r.GetSignature()); err != nil {
 		return nil, err
 	}
 	s.renewing.Lock()

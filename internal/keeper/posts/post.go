@@ -28,11 +28,6 @@ func (s *Intake) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb
 	return new(pb.PostGoodbyeResponse), result.Err
 }
 
-func (s *Intake) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
-	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Order{Order: r.GetOrder()}})
-	return &pb.PostOrderResponse{Repeated: !result.Changes}, result.Err
-}
-
 func (s *Intake) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) { // guard: post-ballot
 	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Ballot{Ballot: r.GetBallot()}})
 	if result.Err != nil {
@@ -181,7 +176,9 @@ func (s *Intake) signerOf(command *pb.Command) (key []byte, ok bool) {
 	case *pb.Command_Ballot:
 		return kind.Ballot.GetValidator(), true
 	case *pb.Command_Order:
-		return s.Network.GetOperatorKey(), true
+		return protocol.SigningKey(s.Network.GetOperatorKey(), kind.Order.GetSigner()), true
+	case *pb.Command_OwnerOrder:
+		return kind.OwnerOrder.GetOwner(), true
 	}
 	return nil, false
 }
@@ -190,7 +187,7 @@ func classOf(view *ledger.View, command *pb.Command, signer []byte) admit.Class 
 	switch {
 	case command.GetBallot() != nil && hasWeight(view, signer):
 		return admit.Ballot
-	case command.GetOrder() != nil || view.Known(signer):
+	case IsOrder(command) || view.Known(signer):
 		return admit.Known
 	}
 	return admit.Newcomer

@@ -41,14 +41,26 @@ func (s *Service) ListAccounts(
 	if err != nil {
 		return nil, err
 	}
-	answer, table := new(pb.ListAccountsResponse), view.Table()
-	for row, _ := table.Find(from[:]); row < table.Len(); row++ {
-		key := hex.EncodeToString(table.Row(row).ID)
+	accounts := view.Validators(from)
+	switch {
+	case r.GetOwner() != "" && r.GetWithEarnings():
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for an owner's machines or for earnings, not both: a machine's earnings are its owner's")
+	case r.GetOwner() != "":
+		owner, err := parseHost(r.GetOwner())
+		if err != nil {
+			return nil, err
+		}
+		accounts = view.Machines(owner, from)
+	case r.GetWithEarnings():
+		accounts = view.Earners(from)
+	}
+	answer := new(pb.ListAccountsResponse)
+	for a := range accounts {
 		if len(answer.Accounts) == pageSize(r.GetPageSize()) {
-			answer.NextPageToken = key
+			answer.NextPageToken = hex.EncodeToString(a.GetKey())
 			break
 		}
-		answer.Accounts = append(answer.Accounts, view.Account(key))
+		answer.Accounts = append(answer.Accounts, a)
 	}
 	return answer, nil
 }

@@ -29,9 +29,10 @@ const (
 // feed is what one relay has been sent.
 type feed struct {
 	*Service
-	rosterGeneration, relaysGeneration uint64
-	tableID, sealID                    []byte
-	rows, claims                       uint32
+	roster           *pb.Roster
+	relaysGeneration uint64
+	tableID, sealID  []byte
+	rows, claims     uint32
 	// marks is nil until all claims have been sent.
 	marks marks.Marks
 }
@@ -72,8 +73,8 @@ func (f *feed) next() (*pb.FollowResponse, error) {
 	}
 	message := &pb.FollowResponse{Epoch: view.Summary(), Facts: f.Latest.State().Facts, Relays: f.RelaysAfter(f.relaysGeneration)}
 	f.relaysGeneration = max(f.relaysGeneration, message.GetRelays().GetGeneration())
-	if roster := view.Roster(); roster.GetGeneration() != f.rosterGeneration {
-		message.Roster, f.rosterGeneration = roster, roster.GetGeneration()
+	if roster := view.Roster(); protocol.LaterRoster(roster, f.roster) {
+		message.Roster, f.roster = roster, roster
 	}
 	seal := message.GetEpoch().GetSeal()
 	if !bytes.Equal(seal.GetId(), f.sealID) {

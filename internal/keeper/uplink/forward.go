@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/polls"
+	"kestrelgrid.example/assay/internal/keeper/posts"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
@@ -202,8 +203,8 @@ func (b *batch) responseTo(command *pb.Command, result ledger.Result) proto.Mess
 		return nil
 	case command.GetBallot() != nil:
 		return &pb.PostBallotResponse{Receipt: b.Signer.Receipt(b.ID, result.Receipt)}
-	case command.GetOrder() != nil:
-		return &pb.PostOrderResponse{Repeated: !result.Changes}
+	case posts.IsOrder(command):
+		return posts.OrderResponse(result)
 	}
 	return nil
 }
@@ -228,7 +229,7 @@ func (b *batch) commandOf(ctx context.Context, q *pb.Question) (*pb.Command, err
 		}
 		r := new(pb.PostOrderRequest)
 		err := decodeRequest(q.GetRequest(), r)
-		return &pb.Command{Kind: &pb.Command_Order{Order: r.GetOrder()}}, err
+		return posts.OrderCommand(r), err
 	}
 	if q.GetKeeper() == 0 {
 		return nil, envelope.ErrUnsealed

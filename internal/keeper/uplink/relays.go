@@ -109,6 +109,9 @@ func (s *Service) adopt(list *pb.RelayList) error {
 	if list.GetGeneration() <= s.list.Load().GetGeneration() {
 		return nil
 	}
+	if !protocol.Extends(list.GetSuccessions(), s.successions()) {
+		return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "the list of relays is signed by a key that is no longer the operator's")
+	}
 	if err := protocol.CheckRelays(s.Network, list); err != nil {
 		return err
 	}
@@ -127,6 +130,11 @@ func (s *Service) adopt(list *pb.RelayList) error {
 	s.list.Store(list)
 	s.Logger.Info("changed the relays", "generation", list.GetGeneration(), "relays", len(list.GetRelays()))
 	return nil
+}
+
+// successions returns all replacements of the operator's key that this keeper knows of.
+func (s *Service) successions() []*pb.Succession {
+	return protocol.Longest(s.Latest.State().Roster.GetSuccessions(), s.list.Load().GetSuccessions(), s.Network.GetSuccessions())
 }
 
 // RelaysAfter returns the list of relays if it is later than a generation.

@@ -79,7 +79,7 @@ func (r *replay) note(entry uint64, command *pb.Command) {
 
 // checkPlace refuses a host's command that was signed for another history. A
 // keeper logs only what its rules would accept, so all that can befall an
-// opening or a ballot on its way is to come too late, after an upgrade, or past a limit.
+// opening or a ballot on its way is to come too late, after an upgrade or a change of its key, or past a limit.
 func (r *replay) checkPlace(command *pb.Command, result ledger.Result) error {
 	if c := command.GetClaim(); c != nil && c.GetEpoch() >= r.export.epoch && !r.challenges[string(c.GetChallenge())] {
 		return errors.New("it is for a challenge that the log has not made")
@@ -87,7 +87,8 @@ func (r *replay) checkPlace(command *pb.Command, result ledger.Result) error {
 	if result.Err == nil || command.GetOpening() == nil && command.GetBallot() == nil {
 		return nil
 	}
-	if reason := pb.ReasonOf(result.Err); reason == pb.Reason_REASON_TOO_LATE || reason == pb.Reason_REASON_LIMIT || reason == pb.Reason_REASON_OUTDATED {
+	switch pb.ReasonOf(result.Err) {
+	case pb.Reason_REASON_TOO_LATE, pb.Reason_REASON_LIMIT, pb.Reason_REASON_OUTDATED, pb.Reason_REASON_WRONG_KEY:
 		return nil
 	}
 	return fmt.Errorf("it does not fit the recomputed seal: %w", result.Err)
@@ -108,6 +109,8 @@ func describe(command *pb.Command) string {
 		return describeRuling(kind.Ruling)
 	case *pb.Command_Order:
 		return fmt.Sprintf("order %.140q", kind.Order.GetId())
+	case *pb.Command_OwnerOrder:
+		return fmt.Sprintf("order %d of owner %.32x", kind.OwnerOrder.GetNonce(), kind.OwnerOrder.GetOwner())
 	}
 	return "a command"
 }

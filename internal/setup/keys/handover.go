@@ -45,7 +45,7 @@ func NewHandover(roster *pb.Roster, oldCommits, deals [][]byte) (*pb.Handover, e
 	if err != nil {
 		return nil, err
 	}
-	roster = &pb.Roster{Generation: roster.GetGeneration(), Keepers: roster.GetKeepers(), Commits: group.Commits}
+	roster = &pb.Roster{Generation: roster.GetGeneration(), Keepers: roster.GetKeepers(), Commits: group.Commits, Successions: roster.GetSuccessions()}
 	return &pb.Handover{Version: handoverVersion, Roster: roster, OldCommits: oldCommits, Deals: deals}, nil
 }
 

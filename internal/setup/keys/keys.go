@@ -50,6 +50,14 @@ func Generate(path string) (ed25519.PrivateKey, error) {
 	return key, Save(path, key)
 }
 
+// LoadOrGenerate is LoadPrivate, but makes the key if there is none.
+func LoadOrGenerate(path string) (ed25519.PrivateKey, error) {
+	if _, err := Generate(path); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return LoadPrivate(path)
+}
+
 // Save writes a private key to a new file as PKCS #8, making its folder if need be.
 // A line after the PEM block, which other readers ignore, gives the public half.
 func Save(path string, key ed25519.PrivateKey) error {

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func init() { root.AddCommand(earningsCommand()) }
+
+func earningsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "earnings",
+		Short: "List what hosts and owners have earned and can be paid now",
+		Long: `Earnings are rewards, less fees and burns, that have not been debited. Hosts do not stake
+them, so they can be paid while the hosts run. A machine's earnings are its owner's.`,
+		Args: cobra.NoArgs,
+	}
+	network := networkFlag(cmd)
+	file := cmd.Flags().String("out", "", "write a new payout `file` for assay debit --csv; one that exists is never changed")
+	least := cmd.Flags().Uint64("min", 1, "leave out smaller amounts")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := network.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		accounts, err := c.Accounts(cmd.Context(), &pb.ListAccountsRequest{WithEarnings: true})
+		if err != nil {
+			return err
+		}
+		var rows []weights.Amount
+		for _, a := range accounts {
+			if amount := protocol.Payable(a); amount >= max(*least, 1) {
+				rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: amount})
+			}
+		}
+		if *file == "" {
+			return printAmounts(cmd.OutOrStdout(), rows)
+		}
+		if err := disk.WriteNew(*file, amountsFile(rows)); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. Accounts in it: %d.\n", *file, len(rows))
+		return err
+	}
+	return cmd
+}
+
+func printAmounts(w io.Writer, rows []weights.Amount) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "KEY\tAMOUNT\tNAME")
+	for _, row := range rows {
+		fmt.Fprintf(table, "%x\t%d\t%s\n", row.Key, row.Amount, row.Name)
+	}
+	return table.Flush()
+}
+
+// amountsFile returns the text of a file of amounts. It has no names, since an account that is paid in full can lose its name.
+func amountsFile(rows []weights.Amount) []byte {
+	text := []byte("key,amount\n")
+	for _, row := range rows {
+		text = fmt.Appendf(text, "%x,%d\n", row.Key, row.Amount)
+	}
+	return text
+}

@@ -1,0 +1,44 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// SetPaymentsKey lets a key order debits, in place of any other. With no key, none may.
+func (o Operator) SetPaymentsKey(ctx context.Context, key []byte) error {
+	now, err := o.settings(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = o.give(ctx, now, &pb.Order{PaymentsKey: append([]byte{}, key...)})
+	return err
+}
+
+// HandOver makes next the operator's key, unless it is already, and returns the operator that has it.
+func (o Operator) HandOver(ctx context.Context, next protocol.Signer) (Operator, error) {
+	now, err := o.settings(ctx)
+	if err != nil {
+		return Operator{}, err
+	}
+	if !o.inForce(now, next) {
+		order := &pb.Order{Roster: o.Signer.HandOver(now.GetRoster(), next)}
+		_, refusal := o.give(ctx, now, order)
+		// An order that is sent again after it was carried out is refused, as its own key has been replaced.
+		if now, err = o.settings(ctx); err != nil {
+			return Operator{}, err
+		}
+		if !o.inForce(now, next) {
+			return Operator{}, refusal
+		}
+	}
+	next.Successions = now.GetRoster().GetSuccessions()
+	return Operator{Client: o.Client, Signer: next}, nil
+}
+
+func (o Operator) inForce(now *pb.GetSettingsResponse, s protocol.Signer) bool {
+	return bytes.Equal(s.SigningKey(), protocol.OperatorKey(o.Client.Network().GetOperatorKey(), now.GetRoster().GetSuccessions()))
+}

@@ -1,0 +1,134 @@
+// Package owner does the work of one who has many machines: it adopts and funds them, and replaces their keys.
+package owner
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/client"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// consentPrefix starts a consent's text, so that it never starts with a dash and is not taken for a key.
+const consentPrefix = "consent:"
+
+// FormatConsent returns a consent as one word. It holds no secret.
+func FormatConsent(c *pb.Consent) (string, error) {
+	data, err := proto.Marshal(c)
+	return consentPrefix + base64.RawURLEncoding.EncodeToString(data), err
+}
+
+// ParseConsent reads what FormatConsent wrote.
+func ParseConsent(text string) (*pb.Consent, error) {
+	encoded, marked := strings.CutPrefix(strings.TrimSpace(text), consentPrefix)
+	data, err := base64.RawURLEncoding.DecodeString(encoded)
+	c := new(pb.Consent)
+	if !marked || err != nil || proto.Unmarshal(data, c) != nil || protocol.CheckKey(c.GetHost()) != nil {
+		return nil, errors.New("that is not a consent: copy the whole line that `assay host consent` prints on the machine")
+	}
+	return c, nil
+}
+
+// Account returns the account of a host or an owner, given by name or by key.
+func Account(ctx context.Context, c *client.Client, who string) (*pb.Account, error) {
+	answer, err := c.GetAccount(ctx, &pb.GetAccountRequest{Host: protocol.CanonicalHost(who)})
+	return answer.GetAccount(), err
+}
+
+// KeyOf returns a key that is given in hex or base64, or else asks for the key of a name.
+func KeyOf(ctx context.Context, c *client.Client, who string) ([]byte, error) {
+	if key, ok := protocol.ParseKey(protocol.CanonicalHost(who)); ok {
+		return key[:], nil
+	}
+	account, err := Account(ctx, c, who)
+	return account.GetKey(), err
+}
+
+// Read returns an owner's account, and its machines' in order of key.
+func Read(ctx context.Context, c *client.Client, who string) (account *pb.Account, machines []*pb.Account, err error) {
+	if account, err = Account(ctx, c, who); err != nil {
+		return nil, nil, err
+	}
+	machines, err = c.Accounts(ctx, &pb.ListAccountsRequest{Owner: hex.EncodeToString(account.GetKey())})
+	return account, machines, err
+}
+
+// Owner acts on a running network with an owner's key. Each order returns the machine's account, and is safe to repeat.
+type Owner struct {
+	Client *client.Client
+	Signer protocol.Signer
+}
+
+// Adopt makes a host a machine of this owner's, and funds it. A name is optional, and goes after the owner's.
+func (o Owner) Adopt(ctx context.Context, consent *pb.Consent, name string, allowance uint64) (*pb.Account, error) {
+	order := &pb.OwnerOrder{Machine: consent.GetHost(), Consent: consent, Allowance: &allowance}
+	machine, err := Account(ctx, o.Client, hex.EncodeToString(consent.GetHost()))
+	if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+		return nil, err
+	}
+	if bytes.Equal(machine.GetOwner(), o.Signer.Public()) {
+		order.Consent = nil
+	}
+	own, err := o.account(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if name != "" {
+		order.Name = own.GetName() + "/" + strings.TrimPrefix(name, own.GetName()+"/")
+	}
+	return o.give(ctx, order)
+}
+
+// Fund sets a machine's allowance.
+func (o Owner) Fund(ctx context.Context, machine string, allowance uint64) (*pb.Account, error) {
+	key, err := KeyOf(ctx, o.Client, machine)
+	if err != nil {
+		return nil, err
+	}
+	return o.give(ctx, &pb.OwnerOrder{Machine: key, Allowance: &allowance})
+}
+
+// ReplaceKey has another key sign for a machine.
+func (o Owner) ReplaceKey(ctx context.Context, machine string, signer []byte) (*pb.Account, error) {
+	account, err := Account(ctx, o.Client, machine)
+	if err != nil {
+		return nil, err
+	}
+	// A second order would void the claim that the new key has made.
+	if bytes.Equal(account.GetSigner(), signer) && bytes.Equal(account.GetOwner(), o.Signer.Public()) {
+		return account, nil
+	}
+	return o.give(ctx, &pb.OwnerOrder{Machine: account.GetKey(), NewSigner: signer})
+}
+
+func (o Owner) account(ctx context.Context) (*pb.Account, error) {
+	own, err := Account(ctx, o.Client, hex.EncodeToString(o.Signer.Public()))
+	if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+		return nil, fmt.Errorf("the owner has no account yet: ask the market's operator to credit key %x", o.Signer.Public())
+	}
+	return own, err
+}
+
+func (o Owner) give(ctx context.Context, order *pb.OwnerOrder) (*pb.Account, error) {
+	own, err := o.account(ctx)
+	if err != nil {
+		return nil, err
+	}
+	open, err := o.Client.GetEpoch(ctx, new(pb.GetEpochRequest))
+	if err != nil {
+		return nil, err
+	}
+	order.Nonce, order.Epoch = own.GetNonce()+1, open.GetEpoch().GetNumber()
+	if _, err := o.Client.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: o.Signer.OwnerOrder(order)}); err != nil {
+		return nil, err
+	}
+	return Account(ctx, o.Client, hex.EncodeToString(order.GetMachine()))
+}
