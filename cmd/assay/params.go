@@ -101,7 +101,7 @@ func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params
 }
 
 func (f *paramsFlags) review(cmd *cobra.Command, o operator.Operator, p *pb.Params) error {
-	review, err := o.Review(cmd.Context(), p, f.atOnce)
+	review, err := o.Review(cmd.Context(), p)
 	if err != nil {
 		return err
 	}

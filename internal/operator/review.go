@@ -43,7 +43,7 @@ func (r *Review) Objection() error {
 }
 
 // Review foresees what new settings would do to the hosts that hold weight. It needs no key.
-func (o Operator) Review(ctx context.Context, proposed *pb.Params, atOnce bool) (*Review, error) {
+func (o Operator) Review(ctx context.Context, proposed *pb.Params) (*Review, error) {
 	now, err := o.settings(ctx)
 	if err != nil {
 		return nil, err
@@ -56,10 +56,10 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params, atOnce bool) 
 	if err != nil {
 		return nil, err
 	}
-	return review(now, accounts, speeds, proposed, atOnce), nil
+	return review(now, accounts, speeds, proposed), nil
 }
 
-func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured, proposed *pb.Params, atOnce bool) *Review {
+func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured, proposed *pb.Params) *Review {
 	open, next := now.GetEpoch().GetParams(), now.GetNextParams()
 	f := forecast{measured: speeds, weightUnits: cmp.Or(now.GetTableOrigin().GetParams(), open)}
 	slices.SortStableFunc(accounts, func(a, b *pb.Account) int { return cmp.Compare(b.GetWeight(), a.GetWeight()) })

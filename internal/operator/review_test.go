@@ -44,7 +44,7 @@ var mistakes = []struct {
 	{func(p *pb.Params) { p.RewardPerUnit = 0 }, "large medium small", "3 of 3 hosts would pay more than they earn", true},
 	{func(p *pb.Params) { p.RewardPerUnit, p.Fee = 0, 0 }, "", "work for nothing", true},
 	{func(p *pb.Params) { p.Fee = 4_000_000 }, "medium small", "20.0% of the weight", true},
-	{func(p *pb.Params) { p.BondFixed = 10_000_000 }, "medium small", "fee and bond, and has about 3094000", true},
+	{func(p *pb.Params) { p.BondFixed = 10_000_000 }, "medium small", "fee and bond, and has about 2110000", true},
 	{func(p *pb.Params) { p.BondPerUnit = 200 }, "medium small", "for fee and bond", true},
 	{func(p *pb.Params) { p.MinScore = 100_001 }, "small", "score about 100000, and the minimum is 100001", false},
 	{func(p *pb.Params) { p.Cost *= 2 }, "small", "score about 50000", false},
@@ -63,7 +63,7 @@ func TestAChangeShowsWhomItLocksOutAndIsRefusedIfThatIsMuch(t *testing.T) {
 	sound := protocol.DefaultParams()
 	for _, m := range mistakes {
 		proposed := changed(m.edit)
-		r := review(settings(sound, sound, sound), market(), measured{}, proposed, false)
+		r := review(settings(sound, sound, sound), market(), measured{}, proposed)
 		var names []string
 		said := fmt.Sprint(r.Objection())
 		for _, l := range r.Lockouts {
@@ -81,11 +81,9 @@ func TestUndoingAMistakeIsNeverRefused(t *testing.T) {
 	for _, m := range mistakes {
 		wrong := changed(m.edit)
 		for _, now := range []*pb.GetSettingsResponse{settings(sound, sound, wrong), settings(sound, wrong, wrong)} {
-			for _, atOnce := range []bool{false, true} {
-				r := review(now, market(), measured{}, sound, atOnce)
-				if r.Objection() != nil || len(r.Lockouts) > 0 {
-					t.Errorf("undoing %v locks out %v: %v", wrong, r.Lockouts, r.Objection())
-				}
+			r := review(now, market(), measured{}, sound)
+			if r.Objection() != nil || len(r.Lockouts) > 0 {
+				t.Errorf("undoing %v locks out %v: %v", wrong, r.Lockouts, r.Objection())
 			}
 		}
 	}
@@ -95,7 +93,7 @@ func TestAnImportedWeightBelowTheMinimumIsStillProtected(t *testing.T) {
 	sound := protocol.DefaultParams()
 	accounts := []*pb.Account{{Weight: 1, Balance: protocol.Stake(sound, sound.GetMinScore())}}
 	dearer := changed(func(p *pb.Params) { p.Cost *= 10 })
-	if r := review(settings(nil, sound, sound), accounts, measured{}, dearer, false); r.LockedShare != 1 {
+	if r := review(settings(nil, sound, sound), accounts, measured{}, dearer); r.LockedShare != 1 {
 		t.Errorf("it locks out %v of the weight", r.LockedShare)
 	}
 }
