@@ -39,10 +39,13 @@ type Options struct {
 	Observe func(Attempt)
 	// Dial opens TCP connections, for example through a proxy.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Direct calls the keepers even if the network has relays, for a caller that can reach their ports.
+	// Direct calls the keepers even if the network has relays, which saves a hop and lets each keeper be told apart.
+	// It is off because keepers' ports may be private, and keepers cannot hold all hosts' connections.
+	// Turn it on in the operator's tools. journal/relays.md has the reasons.
 	Direct bool
-	// SealOpenings encrypts openings to the keeper, as is always done through a relay. It
-	// costs both ends a key exchange, and is worth that only if something between them can read TLS.
+	// SealOpenings encrypts openings to the keeper even without a relay, so that nothing in between can read their outputs.
+	// It is off because TLS does that already, and the further key exchange costs the keeper 0.05 to 0.08 ms an opening.
+	// Turn it on behind a proxy that ends TLS. journal/relays.md has the costs.
 	SealOpenings bool
 }
 
@@ -61,7 +64,7 @@ type Client struct {
 	cluster *cluster
 	options Options
 	route   *route
-	witness *witness
+	signed  *signedState
 	// only is the one keeper that is asked, or 0 for any. It is asked once, unless patient is set.
 	only    uint64
 	patient bool
@@ -116,13 +119,13 @@ func (c *cluster) client(options Options) *Client {
 	if options.Patience <= 0 {
 		options.Patience = DefaultPatience
 	}
-	return &Client{cluster: c, options: options, route: &route{cluster: c, spread: options.Spread}, witness: new(witness)}
+	return &Client{cluster: c, options: options, route: &route{cluster: c, spread: options.Spread}, signed: new(signedState)}
 }
 
 // At returns a client that shares c's connections and makes each call once,
 // to the given keeper alone, and never through a relay.
 func (c *Client) At(keeper uint64) *Client {
-	return &Client{cluster: c.cluster, options: c.options, route: c.route, witness: c.witness, only: keeper}
+	return &Client{cluster: c.cluster, options: c.options, route: c.route, signed: c.signed, only: keeper}
 }
 
 // PatientlyAt is At, but tries that keeper again for as long as Options.Patience says.

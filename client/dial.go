@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/retry"
 )
 
 // redialEvery is how often a dial that gets no reply is tried afresh.
@@ -39,7 +41,7 @@ func dialPromptly(ctx context.Context, dial dialFunc, network, address string) (
 			failed <- err
 		}
 	}()
-	redial := time.NewTimer(jitter(redialEvery))
+	redial := time.NewTimer(retry.Jitter(redialEvery))
 	defer redial.Stop()
 	for {
 		select {

@@ -58,8 +58,8 @@ func (t target) secure(trust *pki.Trust) *tls.Config {
 // endpoint is one server of the API.
 type endpoint struct {
 	link
-	// contested is held by the one call that looks for an endpoint to take this one's place.
-	contested sync.Mutex
+	// comparing is held by the one call that looks for an endpoint to take this one's place.
+	comparing sync.Mutex
 	// kept makes the endpoint a user of its own link once Client.At has asked for it. The link then closes only when idle for long.
 	kept sync.Once
 	// silentAt is when another endpoint last answered while this one did not.
@@ -104,4 +104,18 @@ func (e *endpoint) probe(ctx context.Context) (ready bool, err error) {
 		return pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED, nil
 	}
 	return status.GetReady(), err
+}
+
+// examine returns once the endpoint has answered or failed, with errNotReady if it says so.
+// Of one that is being dialled it asks no more than the handshake.
+func (e *endpoint) examine(ctx context.Context) error {
+	if !e.connected() {
+		_, _ = e.open(ctx) // a failed dial fails the call by itself
+		return nil
+	}
+	ready, err := e.probe(ctx)
+	if err == nil && !ready {
+		return errNotReady
+	}
+	return nil
 }

@@ -29,9 +29,7 @@ func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespon
 
 // PostClaim makes or raises a claim.
 func (c *Client) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostClaimResponse, error) {
-		return e.unary().PostClaim(ctx, r)
-	})
+	return callUnary(ctx, c, r, envelope.Caller.PostClaim)
 }
 
 // PostOpening opens a sealed claim.
@@ -44,17 +42,20 @@ func (c *Client) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb
 	})
 }
 
+// PostGoodbye takes a key out of the weight table when the open epoch settles.
+func (c *Client) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
+	return callUnary(ctx, c, r, envelope.Caller.PostGoodbye)
+}
+
 // PostOrder carries out the operator's order.
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostOrderResponse, error) {
-		return e.unary().PostOrder(ctx, r)
-	})
+	return callUnary(ctx, c, r, envelope.Caller.PostOrder)
 }
 
 // GetBriefs returns what a validator needs to check claims.
 func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 	if c.only == 0 && c.cluster.members.Load().relayed() && r.GetRound() == protocol.SecondRound {
-		if none := c.witness.awaitCalls(ctx, r.GetEpoch(), time.Duration(r.GetWaitMs())*time.Millisecond); none {
+		if none := c.signed.awaitCalls(ctx, r.GetEpoch(), time.Duration(r.GetWaitMs())*time.Millisecond); none {
 			return new(pb.GetBriefsResponse), nil
 		}
 	}
@@ -70,7 +71,7 @@ func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Get
 func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetProgressResponse, error) {
 		if e.relay {
-			return callRelay(ctx, guardOf(ctx), 0, relayCopy.GetProgress, r)
+			return callRelay(ctx, attemptOf(ctx), 0, relayCopy.GetProgress, r)
 		}
 		return e.unary().GetProgress(ctx, r)
 	})
@@ -81,7 +82,7 @@ func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb
 func (c *Client) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostBallotResponse, error) {
 		response, err := e.unary().PostBallot(ctx, r)
-		judgeBriefs(ctx, response.GetReceipt(), err)
+		rejectIfFalseBriefs(ctx, response.GetReceipt(), err)
 		if err != nil {
 			return nil, err
 		}

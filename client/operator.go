@@ -3,16 +3,31 @@ package client
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
-func (e *endpoint) operator() assayv1connect.OperatorServiceClient {
-	service := assayv1connect.NewOperatorServiceClient(e, "https://"+e.address)
+// operatorLookUps is the part of the operator's service that a relay passes on.
+type operatorLookUps interface {
+	GetSettings(context.Context, *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error)
+	ListAccounts(context.Context, *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error)
+}
+
+// operatorService sends to its context's endpoint. Frames do not carry it.
+var operatorService = api.NewOperatorServiceClient(boundEndpoint{}, anyEndpoint, serviceOptions)
+
+func (e *endpoint) operator() operatorLookUps {
 	if e.relay {
-		return relayedOperator{askKeeper, plainOperator{service}}
+		return e.unary()
 	}
-	return service
+	return operatorService
+}
+
+// callOperator is callUnary for the operator's calls that only a keeper takes.
+func callOperator[Q, R proto.Message](ctx context.Context, c *Client, request Q, method func(context.Context, Q) (R, error)) (R, error) {
+	return call(ctx, c, request, 0, func(ctx context.Context, _ *endpoint) (R, error) { return method(ctx, request) })
 }
 
 // GetSettings returns the roster, the open epoch and the next epoch's settings, confirmed by a quorum.
@@ -26,28 +41,25 @@ func (c *Client) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb
 
 // Reshare returns one keeper's deal for the next roster. [Client.At] chooses the keeper.
 func (c *Client) Reshare(ctx context.Context, r *pb.ReshareRequest) (*pb.ReshareResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ReshareResponse, error) {
-		return e.operator().Reshare(ctx, r)
-	})
+	return callOperator(ctx, c, r, operatorService.Reshare)
 }
 
 // Prepare gives one keeper the deals for the next roster. [Client.At] chooses the keeper.
 func (c *Client) Prepare(ctx context.Context, r *pb.PrepareRequest) (*pb.PrepareResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PrepareResponse, error) {
-		return e.operator().Prepare(ctx, r)
-	})
+	return callOperator(ctx, c, r, operatorService.Prepare)
 }
 
 // GetCertificate returns one keeper's TLS certificate. [Client.At] chooses the keeper.
 func (c *Client) GetCertificate(ctx context.Context, r *pb.GetCertificateRequest) (*pb.GetCertificateResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetCertificateResponse, error) {
-		return e.operator().GetCertificate(ctx, r)
-	})
+	return callOperator(ctx, c, r, operatorService.GetCertificate)
 }
 
 // Renew replaces one keeper's TLS certificate. [Client.At] chooses the keeper.
 func (c *Client) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.RenewResponse, error) {
-		return e.operator().Renew(ctx, r)
-	})
+	return callOperator(ctx, c, r, operatorService.Renew)
+}
+
+// Vouch passes on the operator's word for one keeper's disk. [Client.At] chooses the keeper.
+func (c *Client) Vouch(ctx context.Context, r *pb.VouchRequest) (*pb.VouchResponse, error) {
+	return callOperator(ctx, c, r, api.NewAdminServiceClient(boundEndpoint{}, anyEndpoint).Vouch)
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/support/paging"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -15,7 +16,7 @@ const pageSize = 1000
 // Hosts yields every host of a sealed epoch in order of key. Epoch 0 is the one
 // that is open at the first page. An error ends it.
 func (c *Client) Hosts(ctx context.Context, epoch uint64) iter.Seq2[*pb.HostRecord, error] {
-	return pages(func(token string) (page, error) {
+	return paging.Items((*pb.ListHostsResponse).GetHosts, func(token string) (*pb.ListHostsResponse, error) {
 		answer, err := c.ListHosts(ctx, &pb.ListHostsRequest{Epoch: epoch, PageSize: pageSize, PageToken: token})
 		if hosts := answer.GetHosts(); epoch == 0 && len(hosts) > 0 {
 			epoch = hosts[0].GetEpoch()
@@ -28,9 +29,13 @@ func (c *Client) Hosts(ctx context.Context, epoch uint64) iter.Seq2[*pb.HostReco
 func (c *Client) Claimants(ctx context.Context, epoch uint64, claims []uint32) iter.Seq2[*pb.HostRecord, error] {
 	return func(yield func(*pb.HostRecord, error) bool) {
 		for some := range slices.Chunk(claims, protocol.MaxClaimants) {
-			get := func(string) (page, error) { return c.ListHosts(ctx, &pb.ListHostsRequest{Epoch: epoch, Claims: some}) }
-			for record, err := range pages(get) {
-				if !yield(record, err) || err != nil {
+			answer, err := c.ListHosts(ctx, &pb.ListHostsRequest{Epoch: epoch, Claims: some})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, record := range answer.GetHosts() {
+				if !yield(record, nil) {
 					return
 				}
 			}
@@ -40,32 +45,24 @@ func (c *Client) Claimants(ctx context.Context, epoch uint64, claims []uint32) i
 
 // History yields a host's part in each epoch, newest first. An error ends it.
 func (c *Client) History(ctx context.Context, host string) iter.Seq2[*pb.HostRecord, error] {
-	return pages(func(token string) (page, error) {
+	return paging.Items((*pb.ListHistoryResponse).GetHosts, func(token string) (*pb.ListHistoryResponse, error) {
 		return c.ListHistory(ctx, &pb.ListHistoryRequest{Host: host, PageToken: token})
 	})
 }
 
-type page interface {
-	GetHosts() []*pb.HostRecord
-	GetNextPageToken() string
-}
-
-func pages(get func(token string) (page, error)) iter.Seq2[*pb.HostRecord, error] {
-	return func(yield func(*pb.HostRecord, error) bool) {
-		for token := ""; ; {
-			p, err := get(token)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, record := range p.GetHosts() {
-				if !yield(record, nil) {
-					return
-				}
-			}
-			if token = p.GetNextPageToken(); token == "" {
-				return
-			}
-		}
+// WeightedAccounts returns the accounts that hold weight in the open epoch, in order of key.
+func (c *Client) WeightedAccounts(ctx context.Context) (accounts []*pb.Account, _ error) {
+	get := func(token string) (*pb.ListAccountsResponse, error) {
+		r := &pb.ListAccountsRequest{PageSize: pageSize, PageToken: token}
+		return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListAccountsResponse, error) {
+			return e.operator().ListAccounts(ctx, r)
+		})
 	}
+	for account, err := range paging.Items((*pb.ListAccountsResponse).GetAccounts, get) {
+		if err != nil {
+			return nil, err
+		}
+		accounts = append(accounts, account)
+	}
+	return accounts, nil
 }

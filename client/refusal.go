@@ -18,9 +18,9 @@ func Retryable(err error) bool {
 	return reason == pb.Reason_REASON_UNAVAILABLE || reason == pb.Reason_REASON_OVERLOADED
 }
 
-// judge turns an attempt's error into a refusal, or into the caller's own error.
-func (g *guard) judge(caller context.Context, err error) error {
-	e := g.endpoint
+// refusalFor turns an attempt's error into a refusal, or into the caller's own error.
+func (a *attempt) refusalFor(caller context.Context, err error) error {
+	e := a.endpoint
 	switch {
 	case err == nil:
 		return nil
@@ -28,8 +28,8 @@ func (g *guard) judge(caller context.Context, err error) error {
 		return caller.Err()
 	case errors.Is(err, errKeeperGone):
 		return err
-	case g.ctx.Err() != nil:
-		return e.unavailable(context.Cause(g.ctx))
+	case a.ctx.Err() != nil:
+		return e.unavailable(context.Cause(a.ctx))
 	case e.avoided() && !e.connected():
 		return e.unavailable(errSilent)
 	}

@@ -22,9 +22,9 @@ var (
 // briefsThroughRelay takes first-round briefs on the relay's word, since keepers refuse a ballot that rests on false ones.
 // About every other claim it asks a keeper, so a relay can neither withhold a brief nor call a claim done.
 func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
-	g := guardOf(ctx)
-	wait := min(g.wait, g.patience)
-	unsigned, err := callRelay(ctx, g, wait, relayCopy.GetBriefs, &pb.GetBriefsRequest{
+	a := attemptOf(ctx)
+	wait := min(a.wait, a.patience)
+	unsigned, err := callRelay(ctx, a, wait, relayCopy.GetBriefs, &pb.GetBriefsRequest{
 		Epoch: r.GetEpoch(), Round: r.GetRound(), Claims: r.GetClaims(), WaitMs: wait.Milliseconds(),
 	})
 	if err != nil {
@@ -36,7 +36,7 @@ func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBri
 	}
 	rest, err := unbriefed(r.GetClaims(), unsigned)
 	if err != nil {
-		return nil, g.distrust(err)
+		return nil, a.rejectRelay(err)
 	}
 	taken := &pb.GetBriefsResponse{Briefs: unsigned.GetBriefs(), Unopened: unsigned.GetUnopened()}
 	if len(rest) == 0 {
@@ -49,7 +49,7 @@ func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBri
 		return nil, err
 	}
 	signed := new(pb.GetBriefsResponse)
-	if err := g.ask(ctx, question, 0, signed); err != nil {
+	if err := a.ask(ctx, question, 0, signed); err != nil {
 		return nil, err
 	}
 	if len(taken.GetBriefs()) > 0 {
@@ -98,9 +98,9 @@ func interleave[T any](claims []uint32, a, b []T, size int, claimOf func([]T) ui
 	return merged
 }
 
-// judgeBriefs leaves the relay if keepers say that a ballot rests on false briefs.
-func judgeBriefs(ctx context.Context, receipt *pb.Receipt, err error) {
+// rejectIfFalseBriefs leaves the relay if keepers say that a ballot rests on false briefs.
+func rejectIfFalseBriefs(ctx context.Context, receipt *pb.Receipt, err error) {
 	if pb.ReasonOf(err) == pb.Reason_REASON_DRIFTED || slices.Contains(receipt.GetFates(), pb.Fate_FATE_DAMAGED_BRIEF) {
-		_ = guardOf(ctx).distrust(errFalseBriefs)
+		_ = attemptOf(ctx).rejectRelay(errFalseBriefs)
 	}
 }

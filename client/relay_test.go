@@ -14,7 +14,7 @@ import (
 
 func TestADelayedReadingSetsNoClockBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var w witness
+		var w signedState
 		read := func(readingMs int64, took time.Duration) int64 {
 			askedAt := time.Now()
 			time.Sleep(took)
@@ -43,7 +43,7 @@ func TestARelayThatSitsOnNewsIsLeft(t *testing.T) {
 			virtual(t, func(t *testing.T) {
 				network, mocks := startRelays(t, 2)
 				c, preferred := newClient(t, network, mocks, Options{})
-				c.witness.noteTime(now-took.Milliseconds(), time.Now())
+				c.signed.noteTime(now-took.Milliseconds(), time.Now())
 				preferred[0].onWatch = func(context.Context) *pb.WatchResponse {
 					time.Sleep(took)
 					epoch := &pb.Epoch{SealedAt: 1, SeedAt: test.seedAt, Params: &pb.Params{ValidationMs: patienceParts * patience.Milliseconds()}}
@@ -120,7 +120,7 @@ func TestAPostMayQueueLongerInALargeEpoch(t *testing.T) {
 		{1_000_000, time.Hour, 150 * time.Second, 30 * time.Second},
 		{1_000_000, 80 * time.Second, 20 * time.Second, 10 * time.Second},
 	} {
-		var w witness
+		var w signedState
 		w.noteEpoch(&pb.Epoch{SealedAt: 1, Seal: &pb.Seal{Claims: c.claims}, Params: &pb.Params{ValidationMs: c.window.Milliseconds()}})
 		if w.postPatience() != c.post || w.patience() != c.poll {
 			t.Errorf("%+v: a post gets %v, and a poll %v", c, w.postPatience(), w.patience())
@@ -130,7 +130,7 @@ func TestAPostMayQueueLongerInALargeEpoch(t *testing.T) {
 
 func TestTheFirstCallEndsTheWaitForOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var w witness
+		var w signedState
 		w.noteEpoch(&pb.Epoch{Number: 1})
 		if !w.awaitCalls(t.Context(), 1, time.Second) || w.awaitCalls(t.Context(), 2, time.Second) {
 			t.Error("only epoch 1 is known to have no call")
@@ -171,14 +171,14 @@ func TestPollsLeaveARelayWithTheirClientAlone(t *testing.T) {
 			c := newCluster(&pb.Network{Relays: list}, nil, Options{}).client(Options{})
 			home, other := c.route.current(), c.Share(c.options)
 			other.route.current()
-			poll, neighbour := c.guard(t.Context(), home, nil, time.Hour, false), other.guard(t.Context(), home, nil, time.Hour, false)
-			_ = poll.distrust(errLate)
+			poll, neighbour := c.begin(t.Context(), home, nil, time.Hour, false), other.begin(t.Context(), home, nil, time.Hour, false)
+			_ = poll.rejectRelay(errLate)
 			synctest.Wait()
 			if left := poll.ctx.Err() != nil; left != leaves || neighbour.ctx.Err() != nil {
 				t.Errorf("with %d relays, the poll ended with %v, and another client's with %v", relays, poll.ctx.Err(), neighbour.ctx.Err())
 			}
-			poll.release()
-			neighbour.release()
+			poll.end()
+			neighbour.end()
 		})
 	}
 }

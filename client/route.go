@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/retry"
 )
 
 const (
@@ -40,7 +42,7 @@ type route struct {
 	// atHome ends when the client leaves its home.
 	atHome    context.Context
 	leaveHome context.CancelFunc
-	// trustedUntil is when a contest may next ask a rival.
+	// trustedUntil is when the client may next ask a rival about a silent endpoint.
 	trustedUntil time.Time
 }
 
@@ -50,7 +52,7 @@ func (r *route) current() *endpoint {
 	defer r.mu.Unlock()
 	r.followRoster()
 	if r.home != r.order[0] && time.Now().After(r.returnAt) {
-		r.returnAt = time.Now().Add(jitter(returnAfter))
+		r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
 		// Without this, a rolling restart would leave the loads uneven for good.
 		go r.moveIfPrompt(context.Background(), r.home, r.order[0], silenceLimit) //nolint:errcheck // it is tried again at returnAt
 	}
@@ -63,13 +65,14 @@ func (r *route) followRoster() {
 	if members == r.members {
 		return
 	}
-	rank := func(e *endpoint) uint64 {
+	rank := make(map[*endpoint]uint64, len(members.endpoints))
+	for _, e := range members.endpoints {
 		sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, e.id), r.spread...))
-		return binary.BigEndian.Uint64(sum[:])
+		rank[e] = binary.BigEndian.Uint64(sum[:])
 	}
 	r.members = members
-	r.order = slices.SortedFunc(slices.Values(members.endpoints), func(a, b *endpoint) int { return cmp.Compare(rank(a), rank(b)) })
-	r.returnAt = time.Now().Add(jitter(returnAfter))
+	r.order = slices.SortedFunc(slices.Values(members.endpoints), func(a, b *endpoint) int { return cmp.Compare(rank[a], rank[b]) })
+	r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
 	if !slices.Contains(r.order, r.home) {
 		r.setHome(r.order[0])
 	}
@@ -151,7 +154,7 @@ func (r *route) move(from, to *endpoint) {
 func (r *route) moveLocked(to *endpoint) {
 	r.setHome(to)
 	r.stay, r.refusedAt = stayAfterMove, time.Time{}
-	r.returnAt = time.Now().Add(jitter(returnAfter))
+	r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
 }
 
 // setHome lets the old home's connection close once its calls have ended.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -29,7 +28,8 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 				if fact.GetSeq() != cursor {
 					return fmt.Errorf("it sent fact %d in place of %d", fact.GetSeq(), cursor)
 				}
-				if cursor++; !yield(fact, nil) {
+				cursor++
+				if !yield(fact, nil) {
 					return errStop
 				}
 			}
@@ -131,17 +131,15 @@ func receive[Q proto.Message, R any, P interface {
 	proto.Message
 }](ctx context.Context, c *Client, e *endpoint, request Q,
 	open func(context.Context, Q) (*connect.ServerStreamForClient[R], error), take func(P) error) error {
-	g := c.guard(ctx, e, request, 0, true)
-	defer g.release()
-	attempt := Attempt{Keeper: e.keeper(), Request: request, Start: time.Now()}
-	stream, err := open(g.ctx, request)
+	a := c.begin(ctx, e, request, 0, true)
+	defer a.end()
+	stream, err := open(a.ctx, request)
 	if err == nil {
 		defer stream.Close()
-		defer g.cancel(nil) // first, or Close would wait for the keeper to finish
+		defer a.cancel(nil) // first, or Close would wait for the keeper to finish
 		for err == nil && stream.Receive() {
 			c.route.noteAnswer(e)
-			attempt.Response = P(stream.Msg())
-			c.observe(attempt)
+			a.report(P(stream.Msg()), nil)
 			err = take(stream.Msg())
 		}
 		if errors.Is(err, errStop) {
@@ -149,8 +147,9 @@ func receive[Q proto.Message, R any, P interface {
 		}
 		err = errors.Join(err, stream.Err())
 	}
-	if attempt.Err = g.judge(ctx, err); attempt.Err != nil {
-		c.observe(attempt)
+	err = a.refusalFor(ctx, err)
+	if err != nil {
+		a.report(nil, err)
 	}
-	return attempt.Err
+	return err
 }

@@ -156,7 +156,7 @@ func (r *round) send(d draft) (fates []pb.Fate) {
 	}
 	defer r.requests.Release(1)
 	request := &pb.PostBallotRequest{Ballot: r.sign(d)}
-	_ = r.persist(ctx, "post a ballot", func() error { // it reports a refusal
+	_ = r.retryAndReport(ctx, "post a ballot", func() error { // it reports a refusal
 		response, err := r.host.config.API.PostBallot(ctx, request)
 		receipt := response.GetReceipt()
 		switch {

@@ -115,7 +115,7 @@ func (r *round) fetch(batch []duty, waitMs int64) {
 		request.Validator = r.host.signer.Public()
 	}
 	var got delivery
-	err := r.persist(r.ctx, "fetch briefs", func() error {
+	err := r.retryAndReport(r.ctx, "fetch briefs", func() error {
 		response, err := r.host.config.API.GetBriefs(r.ctx, request)
 		if err == nil {
 			got, err = unpack(r.rules, batch, response)

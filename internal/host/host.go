@@ -79,13 +79,13 @@ func (h *Host) Run(ctx context.Context) error {
 	if c.Dir != nil {
 		go h.followLeaving(ctx)
 	}
-	for pause := (backoff{}); ctx.Err() == nil; {
+	for pause := newRetrier(); ctx.Err() == nil; {
 		known := h.view.Load()
 		if err := h.watch(ctx, known.epoch.GetRevision(), known.pollMs()); err != nil {
 			pause.wait(ctx, h.log, "follow the record", err)
 			continue
 		}
-		pause = backoff{}
+		pause = newRetrier()
 	}
 	return nil
 }

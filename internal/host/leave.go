@@ -102,17 +102,14 @@ func (t *term) leaveIfDue(v *view) {
 
 func (t *term) sayGoodbye() {
 	request := &pb.PostGoodbyeRequest{Goodbye: t.host.signer.Goodbye(&pb.Goodbye{Epoch: t.epoch.GetNumber()})}
-	const what = "say goodbye"
-	err := t.retry(t.ctx, what, func() error {
+	send := func() error {
 		_, err := t.host.config.API.PostGoodbye(t.ctx, request)
 		return err
-	})
-	switch reason := pb.ReasonOf(err); {
-	case err == nil:
+	}
+	// It is too late if the epoch has just settled, and then the next term says it again.
+	err := t.retryAndReport(t.ctx, "say goodbye", send, pb.Reason_REASON_TOO_LATE)
+	if err == nil {
 		t.host.log.Info("said goodbye: the bonds come free when this epoch settles", "epoch", t.epoch.GetNumber())
-	case reason == pb.Reason_REASON_TOO_LATE: // the epoch has just settled, and the next term says it again
-	case reason != pb.Reason_REASON_UNSPECIFIED:
-		t.reportRefusal(what, err)
 	}
 }
 

@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -18,14 +19,16 @@ const (
 	logEvery = 30 * time.Second
 )
 
-// backoff spaces out the tries at one request.
-type backoff struct {
-	pause    time.Duration
+// retrier spaces out the tries at one request, and logs their failures.
+type retrier struct {
+	pauses   retry.Pauses
 	loggedAt time.Time
 }
 
+func newRetrier() retrier { return retrier{pauses: retry.Doubling(firstPause, longestPause)} }
+
 // wait pauses after a failure, or until ctx ends.
-func (b *backoff) wait(ctx context.Context, log *slog.Logger, what string, err error) {
+func (r *retrier) wait(ctx context.Context, log *slog.Logger, what string, err error) {
 	if ctx.Err() != nil {
 		return
 	}
@@ -37,18 +40,18 @@ func (b *backoff) wait(ctx context.Context, log *slog.Logger, what string, err e
 		// It goes on asking often, since it may have a claim to open as soon as they are.
 		level, message = slog.LevelError, "the keepers must be upgraded"
 	}
-	if time.Since(b.loggedAt) > logEvery {
-		b.loggedAt = time.Now()
+	if time.Since(r.loggedAt) > logEvery {
+		r.loggedAt = time.Now()
 		log.Log(ctx, level, message, "why", err, "advice", advise(err))
 	}
-	b.pause = min(max(2*b.pause, firstPause), longest)
-	_ = client.Pause(ctx, b.pause, err) // the caller notices the end of ctx
+	r.pauses.MaxInterval = longest
+	_ = retry.Wait(ctx, min(r.pauses.NextBackOff(), longest), err) // the caller notices the end of ctx
 }
 
-// persist is retry that also reports a final refusal.
-func (t *term) persist(ctx context.Context, what string, send func() error) error {
+// retryAndReport is retry that also reports a final refusal, unless its reason is one of those expected.
+func (t *term) retryAndReport(ctx context.Context, what string, send func() error, expected ...pb.Reason) error {
 	err := t.retry(ctx, what, send)
-	if pb.ReasonOf(err) != pb.Reason_REASON_UNSPECIFIED {
+	if reason := pb.ReasonOf(err); reason != pb.Reason_REASON_UNSPECIFIED && !slices.Contains(expected, reason) {
 		t.reportRefusal(what, err)
 	}
 	return err
@@ -62,7 +65,7 @@ func (t *term) reportRefusal(what string, err error) {
 // retry repeats a request until it succeeds, is refused for good, or ctx ends.
 // It sends nothing while the network follows other rules than the host.
 func (t *term) retry(ctx context.Context, what string, send func() error) error {
-	for pause := (backoff{}); t.awaitKnownRules(ctx); {
+	for pause := newRetrier(); t.awaitKnownRules(ctx); {
 		err := send()
 		switch pb.ReasonOf(err) {
 		case pb.Reason_REASON_UNSPECIFIED, pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_OVERLOADED,

@@ -46,7 +46,7 @@ func (r *round) noteStep(samples int, took time.Duration) {
 func (r *round) review() {
 	var progress *pb.GetProgressResponse
 	// Without an answer the order stays as it is.
-	_ = r.persist(r.ctx, "read the epoch's progress", func() (err error) {
+	_ = r.retryAndReport(r.ctx, "read the epoch's progress", func() (err error) {
 		progress, err = r.host.config.API.GetProgress(r.ctx, &pb.GetProgressRequest{Epoch: r.sealed.GetNumber()})
 		return err
 	})

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/support/retry"
 )
 
 const (
@@ -51,14 +51,18 @@ func (w *writer) submit(ctx context.Context, try func() error) {
 }
 
 func (w *writer) run() {
-	pause := firstWritePause
+	pauses := retry.Doubling(firstWritePause, longestWritePause)
 	for current := w.take(nil); current != nil; current = w.take(current) {
 		err := w.attempt(current)
-		if err == nil || client.Pause(current.ctx, pause, nil) != nil {
+		if err == nil {
 			current = nil
+			pauses.Reset()
 			continue
 		}
-		pause = min(2*pause, longestWritePause)
+		ended := retry.Wait(current.ctx, pauses.NextBackOff(), nil)
+		if ended != nil {
+			current = nil
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,7 +20,6 @@ import (
 // slowMachine applies no more than capacity commands a second, and counts them.
 type slowMachine struct {
 	replica.Machine
-	capacity int
 	commands *atomic.Int64
 }
 
@@ -27,45 +27,86 @@ func (m slowMachine) Apply(entry replica.Entry) error {
 	batch := new(pb.Batch)
 	get(0, proto.Unmarshal(entry.Data, batch))
 	m.commands.Add(int64(len(batch.GetCommands())))
-	time.Sleep(time.Duration(len(batch.GetCommands())) * time.Second / time.Duration(m.capacity))
+	time.Sleep(time.Duration(len(batch.GetCommands())) * time.Second / capacity)
 	return m.Machine.Apply(entry)
 }
 
-// BenchmarkOverload offers claims for 15 s at a multiple of what a keeper can apply. It reports the share of that
-// capacity at which they are acknowledged, and how often each was sent and logged. Run it with -benchtime 1x.
+const (
+	// capacity is how many claims a second the keeper of BenchmarkOverload can apply.
+	capacity = 500
+	// The overload lasts for overloadFor. Half the capacity is then offered until a keeper
+	// at full capacity would have caught up, and for calmFor more.
+	overloadFor, calmFor = 15 * time.Second, 15 * time.Second
+	// rateWindow is the span over which the rate of acknowledgements is taken. A claim that takes longer than prompt has queued.
+	rateWindow, prompt = 5 * time.Second, time.Second
+)
+
+// offer is when a claim is sent and when it is acknowledged, counted from the start.
+type offer struct{ sent, acknowledged time.Duration }
+
+// BenchmarkOverload offers claims at a multiple of what a keeper can apply, and then at half of it. It reports the
+// lowest rate while claims queue, as a share of the capacity, and how long after the fall the last one queued.
+// At full capacity that is 30 s for each multiple above one. Run it with -benchtime 1x.
 func BenchmarkOverload(b *testing.B) {
-	const capacity, seconds, hostsPerClient = 500, 15, 500
-	for _, multiple := range []int{1, 2, 4} {
-		b.Run(fmt.Sprint(multiple, "x"), func(b *testing.B) {
-			hosts := capacity * seconds * multiple
-			var logged, sent atomic.Int64
-			c := keepertest.New(b, keepertest.Options{Hosts: hosts, Configure: func(_ uint64, config *keeper.Config) {
-				config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
-					settings.Machine = slowMachine{settings.Machine, capacity, &logged}
-					return replica.NewRunner(settings)
-				}
-			}})
-			count := func(a client.Attempt) {
-				if _, isClaim := a.Request.(*pb.PostClaimRequest); isClaim {
-					sent.Add(1)
+	for _, multiple := range []time.Duration{1, 2, 4} {
+		b.Run(fmt.Sprintf("%dx", multiple), func(b *testing.B) {
+			var offers []offer
+			for at := time.Duration(0); at < overloadFor*(2*multiple-1)+calmFor; {
+				offers = append(offers, offer{sent: at})
+				if at < overloadFor {
+					at += time.Second / (capacity * multiple)
+				} else {
+					at += 2 * time.Second / capacity
 				}
 			}
-			challenge, start := c.Epoch().GetChallenge(), time.Now()
-			var posts sync.WaitGroup
-			var keepers *client.Client
-			for i, h := range c.Hosts {
-				if i%hostsPerClient == 0 {
-					keepers = get(client.New(c.Network, client.Options{Patience: time.Hour, Observe: count}))
-					b.Cleanup(keepers.Close)
+			sent, logged := playOffers(b, offers)
+			queuedUntil := overloadFor
+			for _, o := range offers {
+				if o.acknowledged-o.sent > prompt {
+					queuedUntil = max(queuedUntil, o.acknowledged)
 				}
-				time.Sleep(time.Until(start.Add(time.Duration(i) * seconds * time.Second / time.Duration(hosts))))
-				own, claim := keepers, &pb.Claim{Epoch: 1, Challenge: challenge, Score: keepertest.Score, Root: make([]byte, 32)}
-				posts.Go(func() { get(own.PostClaim(b.Context(), &pb.PostClaimRequest{Claim: h.Signer.Claim(claim)})) })
 			}
-			posts.Wait()
-			b.ReportMetric(100*float64(hosts)/time.Since(start).Seconds()/capacity, "%capacity")
-			b.ReportMetric(float64(sent.Load())/float64(hosts), "sends/claim")
-			b.ReportMetric(float64(logged.Load())/float64(hosts), "logged/claim")
+			rates := make([]int, queuedUntil/rateWindow)
+			for _, o := range offers {
+				if window := int(o.acknowledged / rateWindow); window < len(rates) {
+					rates[window]++
+				}
+			}
+			b.Logf("claims acknowledged in each %v: %v", rateWindow, rates)
+			b.ReportMetric(100*float64(slices.Min(rates))/rateWindow.Seconds()/capacity, "lowest-%capacity")
+			b.ReportMetric((queuedUntil - overloadFor).Seconds(), "s-to-recover")
+			b.ReportMetric(float64(sent)/float64(len(offers)), "sends/claim")
+			b.ReportMetric(float64(logged)/float64(len(offers)), "logged/claim")
 		})
 	}
+}
+
+// playOffers posts a claim for each offer, and notes when it is acknowledged. It returns how many were sent and logged.
+func playOffers(b *testing.B, offers []offer) (sent, logged int64) {
+	const hostsPerClient = 500
+	var commands, attempts atomic.Int64
+	c := keepertest.New(b, keepertest.Options{Hosts: len(offers), Configure: func(_ uint64, config *keeper.Config) {
+		config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
+			settings.Machine = slowMachine{settings.Machine, &commands}
+			return replica.NewRunner(settings)
+		}
+	}})
+	count := func(client.Attempt) { attempts.Add(1) }
+	challenge, start := c.Epoch().GetChallenge(), time.Now()
+	var posts sync.WaitGroup
+	var keepers *client.Client
+	for i, h := range c.Hosts {
+		if i%hostsPerClient == 0 {
+			keepers = get(client.New(c.Network, client.Options{Patience: time.Hour, Observe: count}))
+			b.Cleanup(keepers.Close)
+		}
+		time.Sleep(time.Until(start.Add(offers[i].sent)))
+		own, claim := keepers, &pb.Claim{Epoch: 1, Challenge: challenge, Score: keepertest.Score, Root: make([]byte, 32)}
+		posts.Go(func() {
+			get(own.PostClaim(b.Context(), &pb.PostClaimRequest{Claim: h.Signer.Claim(claim)}))
+			offers[i].acknowledged = time.Since(start)
+		})
+	}
+	posts.Wait()
+	return attempts.Load(), commands.Load()
 }

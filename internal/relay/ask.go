@@ -7,9 +7,9 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -50,16 +50,16 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question) (*pb.AskResponse, error
 		return nil, err
 	}
 	var giveUpAt time.Time
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		lanes := r.lanes
+	for pauses := retry.Doubling(firstPause, longestPause); ; {
+		batchers := r.batchers
 		if q.GetKeeper() != 0 {
 			u := r.uplinkTo(q.GetKeeper())
 			if r.gone(u) || kind == envelope.Opening && r.passedOver(u) {
 				return &pb.AskResponse{KeeperGone: true}, nil
 			}
-			lanes = u.lanes
+			batchers = u.batchers
 		}
-		result := lanes.of(ctx, kind).pass(ctx, q)
+		result := batchers.of(ctx, kind).pass(ctx, q)
 		if len(result.knownKey) == len(admit.Key{}) {
 			serve.Recognize(ctx, admit.Key(result.knownKey))
 		}
@@ -67,11 +67,11 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question) (*pb.AskResponse, error
 		case result.err == nil:
 			return result.reply, nil
 		case giveUpAt.IsZero() || connect.CodeOf(result.err) == connect.CodeResourceExhausted:
-			giveUpAt = time.Now().Add(grace)
+			giveUpAt = time.Now().Add(holdLimit)
 		case time.Now().After(giveUpAt):
 			return nil, unavailable(result.err)
 		}
-		if err := client.Pause(ctx, pause, nil); err != nil {
+		if err := retry.Wait(ctx, pauses.NextBackOff(), nil); err != nil {
 			return nil, err
 		}
 	}

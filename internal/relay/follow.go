@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -27,10 +28,10 @@ func (r *Relay) follow(ctx context.Context) {
 		}
 		r.metrics.feedBreaks.Inc()
 		r.log.Debug("the feed broke off", "keeper", u.id, "reason", err)
-		if time.Since(r.state.Load().fedAt) > grace || connect.CodeOf(err) == connect.CodeUnauthenticated {
+		if time.Since(r.state.Load().fedAt) > holdLimit || connect.CodeOf(err) == connect.CodeUnauthenticated {
 			r.stopServing(err)
 		}
-		_ = client.Pause(ctx, firstPause, nil) // the loop notices the end of ctx
+		_ = retry.Wait(ctx, firstPause, nil) // the loop notices the end of ctx
 	}
 }
 
@@ -41,9 +42,9 @@ func (r *Relay) stopServing(reason error) {
 	}
 	next.trouble = reason.Error()
 	r.state.Store(&next)
-	r.revised.fire()
-	r.marked.fire()
-	r.facts.fire()
+	r.revised.Fire()
+	r.marked.Fire()
+	r.facts.Fire()
 }
 
 // followOne takes one keeper's feed until it fails.
@@ -51,7 +52,7 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 	feed, cancel := context.WithCancelCause(*u.calls.Load())
 	defer cancel(nil)
 	// The keeper may answer probes while its feed hangs.
-	silence := time.AfterFunc(grace, func() { cancel(errSilent) })
+	silence := time.AfterFunc(holdLimit, func() { cancel(errSilent) })
 	defer silence.Stop()
 	now := r.state.Load()
 	stream, err := u.quick.Follow(feed, &pb.FollowRequest{
@@ -65,7 +66,7 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 	defer cancel(nil) // first, or Close would wait for the keeper to finish
 	for marked := false; stream.Receive(); marked = stream.Msg().GetMarks() != nil {
 		u.heard.Add(1)
-		silence.Reset(grace)
+		silence.Reset(holdLimit)
 		next, err := r.state.Load().after(stream.Msg(), marked)
 		if err != nil {
 			return err
@@ -92,12 +93,12 @@ func (r *Relay) publish(ctx context.Context, next *state) {
 		close(r.serving)
 	}
 	if next.announced != before.announced {
-		r.revised.fire()
+		r.revised.Fire()
 	}
 	if next.announced != before.announced || !bytes.Equal(next.marks, before.marks) {
-		r.marked.fire()
+		r.marked.Fire()
 	}
 	if next.facts != before.facts {
-		r.facts.fire()
+		r.facts.Fire()
 	}
 }

@@ -28,15 +28,15 @@ type timing struct {
 	took   time.Duration
 }
 
-// compared reports whether a lane's batches show how fast a keeper is. Keepers may hold strangers' posts back on purpose.
-func (l *lane) compared() bool {
-	return l.known && (l.kind == envelope.Post || l.kind == envelope.Opening)
+// compared reports whether a batcher's batches show how fast a keeper is. Keepers may hold strangers' posts back on purpose.
+func (b *batcher) compared() bool {
+	return b.known && (b.kind == envelope.Post || b.kind == envelope.Opening)
 }
 
 // compare returns the context for a batch, which ends if its keeper is found slow. The caller must call answered at each answer, and end at last.
-func (l *lane) compare(u *uplink) (ctx context.Context, answered func(), end context.CancelCauseFunc) {
+func (b *batcher) compare(u *uplink) (ctx context.Context, answered func(), end context.CancelCauseFunc) {
 	ctx, end = context.WithCancelCause(*u.calls.Load())
-	if !l.compared() {
+	if !b.compared() {
 		return ctx, func() {}, end
 	}
 	sentAt := time.Now()
@@ -46,10 +46,10 @@ func (l *lane) compare(u *uplink) (ctx context.Context, answered func(), end con
 		if waiting.Err() != nil {
 			return
 		}
-		if l.relay.overtaken(u, l.kind, sentAt) {
+		if b.relay.overtaken(u, b.kind, sentAt) {
 			u.slowAt.Store(new(time.Now()))
 		}
-		if l.relay.passedOver(u) {
+		if b.relay.passedOver(u) {
 			end(errOvertaken)
 			return
 		}
@@ -58,7 +58,7 @@ func (l *lane) compare(u *uplink) (ctx context.Context, answered func(), end con
 	time.AfterFunc(compareEvery, look)
 	return ctx, func() {
 		if waiting.Err() == nil {
-			u.latest[l.kind].Store(&timing{sentAt: sentAt, took: time.Since(sentAt)})
+			u.latest[b.kind].Store(&timing{sentAt: sentAt, took: time.Since(sentAt)})
 		}
 		stopWaiting()
 	}, end

@@ -31,7 +31,7 @@ func TestOnlyAKeeperThatAMajorityOvertakesLosesItsBatches(t *testing.T) {
 					keepers[i].renewCalls(t.Context())
 				}
 				r.keepers.Store(&keepers)
-				l, late := &lane{relay: r, kind: envelope.Opening, known: !test.strangers}, keepers[0]
+				l, late := &batcher{relay: r, kind: envelope.Opening, known: !test.strangers}, keepers[0]
 				batch, _, _ := l.compare(late)
 				time.Sleep(quick)
 				for i, took := range test.others {

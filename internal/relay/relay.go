@@ -21,15 +21,16 @@ import (
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/headroom"
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// grace is how long a relay holds its calls while no keeper serves it. An election ends
+// holdLimit is how long a relay holds its calls while no keeper serves it. An election ends
 // sooner, and then no host has to move: every other relay would have been waiting too.
-const grace = 3 * time.Second
+const holdLimit = 3 * time.Second
 
 // A host's calls allocate burstPerHost from the seal on. burstGarbage is how much more garbage may gather between two collections.
 const burstPerHost, burstGarbage = 48 << 10, 512 << 20
@@ -53,13 +54,13 @@ type Relay struct {
 	log      *slog.Logger
 
 	keepers atomic.Pointer[[]*uplink]
-	// lanes take the questions that any keeper can answer.
-	lanes *lanes
+	// batchers take the questions that any keeper can answer.
+	batchers *batchers
 	// exporter calls the keepers for exports, which are too large for batches.
 	exporter *client.Client
 
 	state                  atomic.Pointer[state]
-	revised, marked, facts signal
+	revised, marked, facts wake.Signal
 	// serving is closed once the relay is first ready.
 	serving chan struct{}
 
@@ -88,7 +89,7 @@ func Open(config Config) (*Relay, error) {
 	}
 	r.keepers.Store(new([]*uplink))
 	r.state.Store(&state{relays: config.Network.GetRelays(), trouble: "no keeper has fed it yet"})
-	r.lanes = r.newLanes(r.leastBusy)
+	r.batchers = r.newBatchers(r.leastBusy)
 	r.metrics = newMetrics(r)
 	plain := plainService{Caller: r.callPlainly, relay: r}
 	r.server = serve.New(serve.Config{

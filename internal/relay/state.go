@@ -2,9 +2,11 @@ package relay
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/marks"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -102,5 +104,32 @@ func (s *state) announce(before *state) {
 	signing := s.epoch.GetPhase() == pb.Phase_PHASE_CHALLENGE || s.epoch.GetPhase() == pb.Phase_PHASE_SEALED
 	if !signing || s.fedAt.Sub(s.revisedAt) >= signingWait {
 		s.announced = s.epoch.GetRevision()
+	}
+}
+
+// await returns the relay's state once it is the wanted one, or the wait is over. It looks again after
+// each change, but at most once in a gap. It fails once the relay cannot serve.
+func (r *Relay) await(ctx context.Context, change *wake.Signal, wait, gap time.Duration, wanted func(*state) bool) (*state, error) {
+	var timeout <-chan time.Time
+	for {
+		changed, now := change.Wait(), r.state.Load()
+		if now.trouble != "" {
+			return nil, unavailable(now.trouble)
+		}
+		if wait <= 0 || wanted(now) {
+			return now, nil
+		}
+		if timeout == nil {
+			timeout = time.After(wait)
+		}
+		lookedAt := time.Now()
+		select {
+		case <-changed:
+			time.Sleep(gap - time.Since(lookedAt))
+		case <-timeout:
+			wait = 0
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -45,15 +45,15 @@ type uplink struct {
 	// Openings and orders have a connection of their own, so that nothing small waits behind them.
 	quick, bulk api.UplinkServiceClient
 	record      api.RecordServiceClient
-	// lanes take the questions that name this keeper.
-	lanes *lanes
-	close context.CancelFunc
+	// batchers take the questions that name this keeper.
+	batchers *batchers
+	close    context.CancelFunc
 
 	known atomic.Int32
 	// underWay counts the questions that it has been sent and has not answered.
 	underWay atomic.Int64
 	// latest has, for each kind, the batch that it last began to answer. slowAt is when one was last overtaken.
-	latest [len(laneLimits)]atomic.Pointer[timing]
+	latest [len(batcherLimits)]atomic.Pointer[timing]
 	slowAt atomic.Pointer[time.Time]
 	// heard counts its messages.
 	heard atomic.Int64
@@ -88,7 +88,7 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 		quick: api.NewUplinkServiceClient(quick, url, plain), bulk: api.NewUplinkServiceClient(bulk, url, plain),
 	}
 	u.note(unreachable)
-	u.lanes = r.newLanes(func() *uplink { return u })
+	u.batchers = r.newBatchers(func() *uplink { return u })
 	ctx, u.close = context.WithCancel(ctx)
 	endCalls := u.renewCalls(ctx)
 	r.running.Go(func() {
@@ -99,7 +99,7 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 				endCalls(errSilent)
 				endCalls = u.renewCalls(ctx)
 			}
-			_ = client.Pause(ctx, probeEvery, nil) // the loop notices the end of ctx
+			_ = retry.Wait(ctx, probeEvery, nil) // the loop notices the end of ctx
 		}
 	})
 	return u

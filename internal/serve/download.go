@@ -14,6 +14,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/support/paging"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -116,25 +117,14 @@ func (d download) writeFile(ctx context.Context, to io.Writer, epoch uint64) err
 
 // allHosts reads an epoch a page at a time, so that a slow reader holds no turn.
 func (s *Server) allHosts(ctx context.Context, epoch uint64) results.Hosts {
-	return func(yield func(*pb.HostRecord, error) bool) {
-		for token, more := "", true; more; more = token != "" {
-			request := &pb.ListHostsRequest{Epoch: epoch, PageSize: MaxPageSize, PageToken: token}
-			page, err := guarded(ctx, s, api.RecordServiceListHostsProcedure, s.config.Record.ListHosts, request)
-			if err == nil {
-				err = Spend(ctx, time.Duration(len(page.GetHosts()))*hostWork)
-			}
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, host := range page.GetHosts() {
-				if !yield(host, nil) {
-					return
-				}
-			}
-			token = page.GetNextPageToken()
+	return paging.Items((*pb.ListHostsResponse).GetHosts, func(token string) (*pb.ListHostsResponse, error) {
+		request := &pb.ListHostsRequest{Epoch: epoch, PageSize: MaxPageSize, PageToken: token}
+		page, err := guarded(ctx, s, api.RecordServiceListHostsProcedure, s.config.Record.ListHosts, request)
+		if err != nil {
+			return nil, err
 		}
-	}
+		return page, Spend(ctx, time.Duration(len(page.GetHosts()))*hostWork)
+	})
 }
 
 // needSettled refuses an epoch that is not settled, once a quorum has confirmed that.

@@ -6,6 +6,9 @@ import (
 	"crypto/tls"
 	"fmt"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 // Pauses between attempts to connect.
@@ -21,23 +24,20 @@ const warnEvery = time.Minute
 func (t *Transport) runLane(m *member, q *queue) {
 	log := t.config.Logger.With("peer", m.id, "lane", q.kind.protocol)
 	var warned time.Time
-	for retry := firstRetry; ; retry = min(2*retry, lastRetry) {
+	for pauses := retry.Doubling(firstRetry, lastRetry); m.ctx.Err() == nil; {
 		conn, err := t.connect(m, q.kind)
 		if err == nil {
 			if q.setDown(false) {
 				log.Info("peer reached")
 			}
-			retry, err = firstRetry, stream(m.ctx, conn, q)
+			pauses.Reset()
+			err = stream(m.ctx, conn, q)
 		}
 		if m.ctx.Err() == nil && (q.setDown(true) || time.Since(warned) > warnEvery) {
 			log.Warn("peer unreachable", "error", err)
 			warned = time.Now()
 		}
-		select {
-		case <-m.ctx.Done():
-			return
-		case <-time.After(retry):
-		}
+		wake.Sleep(m.ctx, pauses.NextBackOff(), nil)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -104,7 +105,7 @@ func (s *Service) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Ge
 		changes = &s.Latest.OnCall
 	}
 	end := time.Now().Add(serve.WaitOf(r.GetWaitMs()))
-	for gap := firstRecheck; ; gap = min(2*gap, lastRecheck) {
+	for gaps := retry.Doubling(firstRecheck, lastRecheck); ; {
 		changed, lookedAt := changes.Wait(), time.Now()
 		answer, err := s.briefs(ctx, r)
 		if err != nil || len(answer.GetBriefs()) > 0 || len(answer.GetDone()) == claims || !lookedAt.Before(end) {
@@ -113,7 +114,7 @@ func (s *Service) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Ge
 		if _, err := s.Health.Await(ctx, changed, time.After(time.Until(end))); err != nil {
 			return nil, err
 		}
-		if _, err := s.Health.Await(ctx, nil, time.After(min(time.Until(lookedAt.Add(gap)), time.Until(end)))); err != nil {
+		if _, err := s.Health.Await(ctx, nil, time.After(min(time.Until(lookedAt.Add(gaps.NextBackOff())), time.Until(end)))); err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/record/explain"
+	"kestrelgrid.example/assay/internal/support/paging"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -105,29 +106,28 @@ func (r *record) retake(t *censusTaker, e *pb.Epoch) {
 func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 	c := &census{claimants: make([]*member, e.GetSeal().GetClaims()), takenAt: time.Now(), final: isSettled(e)}
 	votes := make([][]byte, len(c.claimants))
-	for token, more := "", true; more; more = token != "" {
-		page, err := call(ctx, r, r.client.ListHosts, &pb.ListHostsRequest{Epoch: e.GetNumber(), PageSize: censusPage, PageToken: token})
+	get := func(token string) (*pb.ListHostsResponse, error) {
+		return call(ctx, r, r.client.ListHosts, &pb.ListHostsRequest{Epoch: e.GetNumber(), PageSize: censusPage, PageToken: token})
+	}
+	for h, err := range paging.Items((*pb.ListHostsResponse).GetHosts, get) {
 		if err != nil {
 			return nil, err
 		}
-		for _, h := range page.GetHosts() {
-			claim := h.GetClaim()
-			m := member{
-				Key: h.GetKey(), Name: h.GetName(), Weight: h.GetSeat().GetWeight(),
-				Score: claim.GetScore(), claim: claim.GetIndex(), Offence: h.GetPayout().GetOffence(),
-			}
-			c.members = append(c.members, m)
-			if claim == nil {
-				continue
-			}
-			if int(m.claim) >= len(votes) {
-				return nil, notAsSealed(e)
-			}
-			if explain.Sat(claim) {
-				votes[m.claim] = claim.GetFirstVotes()
-			}
+		claim := h.GetClaim()
+		m := member{
+			Key: h.GetKey(), Name: h.GetName(), Weight: h.GetSeat().GetWeight(),
+			Score: claim.GetScore(), claim: claim.GetIndex(), Offence: h.GetPayout().GetOffence(),
 		}
-		token = page.GetNextPageToken()
+		c.members = append(c.members, m)
+		if claim == nil {
+			continue
+		}
+		if int(m.claim) >= len(votes) {
+			return nil, notAsSealed(e)
+		}
+		if explain.Sat(claim) {
+			votes[m.claim] = claim.GetFirstVotes()
+		}
 	}
 	if err := c.countSlots(e, votes); err != nil {
 		return nil, err

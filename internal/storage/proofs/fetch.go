@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/retry"
 )
 
 const (
@@ -59,7 +61,7 @@ type wanted struct {
 
 	retry, unfound []Digest
 	retryAt        time.Duration
-	retryPause     time.Duration
+	pauses         retry.Pauses
 }
 
 func (w *wanted) progress() Progress {
@@ -106,7 +108,7 @@ func (f *fetcher) update(epoch uint64, change func(*wanted)) {
 	at := slices.IndexFunc(f.epochs, func(w *wanted) bool { return w.epoch == epoch })
 	if at < 0 {
 		at = len(f.epochs)
-		f.epochs = append(f.epochs, &wanted{epoch: epoch})
+		f.epochs = append(f.epochs, &wanted{epoch: epoch, pauses: retry.Doubling(firstRetry, lastRetry)})
 	}
 	change(f.epochs[at])
 }
@@ -157,7 +159,6 @@ func (f *fetcher) step(now time.Duration, keepers Keepers) {
 func (f *fetcher) start(w *wanted, now time.Duration, keepers Keepers) {
 	if len(w.unfound) > 0 && len(w.retry) == 0 && now >= w.retryAt {
 		w.retry, w.unfound = w.unfound, nil
-		w.retryPause = min(2*w.retryPause, lastRetry-firstRetry) + firstRetry
 	}
 	for range maxStarts {
 		if len(f.fetches) == maxFetches || now < min(f.busyUntil, f.notAgain) {
@@ -201,7 +202,7 @@ func (f *fetcher) askNext(x *fetch, now time.Duration, keepers Keepers) bool {
 	}
 	*x.counter -= x.counted
 	if len(w.unfound) == 0 {
-		w.retryAt = now + max(w.retryPause, firstRetry)
+		w.retryAt = now + w.pauses.NextBackOff()
 	}
 	w.unfound = append(w.unfound, x.digests...)
 	return false

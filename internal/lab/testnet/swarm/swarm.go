@@ -117,7 +117,7 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 				return err
 			}
 		}
-		player := s.cast(member, connections)
+		player := s.newPlayer(member, connections)
 		script := s.director.Script(player)
 		config := host.Config{
 			Network: s.record.network, Key: player.Signer.Key, API: script.API, Pool: s.pool, Seals: s.seals,
@@ -154,7 +154,7 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 	}
 	players := make([]behaviour.Player, len(members))
 	for i, member := range members {
-		players[i] = s.cast(member, connections)
+		players[i] = s.newPlayer(member, connections)
 	}
 	crowd, err := behaviour.NewCrowd(connections, players)
 	if err != nil {
@@ -164,8 +164,8 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 	return nil
 }
 
-// cast gives a host its key and its line, and enters it in the history.
-func (s *swarm) cast(member scenario.Host, connections *client.Client) behaviour.Player {
+// newPlayer gives a host its key and its client, and enters it in the history.
+func (s *swarm) newPlayer(member scenario.Host, connections *client.Client) behaviour.Player {
 	signer := protocol.Signer{Network: s.record.network, Key: member.Key()}
 	role := &history.Role{Key: signer.Public(), Name: member.Name}
 	if member.Weight > 0 {
@@ -176,10 +176,10 @@ func (s *swarm) cast(member scenario.Host, connections *client.Client) behaviour
 	}
 	s.record.Write(&history.Event{Host: uint32(member.Index), Kind: &history.Event_Role{Role: role}})
 	options := client.Options{Spread: role.GetKey()}
-	if member.Index < tappedHosts {
-		options.Observe = (&tap{record: s.record.Writer, host: uint32(member.Index)}).observe
+	if member.Index < loggedHosts {
+		options.Observe = (&answerLog{record: s.record.Writer, host: uint32(member.Index)}).observe
 	}
-	recorded := &line{Client: connections.Share(options), record: s.record, host: uint32(member.Index)}
+	recorded := &recordedClient{Client: connections.Share(options), record: s.record, host: uint32(member.Index)}
 	return behaviour.Player{Host: member, Signer: signer, Line: recorded}
 }
 

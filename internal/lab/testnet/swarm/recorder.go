@@ -16,7 +16,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// recorder is what the lines of one swarm share.
+// recorder is what the hosts of one swarm share.
 type recorder struct {
 	*history.Writer
 	network []byte
@@ -53,8 +53,8 @@ func (r *recorder) close() error {
 	return r.Close()
 }
 
-// line is one host's client, which records the host's posts and their answers.
-type line struct {
+// recordedClient is one host's client, which records the host's posts and their answers.
+type recordedClient struct {
 	*client.Client
 	record *recorder
 	host   uint32
@@ -63,78 +63,78 @@ type line struct {
 	opened atomic.Uint64
 }
 
-func (l *line) event(epoch uint64) *history.Event {
-	return &history.Event{AtUs: l.record.Now(), Epoch: epoch, Host: l.host}
+func (c *recordedClient) event(epoch uint64) *history.Event {
+	return &history.Event{AtUs: c.record.Now(), Epoch: epoch, Host: c.host}
 }
 
-func (l *line) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	response, err := l.Client.Watch(ctx, r)
-	l.record.bursts.Expect(response.GetEpoch().GetSealAt(), response.GetNow())
+func (c *recordedClient) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	response, err := c.Client.Watch(ctx, r)
+	c.record.bursts.Expect(response.GetEpoch().GetSealAt(), response.GetNow())
 	if seal := response.GetEpoch().GetSeal(); seal != nil {
 		seated := &history.Seated{SealId: seal.GetId(), Seat: response.GetStanding().GetSeat()}
-		if !proto.Equal(l.seated.Swap(seated), seated) {
-			e := l.event(response.GetEpoch().GetNumber())
+		if !proto.Equal(c.seated.Swap(seated), seated) {
+			e := c.event(response.GetEpoch().GetNumber())
 			e.Kind = &history.Event_Seated{Seated: seated}
-			l.record.Write(e)
+			c.record.Write(e)
 		}
 	}
 	return response, err
 }
 
-func (l *line) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+func (c *recordedClient) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
 	claim := r.GetClaim()
-	e := l.event(claim.GetEpoch())
+	e := c.event(claim.GetEpoch())
 	e.Kind = &history.Event_Claimed{Claimed: &history.Claimed{Score: claim.GetScore(), Challenge: history.ShortChallenge(claim.GetChallenge())}}
-	response, err := l.Client.PostClaim(ctx, r)
-	l.record.Finish(e, err)
+	response, err := c.Client.PostClaim(ctx, r)
+	c.record.Finish(e, err)
 	return response, err
 }
 
-func (l *line) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
+func (c *recordedClient) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
 	opening := r.GetOpening()
-	if l.opened.Load() != opening.GetEpoch() {
-		e := l.event(opening.GetEpoch())
+	if c.opened.Load() != opening.GetEpoch() {
+		e := c.event(opening.GetEpoch())
 		e.Kind = &history.Event_Outputs{Outputs: &history.Outputs{Root: opening.GetRoot(), Outputs: opening.GetOutputs()}}
-		l.record.Write(e)
-		l.opened.Store(opening.GetEpoch())
+		c.record.Write(e)
+		c.opened.Store(opening.GetEpoch())
 	}
-	e := l.event(opening.GetEpoch())
+	e := c.event(opening.GetEpoch())
 	e.Kind = &history.Event_Opened{Opened: new(history.Opened)}
-	response, err := l.Client.PostOpening(ctx, r)
-	l.record.Finish(e, err)
+	response, err := c.Client.PostOpening(ctx, r)
+	c.record.Finish(e, err)
 	return response, err
 }
 
-func (l *line) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
-	e := l.event(r.GetGoodbye().GetEpoch())
+func (c *recordedClient) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
+	e := c.event(r.GetGoodbye().GetEpoch())
 	e.Kind = &history.Event_Goodbye{Goodbye: new(history.Goodbye)}
-	response, err := l.Client.PostGoodbye(ctx, r)
-	l.record.Finish(e, err)
+	response, err := c.Client.PostGoodbye(ctx, r)
+	c.record.Finish(e, err)
 	return response, err
 }
 
-func (l *line) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
-	return l.PostFlawed(ctx, r.GetBallot(), history.Flaw_FLAW_UNSPECIFIED)
+func (c *recordedClient) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
+	return c.PostFlawed(ctx, r.GetBallot(), history.Flaw_FLAW_UNSPECIFIED)
 }
 
 // PostFlawed writes the ballot down before it leaves, so that no vote can be
 // on the record and missing from the history.
-func (l *line) PostFlawed(ctx context.Context, b *pb.Ballot, flaw history.Flaw) (*pb.PostBallotResponse, error) {
-	id := l.record.NextBallot()
-	sent := &history.Event{Epoch: b.GetEpoch(), Host: l.host, Kind: &history.Event_Sent{Sent: &history.Sent{
-		Id: id, Hash: binary.BigEndian.Uint64(protocol.BallotHash(l.record.network, b)),
+func (c *recordedClient) PostFlawed(ctx context.Context, b *pb.Ballot, flaw history.Flaw) (*pb.PostBallotResponse, error) {
+	id := c.record.NextBallot()
+	sent := &history.Event{Epoch: b.GetEpoch(), Host: c.host, Kind: &history.Event_Sent{Sent: &history.Sent{
+		Id: id, Hash: binary.BigEndian.Uint64(protocol.BallotHash(c.record.network, b)),
 		Round: b.GetRound(), Votes: b.GetVotes(), Flaw: flaw,
 	}}}
-	l.record.Write(sent, l.record.effort(b.GetEpoch()))
+	c.record.Write(sent, c.record.effort(b.GetEpoch()))
 
-	e := l.event(b.GetEpoch())
-	response, err := l.Client.PostBallot(ctx, &pb.PostBallotRequest{Ballot: b})
+	e := c.event(b.GetEpoch())
+	response, err := c.Client.PostBallot(ctx, &pb.PostBallotRequest{Ballot: b})
 	receipt := response.GetReceipt()
 	fates := make([]byte, len(receipt.GetFates()))
 	for i, fate := range receipt.GetFates() {
 		fates[i] = byte(fate)
 	}
 	e.Kind = &history.Event_Answer{Answer: &history.Answer{Id: id, Index: receipt.GetIndex(), Stamp: receipt.GetStamp(), Fates: fates}}
-	l.record.Finish(e, err)
+	c.record.Finish(e, err)
 	return response, err
 }

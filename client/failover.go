@@ -3,11 +3,9 @@ package client
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-
+	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -25,23 +23,13 @@ const (
 // Pause waits for half to all of d, so that clients which failed together do not return
 // together. If refusal asks for longer, it waits for that time and up to half as long again.
 func Pause(ctx context.Context, d time.Duration, refusal error) error {
-	asked := retryAfter(refusal)
-	sleep(ctx, max(jitter(d), asked+rand.N(asked/2+1)))
-	return ctx.Err()
-}
-
-// jitter returns half to all of d.
-func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2+1) }
-
-func retryAfter(err error) time.Duration {
-	refusal, _ := errors.AsType[*pb.Refusal](err)
-	return time.Duration(min(max(refusal.GetRetryAfterMs(), 0), attemptLimit.Milliseconds())) * time.Millisecond
+	return retry.Wait(ctx, d, refusal)
 }
 
 // failures is what a call remembers from its first failure on.
 type failures struct {
 	giveUpAt time.Time
-	pauses   backoff.ExponentialBackOff
+	pauses   retry.Pauses
 	// unpaused counts the tries since the last pause.
 	unpaused int
 	// leaveAt is when an overloaded endpoint is left, and overloadMoves how many the call has left.
@@ -52,7 +40,7 @@ type failures struct {
 func newFailures(patience time.Duration) *failures {
 	return &failures{
 		giveUpAt: time.Now().Add(patience), leaveAt: time.Now().Add(overloadLimit),
-		pauses: backoff.ExponentialBackOff{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: pauseGrowth},
+		pauses: retry.Pauses{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: pauseGrowth},
 	}
 }
 

@@ -10,9 +10,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -22,16 +22,16 @@ const (
 	batchBytes = 512 << 10
 	// Up to fullWindows relays have whole windows. More share as much, so that keepers' queues stay short, down to one part in leastWindowParts.
 	fullWindows, leastWindowParts = 16, 8
-	// While keepers are slow, a lane's gap grows to one part in gapParts of the time that its last batch took, up to longestGap.
+	// While keepers are slow, a batcher's gap grows to one part in gapParts of the time that its last batch took, up to longestGap.
 	// Its questions would only wait at the keepers, for whom each batch is a call and a signature.
 	gapParts, longestGap = 4, 100 * time.Millisecond
 	// overloadPause is how long questions that a keeper had no room for keep their places, so that no others follow them.
 	overloadPause = time.Second
 )
 
-// laneLimits bounds the lanes of each kind. docs/relays.md states these values.
-var laneLimits = [...]struct {
-	// window is the most questions that a lane has at the keepers. So it sends no faster than they finish.
+// batcherLimits bounds the batchers of each kind. docs/relays.md states these values.
+var batcherLimits = [...]struct {
+	// window is the most questions that a batcher has at the keepers. So it sends no faster than they finish.
 	window int
 	// gap is the least time between two batches that are not full. A question in quiet times waits for nothing.
 	gap time.Duration
@@ -43,34 +43,34 @@ var laneLimits = [...]struct {
 	envelope.LookUp:  {window: 64, gap: time.Millisecond},
 }
 
-// lanes has two lanes for each kind. Known hosts' connections have their own, so that no flood can fill their window.
-type lanes [len(laneLimits)]struct{ known, strangers *lane }
+// batchers has two batchers for each kind. Known hosts' connections have their own, so that no flood can fill their window.
+type batchers [len(batcherLimits)]struct{ known, strangers *batcher }
 
-// newLanes returns lanes whose batches go to the keeper that choose returns.
-func (r *Relay) newLanes(choose func() *uplink) *lanes {
-	all := new(lanes)
+// newBatchers returns batchers whose batches go to the keeper that choose returns.
+func (r *Relay) newBatchers(choose func() *uplink) *batchers {
+	all := new(batchers)
 	relays := min(max(len(r.config.Network.GetRelays().GetRelays()), fullWindows), fullWindows*leastWindowParts)
-	for kind, limits := range laneLimits {
+	for kind, limits := range batcherLimits {
 		window := max(limits.window*fullWindows/relays, 1)
-		newLane := func(known bool) *lane {
-			return &lane{relay: r, kind: envelope.Kind(kind), known: known, choose: choose, window: admit.NewGate(window)}
+		newBatcher := func(known bool) *batcher {
+			return &batcher{relay: r, kind: envelope.Kind(kind), known: known, choose: choose, window: admit.NewGate(window)}
 		}
-		all[kind].known, all[kind].strangers = newLane(true), newLane(false)
+		all[kind].known, all[kind].strangers = newBatcher(true), newBatcher(false)
 	}
 	return all
 }
 
-// of returns the lane for a call.
-func (l *lanes) of(ctx context.Context, kind envelope.Kind) *lane {
+// of returns the batcher for a call.
+func (b *batchers) of(ctx context.Context, kind envelope.Kind) *batcher {
 	if serve.IsKnown(ctx) {
-		return l[kind].known
+		return b[kind].known
 	}
-	return l[kind].strangers
+	return b[kind].strangers
 }
 
-// lane gathers questions into batches. Those that wait for its window take turns by address and
+// batcher gathers questions into batches. Those that wait for its window take turns by address and
 // connection. Nothing bounds them but the server's memory, which refuses a call before it is uploaded.
-type lane struct {
+type batcher struct {
 	relay  *Relay
 	kind   envelope.Kind
 	known  bool
@@ -78,15 +78,15 @@ type lane struct {
 	window *admit.Gate
 
 	mu     sync.Mutex
-	next   []ticket
+	next   []queued
 	bytes  int
 	sentAt time.Time
 	// took is how long the last batch to finish took.
 	took time.Duration
 }
 
-// ticket is one question in a batch, and where its outcome goes.
-type ticket struct {
+// queued is one question in a batch, and where its outcome goes.
+type queued struct {
 	question *pb.Question
 	done     chan outcome
 }
@@ -99,12 +99,12 @@ type outcome struct {
 }
 
 // pass sends a question to a keeper once.
-func (l *lane) pass(ctx context.Context, question *pb.Question) outcome {
-	if err := l.window.Enter(ctx, serve.SourceOf(ctx)); err != nil {
+func (b *batcher) pass(ctx context.Context, question *pb.Question) outcome {
+	if err := b.window.Enter(ctx, serve.SourceOf(ctx)); err != nil {
 		return outcome{err: err}
 	}
-	t := ticket{question: question, done: make(chan outcome, 1)}
-	l.add(t)
+	t := queued{question: question, done: make(chan outcome, 1)}
+	b.add(t)
 	select {
 	case result := <-t.done:
 		return result
@@ -113,35 +113,35 @@ func (l *lane) pass(ctx context.Context, question *pb.Question) outcome {
 	}
 }
 
-func (l *lane) add(t ticket) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.next = append(l.next, t)
-	l.bytes += len(t.question.GetRequest())
+func (b *batcher) add(t queued) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.next = append(b.next, t)
+	b.bytes += len(t.question.GetRequest())
 	switch {
-	case len(l.next) == envelope.MaxBatch || l.bytes >= batchBytes:
-		go l.send(l.takeLocked())
-	case len(l.next) == 1:
-		gap := max(laneLimits[l.kind].gap, min(l.took/gapParts, longestGap))
-		time.AfterFunc(gap-time.Since(l.sentAt), func() { l.send(l.take()) })
+	case len(b.next) == envelope.MaxBatch || b.bytes >= batchBytes:
+		go b.send(b.takeLocked())
+	case len(b.next) == 1:
+		gap := max(batcherLimits[b.kind].gap, min(b.took/gapParts, longestGap))
+		time.AfterFunc(gap-time.Since(b.sentAt), func() { b.send(b.take()) })
 	}
 }
 
-func (l *lane) noteTime(took time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.took = took
+func (b *batcher) noteTime(took time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.took = took
 }
 
-func (l *lane) take() []ticket {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.takeLocked()
+func (b *batcher) take() []queued {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.takeLocked()
 }
 
-func (l *lane) takeLocked() []ticket {
-	batch := l.next
-	l.next, l.bytes, l.sentAt = nil, 0, time.Now()
+func (b *batcher) takeLocked() []queued {
+	batch := b.next
+	b.next, b.bytes, b.sentAt = nil, 0, time.Now()
 	return batch
 }
 
@@ -150,51 +150,51 @@ var (
 	errStrayItem  = errors.New("the keeper's answers do not fit the batch")
 )
 
-// send gives every ticket of a batch its outcome. A ticket holds its place in the window until then, even if its client has left.
-func (l *lane) send(batch []ticket) {
+// send gives every question of a batch its outcome. A question holds its place in the window until then, even if its client has left.
+func (b *batcher) send(batch []queued) {
 	if len(batch) == 0 {
 		return
 	}
-	u := l.choose()
+	u := b.choose()
 	u.underWay.Add(int64(len(batch)))
 	finish := func(i uint32, result outcome) {
 		if batch[i].done == nil {
 			return
 		}
 		u.underWay.Add(-1)
-		l.window.Leave()
+		b.window.Leave()
 		batch[i].done <- result
 		batch[i].done = nil
 	}
 	request := &pb.ForwardRequest{
-		Token: l.relay.identity.Token, Revision: l.relay.state.Load().epoch.GetRevision(), Questions: make([]*pb.Question, len(batch)),
+		Token: b.relay.identity.Token, Revision: b.relay.state.Load().epoch.GetRevision(), Questions: make([]*pb.Question, len(batch)),
 	}
 	for i, t := range batch {
 		request.Questions[i] = t.question
 	}
 	start := time.Now()
-	err := l.forward(u, request, finish)
-	l.noteTime(time.Since(start))
+	err := b.forward(u, request, finish)
+	b.noteTime(time.Since(start))
 	if err != nil && !connect.IsWireError(err) && !errors.Is(err, errOvertaken) {
 		u.note(unreachable)
 	}
-	l.relay.metrics.noteBatch(l.kind, len(batch), err)
+	b.relay.metrics.noteBatch(b.kind, len(batch), err)
 	if connect.CodeOf(err) == connect.CodeResourceExhausted {
-		_ = client.Pause(*u.calls.Load(), overloadPause, nil) // it ends early if the keeper is lost
+		_ = retry.Wait(*u.calls.Load(), overloadPause, nil) // it ends early if the keeper is lost
 	}
 	for i := range batch {
 		finish(uint32(i), outcome{err: cmp.Or(err, errUnanswered)})
 	}
 }
 
-func (l *lane) forward(u *uplink, request *pb.ForwardRequest, finish func(uint32, outcome)) error {
+func (b *batcher) forward(u *uplink, request *pb.ForwardRequest, finish func(uint32, outcome)) error {
 	// These waited for the window while their keeper was found slow.
-	if l.kind == envelope.Opening && l.relay.passedOver(u) {
+	if b.kind == envelope.Opening && b.relay.passedOver(u) {
 		return errOvertaken
 	}
-	ctx, answered, end := l.compare(u)
+	ctx, answered, end := b.compare(u)
 	defer end(nil)
-	err := l.exchange(ctx, u, request, func(i uint32, result outcome) {
+	err := b.exchange(ctx, u, request, func(i uint32, result outcome) {
 		answered()
 		finish(i, result)
 	})
@@ -204,9 +204,9 @@ func (l *lane) forward(u *uplink, request *pb.ForwardRequest, finish func(uint32
 	return err
 }
 
-func (l *lane) exchange(ctx context.Context, u *uplink, request *pb.ForwardRequest, finish func(uint32, outcome)) error {
+func (b *batcher) exchange(ctx context.Context, u *uplink, request *pb.ForwardRequest, finish func(uint32, outcome)) error {
 	service := u.quick
-	if l.kind == envelope.Opening || l.kind == envelope.Order {
+	if b.kind == envelope.Opening || b.kind == envelope.Order {
 		service = u.bulk
 	}
 	stream, err := service.Forward(ctx, request)
@@ -224,7 +224,7 @@ func (l *lane) exchange(ctx context.Context, u *uplink, request *pb.ForwardReque
 			return errStrayItem
 		}
 		// Only answers tell a relay the record's time.
-		l.relay.bursts.Expect(l.relay.state.Load().epoch.GetSealAt(), stream.Msg().GetAttestation().GetNow())
+		b.relay.bursts.Expect(b.relay.state.Load().epoch.GetSealAt(), stream.Msg().GetAttestation().GetNow())
 		tree := envelope.NewTree(request.GetQuestions(), items)
 		for position, item := range items {
 			reply := &pb.AskResponse{

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"runtime"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/retry"
 )
 
 const (
@@ -20,12 +22,12 @@ const (
 	fasterFactor = 3
 )
 
-// contest tells a silent endpoint from a slow one by comparison. It examines e, then probes ever more
+// leaveIfSilent tells a silent endpoint from a slow one by comparison. It examines e, then probes ever more
 // rivals, and moves to a rival that answers while e has still sent nothing. It then returns errSilent.
 //
 // No timeout could do this. If all keepers are overloaded, or this process is short of
 // cores, a rival needs a handshake as well as an answer, and so e comes first.
-func (r *route) contest(ctx context.Context, e *endpoint) error {
+func (r *route) leaveIfSilent(ctx context.Context, e *endpoint) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	start, rivals := time.Now(), r.others(e)
@@ -68,7 +70,7 @@ func (r *route) contest(ctx context.Context, e *endpoint) error {
 		if asked < len(rivals) {
 			rivals[asked].use()
 			defer rivals[asked].release()
-			go rivals[asked].challenge(ctx, answered, down)
+			go rivals[asked].probeUntilAnswered(ctx, answered, down)
 			asked++
 		}
 	}
@@ -146,8 +148,8 @@ func (r *route) noteSlowAnswer(took time.Duration) {
 	}
 }
 
-// challenge probes an endpoint until it answers. It tells of the answer, and of the first failure.
-func (e *endpoint) challenge(ctx context.Context, answered chan<- *endpoint, down chan<- struct{}) {
+// probeUntilAnswered probes an endpoint until it answers. It tells of the answer, and of the first failure.
+func (e *endpoint) probeUntilAnswered(ctx context.Context, answered chan<- *endpoint, down chan<- struct{}) {
 	for first := true; ctx.Err() == nil; first = false {
 		_, err := e.probe(ctx)
 		if err == nil {
@@ -157,7 +159,7 @@ func (e *endpoint) challenge(ctx context.Context, answered chan<- *endpoint, dow
 		if first {
 			down <- struct{}{}
 		}
-		sleep(ctx, jitter(redialEvery))
+		sleep(ctx, retry.Jitter(redialEvery))
 	}
 }
 
