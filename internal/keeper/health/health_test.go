@@ -1,56 +1,21 @@
 package health_test
 
 import (
-	"context"
 	"errors"
-	"log/slog"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
-	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/health"
-	"kestrelgrid.example/assay/internal/keeper/latest"
+	"kestrelgrid.example/assay/internal/keeper/health/healthtest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// keeper is a replica and a core whose status the test sets.
-type keeper struct {
-	*ledgertest.Net
-	status atomic.Pointer[replica.Status]
-}
+var all = healthtest.All
 
-func (k *keeper) Status() replica.Status       { return *k.status.Load() }
-func (*keeper) Now() int64                     { return time.Now().UnixMilli() }
-func (*keeper) LeaderChanged() <-chan struct{} { return nil }
-func (*keeper) Barrier(context.Context) error  { return nil }
-func (*keeper) Broken() bool                   { return false }
-func (*keeper) Position() core.Position        { return core.Position{} }
-
-var all = []uint64{1, 2, 3}
-
-// watch runs a test in virtual time, on a keeper that is in service. Set gives it a status for some time.
-func watch(t *testing.T, test func(t *testing.T, m *health.Monitor, set func(replica.Status, time.Duration))) {
-	k := &keeper{Net: ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}})}
-	synctest.Test(t, func(t *testing.T) {
-		set := func(status replica.Status, lasts time.Duration) {
-			status.Members = all
-			k.status.Store(&status)
-			time.Sleep(lasts)
-		}
-		set(replica.Status{Leader: 2, Live: all}, 0)
-		m := health.New(k, k, latest.New(1, k), slog.New(slog.DiscardHandler))
-		go func() { _ = m.WatchLeader(t.Context(), func() {}) }()
-		go func() { _ = m.WatchLag(t.Context()) }()
-		synctest.Wait()
-		if err := m.Check(); err != nil {
-			t.Fatalf("a keeper with a leader is not ready: %v", err)
-		}
-		test(t, m, set)
-	})
+func watch(t *testing.T, test func(*testing.T, *healthtest.Keeper)) {
+	healthtest.Run(t, ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}}), test)
 }
 
 func TestClientsWaitOutOnlyAnElectionThatIsShortAndCanSucceed(t *testing.T) {
@@ -64,13 +29,13 @@ func TestClientsWaitOutOnlyAnElectionThatIsShortAndCanSucceed(t *testing.T) {
 		"no majority":      {all[:1], 300 * time.Millisecond, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			watch(t, func(t *testing.T, m *health.Monitor, set func(replica.Status, time.Duration)) {
-				set(replica.Status{Live: c.live}, c.lasts)
-				if _, err := m.ViewInService(); (err == nil) != c.serves || m.Check() == nil {
-					t.Errorf("with no leader, a host is told %v, and /readyz %v", err, m.Check())
+			watch(t, func(t *testing.T, k *healthtest.Keeper) {
+				k.Set(replica.Status{Live: c.live}, c.lasts)
+				if _, err := k.Health.ViewInService(); (err == nil) != c.serves || k.Health.Check() == nil {
+					t.Errorf("with no leader, a host is told %v, and /readyz %v", err, k.Health.Check())
 				}
-				set(replica.Status{Leader: 3, Live: all}, time.Second)
-				if err := m.Check(); err != nil {
+				k.Set(replica.Status{Leader: 3, Live: all}, time.Second)
+				if err := k.Health.Check(); err != nil {
 					t.Errorf("with a new leader: %v", err)
 				}
 			})
@@ -79,11 +44,11 @@ func TestClientsWaitOutOnlyAnElectionThatIsShortAndCanSucceed(t *testing.T) {
 }
 
 func TestClientsAreToldToWaitLongerAsAnOutageLasts(t *testing.T) {
-	watch(t, func(t *testing.T, m *health.Monitor, set func(replica.Status, time.Duration)) {
+	watch(t, func(t *testing.T, k *healthtest.Keeper) {
 		var waits []int64
 		for _, lasts := range []time.Duration{300 * time.Millisecond, time.Second, time.Hour} {
-			set(replica.Status{}, lasts)
-			refusal, _ := errors.AsType[*pb.Refusal](m.Unavailable())
+			k.Set(replica.Status{}, lasts)
+			refusal, _ := errors.AsType[*pb.Refusal](k.Health.Unavailable())
 			waits = append(waits, refusal.GetRetryAfterMs())
 		}
 		if waits[0] <= 0 || waits[1] <= waits[0] || waits[2] != 1000 {
@@ -93,11 +58,11 @@ func TestClientsAreToldToWaitLongerAsAnOutageLasts(t *testing.T) {
 }
 
 func TestAReadOfAHungDiskIsRefusedOnceTheKeeperLags(t *testing.T) {
-	watch(t, func(t *testing.T, m *health.Monitor, set func(replica.Status, time.Duration)) {
-		set(replica.Status{Leader: 2, Live: all, Lagging: true}, 0)
-		_, err := health.UnlessLagging(m, func() (struct{}, error) { return <-t.Context().Done(), nil })
-		if pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || m.Check() == nil {
-			t.Errorf("the read gives %v, and /readyz %v", err, m.Check())
+	watch(t, func(t *testing.T, k *healthtest.Keeper) {
+		k.Set(replica.Status{Leader: 2, Live: all, Lagging: true}, 0)
+		_, err := health.UnlessLagging(k.Health, func() (struct{}, error) { return <-t.Context().Done(), nil })
+		if pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || k.Health.Check() == nil {
+			t.Errorf("the read gives %v, and /readyz %v", err, k.Health.Check())
 		}
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
-	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -40,13 +39,19 @@ var (
 	errQueueFull = serve.Overloaded(3*time.Second, "this keeper has more posts waiting than it can finish soon")
 )
 
+// Core is the part of a keeper's core that takes posts.
+type Core interface {
+	View() *ledger.View
+	Submit(command ledger.Verified, done func(ledger.Result))
+}
+
 // Config is what an Intake needs.
 type Config struct {
 	ID      uint64
 	Network *pb.Network
 	// Signer signs receipts.
 	Signer protocol.Signer
-	Core   *core.Core
+	Core   Core
 	Latest *latest.Record
 	Health *health.Monitor
 	// Now returns record time.

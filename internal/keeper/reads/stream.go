@@ -12,10 +12,6 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// factsGap is the least time between two messages to a subscriber that is up
-// to date, so that it is woken once for many entries.
-const factsGap = 5 * time.Millisecond
-
 const (
 	factsPerMessage = 512
 	// factsPerAnswer is more than a stream's message holds, since each answer costs a round trip.
@@ -47,11 +43,9 @@ func (s *Service) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, str
 	for {
 		made := s.Latest.OnFact.Wait()
 		if cursor >= s.Latest.State().Facts {
-			gap := time.After(factsGap)
 			if _, err := s.Health.Await(ctx, made, nil); err != nil {
 				return err
 			}
-			<-gap
 			continue
 		}
 		facts, err := s.factsFrom(ctx, cursor)

@@ -1,0 +1,58 @@
+package posts
+
+import (
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/serve/admit"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// instantCore applies each command as it is submitted.
+type instantCore struct {
+	*ledgertest.Net
+	submitted int
+}
+
+func (c *instantCore) Submit(command ledger.Verified, done func(ledger.Result)) {
+	c.submitted++
+	done(c.Log(command.Command())[0])
+}
+
+func TestACopyIsNotLoggedIfItsPostWasAppliedWhileItWasVerified(t *testing.T) {
+	core := &instantCore{Net: ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}})}
+	s, h, before := New(Config{Network: core.Network, Core: core}), core.Hosts[0], core.View()
+	command := h.ClaimCommand(h.Work(256, 256))
+	verified, err := s.verifier.Verify(command)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, second := s.newPost(before, command), s.newPost(before, command)
+	first.preview(before)
+	second.preview(before)
+	s.submit(first, verified, before, func() {})
+	s.submit(second, verified, before, func() {})
+	if core.submitted != 1 || !first.result.Changes || second.result.Changes {
+		t.Errorf("%d were submitted, with the results %+v and %+v", core.submitted, first.result, second.result)
+	}
+}
+
+func TestAPostIsQueuedByItsKindAndByWhoSignsIt(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1, 0}})
+	s, known, newcomer := New(Config{Network: n.Network}), n.Hosts[0], n.Hosts[1]
+	for name, c := range map[string]struct {
+		command *pb.Command
+		want    admit.Class
+	}{
+		"a known host's claim": {known.ClaimCommand(known.Work(256, 0)), admit.Known},
+		"its ballot":           {known.BallotCommand(new(pb.Ballot)), admit.Ballot},
+		"a newcomer's claim":   {newcomer.ClaimCommand(newcomer.Work(256, 0)), admit.Newcomer},
+		"its ballot, in vain":  {newcomer.BallotCommand(new(pb.Ballot)), admit.Newcomer},
+		"an order":             {&pb.Command{Kind: &pb.Command_Order{Order: new(pb.Order)}}, admit.Known},
+	} {
+		if _, class := s.Classify(n.View(), c.command); class != c.want {
+			t.Errorf("%s has class %d, not %d", name, class, c.want)
+		}
+	}
+}
