@@ -21,12 +21,12 @@ func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
 	answer, err := call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (answer *pb.GetModuleResponse, err error) {
 		if e.relay {
 			// On a slow link a module takes longer than any other answer.
-			answer, err = callRelay(ctx, guardOf(ctx), attemptLimit, callForModule.GetModule, r)
+			answer, err = callRelay(ctx, attemptOf(ctx), attemptLimit, callForModule.GetModule, r)
 		} else {
 			answer, err = callForModule.GetModule(ctx, r)
 		}
 		if err == nil && puzzle.ModuleKind(answer.GetModule()) != kind {
-			return nil, guardOf(ctx).distrust(errOtherModule)
+			return nil, attemptOf(ctx).rejectRelay(errOtherModule)
 		}
 		return answer, err
 	})

@@ -10,7 +10,7 @@ import (
 
 // loadPuzzle returns the puzzle of some settings, and tries for its module until ctx ends.
 func (h *Host) loadPuzzle(ctx context.Context, params *pb.Params) (puzzle.Puzzle, error) {
-	for pause := (backoff{}); ctx.Err() == nil; {
+	for pause := newRetrier(); ctx.Err() == nil; {
 		p, err := load.Puzzle(ctx, params, h.config.API.Module)
 		if err == nil {
 			return p, nil
