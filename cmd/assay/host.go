@@ -148,7 +148,7 @@ func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) err
 	h := host.New(host.Config{
 		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, API: m.client,
 		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss,
-		Dir: m.dir, KeepReceipts: true, Pool: m.pool, Log: log,
+		Dir: m.dir, Pool: m.pool, Log: log,
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	if metrics != "" {

@@ -171,7 +171,7 @@ func (r *round) send(d draft) (fates []pb.Fate) {
 		}
 		fates = receipt.GetFates()
 		r.counters.Ballots.Add(1)
-		if r.host.config.KeepReceipts {
+		if r.host.config.Dir != nil {
 			r.host.receipts.keep(r.host.life, receipt)
 		}
 		return nil

@@ -38,11 +38,9 @@ type Config struct {
 	Plan func(epoch uint64) Plan
 	// MaxLoss is the most by which a claim's fee may exceed its reward. Nil is 0.
 	MaxLoss *uint64
-	// Dir keeps the outputs behind the claim, and the word to leave. A host without
-	// one has to compute them again if it restarts before its claim is opened.
+	// Dir keeps the outputs behind the claim, ballots' receipts and the wish to leave. A host
+	// without one has to compute the outputs again if it restarts before its claim is opened.
 	Dir disk.FS
-	// KeepReceipts also keeps the receipts of its ballots in Dir.
-	KeepReceipts bool
 	// Pool bounds the cores in use. The default is one of its own, with all.
 	Pool *Pool
 	// Log defaults to none.

@@ -46,8 +46,6 @@ func (d *hanging) Open(name string) (disk.File, error)   { return d.wait().Open(
 func (d *hanging) List() ([]string, error)               { return d.wait().List() }
 func (d *hanging) Sub(name string) (disk.FS, error)      { return d.wait().Sub(name) }
 
-func keepReceipts(c *Config) { c.KeepReceipts = true }
-
 // The hang outlasts the epoch that it began in, and the host.
 func TestHungDiskCostsNoPayAndDoesNotHoldUpAStop(t *testing.T) {
 	for name, hangsAt := range map[string]func(*pb.Epoch) bool{
@@ -58,7 +56,7 @@ func TestHungDiskCostsNoPayAndDoesNotHoldUpAStop(t *testing.T) {
 				const target = 200_000
 				r, dir := newRecord(t, target), newHanging(t, memdisk.New())
 				dir.hung.Store(hangsAt == nil)
-				h := r.start(0, Plan{Target: target, Work: slowWork}, onDisk(dir), keepReceipts)
+				h := r.start(0, Plan{Target: target, Work: slowWork}, onDisk(dir))
 				if hangsAt != nil {
 					r.until(hangsAt)
 					dir.hung.Store(true)
@@ -172,7 +170,7 @@ func TestHostKeepsAReceiptOfEachBallotDurably(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := newRecord(t, equalWeights(3)...), memdisk.New()
 		r.startFrom(1, honest)
-		h := r.start(0, Plan{Vote: slowVote(2 * shortestHold)}, onDisk(dir), keepReceipts)
+		h := r.start(0, Plan{Vote: slowVote(2 * shortestHold)}, onDisk(dir))
 		r.settle()
 		dir.Crash(nil)
 		kept := keptReceipts(t, dir, r.net.Operator.Network, 1)

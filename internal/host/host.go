@@ -71,9 +71,6 @@ func (h *Host) Run(ctx context.Context) error {
 	if len(c.Network) == 0 || len(c.Key) != ed25519.PrivateKeySize || c.Seals == nil || c.API == nil || c.Plan == nil {
 		return errors.New("a host needs a network, a key, a verifier of seals, an API and a plan")
 	}
-	if c.KeepReceipts && c.Dir == nil {
-		return errors.New("a host needs a folder to keep receipts")
-	}
 	h.life = ctx
 	defer h.stop()
 	if c.Dir != nil {

@@ -28,7 +28,9 @@ type Options struct {
 	// Receipts and Proofs are keepers' signed words, which the exports must bear out.
 	Receipts []*pb.Receipt
 	Proofs   []*pb.Proof
-	// WithoutOpenings has an export whose openings were pruned recounted, which is less than an audit.
+	// WithoutOpenings recounts an export whose openings' proofs have been pruned. It is off because that is
+	// less than an audit: nothing then ties outputs to their claims. Turn it on for epochs that are
+	// older than keepers keep proofs for. journal/archive.md says why they are pruned.
 	WithoutOpenings bool
 }
 
