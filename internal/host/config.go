@@ -45,11 +45,9 @@ type Config struct {
 	// Restake lets claims stake earnings, so that a host which is short of funds grows by itself. It is off because
 	// staked earnings cannot be paid out. Turn it on for a host that is not waiting for pay. See journal/getting-paid.md.
 	Restake bool
-	// Dir keeps the outputs behind the claim, and the word to leave. A host without
-	// one has to compute them again if it restarts before its claim is opened.
+	// Dir keeps the outputs behind the claim, ballots' receipts and the wish to leave. A host
+	// without one has to compute the outputs again if it restarts before its claim is opened.
 	Dir disk.FS
-	// KeepReceipts also keeps the receipts of its ballots in Dir.
-	KeepReceipts bool
 	// Pool bounds the cores in use. The default is one of its own, with all.
 	Pool *Pool
 	// Runner, if it has a command, computes the units of the host's own claims.
