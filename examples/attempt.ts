@@ -11,7 +11,8 @@ export interface Attempt {
   watcher: Watcher;
   epoch: bigint;
   challenge: Uint8Array;
-  params: Params;
+  /** The settings, and the module that they name if the puzzle is not built in. */
+  params: Params & { module?: Uint8Array };
   /** Aborted once the challenge is no longer the record's. */
   signal: AbortSignal;
 }

@@ -7,7 +7,7 @@ import { stakeOf } from "../verifier/src/claims.js";
 import { saltOf } from "../verifier/src/compact.js";
 import { same } from "../verifier/src/frame.js";
 import { claimHash, openingHash } from "../verifier/src/hashes.js";
-import { jobOf, picksOf, shortOutput, shortRunner, unitOutput } from "../verifier/src/puzzle.js";
+import { hasFailed, jobOf, picksOf, shortOutput, shortRunner, unitOutput } from "../verifier/src/puzzle.js";
 import { ALL_SAMPLES } from "../verifier/src/samples.js";
 import { compactWork, wideWork, type Work } from "../verifier/test/invent/work.js";
 import type { Attempt } from "./attempt.js";
@@ -22,6 +22,7 @@ const LAST_POST_MS = 10_000;
 export class Claimant {
   private readonly job: Uint8Array;
   private readonly outputs: Uint8Array[] = [];
+  private hasFailedUnit = false;
 
   constructor(private readonly attempt: Attempt) {
     this.job = jobOf(attempt.keepers.networkId, attempt.epoch, attempt.challenge, attempt.key.public);
@@ -33,7 +34,7 @@ export class Claimant {
     let posted = Number(watcher.standing.score);
     let postedAt = watcher.now();
     while (watcher.epoch.phase === Phase.WORK) {
-      const goal = Number(this.affordable(maxScore));
+      const goal = Number(this.affordable(this.hasFailedUnit ? BigInt(this.outputs.length) : maxScore));
       const score = Math.min(this.outputs.length, goal);
       const due = score === goal || watcher.now() >= this.nextPostAt(postedAt);
       if (due && score > posted && score >= params.minScore) {
@@ -55,7 +56,8 @@ export class Claimant {
     const { score, root, opened } = watcher.standing;
     if (score === 0n || opened) return;
     // After a restart, the outputs have to be computed again.
-    while (this.outputs.length < score) await this.work(Number(score));
+    while (this.outputs.length < score && !this.hasFailedUnit) await this.work(Number(score));
+    if (this.outputs.length < score) throw new Error("the module fails on a unit of the claim");
 
     const { outputs, proof } = this.tree(Number(score)).open(picksOf(seal.id, key.public, score));
     const opening = create(OpeningSchema, { epoch, sealId: seal.id, host: key.public, score, root, outputs, proof });
@@ -99,7 +101,11 @@ export class Claimant {
     const { params, signal } = this.attempt;
     const end = performance.now() + SLICE_MS;
     while (this.outputs.length < goal && performance.now() < end) {
-      this.outputs.push(unitOutput(params, this.job, this.outputs.length));
+      const output = unitOutput(params, this.job, this.outputs.length);
+      // A claim that has such a unit as a sample cannot be opened, so this host claims only the units before it.
+      this.hasFailedUnit = hasFailed(params, output);
+      if (this.hasFailedUnit) break;
+      this.outputs.push(output);
     }
     await letOthersRun(undefined, { signal });
   }

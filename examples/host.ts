@@ -2,12 +2,13 @@
 import { join } from "node:path";
 import { parseArgs } from "node:util";
 import { create } from "@bufbuild/protobuf";
-import { NodeService } from "../verifier/gen/assay/v1/api_pb.js";
+import { NodeService, RecordService } from "../verifier/gen/assay/v1/api_pb.js";
 import { GoodbyeSchema } from "../verifier/gen/assay/v1/record_pb.js";
 import { reason } from "../verifier/src/errors.js";
 import { readNetwork } from "../verifier/src/export.js";
 import { EMPTY, same } from "../verifier/src/frame.js";
 import { goodbyeHash } from "../verifier/src/hashes.js";
+import { isModuleOf, namesModule } from "../verifier/src/puzzle.js";
 import type { Attempt } from "./attempt.js";
 import { Claimant } from "./claimant.js";
 import { networkOption, parseCount, run } from "./cli.js";
@@ -27,12 +28,15 @@ function begin(attempt: Attempt, { folder, maxScore, lastEpoch }: Settings): voi
   const { watcher, epoch, signal } = attempt;
   const start = (task: () => Promise<void>) =>
     void task().catch((error: unknown) => signal.aborted || console.error(`epoch ${epoch}: ${reason(error)}`));
+  const loaded = fetchModule(attempt);
   start(async () => {
+    await loaded;
     const claimant = new Claimant(attempt);
     if (epoch <= lastEpoch) await claimant.claim(maxScore);
     await claimant.open();
   });
   start(async () => {
+    await loaded;
     const seal = await watcher.seal(signal);
     const { seat } = watcher.standing;
     if (!seat || seal.claims === 0 || watcher.epoch.inheritedVotes) return;
@@ -41,6 +45,14 @@ function begin(attempt: Attempt, { folder, maxScore, lastEpoch }: Settings): voi
     start(() => validator.secondRound());
   });
   if (epoch > lastEpoch) start(() => sayGoodbye(attempt));
+}
+
+/** Adds to an attempt's settings the module that they name, if any. */
+async function fetchModule({ keepers, params, signal }: Attempt): Promise<void> {
+  if (!namesModule(params.puzzle)) return;
+  const { module } = await keepers.call(RecordService.method.getModule, { puzzle: params.puzzle }, { signal });
+  if (!isModuleOf(params.puzzle, module)) throw new Error("the module does not have the hash in its name");
+  params.module = module;
 }
 
 async function sayGoodbye({ keepers, key, epoch, signal }: Attempt): Promise<void> {

@@ -6,6 +6,7 @@ import { demand } from "./errors.js";
 import { MAX_INT64, hex, least, same } from "./frame.js";
 import { chainFact, checkpointHash, networkId } from "./hashes.js";
 import { checkParams } from "./limits.js";
+import { isModuleOf, type Puzzle } from "./puzzle.js";
 import { Timetable } from "./timetable.js";
 
 const KNOWN_EPOCHS = 4n;
@@ -47,6 +48,9 @@ export class Books {
   rules: number;
   params: pb.Params;
   nextParams: pb.Params;
+  /** The modules that those two name. Each is empty if its puzzle is built in. */
+  module: Uint8Array;
+  nextModule: Uint8Array;
   origin: pb.TableOrigin;
   roster: pb.Roster;
   holdEpoch: bigint;
@@ -61,6 +65,7 @@ export class Books {
     const { params, roster, totals, accounts, orders, tableOrigin } = clone(pb.CheckpointSchema, start);
     demand(params, "it has no params");
     checkParams(start.version, params);
+    demand(isModuleOf(params.puzzle, start.module), "it does not have the module that its params name");
     const usesVersion2 = start.dueAt !== 0n || tableOrigin || accounts.some((account) => account.unpaid > 0n);
     demand(start.version > 1 || !usesVersion2, "it has a field that version 1 lacks");
     demand(start.version < 3 || accounts.every(({ unpaid }) => unpaid === 0n), "it has an unpaid reward");
@@ -76,6 +81,7 @@ export class Books {
     this.epoch = start.epoch;
     this.rules = start.version;
     this.params = this.nextParams = params;
+    this.module = this.nextModule = start.module;
     this.origin = tableOrigin ?? create(pb.TableOriginSchema);
     this.timetable = new Timetable(params, start.dueAt);
     this.totals = totals ?? create(pb.TotalsSchema);
@@ -87,6 +93,10 @@ export class Books {
     this.now = start.stamp;
     const sum = accounts.reduce((total, account) => total + account.balance + account.bond, 0n);
     demand(sum === this.held && sum <= MAX_INT64, "its totals are not those of its accounts");
+  }
+
+  get puzzle(): Puzzle {
+    return { puzzle: this.params.puzzle, cost: this.params.cost, module: this.module };
   }
 
   get onHold(): boolean {
@@ -146,6 +156,7 @@ export class Books {
       index: this.index,
       stamp: this.now,
       params: this.nextParams,
+      module: this.nextModule,
       roster: this.roster,
       holdEpoch: this.holdEpoch,
       accounts,

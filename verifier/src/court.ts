@@ -4,7 +4,7 @@ import { castBallot } from "./ballots.js";
 import { Draw, FIRST_SLOTS, quorum } from "./draw.js";
 import { demand } from "./errors.js";
 import { at, same } from "./frame.js";
-import { jobOf, shortOutput, shortRunner } from "./puzzle.js";
+import { hasFailed, jobOf, shortOutput, shortRunner } from "./puzzle.js";
 import { FIRST_VOTED_SAMPLE, Round } from "./round.js";
 import { applyRuling } from "./rulings.js";
 import { ALL_SAMPLES, decodeSamples } from "./samples.js";
@@ -62,6 +62,8 @@ export class Court {
   open(opening: Opening): void {
     const { books, deadlines } = this.sealed;
     const trial = at(this.trials, this.sealed.claimOf(opening));
+    const failed = ALL_SAMPLES.find((sample) => hasFailed(books.params, shortOutput(opening.outputs, sample)));
+    demand(failed === undefined, `sample ${failed} is a unit on which the module failed`);
     if (trial.opened || trial.closed) return;
     trial.opened = { ...opening, at: books.now };
     this.changed.add(trial);
@@ -84,7 +86,7 @@ export class Court {
   /** A ruling that its re-run shows false is a discrepancy, whether or not it would count. */
   rerun(opened: Opening, { clean, wrong, sample }: Ruling): void {
     const { books, seal } = this.sealed;
-    const run = shortRunner(books.params, jobOf(books.networkId, books.epoch, seal.challenge, opened.host), opened);
+    const run = shortRunner(books.puzzle, jobOf(books.networkId, books.epoch, seal.challenge, opened.host), opened);
     const isRight = (s: number) => same(run(s), shortOutput(opened.outputs, s));
     for (const s of decodeSamples(clean)) demand(isRight(s), `it is clean, but sample ${s} is wrong`);
     demand(!wrong || !isRight(sample), `it calls sample ${sample} wrong, but the re-run is clean`);

@@ -2,7 +2,7 @@
 import type { Order, Params } from "../gen/assay/v1/record_pb.js";
 import { isUsableKey } from "./ed25519.js";
 import { BadInput, demand } from "./errors.js";
-import { MAX_SCORE, isPuzzle } from "./puzzle.js";
+import { MAX_SCORE, isModuleOf, isPuzzle, namesModule } from "./puzzle.js";
 
 const LATEST_VERSION = 3;
 const WEEK_MS = 604_800_000n;
@@ -16,7 +16,7 @@ export function checkVersion(what: string, version: number): void {
 }
 
 export function checkParams(version: number, p: Params): void {
-  demand(isPuzzle(p), "its params have no valid puzzle");
+  demand(isPuzzle(p) && (version >= 3 || !namesModule(p.puzzle)), "its params have no valid puzzle");
   const ranges: [string, bigint | number, bigint, bigint][] = [
     ["min_score", p.minScore, 1n, MAX_SCORE],
     ["max_claims", p.maxClaims, 1n, 2n ** 20n],
@@ -33,7 +33,10 @@ export function checkParams(version: number, p: Params): void {
   for (const [name, value, min, max] of ranges) demand(min <= value && value <= max, `its ${name} is out of range`);
 }
 
-export function checkOrder(version: number, { id, transfers, params, roster, replacesParams, atOnce }: Order): void {
+export function checkOrder(
+  version: number,
+  { id, transfers, params, roster, replacesParams, atOnce, module }: Order,
+): void {
   demand(id !== "" && isText(id), "its ID is malformed");
   demand(transfers.length <= MAX_TRANSFERS, `it has ${transfers.length} transfers`);
   for (const { host, name, credit } of transfers) {
@@ -43,6 +46,7 @@ export function checkOrder(version: number, { id, transfers, params, roster, rep
   const usesVersion2 = replacesParams.length > 0 || atOnce || roster?.signature.length;
   demand(version > 1 || !usesVersion2, "it has a field that version 1 lacks");
   demand(params || !atOnce, "it is at once, but has no params");
+  demand(module.length === 0 || isModuleOf(params?.puzzle ?? "", module), "its params do not name its module");
   if (params) checkParams(version, params);
 }
 

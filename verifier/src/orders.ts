@@ -4,12 +4,15 @@ import * as pb from "../gen/assay/v1/record_pb.js";
 import { ORDER_EPOCHS, isRoster, type Books } from "./books.js";
 import { hex, same } from "./frame.js";
 import { orderContent, paramsHash } from "./hashes.js";
+import { isModuleOf } from "./puzzle.js";
 
 /** Enters a signed order in the books whole, or changes nothing. Returns whether it was carried out. */
 export function carryOut(books: Books, order: pb.Order): boolean {
   const timely = order.epoch <= books.epoch && order.epoch + ORDER_EPOCHS >= books.epoch;
   if (!timely || books.orders.has(order.id) || (order.roster && !isNextRoster(books, order.roster))) return false;
   if (order.replacesParams.length > 0 && !same(order.replacesParams, paramsHash(books.nextParams))) return false;
+  const newPuzzle = order.params?.puzzle === books.nextParams.puzzle ? undefined : order.params?.puzzle;
+  if (newPuzzle && !isModuleOf(newPuzzle, order.module)) return false;
   const changed = tryTransfers(books, order.transfers);
   if (!changed) return false;
 
@@ -18,6 +21,7 @@ export function carryOut(books: Books, order: pb.Order): boolean {
     books.totals.credited += credit;
     books.totals.debited += debit;
   }
+  if (newPuzzle) books.nextModule = order.module;
   books.nextParams = order.params ?? books.nextParams;
   books.roster = order.roster ?? books.roster;
   books.holdEpoch = order.holdEpoch ?? books.holdEpoch;

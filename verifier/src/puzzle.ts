@@ -1,17 +1,21 @@
 // Units of work, the samples of a claim, and their outputs in an opening.
 import { createCipheriv } from "node:crypto";
 import { argon2id } from "@noble/hashes/argon2.js";
-import { H, at, below, same, sha256, u64 } from "./frame.js";
+import { EMPTY, H, at, below, hex, same, sha256, u64 } from "./frame.js";
+import { runUnit } from "./wasm/module.js";
 
 export const SAMPLES = 128;
 export const MAX_SCORE = 2n ** 40n;
 export const OUTPUT_BYTES = 16;
 export const SHORT_BYTES = 4;
 const MAX_ARGON_KIB = 262_144;
+const MAX_MODULE_BYTES = 1 << 20;
 
 export interface Puzzle {
   puzzle: string;
   cost: number;
+  /** The module that `puzzle` names. It is empty or absent if the puzzle is built in. */
+  module?: Uint8Array;
 }
 
 /** The parts of an opening that its proof covers. */
@@ -25,7 +29,24 @@ export interface Opened {
 }
 
 export function isPuzzle({ puzzle, cost }: Puzzle): boolean {
-  return cost >= 1 && (puzzle === "sha256-chain" || (puzzle === "argon2id" && cost <= MAX_ARGON_KIB));
+  return (
+    cost >= 1 && (puzzle === "sha256-chain" || (puzzle === "argon2id" && cost <= MAX_ARGON_KIB) || namesModule(puzzle))
+  );
+}
+
+export function namesModule(puzzle: string): boolean {
+  return /^wasm:[0-9a-f]{64}$/.test(puzzle);
+}
+
+/** Whether some bytes are the module of a puzzle. One that is built in has none. */
+export function isModuleOf(puzzle: string, module: Uint8Array): boolean {
+  if (module.length === 0) return !namesModule(puzzle);
+  return module.length <= MAX_MODULE_BYTES && puzzle === `wasm:${hex(sha256(module))}`;
+}
+
+/** Whether an output is that of a unit on which a module failed. No opening may have one. */
+export function hasFailed({ puzzle }: Puzzle, output: Uint8Array): boolean {
+  return namesModule(puzzle) && output.subarray(0, SHORT_BYTES).every((byte) => byte === 0);
 }
 
 export function jobOf(network: Uint8Array, epoch: bigint, challenge: Uint8Array, host: Uint8Array): Uint8Array {
@@ -33,7 +54,8 @@ export function jobOf(network: Uint8Array, epoch: bigint, challenge: Uint8Array,
 }
 
 /** The right output of one unit. */
-export function unitOutput({ puzzle, cost }: Puzzle, job: Uint8Array, unit: number): Uint8Array {
+export function unitOutput({ puzzle, cost, module = EMPTY }: Puzzle, job: Uint8Array, unit: number): Uint8Array {
+  if (namesModule(puzzle)) return runUnit(module, job, unit, cost).output;
   if (puzzle === "argon2id") {
     return argon2id(u64(unit), job, { t: 1, p: 1, m: Math.max(cost, 8), dkLen: OUTPUT_BYTES });
   }

@@ -297,6 +297,7 @@ export class Replay {
     }
     if (books.rules >= 3 && same(hashes.paramsHash(params), hashes.paramsHash(books.params))) return;
     books.params = params;
+    books.module = books.nextModule;
     books.timetable.adopt(params);
     books.timetable.dueAt = 0n;
     if (stage.phase === "work") this.restartWork();
