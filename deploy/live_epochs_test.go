@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 )
 
 // awaitSettlement waits until the first keeper reports on the epoch before the open one.
@@ -169,4 +170,16 @@ func TestALeaderThatProposesNothingAlertsInEveryPhase(t *testing.T) {
 			n.prometheus().scrape(2).wantFiring(alert)
 		})
 	}
+}
+
+func TestAModuleThatFailsAlertsUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{})
+	p := n.prometheus()
+	n.UseModule(wasmtest.Traps())
+	n.await(n.nodes[0], "assay_keeper_module_fails", 1)
+	p.scrape(1).wantFiring("AssayModuleFails")
+	n.UseModule(wasmtest.Mix())
+	n.await(n.nodes[0], "assay_keeper_module_fails", 0)
+	p.scrape(1).wantFiring()
 }

@@ -171,6 +171,7 @@ func (r *record) Watch(ctx context.Context, q *pb.WatchRequest) (response *pb.Wa
 			return false
 		}
 		response = &pb.WatchResponse{Epoch: proto.CloneOf(r.net.View().Summary()), Now: r.clock.now(), Standing: r.net.View().Standing(q.GetHost())}
+		response.NextPuzzle = r.net.View().NextParams().GetPuzzle()
 		return true
 	})
 	return response, err

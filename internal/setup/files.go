@@ -111,6 +111,10 @@ func parseGenesis(data []byte, network *pb.Network) (*pb.Checkpoint, error) {
 	if !bytes.Equal(protocol.CheckpointHash(genesis), network.GetGenesisHash()) {
 		return nil, errors.New("it is damaged, or the genesis of another network")
 	}
+	// The hash covers only the module's name.
+	if err := protocol.CheckModule(genesis.GetParams().GetPuzzle(), genesis.GetModule()); err != nil {
+		return nil, fmt.Errorf("it is damaged: %w", err)
+	}
 	return genesis, nil
 }
 

@@ -44,9 +44,18 @@ func Grows() []byte { return Named("grows") }
 // ImportsFiles returns a module that is refused because it asks for files.
 func ImportsFiles() []byte { return Named("files") }
 
-// TooLarge returns a module that is refused only for its size: [Mix] with a long custom section.
-func TooLarge() []byte {
-	const customSection = 0
-	module := binary.AppendUvarint(append(Mix(), customSection), wasm.MaxSize)
-	return append(module, make([]byte, wasm.MaxSize)...)
+// Largest returns [Mix] at the largest size that is allowed.
+func Largest() []byte { return padded(wasm.MaxSize) }
+
+// TooLarge returns a module that is refused only for its size.
+func TooLarge() []byte { return padded(wasm.MaxSize + 1) }
+
+// padded returns Mix with a custom section that brings it to a size of about a mebibyte.
+func padded(size int) []byte {
+	const customSection, lengthBytes, nameLength = 0, 3, 1
+	module := append(Mix(), customSection)
+	length := size - len(module) - lengthBytes
+	section := make([]byte, length)
+	section[0] = nameLength
+	return append(binary.AppendUvarint(module, uint64(length)), section...)
 }

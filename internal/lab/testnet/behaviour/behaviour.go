@@ -75,7 +75,7 @@ func (d *Director) Script(p Player) Script {
 	case scenario.Lazy:
 		misvote = guess
 	case scenario.Collude:
-		misvote = colluder{network: p.Signer.Network, modules: p.Line.Module, group: p.Group, friends: d.cheats()}.vote
+		misvote = colluder{network: p.Signer.Network, line: p.Line, group: p.Group, friends: d.cheats()}.vote
 	case scenario.Rogue:
 		r := newRogue(p)
 		script.API, script.Beside, misvote = r, r.run, r.withhold

@@ -51,7 +51,7 @@ func guess(_ context.Context, _ *pb.Epoch, check host.Check) (*vote.Outputs, err
 // Those follow from the scenario, so a friend in another process need not send them.
 type colluder struct {
 	network []byte
-	modules load.Source
+	line    Line
 	group   *scenario.Group
 	friends map[protocol.Key]scenario.Host
 }
@@ -64,7 +64,7 @@ func (c colluder) vote(ctx context.Context, sealed *pb.Epoch, check host.Check) 
 	case friend.Behaviour(epoch) == scenario.Fake:
 		return c.outputsOf(madeUp{}, sealed, check), nil
 	case friend.Behaviour(epoch) == scenario.Inflate:
-		honest, err := load.Puzzle(ctx, sealed.GetParams(), c.modules)
+		honest, err := load.Puzzle(ctx, sealed.GetParams(), c.module)
 		if err != nil {
 			return nil, err
 		}
@@ -75,6 +75,10 @@ func (c colluder) vote(ctx context.Context, sealed *pb.Epoch, check host.Check) 
 		return new(vote.Outputs), nil
 	}
 	return nil, nil
+}
+
+func (c colluder) module(ctx context.Context, kind string) ([]byte, error) {
+	return c.line.Module(ctx, kind)
 }
 
 // outputsOf returns what a friend that works with the given puzzle opens for a check's samples.

@@ -43,10 +43,22 @@ func TestShippedScenariosSurviveSaving(t *testing.T) {
 		if err := folder.Save(s); err != nil {
 			t.Fatal(err)
 		}
-		if again, err := Load(folder.Scenario()); err != nil || !reflect.DeepEqual(s, again) {
+		if again, err := Load(folder.Scenario()); err != nil || !reflect.DeepEqual(byHash(s), byHash(again)) {
 			t.Errorf("%s came back as %+v, %v", path, again, err)
 		}
 	}
+}
+
+// byHash makes a scenario name its modules by their content, since a saved one has copies under other names.
+func byHash(s *Scenario) *Scenario {
+	if s == nil {
+		return nil
+	}
+	for _, name := range s.puzzleNames() {
+		*name = s.kindOf(*name)
+	}
+	s.modules = nil
+	return s
 }
 
 func TestOmittedKeysKeepProductionValues(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -28,6 +29,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/runner"
 )
 
 // garbagePerHost is how much more garbage may gather between two collections. It lets a swarm
@@ -129,6 +131,9 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 				return plan
 			},
 		}
+		if config.Runner, err = runnerOf(member); err != nil {
+			return err
+		}
 		if s.Data != "" && len(members) == 1 {
 			if config.Dir, err = disk.OS(filepath.Join(s.Data, fmt.Sprint("host-", member.Index+1))); err != nil {
 				return err
@@ -141,6 +146,16 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 		}
 	}
 	return nil
+}
+
+// runnerOf returns a host's runner, if it has one. That is one copy of this program, which serves a module.
+func runnerOf(member scenario.Host) (runner.Config, error) {
+	module := member.RunnerModule()
+	if module == "" {
+		return runner.Config{}, nil
+	}
+	program, err := os.Executable()
+	return runner.Config{Command: []string{program, "puzzle", "serve", module}, Copies: 1}, err
 }
 
 // startFakes gives fakes connections apart from the other hosts', as an attacker's would be.
