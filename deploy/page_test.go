@@ -45,11 +45,11 @@ func build(t *testing.T) string {
 	return program
 }
 
-// followPage runs the page's sh blocks in a new folder, and returns the folder.
-func followPage(t *testing.T) string {
-	bin, dir := filepath.Dir(build(t)), t.TempDir()
+// followPage runs a page's sh blocks in a folder.
+func followPage(t *testing.T, page, dir string) {
+	bin := filepath.Dir(build(t))
 	var script string
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(get(os.ReadFile("../docs/deployment.md")), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(get(os.ReadFile("../docs/"+page)), -1) {
 		script += string(block[1])
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
@@ -74,7 +74,6 @@ func followPage(t *testing.T) string {
 	if err := shell.Wait(); err != nil {
 		t.Fatalf("the page's commands failed: %v", err)
 	}
-	return dir
 }
 
 // settled is one epoch of a backup.
@@ -107,7 +106,8 @@ func readBackup(dir string) (epochs []settled) {
 }
 
 func TestDeploymentPageWorksAsWritten(t *testing.T) {
-	dir := followPage(t)
+	dir := t.TempDir()
+	followPage(t, "deployment.md", dir)
 	read := func(name string) string { return string(get(os.ReadFile(filepath.Join(dir, name)))) }
 	epochs := readBackup(filepath.Join(dir, "backup"))
 	if len(epochs) < 4 {

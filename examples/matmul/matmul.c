@@ -3,6 +3,8 @@
 // Each entry of a product is scrambled before it is used again. Without that a
 // host could skip work: a power of a matrix takes only a few squarings, and a
 // sum of a product's entries follows from the sums of rows and columns.
+//
+// docs/benchmarks.md has the commands that build it, as a module and as a runner.
 
 #include "matmul.h"
 

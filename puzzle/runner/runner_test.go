@@ -28,11 +28,22 @@ func (n narrow) Unit(job puzzle.Job, i uint64) puzzle.Output {
 	return n.Puzzle.Unit(job, uint64(uint32(i)))
 }
 
+// hanging never finishes a unit of the job of all zeros.
+type hanging struct{ puzzle.Puzzle }
+
+func (h hanging) Unit(job puzzle.Job, i uint64) puzzle.Output {
+	if job == (puzzle.Job{}) {
+		time.Sleep(time.Hour)
+	}
+	return h.Puzzle.Unit(job, i)
+}
+
 // TestMain lets the test's own program be a runner.
 func TestMain(m *testing.M) {
 	puzzles := map[string]func(uint32) puzzle.Puzzle{
-		"right":  chain,
-		"narrow": func(cost uint32) puzzle.Puzzle { return narrow{chain(cost)} },
+		"right":   chain,
+		"narrow":  func(cost uint32) puzzle.Puzzle { return narrow{chain(cost)} },
+		"hanging": func(cost uint32) puzzle.Puzzle { return hanging{chain(cost)} },
 	}
 	atCost, isRunner := puzzles[os.Args[len(os.Args)-1]]
 	if !isRunner {
@@ -82,11 +93,16 @@ func TestABadRunnerIsRefusedWithItsReason(t *testing.T) {
 }
 
 func TestARunnerThatHangsEndsWithItsContext(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	// The script's child holds the pipes open too.
-	_, err := start(ctx, "sh", "-c", "sleep 1000; true")
-	if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "flush") {
+	// The runner is a script, whose child holds the pipes open too.
+	r, err := start(t.Context(), "sh", "-c", `"$0" hanging; true`, os.Args[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	time.AfterFunc(100*time.Millisecond, cancel)
+	err = r.Work(ctx, puzzle.Job{}, 0, make([]byte, puzzle.OutputSize))
+	if !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -55,11 +55,15 @@ func (m *Module) Run(ctx context.Context, job puzzle.Job, index uint64, cost uin
 	result.Steps = fuel.used(instance.ExportedGlobal(meter.ExportFuel).Get())
 	m.lastSteps.Store(result.Steps)
 	if result.Failure != nil {
-		failure := fmt.Errorf("unit %d failed at cost %d: %w", index, cost, result.Failure)
+		failure := failureAt(index, cost, result.Failure)
 		m.lastFailure.Store(&failure)
 		m.failures.Add(1)
 	}
 	return result, nil
+}
+
+func failureAt(index uint64, cost uint32, failure error) error {
+	return fmt.Errorf("unit %d fails at cost %d: %w", index, cost, failure)
 }
 
 // call runs the start function, if there is one, and then the unit.

@@ -6,11 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"os"
 	"runtime"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm"
@@ -29,8 +30,6 @@ func load(binary []byte) *wasm.Module { return must(wasm.Load(context.Background
 func run(m *wasm.Module, index uint64, cost uint32) wasm.Result {
 	return must(m.Run(context.Background(), puzzle.Job{}, index, cost))
 }
-
-func matmul() []byte { return must(os.ReadFile("../../examples/matmul/matmul.wasm")) }
 
 func TestNothingCarriesOverBetweenUnits(t *testing.T) {
 	state, grows := load(wasmtest.Named("state")), load(wasmtest.Grows())
@@ -158,6 +157,24 @@ func TestALoopReturnsToGoAndCanBeCancelled(t *testing.T) {
 	if got := run(m, 0, 1); !errors.Is(got.Failure, wasm.ErrSteps) {
 		t.Errorf("left alone, it gave %+v", got)
 	}
+}
+
+// slowly is a context that takes a minute of virtual time whenever the runtime looks into it.
+type slowly struct{ context.Context }
+
+func (s slowly) Value(key any) any {
+	time.Sleep(time.Minute)
+	return s.Context.Value(key)
+}
+
+func TestATrialGivesUpOnASlowUnitWithoutCallingItFailed(t *testing.T) {
+	m := load(wasmtest.Loops())
+	synctest.Test(t, func(t *testing.T) {
+		_, err := m.TryUnit(slowly{t.Context()}, puzzle.Job{}, 0, 1)
+		if failures, _ := m.Failures(); err == nil || !strings.Contains(err.Error(), "takes over 10s") || failures > 0 {
+			t.Errorf("got %v, and %d failures", err, failures)
+		}
+	})
 }
 
 func TestTryRefusesModulesThatAreNoUse(t *testing.T) {

@@ -4,28 +4,42 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"time"
 
 	"kestrelgrid.example/assay/puzzle"
 )
+
+// trialLimit ends a trial of a unit that waits for memory at every step, and so would take minutes to run out of them.
+const trialLimit = 10 * time.Second
+
+// TryUnit is [Module.Run] for whoever is choosing a benchmark. It is an error if
+// the unit fails, or takes far too long on this machine.
+func (m *Module) TryUnit(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (Result, error) {
+	limited, cancel := context.WithTimeout(ctx, trialLimit)
+	defer cancel()
+	result, err := m.Run(limited, job, index, cost)
+	switch {
+	case err != nil && ctx.Err() == nil && limited.Err() != nil:
+		return result, fmt.Errorf("unit %d takes over %v at cost %d, and should take about a millisecond", index, trialLimit, cost)
+	case result.Failure != nil:
+		return result, failureAt(index, cost, result.Failure)
+	}
+	return result, err
+}
 
 // trialIndexes are the units that Try runs: the first few, and some that differ from them only in a high bit.
 var trialIndexes = []uint64{0, 1, 2, 3, 1 << 8, 1 << 16, 1 << 24, 1 << 32, puzzle.MaxScore - 1}
 
 // Try runs a few units at a cost, and reports the first sign that the module is
 // no use as a benchmark: a unit that fails, or an output that a host could copy
-// from another unit or another job. Its answer is the same on every machine.
+// from another unit or another job.
 func (m *Module) Try(ctx context.Context, cost uint32) error {
-	var job puzzle.Job
-	rand.NewChaCha8(m.hash).Read(job[:])
+	job := puzzle.Job(m.hash)
 	seen := map[[puzzle.ShortSize]byte]bool{}
 	isNew := func(job puzzle.Job, index uint64, otherwise string) error {
-		result, err := m.Run(ctx, job, index, cost)
+		result, err := m.TryUnit(ctx, job, index, cost)
 		if err != nil {
 			return err
-		}
-		if result.Failure != nil {
-			return fmt.Errorf("unit %d fails at cost %d: %w", index, cost, result.Failure)
 		}
 		short := [puzzle.ShortSize]byte(result.Output[:])
 		if puzzle.Failed(short[:]) {

@@ -26,10 +26,7 @@ func runMany(ctx context.Context, module *wasm.Module, unit Timing) ([]wasm.Resu
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range results {
 		group.Go(func() (err error) {
-			results[i], err = module.Run(ctx, trialJob, uint64(i), unit.Cost)
-			if err == nil && results[i].Failure != nil {
-				return failure(i, unit.Cost, results[i])
-			}
+			results[i], err = module.TryUnit(ctx, trialJob, uint64(i), unit.Cost)
 			return err
 		})
 	}

@@ -3,7 +3,6 @@ package puzzlecheck
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -52,21 +51,14 @@ func timeUnit(ctx context.Context, module *wasm.Module, cost uint32) (Timing, er
 	began := time.Now()
 	for run := 0; run < runs && time.Since(began) < enough; run++ {
 		start := time.Now()
-		result, err := module.Run(ctx, trialJob, 0, cost)
+		result, err := module.TryUnit(ctx, trialJob, 0, cost)
 		if err != nil {
 			return Timing{}, err
-		}
-		if result.Failure != nil {
-			return Timing{}, failure(0, cost, result)
 		}
 		timing.Seconds = min(timing.Seconds, time.Since(start).Seconds())
 		timing.Steps, timing.Memory = result.Steps, result.Memory
 	}
 	return timing, nil
-}
-
-func failure(index int, cost uint32, result wasm.Result) error {
-	return fmt.Errorf("unit %d fails at cost %d: %w", index, cost, result.Failure)
 }
 
 // chooseCost returns the timing of about the highest cost whose unit takes at most

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"encoding/json"
+	"regexp"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/operator/puzzlecheck"
+)
+
+const (
+	exampleModule = "../../examples/matmul/matmul.wasm"
+	testModules   = "../../puzzle/wasm/wasmtest/modules/"
+)
+
+func TestPuzzleCheckPrintsTheSettingsToUse(t *testing.T) {
+	out, err := outputOf(puzzleCheckCommand(), exampleModule, "--cost", "1", "--network-cores", "100")
+	if err != nil || !strings.Contains(out, "--puzzle "+exampleModule+" --cost 1 --min-score 512 --fee 500\n") {
+		t.Errorf("got %q, %v", out, err)
+	}
+}
+
+func TestPuzzleCheckTellsAnUnfitModuleFromBadInput(t *testing.T) {
+	out, err := outputOf(puzzleCheckCommand(), testModules+"traps.wasm", "--json")
+	var report puzzlecheck.Report
+	if err := json.NewDecoder(strings.NewReader(out)).Decode(&report); err != nil {
+		t.Fatalf("got %q, %v", out, err)
+	}
+	if exitCode(err) != exitBadAnswer || !report.Valid || report.Sound || !strings.Contains(report.Problem, "trapped") {
+		t.Errorf("got %+v, %v", report, err)
+	}
+	for _, args := range [][]string{{"missing.wasm"}, {exampleModule, "--runner", "./missing"}, {exampleModule, "--network-cores", "0"}} {
+		if _, err := outputOf(puzzleCheckCommand(), args...); err == nil || exitCode(err) != exitBadInput {
+			t.Errorf("%v gives %v", args, err)
+		}
+	}
+}
+
+func TestPuzzleServeAnswersEachRequest(t *testing.T) {
+	cmd, job := puzzleServeCommand(), strings.Repeat("0", 64)
+	cmd.SetIn(strings.NewReader(job + " 2 0 2\n" + job + " 2 1 1\n"))
+	out, err := outputOf(cmd, exampleModule)
+	lines := regexp.MustCompile("(?m)^[0-9a-f]{32}$").FindAllString(out, -1)
+	if err != nil || len(lines) != 3 || lines[0] == lines[1] || lines[1] != lines[2] {
+		t.Errorf("got %q, %v", out, err)
+	}
+}

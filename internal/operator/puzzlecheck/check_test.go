@@ -1,0 +1,105 @@
+package puzzlecheck
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
+)
+
+var usual = Options{Work: 10 * time.Minute, NetworkCores: 10_000}
+
+func TestEachProblemIsNamed(t *testing.T) {
+	for want, c := range map[string]struct {
+		binary []byte
+		runner []string
+	}{
+		"without WASI":               {binary: wasmtest.ImportsFiles()},
+		"too large":                  {binary: wasmtest.TooLarge()},
+		"more than 1000000000 steps": {binary: wasmtest.Loops()},
+		"it trapped":                 {binary: wasmtest.Traps()},
+		"unit 13 fails":              {binary: wasmtest.TrapsOn(13)},
+		"could copy its work":        {binary: wasmtest.Grows()},
+		"wrong output":               {wasmtest.Mix(), []string{"sh", "-c", "while read r; do printf '%032d\n' 1 2 3 4 5 6 7 8; done"}},
+	} {
+		options := usual
+		options.Cost, options.Runner = 1, c.runner
+		r, err := Check(t.Context(), c.binary, options)
+		if err != nil || !strings.Contains(r.Problem, want) || r.Advice != nil || r.Sound != (c.runner != nil) {
+			t.Errorf("want %q, got %+v, %v", want, r, err)
+		}
+	}
+}
+
+func TestTheCostIsTheHighestThatFitsAMillisecond(t *testing.T) {
+	// A model gives the microseconds of a unit, or 0 for a trap.
+	for name, c := range map[string]struct {
+		model     func(cost float64) float64
+		low, high uint32
+	}{
+		"linear":          {func(cost float64) float64 { return cost / 1000 }, 940_000, 1_000_000},
+		"cubic":           {func(cost float64) float64 { return cost * cost * cost / 10 }, 21, 21},
+		"always slow":     {func(cost float64) float64 { return 5000 * cost }, 1, 1},
+		"ignored":         {func(float64) float64 { return 3 }, 1, 1},
+		"from 8 up to 20": {func(cost float64) float64 { return map[bool]float64{true: cost}[cost >= 8 && cost <= 20] }, 20, 20},
+	} {
+		got, err := chooseCost(func(cost uint32) (Timing, error) {
+			micros := c.model(float64(cost))
+			if micros == 0 {
+				return Timing{}, wasm.ErrTrap
+			}
+			return Timing{Cost: cost, Seconds: micros / 1e6, Steps: uint64(micros * 1000)}, nil
+		})
+		if err != nil || got.Cost < c.low || got.Cost > c.high {
+			t.Errorf("%s: got %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestAdviceFollowsTheNetworksSize(t *testing.T) {
+	unit := Timing{Cost: 7, Seconds: 0.001}
+	small := Options{Work: time.Minute, NetworkCores: 100}
+	for want, got := range map[Settings]*Settings{
+		{Cost: 7, MinScore: 65_536, Fee: 16_000, CoreScore: 600_000}:  advise(unit, nil, usual),
+		{Cost: 7, MinScore: 524_288, Fee: 16_000, CoreScore: 600_000}: advise(unit, &Speedup{Factor: 8}, usual),
+		{Cost: 7, MinScore: 512, Fee: 500, CoreScore: 60_000}:         advise(unit, nil, small),
+	} {
+		if *got != want {
+			t.Errorf("got %+v, want %+v", *got, want)
+		}
+	}
+}
+
+func TestWarningsComeOnlyWhenDue(t *testing.T) {
+	warnings := func(seconds float64, doubledSteps, otherSteps uint64) string {
+		r := Report{Unit: Timing{Cost: 10, Seconds: seconds, Steps: 100}}
+		r.Growth, r.Advice = []Timing{r.Unit, {Cost: 20, Steps: doubledSteps}}, advise(r.Unit, nil, usual)
+		r.warn([]wasm.Result{{Steps: otherSteps}})
+		return fmt.Sprint(r.Warnings)
+	}
+	for want, got := range map[string]string{
+		"[]":            warnings(0.001, 190, 110),
+		"only 50%":      warnings(0.0032, 190, 110),
+		"needs 11 core": warnings(0.1, 190, 110),
+		"the power 3.0": warnings(0.001, 800, 110),
+		"100 to 900":    warnings(0.001, 190, 900),
+	} {
+		if !strings.Contains(got, want) {
+			t.Errorf("got %s, want %q", got, want)
+		}
+	}
+}
+
+func TestOutputsThatAreEasyToGuessAreRefused(t *testing.T) {
+	results := make([]wasm.Result, 300)
+	for i := range results {
+		results[i].Output = puzzle.Output{0: byte(i), puzzle.ShortSize: byte(i >> 8)}
+	}
+	if err := checkOutputs(results, 1); err == nil || !strings.Contains(err.Error(), "only 256 ways") {
+		t.Errorf("got %v", err)
+	}
+}

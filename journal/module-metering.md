@@ -1,0 +1,77 @@
+# Bounding a module by counting its steps
+
+**Decision.** Assay rewrites a module so that it counts its steps and its stack, and has canonical NaNs. Each unit runs in a fresh instance. A unit that traps or passes a limit then fails on every machine alike, and has zeros as its output. No clock decides anything on the record.
+
+Times are from an AMD EPYC virtual machine with Go 1.26.8 and wazero 1.12.0, at a load of 40 to 300 on 32 threads. The ways take turns and each figure is the least of 300 rounds. Differences of a few points are noise.
+
+    go run ./experiments/metering examples/matmul/matmul.wasm 18
+
+## The problem
+
+A stranger's code must end, must not stop Go's collector, and must give one answer on hosts, keepers and in Node. Go cannot preempt compiled WebAssembly: beside an unbounded unit of 0.1 s, one collection took the whole 0.1 s.
+
+The first plan gave `Puzzle.Unit` an error. But a sample that cannot be computed can be neither covered nor found wrong, so its claim would need a new outcome. And with a timeout, a slow keeper and a fast one would disagree. If failing is a function of the module, job and unit, it is just one more output, and the interface, the votes and the rulings stay as they are. The ledger only has to refuse to pay for that output.
+
+## Ending a unit
+
+| way | the example, 0.9 ms | first example, 0.5 ms | a loop of 25 steps with a call | longest collection beside it | the same everywhere |
+| --- | --- | --- | --- | --- | --- |
+| no bound, one instance (the floor) | | | | 100 to 122 ms: the whole unit | |
+| a timeout, by wazero's context checks | +229 to 243% | +829% | +1,206% | 3 to 40 ms | no |
+| **steps, and a fresh instance** | **+1.4 to 3.3%** | +13.5% | +19% | 4 to 27 ms | yes |
+
+I expected to pay for determinism. There was no trade-off: wazero's checks leave compiled code at every turn of a loop, and the meter once in 2^20 steps. The collections of the last two rows are mostly the busy machine.
+
+Steps are charged at a function's entry and a loop's top, for all the instructions there, run or not. Charging each basic block would be more exact, but needs a check in every block and a longer rule for the second verifier. Only an upper bound is needed.
+
+Other ways to count, on the first example at side 144 and on the small loop (`experiments/metering/variants.patch`, one run each):
+
+| way | first example | small loop | |
+| --- | --- | --- | --- |
+| no steps: only the stack and the instance | +5.7% | +7.8% | the floor for a rewritten module |
+| **fuel in a global, refuelled by a call** | +15.5% | +23.4% | |
+| the call in the `else` arm | +16.4% | +19.3% | no clear gain |
+| fuel in a local | +19.4% | +29.4% | wazero already keeps a global in a register |
+| both | +15.8% | +16.9% | needs a store at every exit |
+| a trap at the limit, and no call | +10.2% | +9.8% | holds up the collector for 190 ms, and cannot be cancelled |
+
+None is cheap in a loop of a few instructions, so the simplest stayed, and the page for authors says to unroll. **A module with such a loop misses the goal of 5%.** The first example took the matrix's side as its cost, and so had a short inner loop. Today's has a side of 64, which unrolls. Its time is also linear in its cost, which the scaling of weights assumes.
+
+Steps bound time only loosely. 10^9 of them took 68 ms in a plain loop, and 127 s in one that chases pointers through 64 MiB. So the commands that choose a module also give up on a unit after 10 s. That refuses a module, and is never evidence about a unit.
+
+## No state between units
+
+Resetting one instance would have to cover memory, its size, globals, tables and dropped segments. A fresh instance needs no such list, and costs little once its memory's buffer is recycled:
+
+| the module's memory | 64 KiB | 128 KiB | 640 KiB | 2.1 MiB |
+| --- | --- | --- | --- | --- |
+| a unit that does next to nothing | 3.4 µs | 5.5 to 8.4 µs more than wazero alone | 10 µs | 23 µs |
+
+That is under 1% of a 1 ms unit, so resetting was not built.
+
+## The same in every runtime
+
+| hazard | answer |
+| --- | --- |
+| NaN bits | Made canonical after each of 48 instructions. Refusing floats was simpler, but they are what compute markets sell. |
+| stack depth | Counted, with a frame as large as its function. wazero's interpreter stops at 2,000 calls with what looks like a trap, so that one is an error of the machine. |
+| `memory.grow` | The rewritten module declares its maximum. |
+| elements outside the table | wazero skips them, where the standard traps, so they are refused. |
+| threads, relaxed SIMD | Refused. |
+| bugs in a compiler | All 348 arithmetic instructions agree with Node 20 on 1,000 inputs each, rich in edge values. 1.9 million fuzzed files gave no difference between wazero's compiler and its interpreter. **Only amd64 was run.** |
+
+## Bounding the compiler
+
+wazero's decoder allocates what a count asks for, so Assay reads every section first. wazero's own parser is internal, and wabin, its public copy, dates from 2023 and does not read instructions.
+
+My first limits were 1 MiB and a bound on size times branches. `BenchmarkLoadAtTheLimits` builds the largest module of each hard shape that they allow:
+
+| shape | first limits | with a cap on instructions, and locals counted 32 times |
+| --- | --- | --- |
+| one function of square roots | out of memory at 2.8 GB | 0.38 s, 121 MB |
+| one function of loads | 5.6 s, 1.6 GB | 0.47 s, 160 MB |
+| nested loops over many locals | 12 s, 970 MB | 1.8 s, 256 MB |
+| values held over branches | 1.5 s, 246 MB | 1.2 s, 270 MB |
+| many large functions | | 1.6 s, 201 MB |
+
+These are the worst shapes that I thought of, not a proof. Real code fits: a Rust module of 136 KB with maps, sorting, and printing and parsing of floats passes, as does AssemblyScript with its collector.
