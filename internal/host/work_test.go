@@ -1,0 +1,42 @@
+package host
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// millisecondUnits is like a module whose every unit takes a core for a millisecond of virtual time.
+type millisecondUnits struct{ puzzle.Puzzle }
+
+func (millisecondUnits) Effort() uint64 { return 80_000 }
+
+func (millisecondUnits) Compute(ctx context.Context, units []puzzle.Unit, _ []puzzle.Output) error {
+	return sleep(ctx, time.Duration(len(units))*time.Millisecond)
+}
+
+// deviceUnits is like a GPU: a request takes 10 ms, and a microsecond for each unit.
+type deviceUnits struct{ program }
+
+func (deviceUnits) Work(ctx context.Context, _ puzzle.Job, _ uint64, outputs []byte) error {
+	return sleep(ctx, 10*time.Millisecond+time.Duration(len(outputs)/puzzle.OutputSize)*time.Microsecond)
+}
+
+func TestWorkFillsEveryCoreAndADevice(t *testing.T) {
+	const cores = 32
+	for limit, s := range map[float64]*session{cores * 1000: nil, 1_000_000: {program: deviceUnits{}, copies: 1, end: func(error) {}}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := work{pool: NewPool(cores), puzzle: millisecondUnits{}}
+			w.use(s)
+			for range 8 {
+				w.step(t.Context(), puzzle.MaxScore, longestStep)
+			}
+			if w.perSecond < 0.9*limit || w.chunkTime > longestStep/4 {
+				t.Errorf("it does %.0f of %.0f units a second, in chunks of %v", w.perSecond, limit, w.chunkTime)
+			}
+		})
+	}
+}
