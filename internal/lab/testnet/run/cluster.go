@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"path/filepath"
 	"runtime"
@@ -41,6 +42,8 @@ type cluster struct {
 	keepers, relays, hosts []*fault.Member
 	relayAddresses         []string
 	pipes                  closers
+	// weightShares has each host process's part of the weight.
+	weightShares []float64
 }
 
 func (c *cluster) spec(name string, args []string, nice int) process.Spec {
@@ -59,7 +62,7 @@ func (c *cluster) startKeeper(ctx context.Context, id uint64, args []string) err
 // startRelay starts a relay, and waits until it serves.
 func (c *cluster) startRelay(ctx context.Context, id uint64, args []string) error {
 	spec := c.spec(pki.RelayName(id), args, 0)
-	spec.Env = shareOfCores(c.Scenario.Relays)
+	spec.Env = shareOfCores(1 / float64(c.Scenario.Relays))
 	node, err := process.StartNode(pki.RelayName(id), spec, c.fail)
 	if err != nil {
 		return err
@@ -116,9 +119,11 @@ func (c *cluster) start(ctx context.Context, m *fault.Member, name string, args 
 		spec.Binary, spec.Args = c.keeperCommand[0], slices.Concat(c.keeperCommand[1:], spec.Args)
 	}
 	if !isHost {
-		spec.Env = shareOfCores(s.Keepers)
+		spec.Env = shareOfCores(1 / float64(s.Keepers))
 	} else if s.Swarms > 0 {
-		spec.Env = append(shareOfCores(s.Swarms), shareOfMemory(s.Swarms))
+		// Hosts work and check in proportion to their weight, and a verdict waits for the swarm that ends last.
+		share := max(1/float64(s.Swarms), c.weightShares[len(c.hosts)])
+		spec.Env = append(shareOfCores(share), shareOfMemory(s.Swarms))
 	}
 	m.Node, err = process.StartNode(name, spec, c.fail)
 	return err
@@ -126,9 +131,9 @@ func (c *cluster) start(ctx context.Context, m *fault.Member, name string, args 
 
 // shareOfCores gives one of several like processes twice its share of the machine.
 // If each took it all for its own, their idle threads would spin against each other.
-func shareOfCores(processes int) (env []string) {
+func shareOfCores(share float64) (env []string) {
 	cores := runtime.GOMAXPROCS(0)
-	return []string{fmt.Sprint("GOMAXPROCS=", min(max(2*cores/processes, 2), cores))}
+	return []string{fmt.Sprint("GOMAXPROCS=", min(max(int(math.Round(2*share*float64(cores))), 2), cores))}
 }
 
 // shareOfMemory has swarms collect their garbage sooner, before they take half of the machine's memory between them.

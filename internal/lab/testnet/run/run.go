@@ -230,6 +230,7 @@ func (r *runner) startNetwork(ctx context.Context, population *scenario.Populati
 	if r.EqualPriority {
 		nice = 0
 	}
+	r.weightShares = population.WeightShares()
 	return r.startHosts(ctx, population.Processes(), nice, r.swarmArgs)
 }
 

@@ -247,6 +247,15 @@ func (p *Population) HostsOf(process int) []Host {
 	return hosts
 }
 
+// WeightShares returns, for each process, the part of all weight that its hosts hold.
+func (p *Population) WeightShares() []float64 {
+	shares := make([]float64, p.Processes())
+	for i, weight := range p.weights {
+		shares[p.processOf(i)] += float64(weight) / float64(p.total)
+	}
+	return shares
+}
+
 // PublicKeys derives the keys of the first n identities, on all cores.
 func (p *Population) PublicKeys(n int) []protocol.Key {
 	keys := make([]protocol.Key, n)
