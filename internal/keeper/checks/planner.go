@@ -21,7 +21,13 @@ const (
 	surveyGapAClaim = time.Microsecond
 	// Only one survey in this many takes in the claims for which another keeper is ranked first.
 	surveysARound = 8
+	// One part in slackParts of the time since the seed, up to mostSlack, is a delay that no verdict notices.
+	slackParts = 128
+	mostSlack  = 50 * time.Millisecond
 )
+
+// Slack returns how long a keeper may put off a survey or a batch, to have fewer of them. journal/slack.md has the gain.
+func Slack(sinceSeed time.Duration) time.Duration { return min(sinceSeed/slackParts, mostSlack) }
 
 // Config is what a Planner needs.
 type Config struct {
@@ -124,7 +130,7 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 	if now.Now >= e.nextSurvey {
 		p.survey(view, now)
 		p.callSecondCommittees(view, now)
-		e.nextSurvey = now.Now + leastSurveyGap + time.Duration(len(e.pending))*surveyGapAClaim
+		e.nextSurvey = now.Now + max(leastSurveyGap+time.Duration(len(e.pending))*surveyGapAClaim, Slack(now.Now-e.seedSeen))
 	}
 	return p.takeJob(view, now.Now), e.nextSurvey - now.Now, nil
 }

@@ -19,7 +19,8 @@ const (
 	maxBatchBytes = 256 << 10
 	// batchGap is the time between two rounds of batches for each batch in
 	// flight, up to maxBatchGap. The first command after a pause goes at once,
-	// and a log that falls behind gets fewer and fuller entries.
+	// and a log that falls behind gets fewer and fuller entries. So does one
+	// whose votes take long in any case: see checks.Slack.
 	batchGap    = time.Millisecond
 	maxBatchGap = 20 * time.Millisecond
 	// A batch is proposed again if neither it nor one ahead of it is applied for this long.
@@ -99,9 +100,10 @@ func (o *outbox) newBatch() *pb.Batch {
 
 // flush proposes what is new, lost or overdue. It returns how long the next
 // call can wait, and the first error. A batch that propose refuses is offered
-// again by the next call. Only one call may run at a time.
-func (o *outbox) flush(now Moment, propose func([]byte) error) (pause time.Duration, err error) {
-	items, pause := o.take(now.Now)
+// again by the next call. Slack is how long a command may wait for others
+// though none is in flight. Only one call may run at a time.
+func (o *outbox) flush(now Moment, slack time.Duration, propose func([]byte) error) (pause time.Duration, err error) {
+	items, pause := o.take(now.Now, slack)
 	if err := o.pack(items, now.Now); err != nil {
 		return pause, err
 	}
@@ -118,13 +120,13 @@ func (o *outbox) flush(now Moment, propose func([]byte) error) (pause time.Durat
 }
 
 // take returns the waiting commands if it is time for a round, and otherwise how long that is off.
-func (o *outbox) take(now time.Duration) (items []item, pause time.Duration) {
+func (o *outbox) take(now, slack time.Duration) (items []item, pause time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.waiting) == 0 {
 		return nil, MaxPause
 	}
-	nextRound := o.lastRound + min(time.Duration(len(o.flights))*batchGap, maxBatchGap)
+	nextRound := o.lastRound + min(max(time.Duration(len(o.flights))*batchGap, slack), maxBatchGap)
 	if now < nextRound {
 		return nil, nextRound - now
 	}

@@ -20,6 +20,7 @@ type sender struct {
 	// refusal is what the replica answers.
 	refusal         error
 	commit, applied uint64
+	slack           time.Duration
 }
 
 func newSender(t *testing.T) *sender { return &sender{outbox: outbox{keeper: 1}, t: t} }
@@ -32,7 +33,7 @@ func (s *sender) submit(command *pb.Command) {
 // accepted, and that a refusal is passed on.
 func (s *sender) expect(want int, now time.Duration, term uint64) (batches []*pb.Batch) {
 	s.t.Helper()
-	_, err := s.flush(Moment{Status: replica.Status{Leader: min(term, 1), Term: term, Commit: s.commit, Applied: s.applied}, Now: now}, func(data []byte) error {
+	_, err := s.flush(Moment{Status: replica.Status{Leader: min(term, 1), Term: term, Commit: s.commit, Applied: s.applied}, Now: now}, s.slack, func(data []byte) error {
 		if s.refusal != nil {
 			return s.refusal
 		}
@@ -61,6 +62,19 @@ func TestALoneCommandGoesAtOnceAndABurstSharesBatches(t *testing.T) {
 	s.expect(0, batchGap/2, 1)
 	if first := s.expect(2, batchGap, 1)[0].GetCommands(); len(first) != 4 {
 		t.Errorf("the first batch has %d commands", len(first))
+	}
+}
+
+func TestWithSlackCommandsWaitForOthersButOnlyAfterAnEarlierBatch(t *testing.T) {
+	s := newSender(t)
+	s.slack = time.Hour
+	s.submit(aBallot)
+	s.land(s.expect(1, time.Second, 1)[0].GetNonce(), make([]ledger.Result, 1))
+	s.submit(aBallot)
+	s.expect(0, time.Second+maxBatchGap/2, 1)
+	s.submit(aBallot)
+	if second := s.expect(1, time.Second+maxBatchGap, 1)[0].GetCommands(); len(second) != 2 {
+		t.Errorf("the second batch has %d commands", len(second))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -34,8 +35,16 @@ func (c *Core) Step(now Moment, propose func(data []byte) error) (pause time.Dur
 		tickPause, tickErr := c.tick(now, c.View(), propose)
 		pause, err = min(pause, tickPause), errors.Join(tickErr, c.queueShare(now))
 	}
-	flushPause, flushErr := c.outbox.flush(now, propose)
+	flushPause, flushErr := c.outbox.flush(now, slack(now, c.View()), propose)
 	return min(pause, flushPause), errors.Join(err, flushErr)
+}
+
+// slack returns how long a command may wait for others. Before the seed it is 0, as claims are posted against a deadline.
+func slack(now Moment, view *ledger.View) time.Duration {
+	if view.Phase() < pb.Phase_PHASE_VALIDATION {
+		return 0
+	}
+	return checks.Slack(time.Duration(now.Record-view.Summary().GetSeedAt()) * time.Millisecond)
 }
 
 // sharing is the state of this keeper's share, of which one is under way at a time.
