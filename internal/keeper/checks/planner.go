@@ -15,19 +15,18 @@ import (
 )
 
 const (
-	// The claims that are not final are looked at again after this, and a little more for each
-	// of them. A look misses the processor's caches, and these keep it to a tenth of one core.
-	leastSurveyGap  = 2 * time.Millisecond
-	surveyGapAClaim = time.Microsecond
+	// The claims that are not final are looked at again after leastSurveyGap, and a little more for each of them.
+	// A look misses the processor's caches. These keep it to a tenth of one core, or a hundredth if there is slack.
+	leastSurveyGap                = 2 * time.Millisecond
+	leastGapAClaim, mostGapAClaim = time.Microsecond, 10 * time.Microsecond
 	// Only one survey in this many takes in the claims for which another keeper is ranked first.
 	surveysARound = 8
-	// One part in slackParts of the time since the seed, up to mostSlack, is a delay that no verdict notices.
+	// One part in slackParts of the time since the seed is a delay that no verdict notices.
 	slackParts = 128
-	mostSlack  = 50 * time.Millisecond
 )
 
 // Slack returns how long a keeper may put off a survey or a batch, to have fewer of them. journal/slack.md has the gain.
-func Slack(sinceSeed time.Duration) time.Duration { return min(sinceSeed/slackParts, mostSlack) }
+func Slack(sinceSeed time.Duration) time.Duration { return sinceSeed / slackParts }
 
 // Config is what a Planner needs.
 type Config struct {
@@ -130,7 +129,8 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 	if now.Now >= e.nextSurvey {
 		p.survey(view, now)
 		p.callSecondCommittees(view, now)
-		e.nextSurvey = now.Now + max(leastSurveyGap+time.Duration(len(e.pending))*surveyGapAClaim, Slack(now.Now-e.seedSeen))
+		claims := time.Duration(len(e.pending))
+		e.nextSurvey = now.Now + leastSurveyGap + min(max(Slack(now.Now-e.seedSeen), claims*leastGapAClaim), claims*mostGapAClaim)
 	}
 	return p.takeJob(view, now.Now), e.nextSurvey - now.Now, nil
 }
