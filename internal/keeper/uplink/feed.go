@@ -23,7 +23,7 @@ const (
 	// A message has this many rows or claims.
 	itemsPerMessage = 16384
 	// Marks are kept for this many times as long as they took to make, which bounds their share of a core.
-	marksRest = 10
+	marksRest = 30
 )
 
 // feed is what one relay has been sent.
