@@ -51,10 +51,13 @@ const mib = 1 << 20
 const (
 	// burstGarbage is how much more garbage may gather between two collections.
 	burstGarbage = 128 * mib
-	// burstBytesAClaim is how much memory is prepared before a seal, up to mostBurstBytes. More would raise the peak.
-	burstBytesAClaim, mostBurstBytes = 3500, 1024 * mib
+	// Before a seal, memory is prepared for each claim, and for each host that calls this keeper
+	// directly, up to mostBurstBytes. More would raise the peak.
+	burstBytesAClaim, burstBytesAHost, mostBurstBytes = 3500, 96 << 10, 1024 * mib
+	// mostBurstHosts keeps the hosts' part within burstGarbage, which the heap may take in any case.
+	mostBurstHosts = burstGarbage / burstBytesAHost
 	// leastBurstClaims is the smallest epoch that is worth preparing for.
-	leastBurstClaims = 4096
+	leastBurstClaims = 1024
 )
 
 // Config is what a keeper needs.
@@ -215,7 +218,8 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	}
 	headroom.Reserve(burstGarbage)
 	k.bursts.Bytes = func() int {
-		return min(int(k.core.View().Summary().GetCounts().GetClaims())*burstBytesAClaim, mostBurstBytes)
+		claims := int(k.core.View().Summary().GetCounts().GetClaims())
+		return min(claims*burstBytesAClaim+min(k.server.KnownKeys(), mostBurstHosts)*burstBytesAHost, mostBurstBytes)
 	}
 	k.members.UpdateAddresses()
 	group, ctx := errgroup.WithContext(ctx)
