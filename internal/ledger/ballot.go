@@ -21,6 +21,8 @@ type voter struct {
 	// junk is its logged votes that were refused, less those that counted. Keepers cap it,
 	// or each slot could carry a full ballot into the log and into their memory.
 	junk atomic.Int64
+	// present is set once a ballot of its is logged.
+	present atomic.Bool
 }
 
 func (v *voter) refusedVotes() []*pb.RefusedVote {
@@ -202,6 +204,7 @@ func (l *Ledger) logBallot(b *ballot) Result {
 		logged.fates = slices.Clone(b.fates)
 		voter.noteRefused(b)
 	}
+	voter.present.Store(true)
 	voter.junk.Add(int64(refused - counted))
 	l.voting.ballots.add(logged)
 	receipt := l.receipt(b)

@@ -121,6 +121,18 @@ func (v *View) Cover(claim uint32, keeper uint64) Cover {
 	}
 }
 
+// SecondReach returns the samples that a called claim's second committee can cover, if only those vote who have done so before.
+func (v *View) SecondReach(claim uint32) vote.Samples {
+	round := v.voting.rounds[1]
+	votes := make([]byte, round.Size())
+	for slot, row := range round.Committee(v.table, int(claim)) {
+		if v.voting.voters[row].present.Load() {
+			votes[slot] = protocol.SlotValid
+		}
+	}
+	return round.CoveredBy(votes, vote.All())
+}
+
 // Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.
 func (v *View) Opened(claim uint32) (vote.Brief, *vote.Outputs) {
 	return v.snapshot.brief(claim, vote.All()), v.voting.outputs[claim]

@@ -102,6 +102,9 @@ type claim struct {
 	dueSince time.Duration
 	// running holds the samples whose ruling is under way.
 	running vote.Samples
+	// reach holds the samples that its second committee is expected to cover. It counts only once called is set.
+	called bool
+	reach  vote.Samples
 }
 
 // Next returns the most urgent job that is this keeper's to do now. If there is none, it says

@@ -286,6 +286,21 @@ func TestKeepersThatAreShortOfTimeCallSecondCommittees(t *testing.T) {
 	}
 }
 
+func TestWhileSecondCommitteesWorkKeepersRunWhatThoseCannotCover(t *testing.T) {
+	const hosts, silent, answersAt = 200, 60, 4 * time.Second
+	w := newWorld(t, 3, equalWeights(hosts), 0)
+	w.sampleTime = 4 * ms
+	w.open(w.Hosts)
+	w.vote(w.Hosts[silent:], protocol.FirstRound, 300*ms, 600*ms)
+	w.runTo(answersAt)
+	before := w.samplesRun()
+	w.vote(w.Hosts[silent:], protocol.SecondRound, answersAt, answersAt)
+	w.wantFinalBy(20 * time.Second)
+	if after := w.samplesRun() - before; w.counts().GetCalled() < hosts/2 || 20*after > before {
+		t.Errorf("keepers ran %d samples before the answers to %d calls, and %d after, until %v", before, w.counts().GetCalled(), after, w.now)
+	}
+}
+
 func TestAFloodOfFalseClaimsDoesNotPassForSilence(t *testing.T) {
 	const hosts, fakes = 100, 300
 	for silent, wantCalls := range map[int]bool{25: true, 40: false} {

@@ -30,7 +30,7 @@ const (
 const (
 	knownHost = iota
 	newcomer
-	// called is for a claim that its second committee may yet cover.
+	// called is for samples that a second committee is expected to cover.
 	called
 	// takenOver is for another keeper's claim.
 	takenOver
@@ -112,12 +112,24 @@ func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover ledg
 		return
 	case rank > 0:
 		t.kind = takenOver
-	case cover.Called:
-		t.kind = called
 	case isKnown:
 		t.kind = knownHost
 	}
-	e.queue = append(e.queue, t)
+	if cover.Called && rank == 0 {
+		if !c.called {
+			c.called, c.reach = true, view.SecondReach(index)
+		}
+		hoped := t.samples.Within(c.reach)
+		t.samples = t.samples.Without(hoped)
+		e.enqueue(task{claim: index, kind: called, samples: hoped})
+	}
+	e.enqueue(t)
+}
+
+func (e *epoch) enqueue(t task) {
+	if !t.samples.Empty() {
+		e.queue = append(e.queue, t)
+	}
 }
 
 // note records a claim's opening and new votes.
