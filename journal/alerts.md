@@ -33,7 +33,7 @@ The rules of `5291f35`, run through these tests on today's metrics, had these ga
 
 Three more were found by reading. A host that had never reached a keeper reported a silence of 0 for good. A relay
 waited for the reader of its log, and so had no dropped lines to count. And `/readyz` failed while record time stood
-still, but `GetStatus` and so `assay status` said ready. One function in `internal/keeper/health.go` now answers for all.
+still, but `GetStatus` and so `assay status` said ready. One function in `internal/keeper/health` now answers for all.
 Clients and relays use that answer only to choose among keepers, so they still post when none is ready.
 
 ## Two alerts for floods

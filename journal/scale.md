@@ -46,7 +46,7 @@ the garbage between collections, and Go allowed as much again as was live. It no
 after each collection: 256 MiB of garbage, or 30% of a larger heap. The same size then peaked at 1,099 MB,
 in a run with four times the backlog. The price is CPU: marking was 17 to 20% of a keeper's time at
 100,000 hosts, and 6% at 30,000 before. A fixed `GOMEMLIMIT` was not tried, since an epoch
-that outgrew it would collect without pause.
+that outgrew it would collect without pause. Later, [it was tried](layout.md#the-collector), and was no faster.
 
 **2a. Elections fed the overload.** A starved leader missed the 500 ms timeout, and each election made every keeper
 propose again and sent hosts to other keepers. Now a keeper that sees a silence *end* waits twice that

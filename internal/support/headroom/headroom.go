@@ -4,7 +4,8 @@
 // process that idles on a few megabytes, and then takes the burst at a seal,
 // collects dozens of times within a second. One that holds a large epoch takes
 // twice the memory that it needs. Go has no setting for either, so the
-// percentage is set afresh after each collection.
+// percentage is set afresh after each collection. journal/layout.md compares
+// this with a plain memory limit.
 package headroom
 
 import (
