@@ -9,6 +9,8 @@ import (
 	"iter"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -16,15 +18,18 @@ import (
 // Statement yields the changes to a host's funds in epochs first to last, oldest
 // first. With last 0 it runs through the open epoch. An error ends it.
 func (c *Client) Statement(ctx context.Context, host string, first, last uint64) iter.Seq2[*pb.Line, error] {
-	return StatementPages(&pb.ListStatementRequest{Host: host, FirstEpoch: first, LastEpoch: last, OldestFirst: true, PageSize: pageSize},
-		func(r *pb.ListStatementRequest) (*pb.ListStatementResponse, error) { return c.ListStatement(ctx, r) })
+	r := &pb.ListStatementRequest{Host: host, FirstEpoch: first, LastEpoch: last, OldestFirst: true, PageSize: pageSize}
+	return StatementPages(ctx, r, c.ListStatement)
 }
 
-// StatementPages yields the lines of every page from a request's on, and changes the request as it goes. An error ends it.
-func StatementPages(r *pb.ListStatementRequest, list func(*pb.ListStatementRequest) (*pb.ListStatementResponse, error)) iter.Seq2[*pb.Line, error] {
+// StatementPages yields the lines of every page from a request's on. An error ends it.
+func StatementPages(
+	ctx context.Context, first *pb.ListStatementRequest,
+	list func(context.Context, *pb.ListStatementRequest) (*pb.ListStatementResponse, error),
+) iter.Seq2[*pb.Line, error] {
 	return func(yield func(*pb.Line, error) bool) {
-		for {
-			page, err := list(r)
+		for r := first; ; {
+			page, err := list(ctx, r)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -37,6 +42,7 @@ func StatementPages(r *pb.ListStatementRequest, list func(*pb.ListStatementReque
 			if page.GetNextPageToken() == "" {
 				return
 			}
+			r = proto.CloneOf(r)
 			// A name may pass to another key between two pages.
 			r.Host, r.PageToken = hex.EncodeToString(page.GetHost()), page.GetNextPageToken()
 		}

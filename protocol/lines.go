@@ -24,7 +24,7 @@ func PayoutLines(host *pb.HostRecord, settledAt int64) (lines []*pb.Line) {
 			Kind: kind, Amount: amount, Total: total, AtSettlement: true,
 		})
 	}
-	add(pb.LineKind_LINE_KIND_FEE, -int64(p.GetFee()))
+	add(pb.LineKind_LINE_KIND_FEE, -int64(p.GetFee())) // guard: fee-line
 	add(pb.LineKind_LINE_KIND_BURN, -int64(p.GetBurnt()))
 	add(pb.LineKind_LINE_KIND_REWARD, int64(p.GetReward()))
 	return lines

@@ -114,6 +114,9 @@ func printAudit(w io.Writer, r *audit.Report) {
 		if e.Receipts+e.Proven > 0 {
 			fmt.Fprintf(w, "  It bears out %d receipts and %d proven facts.\n", e.Receipts, e.Proven)
 		}
+		if e.ProvenLines > 0 {
+			fmt.Fprintf(w, "  It bears out %d proven lines of statements.\n", e.ProvenLines)
+		}
 	}
 	if r.Discrepancy != nil {
 		fmt.Fprintf(w, "\nDiscrepancy in %v\n", r.Discrepancy)

@@ -147,6 +147,25 @@ func TestUnfundedHostSaysWhatToDoAndClaimsWhatACreditCovers(t *testing.T) {
 			}
 		})
 		r.wantPaid(r.settle(), 1, covered)
+		h.log.want(t, "the funds limit the score")
+	})
+}
+
+func TestHostWarnsWhenItsScoreFalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		h := r.start(0, honest, func(c *Config) {
+			c.Plan = func(epoch uint64) Plan {
+				// Each batch of units takes this long, so the work phase ends first.
+				return Plan{Target: puzzle.MaxScore, Work: pacedWork(time.Duration(epoch) * 20 * time.Millisecond)}
+			}
+		}, oneCore)
+		r.settle()
+		if strings.Contains(h.log.String(), "the score fell") {
+			t.Error("a first score fell")
+		}
+		r.settle()
+		h.log.want(t, "the score fell")
 	})
 }
 

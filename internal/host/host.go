@@ -39,6 +39,8 @@ type Host struct {
 	term atomic.Pointer[term]
 	// twinEpoch is the last epoch in which another process used the key.
 	twinEpoch atomic.Uint64
+	// lastScore is that of the last claim that this process saw sealed.
+	lastScore atomic.Pointer[pastScore]
 	// resumed is set once a claim has looked for what an earlier process left.
 	resumed atomic.Bool
 	// runnerWrongOn is the kind of puzzle on which the runner has got a claim's sample wrong, if any.

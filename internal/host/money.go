@@ -1,11 +1,8 @@
 package host
 
 import (
-	"sort"
-
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
 )
 
 // funds returns what a host can stake on a claim in the open epoch.
@@ -17,17 +14,6 @@ func capital(account *pb.Account, restake bool) uint64 {
 		return funds(account)
 	}
 	return protocol.Capital(account)
-}
-
-// firstScore returns the lowest score that passes a test, which all higher ones pass too.
-// If none does, it is above any score.
-func firstScore(passes func(score uint64) bool) uint64 {
-	return uint64(sort.Search(puzzle.MaxScore+1, func(score int) bool { return passes(uint64(score)) }))
-}
-
-// affordable returns the highest score whose stake the funds cover.
-func affordable(p *pb.Params, funds uint64) uint64 {
-	return max(firstScore(func(score uint64) bool { return protocol.Stake(p, score) > funds }), 1) - 1
 }
 
 // reward returns what a score is paid at a weight, with all duties done.
@@ -42,7 +28,7 @@ func shortfall(p *pb.Params, reward uint64) uint64 { return p.GetFee() - min(rew
 // short of the fee by at most maxLoss. If there is none, it is above any score.
 func leastClaim(p *pb.Params, maxLoss uint64) uint64 {
 	pays := func(score uint64) bool { return shortfall(p, reward(p, score, score)) <= maxLoss }
-	return max(firstScore(pays), p.GetMinScore())
+	return max(protocol.FirstScore(pays), p.GetMinScore())
 }
 
 // fundsNeeded returns what an account must hold to claim a score in every epoch from now on.

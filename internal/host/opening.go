@@ -28,6 +28,7 @@ func (c *claimant) open() {
 		c.open()
 		return
 	}
+	c.explainLowScore(v)
 	switch {
 	case err == nil:
 		c.opened.Store(true)

@@ -56,6 +56,8 @@ type Applied struct {
 	Results []Result
 	// Settled is the epoch that this entry settled, if any. It never changes again.
 	Settled Record
+	// oldOrders are that epoch's, if it ran under rules 1 or 2.
+	oldOrders []CarriedOut
 }
 
 // New returns the ledger at a checkpoint.

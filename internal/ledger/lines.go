@@ -108,7 +108,7 @@ func JoinLines(booked []*pb.Line, host *pb.HostRecord, epoch *pb.Epoch) []*pb.Li
 	}
 	lines = slices.Insert(lines, payoutAt, protocol.PayoutLines(host, epoch.GetSettledAt())...)
 	for i, line := range lines {
-		line.Index = uint32(i)
+		line.Index = uint32(i) // guard: line-index
 	}
 	return lines
 }

@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/hex"
 	"iter"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // CarriedOut is an order with the stamp of the entry in which it took effect.
@@ -36,15 +38,29 @@ func bookOldOrders(before *pb.Checkpoint, orders []CarriedOut) *View {
 }
 
 // noteOldOrders remembers the orders that an entry of rules 1 or 2 carried out, in case its epoch is upgraded.
-func (l *Ledger) noteOldOrders(entry *pb.Entry, applied Applied) {
+// If the entry settled the epoch, it returns them all and forgets them.
+func (l *Ledger) noteOldOrders(entry *pb.Entry, applied Applied) (settled []CarriedOut) {
 	for i, command := range entry.GetBatch().GetCommands() {
 		if order := command.GetOrder(); order != nil && applied.Results[i].Changes {
 			l.oldOrders = append(l.oldOrders, CarriedOut{Order: order, Stamp: entry.GetStamp()})
 		}
 	}
 	if applied.Settled != nil {
-		l.oldOrders = nil
+		settled, l.oldOrders = l.oldOrders, nil
 	}
+	return settled
+}
+
+// Lines is View.Lines for the epoch that the entry settled, under any rules.
+func (a Applied) Lines(key protocol.Key) []*pb.Line {
+	if view, isCurrent := a.Settled.(*View); isCurrent {
+		return view.Lines(key)
+	}
+	var host *pb.HostRecord
+	if position, found := a.Settled.Find(hex.EncodeToString(key[:])); found {
+		host = a.Settled.Host(position)
+	}
+	return JoinLines(bookOldOrders(a.Settled.Before(), a.oldOrders).Lines(key), host, a.Settled.Summary())
 }
 
 // inheritLines gives an upgraded epoch the lines of its time under the old rules.

@@ -25,7 +25,7 @@ func (l *Ledger) replay(entry *pb.Entry) (Applied, error) {
 	if old.Settled != nil {
 		applied.Settled = old.Settled
 	}
-	l.noteOldOrders(entry, applied)
+	applied.oldOrders = l.noteOldOrders(entry, applied)
 	return applied, err
 }
 

@@ -97,6 +97,11 @@ func TestReadersGetWhatKeepersGive(t *testing.T) {
 		t.Errorf("an unknown host gives %v", err)
 	}
 	get(reader.ProveOutcome(ctx, 1, "host-0"))
+	statement := &pb.ListStatementRequest{Host: "host-0", PageSize: 2}
+	if got, want := get(reader.ListStatement(ctx, statement)), get(n.Client.ListStatement(ctx, statement)); !proto.Equal(got, want) || len(got.GetLines()) != 2 {
+		t.Errorf("the statement is %v, not %v", got, want)
+	}
+	get(reader.ProveLines(ctx, &pb.ProveLinesRequest{Epoch: 1, Host: n.Hosts[0].Public(), Lines: []uint32{2}}))
 	for fact, err := range reader.Facts(ctx, 0) {
 		if get(fact, err).GetOutcome() == pb.Outcome_OUTCOME_SETTLED {
 			break

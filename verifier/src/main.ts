@@ -5,16 +5,19 @@ import { BadInput, Discrepancy, reason } from "./errors.js";
 import { readNetwork } from "./export.js";
 import { hex } from "./frame.js";
 import { checkpointHash } from "./hashes.js";
+import { verifyProofFile } from "./proven.js";
 import { verifyPath, type Verified } from "./verify.js";
 
 const USAGE = `Usage: assay-verifier PATH [--network FILE] [--without-openings] [--json]
+       assay-verifier --proof FILE --network FILE [--json]
 
-Recounts an export, or each epoch-N in a folder, from its log entries.
+Recounts an export, or each epoch-N in a folder, from its log entries. With --proof, checks a proof of an outcome or a payment.
 The exit code is 0 if all agrees, 1 at the first discrepancy, and 2 for bad input.`;
 
 const OPTIONS = {
   network: { type: "string", default: process.env.ASSAY_NETWORK ?? "" },
   "without-openings": { type: "boolean", default: false },
+  proof: { type: "string" },
   json: { type: "boolean" },
   help: { type: "boolean", short: "h" },
 } as const;
@@ -68,6 +71,14 @@ function print(report: Report): void {
   else for (const what of report.unchecked) console.log(`Not checked: ${what}.`);
 }
 
+async function showProof(file: string, networkFile: string, asJson: boolean): Promise<number> {
+  const report = await verifyProofFile(await readNetwork(networkFile), file);
+  if (asJson) console.log(JSON.stringify(report, null, 2));
+  else if (report.ok) console.log([...report.proven, "A majority of keepers signed the above."].join("\n"));
+  else console.log(`The proof is not valid: ${report.discrepancy}`);
+  return report.ok ? 0 : 1;
+}
+
 function parse(args: string[]) {
   try {
     return parseArgs({ args, options: OPTIONS, allowPositionals: true });
@@ -81,6 +92,11 @@ async function main(args: string[]): Promise<number> {
   if (values.help) {
     console.log(USAGE);
     return 0;
+  }
+  if (values.proof !== undefined) {
+    if (!values.network || positionals.length > 0)
+      throw new BadInput(`give --proof with --network, and no path\n\n${USAGE}`);
+    return showProof(values.proof, values.network, values.json ?? false);
   }
   const [path, ...extra] = positionals;
   if (path === undefined || extra.length > 0) throw new BadInput(`give one path\n\n${USAGE}`);

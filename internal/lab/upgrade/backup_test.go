@@ -59,6 +59,7 @@ func TestAReleasedBackupFoundsANetwork(t *testing.T) {
 		n.release()
 		n.settle(1)
 		n.expectAllAccepted(1)
+		n.expectStatementsAddUp(1)
 		cleanAudit(t, n.saveExports(1, true), audit.Options{Network: n.Network})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -72,9 +73,13 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	n.expectAllAccepted(openEpoch)
 	n.expectFundsKept(format)
 	n.expectAllAccepted(further)
+	kinds, provenLines := n.expectStatementsAddUp(further)
+	if (kinds[pb.LineKind_LINE_KIND_BACK_PAY] > 0) != (format == protocol.Version2) {
+		t.Errorf("the statements have %v", kinds)
+	}
 
 	for _, withOpenings := range []bool{true, false} {
-		options := audit.Options{Network: n.Network, Receipts: s.receipts, Proofs: s.seen}
+		options := audit.Options{Network: n.Network, Receipts: s.receipts, Proofs: slices.Concat(s.seen, provenLines)}
 		options.WithoutOpenings = !withOpenings
 		var receipts, proven int
 		for _, e := range cleanAudit(t, n.saveExports(further, withOpenings), options).Epochs {
@@ -84,6 +89,9 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 			}
 			if e.Rules != rules || e.Upgraded != (e.Number == openEpoch && format < protocol.Version) {
 				t.Errorf("the audit reports %+v", e)
+			}
+			if e.ProvenLines == 0 {
+				t.Errorf("the audit bears out no line of epoch %d", e.Number)
 			}
 			receipts += e.Receipts
 			proven += e.Proven
@@ -142,6 +150,9 @@ func TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds(t *testing.T) {
 func TestAnOpenEpochWithCheatsFinishesAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
 	n, number := settleAlone(t, protocol.Version2, "cheating")
+	if kinds, _ := n.expectStatementsAddUp(number); kinds[pb.LineKind_LINE_KIND_BURN] == 0 {
+		t.Errorf("the statements have %v", kinds)
+	}
 	for h, err := range n.client.Hosts(n.ctx, number) {
 		check(t, err)
 		// Of the four false claims, host-15's is inflated and fake-3's is never opened.

@@ -110,6 +110,9 @@ func (n *network) expectReleasedAnswers(format uint32) {
 		_, err := watcher.Check(n.ctx, k, at)
 		check(t, err)
 	}
+	if kinds, _ := n.expectStatementsAddUp(lastSettled); kinds[pb.LineKind_LINE_KIND_CREDIT] == 0 || kinds[pb.LineKind_LINE_KIND_DEBIT] == 0 {
+		t.Errorf("the statements have %v", kinds)
+	}
 	for _, path := range glob(answers, "accounts", "*") {
 		want := readMessage(path, new(pb.Account))
 		want.Balance, want.Unpaid = want.GetBalance()+want.GetUnpaid(), 0 // the upgrade has paid it

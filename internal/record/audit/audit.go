@@ -56,9 +56,10 @@ type Epoch struct {
 	Rulings    int    `json:"rulings"`
 	Facts      int    `json:"facts"`
 	Payouts    int    `json:"payouts"`
-	// Receipts and Proven count the auditor's own receipts and proven facts that it bore out.
-	Receipts int `json:"receipts"`
-	Proven   int `json:"proven_facts"`
+	// These count the auditor's own receipts, proven facts and proven lines that it bore out.
+	Receipts    int `json:"receipts"`
+	Proven      int `json:"proven_facts"`
+	ProvenLines int `json:"proven_lines"`
 	// Counts are the recomputed outcomes.
 	Counts *pb.Counts `json:"counts"`
 	// Before and After are the hashes of its two checkpoints, in hex.
@@ -144,13 +145,23 @@ func (o Options) checkEvidence(exports []export) error {
 		if _, err := proof.Verify(o.Network, p); err != nil {
 			return fmt.Errorf("a proof is not valid: %w", err)
 		}
-		for _, fact := range proof.Facts(p) {
-			if !given[fact.GetEpoch()] {
-				return fmt.Errorf("a proof is for epoch %d, which is not among the exports", fact.GetEpoch())
+		for _, epoch := range provenEpochs(p) {
+			if !given[epoch] {
+				return fmt.Errorf("a proof is for epoch %d, which is not among the exports", epoch)
 			}
 		}
 	}
 	return nil
+}
+
+func provenEpochs(p *pb.Proof) (epochs []uint64) {
+	for _, fact := range proof.Facts(p) {
+		epochs = append(epochs, fact.GetEpoch())
+	}
+	for _, line := range p.GetStatement().GetLines() {
+		epochs = append(epochs, line.GetEpoch())
+	}
+	return epochs
 }
 
 // checkStart ties an export's first checkpoint to the network, and to the epoch before if that is at hand.

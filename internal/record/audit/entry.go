@@ -43,7 +43,7 @@ func (r *replay) apply(entry *ledger.Reading) error {
 		return discrepancy("entry %d: %v", entry.GetIndex(), err)
 	}
 	r.tally.Entries++
-	r.settled = applied.Settled
+	r.settled, r.linesOf = applied.Settled, applied.Lines
 	epoch := cmp.Or[ledger.Record](r.settled, r.ledger.View())
 	if challenge := epoch.Summary().GetChallenge(); challenge != nil {
 		r.challenges[string(challenge)] = true

@@ -20,6 +20,8 @@ type replay struct {
 	tally   Epoch
 	ledger  *ledger.Ledger
 	settled ledger.Record
+	// linesOf returns a key's lines in the settled epoch.
+	linesOf func(protocol.Key) []*pb.Line
 
 	combine  ledger.Combine
 	verifier ledger.Verifier
@@ -76,7 +78,7 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 	if err := r.checkRulings(ctx); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.checkReceipts(), r.checkResults(next, in), r.checkProofs()); err != nil {
+	if err := cmp.Or(r.checkReceipts(), r.checkResults(next, in), r.checkProofs(), r.checkProvenLines()); err != nil {
 		return nil, err
 	}
 	r.tally.Rules = protocol.RulesOf(r.settled.Summary())

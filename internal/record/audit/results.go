@@ -117,6 +117,29 @@ func (r *replay) checkProofs() error {
 	return nil
 }
 
+// checkProvenLines holds the epoch to the lines that a majority of keepers have signed.
+func (r *replay) checkProvenLines() error {
+	for _, p := range r.Proofs {
+		for _, proven := range p.GetStatement().GetLines() {
+			if proven.GetEpoch() != r.export.epoch {
+				continue
+			}
+			var key protocol.Key
+			copy(key[:], proven.GetHost())
+			lines, what := r.linesOf(key), fmt.Sprintf("line %d of %s", proven.GetIndex(), r.describeHost(proven.GetHost()))
+			if uint64(proven.GetIndex()) >= uint64(len(lines)) {
+				return discrepancy("keepers signed %s, but the log makes no such line", what)
+			}
+			if line := lines[proven.GetIndex()]; !proto.Equal(proven, line) {
+				d := differ(proven.ProtoReflect(), line.ProtoReflect())
+				return discrepancy("keepers signed %s, with %s as %s, but the log makes it %s", what, d.field, d.first, d.second)
+			}
+			r.tally.ProvenLines++
+		}
+	}
+	return nil
+}
+
 // checkReceipts holds the log to what keepers told validators about their ballots.
 func (r *replay) checkReceipts() error {
 	for _, receipt := range r.Receipts {

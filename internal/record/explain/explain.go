@@ -9,14 +9,14 @@ import (
 	"iter"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // API is the part of client.Client that an explanation is read from.
 type API interface {
-	GetEpoch(context.Context, *pb.GetEpochRequest) (*pb.GetEpochResponse, error)
-	GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResponse, error)
+	ScoreAPI
 	GetCommittee(context.Context, *pb.GetCommitteeRequest) (*pb.GetCommitteeResponse, error)
 	Claimants(ctx context.Context, epoch uint64, claims []uint32) iter.Seq2[*pb.HostRecord, error]
 }
@@ -32,10 +32,12 @@ type Explanation struct {
 	Settlement []string `json:"settlement"`
 }
 
-// Host explains the part of a host, given by name or key, in a sealed epoch. Epoch 0 is the open one.
+// Host explains the part of a host, given by name or key, in a sealed epoch, or why it has none. Epoch 0 is the open one.
 func Host(ctx context.Context, api API, number uint64, name string) (*Explanation, error) {
 	found, err := api.GetHost(ctx, &pb.GetHostRequest{Epoch: number, Host: name})
-	if err != nil {
+	if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+		return absentHost(ctx, api, number, name, err)
+	} else if err != nil {
 		return nil, err
 	}
 	host := found.GetHost()
@@ -53,9 +55,42 @@ func Host(ctx context.Context, api API, number uint64, name string) (*Explanatio
 		}
 		slots[round-protocol.FirstRound] = committee.GetSlots()
 	}
-	x.Claim = Claim(epoch, host, slots[0], slots[1])
+	reasons, err := Score(ctx, api, epoch, host)
+	if err != nil {
+		return nil, err
+	}
+	x.Claim = append(Claim(epoch, host, slots[0], slots[1]), reasons...)
 	x.Duties, err = Duties(epoch, host, func(claims []uint32) iter.Seq2[*pb.HostRecord, error] { return api.Claimants(ctx, x.Epoch, claims) })
 	return x, err
+}
+
+// absentHost explains why a host that has held funds has no part in an epoch. For any other it returns notFound.
+func absentHost(ctx context.Context, api API, number uint64, name string, notFound error) (*Explanation, error) {
+	summary, err := api.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: number})
+	if err != nil {
+		return nil, err
+	}
+	epoch := summary.GetEpoch()
+	if epoch.GetSeal() == nil {
+		return nil, notFound // the open epoch is now a later one
+	}
+	ask := &pb.ListStatementRequest{Host: name, LastEpoch: epoch.GetNumber(), PageSize: 1}
+	for last, err := range client.StatementPages(ctx, ask, api.ListStatement) {
+		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		host := &pb.HostRecord{Key: last.GetHost(), Name: last.GetName()}
+		reasons, err := Score(ctx, api, epoch, host)
+		return &Explanation{
+			Epoch: epoch.GetNumber(), Key: hex.EncodeToString(host.GetKey()), Name: host.GetName(),
+			Claim:      append(Claim(epoch, host, nil, nil), reasons...),
+			Duties:     []string{"It has no weight, so it sits on no committee."},
+			Settlement: []string{"With neither weight nor a claim, it pays no fee and earns no reward."},
+		}, err
+	}
+	return nil, fmt.Errorf("%w, and had never been given the funds that a claim needs", notFound)
 }
 
 // text collects sentences.

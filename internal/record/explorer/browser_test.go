@@ -6,6 +6,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -43,8 +45,8 @@ func openTab(t *testing.T, s *site) *tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.WindowSize(1280, 900))
-	browser, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	ctx, closeTab := chromedp.NewContext(browser)
+	process, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeTab := chromedp.NewContext(process)
 	messages, read := chromedp.Console(ctx), make(chan struct{})
 	go func() {
 		defer close(read)
@@ -174,7 +176,7 @@ func TestBrowserShowsANameThatIsMarkupAsText(t *testing.T) {
 	inert()
 	b.save("history")
 
-	b.do(chromedp.Focus("tbody a"), chromedp.KeyEvent(kb.Enter))
+	b.do(chromedp.Focus("#epochs a"), chromedp.KeyEvent(kb.Enter))
 	b.shows(".story", "claimed a score of 256 in epoch 2")
 	b.counts(".slots .waiting", 128)
 	b.do(chromedp.Focus("summary"), chromedp.KeyEvent(kb.Enter))
@@ -275,11 +277,11 @@ func TestBrowserFindsAHostThatHasLeft(t *testing.T) {
 	b.await("location.pathname.startsWith('/epochs/1/hosts/')")
 	b.shows("h1", "passer-by")
 
-	for _, list := range []string{"/epochs", "/hosts/host-0"} {
+	for list, newest := range map[string]string{"/epochs": "tbody tr", "/hosts/host-0": "#epochs tbody tr"} {
 		b.visit(list + "?from=1")
 		b.shows("tbody tr", "Epoch 1")
 		b.do(chromedp.Click("[rel=prev]"))
-		b.shows("tbody tr", "Epoch 3")
+		b.shows(newest, "Epoch 3")
 		b.counts("[rel=prev]", 0)
 	}
 }
@@ -307,7 +309,7 @@ func TestBrowserSaysWhatIsWrongAndOpensSettledEpochsWithoutAQuorum(t *testing.T)
 	b.shows(".warning", "No quorum")
 	b.do(chromedp.Click("tbody a"))
 	b.shows("h1", "host-11")
-	b.shows("tbody tr", "0, the rest excused")
+	b.shows("#epochs tbody tr", "0, the rest excused")
 	b.visit("/hosts/%FF")
 	b.shows("h1", "That address cannot be read")
 }
@@ -332,5 +334,45 @@ func TestTheScriptPassesTheTypeChecker(t *testing.T) {
 	check := exec.Command("tsc", "--noEmit", "--allowJs", "--checkJs", "--strict", "--target", "es2022", "--module", "es2022", "assets/live.js")
 	if out, err := check.CombinedOutput(); err != nil {
 		t.Fatalf("tsc: %v\n%s", err, out)
+	}
+}
+
+func TestBrowserShowsAStatementOnAPhoneAndDownloadsIt(t *testing.T) {
+	t.Parallel()
+	b := openPhone(t, keepertest.Options{})
+	key := b.addHost(markup).Public()
+	b.Play()
+	b.visit(fmt.Sprintf("/hosts/%x", key))
+	b.shows("#statement tbody tr", "reward")
+	b.do(chromedp.Focus("#line-1-1"))
+
+	// A line of the open epoch arrives by a live update, with the largest amount that can be shown.
+	const largest = math.MaxInt64 / 2
+	b.transfer(markup, &pb.Transfer{Host: key, Credit: largest})
+	b.transfer(formula, &pb.Transfer{Host: key, Debit: 400})
+	b.shows("#statement tbody tr", "−400")
+	b.shows("#statement tbody", markup)
+	b.counts("main img, main script, [onerror]", 0)
+	b.await("document.activeElement.id === 'line-1-1'")
+	b.await("document.querySelector('#statement [data-label=Total]').innerText === document.getElementById('total').innerText")
+	for _, width := range []int64{1000, 360, phoneWidth} {
+		b.do(chromedp.EmulateViewport(width, 740))
+		b.await("%s.concat(%s).length === 0", cutOff, unlabelled)
+		b.save(fmt.Sprint(width, "-statement"))
+	}
+
+	folder := t.TempDir()
+	b.must(chromedp.Call(b.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: folder}))
+	b.do(chromedp.Click("#download"))
+	var text []byte
+	b.Until("the file is saved", func() bool {
+		var err error
+		text, err = os.ReadFile(filepath.Join(folder, fmt.Sprintf("statement-%.6x-to-epoch-2.csv", key)))
+		return err == nil
+	})
+	rows, total := totalOf(t, string(text))
+	b.shows("#total", number(total))
+	if len(rows) != 5 || rows[3][6] != markup || rows[4][6] != "'"+formula || rows[4][9] != markup {
+		t.Errorf("the file has %q", rows)
 	}
 }

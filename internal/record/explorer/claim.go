@@ -103,6 +103,11 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 	}
 	host := found.GetHost()
 	view := claimView{Epoch: e, Host: host, Story: explain.Claim(e, host, nil, nil), Settlement: explain.Settlement(e, host)}
+	reasons, err := explain.Score(ctx, recordAPI{x.record}, e, host)
+	if err != nil {
+		return page{}, err
+	}
+	view.Story = append(view.Story, reasons...)
 	view.Cover = newCover(explain.CoverOf(e, host.GetClaim()))
 	for _, round := range explain.Rounds(host.GetClaim()) {
 		ask := &pb.GetCommitteeRequest{Epoch: e.GetNumber(), Host: hex.EncodeToString(host.GetKey()), Round: round}

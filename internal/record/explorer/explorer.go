@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/listen"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -23,8 +25,10 @@ const (
 	maxViewers = 4096
 	// pageTimeout bounds the making of one page, waiting for the budget included.
 	pageTimeout = 8 * time.Second
-	// roundGap is the least time between two makings of a page, and between two quorum reads of the open epoch.
+	// roundGap is the least time between two makings of a page, and between two surveys.
 	roundGap = 100 * time.Millisecond
+	// headGap is the same for quorum reads of the open epoch. Nearly every page waits for one.
+	headGap = 20 * time.Millisecond
 )
 
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
@@ -35,15 +39,19 @@ var assets embed.FS
 
 // Explorer is the web site of one network.
 type Explorer struct {
-	record  *record
-	mux     *http.ServeMux
-	answers rounds[answer]
-	viewers chan struct{}
+	record    *record
+	mux       *http.ServeMux
+	answers   rounds[answer]
+	viewers   chan struct{}
+	downloads *semaphore.Weighted
 }
 
 // New returns an explorer that reads through c until ctx ends.
 func New(ctx context.Context, c *client.Client) *Explorer {
-	x := &Explorer{record: newRecord(ctx, c), mux: http.NewServeMux(), viewers: make(chan struct{}, maxViewers)}
+	x := &Explorer{
+		record: newRecord(ctx, c), mux: http.NewServeMux(),
+		viewers: make(chan struct{}, maxViewers), downloads: semaphore.NewWeighted(downloadsAtOnce),
+	}
 	for pattern, read := range map[string]pageReader{
 		"/{$}":                           x.live,
 		"/epochs":                        x.epochs,
@@ -61,6 +69,7 @@ func New(ctx context.Context, c *client.Client) *Explorer {
 	} {
 		x.mux.Handle("GET "+pattern, x.handler(read))
 	}
+	x.mux.HandleFunc("GET /hosts/{host}/statement.csv", x.download)
 	x.mux.Handle("GET /assets/{file}", http.FileServerFS(assets))
 	return x
 }

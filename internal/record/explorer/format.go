@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/record/explain"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // functions are what templates may call. None returns markup.
@@ -23,14 +24,25 @@ var functions = template.FuncMap{
 	"number": number, "count": count, "percent": percent, "span": span, "date": date, "clock": clock,
 	"word": word, "mark": markOf, "label": label, "hex": hex.EncodeToString, "chance": chance, "keeperState": client.KeeperState,
 	"settled": isSettled, "accepted": accepted, "refused": refused, "unresolved": unresolved, "phrases": phrases,
-	"outcome": explain.Outcome,
-	"list":    func(items ...any) []any { return items },
+	"outcome": explain.Outcome, "lineKind": explain.LineKind, "signed": signed, "isPayout": isPayout, "total": protocol.Total,
+	"list": func(items ...any) []any { return items },
 }
 
 // integer takes any of the record's integers, which all fit in an int64.
 func integer(n any) int64 { return reflect.ValueOf(n).Convert(reflect.TypeFor[int64]()).Int() }
 
 func number(n any) string { return humanize.Comma(integer(n)) }
+
+// signed gives an amount with its sign.
+func signed(amount int64) string {
+	if amount < 0 {
+		return "−" + number(-amount)
+	}
+	return "+" + number(amount)
+}
+
+// isPayout reports whether a line follows from a host's part in an epoch, which has a page.
+func isPayout(l *pb.Line) bool { return l.GetAtSettlement() && len(l.GetOther()) == 0 }
 
 // count gives a number with its noun, which takes an s in the plural.
 func count(n any, noun string) string {

@@ -1,20 +1,24 @@
 package explorer
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// historyView is a host's account, and one page of its epochs.
+// historyView is a host's account, and one page of its statement and its epochs.
 type historyView struct {
 	timeline
 	Name string
 	Key  []byte
 	// Account is nil without a quorum, and once the host's funds and weight are gone.
 	Account *pb.Account
+	Lines   []*pb.Line
 	Epochs  []pastEpoch
 }
 
@@ -36,55 +40,65 @@ func (x *Explorer) history(ctx context.Context, r *http.Request) (page, error) {
 	if view.timeline, newest, err = x.askedTimeline(r, h); err != nil {
 		return page{}, err
 	}
-	if err := view.readEpochs(ctx, x.record, host, newest); err != nil {
+	if newest == 0 {
+		return page{}, h.err
+	}
+	oldest, err := view.readEpochs(ctx, x.record, host, newest)
+	if err != nil {
 		return page{}, err
 	}
+	ask := &pb.ListStatementRequest{Host: host, FirstEpoch: oldest, LastEpoch: newest, PageSize: linesAPage, PageToken: r.URL.Query().Get("line")}
+	if err := view.readLines(ctx, x.record, ask); err != nil {
+		return page{}, err
+	}
+	// An idle account's page covers many epochs, and so should the step to the next.
+	view.placeNewer(r, max(newest-oldest+1, epochsAPage))
 	noAccount := h.err
 	if h.err == nil {
 		var found *pb.GetAccountResponse
-		found, noAccount = call(ctx, x.record, x.record.client.GetAccount, &pb.GetAccountRequest{Host: host})
+		found, noAccount = call(ctx, x.record, x.record.client.GetAccount, &pb.GetAccountRequest{Host: hex.EncodeToString(view.Key)})
 		view.Account = found.GetAccount()
 	}
 	switch {
 	case noAccount == nil:
-		view.Name, view.Key = view.Account.GetName(), view.Account.GetKey()
+		view.Name = view.Account.GetName()
 	case !view.NoQuorum && pb.ReasonOf(noAccount) != pb.Reason_REASON_NOT_FOUND:
 		return page{}, noAccount
+	case len(view.Lines) > 0:
+		view.Name = view.Lines[0].GetName()
 	case len(view.Epochs) > 0:
-		view.Name, view.Key = view.Epochs[0].GetName(), view.Epochs[0].GetKey()
-	case view.Older == "":
+		view.Name = view.Epochs[0].GetName()
+	case view.Older == "" && view.From == 0:
 		return page{}, noAccount
-	default:
-		// It may yet be found in older epochs.
-		view.Name = host
 	}
 	return page{template: "history", Title: label(view.Name, view.Key), Section: "Hosts", Data: view, Live: view.From == 0}, nil
 }
 
-// readEpochs lists the host's epochs from newest back. A history's page token is
-// an epoch's number, and one that is settled needs no quorum.
-func (v *historyView) readEpochs(ctx context.Context, r *record, host string, newest uint64) error {
-	if newest == 0 {
-		return nil
-	}
+// readEpochs lists the host's epochs from newest back, and returns the oldest that it searched. A
+// history's page token is an epoch's number, and one that is settled needs no quorum.
+func (v *historyView) readEpochs(ctx context.Context, r *record, host string, newest uint64) (oldest uint64, _ error) {
 	ask := &pb.ListHistoryRequest{Host: host, PageSize: epochsAPage, PageToken: fmt.Sprint(newest)}
 	listed, err := call(ctx, r, r.client.ListHistory, ask)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if token := listed.GetNextPageToken(); token != "" {
-		v.Older = "?from=" + token
+	next, err := strconv.ParseUint(cmp.Or(listed.GetNextPageToken(), "0"), 10, 64)
+	if err != nil {
+		return 0, err
+	}
+	if next > 0 {
+		v.Older = fmt.Sprint("?from=", next)
 	}
 	for _, h := range listed.GetHosts() {
 		row := pastEpoch{HostRecord: h}
 		if p := h.GetPayout(); p != nil && (p.GetSlotsDone() < p.GetSlotsOwed() || p.GetSlotsOwed() == 0 && h.GetSeat() != nil) {
 			e, err := r.settledEpoch(ctx, h.GetEpoch())
 			if err != nil {
-				return err
+				return 0, err
 			}
 			row.Excused = e.GetDutiesExcused()
 		}
 		v.Epochs = append(v.Epochs, row)
 	}
-	return nil
+	return next + 1, nil
 }

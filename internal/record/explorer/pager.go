@@ -49,6 +49,8 @@ type timeline struct {
 	// Newer and Older are addresses, or empty.
 	Newer, Older string
 	NoQuorum     bool
+	// newest is the last epoch that can be read.
+	newest uint64
 }
 
 // askedTimeline reads where a page starts. It also returns the newest epoch of the page that can be read.
@@ -58,6 +60,7 @@ func (x *Explorer) askedTimeline(r *http.Request, h head) (t timeline, newest ui
 	}
 	t.NoQuorum = h.err != nil
 	newest = max(h.open.GetNumber(), x.record.settled.Load())
+	t.newest = newest
 	from := r.URL.Query().Get("from")
 	if from == "" {
 		return t, newest, nil
@@ -65,11 +68,17 @@ func (x *Explorer) askedTimeline(r *http.Request, h head) (t timeline, newest ui
 	if t.From, err = positive(from, "an epoch"); err != nil {
 		return t, 0, err
 	}
+	t.placeNewer(r, epochsAPage)
+	return t, min(t.From, newest), nil
+}
+
+// placeNewer makes Newer lead some epochs on from this page's start.
+func (t *timeline) placeNewer(r *http.Request, epochs uint64) {
 	switch {
-	case t.From+epochsAPage < newest:
-		t.Newer = fmt.Sprint("?from=", t.From+epochsAPage)
-	case t.From < newest:
+	case t.From == 0:
+	case t.From+epochs < t.newest:
+		t.Newer = fmt.Sprint("?from=", t.From+epochs)
+	case t.From < t.newest || r.URL.Query().Has("line"):
 		t.Newer = r.URL.EscapedPath()
 	}
-	return t, min(t.From, newest), nil
 }

@@ -56,6 +56,7 @@ func newRecord(ctx context.Context, c *client.Client) *record {
 		ctx: ctx, client: c.Share(client.Options{Patience: patience}),
 		budget: newBudget(), scanning: semaphore.NewWeighted(1), studying: semaphore.NewWeighted(studiesAtOnce),
 	}
+	r.heads.gap = headGap
 	r.directory.places = map[protocol.Key]int{}
 	// These fail only for a size below 1.
 	r.summaries, _ = lru.New[uint64, *pb.Epoch](keptSummaries)

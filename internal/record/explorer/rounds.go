@@ -1,14 +1,18 @@
 package explorer
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
 
 // rounds lets many callers share one read, and yet gives none of them an answer
 // older than its call. A cache or a single flight would: this only lets a caller
-// join a read that has not begun. Reads of a key begin at least roundGap apart.
+// join a read that has not begun. Reads of a key begin at least a gap apart.
 type rounds[V any] struct {
+	// gap is roundGap unless set.
+	gap time.Duration
+
 	mu sync.Mutex
 	// next has each key that is being read, with nil if nobody waits for another round.
 	next map[string]*round[V]
@@ -40,7 +44,7 @@ func (r *rounds[V]) join(key string, read func() V) V {
 
 func (r *rounds[V]) run(key string, read func() V) {
 	for due := r.take(key); due != nil; due = r.take(key) {
-		gap := time.After(roundGap)
+		gap := time.After(cmp.Or(r.gap, roundGap))
 		due.value = read()
 		close(due.done)
 		<-gap

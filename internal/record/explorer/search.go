@@ -61,7 +61,7 @@ func (x *Explorer) search(ctx context.Context, r *http.Request) (page, error) {
 	return page{template: "search", Title: "Search", Section: "Hosts", Data: view, Live: searched < view.Sealed}, nil
 }
 
-// addressOf returns the page of the epoch or the account that has exactly this name, or "".
+// addressOf returns the page of the epoch or the account that has, or had, exactly this name, or "".
 func (x *Explorer) addressOf(ctx context.Context, h head, text string) string {
 	number, err := positive(strings.TrimPrefix(strings.ToLower(text), "epoch "), "")
 	if err == nil && number <= max(h.open.GetNumber(), x.record.settled.Load()) {
@@ -70,11 +70,12 @@ func (x *Explorer) addressOf(ctx context.Context, h head, text string) string {
 	if h.err != nil || protocol.CheckName(text) != nil {
 		return ""
 	}
-	found, err := call(ctx, x.record, x.record.client.GetAccount, &pb.GetAccountRequest{Host: text})
+	// A statement also knows the names of accounts that are gone.
+	found, err := recordAPI{x.record}.ListStatement(ctx, &pb.ListStatementRequest{Host: text, PageSize: 1})
 	if err != nil {
 		return ""
 	}
-	return fmt.Sprintf("/hosts/%x", found.GetAccount().GetKey())
+	return fmt.Sprintf("/hosts/%x", found.GetHost())
 }
 
 // matcher finds the hosts whose names hold the text, in any case, or whose keys start with it.

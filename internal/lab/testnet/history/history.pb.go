@@ -120,6 +120,7 @@ type Event struct {
 	//	*Event_Outputs
 	//	*Event_Received
 	//	*Event_KeeperUsage
+	//	*Event_StatementRead
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -393,6 +394,15 @@ func (x *Event) GetKeeperUsage() *KeeperUsage {
 	return nil
 }
 
+func (x *Event) GetStatementRead() *StatementRead {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_StatementRead); ok {
+			return x.StatementRead
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -481,6 +491,10 @@ type Event_KeeperUsage struct {
 	KeeperUsage *KeeperUsage `protobuf:"bytes,27,opt,name=keeper_usage,json=keeperUsage,proto3,oneof"`
 }
 
+type Event_StatementRead struct {
+	StatementRead *StatementRead `protobuf:"bytes,50,opt,name=statement_read,json=statementRead,proto3,oneof"`
+}
+
 func (*Event_Sent) isEvent_Kind() {}
 
 func (*Event_Answer) isEvent_Kind() {}
@@ -522,6 +536,8 @@ func (*Event_Outputs) isEvent_Kind() {}
 func (*Event_Received) isEvent_Kind() {}
 
 func (*Event_KeeperUsage) isEvent_Kind() {}
+
+func (*Event_StatementRead) isEvent_Kind() {}
 
 // The first event of a file.
 type Start struct {
@@ -1726,12 +1742,73 @@ func (x *Accounts) GetAccounts() []*v1.Account {
 	return nil
 }
 
+// Lines of a host's statement, as one call or one pass gave them.
+type StatementRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  []byte                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Lines []*v1.Line             `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
+	// They are all of its lines after the last epoch, oldest first.
+	Whole         bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatementRead) Reset() {
+	*x = StatementRead{}
+	mi := &file_history_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementRead) ProtoMessage() {}
+
+func (x *StatementRead) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementRead.ProtoReflect.Descriptor instead.
+func (*StatementRead) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StatementRead) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *StatementRead) GetLines() []*v1.Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *StatementRead) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\x10assay.history.v1\x1a\x15assay/v1/record.proto\"\xc4\n" +
-	"\n" +
+	"\rhistory.proto\x12\x10assay.history.v1\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\x8e\v\n" +
 	"\x05Event\x12\x13\n" +
 	"\x05at_us\x18\x01 \x01(\x03R\x04atUs\x12\x17\n" +
 	"\atook_us\x18\x02 \x01(\x03R\x06tookUs\x12\x14\n" +
@@ -1761,7 +1838,8 @@ const file_history_proto_rawDesc = "" +
 	"\agoodbye\x18\x18 \x01(\v2\x19.assay.history.v1.GoodbyeH\x00R\agoodbye\x125\n" +
 	"\aoutputs\x18\x19 \x01(\v2\x19.assay.history.v1.OutputsH\x00R\aoutputs\x128\n" +
 	"\breceived\x18\x1a \x01(\v2\x1a.assay.history.v1.ReceivedH\x00R\breceived\x12B\n" +
-	"\fkeeper_usage\x18\x1b \x01(\v2\x1d.assay.history.v1.KeeperUsageH\x00R\vkeeperUsageB\x06\n" +
+	"\fkeeper_usage\x18\x1b \x01(\v2\x1d.assay.history.v1.KeeperUsageH\x00R\vkeeperUsage\x12H\n" +
+	"\x0estatement_read\x182 \x01(\v2\x1f.assay.history.v1.StatementReadH\x00R\rstatementReadB\x06\n" +
 	"\x04kind\"|\n" +
 	"\x05Start\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\tR\aprocess\x12+\n" +
@@ -1840,7 +1918,11 @@ const file_history_proto_rawDesc = "" +
 	"\asummary\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\asummary\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\fR\adigests\"9\n" +
 	"\bAccounts\x12-\n" +
-	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts*^\n" +
+	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\"_\n" +
+	"\rStatementRead\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\fR\x04host\x12$\n" +
+	"\x05lines\x18\x02 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole*^\n" +
 	"\x04Flaw\x12\x14\n" +
 	"\x10FLAW_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1862,7 +1944,7 @@ func file_history_proto_rawDescGZIP() []byte {
 }
 
 var file_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_history_proto_goTypes = []any{
 	(Flaw)(0),             // 0: assay.history.v1.Flaw
 	(*Event)(nil),         // 1: assay.history.v1.Event
@@ -1887,16 +1969,18 @@ var file_history_proto_goTypes = []any{
 	(*Results)(nil),       // 20: assay.history.v1.Results
 	(*Readback)(nil),      // 21: assay.history.v1.Readback
 	(*Accounts)(nil),      // 22: assay.history.v1.Accounts
-	(v1.Reason)(0),        // 23: assay.v1.Reason
-	(*v1.Network)(nil),    // 24: assay.v1.Network
-	(*v1.Seat)(nil),       // 25: assay.v1.Seat
-	(*v1.Fact)(nil),       // 26: assay.v1.Fact
-	(*v1.Epoch)(nil),      // 27: assay.v1.Epoch
-	(*v1.HostRecord)(nil), // 28: assay.v1.HostRecord
-	(*v1.Account)(nil),    // 29: assay.v1.Account
+	(*StatementRead)(nil), // 23: assay.history.v1.StatementRead
+	(v1.Reason)(0),        // 24: assay.v1.Reason
+	(*v1.Network)(nil),    // 25: assay.v1.Network
+	(*v1.Seat)(nil),       // 26: assay.v1.Seat
+	(*v1.Fact)(nil),       // 27: assay.v1.Fact
+	(*v1.Epoch)(nil),      // 28: assay.v1.Epoch
+	(*v1.HostRecord)(nil), // 29: assay.v1.HostRecord
+	(*v1.Account)(nil),    // 30: assay.v1.Account
+	(*v1.Line)(nil),       // 31: assay.v1.Line
 }
 var file_history_proto_depIdxs = []int32{
-	23, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
+	24, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
 	12, // 1: assay.history.v1.Event.sent:type_name -> assay.history.v1.Sent
 	13, // 2: assay.history.v1.Event.answer:type_name -> assay.history.v1.Answer
 	7,  // 3: assay.history.v1.Event.claimed:type_name -> assay.history.v1.Claimed
@@ -1918,22 +2002,24 @@ var file_history_proto_depIdxs = []int32{
 	8,  // 19: assay.history.v1.Event.outputs:type_name -> assay.history.v1.Outputs
 	18, // 20: assay.history.v1.Event.received:type_name -> assay.history.v1.Received
 	19, // 21: assay.history.v1.Event.keeper_usage:type_name -> assay.history.v1.KeeperUsage
-	24, // 22: assay.history.v1.Start.network:type_name -> assay.v1.Network
-	25, // 23: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
-	0,  // 24: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
-	26, // 25: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
-	26, // 26: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
-	26, // 27: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
-	26, // 28: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
-	27, // 29: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
-	28, // 30: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
-	27, // 31: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
-	29, // 32: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	23, // 22: assay.history.v1.Event.statement_read:type_name -> assay.history.v1.StatementRead
+	25, // 23: assay.history.v1.Start.network:type_name -> assay.v1.Network
+	26, // 24: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
+	0,  // 25: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
+	27, // 26: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
+	27, // 27: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
+	27, // 28: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
+	27, // 29: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
+	28, // 30: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
+	29, // 31: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
+	28, // 32: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
+	30, // 33: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
+	31, // 34: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -1963,6 +2049,7 @@ func file_history_proto_init() {
 		(*Event_Outputs)(nil),
 		(*Event_Received)(nil),
 		(*Event_KeeperUsage)(nil),
+		(*Event_StatementRead)(nil),
 	}
 	file_history_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
@@ -1971,7 +2058,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,7 +69,7 @@ type Ballot struct {
 
 // Observed is what one observer saw of one epoch.
 type Observed struct {
-	Streamed, VerdictReads, CommitteeReads, EpochReads, Readbacks []*Event
+	Streamed, VerdictReads, CommitteeReads, EpochReads, StatementReads, Readbacks []*Event
 	// Results holds host records by the digests in their readbacks.
 	Results map[string][]*pb.HostRecord
 	// Accounts were read after the epoch, if it is the last.
@@ -202,6 +202,8 @@ func (o *Observed) add(e *Event) {
 		o.CommitteeReads = append(o.CommitteeReads, e)
 	case *Event_EpochRead:
 		o.EpochReads = append(o.EpochReads, e)
+	case *Event_StatementRead:
+		o.StatementReads = append(o.StatementReads, e)
 	case *Event_Readback:
 		o.Readbacks = append(o.Readbacks, e)
 	case *Event_Accounts:

@@ -43,7 +43,7 @@ type observer struct {
 }
 
 // Run observes until the scenario's last epoch is settled, every epoch has been
-// read back from every keeper that is up, and the hosts' accounts have been read.
+// read back from every keeper that is up, and the hosts' statements and accounts have been read.
 func Run(ctx context.Context, c Config) (err error) {
 	population := c.Scenario.Populate()
 	record, err := history.Create(c.History, &history.Start{
@@ -89,7 +89,11 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err := o.readBack(ctx, 1, c.Scenario.Epochs); err != nil {
 		return err
 	}
-	return o.readAccounts(ctx, population.PublicKeys(population.Weighted()))
+	keys := population.PublicKeys(population.Weighted())
+	if err := o.readStatements(ctx, keys); err != nil {
+		return err
+	}
+	return o.readAccounts(ctx, keys)
 }
 
 // followEpochs follows the stream, and reads back each epoch but the last as it settles.

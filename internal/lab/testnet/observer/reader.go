@@ -21,6 +21,8 @@ const (
 	longestPause  = 250 * time.Millisecond
 	// secondRoundEvery is how seldom the larger committee is asked for.
 	secondRoundEvery = 7
+	// statementEvery is the same for a statement. No usual number of keepers divides it, so each is asked.
+	statementEvery = 11
 )
 
 // read visits one keeper after another until ctx ends.
@@ -37,6 +39,9 @@ func (o *observer) read(ctx context.Context, reader int) {
 		limited, cancel := context.WithTimeout(ctx, readLimit)
 		o.readVerdict(limited, keeper, o.targets.pick())
 		o.readCommittee(limited, keeper, o.targets.pick(), round)
+		if visit%statementEvery == 0 {
+			o.readNewestLines(limited, keeper, o.targets.pick())
+		}
 		shown[keeper] = o.readEpoch(limited, keeper, shown[keeper])
 		cancel()
 	}

@@ -125,6 +125,10 @@ var bugs = []struct {
 	{"a bond leaves the account after its payout", absent, "P10", "the account of honest", []bt.Mutation{
 		bt.Rewrite("payout", "$a, $b = $c, $account.GetBond()", "$0; ${total-burnt} += $account.GetBond(); $account.Bond = 0"),
 	}},
+	{"a statement leaves out the fee", "", "P10", "does not add up", []bt.Mutation{bt.Rewrite("fee-line", "", "total -= p.GetFee()")}},
+	{"a line has the time at which it is read", "", "P4", "was shown as", []bt.Mutation{
+		bt.Rewrite("line-index", "$line.Index = $place", "$0; $line.Stamp = inject.WallClock()"),
+	}},
 	{"a goodbye leaves the bond locked", absent, "P10", "is still locked", []bt.Mutation{
 		bt.Rewrite("lock-bond", "$stays($payout) && $hasWeight", "$payout.GetLeft() || $hasWeight"),
 	}},

@@ -14,6 +14,7 @@ import (
 // vanish unannounced, so each host's funds are followed from its first balance,
 // through every payout, to the account that it has at the end.
 func honestBondsStay(r *run, result *Result) {
+	statementsAddUp(r, result)
 	due := map[string]uint64{}
 	for key, role := range r.roles {
 		if role.Funds != nil {

@@ -68,6 +68,7 @@ type register struct {
 // resolution, from any keeper or the stream, is linearizable as a write-once
 // register, and whatever anyone saw is on the final record.
 func verdictsStay(r *run, result *Result) {
+	linesStay(r, result)
 	claims, seen := 0, 0
 	for _, rec := range r.records {
 		for _, o := range rec.Observers {

@@ -1,0 +1,53 @@
+package observer
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// newestLines is how many lines a reader asks one keeper for during the run.
+	newestLines = 8
+	// wholeStatements bounds how many are read at the end. A larger run has an even sample read.
+	wholeStatements = 512
+)
+
+// readNewestLines records the end of a host's statement as one keeper shows it.
+func (o *observer) readNewestLines(ctx context.Context, keeper uint64, t target) {
+	e := &history.Event{AtUs: o.record.Now(), Epoch: t.epoch, Keeper: keeper}
+	response, err := o.Client.At(keeper).ListStatement(ctx, &pb.ListStatementRequest{Host: hex.EncodeToString(t.host), PageSize: newestLines})
+	e.Kind = &history.Event_StatementRead{StatementRead: &history.StatementRead{Host: t.host, Lines: response.GetLines()}}
+	o.record.Finish(e, err)
+}
+
+// readStatements records the whole statements of the watched hosts and of some keys, after the last epoch.
+func (o *observer) readStatements(ctx context.Context, keys []protocol.Key) error {
+	hosts := slices.Clone(o.targets.watched)
+	for some := range slices.Chunk(keys, len(keys)/wholeStatements+1) {
+		hosts = append(hosts, some[0][:])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(accountReaders)
+	for _, host := range hosts {
+		group.Go(func() error {
+			read := &history.StatementRead{Host: host, Whole: true}
+			for line, err := range o.Client.Statement(ctx, hex.EncodeToString(host), 0, 0) {
+				if err != nil {
+					return fmt.Errorf("read a statement: %w", err)
+				}
+				read.Lines = append(read.Lines, line)
+			}
+			o.record.Write(&history.Event{AtUs: o.record.Now(), Epoch: o.Scenario.Epochs, Kind: &history.Event_StatementRead{StatementRead: read}})
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,157 @@
+package explain
+
+import (
+	"context"
+	"encoding/hex"
+	"time"
+
+	"kestrelgrid.example/assay/client"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// ScoreAPI is the part of client.Client that the reasons for a score are read from.
+type ScoreAPI interface {
+	GetEpoch(context.Context, *pb.GetEpochRequest) (*pb.GetEpochResponse, error)
+	GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResponse, error)
+	ListStatement(context.Context, *pb.ListStatementRequest) (*pb.ListStatementResponse, error)
+}
+
+// means is what the record shows of a host's means to claim in one sealed epoch.
+type means struct {
+	epoch *pb.Epoch
+	host  *pb.HostRecord
+	// before is its record in the epoch before, or nil, and paramsBefore that epoch's settings.
+	before       *pb.HostRecord
+	paramsBefore *pb.Params
+	// held is all that it had at the seal, and bond the part of that behind its weight.
+	held, bond uint64
+}
+
+// Score tells why a host made no claim in a sealed epoch, or claimed no more than it did.
+// It says nothing of a score that neither fell nor met a limit. Of a host with no part, give only the key and name.
+func Score(ctx context.Context, api ScoreAPI, epoch *pb.Epoch, host *pb.HostRecord) (_ []string, err error) {
+	m := means{epoch: epoch, host: host}
+	if m.held, err = heldAtSeal(ctx, api, epoch, host.GetKey()); err != nil {
+		return nil, err
+	}
+	if err := m.readEpochBefore(ctx, api); err != nil {
+		return nil, err
+	}
+	var t text
+	if host.GetClaim() == nil {
+		t.noClaim(m)
+	} else {
+		t.lowScore(m)
+	}
+	return t, nil
+}
+
+// heldAtSeal returns the total of a key's last line before an epoch's snapshot was frozen.
+func heldAtSeal(ctx context.Context, api ScoreAPI, epoch *pb.Epoch, key []byte) (uint64, error) {
+	const fewLines = 8
+	ask := &pb.ListStatementRequest{Host: hex.EncodeToString(key), LastEpoch: epoch.GetNumber(), PageSize: fewLines}
+	for line, err := range client.StatementPages(ctx, ask, api.ListStatement) {
+		// An entry's commands run after the seal that its stamp brings about.
+		if err != nil || line.GetEpoch() < epoch.GetNumber() || line.GetStamp() < epoch.GetSealedAt() {
+			return line.GetTotal(), err
+		}
+	}
+	return 0, nil
+}
+
+func (m *means) readEpochBefore(ctx context.Context, api ScoreAPI) error {
+	number := m.epoch.GetNumber() - 1
+	if number == 0 {
+		if weight := m.host.GetSeat().GetWeight(); weight > 0 {
+			m.bond = min(m.held, protocol.Bond(m.epoch.GetParams(), weight))
+		}
+		return nil
+	}
+	found, err := api.GetHost(ctx, &pb.GetHostRequest{Epoch: number, Host: hex.EncodeToString(m.host.GetKey())})
+	if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	summary, err := api.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: number})
+	m.before, m.paramsBefore = found.GetHost(), summary.GetEpoch().GetParams()
+	m.bond = min(m.held, m.before.GetPayout().GetBond())
+	return err
+}
+
+func (m means) free() uint64 { return m.held - m.bond }
+
+// stake returns what a score locked under the epoch's rules.
+func (m means) stake(score uint64) uint64 {
+	p := m.epoch.GetParams()
+	if protocol.RulesOf(m.epoch) < protocol.Version3 {
+		return p.GetFee() + protocol.Bond(p, score)
+	}
+	return protocol.Stake(p, score)
+}
+
+func (t *text) funds(m means) {
+	t.say("At the seal it held %d, of which %d was bonded behind its weight and %d was free to stake.", m.held, m.bond, m.free())
+}
+
+func (t *text) noClaim(m means) {
+	p := m.epoch.GetParams()
+	least, last := m.stake(p.GetMinScore()), m.before.GetClaim().GetScore()
+	switch {
+	case m.host.GetPayout().GetLeft() || m.before.GetPayout().GetLeft():
+		t.say("It said goodbye, and a host that has left makes no claim until `assay host join`.")
+	case m.free() < least:
+		t.funds(m)
+		t.say("It lacked the funds for any claim: the minimum score of %d needs a stake of %d, which is %d more.", p.GetMinScore(), least, least-m.free())
+	case last > 0 && last < p.GetMinScore():
+		t.say("The minimum score is now %d, which is above the %d that it claimed in the epoch before.", p.GetMinScore(), last)
+	case last > 0 && p.GetRewardPerUnit()*last < p.GetFee():
+		t.say("Its last score of %d would have earned %d, less than the fee of %d. A host declines such a claim, unless --max-loss allows it.",
+			last, p.GetRewardPerUnit()*last, p.GetFee())
+	default:
+		t.funds(m)
+		t.say("That covers the minimum score of %d, which needs %d.", p.GetMinScore(), least)
+		t.changedWork(m)
+		if displaced := m.epoch.GetCounts().GetDisplaced(); displaced > 0 {
+			t.say("The epoch was full, and %s found no place and paid nothing. Its own may have been one.", count(displaced, "claim"))
+		}
+		t.say("The record cannot show whether the host was stopped, cut off or too slow. Its log says which.")
+	}
+}
+
+func (t *text) lowScore(m means) {
+	score, last := m.host.GetClaim().GetScore(), m.before.GetClaim().GetScore()
+	if score < last {
+		t.say("Its score fell from %d in the epoch before to %d.", last, score)
+	}
+	switch next := m.stake(score + 1); {
+	case m.free() < next:
+		t.funds(m)
+		t.say("Its funds limited its score: a score of %d needs a stake of %d, and no higher one was covered.", score, m.stake(score))
+		if score < last {
+			t.say("To claim %d again, it lacked %d.", last, m.stake(last)-m.free())
+		}
+	case score >= last:
+	case !t.changedWork(m):
+		t.say("Its funds covered more, and the puzzle was the same. So it did less work, had a lower --max-score, or its last raise came too late.")
+	}
+}
+
+// changedWork says so if the settings made a score harder to reach than in the epoch before, and reports whether they did.
+func (t *text) changedWork(m means) bool {
+	now, was := m.epoch.GetParams(), m.paramsBefore
+	said := len(*t)
+	switch {
+	case was == nil:
+		return false
+	case now.GetPuzzle() != was.GetPuzzle():
+		t.say("The puzzle changed, so the scores of the two epochs are in different units.")
+	case now.GetCost() > was.GetCost():
+		t.say("The cost of a unit rose from %d to %d, so the same work scores less.", was.GetCost(), now.GetCost())
+	}
+	if now.GetWorkMs() < was.GetWorkMs() {
+		t.say("The work phase was shortened from %v to %v.", time.Duration(was.GetWorkMs())*time.Millisecond, time.Duration(now.GetWorkMs())*time.Millisecond)
+	}
+	return len(*t) > said
+}

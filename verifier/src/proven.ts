@@ -1,0 +1,45 @@
+// Reads a proof's file, and says what it proves.
+import { readFile } from "node:fs/promises";
+import { fromJsonString } from "@bufbuild/protobuf";
+import { ProofSchema, type Proof } from "../gen/assay/v1/proof_pb.js";
+import { Outcome, type Fact, type Network } from "../gen/assay/v1/record_pb.js";
+import { LineKind, type Line } from "../gen/assay/v1/statement_pb.js";
+import { BadInput, Discrepancy, reason } from "./errors.js";
+import { hex } from "./frame.js";
+import { checkProof } from "./proof.js";
+
+export interface ProofReport {
+  ok: boolean;
+  /** One sentence for each fact and line. */
+  proven: string[];
+  discrepancy?: string;
+}
+
+async function readProof(path: string): Promise<Proof> {
+  try {
+    return fromJsonString(ProofSchema, await readFile(path, "utf8"));
+  } catch (error) {
+    throw new BadInput(`${path} is not a proof: ${reason(error)}`);
+  }
+}
+
+function describeFact({ epoch, outcome, host }: Fact): string {
+  return `Epoch ${epoch}${host.length > 0 ? `, host ${hex(host)}` : ""}: ${Outcome[outcome]?.toLowerCase()}.`;
+}
+
+function describeLine({ epoch, host, kind, amount, total, order }: Line): string {
+  const cause = order && `, by order ${JSON.stringify(order)}`;
+  return `Epoch ${epoch}, host ${hex(host)}: ${LineKind[kind]?.toLowerCase()} ${amount}${cause}. It then held ${total}.`;
+}
+
+export async function verifyProofFile(network: Network, path: string): Promise<ProofReport> {
+  const proof = await readProof(path);
+  try {
+    checkProof(network, proof);
+  } catch (error) {
+    if (!(error instanceof Discrepancy)) throw error;
+    return { ok: false, proven: [], discrepancy: error.message };
+  }
+  const facts = proof.inclusions.flatMap(({ fact }) => fact ?? []);
+  return { ok: true, proven: [...facts.map(describeFact), ...(proof.statement?.lines ?? []).map(describeLine)] };
+}
