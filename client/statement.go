@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/paging"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -27,33 +29,22 @@ func StatementPages(
 	ctx context.Context, first *pb.ListStatementRequest,
 	list func(context.Context, *pb.ListStatementRequest) (*pb.ListStatementResponse, error),
 ) iter.Seq2[*pb.Line, error] {
-	return func(yield func(*pb.Line, error) bool) {
-		for r := first; ; {
-			page, err := list(ctx, r)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, line := range page.GetLines() {
-				if !yield(line, nil) {
-					return
-				}
-			}
-			if page.GetNextPageToken() == "" {
-				return
-			}
-			r = proto.CloneOf(r)
+	var key []byte
+	return paging.Items((*pb.ListStatementResponse).GetLines, func(token string) (*pb.ListStatementResponse, error) {
+		r := proto.CloneOf(first)
+		if token != "" {
 			// A name may pass to another key between two pages.
-			r.Host, r.PageToken = hex.EncodeToString(page.GetHost()), page.GetNextPageToken()
+			r.Host, r.PageToken = hex.EncodeToString(key), token
 		}
-	}
+		page, err := list(ctx, r)
+		key = page.GetHost()
+		return page, err
+	})
 }
 
 // ListStatement returns one page of a host's statement. [Client.Statement] returns all.
 func (c *Client) ListStatement(ctx context.Context, r *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListStatementResponse, error) {
-		return e.unary().ListStatement(ctx, r)
-	})
+	return callUnary(ctx, c, r, envelope.Caller.ListStatement)
 }
 
 // ProveLines returns lines under the signature of a majority of keepers.

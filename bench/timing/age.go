@@ -36,20 +36,20 @@ func (m *market) age(last uint64) (whole []uint64) {
 	for row, err := range store.Scan(1, nil) {
 		rows = append(rows, must(row, err))
 	}
-	isWhole := func(epoch uint64) bool { return epoch%wholeEvery == 1 || epoch+wholeNewest > last }
+	for epoch := uint64(1); epoch <= last; epoch++ {
+		if epoch%wholeEvery == 1 || epoch+wholeNewest > last {
+			whole = append(whole, epoch)
+		}
+	}
 	const writers = 8
 	each(writers, func(writer int) {
 		copier := newCopier(rows)
 		for epoch := uint64(writer) + 2; epoch <= last; epoch += writers {
-			copier.write(store, epoch, isWhole(epoch))
+			earlier, isWhole := slices.BinarySearch(whole, epoch)
+			copier.write(store, epoch, isWhole, uint64(earlier))
 		}
 	})
 	check(store.Prune(math.MaxUint64))
-	for epoch := uint64(1); epoch <= last; epoch++ {
-		if isWhole(epoch) {
-			whole = append(whole, epoch)
-		}
-	}
 	advanceCheckpoint(data, last)
 	check(data.Log.Close())
 
@@ -65,10 +65,12 @@ func (m *market) age(last uint64) (whole []uint64) {
 type copier struct {
 	rows    []archive.Row
 	decoded []proto.Message
+	// earlier is how many epochs' gains have been added to the decoded balances.
+	earlier uint64
 }
 
 func newCopier(rows []archive.Row) copier {
-	c := copier{rows, make([]proto.Message, len(rows))}
+	c := copier{rows: rows, decoded: make([]proto.Message, len(rows))}
 	for i, row := range rows {
 		// Package epochs names these sections.
 		kind := map[byte]proto.Message{'e': new(pb.Epoch), 'f': new(pb.Fact), 'h': new(pb.HostRecord)}[row.Key[0]]
@@ -80,13 +82,18 @@ func newCopier(rows []archive.Row) copier {
 	return c
 }
 
-func (c copier) write(store *archive.Archive, epoch uint64, whole bool) {
+// write stores one epoch. If it is whole, its balances have the gains of as many whole ones as came earlier.
+func (c *copier) write(store *archive.Archive, epoch uint64, whole bool, earlier uint64) {
 	w, first := must(store.Begin(epoch)), (epoch-1)*factsAnEpoch
 	defer w.Discard()
 	renumber := func(f *pb.Fact) { f.Epoch, f.Seq = epoch, first+f.GetSeq()%factsAnEpoch }
 	for i, row := range c.rows {
-		if section := row.Key[0]; !whole && section != 'e' && section != 'f' {
+		section := row.Key[0]
+		if section == 'l' || !whole && section != 'e' && section != 'f' {
 			continue
+		}
+		if section == 'n' && c.rows[i-1].Key[0] != 'n' {
+			putIdleLine(w, epoch)
 		}
 		switch value := c.decoded[i].(type) {
 		case *pb.Epoch:
@@ -95,6 +102,8 @@ func (c copier) write(store *archive.Archive, epoch uint64, whole bool) {
 			renumber(value)
 			row.Key = binary.BigEndian.AppendUint64([]byte{'f'}, value.GetSeq())
 		case *pb.HostRecord:
+			p := value.GetPayout()
+			p.Balance += (earlier - c.earlier) * (p.GetReward() - p.GetFee())
 			value.Epoch = epoch
 			renumber(value.GetClaim().GetVerdict())
 		}
@@ -102,6 +111,9 @@ func (c copier) write(store *archive.Archive, epoch uint64, whole bool) {
 			row.Value = must(proto.Marshal(c.decoded[i]))
 		}
 		check(w.Put(row.Key, row.Value))
+	}
+	if whole {
+		c.earlier = earlier
 	}
 	check(w.Commit())
 }

@@ -33,6 +33,7 @@ func timeYear(dir string, results *table) {
 		m.start()
 		until(func() bool { _, err := m.client.At(1).GetHead(ctx, new(pb.GetHeadRequest)); return err == nil })
 	})
+	m.awaitStatementIndex(*stored)
 	m.note("peak resident meanwhile", "%d MB", m.stop())
 	m.timeHistory(whole)
 }
@@ -65,6 +66,7 @@ func (m *market) timeHistory(epochs []uint64) {
 			}
 		})
 	}
+	m.timeStatements(last)
 	m.prove(last, m.heaviest)
 	m.evict()
 	for _, state := range []string{"cold", "warm"} {

@@ -114,7 +114,7 @@ func (v *View) Name(key []byte) string {
 // Host is part of Record.
 func (v *View) Host(position int) *pb.HostRecord {
 	m := v.snapshot.members[position]
-	record := &pb.HostRecord{Epoch: v.number(), Key: m.key[:], Name: m.name, Seat: v.seatOf(m.account)}
+	record := &pb.HostRecord{Epoch: v.number(), Key: m.key[:], Name: m.name, Earnings: m.earnings, Seat: v.seatOf(m.account)}
 	if v.payouts != nil {
 		record.Payout = v.payouts[position]
 	}

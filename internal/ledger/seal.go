@@ -39,7 +39,8 @@ type sealedClaim struct {
 // member is a host that takes part in a sealed epoch, under the name that it had at the seal.
 type member struct {
 	*account
-	name string
+	name     string
+	earnings uint64
 }
 
 func (s *snapshot) brief(claim uint32, listed vote.Samples) vote.Brief {
@@ -75,7 +76,7 @@ func (l *Ledger) freeze() {
 			newcomers = append(newcomers, a)
 		}
 		a.position = int32(len(s.members))
-		s.members = append(s.members, member{a, h.name})
+		s.members = append(s.members, member{a, h.name, h.earnings})
 	}
 	count := len(known) + len(newcomers)
 	list, items := make([]*pb.Claim, count), make([]pb.Claim, count)

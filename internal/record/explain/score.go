@@ -125,6 +125,7 @@ func (t *text) lowScore(m means) {
 	if score < last {
 		t.say("Its score fell from %d in the epoch before to %d.", last, score)
 	}
+	kept := min(m.host.GetEarnings(), m.free())
 	switch next := m.stake(score + 1); {
 	case m.free() < next:
 		t.funds(m)
@@ -132,6 +133,10 @@ func (t *text) lowScore(m means) {
 		if score < last {
 			t.say("To claim %d again, it lacked %d.", last, m.stake(last)-m.free())
 		}
+	case score == max(protocol.Affordable(m.epoch.GetParams(), m.free()-kept), m.epoch.GetParams().GetMinScore()) && m.free()-kept < next:
+		t.funds(m)
+		t.say("Of that, %d was earnings, which a host keeps back unless it runs with --restake.", kept)
+		t.say("The other %d limited its score: a score of %d needs a stake of %d.", m.free()-kept, score, m.stake(score))
 	case score >= last:
 	case !t.changedWork(m):
 		t.say("Its funds covered more, and the puzzle was the same. So it did less work, had a lower --max-score, or its last raise came too late.")

@@ -4127,7 +4127,9 @@ type HostRecord struct {
 	// Absent until the epoch is settled.
 	Payout *Payout `protobuf:"bytes,6,opt,name=payout,proto3" json:"payout,omitempty"`
 	// The first 64.
-	RefusedVotes  []*RefusedVote `protobuf:"bytes,7,rep,name=refused_votes,json=refusedVotes,proto3" json:"refused_votes,omitempty"`
+	RefusedVotes []*RefusedVote `protobuf:"bytes,7,rep,name=refused_votes,json=refusedVotes,proto3" json:"refused_votes,omitempty"`
+	// Account.earnings when the snapshot was frozen, which a host does not stake unless it restakes.
+	Earnings      uint64 `protobuf:"varint,50,opt,name=earnings,proto3" json:"earnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4209,6 +4211,13 @@ func (x *HostRecord) GetRefusedVotes() []*RefusedVote {
 		return x.RefusedVotes
 	}
 	return nil
+}
+
+func (x *HostRecord) GetEarnings() uint64 {
+	if x != nil {
+		return x.Earnings
+	}
+	return 0
 }
 
 // Running counts of an epoch.
@@ -5077,7 +5086,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\vRefusedVote\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x14\n" +
 	"\x05claim\x18\x02 \x01(\x04R\x05claim\x12\"\n" +
-	"\x04fate\x18\x03 \x01(\x0e2\x0e.assay.v1.FateR\x04fate\"\xff\x01\n" +
+	"\x04fate\x18\x03 \x01(\x0e2\x0e.assay.v1.FateR\x04fate\"\x9b\x02\n" +
 	"\n" +
 	"HostRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -5086,7 +5095,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04seat\x18\x04 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12+\n" +
 	"\x05claim\x18\x05 \x01(\v2\x15.assay.v1.ClaimRecordR\x05claim\x12(\n" +
 	"\x06payout\x18\x06 \x01(\v2\x10.assay.v1.PayoutR\x06payout\x12:\n" +
-	"\rrefused_votes\x18\a \x03(\v2\x15.assay.v1.RefusedVoteR\frefusedVotes\"\xcf\x03\n" +
+	"\rrefused_votes\x18\a \x03(\v2\x15.assay.v1.RefusedVoteR\frefusedVotes\x12\x1a\n" +
+	"\bearnings\x182 \x01(\x04R\bearnings\"\xcf\x03\n" +
 	"\x06Counts\x12\x16\n" +
 	"\x06claims\x18\x01 \x01(\rR\x06claims\x12\x16\n" +
 	"\x06opened\x18\x02 \x01(\rR\x06opened\x12\x16\n" +
