@@ -95,6 +95,7 @@ func (r refusals) ofMalformedLookUps() {
 		&pb.GetCommitteeRequest{Host: r.member.Name, Round: 3}, new(pb.ListHistoryRequest),
 		&pb.ListHostsRequest{PageToken: "?"}, &pb.ListHostsRequest{Claims: []uint32{0}, PageSize: 1},
 		&pb.ListHistoryRequest{Host: r.member.Name, PageToken: "?"}, &pb.ListAccountsRequest{PageToken: "?"},
+		new(pb.ListStatementRequest), &pb.ListStatementRequest{Host: r.member.Name, PageToken: "?"}, new(pb.ProveLinesRequest),
 		new(pb.GetProofRequest), new(pb.GetPrefixRequest))
 	r.check(refusalCase{"results.csv", "MALFORMED"}, r.send(http.MethodGet, "/v1/epochs/one/results.csv", "", nil))
 }
@@ -140,7 +141,8 @@ func (r refusals) afterSeal(claim *pb.Claim) (*pb.Opening, *pb.Ballot) {
 	r.expect("NOT_FOUND", r.stranger.Opening(e),
 		&pb.GetAccountRequest{Host: nobody}, &pb.GetAccountsRequest{Hosts: []string{nobody}},
 		&pb.GetVerdictRequest{Host: nobody}, &pb.GetHostRequest{Host: nobody}, &pb.GetCommitteeRequest{Host: nobody},
-		&pb.ListHostsRequest{Claims: []uint32{farAhead}},
+		&pb.ListHostsRequest{Claims: []uint32{farAhead}}, &pb.ListStatementRequest{Host: nobody},
+		&pb.ProveLinesRequest{Epoch: 1, Host: r.stranger.Public(), Lines: []uint32{0}},
 		&pb.GetProofRequest{Facts: []uint64{farAhead}}, &pb.GetPrefixRequest{Size: 1, TreeSize: farAhead})
 
 	opening := r.member.Opening(e).GetOpening()

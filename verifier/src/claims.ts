@@ -26,8 +26,8 @@ export interface Selection {
   claims: pb.Claim[];
   known: number;
   displaced: number;
-  /** The name of each account at that moment, by key in hex. */
-  names: Map<string, string>;
+  /** The name and earnings of each account at that moment, by key in hex. */
+  accounts: Map<string, { name: string; earnings: bigint }>;
 }
 
 /** The claims of one attempt, with their stakes locked. */
@@ -83,7 +83,7 @@ export class Pool {
       claims: ranked.map((c) => c.claim),
       known: ranked.filter((c) => c.known).length,
       displaced: displaced.length,
-      names: new Map([...this.books.accounts].map(([key, account]) => [key, account.name])),
+      accounts: new Map([...this.books.accounts].map(([key, { name, earnings }]) => [key, { name, earnings }])),
     };
   }
 

@@ -165,7 +165,7 @@ export class Sealed {
       return create(pb.HostRecordSchema, {
         epoch: this.books.epoch,
         key: account.key,
-        name: this.selection.names.get(hex(account.key)),
+        ...this.selection.accounts.get(hex(account.key)),
         seat: seat && { offset: seat.offset, weight: seat.weight },
         claim: claims[claim],
         payout,

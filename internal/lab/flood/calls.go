@@ -94,6 +94,8 @@ func costlyRequests(open *pb.Epoch, account *pb.Account) []proto.Message {
 		&pb.GetHostRequest{Epoch: settled, Host: name},
 		&pb.ListHostsRequest{Epoch: settled, PageSize: largestPage},
 		&pb.ListHistoryRequest{Host: name, PageSize: largestPage},
+		&pb.ListStatementRequest{Host: name, PageSize: largestPage},
+		&pb.ProveLinesRequest{Epoch: settled, Host: key, Lines: []uint32{0}},
 		&pb.ListAccountsRequest{PageSize: largestPage},
 		&pb.ExportRequest{Epoch: settled},
 		&pb.GetProofRequest{Facts: []uint64{0, 1, 2, 3}},
