@@ -2383,6 +2383,155 @@ func (x *GetModuleResponse) GetModule() []byte {
 	return nil
 }
 
+type ListStatementRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name stands for the key that has it now, or else the one that had it last.
+	Host      string `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	PageSize  uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Leaves out later epochs. If this one is settled, no quorum is needed. 0 is the open epoch.
+	LastEpoch uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// Leaves out earlier epochs.
+	FirstEpoch    uint64 `protobuf:"varint,5,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	OldestFirst   bool   `protobuf:"varint,6,opt,name=oldest_first,json=oldestFirst,proto3" json:"oldest_first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStatementRequest) Reset() {
+	*x = ListStatementRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStatementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStatementRequest) ProtoMessage() {}
+
+func (x *ListStatementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStatementRequest.ProtoReflect.Descriptor instead.
+func (*ListStatementRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ListStatementRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *ListStatementRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListStatementRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListStatementRequest) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
+func (x *ListStatementRequest) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *ListStatementRequest) GetOldestFirst() bool {
+	if x != nil {
+		return x.OldestFirst
+	}
+	return false
+}
+
+type ListStatementResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Newest first, unless asked otherwise. A page may be short, or empty, and still have a next one.
+	Lines         []*Line `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
+	NextPageToken string  `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The key that `host` stands for. Ask for later pages by it.
+	Host          []byte `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStatementResponse) Reset() {
+	*x = ListStatementResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStatementResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStatementResponse) ProtoMessage() {}
+
+func (x *ListStatementResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStatementResponse.ProtoReflect.Descriptor instead.
+func (*ListStatementResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ListStatementResponse) GetLines() []*Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *ListStatementResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListStatementResponse) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
 type StreamFactsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The seq of the first fact wanted: one more than the last one seen.
@@ -2393,7 +2542,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2554,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2567,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -2437,7 +2586,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2598,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2611,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -2483,7 +2632,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2644,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2657,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -2536,7 +2685,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2697,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2710,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CheckpointPart) GetAccounts() []*Account {
@@ -2599,7 +2748,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[45]
+	mi := &file_assay_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2760,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[45]
+	mi := &file_assay_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2773,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -2774,7 +2923,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[46]
+	mi := &file_assay_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2935,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[46]
+	mi := &file_assay_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3150,21 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x10GetModuleRequest\x12\x16\n" +
 	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\"+\n" +
 	"\x11GetModuleResponse\x12\x16\n" +
-	"\x06module\x18\x01 \x01(\fR\x06module\",\n" +
+	"\x06module\x18\x01 \x01(\fR\x06module\"\xc9\x01\n" +
+	"\x14ListStatementRequest\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12\x1f\n" +
+	"\vfirst_epoch\x18\x05 \x01(\x04R\n" +
+	"firstEpoch\x12!\n" +
+	"\foldest_first\x18\x06 \x01(\bR\voldestFirst\"y\n" +
+	"\x15ListStatementResponse\x12$\n" +
+	"\x05lines\x18\x01 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\fR\x04host\",\n" +
 	"\x12StreamFactsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\";\n" +
 	"\x13StreamFactsResponse\x12$\n" +
@@ -3063,7 +3226,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),          // 0: assay.v1.WatchRequest
 	(*Standing)(nil),              // 1: assay.v1.Standing
@@ -3106,126 +3269,128 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*ListHistoryResponse)(nil),   // 38: assay.v1.ListHistoryResponse
 	(*GetModuleRequest)(nil),      // 39: assay.v1.GetModuleRequest
 	(*GetModuleResponse)(nil),     // 40: assay.v1.GetModuleResponse
-	(*StreamFactsRequest)(nil),    // 41: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),   // 42: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),         // 43: assay.v1.ExportRequest
-	(*CheckpointPart)(nil),        // 44: assay.v1.CheckpointPart
-	(*ExportResponse)(nil),        // 45: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil),  // 46: assay.v1.NetworkStatus.Report
-	(*Account)(nil),               // 47: assay.v1.Account
-	(*Seat)(nil),                  // 48: assay.v1.Seat
-	(*Epoch)(nil),                 // 49: assay.v1.Epoch
-	(*Roster)(nil),                // 50: assay.v1.Roster
-	(*RelayList)(nil),             // 51: assay.v1.RelayList
-	(*Claim)(nil),                 // 52: assay.v1.Claim
-	(*Opening)(nil),               // 53: assay.v1.Opening
-	(*Ballot)(nil),                // 54: assay.v1.Ballot
-	(*Receipt)(nil),               // 55: assay.v1.Receipt
-	(*Goodbye)(nil),               // 56: assay.v1.Goodbye
-	(*Order)(nil),                 // 57: assay.v1.Order
-	(*OwnerOrder)(nil),            // 58: assay.v1.OwnerOrder
-	(*Finding)(nil),               // 59: assay.v1.Finding
-	(*Succession)(nil),            // 60: assay.v1.Succession
-	(*Fact)(nil),                  // 61: assay.v1.Fact
-	(*HostRecord)(nil),            // 62: assay.v1.HostRecord
-	(*PastOrder)(nil),             // 63: assay.v1.PastOrder
-	(*Network)(nil),               // 64: assay.v1.Network
-	(*Checkpoint)(nil),            // 65: assay.v1.Checkpoint
-	(*Entry)(nil),                 // 66: assay.v1.Entry
-	(*ListStatementRequest)(nil),  // 67: assay.v1.ListStatementRequest
-	(*ListStatementResponse)(nil), // 68: assay.v1.ListStatementResponse
+	(*ListStatementRequest)(nil),  // 41: assay.v1.ListStatementRequest
+	(*ListStatementResponse)(nil), // 42: assay.v1.ListStatementResponse
+	(*StreamFactsRequest)(nil),    // 43: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),   // 44: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),         // 45: assay.v1.ExportRequest
+	(*CheckpointPart)(nil),        // 46: assay.v1.CheckpointPart
+	(*ExportResponse)(nil),        // 47: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil),  // 48: assay.v1.NetworkStatus.Report
+	(*Account)(nil),               // 49: assay.v1.Account
+	(*Seat)(nil),                  // 50: assay.v1.Seat
+	(*Epoch)(nil),                 // 51: assay.v1.Epoch
+	(*Roster)(nil),                // 52: assay.v1.Roster
+	(*RelayList)(nil),             // 53: assay.v1.RelayList
+	(*Claim)(nil),                 // 54: assay.v1.Claim
+	(*Opening)(nil),               // 55: assay.v1.Opening
+	(*Ballot)(nil),                // 56: assay.v1.Ballot
+	(*Receipt)(nil),               // 57: assay.v1.Receipt
+	(*Goodbye)(nil),               // 58: assay.v1.Goodbye
+	(*Order)(nil),                 // 59: assay.v1.Order
+	(*OwnerOrder)(nil),            // 60: assay.v1.OwnerOrder
+	(*Finding)(nil),               // 61: assay.v1.Finding
+	(*Succession)(nil),            // 62: assay.v1.Succession
+	(*Fact)(nil),                  // 63: assay.v1.Fact
+	(*HostRecord)(nil),            // 64: assay.v1.HostRecord
+	(*Line)(nil),                  // 65: assay.v1.Line
+	(*PastOrder)(nil),             // 66: assay.v1.PastOrder
+	(*Network)(nil),               // 67: assay.v1.Network
+	(*Checkpoint)(nil),            // 68: assay.v1.Checkpoint
+	(*Entry)(nil),                 // 69: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	47, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	48, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	49, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	49, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	50, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	51, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	50, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	51, // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
-	52, // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	53, // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	54, // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	55, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	56, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	57, // 11: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	58, // 12: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
-	59, // 13: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	49, // 14: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	50, // 15: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	49, // 16: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	46, // 17: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	60, // 18: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	49, // 19: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	47, // 20: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	47, // 21: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	61, // 22: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	61, // 23: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	61, // 24: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	52, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	53, // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
+	54, // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	55, // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	56, // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	57, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	58, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	59, // 11: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	60, // 12: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	61, // 13: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	51, // 14: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	52, // 15: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	51, // 16: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	48, // 17: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	62, // 18: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	51, // 19: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	49, // 20: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	49, // 21: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	63, // 22: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	63, // 23: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	63, // 24: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
 	31, // 25: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	62, // 26: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	62, // 27: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	62, // 28: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	61, // 29: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	47, // 30: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	63, // 31: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	64, // 32: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	65, // 33: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	66, // 34: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	49, // 35: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	61, // 36: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	62, // 37: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	65, // 38: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	44, // 39: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	18, // 40: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 41: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 42: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 43: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 44: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 45: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	11, // 46: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13, // 47: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	15, // 48: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	17, // 49: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	22, // 50: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	24, // 51: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	26, // 52: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	28, // 53: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	30, // 54: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	33, // 55: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	35, // 56: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	37, // 57: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	39, // 58: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	67, // 59: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	41, // 60: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	43, // 61: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 62: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 63: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 64: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 65: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 66: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 67: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	12, // 68: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14, // 69: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	16, // 70: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 71: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 72: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 73: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 74: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	29, // 75: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	32, // 76: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	34, // 77: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	36, // 78: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	38, // 79: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	40, // 80: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	68, // 81: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	42, // 82: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	45, // 83: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 84: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	63, // [63:85] is the sub-list for method output_type
-	41, // [41:63] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	64, // 26: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	64, // 27: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	64, // 28: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	65, // 29: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	63, // 30: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	49, // 31: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	66, // 32: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	67, // 33: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	68, // 34: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	69, // 35: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	51, // 36: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	63, // 37: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	64, // 38: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	68, // 39: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	46, // 40: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	18, // 41: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 42: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 43: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 44: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 45: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 46: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	11, // 47: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13, // 48: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	15, // 49: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	17, // 50: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	22, // 51: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	24, // 52: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	26, // 53: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	28, // 54: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	30, // 55: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	33, // 56: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	35, // 57: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	37, // 58: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	39, // 59: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	41, // 60: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	43, // 61: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	45, // 62: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 63: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 64: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 65: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 66: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 67: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 68: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	12, // 69: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14, // 70: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	16, // 71: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 72: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 73: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 74: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 75: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	29, // 76: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	32, // 77: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	34, // 78: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	36, // 79: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	38, // 80: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	40, // 81: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	42, // 82: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	44, // 83: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	47, // 84: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 85: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	64, // [64:86] is the sub-list for method output_type
+	42, // [42:64] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -3235,7 +3400,7 @@ func file_assay_v1_api_proto_init() {
 	}
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
-	file_assay_v1_api_proto_msgTypes[45].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[47].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -3251,7 +3416,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

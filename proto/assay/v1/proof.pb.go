@@ -413,6 +413,112 @@ func (x *GetProofResponse) GetProof() *Proof {
 	return nil
 }
 
+type ProveLinesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A key.
+	Host []byte `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// The index of each line: 1 to 100 of them.
+	Lines         []uint32 `protobuf:"varint,3,rep,packed,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveLinesRequest) Reset() {
+	*x = ProveLinesRequest{}
+	mi := &file_assay_v1_proof_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveLinesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveLinesRequest) ProtoMessage() {}
+
+func (x *ProveLinesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveLinesRequest.ProtoReflect.Descriptor instead.
+func (*ProveLinesRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ProveLinesRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ProveLinesRequest) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *ProveLinesRequest) GetLines() []uint32 {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+type ProveLinesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Statement     *SignedLines           `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveLinesResponse) Reset() {
+	*x = ProveLinesResponse{}
+	mi := &file_assay_v1_proof_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveLinesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveLinesResponse) ProtoMessage() {}
+
+func (x *ProveLinesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveLinesResponse.ProtoReflect.Descriptor instead.
+func (*ProveLinesResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ProveLinesResponse) GetStatement() *SignedLines {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
 type GetHeadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -421,7 +527,7 @@ type GetHeadRequest struct {
 
 func (x *GetHeadRequest) Reset() {
 	*x = GetHeadRequest{}
-	mi := &file_assay_v1_proof_proto_msgTypes[7]
+	mi := &file_assay_v1_proof_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +539,7 @@ func (x *GetHeadRequest) String() string {
 func (*GetHeadRequest) ProtoMessage() {}
 
 func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[7]
+	mi := &file_assay_v1_proof_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +552,7 @@ func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{9}
 }
 
 type GetHeadResponse struct {
@@ -458,7 +564,7 @@ type GetHeadResponse struct {
 
 func (x *GetHeadResponse) Reset() {
 	*x = GetHeadResponse{}
-	mi := &file_assay_v1_proof_proto_msgTypes[8]
+	mi := &file_assay_v1_proof_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +576,7 @@ func (x *GetHeadResponse) String() string {
 func (*GetHeadResponse) ProtoMessage() {}
 
 func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[8]
+	mi := &file_assay_v1_proof_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +589,7 @@ func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetHeadResponse) GetHead() string {
@@ -504,7 +610,7 @@ type GetPrefixRequest struct {
 
 func (x *GetPrefixRequest) Reset() {
 	*x = GetPrefixRequest{}
-	mi := &file_assay_v1_proof_proto_msgTypes[9]
+	mi := &file_assay_v1_proof_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +622,7 @@ func (x *GetPrefixRequest) String() string {
 func (*GetPrefixRequest) ProtoMessage() {}
 
 func (x *GetPrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[9]
+	mi := &file_assay_v1_proof_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +635,7 @@ func (x *GetPrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPrefixRequest.ProtoReflect.Descriptor instead.
 func (*GetPrefixRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetPrefixRequest) GetSize() uint64 {
@@ -555,7 +661,7 @@ type GetPrefixResponse struct {
 
 func (x *GetPrefixResponse) Reset() {
 	*x = GetPrefixResponse{}
-	mi := &file_assay_v1_proof_proto_msgTypes[10]
+	mi := &file_assay_v1_proof_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +673,7 @@ func (x *GetPrefixResponse) String() string {
 func (*GetPrefixResponse) ProtoMessage() {}
 
 func (x *GetPrefixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[10]
+	mi := &file_assay_v1_proof_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +686,7 @@ func (x *GetPrefixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPrefixResponse.ProtoReflect.Descriptor instead.
 func (*GetPrefixResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetPrefixResponse) GetPrefix() *Prefix {
@@ -619,7 +725,13 @@ const file_assay_v1_proof_proto_rawDesc = "" +
 	"\x0fGetProofRequest\x12\x14\n" +
 	"\x05facts\x18\x01 \x03(\x04R\x05facts\"9\n" +
 	"\x10GetProofResponse\x12%\n" +
-	"\x05proof\x18\x01 \x01(\v2\x0f.assay.v1.ProofR\x05proof\"\x10\n" +
+	"\x05proof\x18\x01 \x01(\v2\x0f.assay.v1.ProofR\x05proof\"S\n" +
+	"\x11ProveLinesRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\fR\x04host\x12\x14\n" +
+	"\x05lines\x18\x03 \x03(\rR\x05lines\"I\n" +
+	"\x12ProveLinesResponse\x123\n" +
+	"\tstatement\x18\x01 \x01(\v2\x15.assay.v1.SignedLinesR\tstatement\"\x10\n" +
 	"\x0eGetHeadRequest\"%\n" +
 	"\x0fGetHeadResponse\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\tR\x04head\"C\n" +
@@ -647,7 +759,7 @@ func file_assay_v1_proof_proto_rawDescGZIP() []byte {
 	return file_assay_v1_proof_proto_rawDescData
 }
 
-var file_assay_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_assay_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_assay_v1_proof_proto_goTypes = []any{
 	(*Proof)(nil),              // 0: assay.v1.Proof
 	(*Inclusion)(nil),          // 1: assay.v1.Inclusion
@@ -656,35 +768,36 @@ var file_assay_v1_proof_proto_goTypes = []any{
 	(*Cosignature)(nil),        // 4: assay.v1.Cosignature
 	(*GetProofRequest)(nil),    // 5: assay.v1.GetProofRequest
 	(*GetProofResponse)(nil),   // 6: assay.v1.GetProofResponse
-	(*GetHeadRequest)(nil),     // 7: assay.v1.GetHeadRequest
-	(*GetHeadResponse)(nil),    // 8: assay.v1.GetHeadResponse
-	(*GetPrefixRequest)(nil),   // 9: assay.v1.GetPrefixRequest
-	(*GetPrefixResponse)(nil),  // 10: assay.v1.GetPrefixResponse
-	(*SignedLines)(nil),        // 11: assay.v1.SignedLines
-	(*Fact)(nil),               // 12: assay.v1.Fact
-	(*ProveLinesRequest)(nil),  // 13: assay.v1.ProveLinesRequest
-	(*ProveLinesResponse)(nil), // 14: assay.v1.ProveLinesResponse
+	(*ProveLinesRequest)(nil),  // 7: assay.v1.ProveLinesRequest
+	(*ProveLinesResponse)(nil), // 8: assay.v1.ProveLinesResponse
+	(*GetHeadRequest)(nil),     // 9: assay.v1.GetHeadRequest
+	(*GetHeadResponse)(nil),    // 10: assay.v1.GetHeadResponse
+	(*GetPrefixRequest)(nil),   // 11: assay.v1.GetPrefixRequest
+	(*GetPrefixResponse)(nil),  // 12: assay.v1.GetPrefixResponse
+	(*SignedLines)(nil),        // 13: assay.v1.SignedLines
+	(*Fact)(nil),               // 14: assay.v1.Fact
 }
 var file_assay_v1_proof_proto_depIdxs = []int32{
 	1,  // 0: assay.v1.Proof.inclusions:type_name -> assay.v1.Inclusion
-	11, // 1: assay.v1.Proof.statement:type_name -> assay.v1.SignedLines
-	12, // 2: assay.v1.Inclusion.fact:type_name -> assay.v1.Fact
+	13, // 1: assay.v1.Proof.statement:type_name -> assay.v1.SignedLines
+	14, // 2: assay.v1.Inclusion.fact:type_name -> assay.v1.Fact
 	2,  // 3: assay.v1.Fork.prefix:type_name -> assay.v1.Prefix
 	0,  // 4: assay.v1.GetProofResponse.proof:type_name -> assay.v1.Proof
-	2,  // 5: assay.v1.GetPrefixResponse.prefix:type_name -> assay.v1.Prefix
-	5,  // 6: assay.v1.ProofService.GetProof:input_type -> assay.v1.GetProofRequest
-	13, // 7: assay.v1.ProofService.ProveLines:input_type -> assay.v1.ProveLinesRequest
-	7,  // 8: assay.v1.ProofService.GetHead:input_type -> assay.v1.GetHeadRequest
-	9,  // 9: assay.v1.ProofService.GetPrefix:input_type -> assay.v1.GetPrefixRequest
-	6,  // 10: assay.v1.ProofService.GetProof:output_type -> assay.v1.GetProofResponse
-	14, // 11: assay.v1.ProofService.ProveLines:output_type -> assay.v1.ProveLinesResponse
-	8,  // 12: assay.v1.ProofService.GetHead:output_type -> assay.v1.GetHeadResponse
-	10, // 13: assay.v1.ProofService.GetPrefix:output_type -> assay.v1.GetPrefixResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 5: assay.v1.ProveLinesResponse.statement:type_name -> assay.v1.SignedLines
+	2,  // 6: assay.v1.GetPrefixResponse.prefix:type_name -> assay.v1.Prefix
+	5,  // 7: assay.v1.ProofService.GetProof:input_type -> assay.v1.GetProofRequest
+	7,  // 8: assay.v1.ProofService.ProveLines:input_type -> assay.v1.ProveLinesRequest
+	9,  // 9: assay.v1.ProofService.GetHead:input_type -> assay.v1.GetHeadRequest
+	11, // 10: assay.v1.ProofService.GetPrefix:input_type -> assay.v1.GetPrefixRequest
+	6,  // 11: assay.v1.ProofService.GetProof:output_type -> assay.v1.GetProofResponse
+	8,  // 12: assay.v1.ProofService.ProveLines:output_type -> assay.v1.ProveLinesResponse
+	10, // 13: assay.v1.ProofService.GetHead:output_type -> assay.v1.GetHeadResponse
+	12, // 14: assay.v1.ProofService.GetPrefix:output_type -> assay.v1.GetPrefixResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_proof_proto_init() }
@@ -700,7 +813,7 @@ func file_assay_v1_proof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_proof_proto_rawDesc), len(file_assay_v1_proof_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

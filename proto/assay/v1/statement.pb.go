@@ -230,261 +230,6 @@ func (x *Line) GetAtSettlement() bool {
 	return false
 }
 
-type ListStatementRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A name stands for the key that has it now, or else the one that had it last.
-	Host      string `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
-	PageSize  uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Leaves out later epochs. If this one is settled, no quorum is needed. 0 is the open epoch.
-	LastEpoch uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
-	// Leaves out earlier epochs.
-	FirstEpoch    uint64 `protobuf:"varint,5,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
-	OldestFirst   bool   `protobuf:"varint,6,opt,name=oldest_first,json=oldestFirst,proto3" json:"oldest_first,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListStatementRequest) Reset() {
-	*x = ListStatementRequest{}
-	mi := &file_assay_v1_statement_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListStatementRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListStatementRequest) ProtoMessage() {}
-
-func (x *ListStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_statement_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListStatementRequest.ProtoReflect.Descriptor instead.
-func (*ListStatementRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_statement_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ListStatementRequest) GetHost() string {
-	if x != nil {
-		return x.Host
-	}
-	return ""
-}
-
-func (x *ListStatementRequest) GetPageSize() uint32 {
-	if x != nil {
-		return x.PageSize
-	}
-	return 0
-}
-
-func (x *ListStatementRequest) GetPageToken() string {
-	if x != nil {
-		return x.PageToken
-	}
-	return ""
-}
-
-func (x *ListStatementRequest) GetLastEpoch() uint64 {
-	if x != nil {
-		return x.LastEpoch
-	}
-	return 0
-}
-
-func (x *ListStatementRequest) GetFirstEpoch() uint64 {
-	if x != nil {
-		return x.FirstEpoch
-	}
-	return 0
-}
-
-func (x *ListStatementRequest) GetOldestFirst() bool {
-	if x != nil {
-		return x.OldestFirst
-	}
-	return false
-}
-
-type ListStatementResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Newest first, unless asked otherwise. A page may be short, or empty, and still have a next one.
-	Lines         []*Line `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
-	NextPageToken string  `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The key that `host` stands for. Ask for later pages by it.
-	Host          []byte `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListStatementResponse) Reset() {
-	*x = ListStatementResponse{}
-	mi := &file_assay_v1_statement_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListStatementResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListStatementResponse) ProtoMessage() {}
-
-func (x *ListStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_statement_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListStatementResponse.ProtoReflect.Descriptor instead.
-func (*ListStatementResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_statement_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ListStatementResponse) GetLines() []*Line {
-	if x != nil {
-		return x.Lines
-	}
-	return nil
-}
-
-func (x *ListStatementResponse) GetNextPageToken() string {
-	if x != nil {
-		return x.NextPageToken
-	}
-	return ""
-}
-
-func (x *ListStatementResponse) GetHost() []byte {
-	if x != nil {
-		return x.Host
-	}
-	return nil
-}
-
-type ProveLinesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// A key.
-	Host []byte `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	// The index of each line: 1 to 100 of them.
-	Lines         []uint32 `protobuf:"varint,3,rep,packed,name=lines,proto3" json:"lines,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProveLinesRequest) Reset() {
-	*x = ProveLinesRequest{}
-	mi := &file_assay_v1_statement_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProveLinesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProveLinesRequest) ProtoMessage() {}
-
-func (x *ProveLinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_statement_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProveLinesRequest.ProtoReflect.Descriptor instead.
-func (*ProveLinesRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_statement_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ProveLinesRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ProveLinesRequest) GetHost() []byte {
-	if x != nil {
-		return x.Host
-	}
-	return nil
-}
-
-func (x *ProveLinesRequest) GetLines() []uint32 {
-	if x != nil {
-		return x.Lines
-	}
-	return nil
-}
-
-type ProveLinesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Statement     *SignedLines           `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProveLinesResponse) Reset() {
-	*x = ProveLinesResponse{}
-	mi := &file_assay_v1_statement_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProveLinesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProveLinesResponse) ProtoMessage() {}
-
-func (x *ProveLinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_statement_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProveLinesResponse.ProtoReflect.Descriptor instead.
-func (*ProveLinesResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_statement_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ProveLinesResponse) GetStatement() *SignedLines {
-	if x != nil {
-		return x.Statement
-	}
-	return nil
-}
-
 // Lines that a majority of keepers stand behind.
 type SignedLines struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -497,7 +242,7 @@ type SignedLines struct {
 
 func (x *SignedLines) Reset() {
 	*x = SignedLines{}
-	mi := &file_assay_v1_statement_proto_msgTypes[5]
+	mi := &file_assay_v1_statement_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +254,7 @@ func (x *SignedLines) String() string {
 func (*SignedLines) ProtoMessage() {}
 
 func (x *SignedLines) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_statement_proto_msgTypes[5]
+	mi := &file_assay_v1_statement_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +267,7 @@ func (x *SignedLines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedLines.ProtoReflect.Descriptor instead.
 func (*SignedLines) Descriptor() ([]byte, []int) {
-	return file_assay_v1_statement_proto_rawDescGZIP(), []int{5}
+	return file_assay_v1_statement_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SignedLines) GetLines() []*Line {
@@ -556,27 +301,7 @@ const file_assay_v1_statement_proto_rawDesc = "" +
 	"\x05order\x18\t \x01(\tR\x05order\x12\x14\n" +
 	"\x05other\x18\n" +
 	" \x01(\fR\x05other\x12#\n" +
-	"\rat_settlement\x18\v \x01(\bR\fatSettlement\"\xc9\x01\n" +
-	"\x14ListStatementRequest\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1b\n" +
-	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
-	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x1d\n" +
-	"\n" +
-	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12\x1f\n" +
-	"\vfirst_epoch\x18\x05 \x01(\x04R\n" +
-	"firstEpoch\x12!\n" +
-	"\foldest_first\x18\x06 \x01(\bR\voldestFirst\"y\n" +
-	"\x15ListStatementResponse\x12$\n" +
-	"\x05lines\x18\x01 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\fR\x04host\"S\n" +
-	"\x11ProveLinesRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04host\x18\x02 \x01(\fR\x04host\x12\x14\n" +
-	"\x05lines\x18\x03 \x03(\rR\x05lines\"I\n" +
-	"\x12ProveLinesResponse\x123\n" +
-	"\tstatement\x18\x01 \x01(\v2\x15.assay.v1.SignedLinesR\tstatement\"Q\n" +
+	"\rat_settlement\x18\v \x01(\bR\fatSettlement\"Q\n" +
 	"\vSignedLines\x12$\n" +
 	"\x05lines\x18\x01 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature*\xe8\x01\n" +
@@ -605,26 +330,20 @@ func file_assay_v1_statement_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_statement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_assay_v1_statement_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_assay_v1_statement_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_assay_v1_statement_proto_goTypes = []any{
-	(LineKind)(0),                 // 0: assay.v1.LineKind
-	(*Line)(nil),                  // 1: assay.v1.Line
-	(*ListStatementRequest)(nil),  // 2: assay.v1.ListStatementRequest
-	(*ListStatementResponse)(nil), // 3: assay.v1.ListStatementResponse
-	(*ProveLinesRequest)(nil),     // 4: assay.v1.ProveLinesRequest
-	(*ProveLinesResponse)(nil),    // 5: assay.v1.ProveLinesResponse
-	(*SignedLines)(nil),           // 6: assay.v1.SignedLines
+	(LineKind)(0),       // 0: assay.v1.LineKind
+	(*Line)(nil),        // 1: assay.v1.Line
+	(*SignedLines)(nil), // 2: assay.v1.SignedLines
 }
 var file_assay_v1_statement_proto_depIdxs = []int32{
 	0, // 0: assay.v1.Line.kind:type_name -> assay.v1.LineKind
-	1, // 1: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	6, // 2: assay.v1.ProveLinesResponse.statement:type_name -> assay.v1.SignedLines
-	1, // 3: assay.v1.SignedLines.lines:type_name -> assay.v1.Line
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 1: assay.v1.SignedLines.lines:type_name -> assay.v1.Line
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_statement_proto_init() }
@@ -638,7 +357,7 @@ func file_assay_v1_statement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_statement_proto_rawDesc), len(file_assay_v1_statement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
