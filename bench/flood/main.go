@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -40,7 +41,7 @@ const (
 var scenario []byte
 
 var (
-	connections = flag.Int("connections", 8, "connections to each keeper, half of which read no answer")
+	connections = flag.Int("connections", 16, "connections to each keeper, half of which read no answer")
 	framed      = flag.Int("framed", 8, "more connections to each keeper that call in frames, half of which read no answer")
 	callers     = flag.Int("callers", 32, "callers for each call on each connection")
 	limitMiB    = flag.Uint64("memory", 1024, "each keeper's memory limit in MiB")
@@ -93,10 +94,14 @@ func play(assay string, flooded bool) (o outcome, err error) {
 	var peakMiB uint64
 	var answers int
 	beside.Go(func() error { return watchKeepers(ctx, stage, &peakMiB) })
+	// The work phase prints a line whenever more claims are in, and only the first starts a flood.
+	startFlood := sync.OnceFunc(func() {
+		beside.Go(func() error { return floodKeepers(ctx, filepath.Join(stage, "network.json"), &answers) })
+	})
 	for lines := bufio.NewScanner(progress); lines.Scan(); {
 		log.Print(lines.Text())
 		if flooded && strings.Contains(lines.Text(), "epoch 2 work") {
-			beside.Go(func() error { return floodKeepers(ctx, filepath.Join(stage, "network.json"), &answers) })
+			startFlood()
 		}
 		if strings.Contains(lines.Text(), "epoch 3") {
 			stop()

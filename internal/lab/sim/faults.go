@@ -13,13 +13,14 @@ func (w *world) planFaults() {
 	var faults []func()
 	for _, fault := range []func(){
 		w.crash, w.crashMany, w.crashInWrite, w.pause, w.failDisk, w.slowDisk, w.wipe, w.rollBack,
-		w.partition, w.cutLinks, w.garble, w.clog, w.burst, w.ambush, w.coup, w.skewer(), w.changeKeepers, w.vouchEarly,
+		w.partition, w.cutLinks, w.garble, w.clog, w.burst,
+		w.rollBackOneOfMajority, w.rollBackNewLeader, w.clockFault(), w.changeKeepers, w.vouchEarly,
 	} {
 		if w.chance(0.45) {
 			faults = append(faults, fault)
 		}
 	}
-	faults = append(faults, pick(w, w.crash, w.partition, w.ambush))
+	faults = append(faults, pick(w, w.crash, w.partition, w.rollBackOneOfMajority))
 	w.every(2*time.Second, func() { w.backUp(w.keepers...) })
 	// A storm keeps restarting the work phase, so most begin in a later one.
 	w.after(w.between(0, 5*phase/2), func() {
@@ -250,36 +251,36 @@ func (w *world) clog() {
 	}
 }
 
-// ambush lets a bare majority commit or elect, then makes one of them forget
-// and hands it to the minority. Chance alone would seldom do all that.
-func (w *world) ambush() {
+// rollBackOneOfMajority lets a bare majority commit or elect. It then gives one of them an old or
+// empty disk, and connects that one to the minority. Chance alone would seldom do all that.
+func (w *world) rollBackOneOfMajority() {
 	members := slices.Clone(w.operator.members)
 	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	side := members[:protocol.Majority(len(members))]
-	turncoat := w.keepers[side[0]-1]
-	w.backUp(turncoat)
+	forgetful := w.keepers[side[0]-1]
+	w.backUp(forgetful)
 	w.divide(side)
 	w.after(w.between(100*time.Millisecond, 1200*time.Millisecond), func() {
-		if w.calm || !turncoat.inUse {
+		if w.calm || !forgetful.inUse {
 			return
 		}
 		if w.chance(0.7) {
-			w.rollBackKeeper(turncoat, 1, 0)
+			w.rollBackKeeper(forgetful, 1, 0)
 		} else {
-			w.wipeKeeper(turncoat, 0)
+			w.wipeKeeper(forgetful, 0)
 		}
 		w.divide(side[1:])
 	})
 }
 
-// coup deposes the leader and lets its successor reach one follower only. It
+// rollBackNewLeader deposes the leader and lets its successor reach one follower only. It
 // then rolls the successor back to before its election, and hides the follower.
-func (w *world) coup() {
+func (w *world) rollBackNewLeader() {
 	old := w.leader()
 	if old == nil || w.onElection != nil {
 		return
 	}
-	w.note("coup", old.id)
+	w.note("new leader to roll back", old.id)
 	w.backUp(w.keepers...)
 	old.stop(false, 0)
 	w.onElection = func(successor *keeper) {
@@ -294,8 +295,8 @@ func (w *world) coup() {
 	}
 }
 
-// skewer returns a fault that moves one clock, the same for the whole schedule.
-func (w *world) skewer() func() {
+// clockFault returns a fault that moves one clock, the same for the whole schedule.
+func (w *world) clockFault() func() {
 	k := w.keepers[w.rand.IntN(len(w.founders))]
 	return func() {
 		if len(w.founders) > 1 {

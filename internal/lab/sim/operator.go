@@ -72,7 +72,7 @@ func (w *world) operate() {
 	o := &w.operator
 	if running := w.running(); o.order != nil && len(running) > 0 {
 		p := pick(w, running...)
-		p.do(func() { w.pressChange(p) })
+		p.do(func() { w.advanceChange(p) })
 	}
 	if !w.calm {
 		return
@@ -100,10 +100,10 @@ func (w *world) behind(id uint64) bool {
 	return p == nil || p.node.Status().Waiting != "" || p.core.Position().Archived < w.operator.goal || p.lacksProofs()
 }
 
-// pressChange does as keepers do: it changes the roster, hands the proofs over, and
+// advanceChange takes a change of keepers one step on, as keepers do: it changes the roster, hands the proofs over, and
 // moves the log's members. It then switches off some of the keepers that left. The
-// rest stay on as a nuisance.
-func (w *world) pressChange(p *process) {
+// rest keep running, and must do no harm.
+func (w *world) advanceChange(p *process) {
 	o := &w.operator
 	if o.order == nil {
 		return

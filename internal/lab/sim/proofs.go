@@ -34,7 +34,7 @@ func (p *process) openProofs() error {
 	return err
 }
 
-// sendProofs only sometimes knows that a keeper is down.
+// sendProofs sends a message of the proof store. As on a real network, it only sometimes learns that the receiver is down.
 func (p *process) sendProofs(to uint64, data []byte, urgent bool) bool {
 	w, target := p.w, p.w.keepers[to-1]
 	w.carry(p.id, to, urgent, &w.net.proofsDue, func() {

@@ -4,8 +4,8 @@
 // Hosts, clocks, the network and the disks are simulated, and the threshold signature
 // is replaced by a hash. A seed decides everything, so a run replays exactly.
 //
-// A schedule is a storm of faults and then a calm. Safety is checked
-// throughout, and progress in the calm.
+// A schedule has two parts: the storm, in which faults strike, and then the calm, which has none.
+// Safety is checked throughout, and progress in the calm.
 package sim
 
 import (

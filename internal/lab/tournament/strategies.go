@@ -101,7 +101,7 @@ func keyChanges() []Strategy {
 	}
 }
 
-// floods has those that last. SingleFloods has more of one epoch.
+// floods returns the strategies whose flood lasts. SingleFloods returns more, which flood for one epoch.
 func floods() []Strategy {
 	flood := func(name string, from Step, in Epochs) Strategy {
 		return Strategy{Name: name, Flood: Flood{From: from, Share: 1, In: in}, Expect: Ties}

@@ -1,5 +1,5 @@
 // Package inject holds the longer parts of planted bugs, which buildtest.Rewrite can call
-// from the code that it changes. It knows only the schema, and no real build imports it.
+// from the code that it changes. It uses only public packages, and no real build imports it.
 package inject
 
 import (

@@ -30,7 +30,7 @@ var (
 type watcher struct {
 	calls *record.Writer
 	hosts []record.Host
-	// roaming moves between keepers, and relayed between relays if there are any. Each of pinned calls one keeper.
+	// The roaming client may call any keeper, and the relayed one any relay. Each pinned client calls one keeper.
 	roaming  *client.Client
 	relayed  *client.Client
 	pinned   []*client.Client

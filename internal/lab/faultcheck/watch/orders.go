@@ -37,7 +37,7 @@ func (w *watcher) trade(ctx, playing context.Context) error {
 		{Host: tillKey(record.Source), Name: record.Source, Credit: record.TillFunds - 1},
 		{Host: tillKey(record.Counter), Name: record.Counter, Credit: 1},
 	}}
-	if err := w.insist(ctx, w.sign(opening)); err != nil {
+	if err := w.sendUntilAnswered(ctx, w.sign(opening)); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -54,7 +54,7 @@ func (w *watcher) trade(ctx, playing context.Context) error {
 				var copies sync.WaitGroup
 				copies.Go(func() { w.offer(ctx, order) })
 				copies.Go(func() { w.offer(ctx, given[rand.N(len(given))]) })
-				_ = w.insist(ctx, order) // the judge decides whether a refusal is right
+				_ = w.sendUntilAnswered(ctx, order) // the judge decides whether a refusal is right
 				copies.Wait()
 			}
 			return ctx.Err()
@@ -97,8 +97,8 @@ func (w *watcher) offer(ctx context.Context, order *pb.Order) {
 	_, _ = routes[rand.N(len(routes))].PostOrder(ctx, &pb.PostOrderRequest{Order: order})
 }
 
-// insist sends an order until it is carried out or refused for good.
-func (w *watcher) insist(ctx context.Context, order *pb.Order) error {
+// sendUntilAnswered sends an order until it is carried out or refused for good.
+func (w *watcher) sendUntilAnswered(ctx context.Context, order *pb.Order) error {
 	for {
 		if _, err := w.roaming.PostOrder(ctx, &pb.PostOrderRequest{Order: order}); !client.Retryable(err) {
 			return err
@@ -113,7 +113,7 @@ func (w *watcher) hold(ctx context.Context) (uint64, error) {
 	if answer, err := w.roaming.GetEpoch(ctx, &pb.GetEpochRequest{}); err == nil {
 		held = answer.GetEpoch().GetNumber() + 1
 	}
-	if err := w.insist(ctx, w.sign(&pb.Order{Id: "last-hold", HoldEpoch: &held})); err != nil {
+	if err := w.sendUntilAnswered(ctx, w.sign(&pb.Order{Id: "last-hold", HoldEpoch: &held})); err != nil {
 		return 0, err
 	}
 	for client.Pause(ctx, pollPause, nil) == nil {

@@ -15,7 +15,7 @@ import (
 
 const (
 	pollPause     = 50 * time.Millisecond
-	snoopPause    = 500 * time.Millisecond
+	outputsPause  = 500 * time.Millisecond
 	snoopedClaims = 16
 	// rewind is how many facts a broken stream reads again.
 	rewind = 100
@@ -106,11 +106,11 @@ func (w *watcher) pollStatus(ctx context.Context, c *client.Client) {
 
 // learnRelays keeps the relayed client's list of relays up to date.
 func (w *watcher) learnRelays(ctx context.Context) {
-	repeat(ctx, snoopPause, func(ctx context.Context) { _, _ = w.relayed.Watch(ctx, &pb.WatchRequest{}) })
+	repeat(ctx, outputsPause, func(ctx context.Context) { _, _ = w.relayed.Watch(ctx, &pb.WatchRequest{}) })
 }
 
-// snoop asks all that might give away an output of the open epoch.
-func (w *watcher) snoop(ctx context.Context, c *client.Client) {
+// askForOutputs makes every call that might give away an output of the open epoch.
+func (w *watcher) askForOutputs(ctx context.Context, c *client.Client) {
 	open, _ := w.view.latest()
 	if open.GetSeal().GetClaims() == 0 {
 		return
@@ -136,7 +136,7 @@ func (w *watcher) snoop(ctx context.Context, c *client.Client) {
 
 // poll starts one client's readers. Their answers go to the record, which is judged afterwards.
 func (w *watcher) poll(ctx context.Context, c *client.Client) {
-	go repeat(ctx, snoopPause, func(ctx context.Context) { w.snoop(ctx, c) })
+	go repeat(ctx, outputsPause, func(ctx context.Context) { w.askForOutputs(ctx, c) })
 	go repeat(ctx, pollPause, func(ctx context.Context) { _, _ = c.GetEpoch(ctx, &pb.GetEpochRequest{}) })
 	go repeat(ctx, pollPause, func(ctx context.Context) {
 		_, _ = c.GetAccounts(ctx, &pb.GetAccountsRequest{Hosts: []string{record.Source, record.Counter}})
