@@ -84,7 +84,7 @@ slow read that finds nothing.
 
 Doctored histories show only that a checker can read the evidence, not that a run produces it. So
 `go test -tags external ./internal/lab/testnet/planted` patches the real source with
-`go build -overlay` and plays 80 hosts on 3 keepers.
+`go build -overlay` and plays 80 hosts on 3 keepers. Later: it finds each place [by a comment](planting-bugs.md).
 
 | bug | what exposes it | caught by |
 | --- | --- | --- |

@@ -83,6 +83,8 @@ and 121 while half of the hosts had not been upgraded yet.
 
 ## Planted bugs
 
+> **Later:** These patches (last in `ad5cdd3`) became [bugs that survive a rename](planting-bugs.md), and were played again.
+
 Each was played once, and the judge failed it. The first three were built before the mend, whose half orders are left out.
 
 | patch | plan | violations |

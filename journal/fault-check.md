@@ -161,7 +161,7 @@ so a check of outcomes alone would have seen nothing.
 
 ### Short rewards
 
-`experiments/machines/starve` confines the 4,000 hosts to a few cores, and fills the leader's disk in every second epoch. At e28264a, on the shared machine:
+`experiments/machines/starve` (last in `ad5cdd3`) confines the 4,000 hosts to a few cores, and fills the leader's disk in every second epoch. At e28264a, on the shared machine:
 
 | hosts' cores | hosts short of reward in epochs 1 and 3, with no fault | in epochs 2 and 4, with a full disk |
 | --- | --- | --- |
@@ -175,6 +175,6 @@ A late start also feeds on itself: claims still open at the midpoint are called 
 
 ### The keeper that needed a second start
 
-Not reproduced, and still unexplained. The guess was that an outgoing connection had taken its port. `experiments/machines/ports` leaves outgoing connections only 1,000 ports.
+Not reproduced, and still unexplained. The guess was that an outgoing connection had taken its port. `experiments/machines/ports` (last in `ad5cdd3`) leaves outgoing connections only 1,000 ports.
 With the keepers' among them, one keeper's *first* start did fail with "address already in use". But 40 restarts after SIGKILL all succeeded, as did 40 with ports outside the range.
 So the guess is possible and not shown. No keeper failed to start after any power cut on separate machines, or after 119 on emulated ones.

@@ -58,6 +58,11 @@ found it: 0.58 cores for a share of 0.5.
 
 ## Beside 2,000 hosts
 
+> **Later:** The tool started a flood for each progress line of the work phase, so these runs may have had 16 or more connections to each keeper.
+> It now starts one, on 16, and adds 8 that call in frames. In two runs with those and two without, at load averages of 240 to 400, all
+> claims passed and were paid, and no keeper passed 433 MiB. The p99 went from 0.26 to 0.74 s and from 0.60 to 0.32 s with frames, and from 0.94 to 1.47 s
+> and from 0.40 to 0.66 s without. So the first of them failed the tool's limit of twice the calm time, and the load hides what frames cost.
+
 `bench/flood` sends every procedure and route from one address to three keepers with a limit of 1 GiB, on 8 connections each,
 half of which read nothing. Everything shares one 32-core machine, with `GOMAXPROCS=8`. In every run all 2,000 claims passed and nobody was paid short.
 
