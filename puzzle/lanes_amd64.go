@@ -64,10 +64,9 @@ func (h *hashes) hash(records *byte, f *format, count int, steps uint32) {
 		hashLanes(h, records, f, sha256Constants, steps)
 		return
 	}
-	// The pairs take turns at each step, so that one starts while the last finishes.
-	for range steps {
-		hashPairs(h, records, f, sha256Constants, count)
-		records, f = &h.first[0][0], &hashesFormat
+	hashPairs(h, records, f, sha256Constants, count)
+	if steps > 1 {
+		rehashPairs(h, sha256Constants, count, steps-1)
 	}
 }
 
@@ -76,6 +75,11 @@ func hashLanes(h *hashes, records *byte, f *format, c *constants, steps uint32)
 
 //go:noescape
 func hashPairs(h *hashes, records *byte, f *format, c *constants, count int)
+
+// rehashPairs replaces each hash with its own, steps times. It is an eighth faster than hashPairs: see journal/lanes.md.
+//
+//go:noescape
+func rehashPairs(h *hashes, c *constants, count int, steps uint32)
 
 // constants are those of FIPS 180-4, sections 4.2.2 and 5.3.3: the leading
 // bits of the fractions of the cube and square roots of the first primes.

@@ -16,12 +16,8 @@
 	SHA256RNDS2 X0, cdgh, abef
 
 // EXTEND turns words t to t+3 of the schedule into words t+16 to t+19.
-#define EXTEND(w, w4, w8, w12) \
-	SHA256MSG1 w4, w; \
-	MOVO w12, X14; \
-	PALIGNR $4, w8, X14; \
-	PADDD X14, w; \
-	SHA256MSG2 w12, w
+#define EXTEND(w, w4, w8, w12) SHA256MSG1 w4, w; ADD_NINTH(w, w8, w12); SHA256MSG2 w12, w
+#define ADD_NINTH(w, w8, w12) MOVO w12, X14; PALIGNR $4, w8, X14; PADDD X14, w
 
 #define NOTHING(w, w4, w8, w12)
 
@@ -38,15 +34,17 @@
 	BOTH(3, X6, X12); then(X6, X3, X4, X5); then(X12, X9, X10, X11); \
 	ADDQ $64, DX
 
-// FINISH puts the hash in w and w4. X13 and X14 hold the initial state.
-#define FINISH(abef, cdgh, w, w4) \
+#define INITIAL(abef, cdgh) MOVOU constants_packed(SI), abef; MOVOU (constants_packed+16)(SI), cdgh
+#define START INITIAL(X1, X2); MOVO X1, X7; MOVO X2, X8; LEAQ constants_rounds(SI), DX
+
+// FINISH puts the first halves of the hashes in X3 and X9, and the second in X1 and X7.
+#define FINISH INITIAL(X13, X14); FINISH_ONE(X1, X2, X3); FINISH_ONE(X7, X8, X9)
+#define FINISH_ONE(abef, cdgh, first) \
 	PADDD X13, abef; \
 	PADDD X14, cdgh; \
-	MOVO abef, w; \
-	PUNPCKHQDQ cdgh, w; \
-	PUNPCKLQDQ cdgh, abef; \
-	PSHUFD $0xb1, w, w; \
-	PSHUFD $0xb1, abef, w4
+	MOVO abef, first; \
+	SHUFPS $0xbb, cdgh, first; \
+	SHUFPS $0x11, cdgh, abef
 
 // LOAD_QUARTER reads four words of both blocks as quarter i of the format at R9
 // says. R8 points at the first record, and R10 is its size.
@@ -80,29 +78,91 @@ pair:
 	LOAD_QUARTER(1, X4, X10)
 	LOAD_QUARTER(2, X5, X11)
 	LOAD_QUARTER(3, X6, X12)
-	MOVOU constants_packed(SI), X13
-	MOVOU (constants_packed+16)(SI), X14
-	MOVO  X13, X1
-	MOVO  X14, X2
-	MOVO  X13, X7
-	MOVO  X14, X8
-	LEAQ  constants_rounds(SI), DX
+	START
 	SIXTEEN_ROUNDS(EXTEND)
 	SIXTEEN_ROUNDS(EXTEND)
 	SIXTEEN_ROUNDS(EXTEND)
 	SIXTEEN_ROUNDS(NOTHING)
-	MOVOU constants_packed(SI), X13
-	MOVOU (constants_packed+16)(SI), X14
-	FINISH(X1, X2, X3, X4)
-	FINISH(X7, X8, X9, X10)
+	FINISH
 
 	MOVOU ·bigEndian(SB), X13
 	STORE(X3, hashes_first)
-	STORE(X4, hashes_second)
+	STORE(X1, hashes_second)
 	STORE(X9, hashes_first+16)
-	STORE(X10, hashes_second+16)
+	STORE(X7, hashes_second+16)
 	ADDQ  $32, DI
 	LEAQ  (R8)(R10*2), R8
 	SUBQ  $2, BX
 	JG    pair
+	RET
+
+// PADDING reads a quarter of the block that follows a hash, for both chains.
+#define PADDING(i, a, b) MOVOU ·hashesFormat+(format_quarters+i*quarter__size+quarter_padding)(SB), a; MOVO a, b
+
+// PADDED_ROUNDS is BOTH for words that are the same in both chains.
+#define PADDED_ROUNDS(i, w) \
+	MOVOU (16*i)(DX), X0; \
+	PADDD w, X0; \
+	SHA256RNDS2 X0, X1, X2; \
+	SHA256RNDS2 X0, X7, X8; \
+	PSHUFD $0x0e, X0, X0; \
+	SHA256RNDS2 X0, X2, X1; \
+	SHA256RNDS2 X0, X8, X7
+
+// Words 9 to 12 of such a block are zero. These are EXTEND for words 0 and 8, without the part that reads them.
+#define EXTEND_0(w, w4, w8, w12) SHA256MSG1 w4, w; SHA256MSG2 w12, w
+#define EXTEND_8(w, w4, w8, w12) ADD_NINTH(w, w8, w12); SHA256MSG2 w12, w
+
+// SWAP_BYTES turns the hashes at DI from bytes into words, or back.
+#define SWAP_BYTES(loop) \
+	MOVOU ·bigEndian(SB), X14; \
+	MOVQ $hashes__size, AX; \
+loop: \
+	MOVOU -16(DI)(AX*1), X13; \
+	PSHUFB X14, X13; \
+	MOVOU X13, -16(DI)(AX*1); \
+	SUBQ $16, AX; \
+	JNZ loop
+
+// The pairs take turns at each step, so that one starts while the last finishes.
+//
+// func rehashPairs(h *hashes, c *constants, count int, steps uint32)
+TEXT ·rehashPairs(SB), NOSPLIT, $0-28
+	MOVQ h+0(FP), DI
+	MOVQ c+8(FP), SI
+	MOVL steps+24(FP), CX
+	SWAP_BYTES(toWords)
+
+step:
+	MOVQ DI, R8
+	MOVQ count+16(FP), BX
+
+pair:
+	MOVOU hashes_first(R8), X3
+	MOVOU hashes_second(R8), X4
+	MOVOU (hashes_first+16)(R8), X9
+	MOVOU (hashes_second+16)(R8), X10
+	PADDING(2, X5, X11)
+	PADDING(3, X6, X12)
+	START
+	BOTH(0, X3, X9); EXTEND_0(X3, X4, X5, X6); EXTEND_0(X9, X10, X11, X12)
+	BOTH(1, X4, X10); EXTEND(X4, X5, X6, X3); EXTEND(X10, X11, X12, X9)
+	PADDED_ROUNDS(2, X5); EXTEND_8(X5, X6, X3, X4); EXTEND_8(X11, X12, X9, X10)
+	PADDED_ROUNDS(3, X6); EXTEND(X6, X3, X4, X5); EXTEND(X12, X9, X10, X11)
+	ADDQ  $64, DX
+	SIXTEEN_ROUNDS(EXTEND)
+	SIXTEEN_ROUNDS(EXTEND)
+	SIXTEEN_ROUNDS(NOTHING)
+	FINISH
+	MOVOU X3, hashes_first(R8)
+	MOVOU X1, hashes_second(R8)
+	MOVOU X9, (hashes_first+16)(R8)
+	MOVOU X7, (hashes_second+16)(R8)
+	ADDQ  $32, R8
+	SUBQ  $2, BX
+	JG    pair
+
+	DECL CX
+	JNZ  step
+	SWAP_BYTES(toBytes)
 	RET
