@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 )
@@ -57,7 +58,12 @@ func TestInitAndParamsRefuseAModuleThatFailsTheCheck(t *testing.T) {
 	}
 	genesis, err := foundWith(t, append(puzzleFlags(t, wasmtest.Largest()), "--hosts", hosts)...)
 	if err != nil || !bytes.Equal(genesis.GetModule(), wasmtest.Largest()) {
-		t.Errorf("the largest module gives a genesis with %d bytes of it (%v)", len(genesis.GetModule()), err)
+		t.Fatalf("the largest module gives a genesis with %d bytes of it (%v)", len(genesis.GetModule()), err)
+	}
+	network := &pb.Network{GenesisHash: protocol.CheckpointHash(genesis)}
+	genesis.GetModule()[1000]++
+	if setup.IsGenesisOf(network, genesis) {
+		t.Error("a genesis with a damaged module is taken for the network's")
 	}
 }
 

@@ -108,14 +108,16 @@ func parseGenesis(data []byte, network *pb.Network) (*pb.Checkpoint, error) {
 	if err := proto.Unmarshal(data, genesis); err != nil {
 		return nil, fmt.Errorf("not a genesis file: %w", err)
 	}
-	if !bytes.Equal(protocol.CheckpointHash(genesis), network.GetGenesisHash()) {
+	if !IsGenesisOf(network, genesis) {
 		return nil, errors.New("it is damaged, or the genesis of another network")
 	}
-	// The hash covers only the module's name.
-	if err := protocol.CheckModule(genesis.GetParams().GetPuzzle(), genesis.GetModule()); err != nil {
-		return nil, fmt.Errorf("it is damaged: %w", err)
-	}
 	return genesis, nil
+}
+
+// IsGenesisOf reports whether a checkpoint is the one that a network starts from, with the module that it names.
+func IsGenesisOf(network *pb.Network, genesis *pb.Checkpoint) bool {
+	hasModule := protocol.CheckModule(genesis.GetParams().GetPuzzle(), genesis.GetModule()) == nil
+	return hasModule && bytes.Equal(protocol.CheckpointHash(genesis), network.GetGenesisHash())
 }
 
 // LoadOperator reads the operator's key and checks that it is this network's.

@@ -159,7 +159,7 @@ func (c *Candidate) check(r *pb.InstallRequest) (uint64, error) {
 	switch {
 	case id == 0:
 		return 0, errors.New("the network file does not list this keeper")
-	case !bytes.Equal(protocol.CheckpointHash(r.GetGenesis()), network.GetGenesisHash()):
+	case !setup.IsGenesisOf(network, r.GetGenesis()):
 		return 0, errors.New("the genesis is not that of the network file")
 	case c.former != nil && (r.GetHandover() != nil || id != c.entry.GetId() || !bytes.Equal(protocol.NetworkID(c.former), protocol.NetworkID(network))):
 		// To found a keeper again would have it forget its votes.
