@@ -77,6 +77,24 @@ func TestTheExamplesTakePartWhileKeepersAreReplaced(t *testing.T) {
 	m.auditReceipts()
 }
 
+func TestTheExampleHostRunsAModule(t *testing.T) {
+	m := newMarket(t)
+	m.UseModule(get(os.ReadFile("matmul/matmul.wasm")))
+	m.run(m.example("credit", "--operator-key", m.Layout.OperatorKey(), "--id", "first", m.key, fmt.Sprint(credit)))
+	cmd := m.example("host", "--dir", m.dir, "--max-score", fmt.Sprint(score))
+	get(0, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() })
+	for epoch := uint64(1); epoch <= 2; epoch++ {
+		m.awaitClaims(epoch, goHosts+1)
+		m.RunTo(epoch, pb.Phase_PHASE_VALIDATION)
+		m.awaitVotes(goHosts + 1)
+		m.RunTo(epoch+1, pb.Phase_PHASE_WORK)
+	}
+	if p := m.record(2, m.key).GetPayout(); p.GetReward() == 0 || p.GetSlotsOwed() == 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
+		t.Errorf("the example should be paid for its claim and all its votes: %v", p)
+	}
+}
+
 func newMarket(t *testing.T) *market {
 	m := &market{t: t, assay: get(buildtest.Program(t.TempDir())), dir: t.TempDir()}
 	m.run(exec.Command("../verifier/node_modules/.bin/tsc", "-p", "."))

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -67,6 +68,9 @@ func (r refusals) ofOrders() {
 	r.expect("UNFUNDED", transfer(&pb.Transfer{Host: key, Debit: math.MaxInt64}))
 	r.expect("CONFLICT", r.order(&pb.Order{Id: "used", HoldEpoch: new(uint64(farAhead))}),
 		transfer(&pb.Transfer{Host: key, Name: "other"}), r.order(&pb.Order{ReplacesParams: key}))
+	params := r.c.Epoch().GetParams()
+	params.Puzzle = puzzle.ModuleKind([]byte("absent"))
+	r.expect("NOT_FOUND", r.order(&pb.Order{Params: params}), &pb.GetModuleRequest{Puzzle: params.GetPuzzle()})
 	r.expect("TOO_EARLY", r.order(&pb.Order{Epoch: farAhead}))
 	r.expect("BAD_SIGNATURE", &pb.PostOrderRequest{Order: r.stranger.Order(&pb.Order{Id: "forged"})})
 }

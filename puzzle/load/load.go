@@ -53,7 +53,7 @@ func Module(ctx context.Context, kind string, source Source) (*wasm.Module, erro
 	// Other callers may wait for the same compilation, so it outlasts this one's context.
 	module, err, _ := compiled.compiling.Do(kind, func() (any, error) { return compiled.add(context.WithoutCancel(ctx), kind, binary) })
 	if err != nil {
-		return nil, fmt.Errorf("the module %s cannot be run: %w", kind, err)
+		return nil, fmt.Errorf("%s: %w", kind, err)
 	}
 	return module.(*wasm.Module), nil
 }
