@@ -1,6 +1,6 @@
 # A module that fails on some units
 
-**Decision.** A unit that traps or runs out of steps gives zeros on every machine. An opening with such a sample is refused, so the claim is abandoned. That is the only rule for it. Honest hosts work on past a failed unit, and claim while at most 1 in 64 has failed.
+**Decision.** A unit that traps or runs out of steps gives zeros on every machine. An opening with such a sample is refused, so the claim is abandoned. That is the only rule for it. Honest hosts work on past a failed unit, and claim the score that earns most on average.
 
 ## The problem
 
@@ -26,9 +26,10 @@ The rule sees only the 4 bytes that are opened. So it also refuses a sound outpu
 | --- | --- |
 | stop at the first failed unit | Safe, but a cheat gains. With one failure in a million units, honest scores would stop at about a million, while a host that went on could claim ten million and open it 99.99% of the time. |
 | claim whatever fails | Under a module that always fails, a host would run up to the score that its funds allow, and lose a tenth of that reward in each epoch. |
-| **work on, and claim while failures are rare** | With a share `f` of failures, a claim opens with chance `p = (1 - f)^128`, and otherwise costs a tenth of its reward. That pays while `p` is over 1/11, which is up to `f` = 1/54. The limit is 1/64, where `p` is 13%. |
+| claim the highest score with at most 1 failure in 64 | Our first version. With a share `f` of failures, a claim opens with chance `p = (1 - f)^128`, and otherwise costs a tenth of its reward, so it pays up to `f` = 1/54. But a likely bug fails on every unit past some number, such as 2^16. The host would then have added failed units up to the limit, for 1.6% more score and a 13% chance of opening it. |
+| **claim the score with the highest `score × (p - (1 - p) / 10)`** | The host knows which units failed, so this is the best that anyone can do, and a cheat has no edge. It stops short of a run of failures, and goes past a lone one. |
 
-These three are worked out, not measured. The TypeScript example host takes the first, as the shortest.
+These are worked out, not measured. The TypeScript example host takes the first, as the shortest.
 
 ## Telling the operator
 

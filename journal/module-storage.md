@@ -4,7 +4,7 @@
 
 ## The problem
 
-A module must be durable on a majority before its order is acknowledged. It must reach a keeper that is enrolled, joins or comes back empty, and be in every export and backup. Openings' proofs have the same needs, and their store beside the log is about 1,450 lines.
+A module must be durable on a majority before its order is acknowledged. It must reach a keeper that is enrolled, joins or comes back empty, and be in every export and backup. Openings' proofs have the same needs, and their store beside the log is 1,400 lines.
 
 ## The options
 
@@ -13,7 +13,7 @@ A module must be durable on a majority before its order is acknowledged. It must
 | a store beside the log, as for proofs | an upload and its quorum, a refill, and a place in enrolment, backups, restores and exports | Not built. It pays for itself when data is large and on the way to a verdict. A module is at most 1 MiB, and changes a few times a year. |
 | in the order only, found again in the archive | a search of the archive, and a new item in exports. The genesis has no order. | Not built. A checkpoint would no longer be all that an epoch starts from. |
 | in the params | nothing | Not built. The params are in every answer to `Watch`. |
-| **in the order and in checkpoints** | two fields, and one file of 50 lines in the ledger | The log, snapshots, the genesis, enrolment, backups and exports carry it unchanged. |
+| **in the order and in checkpoints** | two fields, and one file of 44 lines in the ledger | The log, snapshots, the genesis, enrolment, backups and exports carry it unchanged. |
 
 The aim was a ledger that holds only the hash, so that no entry's validity depends on what a program knows. The ledger now holds the bytes too, but asks only for their size and hash. A test orders a line of text as the module, and the rules take it.
 

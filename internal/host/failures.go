@@ -1,21 +1,28 @@
 package host
 
-import "kestrelgrid.example/assay/puzzle"
+import (
+	"math"
+
+	"kestrelgrid.example/assay/puzzle"
+)
 
 const (
-	// A score is claimed only if the module failed on at most one in this many of its units. The claim can then
-	// be opened at least one time in 8, which just outweighs the fees of the other times. journal/broken-modules.md has the sums.
-	unitsPerFailure = 64
+	// unopenedLoss is the part of its reward that a claim costs if it cannot be opened.
+	unopenedLoss = 0.1
+	// A score stops paying when the module has failed on about one in this many of its units.
+	unitsPerFailure = 54
 	// Work stops once the failures exceed that share by this many.
 	hopelessFailures = 64
 )
 
-// failures counts the units of a host's work on which the module failed. No claim can be opened if one of its samples is such a unit.
+// failures counts the units of a host's work on which the module failed. No claim can be opened if one of
+// its samples is such a unit, so a higher score may be worth less. journal/broken-modules.md has the sums.
 type failures struct {
 	// Of the first seen units, failed have failed.
 	seen, failed uint64
-	// claimable is the highest score that has few enough.
+	// claimable is the score that earns most on average, and bestWorth is how many units' reward that is.
 	claimable uint64
+	bestWorth float64
 }
 
 // count takes in those of a job's outputs that it has not seen yet.
@@ -25,10 +32,17 @@ func (f *failures) count(outputs []byte) {
 		if puzzle.Failed(rest) {
 			f.failed++
 		}
-		if f.failed*unitsPerFailure <= f.seen {
-			f.claimable = f.seen
+		if worth := f.worth(); worth > f.bestWorth {
+			f.claimable, f.bestWorth = f.seen, worth
 		}
 	}
+}
+
+// worth returns how many units' reward a claim to all the units seen earns on average.
+func (f *failures) worth() float64 {
+	units := float64(f.seen)
+	opens := math.Pow(1-float64(f.failed)/units, puzzle.Samples)
+	return units * (opens - (1-opens)*unopenedLoss)
 }
 
 // hopeless reports whether more work is unlikely to raise the claimable score.

@@ -100,15 +100,33 @@ func TestHostWorksPastAFailedUnitAndKeepsItsBondIfThatIsSampled(t *testing.T) {
 	})
 }
 
-func TestOnlyUnitsAmongWhichFailuresAreRareAreClaimed(t *testing.T) {
-	const sound = 63 * 10
-	var f failures
-	outputs := slices.Repeat([]byte{1}, sound*puzzle.OutputSize)
-	for failed := range uint64(100) {
-		f.count(outputs)
-		if f.claimable != sound+min(failed, 10) || f.hopeless() != (failed > 75) {
-			t.Fatalf("with %d failures it claims %d units, and hopeless is %t", failed, f.claimable, f.hopeless())
+func TestHostClaimsTheScoreThatEarnsMostDespiteFailures(t *testing.T) {
+	const units = 10_000
+	for name, c := range map[string]struct {
+		fails    func(unit int) bool
+		score    uint64
+		hopeless bool
+	}{
+		"none":               {func(int) bool { return false }, units, false},
+		"one early unit":     {func(unit int) bool { return unit == 5 }, units, false},
+		"one of the last":    {func(unit int) bool { return unit == units-10 }, units - 10, false},
+		"all past some unit": {func(unit int) bool { return unit >= 4096 }, 4096, true},
+		"one in 100, from 0": {func(unit int) bool { return unit%100 == 0 }, units, false},
+		"one in 50, from 0":  {func(unit int) bool { return unit%50 == 0 }, 0, false},
+		"every unit":         {func(int) bool { return true }, 0, true},
+	} {
+		var f failures
+		var outputs []byte
+		for unit := range units {
+			output := puzzle.Output{1}
+			if c.fails(unit) {
+				output = puzzle.Output{}
+			}
+			outputs = append(outputs, output[:]...)
+			f.count(outputs)
 		}
-		outputs = append(outputs, make([]byte, puzzle.OutputSize)...)
+		if f.claimable != c.score || f.hopeless() != c.hopeless {
+			t.Errorf("if %s fails it claims %d units, and hopeless is %t", name, f.claimable, f.hopeless())
+		}
 	}
 }
