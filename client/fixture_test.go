@@ -46,9 +46,9 @@ type mock struct {
 	onReceipt func(*pb.Receipt)
 	roster    *pb.Roster
 	// onWatch gives a relay's answer to Watch.
-	onWatch func(context.Context) *pb.WatchResponse
-	claims  atomic.Int32
-	open    atomic.Uint64
+	onWatch        func(context.Context) *pb.WatchResponse
+	claims, probes atomic.Int32
+	open           atomic.Uint64
 }
 
 func must[T any](t testing.TB) func(T, error) T {
@@ -184,6 +184,7 @@ func refuse(refusal *pb.Refusal) error {
 }
 
 func (m *mock) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	m.probes.Add(1)
 	if m.cutOff.Load() {
 		return &pb.GetStatusResponse{Keeper: m.id}, nil
 	}
