@@ -120,7 +120,7 @@ func (a *attempt) monitor() error {
 			return err
 		}
 		wasUnready = unready
-		sleep(ctx, max(gaps.NextBackOff(), a.client.route.trustLeft(), time.Until(due.Add(lateAfter))))
+		sleep(ctx, max(gaps.NextBackOff(), time.Until(due.Add(lateAfter))))
 	}
 	return context.Cause(ctx)
 }

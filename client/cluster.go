@@ -52,17 +52,20 @@ func (c *cluster) learn(roster *pb.Roster) {
 	if roster.GetGeneration() <= c.members.Load().generation || protocol.CheckRoster(c.network, roster) != nil {
 		return
 	}
+	c.follow(func(old *members) *members {
+		return c.membersOf(roster.GetGeneration(), WithRoster(c.network, roster).GetKeepers(), old.relays, old)
+	})
+}
+
+// follow puts changed members in force, unless another call has brought later ones meanwhile.
+func (c *cluster) follow(change func(old *members) *members) {
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	old := c.members.Load()
-	if roster.GetGeneration() <= old.generation {
+	next := change(old)
+	if next.generation <= old.generation && next.relays.GetGeneration() <= old.relays.GetGeneration() {
 		return
 	}
-	c.replace(old, c.membersOf(roster.GetGeneration(), WithRoster(c.network, roster).GetKeepers(), old.relays, old))
-}
-
-// replace puts the next members in force. The caller holds the lock.
-func (c *cluster) replace(old, next *members) {
 	c.members.Store(next)
 	staying := next.all()
 	for _, e := range old.all() {

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	// A rival is another endpoint, which the client probes to compare it with its own.
 	// headStart is how long a quiet endpoint has to answer before a client in calm times asks a rival.
 	// Each further rival is asked twice as long after the one before, or four times as long while
 	// the endpoint's handshake is pending: when handshakes queue, each further one adds to the cause.
@@ -53,7 +54,8 @@ func (r *route) leaveIfSilent(ctx context.Context, e *endpoint) error {
 				return nil
 			}
 			r.move(e, winner)
-			e.noteSilence()
+			e.silentAt.Store(new(time.Now()))
+			e.hangUp() // this ends its other calls, long polls too
 			return errSilent
 		case due := <-next.C:
 			awaitOwnBacklog(ctx, due)
@@ -132,13 +134,6 @@ func (r *route) moveIfPrompt(ctx context.Context, from, to *endpoint, limit time
 
 func trustAfter(delay time.Duration) time.Duration { return min(trustFactor*delay, longestTrust) }
 
-// trustLeft returns how much longer the client gives its endpoint for having been only slow.
-func (r *route) trustLeft() time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return time.Until(r.trustedUntil)
-}
-
 func (r *route) noteSlowAnswer(took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -161,10 +156,4 @@ func (e *endpoint) probeUntilAnswered(ctx context.Context, answered chan<- *endp
 		}
 		sleep(ctx, retry.Jitter(redialEvery))
 	}
-}
-
-// noteSilence ends every call on the endpoint, long polls too, and has clients pass it over for a while.
-func (e *endpoint) noteSilence() {
-	e.silentAt.Store(new(time.Now()))
-	e.hangUp()
 }

@@ -116,7 +116,10 @@ func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *fail
 		}
 		return false
 	case e.connected():
-		c.route.noteRefusal(e)
+		mayLeave := c.route.noteRefusal(e)
+		if mayLeave {
+			c.route.leave(e)
+		}
 	case wasConnected && !e.avoided():
 		// A broken connection says little of its keeper, and a dial will show at once if that is down.
 		return true

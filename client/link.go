@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -113,7 +114,7 @@ func (l *link) connectedLocked() bool {
 	if l.framed != nil && l.framed.Err() != nil {
 		l.framed = nil
 	}
-	l.connections = slices.DeleteFunc(l.connections, isClosed)
+	l.connections = slices.DeleteFunc(l.connections, func(c *http.ClientConn) bool { return c.Err() != nil })
 	return l.framed != nil || len(l.connections) > 0
 }
 
@@ -124,8 +125,6 @@ func (l *link) inHandshake() bool {
 	return l.dialling != nil && l.dialling.accepted.Load()
 }
 
-func isClosed(c *http.ClientConn) bool { return c.Err() != nil }
-
 // quietFor returns how long nothing has arrived.
 func (l *link) quietFor() time.Duration {
 	return time.Since(l.born) - time.Duration(l.heardAt.Load())
@@ -133,7 +132,15 @@ func (l *link) quietFor() time.Duration {
 
 // Do sends a request to the link's address, whatever its URL says.
 func (l *link) Do(r *http.Request) (*http.Response, error) {
-	connection, err := l.reserve(r.Context())
+	var connection *http.ClientConn
+	err := l.await(r.Context(), onlyHTTP, func() bool {
+		for _, connection = range l.connections {
+			if connection.Reserve() == nil {
+				return true
+			}
+		}
+		return false
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -151,24 +158,20 @@ func (l *link) open(ctx context.Context) (framed *frames.Client, _ error) {
 	return framed, err
 }
 
-// reserve returns a connection of HTTP, on which the caller must make one request.
-func (l *link) reserve(ctx context.Context) (reserved *http.ClientConn, _ error) {
-	err := l.await(ctx, onlyHTTP, func() bool {
-		for _, reserved = range l.connections {
-			if reserved.Reserve() == nil {
-				return true
-			}
-		}
-		return false
-	})
-	return reserved, err
-}
-
 // await dials with the given protocols until take, which runs under the lock, finds a connection.
 func (l *link) await(ctx context.Context, protocols []string, take func() bool) error {
 	for ctx.Err() == nil {
-		dial := l.takeOrDial(protocols, take)
-		if dial == nil {
+		l.mu.Lock()
+		taken := take()
+		if !taken && l.dialling == nil {
+			// One deadline covers the name server, any proxy and the handshake.
+			limited, cancel := context.WithTimeout(context.Background(), attemptLimit)
+			l.dialling = &pendingDial{cancel: cancel, done: make(chan struct{})}
+			go l.connect(limited, l.dialling, protocols)
+		}
+		dial := l.dialling
+		l.mu.Unlock()
+		if taken {
 			return nil
 		}
 		select {
@@ -176,30 +179,11 @@ func (l *link) await(ctx context.Context, protocols []string, take func() bool) 
 			return ctx.Err()
 		case <-dial.done:
 		}
-		if dial.err != nil {
-			return dial.err
-		}
-		if !l.connected() {
-			return net.ErrClosed
+		if dial.err != nil || !l.connected() {
+			return cmp.Or(dial.err, net.ErrClosed)
 		}
 	}
 	return ctx.Err()
-}
-
-// takeOrDial returns the dial to wait for, or nil if take has found a connection.
-func (l *link) takeOrDial(protocols []string, take func() bool) *pendingDial {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if take() {
-		return nil
-	}
-	if l.dialling == nil {
-		// One deadline covers the name server, any proxy and the handshake.
-		ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
-		l.dialling = &pendingDial{cancel: cancel, done: make(chan struct{})}
-		go l.connect(ctx, l.dialling, protocols)
-	}
-	return l.dialling
 }
 
 func (l *link) connect(ctx context.Context, dial *pendingDial, protocols []string) {

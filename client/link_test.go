@@ -210,6 +210,9 @@ func TestSlowLinkThatCarriesBytesIsNotLeft(t *testing.T) {
 		if preferred[0].dials.Load() != 1 || preferred[1].dials.Load() != 0 {
 			t.Errorf("the keepers were dialled %d and %d times", preferred[0].dials.Load(), preferred[1].dials.Load())
 		}
+		if probes := preferred[0].probes.Load(); probes > 0 {
+			t.Errorf("a keeper that kept sending was probed %d times", probes)
+		}
 	})
 }
 

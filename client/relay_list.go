@@ -39,27 +39,20 @@ func (c *Client) Learn(roster *pb.Roster) { c.cluster.learn(roster) }
 
 // OfferRelays gives one keeper a list of relays, and returns the latest that it has. [Client.At] chooses the keeper.
 func (c *Client) OfferRelays(ctx context.Context, r *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.OfferRelaysResponse, error) {
-		response, err := offerRelays(ctx, e, r)
-		c.cluster.learnRelays(response.GetRelays())
-		return response, err
-	})
+	return callOperator(ctx, c, r, c.cluster.offerRelays)
 }
 
-func offerRelays(ctx context.Context, e *endpoint, r *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
-	return api.NewUplinkServiceClient(e, "https://"+e.address, serviceOptions).OfferRelays(ctx, r)
+// offerRelays calls its context's endpoint, and follows the list in the answer.
+func (c *cluster) offerRelays(ctx context.Context, r *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
+	response, err := api.NewUplinkServiceClient(boundEndpoint{}, anyEndpoint, serviceOptions).OfferRelays(ctx, r)
+	c.learnRelays(response.GetRelays())
+	return response, err
 }
 
 // learnRelays follows a later list of relays, if the operator has signed it.
 func (c *cluster) learnRelays(list *pb.RelayList) {
-	later := func(m *members) bool { return list.GetGeneration() > m.relays.GetGeneration() }
-	if !later(c.members.Load()) || protocol.CheckRelays(c.network, list) != nil {
-		return
-	}
-	c.changing.Lock()
-	defer c.changing.Unlock()
-	if old := c.members.Load(); later(old) {
-		c.replace(old, c.membersOf(old.generation, old.keepers, list, old))
+	if list.GetGeneration() > c.members.Load().relays.GetGeneration() && protocol.CheckRelays(c.network, list) == nil {
+		c.follow(func(old *members) *members { return c.membersOf(old.generation, old.keepers, list, old) })
 	}
 }
 
@@ -75,6 +68,5 @@ func (c *cluster) seekRelays() {
 	defer e.release()
 	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
 	defer cancel()
-	response, _ := offerRelays(ctx, e, new(pb.OfferRelaysRequest))
-	c.learnRelays(response.GetRelays())
+	_, _ = c.offerRelays(e.bind(ctx), new(pb.OfferRelaysRequest)) // the next call that fails asks again
 }

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// A move costs a keeper a handshake. So a client that has just moved puts up with
-	// refusals for stayAfterMove,
-	// which outlasts most elections. It does not grow, or hosts would be slow to find the majority that serves after an outage.
+	// A move costs a handshake, so a client that has just moved puts up with refusals for stayAfterMove. That outlasts
+	// most elections. It does not grow, or hosts would be slow to find the majority that serves after an outage.
 	stayAfterMove = 1200 * time.Millisecond
 	// avoidFor is how long an endpoint that was found silent is passed over.
 	avoidFor = 10 * time.Second
@@ -82,10 +81,6 @@ func (r *route) followRoster() {
 func (r *route) others(e *endpoint) []*endpoint {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.othersLocked(e)
-}
-
-func (r *route) othersLocked(e *endpoint) []*endpoint {
 	r.followRoster()
 	at := slices.Index(r.order, e)
 	var heard, silent []*endpoint
@@ -113,32 +108,20 @@ func (r *route) noteAnswer(e *endpoint) {
 	}
 }
 
-// noteRefusal leaves an endpoint that cannot serve, unless the client must stay for a while yet.
-func (r *route) noteRefusal(e *endpoint) {
+// noteRefusal notes that an endpoint cannot serve, and reports whether the client may leave it yet.
+func (r *route) noteRefusal(e *endpoint) (mayLeave bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.home != e {
-		return
-	}
-	if r.refusedAt.IsZero() {
+	if r.home == e && r.refusedAt.IsZero() {
 		r.refusedAt = time.Now()
 	}
-	if time.Since(r.refusedAt) >= r.stay {
-		r.leaveLocked(e)
-	}
+	return time.Since(r.refusedAt) >= r.stay
 }
 
 // leave moves to the next endpoint, unless another call has left e already.
 func (r *route) leave(e *endpoint) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.leaveLocked(e)
-}
-
-func (r *route) leaveLocked(e *endpoint) {
-	others := r.othersLocked(e)
-	if r.home == e && len(others) > 0 {
-		r.moveLocked(others[0])
+	if others := r.others(e); len(others) > 0 {
+		r.move(e, others[0])
 	}
 }
 
@@ -146,12 +129,9 @@ func (r *route) leaveLocked(e *endpoint) {
 func (r *route) move(from, to *endpoint) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.home == from && to != from && slices.Contains(r.order, to) {
-		r.moveLocked(to)
+	if r.home != from || to == from || !slices.Contains(r.order, to) {
+		return
 	}
-}
-
-func (r *route) moveLocked(to *endpoint) {
 	r.setHome(to)
 	r.stay, r.refusedAt = stayAfterMove, time.Time{}
 	r.returnAt = time.Now().Add(retry.Jitter(returnAfter))

@@ -2,14 +2,13 @@
 """Measures the client with each of its rules taken out in turn. Run it in the repository's root, with any names of rules.
 
 It prints the cases that change, as the median and the worst of: seconds lost, tries, new connections, probes.
-It then names the tests that notice. The working tree is not changed.
+It then names the tests that notice. All rules take several minutes. The working tree is not changed.
 """
 import concurrent.futures, json, os, re, subprocess, sys, tempfile
 
 RULES = {
     "as it is": [],
     "probe gap grows": [("attempt.go", "longestProbeGap = 4 *", "longestProbeGap = 1 *")],
-    "no probes after a slow answer": [("attempt.go", "a.client.route.trustLeft(), ", "")],
     "unready twice": [("attempt.go", "(!unready || wasUnready)", "(true || wasUnready)")],
     "bytes are a sign of life": [("attempt.go", "quiet < lateAfter &&", "false &&")],
     "rival gap grows": [("compare.go", "gap *= 2\n\t\t\tif", "if")],

@@ -37,7 +37,7 @@ const (
 	// The overload lasts for overloadFor. Half the capacity is then offered until a keeper
 	// at full capacity would have caught up, and for calmFor more.
 	overloadFor, calmFor = 15 * time.Second, 15 * time.Second
-	// rateWindow is the span over which the rate of acknowledgements is taken. A claim that takes longer than prompt has queued.
+	// rateWindow is the span over which a rate is taken. A claim that takes longer than prompt has queued.
 	rateWindow, prompt = 5 * time.Second, time.Second
 )
 
@@ -45,7 +45,7 @@ const (
 type offer struct{ sent, acknowledged time.Duration }
 
 // BenchmarkOverload offers claims at a multiple of what a keeper can apply, and then at half of it. It reports the
-// lowest rate while claims queue, as a share of the capacity, and how long after the fall the last one queued.
+// lowest rates while claims queue, as shares of the capacity, and how long after the fall the last one queued.
 // At full capacity that is 30 s for each multiple above one. Run it with -benchtime 1x.
 func BenchmarkOverload(b *testing.B) {
 	for _, multiple := range []time.Duration{1, 2, 4} {
@@ -59,7 +59,7 @@ func BenchmarkOverload(b *testing.B) {
 					at += 2 * time.Second / capacity
 				}
 			}
-			sent, logged := playOffers(b, offers)
+			sent, logged, applied := playOffers(b, offers)
 			queuedUntil := overloadFor
 			for _, o := range offers {
 				if o.acknowledged-o.sent > prompt {
@@ -72,8 +72,10 @@ func BenchmarkOverload(b *testing.B) {
 					rates[window]++
 				}
 			}
-			b.Logf("claims acknowledged in each %v: %v", rateWindow, rates)
-			b.ReportMetric(100*float64(slices.Min(rates))/rateWindow.Seconds()/capacity, "lowest-%capacity")
+			for name, counts := range map[string][]int{"acknowledged": rates, "applied": applied[:len(rates)]} {
+				b.Logf("claims %s in each %v: %v", name, rateWindow, counts)
+				b.ReportMetric(100*float64(slices.Min(counts))/rateWindow.Seconds()/capacity, "lowest-%"+name)
+			}
 			b.ReportMetric((queuedUntil - overloadFor).Seconds(), "s-to-recover")
 			b.ReportMetric(float64(sent)/float64(len(offers)), "sends/claim")
 			b.ReportMetric(float64(logged)/float64(len(offers)), "logged/claim")
@@ -81,8 +83,9 @@ func BenchmarkOverload(b *testing.B) {
 	}
 }
 
-// playOffers posts a claim for each offer, and notes when it is acknowledged. It returns how many were sent and logged.
-func playOffers(b *testing.B, offers []offer) (sent, logged int64) {
+// playOffers posts a claim for each offer, and notes when it is acknowledged. It returns
+// how many were sent and logged, and how many were applied in each rateWindow.
+func playOffers(b *testing.B, offers []offer) (sent, logged int64, applied []int) {
 	const hostsPerClient = 500
 	var commands, attempts atomic.Int64
 	c := keepertest.New(b, keepertest.Options{Hosts: len(offers), Configure: func(_ uint64, config *keeper.Config) {
@@ -93,6 +96,8 @@ func playOffers(b *testing.B, offers []offer) (sent, logged int64) {
 	}})
 	count := func(client.Attempt) { attempts.Add(1) }
 	challenge, start := c.Epoch().GetChallenge(), time.Now()
+	ended, windows := make(chan struct{}), make(chan []int)
+	go func() { windows <- countByWindow(&commands, ended) }()
 	var posts sync.WaitGroup
 	var keepers *client.Client
 	for i, h := range c.Hosts {
@@ -108,5 +113,19 @@ func playOffers(b *testing.B, offers []offer) (sent, logged int64) {
 		})
 	}
 	posts.Wait()
-	return attempts.Load(), commands.Load()
+	close(ended)
+	return attempts.Load(), commands.Load(), <-windows
+}
+
+// countByWindow returns how much a total has grown in each whole rateWindow until ended is closed.
+func countByWindow(total *atomic.Int64, ended <-chan struct{}) (counts []int) {
+	for before, tick := total.Load(), time.Tick(rateWindow); ; {
+		select {
+		case <-tick:
+			now := total.Load()
+			counts, before = append(counts, int(now-before)), now
+		case <-ended:
+			return counts
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -81,8 +82,8 @@ type batcher struct {
 	next   []queued
 	bytes  int
 	sentAt time.Time
-	// took is how long the last batch to finish took.
-	took time.Duration
+	// took is how long the last batch to finish took, in nanoseconds.
+	took atomic.Int64
 }
 
 // queued is one question in a batch, and where its outcome goes.
@@ -122,15 +123,9 @@ func (b *batcher) add(t queued) {
 	case len(b.next) == envelope.MaxBatch || b.bytes >= batchBytes:
 		go b.send(b.takeLocked())
 	case len(b.next) == 1:
-		gap := max(batcherLimits[b.kind].gap, min(b.took/gapParts, longestGap))
+		gap := max(batcherLimits[b.kind].gap, min(time.Duration(b.took.Load())/gapParts, longestGap))
 		time.AfterFunc(gap-time.Since(b.sentAt), func() { b.send(b.take()) })
 	}
-}
-
-func (b *batcher) noteTime(took time.Duration) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.took = took
 }
 
 func (b *batcher) take() []queued {
@@ -174,7 +169,7 @@ func (b *batcher) send(batch []queued) {
 	}
 	start := time.Now()
 	err := b.forward(u, request, finish)
-	b.noteTime(time.Since(start))
+	b.took.Store(int64(time.Since(start)))
 	if err != nil && !connect.IsWireError(err) && !errors.Is(err, errOvertaken) {
 		u.note(unreachable)
 	}

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+// Each test here fails without one of the rules that journal/contest.md measures.
+
+func TestSlowKeeperIsProbedEverMoreRarely(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		mocks[0].onClaim = answerAfter(20 * time.Second)
+		c, _ := newClient(t, network, mocks, Options{})
+		if err := claim(t, c); err != nil || mocks[0].probes.Load() > 8 {
+			t.Errorf("after %d probes in 20 s: %v", mocks[0].probes.Load(), err)
+		}
+	})
+}
+
+func TestCallStaysThroughAShortElection(t *testing.T) {
+	const election = 2500 * time.Millisecond
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].onClaim = answerAfter(election)
+		time.AfterFunc(election/5, func() { preferred[0].behind.Store(true) })
+		time.AfterFunc(election/5+lateAfter, func() { preferred[0].behind.Store(false) })
+		if err := claim(t, c); err != nil || preferred[0].probes.Load() == 0 || total(mocks, claimsOf) != 1 {
+			t.Errorf("after %d probes and %d posts: %v", preferred[0].probes.Load(), total(mocks, claimsOf), err)
+		}
+	})
+}
+
+func TestClientsOfADeadKeeperWaitForOneHandshake(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].stop()
+		preferred[1].handshake = 4 * time.Second
+		if err := claim(t, c); err != nil || preferred[2].dials.Load() > 0 {
+			t.Errorf("a third keeper got %d dials: %v", preferred[2].dials.Load(), err)
+		}
+	})
+}
+
+func TestSilentKeeperIsPassedOverWhileOthersRefuse(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{Patience: avoidFor / 2})
+		preferred[0].paused.Store(true)
+		preferred[1].cutOff.Store(true)
+		preferred[2].cutOff.Store(true)
+		if err := claim(t, c); !Retryable(err) || preferred[0].dials.Load() != 1 {
+			t.Errorf("the silent keeper got %d dials: %v", preferred[0].dials.Load(), err)
+		}
+	})
+}
+
+func TestPausesStayShortAndEndWithAMove(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		for _, m := range mocks {
+			m.cutOff.Store(true)
+		}
+		start := time.Now()
+		var last Attempt
+		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute, Observe: func(a Attempt) {
+			pause, outage := a.Start.Sub(last.End), last.End.Sub(start)
+			grown := outage > 10*time.Second && last.Keeper == a.Keeper
+			if last.Keeper != 0 && pause > firstPause+outage*2/3 || grown && pause < stayAfterMove {
+				t.Errorf("a pause of %v came %v into the outage", pause, outage)
+			}
+			last = a
+		}})
+		if err := claim(t, c); !Retryable(err) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestLongOverloadLeadsToFewMoves(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		for _, m := range mocks {
+			m.onClaim = overload
+		}
+		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute})
+		if err := claim(t, c); !Retryable(err) || total(mocks, dialsOf) > 5 {
+			t.Errorf("after %d dials in a minute: %v", total(mocks, dialsOf), err)
+		}
+	})
+}
+
+func TestSlowKeepersBehindPromptRelaysLeadToFewMoves(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startRelays(t, 5)
+		for _, m := range mocks {
+			m.onClaim = answerAfter(12 * time.Second)
+		}
+		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute})
+		for range 3 {
+			if err := claim(t, c); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if moves := total(mocks, claimsOf) - 3; moves > 3 {
+			t.Errorf("it sent %d posts again", moves)
+		}
+	})
+}
