@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -63,11 +64,14 @@ func TestPausesStayShortAndEndWithAMove(t *testing.T) {
 		for _, m := range mocks {
 			m.cutOff.Store(true)
 		}
-		start := time.Now()
+		start, pauses := time.Now(), 0
 		var last Attempt
 		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute, Observe: func(a Attempt) {
 			pause, outage := a.Start.Sub(last.End), last.End.Sub(start)
-			grown := outage > 10*time.Second && last.Keeper == a.Keeper
+			if last.Keeper != 0 && pause > 0 {
+				pauses++
+			}
+			grown := pause > 0 && float64(firstPause)*math.Pow(pauseGrowth, float64(pauses-1)) >= float64(stayAfterMove)
 			if last.Keeper != 0 && pause > firstPause+outage*2/3 || grown && pause < stayAfterMove {
 				t.Errorf("a pause of %v came %v into the outage", pause, outage)
 			}
