@@ -8,7 +8,7 @@ Figures are from a 32-core AMD EPYC virtual machine with ext4 on a virtual disk,
 
 ## A file for each part of an epoch, against one Pebble store
 
-Both were built. The loser is in `experiments/storage/year`. Pebble v2.1.7 has keys of (epoch, host), one synced batch an epoch, 64 MB memtables, its default 8 MB cache and no compression.
+Both were built. The loser is in `experiments/storage/year` (last in `6ac1095`). Pebble v2.1.7 has keys of (epoch, host), one synced batch an epoch, 64 MB memtables, its default 8 MB cache and no compression.
 
     cd experiments/storage && go run ./year    # or -store pebble; needs 10 GB, and removes it
 
@@ -71,7 +71,7 @@ The run showed one cost that grew with age. Finding a fact's epoch was a binary 
 
 ## Archiving must not hold up the log
 
-The log and the archive share a disk. A draft was at first synced once, at the end, and 2 GB of dirty pages then went ahead of the log's next sync. `go run ./beside` archives 100,000 openings of 20 KB while another goroutine appends and syncs without pause. Three runs each:
+The log and the archive share a disk. A draft was at first synced once, at the end, and 2 GB of dirty pages then went ahead of the log's next sync. `go run ./beside`, in the same `experiments/storage`, archives 100,000 openings of 20 KB while another goroutine appends and syncs without pause. Three runs each:
 
 | | archiving takes | log sync, p50 | p99 | slowest |
 | --- | --- | --- | --- | --- |

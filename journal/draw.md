@@ -8,7 +8,7 @@ Timings are from one core of a 32-core AMD EPYC virtual machine, Go 1.26.8, with
 
 The first design drew each slot from one AES-CTR stream, scaled onto the cumulative weights. That is quick a slot, but it runs one way only. To learn its 128 slots, a host must fetch the whole table and draw everyone's, just after the seal, when the clock that we are judged by is running. Over the network the cost is quadratic in hosts.
 
-We built that draw, with a guide table, in `experiments/independent-draw`. Hosts have equal weight and all claim. Three runs of `go test -v -cpu 1 -bench . ./experiments/independent-draw`:
+We built that draw, with a guide table, in `experiments/independent-draw` (last in `6ac1095`). Hosts have equal weight and all claim. Three runs of `go test -v -cpu 1 -bench . ./experiments/independent-draw`:
 
 | | independent, 4,000 hosts | stratified, 4,000 | independent, 100,000 | stratified, 100,000 |
 | --- | --- | --- | --- | --- |
@@ -49,7 +49,7 @@ That costs no safety: a group with over a third of the weight could already bloc
 
 ## How many rounds
 
-One round is safe, but hosts choose their keys and so their places on the line. With too few rounds an attacker can make neighbouring claims share their luck. The expected number of captures stays the same, but they would come in bursts, and so would undecided claims. `go run ./experiments/shuffle-rounds` gives an attacker half of a 4,000 x 128 grid, over 400 seals. Each cell is the variance of its slots relative to the binomial, then the correlation between neighbouring claims:
+One round is safe, but hosts choose their keys and so their places on the line. With too few rounds an attacker can make neighbouring claims share their luck. The expected number of captures stays the same, but they would come in bursts, and so would undecided claims. `go run ./experiments/shuffle-rounds` (last in `6ac1095`) gives an attacker half of a 4,000 x 128 grid, over 400 seals. Each cell is the variance of its slots relative to the binomial, then the correlation between neighbouring claims:
 
 | rounds | one stretch | half of each line | every other host |
 | --- | --- | --- | --- |

@@ -25,7 +25,7 @@ The second run also had changes to the ledger. It came before the larger batches
 
 The price is that settlement reads those files from the disk. Proofs are archived in order of digest, so their files are first read through once in order. That cost was not measured.
 
-Direct I/O was the other candidate. `experiments/page-cache` tries all three ways, here on a machine whose free pages had been used before:
+Direct I/O was the other candidate. `experiments/page-cache` (last in `6ac1095`) tries all three ways, here on a machine whose free pages had been used before:
 
 | processor time a MiB, syncs included | cached | released | direct |
 | --- | --- | --- | --- |

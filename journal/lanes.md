@@ -14,7 +14,7 @@ Under rules 3 a slot checks 9 samples, not 128, so one claim no longer fills 16 
 
 ## The floor
 
-`experiments/ports` times single instructions. A cycle is 0.33 ns.
+`experiments/ports` (last in `6ac1095`) times single instructions. A cycle is 0.33 ns.
 
 | instruction | a cycle | in one hash | floor |
 | --- | --- | --- | --- |

@@ -11,7 +11,7 @@ which is nearly an outage. Keepers then proposed again what was slow, so 380 MB 
 
 ## Two benchmarks
 
-- **Real.** `bench/logbench` runs five processes with real log folders on ext4 and real TLS. For slow
+- **Real.** `bench/logbench` (last in `6ac1095`) runs five processes with real log folders on ext4 and real TLS. For slow
   links it holds packets back below TCP, with an MTU of 9,000 and BBR, so windows and slow start count.
 - **Virtual.** `BenchmarkLinks` runs five Nodes in virtual time, where only the links cost anything. It gives the same
   figure every time, so it can tell designs apart. `experiments/replica/variants.py links` (last in `ad5cdd3`) builds the losers.

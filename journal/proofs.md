@@ -36,7 +36,7 @@ That leaves out the archive. A one-off test read through a real one of 17,500 ep
 
 ## What it costs voting
 
-With no requests, a keeper hashes each fact once, in the background. `bench/proof-load/pair.sh` plays two shortened epochs of `kestrel.toml`, with and without 40 clients that ask for proofs as fast as they are answered.
+With no requests, a keeper hashes each fact once, in the background. `bench/proof-load/pair.sh` (last in `6ac1095`) plays two shortened epochs of `kestrel.toml`, with and without 40 clients that ask for proofs as fast as they are answered.
 
 | share of a core for hashing | pairs | proofs a run | keepers' CPU, without and with | p99 to final outcome, without and with |
 | --- | --- | --- | --- | --- |

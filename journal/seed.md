@@ -16,7 +16,7 @@ That table is argument. What follows was measured on one core of a 32-core AMD E
 
 ## Library and group
 
-The path from seal to seed is one partial signature on each keeper, a message, and one combination. `experiments/bls` times 3 of 5, from encoded bytes, as the median of three runs:
+The path from seal to seed is one partial signature on each keeper, a message, and one combination. `experiments/bls` (last in `6ac1095`) times 3 of 5, from encoded bytes, as the median of three runs:
 
 | library, signature group | sign | combine, checking each partial | combine, checking once | verify | CPU from seal to seed |
 | --- | --- | --- | --- | --- | --- |

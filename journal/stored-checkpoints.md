@@ -17,7 +17,7 @@ since their hashes chain the epochs. So only the archive's form could change.
 - **Chain:** each epoch stores the rows that it changed. A whole checkpoint is added once the changes since the last one
   have as many rows as it would.
 
-`go run ./bench/archive-size` counts rows for a year of 4,000 active hosts. It is a model; only the first and the
+`go run ./bench/archive-size` (last in `6ac1095`) counts rows for a year of 4,000 active hosts. It is a model; only the first and the
 last were built in the keeper. These are the rows written an epoch in the last month, and the most files that a read opens:
 
 | hosts replaced an epoch | whole | daily base | chain |

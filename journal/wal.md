@@ -6,7 +6,7 @@ Figures are from a 32-core AMD EPYC virtual machine with ext4 on a virtual disk,
 
 ## Segments against Pebble
 
-Both were built. The loser is in `experiments/storage/raftlog`. Pebble v2.1.7 has 64 MB memtables, no compression and up to three compactions at once, and was run with and without value separation ("blobs").
+Both were built. The loser is in `experiments/storage/raftlog` (last in `6ac1095`). Pebble v2.1.7 has 64 MB memtables, no compression and up to three compactions at once, and was run with and without value separation ("blobs").
 
     cd experiments/storage && go run ./raftlog -store segments   # or pebble, pebble-blobs
 
