@@ -49,6 +49,8 @@ Resetting one instance would have to cover memory, its size, globals, tables and
 
 That is under 1% of a 1 ms unit, so resetting was not built.
 
+An instance leaves 15 KB of garbage. In `BenchmarkExample` on 32 threads, with its tiny heap, that mattered: a unit came every 180 and 185 µs, against 132 and 125 with `GOGC=2000` and 83 to 113 for wazero alone. So I gave the host 4 MiB of room for each core. It then did 5,710, 9,672 and 6,829 units a second, against 6,963, 8,404 and 7,009 without, and took 80 to 125 MB more, so the room was taken out again. All those runs got only 10 to 17 cores of a busy machine. **32 idle cores were not measured**, and the room may pay there.
+
 ## The same in every runtime
 
 | hazard | answer |
