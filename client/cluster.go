@@ -98,7 +98,16 @@ func (c *cluster) membersOf(generation uint64, keepers []*pb.Keeper, relays *pb.
 }
 
 func (c *cluster) newEndpoint(t target) *endpoint {
-	return &endpoint{link: link{target: t, trust: c.trust, dial: c.dial, born: time.Now()}}
+	return &endpoint{link: link{target: t, cluster: c, born: time.Now()}}
+}
+
+// relaysASlowdown is how many relays a network may have before its clients look for lost ones more slowly.
+const relaysASlowdown = 16
+
+// slowdown returns the factor by which a client spaces its keep-alives, repeated dials and probes of other relays. It
+// holds the whole network's rate of those steady. Otherwise they fill the relays' links, and each lost packet causes more.
+func (c *cluster) slowdown() time.Duration {
+	return time.Duration(max(len(c.members.Load().endpoints)/relaysASlowdown, 1))
 }
 
 // all returns every endpoint, some perhaps twice.

@@ -42,7 +42,7 @@ func (r *route) leaveIfSilent(ctx context.Context, e *endpoint) error {
 	go func() { examined <- e.examine(ctx) }()
 
 	answered, down := make(chan *endpoint, len(rivals)), make(chan struct{}, len(rivals))
-	gap := headStart
+	gap := r.cluster.slowdown() * headStart
 	next := time.NewTimer(r.firstRivalAfter())
 	defer next.Stop()
 	for asked := 0; ; {
@@ -83,7 +83,7 @@ func (r *route) leaveIfSilent(ctx context.Context, e *endpoint) error {
 func (r *route) firstRivalAfter() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return max(headStart+2*r.stay, time.Until(r.trustedUntil))
+	return max(r.cluster.slowdown()*headStart+2*r.stay, time.Until(r.trustedUntil))
 }
 
 // awaitOwnBacklog waits if this process is short of cores, since an answer may then lie unread.
@@ -154,6 +154,6 @@ func (e *endpoint) probeUntilAnswered(ctx context.Context, answered chan<- *endp
 		if first {
 			down <- struct{}{}
 		}
-		sleep(ctx, retry.Jitter(redialEvery))
+		sleep(ctx, retry.Jitter(e.cluster.slowdown()*redialEvery))
 	}
 }

@@ -13,13 +13,15 @@ const redialEvery = 3 * time.Second
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// keepAlive finds a lost connection in 6 s while it has nothing to send, as during a long poll.
+// keepAlive finds a lost connection in 6 s, times the slowdown, while it has nothing to send, as during a long poll.
 // The keeper's kernel answers, so a busy keeper passes.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 3 * time.Second, Interval: time.Second, Count: 3}
+func keepAlive(slowdown time.Duration) net.KeepAliveConfig {
+	return net.KeepAliveConfig{Enable: true, Idle: slowdown * 3 * time.Second, Interval: slowdown * time.Second, Count: 3}
+}
 
 // dialPromptly gives one dial all the time that ctx has, as a slow name server may need.
 // TCP repeats a lost greeting ever more rarely, so brief dials run beside it, and find the end of an outage sooner.
-func dialPromptly(ctx context.Context, dial dialFunc, network, address string) (net.Conn, error) {
+func dialPromptly(ctx context.Context, dial dialFunc, slowdown time.Duration, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	won := make(chan net.Conn)
@@ -41,13 +43,13 @@ func dialPromptly(ctx context.Context, dial dialFunc, network, address string) (
 			failed <- err
 		}
 	}()
-	redial := time.NewTimer(retry.Jitter(redialEvery))
+	redial := time.NewTimer(retry.Jitter(slowdown * redialEvery))
 	defer redial.Stop()
 	for {
 		select {
 		case conn := <-won:
 			if tcp, ok := conn.(*net.TCPConn); ok {
-				_ = tcp.SetKeepAliveConfig(keepAlive) // without it, pings find the loss later
+				_ = tcp.SetKeepAliveConfig(keepAlive(slowdown)) // without it, pings find the loss later
 			}
 			return conn, nil
 		case err := <-failed:
@@ -55,7 +57,7 @@ func dialPromptly(ctx context.Context, dial dialFunc, network, address string) (
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-redial.C:
-			redial.Reset(redialEvery)
+			redial.Reset(slowdown * redialEvery)
 			go func() {
 				brief, cancel := context.WithTimeout(ctx, redialEvery)
 				defer cancel()

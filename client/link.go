@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/wire/frames"
 )
 
@@ -34,8 +33,7 @@ var (
 // It dials when a call needs it, and hangs up when it has no user left.
 type link struct {
 	target
-	trust *pki.Trust
-	dial  dialFunc
+	cluster *cluster
 	// heardAt is when the last byte arrived, counted from born.
 	born    time.Time
 	heardAt atomic.Int64
@@ -216,7 +214,7 @@ func (l *link) connect(ctx context.Context, dial *pendingDial, protocols []strin
 // handshake returns a new connection, of frames or of HTTP. The HTTP transport makes both, since it knows proxies.
 func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []string) (framed *frames.Client, _ *http.ClientConn, _ error) {
 	dialMetered := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dialPromptly(ctx, l.dial, network, address)
+		conn, err := dialPromptly(ctx, l.cluster.dial, l.cluster.slowdown(), network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -228,7 +226,7 @@ func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []str
 		return takenOver{}
 	}
 	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: dialMetered, TLSClientConfig: l.secure(l.trust),
+		Proxy: http.ProxyFromEnvironment, DialContext: dialMetered, TLSClientConfig: l.secure(l.cluster.trust),
 		Protocols: new(http.Protocols), IdleConnTimeout: idleLimit,
 		TLSNextProto: map[string]func(string, *tls.Conn) http.RoundTripper{frames.Protocol: takeOver},
 		// Answers are mostly hashes, which do not compress.
