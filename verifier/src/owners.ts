@@ -1,0 +1,114 @@
+// Owners' orders, and the sweeps of their machines.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import type { Books } from "./books.js";
+import type { Pool } from "./claims.js";
+import { isUsableKey, signedBy } from "./ed25519.js";
+import { demand } from "./errors.js";
+import { greatest, hex, least, same } from "./frame.js";
+import { consentHash, ownerOrderHash } from "./hashes.js";
+import { isName } from "./limits.js";
+
+const MAX_MACHINES = 4096;
+const SPARE_ORDERS = 16n;
+const ORDERS_PER_MACHINE = 4n;
+
+const totalOf = (account: pb.Account) => account.balance + account.bond + account.staked;
+
+/** Throws for an order that no keeper logs. */
+export function checkOwnerOrder({ networkId }: Books, order: pb.OwnerOrder): void {
+  const { owner, machine, consent, name, newSigner, allowance } = order;
+  demand(signedBy(3, owner, ownerOrderHash(networkId, order), order.signature), `it is not signed by ${hex(owner)}`);
+  demand(consent || name !== "" || newSigner.length > 0 || allowance !== undefined, "it has no part");
+  demand(machine.length === 32 && !same(machine, owner) && isName(name), "it has a malformed key or name");
+  const fresh = isUsableKey(newSigner) && !same(newSigner, machine) && !same(newSigner, owner);
+  demand(newSigner.length === 0 || fresh, "its new key is not usable, or not new");
+  if (!consent) return;
+  demand(same(consent.host, machine) && same(consent.owner, owner), "its consent is for other keys");
+  demand(signedBy(3, machine, consentHash(networkId, consent), consent.signature), "its consent is not signed");
+}
+
+export class Owners {
+  /** How many machines each owner has, and its nonce when the epoch opened, by key in hex. */
+  private readonly machines = new Map<string, number>();
+  private readonly firstNonces = new Map<string, bigint>();
+
+  constructor(
+    private readonly books: Books,
+    private readonly pool: Pool,
+  ) {
+    for (const { key, owner, nonce } of books.accounts.values()) {
+      if (nonce > 0n) this.firstNonces.set(hex(key), nonce);
+      if (owner.length === 0) continue;
+      demand(books.accounts.get(hex(owner))?.nonce && nonce === 0n, "a machine has no owner, or is one");
+      this.machines.set(hex(owner), this.machinesOf(owner) + 1);
+    }
+  }
+
+  /** Enters an order in the books whole, or changes nothing. */
+  carryOut(order: pb.OwnerOrder, inWorkPhase: boolean): void {
+    const { books } = this;
+    const owner = books.accounts.get(hex(order.owner));
+    const machine = books.accounts.get(hex(order.machine)) ?? create(pb.AccountSchema, { key: order.machine });
+    if (!owner || !this.isInTurn(order, owner) || !this.mayCommand(order, owner, machine)) return;
+    const fee = order.consent ? books.params.fee : 0n;
+    const lack = greatest((order.allowance ?? 0n) - totalOf(machine), 0n);
+    if (!this.mayName(order.name, owner, machine) || owner.balance < fee + lack) return;
+
+    owner.nonce = order.nonce;
+    owner.lastOrder = ownerOrderHash(books.networkId, order);
+    books.accounts.set(hex(machine.key), machine);
+    machine.name ||= order.name;
+    if (order.consent) this.machines.set(hex(owner.key), this.machinesOf(owner.key) + 1);
+    machine.owner = owner.key;
+    owner.balance -= fee + lack;
+    machine.balance += lack;
+    books.totals.fees += fee;
+    if (order.newSigner.length > 0) {
+      machine.signer = order.newSigner;
+      books.leaving.delete(hex(machine.key));
+      if (inWorkPhase) this.pool.refund({ host: machine.key });
+    }
+    if (order.allowance !== undefined) {
+      machine.allowance = order.allowance;
+      sweep(books, machine);
+    }
+    owner.earnings = least(owner.earnings, owner.balance);
+  }
+
+  private machinesOf(owner: Uint8Array): number {
+    return this.machines.get(hex(owner)) ?? 0;
+  }
+
+  private isInTurn({ nonce, epoch }: pb.OwnerOrder, owner: pb.Account): boolean {
+    const given = owner.nonce - (this.firstNonces.get(hex(owner.key)) ?? 0n);
+    const allowed = SPARE_ORDERS + ORDERS_PER_MACHINE * BigInt(this.machinesOf(owner.key));
+    return nonce === owner.nonce + 1n && this.books.isRecent(epoch) && given < allowed;
+  }
+
+  private mayCommand({ consent }: pb.OwnerOrder, owner: pb.Account, machine: pb.Account): boolean {
+    if (!consent) return same(machine.owner, owner.key);
+    const free = machine.owner.length === 0 && machine.nonce === 0n;
+    const cold = owner.owner.length === 0 && owner.weight === 0n && !this.pool.has(owner.key);
+    return free && cold && this.machinesOf(owner.key) < MAX_MACHINES && this.books.isRecent(consent.epoch);
+  }
+
+  private mayName(name: string, owner: pb.Account, machine: pb.Account): boolean {
+    if (name === "" || name === machine.name) return true;
+    const unused = ![...this.books.accounts.values()].some((account) => account.name === name);
+    return machine.name === "" && unused && owner.name !== "" && name.startsWith(`${owner.name}/`);
+  }
+}
+
+export function sweepAll(books: Books): void {
+  for (const account of books.accounts.values()) if (account.owner.length > 0) sweep(books, account);
+}
+
+function sweep(books: Books, machine: pb.Account): void {
+  const owner = books.account(machine.owner);
+  const surplus = greatest(least(totalOf(machine) - machine.allowance, machine.balance), 0n);
+  machine.balance -= surplus;
+  owner.balance += surplus;
+  owner.earnings += least(surplus, machine.earnings);
+  machine.earnings = 0n;
+}
