@@ -31,6 +31,8 @@ type chaos struct {
 	crowded bool
 	// entries is the whole log.
 	entries []*pb.Entry
+	// moreSteps are taken besides the usual ones.
+	moreSteps []func()
 
 	// The rest is about the open epoch.
 	// sent holds each command that was made, and delayed those that have yet to arrive.
@@ -70,6 +72,7 @@ func (c *chaos) playEpoch() ledger.Record {
 	open := func() bool { return c.Open().Number() == number }
 	c.sent, c.delayed, c.cheated = nil, nil, map[string]uint64{}
 	steps := []func(){c.tick, c.tick, c.tick, c.hostStep, c.hostStep, c.hostStep, c.hostStep, c.keeperStep, c.keeperStep, c.deliver, c.trouble}
+	steps = append(steps, c.moreSteps...)
 	for left := c.rng.IntN(1500); left > 0 && open(); left-- {
 		oneOf(c, steps...)()
 	}

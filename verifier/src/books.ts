@@ -4,7 +4,7 @@ import * as pb from "../gen/assay/v1/record_pb.js";
 import { isBlsKey, threshold } from "./bls.js";
 import { demand } from "./errors.js";
 import { MAX_INT64, hex, least, same } from "./frame.js";
-import { chainFact, checkpointHash, networkId } from "./hashes.js";
+import { chainFact, checkpointHash, holdersHash, networkId } from "./hashes.js";
 import { checkParams } from "./limits.js";
 import { isModuleOf, type Puzzle } from "./puzzle.js";
 import { Timetable } from "./timetable.js";
@@ -54,6 +54,8 @@ export class Books {
   origin: pb.TableOrigin;
   roster: pb.Roster;
   holdEpoch: bigint;
+  /** Empty if there is none. */
+  paymentsKey: Uint8Array;
   /** The index and stamp of the entry being applied. */
   index: bigint;
   now: bigint;
@@ -69,6 +71,7 @@ export class Books {
     const usesVersion2 = start.dueAt !== 0n || tableOrigin || accounts.some((account) => account.unpaid > 0n);
     demand(start.version > 1 || !usesVersion2, "it has a field that version 1 lacks");
     demand(start.version < 3 || accounts.every(({ unpaid }) => unpaid === 0n), "it has an unpaid reward");
+    demand(start.version >= 3 || holdersHash(start).length === 0, "it has a field of version 3");
     demand(roster && isRoster(roster, network.groupKey), "its roster is no group with the network's key");
     demand(
       accounts.every(
@@ -89,6 +92,7 @@ export class Books {
     this.orders = new Map(orders.map((order) => [order.id, order]));
     this.roster = roster;
     this.holdEpoch = start.holdEpoch;
+    this.paymentsKey = start.paymentsKey;
     this.index = start.index;
     this.now = start.stamp;
     const sum = accounts.reduce((total, account) => total + account.balance + account.bond, 0n);
@@ -128,6 +132,11 @@ export class Books {
     return paid;
   }
 
+  /** Whether something that was signed in an epoch may still be carried out. */
+  isRecent(signedIn: bigint): boolean {
+    return signedIn <= this.epoch && signedIn + ORDER_EPOCHS >= this.epoch;
+  }
+
   isKeeper(id: bigint): boolean {
     return this.roster.keepers.some((keeper) => keeper.id === id);
   }
@@ -146,7 +155,10 @@ export class Books {
   close(): pb.Checkpoint {
     const epoch = this.epoch + 1n;
     const accounts = [...this.accounts.values()]
-      .filter((a) => a.balance > 0n || a.bond > 0n || a.weight > 0n || isKnown(a, epoch))
+      .filter(
+        (a) =>
+          a.balance > 0n || a.bond > 0n || a.weight > 0n || isKnown(a, epoch) || a.owner.length > 0 || a.nonce > 0n,
+      )
       .sort((a, b) => Buffer.compare(a.key, b.key));
     const orders = [...this.orders.values()].filter((order) => order.epoch + ORDER_EPOCHS >= epoch);
     const { credited, debited, rewarded, fees, burnt } = this.totals;
@@ -159,6 +171,7 @@ export class Books {
       module: this.nextModule,
       roster: this.roster,
       holdEpoch: this.holdEpoch,
+      paymentsKey: this.paymentsKey,
       accounts,
       totals: {
         credited: wrap(credited),

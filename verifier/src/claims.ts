@@ -87,7 +87,7 @@ export class Pool {
     };
   }
 
-  private refund(claim: pb.Claim): void {
+  refund(claim: Pick<pb.Claim, "host">): void {
     const account = this.books.account(claim.host);
     account.balance += account.staked;
     account.staked = 0n;

@@ -43,11 +43,48 @@ export function orderContent(o: pb.Order): Bytes {
   const params = o.params ? paramsHash(o.params) : EMPTY;
   const roster = o.roster ? rosterHash(o.roster) : EMPTY;
   const hold = o.holdEpoch === undefined ? 0 : [1, o.holdEpoch];
-  return H("order-content", transfers, params, roster, hold, optional(Number(o.atOnce)));
+  return H("order-content", transfers, params, roster, hold, optional(Number(o.atOnce)), optional(orderKeysHash(o)));
+}
+
+const successorKeys = (r?: pb.Roster) => list(r?.successions ?? [], ({ key }) => key);
+
+function orderKeysHash({ roster, paymentsKey }: pb.Order): Bytes {
+  if (!roster?.successions.length && !paymentsKey) return EMPTY;
+  return H("order-keys", successorKeys(roster), paymentsKey ? 1 : 0, paymentsKey ?? EMPTY);
+}
+
+export function successionHash(network: Bytes, n: number, key: Bytes): Bytes {
+  return H("succession", network, n, key);
+}
+
+export function consentHash(network: Bytes, c: pb.Consent): Bytes {
+  return H("consent", network, c.epoch, c.host, c.owner);
+}
+
+export function ownerOrderHash(network: Bytes, o: pb.OwnerOrder): Bytes {
+  const consent = o.consent ? consentHash(network, o.consent) : EMPTY;
+  const allowance = [o.allowance === undefined ? 0 : 1, o.allowance ?? 0];
+  return H("owner-order", network, o.owner, o.nonce, o.epoch, o.machine, consent, o.name, o.newSigner, allowance);
+}
+
+export function holdersHash({ roster, paymentsKey, accounts, orders }: pb.Checkpoint): Bytes {
+  const ties = (a: pb.Account) => optional(a.owner, a.signer, a.allowance, a.nonce, a.lastOrder);
+  const said = accounts.some((a) => a.earnings || ties(a).length) || orders.some((o) => o.short.length);
+  if (!said && !roster?.successions.length && paymentsKey.length === 0) return EMPTY;
+  const held = accounts.flatMap((a) => [a.earnings, ties(a).length ? 1 : 0, ...ties(a)]);
+  const short = orders.flatMap((o) => list(o.short, (place) => place));
+  return H("holders", successorKeys(roster), paymentsKey, held, short);
 }
 
 export function orderHash(network: Bytes, o: pb.Order): Bytes {
-  return H("order", network, o.id, o.epoch, orderContent(o), optional(o.replacesParams));
+  return H(
+    "order",
+    network,
+    o.id,
+    o.epoch,
+    orderContent(o),
+    optional(o.replacesParams, ...optional(Number(o.skipShort))),
+  );
 }
 
 export function orderedRosterHash(network: Bytes, r: pb.Roster): Bytes {
@@ -82,7 +119,9 @@ export function checkpointHash(c: pb.Checkpoint): Bytes {
     [c.factCount, c.factsHash],
     list(c.accounts, (a) => [a.key, a.name, a.balance, a.bond, a.weight, a.weightedEpoch]),
     list(c.orders, (o) => [o.id, o.contentHash, o.epoch]),
-    c.version < 2 ? [] : [c.version, c.dueAt, ...origin, ...c.accounts.map((a) => a.unpaid)],
+    c.version < 2
+      ? []
+      : [c.version, c.dueAt, ...origin, ...c.accounts.map((a) => a.unpaid), ...optional(holdersHash(c))],
   );
 }
 

@@ -48,7 +48,9 @@ export function authorOf(books: Books, order: pb.Order): "operator" | "payments"
 /** Whether a roster has the successions of the one in force, and so many more. */
 export function addsSuccessions(books: Books, { successions }: pb.Roster, more: number): boolean {
   const known = books.roster.successions;
-  return successions.length === known.length + more && known.every(({ key }, i) => same(key, successions[i]?.key ?? EMPTY));
+  return (
+    successions.length === known.length + more && known.every(({ key }, i) => same(key, successions[i]?.key ?? EMPTY))
+  );
 }
 
 export function replacesOperatorKey(books: Books, roster: pb.Roster): boolean {

@@ -40,7 +40,7 @@ export function checkOrder(
   demand(id !== "" && isText(id), "its ID is malformed");
   demand(transfers.length <= MAX_TRANSFERS, `it has ${transfers.length} transfers`);
   for (const { host, name, credit } of transfers) {
-    demand(host.length === 32 && isText(name) && !/^[0-9a-f]{64}$/i.test(name), "it has a malformed key or name");
+    demand(host.length === 32 && isName(name), "it has a malformed key or name");
     demand(version === 1 || credit === 0n || isUsableKey(host), "it credits a key that is not usable");
   }
   const usesVersion2 = replacesParams.length > 0 || atOnce || roster?.signature.length;
@@ -48,6 +48,16 @@ export function checkOrder(
   demand(params || !atOnce, "it is at once, but has no params");
   demand(module.length === 0 || isModuleOf(params?.puzzle ?? "", module), "its params do not name its module");
   if (params) checkParams(version, params);
+}
+
+/** The empty name is that of an unnamed account. */
+export function isName(name: string): boolean {
+  return isText(name) && !/^[0-9a-f]{64}$/i.test(name);
+}
+
+export function checkOrderKeys(version: number, { skipShort, paymentsKey, roster }: Order): void {
+  demand(version >= 3 || !(skipShort || paymentsKey || roster?.successions.length), "it has a field of version 3");
+  demand(!paymentsKey?.length || isUsableKey(paymentsKey), "its payments key is not usable");
 }
 
 function isText(text: string): boolean {

@@ -10,9 +10,11 @@ import { signedBy } from "./ed25519.js";
 import { Discrepancy, demand, within } from "./errors.js";
 import { greatest, hex, same } from "./frame.js";
 import * as hashes from "./hashes.js";
-import { checkOrder, checkVersion } from "./limits.js";
+import { checkSuccessions, mayPost, operatorKey, signingKey } from "./keys.js";
+import { checkOrder, checkOrderKeys, checkVersion } from "./limits.js";
 import { checkProof, isWide } from "./openings.js";
 import { carryOut } from "./orders.js";
+import { Owners, checkOwnerOrder } from "./owners.js";
 import { checkBallot as checkOldBallot } from "./rules2/ballots.js";
 import { Court as OldCourt } from "./rules2/court.js";
 import { checkRuling } from "./rulings.js";
@@ -45,6 +47,7 @@ export class Replay {
   private readonly table: Table;
   private readonly pool: Pool;
   private readonly shares: Shares;
+  private readonly owners: Owners;
   /** The challenge of each attempt so far, in hex. */
   private readonly challenges = new Set<string>();
   /** The version of the batch being applied, which its commands' forms and signatures follow. */
@@ -63,6 +66,7 @@ export class Replay {
     this.table = new Table(books.start.accounts.filter((account) => account.weight > 0n));
     this.pool = new Pool(books);
     this.shares = new Shares(books);
+    this.owners = new Owners(books, this.pool);
     this.beginIfDue();
   }
 
@@ -198,6 +202,8 @@ export class Replay {
         return this.order(kind.value);
       case "goodbye":
         return this.goodbye(kind.value);
+      case "ownerOrder":
+        return this.ownerOrder(kind.value);
       case undefined:
         throw new Discrepancy("it is of no known kind");
     }
@@ -205,31 +211,34 @@ export class Replay {
 
   private claim(claim: pb.Claim): void {
     const { books } = this;
-    this.demandSignature(claim.host, hashes.claimHash(books.networkId, claim), claim.signature);
+    this.demandSigned(claim.host, hashes.claimHash(books.networkId, claim), claim);
     if (claim.epoch < books.epoch || this.outdated) return;
     demand(
       claim.epoch === books.epoch && this.challenges.has(hex(claim.challenge)),
       "the log never made its challenge",
     );
     const { challenge, workAt } = this.summary;
-    if (this.stage.phase === "work" && same(claim.challenge, challenge)) this.pool.post(claim, workAt);
+    const inTime = this.stage.phase === "work" && same(claim.challenge, challenge);
+    if (inTime && mayPost(books, claim.host, claim)) this.pool.post(claim, workAt);
   }
 
   private opening(opening: pb.Opening): void {
-    this.demandSignature(opening.host, hashes.openingHash(this.books.networkId, opening), opening.signature);
+    this.demandSigned(opening.host, hashes.openingHash(this.books.networkId, opening), opening);
     checkProof(this.books, this.version, opening, this.briefHashes !== undefined);
     this.inCourt(opening.epoch, (court) => {
       demand(court instanceof OldCourt || isWide(opening) === this.summary.wideOpenings, "it is in another layout");
-      court.open(opening);
+      if (mayPost(this.books, opening.host, opening)) court.open(opening);
     });
   }
 
   private ballot(ballot: pb.Ballot): void {
     const hash = hashes.ballotHash(this.books.networkId, ballot);
-    this.demandSignature(ballot.validator, hash, ballot.signature);
+    this.demandSigned(ballot.validator, hash, ballot);
     if (this.version < 3) checkOldBallot(this.version, ballot);
     else checkBallot(ballot);
-    this.inCourt(ballot.epoch, (court) => court.cast(ballot, hash));
+    this.inCourt(ballot.epoch, (court) => {
+      if (mayPost(this.books, ballot.validator, ballot)) court.cast(ballot, hash);
+    });
   }
 
   private ruling(ruling: pb.Ruling): void {
@@ -246,11 +255,12 @@ export class Replay {
 
   private goodbye(goodbye: pb.Goodbye): void {
     const { books } = this;
-    const { epoch, host, signature } = goodbye;
+    const { epoch, host } = goodbye;
     demand(this.version > 1, "version 1 has no goodbye");
-    this.demandSignature(host, hashes.goodbyeHash(books.networkId, goodbye), signature);
+    this.demandSigned(host, hashes.goodbyeHash(books.networkId, goodbye), goodbye);
     const takesPart = books.accounts.get(hex(host))?.weight || this.pool.has(host);
-    if (epoch === books.epoch && takesPart && !this.outdated) books.leaving.add(hex(host));
+    if (epoch === books.epoch && takesPart && !this.outdated && mayPost(books, host, goodbye))
+      books.leaving.add(hex(host));
   }
 
   /** The court, if a command for the given epoch can count in it. */
@@ -271,21 +281,32 @@ export class Replay {
     const { books } = this;
     const { networkId, network, timetable } = books;
     const { roster } = order;
-    this.demandSignature(network.operatorKey, hashes.orderHash(networkId, order), order.signature);
+    this.demandSigned(network.operatorKey, hashes.orderHash(networkId, order), order);
+    checkOrderKeys(this.version, order);
     checkOrder(this.version, order);
     if (roster && this.version > 1) {
       const hash = hashes.orderedRosterHash(networkId, roster);
-      within("its roster", () => this.demandSignature(network.operatorKey, hash, roster.signature));
+      within("its roster", () => {
+        checkSuccessions(books, roster);
+        this.demandSignature(operatorKey(network, roster), hash, roster.signature);
+      });
     }
+    const newKeepers = roster && roster.generation !== books.roster.generation;
     const carriedOut = !this.outdated && carryOut(books, order);
     if (!carriedOut) return;
     if (order.atOnce) this.applyAtOnce(books.nextParams);
-    if (roster) this.shares.clear();
-    if (roster && this.stage.phase === "court") this.stage.court.changeKeepers();
+    if (newKeepers) this.shares.clear();
+    if (newKeepers && this.stage.phase === "court") this.stage.court.changeKeepers();
     if (this.stage.phase !== "waiting" || books.onHold) return;
     // Only a hold keeps an epoch waiting past its time, so this order has ended one.
     if (timetable.dueAt < books.now) timetable.dueAt = 0n;
     this.beginIfDue();
+  }
+
+  private ownerOrder(order: pb.OwnerOrder): void {
+    demand(this.version >= 3, `version ${this.version} has no owner's order`);
+    checkOwnerOrder(this.books, order);
+    this.owners.carryOut(order, this.stage.phase === "work");
   }
 
   private applyAtOnce(params: pb.Params): void {
@@ -364,6 +385,10 @@ export class Replay {
       ...(books.rules > 1 && { rules: books.rules, dueAt: books.timetable.dueAt }),
     };
     this.result = { epoch, facts: books.facts, hosts, after: books.close() };
+  }
+
+  private demandSigned(first: Uint8Array, hash: Uint8Array, message: Pick<pb.Claim, "signer" | "signature">): void {
+    this.demandSignature(signingKey(this.version, first, message), hash, message.signature);
   }
 
   private demandSignature(key: Uint8Array, hash: Uint8Array, signature: Uint8Array): void {

@@ -6,6 +6,7 @@ import { bondOf, unopenedFee } from "./claims.js";
 import type { Court } from "./court.js";
 import { at, greatest, hex, least } from "./frame.js";
 import { paceOf, reward } from "./money.js";
+import { sweepAll } from "./owners.js";
 import { VALID, type Member, type Settlement } from "./sealed.js";
 import type { Trial } from "./trial.js";
 import { weigh, type Standing } from "./weights.js";
@@ -54,11 +55,15 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     payout.earned = params.rewardPerUnit * payout.pace;
     const due = reward(params.rewardPerUnit, payout.pace, payout.weight, payout.slotsDone, payout.slotsOwed);
     payout.reward = books.reward(account, due);
+    const gained = account.earnings + payout.reward - payout.fee - payout.burnt;
+    account.earnings = least(greatest(gained, 0n), account.balance);
+    if (!party.stays) account.allowance = 0n;
     payout.balance = account.balance;
     payout.bond = account.bond;
     account.weight = payout.nextWeight;
     if (payout.pace > 0n) account.weightedEpoch = books.epoch + 1n;
   }
+  sweepAll(books);
   const records = trials.map((trial) => trial.record(params));
   return { ...table, hosts: sealed.recordSettlement(parties, records) };
 }

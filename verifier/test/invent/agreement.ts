@@ -12,7 +12,7 @@ const NETWORKS = Math.max(30, Number(process.env.NETWORKS ?? 0));
 const folder = scratch();
 
 /** Has both verifiers judge an invented network, and returns the situations that it reached. */
-function agree(plan: Plan, exports: string): Set<string> {
+export function agree(plan: Plan, exports: string): Set<string> {
   const invention = new Invention(plan);
   mkdirSync(exports);
   for (let n = 0; n < EPOCHS; n++) {
@@ -25,7 +25,7 @@ function agree(plan: Plan, exports: string): Set<string> {
     const recount = verifier(exports, "--without-openings");
     assert.equal(recount.status, 0, recount.stdout + recount.stderr);
   }
-  return invention.reach.reached;
+  return invention.keyring?.reached ?? invention.reach.reached;
 }
 
 /** Each version of the rules has a test file of its own, so that they run side by side. */

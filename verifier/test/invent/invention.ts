@@ -11,6 +11,7 @@ import { Court as OldCourt } from "../../src/rules2/court.js";
 import { inheritVotes } from "../../src/upgrade.js";
 import * as hosts from "./hosts.js";
 import * as keepers from "./keepers.js";
+import { Keyring } from "./keyring.js";
 import { order, orderAtOnce, release } from "./operator.js";
 import { PHASES, Reach, phaseOf, type Phase } from "./reach.js";
 import { Scene, type Kind } from "./scene.js";
@@ -38,6 +39,8 @@ export interface Plan {
   pruned?: boolean;
   /** Under rules 3. No export with those passes a recount. */
   falseRulings?: boolean;
+  /** Under rules 3. It has owners and a payments key, and keys are replaced. */
+  keys?: boolean;
 }
 
 /**
@@ -54,6 +57,7 @@ export function planOf(seed: number, latest: number): Plan {
 export class Invention {
   readonly scene: Scene;
   readonly reach: Reach;
+  readonly keyring?: Keyring;
   private readonly firstEpoch: bigint;
   /** The commands made so far for batches of each version. */
   private readonly posted: Kind[][] = [];
@@ -62,6 +66,7 @@ export class Invention {
     const lastRules = plan.upgrade?.to ?? plan.version;
     this.scene = new Scene(plan.seed, plan.version, !!plan.pruned && lastRules < 3);
     this.reach = new Reach(Math.max(lastRules, 2));
+    if (plan.keys) this.keyring = new Keyring(this.scene);
     this.firstEpoch = this.scene.books.epoch;
   }
 
@@ -73,7 +78,9 @@ export class Invention {
     while (!replay.result) {
       const entry = this.nextEntry();
       visit?.(entry);
-      this.reach.watch(scene, entry, () => replay.apply(entry));
+      const apply = () => this.reach.watch(scene, entry, () => replay.apply(entry));
+      if (this.keyring) this.keyring.watch(entry, apply);
+      else apply();
       entries.push(entry);
     }
     const { epoch, facts, hosts, after } = replay.result;
@@ -148,7 +155,8 @@ export class Invention {
 
   private commands(): Kind[] {
     const { dice, books, version } = this.scene;
-    const commands = this.freshCommands().filter((kind) => kind !== undefined);
+    const fresh = this.freshCommands().filter((kind) => kind !== undefined);
+    const commands = this.keyring && version === 3 ? this.keyring.extend(fresh) : fresh;
     const posted = (this.posted[version] ??= []);
     posted.push(...commands);
     const repeated = posted.at(-1 - dice.below(40));
