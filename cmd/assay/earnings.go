@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -44,6 +45,9 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 		}
 		if *file == "" {
 			return printAmounts(cmd.OutOrStdout(), rows)
+		}
+		if len(rows) == 0 {
+			return exitError{exitBadAnswer, errors.New("nobody has earnings to be paid, so no file is written")}
 		}
 		if err := disk.WriteNew(*file, amountsFile(rows)); err != nil {
 			return err

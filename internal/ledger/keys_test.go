@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 const wrongKey = pb.Reason_REASON_WRONG_KEY
@@ -108,16 +109,15 @@ func asOwners(order *pb.OwnerOrder) func(*keyring, protocol.Signer) *pb.Command 
 	}
 }
 
-// asPost makes a host's post. A sealed one comes after the host's own claim and the seal.
-func asPost(ofMachine, sealed bool, post func(h *ledgertest.Host, k *keyring) *pb.Command) func(*keyring, protocol.Signer) *pb.Command {
+// asPost makes a host's post, after so many of these steps: the host's own claim, the seal, its opening, and the first rulings.
+func asPost(ofMachine bool, steps int, post func(h *ledgertest.Host, k *keyring) *pb.Command) func(*keyring, protocol.Signer) *pb.Command {
 	return func(k *keyring, key protocol.Signer) *pb.Command {
 		h := k.plain
 		if ofMachine {
 			h = k.machine
 		}
-		if sealed && k.Open().Phase() == pb.Phase_PHASE_WORK {
-			h.Claim(score, score)
-			k.Seal()
+		for _, step := range []func(){func() { h.Claim(score, score) }, k.Seal, func() { h.Open() }, func() { k.RuleOn(vote.Spot()) }}[:steps] {
+			step()
 		}
 		impostor := *h
 		impostor.Signer = signing(key, h.Public())
@@ -170,13 +170,13 @@ func kindsOfCommand() []kindOfCommand {
 		}, []string{"host with no owner"}},
 	}
 	for role, ofMachine := range map[string]bool{"machine key": true, "host with no owner": false} {
-		add := func(name string, sealed bool, post func(*ledgertest.Host, *keyring) *pb.Command) {
-			kinds = append(kinds, kindOfCommand{name + " that is for the " + role, asPost(ofMachine, sealed, post), []string{role}})
+		add := func(name string, steps int, post func(*ledgertest.Host, *keyring) *pb.Command) {
+			kinds = append(kinds, kindOfCommand{name + " that is for the " + role, asPost(ofMachine, steps, post), []string{role}})
 		}
-		add("claim", false, func(h *ledgertest.Host, _ *keyring) *pb.Command { return h.ClaimCommand(h.Work(score, score)) })
-		add("opening", true, func(h *ledgertest.Host, _ *keyring) *pb.Command { return h.OpeningCommand() })
-		add("ballot", true, func(h *ledgertest.Host, k *keyring) *pb.Command { return h.BallotCommand(h.Draft(first, k.Honest)) })
-		add("goodbye", false, func(h *ledgertest.Host, k *keyring) *pb.Command {
+		add("claim", 0, func(h *ledgertest.Host, _ *keyring) *pb.Command { return h.ClaimCommand(h.Work(score, score)) })
+		add("opening", 2, func(h *ledgertest.Host, _ *keyring) *pb.Command { return h.OpeningCommand() })
+		add("ballot", 4, func(h *ledgertest.Host, k *keyring) *pb.Command { return h.BallotCommand(h.Draft(first, k.Honest)) })
+		add("goodbye", 0, func(h *ledgertest.Host, k *keyring) *pb.Command {
 			return &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: k.Open().Number()})}}
 		})
 	}

@@ -20,14 +20,14 @@ import (
 // twin is the protocol page's rules for votes, rulings, calls and verdicts, with no shortcut. It takes one vote
 // at a time on one core, and reviews every claim after every entry. It takes times and openings from the ledger.
 type twin struct {
-	t       *testing.T
-	seal    *pb.Seal
-	rounds  [2]*vote.Round
-	table   *committee.Table
-	keepers []*pb.Keeper
-	claims  []*twinClaim
-	logged  map[string]bool
-	facts   []twinFact
+	t      *testing.T
+	seal   *pb.Seal
+	rounds [2]*vote.Round
+	table  *committee.Table
+	roster *pb.Roster
+	claims []*twinClaim
+	logged map[string]bool
+	facts  []twinFact
 
 	now                       int64
 	pastMidpoint, pastAbandon bool
@@ -71,7 +71,7 @@ type twinPanel struct {
 
 func newTwin(t *testing.T, e *ledger.View) *twin {
 	s := e.Summary()
-	w := &twin{t: t, seal: s.GetSeal(), table: e.Table(), keepers: e.Roster().GetKeepers(), logged: map[string]bool{}}
+	w := &twin{t: t, seal: s.GetSeal(), table: e.Table(), roster: e.Roster(), logged: map[string]bool{}}
 	w.rounds = [2]*vote.Round{vote.NewRound(s, first), vote.NewRound(s, second)}
 	for index := range s.GetSeal().GetClaims() {
 		c := &twinClaim{index: index}
@@ -96,8 +96,8 @@ func (w *twin) follow(before *pb.Epoch, entry *pb.Entry, results []ledger.Result
 		case cmd.GetOpening() != nil && changes:
 			position, _ := after.Find(hex.EncodeToString(cmd.GetOpening().GetHost()))
 			w.open(w.claims[after.Host(position).GetClaim().GetIndex()], cmd.GetOpening().GetOutputs())
-		case cmd.GetOrder().GetRoster() != nil && changes:
-			w.keepers = cmd.GetOrder().GetRoster().GetKeepers()
+		case cmd.GetOrder().GetRoster().GetGeneration() > w.roster.GetGeneration() && changes:
+			w.roster = cmd.GetOrder().GetRoster()
 			for _, c := range w.claims {
 				clear(c.words[:])
 			}
@@ -108,9 +108,9 @@ func (w *twin) follow(before *pb.Epoch, entry *pb.Entry, results []ledger.Result
 		}
 	}
 	for i, cmd := range commands {
-		if b := cmd.GetBallot(); results[i].Receipt != nil && !w.logged[string(b.GetSignature())] {
-			w.logged[string(b.GetSignature())] = results[i].Changes
-			wantFates(w.t, results[i], w.cast(b)...)
+		if receipt := results[i].Receipt; receipt != nil && !w.logged[string(receipt.GetBallotHash())] {
+			w.logged[string(receipt.GetBallotHash())] = results[i].Changes
+			wantFates(w.t, results[i], w.cast(cmd.GetBallot())...)
 		}
 	}
 	w.reviewAll()
@@ -201,7 +201,7 @@ func (w *twin) cast(b *pb.Ballot) (fates []pb.Fate) {
 
 // awaitsCover returns the claim, if a keeper's ruling or call can count on it.
 func (w *twin) awaitsCover(claim uint32, keeper uint64) *twinClaim {
-	if claim >= w.seal.GetClaims() || protocol.FindKeeper(w.keepers, keeper) == nil {
+	if claim >= w.seal.GetClaims() || protocol.FindKeeper(w.roster.GetKeepers(), keeper) == nil {
 		return nil
 	}
 	if c := w.claims[claim]; c.outputs != nil && !c.accepted && !c.isFalse {
@@ -233,12 +233,12 @@ func (w *twin) giveWord(c *twinClaim, sample int, keeper uint64, wrong bool) (co
 	if _, given := c.words[sample][keeper]; given {
 		return false
 	}
-	switch agreed := len(w.keepers) == 1 || slices.Contains(slices.Collect(maps.Values(c.words[sample])), wrong); {
+	switch agreed := len(w.roster.GetKeepers()) == 1 || slices.Contains(slices.Collect(maps.Values(c.words[sample])), wrong); {
 	case agreed && wrong:
 		c.isFalse, c.wrongSample = true, sample
 	case agreed:
 		c.disputed[sample], c.byKeepers[sample] = false, true
-	case len(c.words[sample]) == 0 || len(w.keepers) == 2:
+	case len(c.words[sample]) == 0 || len(w.roster.GetKeepers()) == 2:
 		c.words[sample] = map[uint64]bool{keeper: wrong}
 	default:
 		c.words[sample][keeper] = wrong

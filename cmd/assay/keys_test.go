@@ -1,0 +1,142 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func textOf(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func noError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOneShortRowDoesNotBlockAPayoutFileOf4000(t *testing.T) {
+	t.Parallel()
+	const rows, short = 4000, 1234
+	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
+	lines := make([]string, rows)
+	for i := range lines {
+		lines[i] = fmt.Sprintf("%x,5\n", c.NewHost(fmt.Sprint(i)).Public())
+	}
+	all, covered := "key,amount\n"+strings.Join(lines, ""), "key,amount\n"+strings.Join(lines[:short-1], "")+strings.Join(lines[short:], "")
+	expectOn(t, c, creditCommand(), 0, "3999 credited", "--id", "a", "--csv", fileHolding(t, covered))
+
+	keyFile, receipt := filepath.Join(dir, "payments.key"), filepath.Join(dir, "paid.csv")
+	public := strings.TrimSpace(expectOn(t, c, keysCommand(), 0, "", "new", keyFile))
+	payout := []string{"--id", "payout", "--csv", fileHolding(t, all), "--payments-key", keyFile}
+	expectOn(t, c, debitCommand(), exitBadInput, "nor the payments key", payout...)
+	expectOn(t, c, keysCommand(), 0, "may debit now", "payments", public)
+	expectOn(t, c, keysCommand(), 0, "payments  "+public, "list")
+	expectOn(t, c, creditCommand(), exitBadInput, "not the operator key", "--id", "b", "host-0", "1", "--operator-key", keyFile)
+	expectOn(t, c, debitCommand(), exitBadAnswer, "3999 debited now", payout...)
+
+	// The repeat says the same, though the short row is now covered and the others' accounts are gone.
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "b", "--csv", fileHolding(t, "key,amount\n"+lines[short-1]))
+	c.Play()
+	expectOn(t, c, debitCommand(), 0, "0 debited now, 3999 already", append(payout, "--receipt", receipt)...)
+	if textOf(t, receipt) != covered {
+		t.Error("the receipt is not the covered rows")
+	}
+	expectOn(t, c, keysCommand(), 0, "Only the operator's key", "revoke-payments")
+	expectOn(t, c, debitCommand(), exitBadInput, "nor the payments key", payout...)
+}
+
+func TestEarningsAreWrittenOnceAndCanBeDebitedWhileHostsClaim(t *testing.T) {
+	t.Parallel()
+	c, some := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "some.csv")
+	expectOn(t, c, earningsCommand(), exitBadAnswer, "nobody has earnings", "--out", some)
+	c.Play()
+	c.Seal(c.Hosts...)
+	expectOn(t, c, earningsCommand(), 0, "host-3")
+	expectOn(t, c, earningsCommand(), 0, "Accounts in it: 4", "--out", some)
+	expectOn(t, c, earningsCommand(), exitBadInput, "exists", "--out", some)
+	expectOn(t, c, debitCommand(), 0, "4 debited now", "--id", "some", "--csv", some)
+	expectOn(t, c, accountCommand(), 0, "earnings 0 ", "host-0")
+}
+
+func TestTheOperatorsKeyIsReplacedAndTheOldOneCanDoNothing(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
+	firstFile, old := textOf(t, c.Layout.Network()), c.AsOperator()
+	useFirstFile := func() { noError(t, os.WriteFile(c.Layout.Network(), []byte(firstFile), 0o600)) }
+	expectOn(t, c, relaysCommand(), 0, "Relay 1", "add", notARelay(t))
+	oldKey := filepath.Join(t.TempDir(), "old.key")
+	noError(t, keys.Save(oldKey, old.Signer.Key))
+
+	// The first replacement is cut short after its order, and the command finishes it.
+	next, err := keys.Generate(c.Layout.OperatorKey() + nextKeySuffix)
+	noError(t, err)
+	_, err = old.HandOver(ctx, setup.OperatorSigner(next, c.Network, nil))
+	noError(t, err)
+	expectOn(t, c, keysCommand(), 0, fmt.Sprintf("is now %x", keys.Public(next)), "replace")
+	useFirstFile()
+	expectOn(t, c, keysCommand(), 0, "is now", "replace")
+	file, err := client.ReadNetwork(c.Layout.Network())
+	if list := file.GetRelays(); err != nil || len(file.GetSuccessions()) != 2 || len(list.GetSuccessions()) != 2 || len(list.GetRelays()) != 1 {
+		t.Fatalf("the network file is %v (%v)", file, err)
+	}
+	expectOn(t, c, creditCommand(), exitBadInput, "has been replaced", "--id", "a", "host-0", "1", "--operator-key", oldKey)
+
+	useFirstFile()
+	expectOn(t, c, keysCommand(), 0, "so far: 2", "list")
+	expectOn(t, c, creditCommand(), exitBadInput, "has been replaced", "--id", "a", "host-0", "1", "--operator-key", oldKey)
+	expectOn(t, c, keysCommand(), exitBadInput, "has been replaced", "replace", "--operator-key", oldKey)
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "host-0", "1")
+	expectOn(t, c, keepersCommand(), 0, "Renewed the certificates of keepers [1 2 3]", "renew")
+	refuseAdminCalls(t, c, old)
+	expectOn(t, c, keepersCommand(), 0, "now [1 2]", "remove", "3")
+	c.Stop(3)
+	c.Play()
+
+	useFirstFile()
+	exports := t.TempDir()
+	expectOn(t, c, exportCommand(), 0, "", "--epoch", "1", "--out", filepath.Join(exports, "epoch-1"))
+	expectOn(t, c, auditCommand(), 0, "", exports)
+}
+
+// refuseAdminCalls fails unless keepers refuse all that a replaced key asks of them outside the log, also by a key that it has made.
+func refuseAdminCalls(t *testing.T, c *keepertest.Cluster, old operator.Operator) {
+	t.Helper()
+	heir := setup.OperatorSigner(ledgertest.Key("heir"), c.Network, nil)
+	heir.Successions = old.Signer.HandOver(c.Genesis.GetRoster(), heir).GetSuccessions()
+	for _, key := range []protocol.Signer{old.Signer, heir} {
+		o, ctx := operator.Operator{Client: c.Client, Signer: key}, t.Context()
+		next := &pb.Roster{Generation: 2, Keepers: c.Network.GetKeepers()[:2], Successions: key.Successions}
+		proposal := key.Sign(protocol.ProposalHash(key.Network, next))
+		vouch := key.Sign(protocol.VouchHash(key.Network, 1, c.Status(1).GetStartId()))
+		var refusals [5]error
+		_, refusals[0] = o.Renew(ctx, c.Authority)
+		_, refusals[1] = c.Client.Reshare(ctx, &pb.ReshareRequest{Roster: next, Signature: proposal})
+		_, refusals[2] = c.Client.Prepare(ctx, &pb.PrepareRequest{Handover: &pb.Handover{Roster: next}, Signature: proposal})
+		_, refusals[3] = c.Client.At(1).Vouch(ctx, &pb.VouchRequest{Signature: vouch, Successions: key.Successions})
+		_, refusals[4] = o.OfferRelays(ctx, key.Relays(&pb.RelayList{Generation: 99}))
+		for call, err := range refusals {
+			if reason := pb.ReasonOf(err); reason != pb.Reason_REASON_BAD_SIGNATURE && reason != pb.Reason_REASON_WRONG_KEY {
+				t.Errorf("call %d gives %v", call, err)
+			}
+		}
+	}
+}

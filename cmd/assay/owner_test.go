@@ -1,0 +1,58 @@
+package main
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+)
+
+func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
+	t.Parallel()
+	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
+	asOwner := func(code int, text string, args ...string) string {
+		t.Helper()
+		return strings.TrimSpace(expectOn(t, c, ownerCommand(), code, text, append(args, "--owner-key", filepath.Join(dir, "owner.key"))...))
+	}
+	asHost := func(folder string, code int, text string, args ...string) string {
+		t.Helper()
+		return strings.TrimSpace(expectOn(t, c, hostCommand(), code, text, append(args, "--dir", filepath.Join(dir, folder))...))
+	}
+	asOwner(exitBadInput, "assay owner init", "show")
+	ownerKey, firstKey := asOwner(0, "", "init"), asHost("old", 0, "", "init")
+	asOwner(exitBadInput, "no account yet", "fund", firstKey, "1")
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "--name", "acme", ownerKey, "100000")
+
+	consent := asHost("old", 0, "consent:", "consent", "acme")
+	asOwner(exitBadInput, "not a consent", "add", firstKey, "5")
+	asOwner(exitBadInput, "amount", "add", consent, "lots")
+	asOwner(exitBadInput, "the owner has 100000", "add", consent, "100000")
+	asOwner(exitBadInput, "not the owner", "fund", "host-0", "5")
+	for range 2 {
+		asOwner(0, "acme/1 holds 30000", "add", "--name", "1", consent, "30 000")
+	}
+	asOwner(0, "holds 20000", "fund", "acme/1", "20000")
+
+	asHost("old", exitBadInput, "has a key already", "init", "--for", "acme/1")
+	nextKey := asHost("new", 0, "", "init", "--for", "acme/1")
+	asHost("new", 0, nextKey, "init", "--for", firstKey)
+	asHost("new", exitBadInput, "has an owner already", "consent", "acme")
+	asOwner(exitBadInput, "not a public key", "replace", "acme/1", "new")
+	for range 2 {
+		asOwner(0, nextKey+" signs for it", "replace", "acme/1", nextKey)
+	}
+	asOwner(0, nextKey, "show")
+	expectOn(t, c, accountCommand(), 0, "signer   "+nextKey, firstKey)
+	expectOn(t, c, statementCommand(), 0, "sweep", "acme")
+
+	var shown struct {
+		Owner    struct{ Nonce string }
+		Machines []struct{ Name, Allowance string }
+	}
+	noError(t, json.Unmarshal([]byte(expectOn(t, c, ownerCommand(), 0, "", "show", "acme", "--json")), &shown))
+	if len(shown.Machines) != 1 || shown.Machines[0].Allowance != "20000" || shown.Owner.Nonce != "4" {
+		t.Errorf("it shows %+v", shown)
+	}
+}

@@ -1,0 +1,63 @@
+package relay_test
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/setup"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestAnOwnerBehindARelayReplacesAKeyBetweenTheClaimAndTheOpening(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNetwork(t, keepertest.Options{}, 1), t.Context()
+	players := n.players(func(int) string { return n.address(1) })
+	machine, acme := players[0], owner.Owner{Client: players[0].Client, Signer: n.NewHost("acme").Signer}
+	get(n.AsOperator().Transfer(ctx, "acme", []weights.Amount{{Key: acme.Signer.Public(), Amount: ledgertest.Funds}}, operator.Credit))
+	get(acme.Adopt(ctx, machine.Consent(&pb.Consent{Epoch: 1, Owner: acme.Signer.Public()}), "", ledgertest.Funds))
+
+	n.play(players, func() {
+		stale := machine.Opening(n.Epoch())
+		machine.For, machine.Key = machine.Public(), ledgertest.Key("next")
+		get(acme.ReplaceKey(ctx, machine.Name, machine.SigningKey()))
+		if _, err := machine.PostOpening(ctx, stale); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
+			t.Errorf("the old key's opening gives %v", err)
+		}
+	})
+	n.play(players, func() {})
+	own, machines, err := owner.Read(ctx, acme.Client, hex.EncodeToString(acme.Signer.Public()))
+	if err != nil || len(machines) != 1 || own.GetEarnings() == 0 {
+		t.Errorf("the owner is {%v}, with the machines %v (%v)", own, machines, err)
+	}
+}
+
+func TestRelaysAndHostsFollowANewOperatorsKeyFromTheFirstFile(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNetwork(t, keepertest.Options{Keepers: 3}, 1), t.Context()
+	firstFile, old := n.file(), n.AsOperator()
+	running := n.connect(firstFile, n.address(1), false)
+	n.Change(3, 0)
+	n.Stop(3)
+
+	n.Operator = get(old.HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), n.Network, nil))).Signer
+	forged := old.Signer.Relays(&pb.RelayList{Generation: 99})
+	if _, err := old.OfferRelays(ctx, forged); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
+		t.Errorf("the old key's list gives %v", err)
+	}
+	n.addRelay()
+	for name, l := range map[string]*line{"a running host": running, "a new host": n.connect(firstFile, n.address(1), false)} {
+		n.Until(name+" follows", func() bool {
+			get(l.Watch(ctx, new(pb.WatchRequest)))
+			return len(l.Relays().GetRelays()) == 2 && len(l.Keepers()) == 2
+		})
+		l.Learn(old.Signer.Order(&pb.Order{Roster: &pb.Roster{Generation: 99, Keepers: n.Network.GetKeepers()}}).GetRoster())
+		if len(l.Keepers()) != 2 {
+			t.Errorf("%s follows a roster that the old key signed", name)
+		}
+	}
+}
