@@ -137,9 +137,10 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 	if first.payouts["echo"].GetReward() == 0 || last.payouts["echo"].GetNextWeight() > 0 || last.payouts["foxtrot"].GetReward() == 0 {
 		t.Errorf("echo did not leave, or foxtrot did not join: %v", last.payouts)
 	}
-	if credited := last.after.GetTotals().GetCredited() - first.before.GetTotals().GetCredited(); credited != 100_000 {
-		t.Errorf("an order for 100000 that was given twice credited %d", credited)
+	if credited := last.after.GetTotals().GetCredited() - first.before.GetTotals().GetCredited(); credited != 100_000+ownersCredit {
+		t.Errorf("the owner's credit, and an order for 100000 that was given twice, credited %d", credited)
 	}
+	checkOwner(t, dir, epochs)
 	if was, is := epochs[1].summary.GetParams().GetRewardPerUnit(), last.summary.GetParams().GetRewardPerUnit(); was != 10 || is != 12 {
 		t.Errorf("the reward is %d in the epoch that changed it, and %d later", was, is)
 	}

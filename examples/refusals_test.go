@@ -71,6 +71,7 @@ func (r refusals) ofOrders() {
 	params := r.c.Epoch().GetParams()
 	params.Puzzle = puzzle.ModuleKind([]byte("absent"))
 	r.expect("NOT_FOUND", r.order(&pb.Order{Params: params}), &pb.GetModuleRequest{Puzzle: params.GetPuzzle()})
+	r.expect("WRONG_KEY", &pb.PostOrderRequest{Order: &pb.Order{Id: "stranger's", Signer: r.stranger.Public()}})
 	r.expect("TOO_EARLY", r.order(&pb.Order{Epoch: farAhead}))
 	r.expect("BAD_SIGNATURE", &pb.PostOrderRequest{Order: r.stranger.Order(&pb.Order{Id: "forged"})})
 }
@@ -125,6 +126,8 @@ func (r refusals) inWork() *pb.Claim {
 	r.expect("LIMIT", changed(func(c *pb.Claim) { c.Score-- }))
 	r.expect("CONFLICT", changed(func(c *pb.Claim) { c.Root[0]++ }))
 	r.expect("UNFUNDED", r.stranger.Claim(e))
+	r.expect("WRONG_KEY", changed(func(c *pb.Claim) { c.Signer = r.stranger.Public() }),
+		&pb.PostGoodbyeRequest{Goodbye: &pb.Goodbye{Epoch: 1, Host: r.member.Public(), Signer: r.stranger.Public()}})
 	r.expect("BAD_SIGNATURE", changed(func(c *pb.Claim) { c.Score++ }),
 		&pb.PostGoodbyeRequest{Goodbye: &pb.Goodbye{Epoch: 1, Host: r.member.Public()}})
 
@@ -157,6 +160,7 @@ func (r refusals) afterSeal(claim *pb.Claim) (*pb.Opening, *pb.Ballot) {
 	r.expect("DRIFTED", changed(func(o *pb.Opening) { o.SealId[0]++ }))
 	r.expect("CONFLICT", changed(func(o *pb.Opening) { o.Score++ }))
 	r.expect("BAD_SIGNATURE", changed(func(o *pb.Opening) { o.Signature[0]++ }))
+	r.expect("WRONG_KEY", changed(func(o *pb.Opening) { o.Signer = r.stranger.Public() }))
 	r.expect("BAD_PROOF", changed(func(o *pb.Opening) { o.Outputs[0]++ }))
 	r.c.Open(e, r.member)
 	ballot := r.member.Ballot(e).GetBallot()
@@ -174,6 +178,7 @@ func (r refusals) ofVotes(ballot *pb.Ballot) {
 	r.expect("MALFORMED", changed(func(b *pb.Ballot) { b.Round = 3 }), changed(func(b *pb.Ballot) { b.Votes = b.Votes[1:] }),
 		&pb.GetBriefsRequest{Round: 3, Validator: key},
 		&pb.GetBriefsRequest{Round: 1, Validator: key, Claims: []uint32{farAhead}})
+	r.expect("WRONG_KEY", changed(func(b *pb.Ballot) { b.Signer = stranger }))
 	r.expect("OUTDATED", changed(func(b *pb.Ballot) { b.Checks = []uint32{1} }))
 	r.expect("LIMIT", changed(func(b *pb.Ballot) { b.Votes = make([]byte, tooMany*vote.Size) }),
 		&pb.GetBriefsRequest{Claims: make([]uint32, tooMany)})

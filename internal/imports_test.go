@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"beacon committee odds proof proto protocol puzzle scenarios vectors vote"},
 	{"internal/ledger", "internal/storage", "internal/wire", "internal/consensus/pki", "internal/record/results"},
 	{"internal/consensus", "client"},
-	{"internal/setup", "internal/serve"},
+	{"internal/setup", "internal/serve", "internal/owner"},
 	{"internal/keeper", "internal/relay", "internal/host"},
 	{"internal/operator", "internal/record"},
 	{"cmd"},

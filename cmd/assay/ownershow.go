@@ -60,12 +60,12 @@ func printOwner(w io.Writer, account *pb.Account, machines []*pb.Account) error 
 	fmt.Fprintf(w, "Owner %s has %d, of which %d is earnings.\n\n", accountLabel(account), account.GetBalance(), account.GetEarnings())
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "MACHINE\tWEIGHT\tHOLDS\tLOCKED\tALLOWANCE\tSIGNING KEY")
-	var weight, held, locked uint64
 	for _, m := range machines {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%x\n", accountLabel(m), m.GetWeight(), protocol.Total(m),
-			m.GetBond()+m.GetStaked(), m.GetAllowance(), protocol.SigningKey(m.GetKey(), m.GetSigner()))
-		weight, held, locked = weight+m.GetWeight(), held+protocol.Total(m), locked+m.GetBond()+m.GetStaked()
+		own := owner.Sum(m)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%x\n",
+			accountLabel(m), own.Weight, own.Held, own.Locked, m.GetAllowance(), protocol.SigningKey(m.GetKey(), m.GetSigner()))
 	}
-	fmt.Fprintf(table, "all %d\t%d\t%d\t%d\t\n", len(machines), weight, held, locked)
+	all := owner.Sum(machines...)
+	fmt.Fprintf(table, "all %d\t%d\t%d\t%d\t\n", len(machines), all.Weight, all.Held, all.Locked)
 	return table.Flush()
 }

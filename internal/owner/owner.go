@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -52,13 +53,27 @@ func KeyOf(ctx context.Context, c *client.Client, who string) ([]byte, error) {
 	return account.GetKey(), err
 }
 
-// Read returns an owner's account, and its machines' in order of key.
+// Read returns an owner's account, and its machines' in order of name.
 func Read(ctx context.Context, c *client.Client, who string) (account *pb.Account, machines []*pb.Account, err error) {
 	if account, err = Account(ctx, c, who); err != nil {
 		return nil, nil, err
 	}
 	machines, err = c.Accounts(ctx, &pb.ListAccountsRequest{Owner: hex.EncodeToString(account.GetKey())})
+	slices.SortStableFunc(machines, func(a, b *pb.Account) int { return strings.Compare(a.GetName(), b.GetName()) })
 	return account, machines, err
+}
+
+// Sums are what some machines have together. Locked is the part of Held that is bonded or staked.
+type Sums struct{ Weight, Held, Locked uint64 }
+
+// Sum adds up machines' accounts.
+func Sum(machines ...*pb.Account) (sums Sums) {
+	for _, m := range machines {
+		sums.Weight += m.GetWeight()
+		sums.Held += protocol.Total(m)
+		sums.Locked += m.GetBond() + m.GetStaked()
+	}
+	return sums
 }
 
 // Owner acts on a running network with an owner's key. Each order returns the machine's account, and is safe to repeat.

@@ -62,6 +62,7 @@ func New(ctx context.Context, c *client.Client) *Explorer {
 		"/hosts":                         x.latestHosts("all"),
 		"/escalations":                   x.latestHosts("escalated"),
 		"/hosts/{host}":                  x.history,
+		"/owners/{host}":                 x.owner,
 		"/keepers":                       x.keepers,
 		"/odds":                          calculator,
 		"/search":                        x.search,

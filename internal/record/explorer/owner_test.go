@@ -1,0 +1,41 @@
+package explorer
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/owner"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestAnOwnersPageShowsItsMachinesTogether(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, keepertest.Options{})
+	acme := owner.Owner{Client: s.Client, Signer: s.addHost("acme").Signer}
+	s.Hosts = s.Hosts[:len(s.Hosts)-1]
+	s.expect("/owners/acme", http.StatusOK, "It has no machines")
+	adopt := func(h *keepertest.Host, name string, allowance uint64) {
+		s.must(acme.Adopt(t.Context(), h.Consent(&pb.Consent{Epoch: 1, Owner: acme.Signer.Public()}), name, allowance))
+	}
+	adopt(s.Hosts[0], "", 70_000)
+	adopt(s.Hosts[1], "", 80_000)
+	s.Play()
+	adopt(s.NewHost("marked"), markup, 0)
+	for i := range hostsAPage {
+		adopt(s.NewHost(fmt.Sprint(i)), fmt.Sprint("idle-", i), 0)
+	}
+	next := s.NewHost("next").Public()
+	s.must(acme.ReplaceKey(t.Context(), "host-0", next))
+
+	if page := s.expect("/owners/acme", http.StatusOK, "150,000 with its machines", "1 to 50 of 53"); strings.Contains(page, "<img src=x") {
+		t.Error("a machine's name is not escaped")
+	}
+	s.expect("/owners/acme?page=2", http.StatusOK, "host-0", "70,000", label("", next), "its first")
+	s.expect("/owners/host-1", http.StatusOK, "Machines of acme")
+	s.expect("/owners/nobody", http.StatusNotFound)
+	s.expect("/hosts/acme", http.StatusOK, "See its machines", "sweep")
+	s.expect("/hosts/host-0", http.StatusOK, "allowance of 70,000", "signs for it now")
+}
