@@ -44,10 +44,14 @@ func Tied(a *pb.Account) bool { return len(a.GetOwner()) > 0 || a.GetNonce() > 0
 // Payable returns the earnings that a debit can take now.
 func Payable(a *pb.Account) uint64 { return min(a.GetEarnings(), a.GetBalance()) }
 
-// Capital returns what a host stakes at most, unless it restakes: its free and staked funds, without its earnings.
-func Capital(a *pb.Account) uint64 {
+// Capital returns what a host stakes at most, unless it restakes: its free and staked funds without
+// its earnings, or with as much of those as it takes to claim its weight, and so to keep it.
+func Capital(p *pb.Params, a *pb.Account) uint64 {
 	funds := a.GetBalance() + a.GetStaked()
-	return funds - min(a.GetEarnings(), funds)
+	if a.GetWeight() == 0 {
+		return funds - min(a.GetEarnings(), funds)
+	}
+	return max(funds-min(a.GetEarnings(), funds), min(funds, Stake(p, a.GetWeight())))
 }
 
 // HoldersHash commits to what a checkpoint says of keys, owners, earnings and short rows. It is nil if that is nothing.

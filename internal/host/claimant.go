@@ -108,7 +108,7 @@ func (c *claimant) goal(v *view) uint64 {
 		limit = min(limit, c.failures.claimable)
 	}
 	// Without funds it still tries the least: the refusal tells the operator what is missing.
-	return min(limit, max(protocol.Affordable(c.params(), capital(v.standing.GetAccount(), c.host.config.Restake)), c.least))
+	return min(limit, max(protocol.Affordable(c.params(), capital(c.params(), v.standing.GetAccount(), c.host.config.Restake)), c.least))
 }
 
 // advance takes the work phase one step on: it posts, works or waits. Work goes

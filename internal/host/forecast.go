@@ -108,7 +108,7 @@ func NewForecast(params *pb.Params, pace Pace, limits Limits, account *pb.Accoun
 		Pace: pace, Score: score, MinScore: params.GetMinScore(),
 		Fee: params.GetFee(), Bond: protocol.Bond(params, score),
 		Reward: reward(params, score, score), FirstReward: reward(params, score, account.GetWeight()),
-		Needed: fundsNeeded(params, account, score), Held: capital(account, limits.Restake) + account.GetBond(),
+		Needed: fundsNeeded(params, account, score), Held: capital(params, account, limits.Restake) + account.GetBond(),
 		Duties: int(math.Ceil(duties)), WindowSeconds: millis(params.GetValidationMs()).Seconds(),
 	}
 	f.Declines = score >= f.MinScore && score < leastClaim(params, limits.Loss)

@@ -18,7 +18,7 @@ type pastScore struct {
 // explainLowScore says so if the sealed score is all that the funds covered, or is well below the one before.
 func (c *claimant) explainLowScore(v *view) {
 	p, account := c.params(), v.standing.GetAccount()
-	stakeable := capital(account, c.host.config.Restake)
+	stakeable := capital(c.params(), account, c.host.config.Restake)
 	now := &pastScore{score: v.standing.GetScore(), params: protocol.ParamsHash(p)}
 	before := c.host.lastScore.Swap(now)
 	switch {

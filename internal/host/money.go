@@ -8,12 +8,12 @@ import (
 // funds returns what a host can stake on a claim in the open epoch.
 func funds(account *pb.Account) uint64 { return account.GetBalance() + account.GetStaked() }
 
-// capital returns what a host means to stake: its funds, without its earnings unless it restakes them.
-func capital(account *pb.Account, restake bool) uint64 {
+// capital returns what a host means to stake: all its funds if it restakes its earnings.
+func capital(p *pb.Params, account *pb.Account, restake bool) uint64 {
 	if restake {
 		return funds(account)
 	}
-	return protocol.Capital(account)
+	return protocol.Capital(p, account)
 }
 
 // reward returns what a score is paid at a weight, with all duties done.

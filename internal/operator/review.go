@@ -129,7 +129,7 @@ func (f forecast) causes(accounts []*pb.Account, p *pb.Params) []string {
 func (f forecast) cause(a *pb.Account, p *pb.Params) string {
 	score := f.score(a, p)
 	// Short of funds, a host claims less. It counts as locked out once that is under half of its work.
-	stake, funds := protocol.Stake(p, max(score/2, p.GetMinScore())), protocol.Capital(a)
+	stake, funds := protocol.Stake(p, max(score/2, p.GetMinScore())), protocol.Capital(p, a)
 	switch {
 	case score < p.GetMinScore():
 		return fmt.Sprintf("would score about %d, and the minimum is %d", score, p.GetMinScore())

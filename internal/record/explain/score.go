@@ -125,7 +125,8 @@ func (t *text) lowScore(m means) {
 	if score < last {
 		t.say("Its score fell from %d in the epoch before to %d.", last, score)
 	}
-	kept := min(m.host.GetEarnings(), m.free())
+	atSeal := &pb.Account{Balance: m.free(), Earnings: m.host.GetEarnings(), Weight: m.host.GetSeat().GetWeight()}
+	kept := m.free() - protocol.Capital(m.epoch.GetParams(), atSeal)
 	switch next := m.stake(score + 1); {
 	case m.free() < next:
 		t.funds(m)
