@@ -84,7 +84,7 @@ func (t *term) follow(v *view) {
 		return
 	}
 	t.leaveIfDue(v)
-	if v.epoch.GetSeal() == nil || t.plan.SkipDuties {
+	if v.epoch.GetSeal() == nil {
 		return
 	}
 	if !t.validator.suits(v) {

@@ -41,7 +41,7 @@ type cast struct {
 
 // plan is one epoch of a role.
 func (c cast) plan(role record.Role, score, epoch uint64) host.Plan {
-	p := host.Plan{Target: score, SkipDuties: role == record.Silent || role == record.Fickle && epoch%3 == 0}
+	p := host.Plan{Target: score}
 	if role.Pads() {
 		p.Work = func(work puzzle.Puzzle) puzzle.Puzzle { return pad(role, work) }
 	}
@@ -96,11 +96,21 @@ func (p padded) Unit(job puzzle.Job, i uint64) puzzle.Output {
 	return p.work.Unit(job, i)
 }
 
-// actor bends a host's posts to its role.
+// actor bends a host's calls to its role.
 type actor struct {
 	*client.Client
 	role   record.Role
 	signer protocol.Signer
+}
+
+// Watch hides the host's seat in the epochs in which it does not vote.
+func (a actor) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	response, err := a.Client.Watch(ctx, r)
+	silent := a.role == record.Silent || a.role == record.Fickle && response.GetEpoch().GetNumber()%3 == 0
+	if silent && response.GetStanding() != nil {
+		response.Standing.Seat = nil
+	}
+	return response, err
 }
 
 func (a actor) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {

@@ -70,6 +70,8 @@ func (d *Director) Script(p Player) Script {
 	script := Script{API: p.Line}
 	var misvote voteFunc
 	switch group(p.Host) {
+	case scenario.Silent, scenario.Offline:
+		script.API = unseated{p.Line, p}
 	case scenario.Slow:
 		misvote = slowly(p.Group.CheckDelay.Duration)
 	case scenario.Lazy:
@@ -84,16 +86,14 @@ func (d *Director) Script(p Player) Script {
 	case scenario.CannotClaim, scenario.CannotOpen:
 		script.API = shutOut{p.Line, p.Group}
 	case scenario.Leave:
-		script.API = leaver{p.Line, p}
+		script.API = leaver{unseated{p.Line, p}, p}
 	}
 	script.Plan = func(epoch uint64) host.Plan {
 		h := p.In(epoch)
 		plan := host.Plan{Target: h.Score}
 		switch p.Behaviour(epoch) {
 		case scenario.Offline:
-			plan = host.Plan{SkipDuties: true}
-		case scenario.Silent:
-			plan.SkipDuties = true
+			plan.Target = 0
 		case scenario.Inflate:
 			plan.Target = h.InflatedScore()
 			plan.Work = func(honest puzzle.Puzzle) puzzle.Puzzle { return inflated(h, honest) }

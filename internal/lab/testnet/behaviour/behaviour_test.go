@@ -58,6 +58,16 @@ func sealed(number uint64) *pb.Epoch {
 	}
 }
 
+// seated is a line on which the host has a seat in one epoch.
+type seated struct {
+	Line
+	epoch uint64
+}
+
+func (s seated) Watch(context.Context, *pb.WatchRequest) (*pb.WatchResponse, error) {
+	return &pb.WatchResponse{Epoch: sealed(s.epoch), Standing: &pb.Standing{Seat: &pb.Seat{Weight: 1}}}, nil
+}
+
 func TestHostsAreHonestOutsideTheirEpochs(t *testing.T) {
 	for b, keys := range map[scenario.Behaviour]string{
 		scenario.Silent: "", scenario.Offline: "", scenario.Lazy: "", scenario.Collude: "", scenario.Rogue: "",
@@ -65,9 +75,11 @@ func TestHostsAreHonestOutsideTheirEpochs(t *testing.T) {
 	} {
 		p := populate(t, `{ behaviour = "`+string(b)+`", count = 1, epochs = [2]`+keys+" }")
 		for epoch, want := range map[uint64]bool{1: true, 2: false} {
-			plan := planOf(p, b, epoch)
-			if honest := plan.Target == 1000 && !plan.SkipDuties && plan.Work == nil && plan.Vote == nil; honest != want {
-				t.Errorf("%s in epoch %d has plan %+v", b, epoch, plan)
+			script := NewDirector(p).Script(Player{Host: first(p, b), Line: seated{epoch: epoch}})
+			told, _ := script.API.Watch(t.Context(), nil) // this line never fails
+			plan, votes := script.Plan(epoch), told.GetStanding().GetSeat() != nil
+			if honest := plan.Target == 1000 && votes && plan.Work == nil && plan.Vote == nil; honest != want {
+				t.Errorf("%s in epoch %d has plan %+v and is told {%v}", b, epoch, plan, told)
 			}
 		}
 	}
