@@ -21,59 +21,46 @@ type loggedBallot struct {
 	fates []pb.Fate
 }
 
-func (l *Ledger) planBallot(b *pb.Ballot) (plan, error) {
+func (l *Ledger) runBallot(b *pb.Ballot) Result {
 	if err := l.needSeal(b.GetEpoch(), b.GetSealId()); err != nil {
-		return plan{}, err
+		return Result{Err: err}
 	}
 	e := l.epoch
-	voter, err := e.validator(b.GetValidator())
-	if err != nil {
-		return plan{}, err
+	voter := e.byKey[protocol.Key(b.GetValidator())]
+	if voter == nil || voter.row < 0 {
+		return Result{Err: pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no weight in epoch %d, so it sits on no committee", e.Number())}
 	}
 	if seat := e.table.Seat(voter.row); seat.Offset != b.GetSeat().GetOffset() || seat.Weight != b.GetSeat().GetWeight() {
-		return plan{}, pb.Refuse(pb.Reason_REASON_DRIFTED, "the sealed table gives this validator weight %d at offset %d, not %d at %d; fetch the seat again",
-			seat.Weight, seat.Offset, b.GetSeat().GetWeight(), b.GetSeat().GetOffset())
+		return Result{Err: pb.Refuse(pb.Reason_REASON_DRIFTED, "the sealed table gives this validator weight %d at offset %d, not %d at %d; fetch the seat again",
+			seat.Weight, seat.Offset, b.GetSeat().GetWeight(), b.GetSeat().GetOffset())}
 	}
 	hash := protocol.BallotHash(l.network, b)
 	receipt := &pb.Receipt{Epoch: e.Number(), BallotHash: hash}
 	if earlier, ok := e.ballots[[32]byte(hash)]; ok {
 		receipt.Index, receipt.Stamp, receipt.Fates = earlier.index, earlier.stamp, slices.Clone(earlier.fates)
-		return plan{receipt: receipt}, nil
+		return Result{Receipt: receipt}
 	}
 	fates, duties := e.judgeVotes(voter, b)
 	receipt.Fates = fates
 	if len(duties) == 0 && len(voter.refused) == maxRefusedVotes {
-		return plan{receipt: receipt}, nil
+		return Result{Receipt: receipt}
 	}
 	refused := len(fates) - len(duties)
 	if refused > 0 && voter.junk > protocol.MaxVotes {
-		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", e.Number())
+		return Result{Err: pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", e.Number())}
 	}
-	return plan{receipt: receipt, change: func() {
-		voter.junk += refused - len(duties)
-		receipt.Index, receipt.Stamp = l.index, l.now
-		e.ballots[[32]byte(hash)] = loggedBallot{l.index, l.now, slices.Clone(fates)}
-		for i, index := range b.GetClaims() {
-			if fates[i] == pb.Fate_FATE_COUNTED {
-				l.countVote(voter, duties[0], b.GetRound(), b.GetChoices()[i])
-				duties = duties[1:]
-			} else if len(voter.refused) < maxRefusedVotes {
-				voter.refused = append(voter.refused, &pb.RefusedVote{Round: b.GetRound(), Claim: index, Fate: fates[i]})
-			}
+	voter.junk += refused - len(duties)
+	receipt.Index, receipt.Stamp = l.index, l.now
+	e.ballots[[32]byte(hash)] = loggedBallot{l.index, l.now, slices.Clone(fates)}
+	for i, index := range b.GetClaims() {
+		if fates[i] == pb.Fate_FATE_COUNTED {
+			l.countVote(voter, duties[0], b.GetRound(), b.GetChoices()[i])
+			duties = duties[1:]
+		} else if len(voter.refused) < maxRefusedVotes {
+			voter.refused = append(voter.refused, &pb.RefusedVote{Round: b.GetRound(), Claim: index, Fate: fates[i]})
 		}
-	}}, nil
-}
-
-// validator returns the member that holds weight under a key.
-func (e *Epoch) validator(key []byte) (*member, error) {
-	if err := checkKey(key); err != nil {
-		return nil, err
 	}
-	m := e.byKey[protocol.Key(key)]
-	if m == nil || m.row < 0 {
-		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no weight in epoch %d, so it sits on no committee", e.Number())
-	}
-	return m, nil
+	return Result{Changes: true, Receipt: receipt}
 }
 
 // judgeVotes returns each vote's fate, and the duty of each vote that counts.

@@ -44,21 +44,23 @@ func (l *Ledger) wantedShare(keeper uint64) *pb.Share {
 	return s
 }
 
-func (l *Ledger) planShare(s *pb.Share) (plan, error) {
+func (l *Ledger) runShare(s *pb.Share) Result {
 	if s.GetGeneration() != l.roster.GetGeneration() || protocol.FindKeeper(l.roster.GetKeepers(), s.GetKeeper()) == nil || l.epoch.hasSigned(s) {
-		return plan{}, nil
+		return Result{}
 	}
 	if _, given := l.epoch.signing.partials[s.GetKeeper()]; given {
-		return plan{}, nil
+		return Result{}
 	}
 	message := protocol.BeaconMessage(l.network, s)
 	if want := l.wantedShare(s.GetKeeper()); want == nil || !bytes.Equal(message, protocol.BeaconMessage(l.network, want)) {
 		if l.epoch.signing.dissent[s.GetKeeper()] == string(message) {
-			return plan{}, nil
+			return Result{}
 		}
-		return plan{change: func() { l.noteDissent(s, string(message)) }}, nil
+		l.noteDissent(s, string(message))
+		return Result{Changes: true}
 	}
-	return plan{change: func() { l.addPartial(s, message) }}, nil
+	l.addPartial(s, message)
+	return Result{Changes: true}
 }
 
 // hasSigned reports whether the record is past the signature that s is a share of.

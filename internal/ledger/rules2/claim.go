@@ -69,21 +69,21 @@ func (l *Ledger) restartWork() {
 	l.enter(pb.Phase_PHASE_CHALLENGE)
 }
 
-func (l *Ledger) planClaim(posted *pb.Claim) (plan, error) {
+func (l *Ledger) runClaim(posted *pb.Claim) Result {
 	e, key := l.epoch, protocol.Key(posted.GetHost())
 	if err := l.needWork(posted); err != nil {
-		return plan{}, err
+		return Result{Err: err}
 	}
 	c, part := e.claims[key], l.partOfWork()
 	switch {
 	case c == nil:
 		c = &claim{host: key}
 	case c.is(posted.GetScore(), posted.GetRoot()):
-		return plan{}, nil
+		return Result{}
 	case posted.GetScore() <= c.score:
-		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", c.score)
+		return Result{Err: pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", c.score)}
 	case c.posts >= protocol.MaxRaises && c.postsPart == part:
-		return plan{}, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in each quarter of the work phase; the score of %d stands", protocol.MaxRaises, c.score)
+		return Result{Err: pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in each quarter of the work phase; the score of %d stands", protocol.MaxRaises, c.score)}
 	}
 	a, stake := l.bank.byKey[key], e.params().GetFee()+protocol.Bond(e.params(), posted.GetScore())
 	var funds uint64
@@ -91,18 +91,17 @@ func (l *Ledger) planClaim(posted *pb.Claim) (plan, error) {
 		funds = a.balance + a.staked
 	}
 	if funds < stake {
-		return plan{}, pb.Refuse(pb.Reason_REASON_UNFUNDED, "a score of %d needs %d for fee and bond, and this key has %d; ask the operator for credit", posted.GetScore(), stake, funds)
+		return Result{Err: pb.Refuse(pb.Reason_REASON_UNFUNDED, "a score of %d needs %d for fee and bond, and this key has %d; ask the operator for credit", posted.GetScore(), stake, funds)}
 	}
-	return plan{change: func() {
-		a.stake(stake)
-		c.score, c.root = posted.GetScore(), [32]byte(posted.GetRoot())
-		if c.postsPart != part {
-			c.posts, c.postsPart = 0, part
-		}
-		c.posts++
-		e.claims[key] = c
-		e.counts().Claims = uint32(len(e.claims))
-	}}, nil
+	a.stake(stake)
+	c.score, c.root = posted.GetScore(), [32]byte(posted.GetRoot())
+	if c.postsPart != part {
+		c.posts, c.postsPart = 0, part
+	}
+	c.posts++
+	e.claims[key] = c
+	e.counts().Claims = uint32(len(e.claims))
+	return Result{Changes: true}
 }
 
 // partOfWork returns the quarter of the work phase that it is now. Each has its own
@@ -136,28 +135,24 @@ func (l *Ledger) needWork(posted *pb.Claim) error {
 	return nil
 }
 
-func (l *Ledger) planOpening(o *pb.Opening) (plan, error) {
+func (l *Ledger) runOpening(o *pb.Opening) Result {
 	if err := l.needSeal(o.GetEpoch(), o.GetSealId()); err != nil {
-		return plan{}, err
+		return Result{Err: err}
 	}
 	c := l.epoch.claims[protocol.Key(o.GetHost())]
 	switch {
 	case c == nil:
-		return plan{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no claim in the snapshot of epoch %d", o.GetEpoch())
+		return Result{Err: pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no claim in the snapshot of epoch %d", o.GetEpoch())}
 	case !c.is(o.GetScore(), o.GetRoot()):
-		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "the sealed claim has score %d and root %x; open that one", c.score, c.root)
+		return Result{Err: pb.Refuse(pb.Reason_REASON_CONFLICT, "the sealed claim has score %d and root %x; open that one", c.score, c.root)}
 	case c.opened():
-		return plan{}, nil
+		return Result{}
 	case c.closed():
-		return plan{}, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the claim stayed unopened for too long, and is abandoned")
+		return Result{Err: pb.Refuse(pb.Reason_REASON_TOO_LATE, "the claim stayed unopened for too long, and is abandoned")}
 	}
-	return plan{change: func() { l.open(c, o.GetOutputs()) }}, nil
-}
-
-func (l *Ledger) open(c *claim, outputs []byte) {
 	e := l.epoch
-	c.openedAt, c.outputs = l.now, bytes.Clone(outputs)
-	c.briefHash = hashBrief(c.index, c.host, c.score, outputs)
+	c.openedAt, c.outputs = l.now, bytes.Clone(o.GetOutputs())
+	c.briefHash = hashBrief(c.index, c.host, c.score, o.GetOutputs())
 	if l.prunedBriefs != nil {
 		c.briefHash = l.prunedBriefs[c.index]
 	}
@@ -167,4 +162,5 @@ func (l *Ledger) open(c *claim, outputs []byte) {
 		e.counts().Slots += committee.Slots
 	}
 	l.review(c)
+	return Result{Changes: true}
 }

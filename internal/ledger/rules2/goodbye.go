@@ -5,16 +5,17 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// planGoodbye notes that a key leaves at settlement. A key with neither weight
+// runGoodbye notes that a key leaves at settlement. A key with neither weight
 // nor a claim has nothing to leave, and so cannot use goodbyes to fill the log.
-func (l *Ledger) planGoodbye(g *pb.Goodbye) (plan, error) {
+func (l *Ledger) runGoodbye(g *pb.Goodbye) Result {
 	if err := l.needEpoch(g.GetEpoch()); err != nil {
-		return plan{}, err
+		return Result{Err: err}
 	}
 	e, key := l.epoch, protocol.Key(g.GetHost())
 	a := l.bank.byKey[key]
 	if a == nil || a.weight == 0 && e.claims[key] == nil || e.leaving[key] {
-		return plan{}, nil
+		return Result{}
 	}
-	return plan{change: func() { e.leaving[key] = true }}, nil
+	e.leaving[key] = true
+	return Result{Changes: true}
 }

@@ -88,11 +88,7 @@ func (l *Ledger) Apply(entry *pb.Entry) (Applied, error) {
 
 	applied := Applied{Results: make([]Result, len(entry.GetBatch().GetCommands()))}
 	for i, cmd := range entry.GetBatch().GetCommands() {
-		p, err := l.plan(version, cmd)
-		if p.change != nil {
-			p.change()
-		}
-		applied.Results[i] = Result{Err: err, Changes: p.change != nil, Receipt: p.receipt}
+		applied.Results[i] = l.run(version, cmd)
 	}
 	l.announceCalls()
 	if l.readyToSettle() {
@@ -102,32 +98,26 @@ func (l *Ledger) Apply(entry *pb.Entry) (Applied, error) {
 	return applied, l.fault
 }
 
-// plan is a checked command that has not yet changed anything.
-type plan struct {
-	// change is nil if there is nothing to do.
-	change  func()
-	receipt *pb.Receipt
-}
-
-func (l *Ledger) plan(version uint32, cmd *pb.Command) (plan, error) {
+// run carries out one command. One that is refused changes nothing.
+func (l *Ledger) run(version uint32, cmd *pb.Command) Result {
 	if err := CheckShape(version, cmd); err != nil {
-		return plan{}, err
+		return Result{Err: err}
 	}
 	switch kind := cmd.GetKind().(type) {
 	case *pb.Command_Claim:
-		return l.planClaim(kind.Claim)
+		return l.runClaim(kind.Claim)
 	case *pb.Command_Opening:
-		return l.planOpening(kind.Opening)
+		return l.runOpening(kind.Opening)
 	case *pb.Command_Ballot:
-		return l.planBallot(kind.Ballot)
+		return l.runBallot(kind.Ballot)
 	case *pb.Command_Ruling:
-		return l.planRuling(kind.Ruling)
+		return l.runRuling(kind.Ruling)
 	case *pb.Command_Share:
-		return l.planShare(kind.Share)
+		return l.runShare(kind.Share)
 	case *pb.Command_Goodbye:
-		return l.planGoodbye(kind.Goodbye)
+		return l.runGoodbye(kind.Goodbye)
 	default:
-		return l.planOrder(cmd.GetOrder())
+		return l.runOrder(cmd.GetOrder())
 	}
 }
 

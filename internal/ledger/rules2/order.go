@@ -37,28 +37,29 @@ func checkOrderShape(o *pb.Order) error {
 // orderExpired reports whether an order signed or carried out in one epoch is too old in another.
 func orderExpired(then, now uint64) bool { return now-then > protocol.OrderEpochs }
 
-func (l *Ledger) planOrder(o *pb.Order) (plan, error) {
+func (l *Ledger) runOrder(o *pb.Order) Result {
 	epoch, content := l.epoch.Number(), protocol.OrderContentHash(o)
 	past := l.ordersByID[o.GetId()]
 	switch {
 	case past != nil && bytes.Equal(past.GetContentHash(), content):
-		return plan{}, nil
+		return Result{}
 	case past != nil:
-		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d", o.GetId(), past.GetEpoch())
+		return Result{Err: pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d", o.GetId(), past.GetEpoch())}
 	case o.GetEpoch() > epoch:
-		return plan{}, l.needEpoch(o.GetEpoch())
+		return Result{Err: l.needEpoch(o.GetEpoch())}
 	case orderExpired(o.GetEpoch(), epoch):
-		return plan{}, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the order was signed over %d epochs ago", protocol.OrderEpochs)
+		return Result{Err: pb.Refuse(pb.Reason_REASON_TOO_LATE, "the order was signed over %d epochs ago", protocol.OrderEpochs)}
 	case len(o.GetReplacesParams()) > 0 && !bytes.Equal(o.GetReplacesParams(), protocol.ParamsHash(l.nextParams)):
-		return plan{}, pb.Refuse(pb.Reason_REASON_CONFLICT, "the settings have changed since this order was made from them; make it again")
+		return Result{Err: pb.Refuse(pb.Reason_REASON_CONFLICT, "the settings have changed since this order was made from them; make it again")}
 	}
 	if err := l.checkTransfers(o.GetTransfers()); err != nil {
-		return plan{}, err
+		return Result{Err: err}
 	}
 	if err := l.checkRoster(o.GetRoster()); err != nil {
-		return plan{}, err
+		return Result{Err: err}
 	}
-	return plan{change: func() { l.carryOut(o, &pb.PastOrder{Id: o.GetId(), ContentHash: content, Epoch: epoch}) }}, nil
+	l.carryOut(o, &pb.PastOrder{Id: o.GetId(), ContentHash: content, Epoch: epoch})
+	return Result{Changes: true}
 }
 
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {

@@ -98,18 +98,19 @@ func (l *Ledger) voidAccuser(accuser *member, on *claim) {
 	}
 }
 
-func (l *Ledger) planRuling(r *pb.Ruling) (plan, error) {
+func (l *Ledger) runRuling(r *pb.Ruling) Result {
 	if err := l.needEpoch(r.GetEpoch()); err != nil {
-		return plan{}, err
+		return Result{Err: err}
 	}
 	if int(r.GetClaim()) >= len(l.epoch.sealed) {
-		return plan{}, nil
+		return Result{}
 	}
 	c := l.epoch.sealed[r.GetClaim()]
 	if !c.opened() || protocol.FindKeeper(l.roster.GetKeepers(), r.GetKeeper()) == nil || !l.informs(c, r) {
-		return plan{}, nil
+		return Result{}
 	}
-	return plan{change: func() { l.rule(c, r) }}, nil
+	l.rule(c, r)
+	return Result{Changes: true}
 }
 
 // informs reports whether a ruling tells the ledger anything that it can use.
