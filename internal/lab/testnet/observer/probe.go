@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -32,8 +32,8 @@ const (
 	probedAPage = 8
 )
 
-// readPrefixes begin the names of the calls that change nothing.
-var readPrefixes = []string{"Get", "List", "Watch", "Stream", "Export"}
+// readName matches the names of the calls that change nothing.
+var readName = regexp.MustCompile(`^(Get|List|Watch|Stream|Export)`)
 
 // probe tries every way to read about a claim while its epoch is open, and records
 // the answers, so that the checkers can search them for the claim's outputs.
@@ -117,23 +117,14 @@ func requestsAbout(e *pb.Epoch, t target) []request {
 		for i := range file.Services().Len() {
 			methods := file.Services().Get(i).Methods()
 			for j := range methods.Len() {
-				if isRead(methods.Get(j)) {
-					requests = append(requests, callAbout(methods.Get(j), e, t))
+				if method := methods.Get(j); readName.MatchString(string(method.Name())) {
+					requests = append(requests, callAbout(method, e, t))
 				}
 			}
 		}
 		return true
 	})
 	return requests
-}
-
-func isRead(method protoreflect.MethodDescriptor) bool {
-	for _, prefix := range readPrefixes {
-		if strings.HasPrefix(string(method.Name()), prefix) {
-			return true
-		}
-	}
-	return false
 }
 
 // callAbout fills in a call's request by the names and types of its fields.

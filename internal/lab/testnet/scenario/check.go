@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/protocol"
@@ -94,10 +95,8 @@ func within[T cmp.Ordered](key string, value, low, high T) error {
 
 // oneOf refuses a word that is not among the choices.
 func oneOf[T ~string](key string, word T, choices ...T) error {
-	for _, choice := range choices {
-		if word == choice {
-			return nil
-		}
+	if slices.Contains(choices, word) {
+		return nil
 	}
 	return fmt.Errorf("%s must be one of %q, not %q", key, choices, word)
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -48,14 +50,8 @@ func Clock(ctx context.Context, path string) func() time.Time {
 	}
 	read()
 	go func() {
-		ticks := time.Tick(pollInterval)
-		for {
-			select {
-			case <-ticks:
-				read()
-			case <-ctx.Done():
-				return
-			}
+		for wake.Sleep(ctx, pollInterval, nil) {
+			read()
 		}
 	}()
 	return func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
