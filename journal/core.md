@@ -9,7 +9,7 @@ Now Apply publishes an immutable view, and readers load a pointer. The core clon
 
 An epoch of 20,000 real hosts (4,345 entries, 54 MB) played through one core, on 8 threads of a machine with a load average of 140 to 220. Two runs:
 
-    go run ./bench/replay RUN/exports/epoch-1
+    go run ./bench/replay RUN/exports/epoch-1    # last in 6ac1095
 
 | stage | s | core-s | on the path to a verdict |
 | --- | --- | --- | --- |
