@@ -1,4 +1,4 @@
-# The keeper's layout, and which of its heuristics stay
+# The keeper's layout, which of its heuristics stay, and the count of lines
 
 ## The problem
 
@@ -35,8 +35,10 @@ Ten pairs of the commits before and after the split ran side by side on `direct.
 `protocol.Known` and `vote.Checker` were already the only ones of their kind. The checkers of promises keep their own versions on purpose.
 
 Two settings that only tests changed are gone: the audit's way to combine shares, and the host's switch for receipts.
-**The host still has hooks for cheats:** `Plan.Work`, `Plan.Vote` and `Plan.SkipDuties`, and tests replace its checker. Without them the lab needs a second validator, or must rewrite each ballot on its way out.
-By our estimate either is twice the code that it removes, and slow hosts would no longer run the real host's queue. Neither was built.
+Silent and offline hosts need no hook either: the lab hides their seats in the answers to `Watch`. With 60 such hosts of 300, two epochs had 270 and 240 ballots both before and after.
+
+**The host still has hooks for cheats:** `Plan.Work` and `Plan.Vote`, and tests replace its checker. From outside, the lab would need a second validator, or would have to rewrite each claim and ballot on its way out.
+By our estimate either is twice the code that it removes, and both change the workload. Lazy hosts would compute the checks that they are meant to skip, or slow ones would no longer run the real host's queue. Neither was built.
 
 ## Heuristics, with and without
 
@@ -91,3 +93,48 @@ The rules for [a keeper that lags](lagging.md), [the queue](pacing.md#how-much-m
 
 - In the first four rounds, feeds with no gap looked better: 0.83 ms a host against 0.99. Run side by side, they took 1.20 ms against 1.08. Runs in turn mostly measured the machine's load.
 - The first test of the spare thread showed no gain, because the other process answered before the reader had gone to sleep. A delay of 1 ms showed the 20 ms.
+
+## Lines before and after
+
+`bench/lines` counts Go without generated files. Each package of ad5cdd3 is counted under the folder that it has now.
+
+| folder | code, ad5cdd3 | code, da5a8ef | tests, ad5cdd3 | tests, da5a8ef |
+| --- | --- | --- | --- | --- |
+| `bench`, `experiments` | 6,643 | 2,598 | 571 | 334 |
+| `client` | 2,724 | 2,653 | 1,749 | 1,995 |
+| `cmd` | 3,966 | 3,989 | 1,370 | 1,379 |
+| `internal/consensus` | 4,460 | 4,478 | 2,807 | 2,847 |
+| `internal/host` | 3,508 | 3,497 | 2,543 | 2,541 |
+| `internal/keeper` | 6,949 | 7,394 | 4,290 | 4,570 |
+| `internal/lab` | 13,291 | 16,294 | 4,596 | 4,685 |
+| `internal/ledger` | 7,095 | 7,087 | 3,815 | 3,815 |
+| `internal/operator` | 2,374 | 2,347 | 768 | 768 |
+| `internal/record` | 4,542 | 4,535 | 2,195 | 2,204 |
+| `internal/relay` | 1,736 | 1,218 | 979 | 821 |
+| `internal/serve` | 2,481 | 2,262 | 790 | 790 |
+| `internal/setup` | 1,176 | 1,203 | 460 | 460 |
+| `internal/storage` | 4,069 | 4,070 | 1,915 | 1,915 |
+| `internal/support` | 981 | 1,102 | 573 | 573 |
+| `internal/wire` | 426 | 917 | 0 | 158 |
+| the rest | 5,405 | 5,440 | 5,496 | 5,637 |
+| **all** | **71,826** | **71,084** | **34,917** | **35,492** |
+
+There are 742 fewer lines of code, where we aimed for 2,000, and 575 more of tests. The fault check moved from `experiments` into the lab.
+**The whole fall comes from tools.** Without the first row and the lab, the code grew by 300 lines.
+
+The last pass read the scenario runner, the fault check, the commands, the frozen rules and most of the host, the operator's tools and `internal/record`. A script also listed every field that nothing sets or reads, and every function that only tests call.
+
+| change | code | tests |
+| --- | --- | --- |
+| Six experiments whose question is settled live only in the history, at 6ac1095. | -746 | -237 |
+| So do four measuring tools that each served one page here: `logbench`, `replay`, `proof-load` and the model in `archive-size`. Those that the manual cites stay. | -851 | |
+| The frozen rules carry out a command at once. They still planned it first, for previews that no keeper makes under them. The 1,500 logs of the release replay alike. | -22 | |
+| Three loops in the lab became library calls. | -14 | |
+| The lab makes a host silent by hiding its seat, so `Plan.SkipDuties` is gone. | +31 | +12 |
+
+| tried or considered | why not |
+| --- | --- |
+| A binary search for a duty in the frozen rules, in place of the cursor | Built. It saved 45 lines, but the audit of an epoch of 4,000 hosts took 1.84 s of CPU time in place of 1.74 s (medians of 7, in turns). And none of the 1,500 logs has a vote on no claim, or by a stranger to the committee, so they would not have shown a mistake there. |
+| Code shared by the frozen rules and today's | Today's rules [could then not change](frozen-rules.md#the-options). |
+| Code shared by the promise checkers, the fault check and the ledger | Their worth is that they share none. |
+| One `must` for the tests, in place of some two dozen copies of 7 lines | Every file that calls it would need an import, which gives much of that back. |
