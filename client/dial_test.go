@@ -115,13 +115,13 @@ func TestKeepersCertificateWithoutItsKeyIsNoConnection(t *testing.T) {
 }
 
 func TestAClientOfManyRelaysDialsLessOftenWhileNoneReplies(t *testing.T) {
-	dials := map[int]int32{}
-	for _, relays := range []int{relaysASlowdown, 5 * relaysASlowdown} {
-		virtual(t, func(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		dialsAMinute := func(relays int) int32 {
 			network, mocks := startRelays(t, relays)
-			var count atomic.Int32
+			network.Keepers = network.Keepers[:3]
+			var dials atomic.Int32
 			c, _ := newClient(t, network, mocks, Options{Patience: time.Minute, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
-				count.Add(1)
+				dials.Add(1)
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}})
@@ -130,10 +130,12 @@ func TestAClientOfManyRelaysDialsLessOftenWhileNoneReplies(t *testing.T) {
 			if _, err := c.GetStatus(ctx, new(pb.GetStatusRequest)); err == nil {
 				t.Error("the call succeeded")
 			}
-			dials[relays] = count.Load()
-		})
-	}
-	if few, many := dials[relaysASlowdown], dials[5*relaysASlowdown]; 4*many > few {
-		t.Errorf("in a minute it dialled %d times with few relays, and %d with five times as many", few, many)
-	}
+			return dials.Load()
+		}
+		few, many := dialsAMinute(relaysASlowdown), dialsAMinute(5*relaysASlowdown)
+		t.Logf("it dialled %d times with few relays, and %d with five times as many", few, many)
+		if 4*many > few {
+			t.Error("it did not slow down")
+		}
+	})
 }
