@@ -17,7 +17,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/support/textfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -95,17 +94,13 @@ func ReadNetwork(path string) (*pb.Network, error) {
 }
 
 // New returns a client with connections of its own, which it opens when it
-// first needs them. It trusts only the network's certificate authority, and
-// only for the keeper that it is calling. The machine's date plays no part.
+// first needs them. It knows each keeper and relay by the key that the operator lists for it.
+// The certificate authority and the machine's date play no part.
 func New(network *pb.Network, options Options) (*Client, error) {
 	if err := protocol.CheckKeepers(network.GetKeepers()); err != nil {
 		return nil, err
 	}
-	trust, err := pki.NewTrust([]byte(network.GetCaPem()))
-	if err != nil {
-		return nil, fmt.Errorf("the network file's ca_pem: %w", err)
-	}
-	return newCluster(network, trust, options).client(options), nil
+	return newCluster(network, options).client(options), nil
 }
 
 // Share returns a client with other options that uses c's connections, so

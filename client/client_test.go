@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/vote"
 )
@@ -99,13 +99,24 @@ func TestNetworkWithoutAQuorumIsUnavailableOncePatienceEnds(t *testing.T) {
 	})
 }
 
-func TestKeeperOfAnotherAuthorityGetsNoRequest(t *testing.T) {
+func TestServerWithoutTheListedKeyGetsNoRequestWhateverItsAuthority(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 1)
-		network.CaPem = string(must[*pki.Authority](t)(pki.NewAuthority("other")).CertPEM)
+		network.Keepers[0].Key = pkitest.KeyOf(1)
 		c, _ := newClient(t, network, mocks, Options{})
 		if err := claim(t, c.At(1)); err == nil || mocks[0].claims.Load() > 0 {
-			t.Errorf("got %v", err)
+			t.Errorf("a keeper gave %v", err)
+		}
+
+		network, mocks = startRelays(t, 1)
+		relay := network.GetRelays().GetRelays()[0]
+		c, _ = newClient(t, network, mocks, Options{})
+		if err := c.ProbeRelay(t.Context(), relay); err != nil {
+			t.Fatal(err)
+		}
+		relay.TlsKeyHash[0]++
+		if err := c.ProbeRelay(t.Context(), relay); err == nil {
+			t.Error("a relay with another key was called")
 		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -18,7 +17,6 @@ import (
 type cluster struct {
 	network   *pb.Network
 	networkID []byte
-	trust     *pki.Trust
 	dial      dialFunc
 	// direct is set if the keepers are called even where there are relays.
 	direct bool
@@ -41,8 +39,8 @@ type members struct {
 	direct, endpoints []*endpoint
 }
 
-func newCluster(network *pb.Network, trust *pki.Trust, options Options) *cluster {
-	c := &cluster{network: network, networkID: protocol.NetworkID(network), trust: trust, dial: options.Dial, direct: options.Direct}
+func newCluster(network *pb.Network, options Options) *cluster {
+	c := &cluster{network: network, networkID: protocol.NetworkID(network), dial: options.Dial, direct: options.Direct}
 	if c.dial == nil {
 		c.dial = new(net.Dialer).DialContext
 	}
@@ -90,7 +88,7 @@ func (c *cluster) membersOf(generation uint64, keepers []*pb.Keeper, relays *pb.
 		return c.newEndpoint(t)
 	}
 	for _, keeper := range keepers {
-		next.direct = append(next.direct, keepOrMake(target{id: keeper.GetId(), address: keeper.GetAddress()}))
+		next.direct = append(next.direct, keepOrMake(target{id: keeper.GetId(), address: keeper.GetAddress(), key: keeper.GetKey()}))
 	}
 	if c.direct || len(relays.GetRelays()) == 0 {
 		next.endpoints = next.direct

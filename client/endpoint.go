@@ -25,6 +25,8 @@ type target struct {
 	id      uint64
 	relay   bool
 	address string
+	// key is a keeper's key in the roster, or the hash of a relay's TLS key.
+	key []byte
 }
 
 func (t target) name() string {
@@ -43,10 +45,10 @@ func (t target) keeper() uint64 {
 }
 
 // secure returns settings that only the target's own certificate satisfies.
-func (t target) secure(trust *pki.Trust) *tls.Config {
-	config := trust.KeeperConfig(t.id)
+func (t target) secure() *tls.Config {
+	config := pki.KeeperConfig(t.id, t.key)
 	if t.relay {
-		config = trust.RelayConfig(t.id)
+		config = pki.RelayConfig(t.id, t.key)
 	}
 	// All that a client sends is public or sealed already, so a post-quantum exchange would protect nothing.
 	config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -78,23 +79,23 @@ func startRelays(t testing.TB, n int) (*pb.Network, []*mock) { return startServe
 func startServers(t testing.TB, n int, relays bool) (*pb.Network, []*mock) {
 	authority := must[*pki.Authority](t)(pki.NewAuthority("test"))
 	network := &pb.Network{Name: "test", CaPem: string(authority.CertPEM), OperatorKey: protocol.Signer{Key: operatorKey}.Public()}
-	issue := authority.Issue
 	if relays {
-		issue, network.Relays = authority.IssueRelay, new(pb.RelayList)
+		network.Relays = new(pb.RelayList)
 	}
 	mocks := make([]*mock, n)
 	for i := range mocks {
 		m := &mock{id: uint64(i + 1), wire: newWire()}
 		m.signer = protocol.Signer{Network: protocol.NetworkID(network), Key: ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(i)))}
-		cert, key, err := issue(m.id, nil)
-		if err != nil {
-			t.Fatal(err)
+		identity := pkitest.Identity(authority, m.id, m.signer.Key)
+		if relays {
+			cert, key, err := authority.IssueRelay(m.id, nil)
+			identity = must[*pki.Identity](t)(pki.LoadRelay(must[[]byte](t)(cert, err), key))
 		}
-		m.serve(t, must[tls.Certificate](t)(tls.X509KeyPair(cert, key)))
+		m.serve(t, identity.APIConfig().Certificates[0])
 		mocks[i] = m
 		network.Keepers = append(network.Keepers, &pb.Keeper{Id: m.id, Address: m.address(), PeerAddress: m.address(), Key: m.signer.Public()})
 		if relays {
-			network.Relays.Relays = append(network.Relays.Relays, &pb.Relay{Id: m.id, Address: m.address()})
+			network.Relays.Relays = append(network.Relays.Relays, &pb.Relay{Id: m.id, Address: m.address(), TlsKeyHash: identity.KeyHash()})
 		}
 	}
 	return network, mocks

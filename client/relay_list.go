@@ -14,7 +14,7 @@ import (
 const seekEvery = 30 * time.Second
 
 func relayTarget(relay *pb.Relay) target {
-	return target{id: relay.GetId(), relay: true, address: relay.GetAddress()}
+	return target{id: relay.GetId(), relay: true, address: relay.GetAddress(), key: relay.GetTlsKeyHash()}
 }
 
 // Relays returns the newest signed list of relays that the client has been shown, or nil if the network never had any.
@@ -22,16 +22,37 @@ func (c *Client) Relays() *pb.RelayList { return c.cluster.members.Load().relays
 
 // ProbeRelay returns why a listed relay does not serve, or nil if it says that it does.
 func (c *Client) ProbeRelay(ctx context.Context, relay *pb.Relay) error {
-	e := c.cluster.newEndpoint(relayTarget(relay))
-	defer e.hangUp()
-	status, err := callPlainly.GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
+	status, err := callRelayItself(ctx, c, relay, new(pb.GetStatusRequest), callPlainly.GetStatus)
 	switch {
 	case err != nil:
-		return refusalOf(err)
+		return err
 	case !status.GetReady():
 		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper serves it: %.200q", status.GetWaiting())
 	}
 	return nil
+}
+
+// GetRelayCertificate returns a listed relay's TLS certificate.
+func (c *Client) GetRelayCertificate(ctx context.Context, relay *pb.Relay, r *pb.GetCertificateRequest) (*pb.GetCertificateResponse, error) {
+	return callRelayItself(ctx, c, relay, r, operatorService.GetCertificate)
+}
+
+// RenewRelay replaces a listed relay's TLS certificate.
+func (c *Client) RenewRelay(ctx context.Context, relay *pb.Relay, r *pb.RenewRequest) (*pb.RenewResponse, error) {
+	return callRelayItself(ctx, c, relay, r, operatorService.Renew)
+}
+
+// callRelayItself makes one call that the relay does not pass on, on a connection of its own.
+func callRelayItself[Q, R any](ctx context.Context, c *Client, relay *pb.Relay, request Q, method func(context.Context, Q) (R, error)) (R, error) {
+	e := c.cluster.newEndpoint(relayTarget(relay))
+	defer e.hangUp()
+	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
+	defer cancel()
+	response, err := method(e.bind(ctx), request)
+	if err != nil {
+		return response, refusalOf(err)
+	}
+	return response, nil
 }
 
 // Learn follows a later roster, if the operator has signed it.

@@ -152,9 +152,9 @@ func TestOnlyTheOperatorsLaterListIsFollowed(t *testing.T) {
 	network := &pb.Network{OperatorKey: operator.Public()}
 	operator.Network = protocol.NetworkID(network)
 	list := func(generation uint64) *pb.RelayList {
-		return operator.Relays(&pb.RelayList{Generation: generation, Relays: []*pb.Relay{{Id: 1, Address: "a:1", TokenHash: make([]byte, 32)}}})
+		return operator.Relays(&pb.RelayList{Generation: generation, Relays: []*pb.Relay{{Id: 1, Address: "a:1", TokenHash: make([]byte, 32), TlsKeyHash: make([]byte, 32)}}})
 	}
-	c, forged := newCluster(network, nil, Options{}).client(Options{}), list(3)
+	c, forged := newCluster(network, Options{}).client(Options{}), list(3)
 	forged.Relays[0].Address = "b:1"
 	for _, offered := range []*pb.RelayList{list(2), list(1), forged} {
 		c.cluster.learnRelays(offered)
@@ -168,7 +168,7 @@ func TestPollsLeaveARelayWithTheirClientAlone(t *testing.T) {
 	for relays, leaves := range map[int]bool{1: false, 2: true} {
 		synctest.Test(t, func(t *testing.T) {
 			list := &pb.RelayList{Relays: []*pb.Relay{{Id: 1}, {Id: 2}}[:relays]}
-			c := newCluster(&pb.Network{Relays: list}, nil, Options{}).client(Options{})
+			c := newCluster(&pb.Network{Relays: list}, Options{}).client(Options{})
 			home, other := c.route.current(), c.Share(c.options)
 			other.route.current()
 			poll, neighbour := c.begin(t.Context(), home, nil, time.Hour, false), other.begin(t.Context(), home, nil, time.Hour, false)

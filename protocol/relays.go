@@ -14,7 +14,7 @@ const MaxRelays = 1000
 func RelaysHash(network []byte, list *pb.RelayList) []byte {
 	f := canon.New("relays").Bytes(network).Uint(list.GetGeneration()).Uint(uint64(len(list.GetRelays())))
 	for _, relay := range list.GetRelays() {
-		f = f.Uint(relay.GetId()).Text(relay.GetAddress()).Bytes(relay.GetTokenHash())
+		f = f.Uint(relay.GetId()).Text(relay.GetAddress()).Bytes(relay.GetTokenHash()).Bytes(relay.GetTlsKeyHash())
 	}
 	return f.Sum()
 }
@@ -36,8 +36,8 @@ func CheckRelays(network *pb.Network, list *pb.RelayList) error {
 		if relay.GetId() <= last {
 			return malformed("relay IDs must rise from 1, but %d follows %d", relay.GetId(), last)
 		}
-		if relay.GetAddress() == "" || len(relay.GetTokenHash()) != sha256.Size {
-			return malformed("relay %d needs an address and a token's hash", relay.GetId())
+		if relay.GetAddress() == "" || len(relay.GetTokenHash()) != sha256.Size || len(relay.GetTlsKeyHash()) != sha256.Size {
+			return malformed("relay %d needs an address, and the hashes of a token and a TLS key", relay.GetId())
 		}
 		last = relay.GetId()
 	}

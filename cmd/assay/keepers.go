@@ -1,13 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/setup"
@@ -15,7 +13,7 @@ import (
 
 type keepersFlags struct {
 	*operating
-	caKey, genesis string
+	genesis string
 }
 
 func init() { root.AddCommand(keepersCommand()) }
@@ -30,7 +28,7 @@ An INVITATION is what "assay keeper init" prints on the new machine. Each change
 the same group key anew and updates the network file. It is safe to repeat.`,
 	}
 	f := &keepersFlags{operating: operatorFlags(cmd)}
-	cmd.PersistentFlags().StringVar(&f.caKey, "ca-key", "", "the certificate authority's key `file` (default: ca.key beside the network file)")
+	f.authorityFlag(cmd)
 	cmd.PersistentFlags().StringVar(&f.genesis, "genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
 	sub := func(use, short string, arguments int, act func(*cobra.Command, operator.Operator, []string) error) {
 		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(arguments), RunE: f.run(act)})
@@ -44,12 +42,8 @@ the same group key anew and updates the network file. It is safe to repeat.`,
 	sub("replace ID INVITATION", "Put a new keeper in the place of one, which need not be running", 2, func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		return f.change(cmd, o, &args[0], &args[1])
 	})
-	sub("renew", "Give every keeper a fresh TLS certificate, with no restart", 0, f.renew)
+	sub("renew", "Give every keeper and relay a fresh TLS certificate, with no restart", 0, f.renew)
 	return cmd
-}
-
-func (f *keepersFlags) authority(o operator.Operator) (*pki.Authority, error) {
-	return setup.LoadAuthority(cmp.Or(f.caKey, f.network.beside().AuthorityKey()), o.Client.Network())
 }
 
 func (f *keepersFlags) parse(o operator.Operator, leave, join *string) (change operator.Change, err error) {
@@ -96,9 +90,5 @@ func (f *keepersFlags) renew(cmd *cobra.Command, o operator.Operator, _ []string
 	if err != nil {
 		return err
 	}
-	renewed, err := o.Renew(cmd.Context(), authority)
-	if len(renewed) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "Renewed the certificates of keepers %v.\n", renewed)
-	}
-	return err
+	return renewCertificates(cmd, o, authority)
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
 )
@@ -34,7 +35,7 @@ func TestRenewalMendsANetworkWhoseCertificatesHaveAllExpired(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	identity := func(id uint64) *keys.Identity {
-		identity, err := c.Layout.Keys(id).Identity(c.Network)
+		identity, err := c.Layout.Keys(id).Identity()
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -44,7 +45,7 @@ func TestRenewalMendsANetworkWhoseCertificatesHaveAllExpired(t *testing.T) {
 		c.Stop(id)
 		// The clock in a bubble starts in the year 2000.
 		synctest.Test(t, func(t *testing.T) {
-			expired, err := c.Authority.Renew(identity(id).CertPEM(), id)
+			expired, err := c.Authority.Renew(identity(id).CertPEM(), pki.KeeperName(id), nil)
 			if err := errors.Join(err, c.Layout.Keys(id).SaveCertificate(expired)); err != nil {
 				t.Fatal(err)
 			}

@@ -22,10 +22,10 @@ const nextKeySuffix = ".next"
 func init() { root.AddCommand(keysCommand()) }
 
 func keysCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "keys", Short: "Show or replace the operator's key and the payments key, while epochs run"}
+	cmd := &cobra.Command{Use: "keys", Short: "Show or replace the operator's key, the payments key and the certificate authority, while epochs run"}
 	f := operatorFlags(cmd)
 	cmd.AddCommand(
-		listKeysCommand(f.network),
+		listKeysCommand(f.network), replaceAuthorityCommand(f),
 		&cobra.Command{
 			Use: "new FILE", Short: "Make a key, unless the file exists, and print its public half", Args: cobra.ExactArgs(1),
 			RunE: func(cmd *cobra.Command, args []string) error { return printNewKey(cmd, args[0]) },

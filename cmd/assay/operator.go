@@ -15,8 +15,8 @@ import (
 
 // operating holds the flags of a command that needs the operator's key.
 type operating struct {
-	network *networkFile
-	keyFile string
+	network                   *networkFile
+	keyFile, authorityKeyFile string
 	// paymentsKeyFile is set if a debit is to be signed with the payments key.
 	paymentsKeyFile string
 }

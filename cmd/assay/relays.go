@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +17,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-type relaysFlags struct {
-	*operating
-	caKey string
-}
+type relaysFlags struct{ *operating }
 
 func init() { root.AddCommand(relaysCommand()) }
 
@@ -41,7 +37,7 @@ within half a minute, with no restart.`,
 		Args:  cobra.MinimumNArgs(1),
 		RunE:  f.run(f.add),
 	}
-	add.Flags().StringVar(&f.caKey, "ca-key", "", "the certificate authority's key `file` (default: ca.key beside the network file)")
+	f.authorityFlag(add)
 	cmd.AddCommand(add,
 		&cobra.Command{Use: "remove ID...", Short: "Remove relays, which need not be running", Args: cobra.MinimumNArgs(1), RunE: f.run(f.remove)},
 		&cobra.Command{Use: "list", Short: "Show each relay, and whether it serves", Args: cobra.NoArgs, RunE: f.list})
@@ -50,7 +46,7 @@ within half a minute, with no restart.`,
 
 func (f *relaysFlags) add(cmd *cobra.Command, o operator.Operator, addresses []string) error {
 	layout := f.network.beside()
-	authority, err := setup.LoadAuthority(cmp.Or(f.caKey, layout.AuthorityKey()), o.Client.Network())
+	authority, err := f.authority(o)
 	if err != nil {
 		return err
 	}

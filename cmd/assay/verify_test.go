@@ -102,7 +102,7 @@ func TestWatchLeavesEvidenceOfASecondHistory(t *testing.T) {
 	second := int64(c.Epoch().GetFirstFact())
 	expectOn(t, c, watchCommand(), 0, fmt.Sprintf("One history of %d facts", second), "--once", "--state", state)
 
-	identity, err := c.Layout.Keys(1).Identity(c.Network)
+	identity, err := c.Layout.Keys(1).Identity()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -3,10 +3,10 @@ package keeper_test
 import (
 	"crypto/ed25519"
 	"net/http"
-	"os"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
@@ -65,25 +65,19 @@ func TestNoHostClaimsOpensOrVotesForAnother(t *testing.T) {
 func TestOnlyAKeeperOfTheRosterIsHeardOnThePeerPort(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
-	heard := func(certificate, key []byte, authority *pki.Authority) bool {
-		secure := get(pki.LoadIdentity(authority.CertPEM, certificate, key)).PeerClientConfig(1)
-		secure.RootCAs = get(pki.ClientConfig(c.Authority.CertPEM)).RootCAs
+	heard := func(identity *pki.Identity) bool {
+		secure := identity.PeerClientConfig(1, c.Network.GetKeepers()[0].GetKey())
 		web := &http.Client{Transport: &http.Transport{TLSClientConfig: secure, DisableKeepAlives: true}}
 		response, err := web.Get("https://" + c.Network.GetKeepers()[0].GetPeerAddress() + "/contacts/1")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}
-	issued := func(authority *pki.Authority, id uint64) bool {
-		certificate, key, err := authority.Issue(id, nil)
-		return heard(get(certificate, err), key, authority)
-	}
-	third := func() bool {
-		return heard(get(os.ReadFile(c.Layout.Keys(3).Path(keys.CertificateFile))), get(os.ReadFile(c.Layout.Keys(3).Path(keys.TLSKeyFile))), c.Authority)
-	}
+	own := get(c.Layout.Keys(3).Identity())
+	third := func() bool { return heard(own.Identity) }
 	if !third() {
 		t.Fatal("a member is not heard")
 	}
-	if issued(get(pki.NewAuthority("test")), 3) || issued(c.Authority, 4) {
-		t.Error("a certificate of another authority, or for an ID outside the roster, is heard")
+	if heard(pkitest.Identity(c.Authority, 3, c.Hosts[0].Key)) || heard(pkitest.Identity(c.Authority, 4, own.Signing)) {
+		t.Error("the authority's certificate for another key, or for an ID outside the roster, is heard")
 	}
 	c.Change(3, 0)
 	c.Until("the keeper that was removed is no longer heard", func() bool { return !third() })

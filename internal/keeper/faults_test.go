@@ -237,7 +237,7 @@ func TestWrongKeysAndFoldersAreRefusedAtStart(t *testing.T) {
 		}
 	}
 	for want, spoil := range map[string]func(*keeper.Config){
-		"unknown authority":            func(config *keeper.Config) { config.Keys = other.Layout.Keys(1) },
+		"is not the key that the network file gives": func(config *keeper.Config) { config.Keys = other.Layout.Keys(1) },
 		"no such file":                 func(config *keeper.Config) { config.Keys = keys.Folder(t.TempDir()) },
 		"another keeper's data folder": func(config *keeper.Config) { config.Data = c.Disk(2) },
 		"is not the key":               replace(keys.SigningFile, c.Layout.Keys(2)),

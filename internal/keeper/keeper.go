@@ -149,7 +149,7 @@ func Open(config Config) (*Keeper, error) {
 
 // loadIdentity refuses keys that are not those of one keeper of the network.
 func loadIdentity(config Config) (*keys.Identity, error) {
-	identity, err := config.Keys.Identity(config.Network)
+	identity, err := config.Keys.Identity()
 	if err != nil {
 		return nil, err
 	}

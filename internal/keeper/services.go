@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net/http"
 	"runtime"
 
@@ -58,8 +59,12 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	poller := &polls.Service{Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now}
 	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Health: k.health}
 	operator := operatorService{reads: reader, Service: &admin.Service{
-		Network: k.config.Network, Identity: k.identity, Keys: k.config.Keys, Shares: k.shares,
-		Health: k.health, Latest: k.latest, StartID: k.startID, VouchForDisk: k.replica.Vouch, Logger: k.log,
+		Renewer: serve.Renewer{
+			Network: k.config.Network, Identity: k.identity.Identity, Save: k.config.Keys.SaveCertificate, Logger: k.log,
+			Successions: func() []*pb.Succession { return k.latest.State().Roster.GetSuccessions() },
+		},
+		Identity: k.identity, Keys: k.config.Keys, Shares: k.shares,
+		Health: k.health, Latest: k.latest, StartID: k.startID, VouchForDisk: k.replica.Vouch,
 	}}
 	relayed := uplink.New(uplink.Config{
 		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Relays: relays, Data: k.config.Data,
@@ -91,6 +96,7 @@ func (k *Keeper) openPeers(reader *reads.Service) error {
 	mux.Handle("/", k.archive.Handler())
 	k.peers = peer.New(peer.Config{
 		Identity: k.identity.Identity, Deliver: k.replica.Deliver, DeliverProofs: k.proofs.Deliver, Handler: mux, Logger: k.log,
+		KeyOf: func(id uint64) ed25519.PublicKey { return k.members.KeyOf(id) },
 	})
 	k.members = members.New(members.Config{
 		ID: k.ID(), Network: k.config.Network, FirstRoster: k.config.Genesis.GetRoster(), Dial: k.config.Dial, OnRoster: k.config.OnRoster,

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,9 +16,6 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
-
-// surveyTimeout is how long a keeper has to say which roster it knows.
-const surveyTimeout = 3 * time.Second
 
 // Change is one keeper that leaves, one that joins, or both.
 type Change struct {
@@ -67,6 +63,7 @@ func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.
 	// The certificate follows the order, so a failed change leaves none for an ID that is still free.
 	network := proto.CloneOf(o.Client.Network())
 	network.Keepers, network.Generation, network.Successions = roster.GetKeepers(), roster.GetGeneration(), roster.GetSuccessions()
+	network.CaPem = string(change.Authority.CertPEM)
 	if err := newcomer.install(ctx, change.Authority, &pb.InstallRequest{Network: network, Genesis: change.Genesis}); err != nil {
 		return nil, 0, fmt.Errorf("keeper %d is in the roster and lacks its files, so repeat this command: %w", newcomer.entry.GetId(), err)
 	}
@@ -145,26 +142,4 @@ func (o Operator) reshare(ctx context.Context, current *pb.Roster, keepers []*pb
 
 func tooFew(what string, have, need int, failures error) error {
 	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "nothing was changed: %d keepers must %s, and %d did\n%v", need, what, have, failures)
-}
-
-// Renew gives every keeper a fresh certificate, with or without a quorum. It
-// returns the IDs of those that took one, even if others failed.
-func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64, error) {
-	// The survey brings the client's list of keepers up to the newest roster that any of them knows.
-	o.Client.Survey(ctx, surveyTimeout)
-	return setup.AskEach(o.Client.Keepers(), func(k *pb.Keeper) (uint64, error) {
-		keeper := o.Client.At(k.GetId())
-		old, err := keeper.GetCertificate(ctx, new(pb.GetCertificateRequest))
-		if err != nil {
-			return 0, err
-		}
-		fresh, err := authority.Renew([]byte(old.GetCertificatePem()), k.GetId())
-		if err != nil {
-			return 0, err
-		}
-		_, err = keeper.Renew(ctx, &pb.RenewRequest{
-			CertificatePem: string(fresh), Signature: o.sign(protocol.RenewalHash(o.Signer.Network, string(fresh))), Successions: o.Signer.Successions,
-		})
-		return k.GetId(), err
-	})
 }

@@ -180,7 +180,7 @@ func (n *network) startLiar(told lie) (*liar, *line) {
 	mux.Handle(api.NewNodeServiceHandler(l))
 	mux.Handle(api.NewRecordServiceHandler(l))
 	server := &http.Server{
-		Handler: mux, TLSConfig: get(n.Layout.Relay(1).Relay(n.Network)).TLS, ReadHeaderTimeout: patience, ErrorLog: log.New(new(bytes.Buffer), "", 0),
+		Handler: mux, TLSConfig: get(n.Layout.Relay(1).Relay()).APIConfig(), ReadHeaderTimeout: patience, ErrorLog: log.New(new(bytes.Buffer), "", 0),
 	}
 	go func() { _ = server.ServeTLS(listener, "", "") }()
 	n.t.Cleanup(func() { _ = server.Close() })

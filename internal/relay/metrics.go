@@ -34,7 +34,7 @@ func newMetrics(r *Relay) *metrics {
 	})
 	gauge("epoch", "The open epoch in its copy.", func() float64 { return float64(r.state.Load().epoch.GetNumber()) })
 	gauge("certificate_expiry_seconds", "When its TLS certificate expires.", func() float64 {
-		return float64(r.identity.TLS.Certificates[0].Leaf.NotAfter.Unix())
+		return float64(r.identity.Expires().Unix())
 	})
 	gauge("feed_age_seconds", "Time since a keeper last fed it.", func() float64 { return time.Since(r.state.Load().fedAt).Seconds() })
 	gauge("keepers_ready", "Keepers that it reaches, and that are ready.", r.sumOverKeepers(func(u *uplink) float64 {

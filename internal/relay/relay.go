@@ -4,6 +4,7 @@
 package relay
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -17,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/headroom"
@@ -50,7 +50,6 @@ type Config struct {
 type Relay struct {
 	config   Config
 	identity *keys.Relay
-	trust    *pki.Trust
 	log      *slog.Logger
 
 	keepers atomic.Pointer[[]*uplink]
@@ -73,18 +72,15 @@ type Relay struct {
 
 // Open checks a relay's keys against the network file.
 func Open(config Config) (*Relay, error) {
-	identity, err := config.Keys.Relay(config.Network)
+	identity, err := config.Keys.Relay()
 	if err != nil {
 		return nil, fmt.Errorf("read the relay's keys: %w", err)
 	}
-	if protocol.FindRelay(config.Network.GetRelays(), identity.ID) == nil {
-		return nil, fmt.Errorf("the network file does not list relay %d; copy the file that `assay relays add` wrote", identity.ID)
+	if !bytes.Equal(protocol.FindRelay(config.Network.GetRelays(), identity.ID()).GetTlsKeyHash(), identity.KeyHash()) {
+		return nil, fmt.Errorf("the network file does not list relay %d with these keys; copy the file that `assay relays add` wrote", identity.ID())
 	}
 	r := &Relay{config: config, identity: identity, serving: make(chan struct{})}
-	r.log = cmp.Or(config.Logger, slog.Default()).With("relay", identity.ID)
-	if r.trust, err = pki.NewTrust([]byte(config.Network.GetCaPem())); err != nil {
-		return nil, err
-	}
+	r.log = cmp.Or(config.Logger, slog.Default()).With("relay", identity.ID())
 	if r.exporter, err = client.New(config.Network, client.Options{Direct: true}); err != nil {
 		return nil, err
 	}
@@ -94,7 +90,8 @@ func Open(config Config) (*Relay, error) {
 	r.metrics = newMetrics(r)
 	plain := plainService{Caller: r.callPlainly, relay: r}
 	r.server = serve.New(serve.Config{
-		Network: r.networkID(), TLS: identity.TLS, Memory: config.Memory, Node: plain, Record: plain, Proof: plain,
+		Network: r.networkID(), TLS: identity.APIConfig(), Memory: config.Memory, Node: plain, Record: plain, Proof: plain,
+		Operator:  r.newOperatorService(),
 		OpenEpoch: func() uint64 { return r.state.Load().epoch.GetNumber() }, Health: r.health, Logger: r.log,
 		Metrics: prometheus.WrapRegistererWithPrefix(metricsPrefix, r.metrics.registry), Gatherer: r.metrics.registry,
 	})
@@ -105,7 +102,7 @@ func Open(config Config) (*Relay, error) {
 }
 
 // ID returns the relay's ID.
-func (r *Relay) ID() uint64 { return r.identity.ID }
+func (r *Relay) ID() uint64 { return r.identity.ID() }
 
 // Serving returns a channel that is closed once a keeper has first fed the relay.
 func (r *Relay) Serving() <-chan struct{} { return r.serving }

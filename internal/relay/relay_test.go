@@ -186,7 +186,7 @@ func TestKeepersRefuseWhatNoListedRelayMaySend(t *testing.T) {
 		}
 		return envelope.Read(stream.Msg().GetItems()[0].GetAnswer(), nil, new(pb.PostOpeningResponse))
 	}
-	token, unsealed := get(n.Layout.Relay(1).Relay(n.Network)).Token, get(envelope.NewQuestion(api.NodeServicePostOpeningProcedure, opening))
+	token, unsealed := get(n.Layout.Relay(1).Relay()).Token, get(envelope.NewQuestion(api.NodeServicePostOpeningProcedure, opening))
 	garbled := proto.CloneOf(unsealed)
 	garbled.Keeper = 1
 	_, plainErr := api.NewNodeServiceClient(n.browser(), "https://"+n.address(1)).PostOpening(ctx, opening)

@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -81,7 +82,7 @@ func (r *Relay) connectTo(ctx context.Context, keepers []*pb.Keeper) {
 }
 
 func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
-	quick, bulk := r.newHTTPClient(keeper.GetId()), r.newHTTPClient(keeper.GetId())
+	quick, bulk := newHTTPClient(keeper), newHTTPClient(keeper)
 	url, plain := "https://"+keeper.GetAddress(), connect.WithAcceptCompression("gzip", nil, nil)
 	u := &uplink{
 		id: keeper.GetId(), record: api.NewRecordServiceClient(quick, url, plain),
@@ -105,9 +106,9 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 	return u
 }
 
-func (r *Relay) newHTTPClient(keeper uint64) *http.Client {
+func newHTTPClient(keeper *pb.Keeper) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		TLSClientConfig: r.trust.KeeperConfig(keeper), TLSHandshakeTimeout: dialLimit,
+		TLSClientConfig: pki.KeeperConfig(keeper.GetId(), keeper.GetKey()), TLSHandshakeTimeout: dialLimit,
 		ForceAttemptHTTP2: true, MaxConnsPerHost: 1, DisableCompression: true,
 		DialContext: (&net.Dialer{Timeout: silenceLimit}).DialContext,
 		HTTP2:       &http.HTTP2Config{SendPingTimeout: dialLimit, PingTimeout: dialLimit},

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -58,8 +59,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	authority := get(pki.NewAuthority("test"))
-	certificate, key, err := authority.Issue(1, []string{"127.0.0.1"})
-	identity, registry := get(pki.LoadIdentity(authority.CertPEM, get(certificate, err), key)), prometheus.NewRegistry()
+	identity, registry := pkitest.Identity(authority, 1, pkitest.SigningKey(1), "127.0.0.1"), prometheus.NewRegistry()
 	plain := get(net.Listen("tcp", "127.0.0.1:0"))
 	f := &fixture{t: t, url: "https://" + plain.Addr().String(), ca: authority.CertPEM, Server: New(Config{
 		TLS: identity.APIConfig(), Memory: 64 * mib, Node: node{}, Record: api.UnimplementedRecordServiceHandler{},

@@ -38,7 +38,7 @@ func TestNoFlippedBitChangesWhatAFoundingFileStandsFor(t *testing.T) {
 			return certified(path, failure(LoadAuthority(path, network)))
 		},
 		folder.Path(keys.TLSKeyFile): func(path string) ([]byte, error) {
-			return certified(path, failure(folder.Identity(network)))
+			return certified(path, failure(folder.Identity()))
 		},
 		folder.Path("share-1.key"): func(string) ([]byte, error) {
 			share, err := folder.Share(dealt.Genesis.GetRoster())
@@ -76,7 +76,7 @@ func TestOfTwoFoundingsInOneFolderOneIsWhole(t *testing.T) {
 		network := get(client.ReadNetwork(layout.Network()))
 		get(LoadOperator(layout.OperatorKey(), network))
 		get(LoadAuthority(layout.AuthorityKey(), network))
-		get(layout.Keys(1).Identity(network))
+		get(layout.Keys(1).Identity())
 		get(layout.Keys(1).Share(get(LoadGenesis(layout.Genesis(), network)).GetRoster()))
 	}
 }

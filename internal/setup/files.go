@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -75,19 +76,36 @@ func WriteNetwork(path string, network *pb.Network, keepers []*pb.Keeper) error 
 	if err != nil {
 		return err
 	}
-	if err := keys.Replace(path, append(text, '\n')); err != nil {
+	return writePublic(path, append(text, '\n'))
+}
+
+func writePublic(path string, text []byte) error {
+	if err := keys.Replace(path, text); err != nil {
 		return err
 	}
 	return os.Chmod(path, 0o644)
 }
 
-// LoadAuthority reads the key that signs a network's certificates.
+// LoadAuthority reads the key that signs a network's certificates. The file of a
+// later authority has its certificate too, so it works with any of the network's files.
 func LoadAuthority(keyPath string, network *pb.Network) (*pki.Authority, error) {
 	key, err := os.ReadFile(keyPath)
 	if err != nil {
 		return nil, fmt.Errorf("read the certificate authority's key: %w", err)
 	}
-	return pki.LoadAuthority([]byte(network.GetCaPem()), key)
+	return pki.LoadAuthority(slices.Concat(key, []byte(network.GetCaPem())), key)
+}
+
+// ReplaceAuthority makes a new authority, and writes it over the old one's key and certificate.
+func (l Layout) ReplaceAuthority(keyPath, name string) (*pki.Authority, error) {
+	authority, err := pki.NewAuthority(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := keys.Replace(keyPath, slices.Concat(authority.KeyPEM, authority.CertPEM)); err != nil {
+		return nil, err
+	}
+	return authority, writePublic(l.Authority(), authority.CertPEM)
 }
 
 // LoadGenesis reads a genesis file and checks it against the network file's hash.

@@ -35,11 +35,12 @@ func (l Layout) AddRelays(operator protocol.Signer, authority *pki.Authority, li
 		if err != nil {
 			return nil, err
 		}
-		tokenHash, err := l.Relay(id).GenerateRelay(authority, id, hosts)
+		relay, err := l.Relay(id).GenerateRelay(authority, id, hosts)
 		if err != nil {
 			return nil, fmt.Errorf("write the keys of relay %d, whose folder must be new: %w", id, err)
 		}
-		next.Relays = append(next.Relays, &pb.Relay{Id: id, Address: address, TokenHash: tokenHash})
+		relay.Address = address
+		next.Relays = append(next.Relays, relay)
 	}
 	return operator.Relays(next), nil
 }

@@ -38,7 +38,7 @@ func TestDealtFilesLoadAndSignUnderTheGroupKey(t *testing.T) {
 	get(LoadOperator(layout.OperatorKey(), network))
 	partials := map[uint64][]byte{}
 	for _, id := range IDs(network.GetKeepers()) {
-		partials[get(layout.Keys(id).Identity(network)).ID()] = get(layout.Keys(id).Share(roster)).Sign([]byte("hello"))
+		partials[get(layout.Keys(id).Identity()).ID()] = get(layout.Keys(id).Share(roster)).Sign([]byte("hello"))
 		data := get(OpenData(get(disk.OS(layout.Data(id))), network, id))
 		if data.Log.Empty() {
 			t.Errorf("keeper %d has no founded log", id)

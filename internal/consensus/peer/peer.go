@@ -1,5 +1,5 @@
 // Package peer carries opaque messages and HTTP requests between keepers, on
-// one port, over mutual TLS 1.3. A keeper is who its certificate says it is, and
+// one port, over mutual TLS 1.3. A keeper is known by its key in the roster, and
 // is heard only while it is a member.
 //
 // Each keeper dials each other keeper twice, for an urgent lane and a bulk lane,
@@ -12,6 +12,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -56,6 +57,8 @@ var (
 // Config describes one keeper's end.
 type Config struct {
 	Identity *pki.Identity
+	// KeyOf returns a member's key in the roster.
+	KeyOf func(id uint64) ed25519.PublicKey
 	// Deliver receives each message and owns it. Lanes call it concurrently,
 	// and while it blocks only that sender's lane waits.
 	Deliver func(from uint64, message []byte)
@@ -179,7 +182,7 @@ func (t *Transport) member(id uint64) *member {
 }
 
 func (t *Transport) dial(ctx context.Context, m *member, protocol string) (*tls.Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: t.config.Identity.PeerClientConfig(m.id)}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: t.config.Identity.PeerClientConfig(m.id, t.config.KeyOf(m.id))}
 	dialer.Config.NextProtos = []string{protocol}
 	conn, err := dialer.DialContext(ctx, "tcp", m.address)
 	if err != nil {

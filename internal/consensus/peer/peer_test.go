@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 )
 
 // patience bounds a wait for something that must happen.
@@ -29,11 +30,7 @@ func must[T any](v T, err error) T {
 }
 
 func identity(ca *pki.Authority, id uint64) *pki.Identity {
-	cert, key, err := ca.Issue(id, nil)
-	if err != nil {
-		panic(err)
-	}
-	return must(pki.LoadIdentity(ca.CertPEM, cert, key))
+	return pkitest.Identity(ca, id, pkitest.SigningKey(id))
 }
 
 type delivery struct {
@@ -59,7 +56,7 @@ func startOn(t testing.TB, listener net.Listener, ca *pki.Authority, id uint64, 
 	if deliver == nil {
 		deliver = func(from uint64, message []byte) { k.inbox <- delivery{from, message} }
 	}
-	k.Transport = New(Config{Identity: identity(ca, id), Deliver: deliver, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	k.Transport = New(Config{Identity: identity(ca, id), KeyOf: pkitest.KeyOf, Deliver: deliver, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, "%d serves %s", id, r.URL.Path)
 	})})
 	served := make(chan error)
@@ -173,10 +170,10 @@ func TestSendRefusesStrangersAndOversizedMessages(t *testing.T) {
 	}
 }
 
-func TestOnlyMembersOfTheSameAuthorityCanJoin(t *testing.T) {
+func TestOnlyMembersWithTheirOwnKeyCanJoin(t *testing.T) {
 	ca, _, two := pair(t, nil)
 	join := func(protocol string, certificates []tls.Certificate) error {
-		config := identity(ca, 1).PeerClientConfig(2)
+		config := identity(ca, 1).PeerClientConfig(2, pkitest.KeyOf(2))
 		config.NextProtos = []string{protocol}
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &append(certificates, tls.Certificate{})[0], nil
@@ -188,9 +185,9 @@ func TestOnlyMembersOfTheSameAuthorityCanJoin(t *testing.T) {
 		return err
 	}
 	outsiders := map[string][]tls.Certificate{
-		"no certificate":    nil,
-		"another authority": identity(must(pki.NewAuthority("test")), 1).APIConfig().Certificates,
-		"not a member":      identity(ca, 3).APIConfig().Certificates,
+		"no certificate": nil,
+		"another key":    pkitest.Identity(ca, 1, pkitest.SigningKey(3)).APIConfig().Certificates,
+		"not a member":   identity(ca, 3).APIConfig().Certificates,
 	}
 	for name, certificates := range outsiders {
 		for _, protocol := range []string{urgentLane.protocol, bulkLane.protocol, httpProtocol} {
@@ -221,7 +218,7 @@ func TestClientReachesOnlyTheKeeperThatItNames(t *testing.T) {
 func TestRemovedMemberIsCutOffUntilAddedAgain(t *testing.T) {
 	ca, one, two := pair(t, nil)
 	must(get(one.Client(), URL(2, "/")))
-	config := identity(ca, 5).PeerClientConfig(2)
+	config := identity(ca, 5).PeerClientConfig(2, pkitest.KeyOf(2))
 	config.NextProtos = []string{urgentLane.protocol}
 	two.SetMembers(map[uint64]string{1: one.address, 5: one.address})
 	conn := must(tls.Dial("tcp", two.address, config))

@@ -3,6 +3,7 @@ package peer
 import (
 	"bufio"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -17,7 +18,7 @@ import (
 // when it returns nil, or the listener fails. It then closes the Transport.
 func (t *Transport) Serve(ctx context.Context, listener net.Listener) error {
 	defer t.Close()
-	config := t.config.Identity.PeerServerConfig(func(id uint64) bool { return t.member(id) != nil })
+	config := t.config.Identity.PeerServerConfig(t.keyOfMember)
 	config.NextProtos = []string{httpProtocol}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(t.serveHTTP),
@@ -33,6 +34,13 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	// Only strangers count against the limit: a member is exempt once its handshake is done.
 	return listen.Serve(ctx, server, listener, listen.Limit(listen.Few))
+}
+
+func (t *Transport) keyOfMember(id uint64) ed25519.PublicKey {
+	if t.member(id) == nil {
+		return nil
+	}
+	return t.config.KeyOf(id)
 }
 
 // admit returns the member behind a connection, or nil. Close waits for an

@@ -1,5 +1,5 @@
-// Package pki makes a network's certificate authority and its keepers'
-// certificates, and the TLS settings that use them. Keys are ECDSA P-256, which
+// Package pki makes a network's certificate authority, the certificates of its keepers
+// and relays, and the TLS settings that use them. Keys are ECDSA P-256, which
 // every browser accepts. Everything goes in and out as PEM; nothing here
 // touches a file.
 package pki
@@ -30,10 +30,10 @@ var hostName = regexp.MustCompile(`^[A-Za-z0-9_-]{1,63}(\.[A-Za-z0-9_-]{1,63})*$
 // IsHost reports whether a certificate can name a host.
 func IsHost(host string) bool { return net.ParseIP(host) != nil || hostName.MatchString(host) }
 
-// Authority signs keepers' certificates. Only set-up needs it: no running
-// keeper holds its key.
+// Authority signs certificates for ordinary TLS clients, such as browsers, curl and Prometheus.
+// No running keeper holds its key.
 type Authority struct {
-	// CertPEM is public. Keepers and clients trust it and nothing else.
+	// CertPEM is public.
 	CertPEM []byte
 	// KeyPEM is secret.
 	KeyPEM []byte
@@ -48,7 +48,7 @@ func NewAuthority(network string) (*Authority, error) {
 		return nil, err
 	}
 	template := newTemplate("Assay CA "+network, authorityLife)
-	// An authority cannot be renewed, so one that is made on a fast clock must be valid at once.
+	// An authority that is made on a fast clock must be valid at once.
 	template.NotBefore = time.Unix(0, 0)
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign
@@ -59,7 +59,7 @@ func NewAuthority(network string) (*Authority, error) {
 	return LoadAuthority(encodePEM(certBlock, der), keyPEM)
 }
 
-// LoadAuthority restores an Authority from its CertPEM and KeyPEM.
+// LoadAuthority restores an Authority from the first certificate and the first key in two texts.
 func LoadAuthority(certPEM, keyPEM []byte) (*Authority, error) {
 	pair, err := tls.X509KeyPair(certPEM, keyPEM)
 	if err != nil {
@@ -68,27 +68,27 @@ func LoadAuthority(certPEM, keyPEM []byte) (*Authority, error) {
 	if !pair.Leaf.IsCA {
 		return nil, fmt.Errorf("%q is not a certificate authority", pair.Leaf.Subject.CommonName)
 	}
-	return &Authority{CertPEM: certPEM, KeyPEM: keyPEM, pair: pair}, nil
+	return &Authority{CertPEM: encodePEM(certBlock, pair.Leaf.Raw), KeyPEM: keyPEM, pair: pair}, nil
 }
 
-// Sign certifies a public key from NewKey as keeper id's, for use as a server
-// and as a client. Hosts are the DNS names and IP addresses, without ports, at
+// Sign certifies a public key from NewKey as keeper id's.
+// Hosts are the DNS names and IP addresses, without ports, at
 // which clients reach the keeper.
 func (a *Authority) Sign(publicPEM []byte, id uint64, hosts []string) (certPEM []byte, err error) {
 	if id == 0 {
 		return nil, errors.New("keeper IDs start at 1")
 	}
-	return a.certify(publicPEM, KeeperName(id), hosts, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+	return a.certify(publicPEM, KeeperName(id), hosts)
 }
 
-func (a *Authority) certify(publicPEM []byte, name string, hosts []string, uses ...x509.ExtKeyUsage) (certPEM []byte, err error) {
+func (a *Authority) certify(publicPEM []byte, name string, hosts []string) (certPEM []byte, err error) {
 	public, err := parsePublicKey(publicPEM)
 	if err != nil {
 		return nil, err
 	}
 	template := newTemplate(name, keeperLife)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
-	template.ExtKeyUsage = uses
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
 	template.DNSNames = []string{name}
 	for _, host := range hosts {
 		switch ip := net.ParseIP(host); {

@@ -21,11 +21,17 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// signing and public are the key that the roster gives every keeper of these tests.
+var (
+	signing = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	public  = signing.Public().(ed25519.PublicKey)
+)
+
 // enrol takes the path of a keeper whose key is made on another machine.
 func enrol(ca *Authority, id uint64, hosts ...string) *Identity {
-	key, public, err := NewKey()
+	key, tlsKey, err := NewKey()
 	signer := must(LoadAuthority(must(ca.CertPEM, err), ca.KeyPEM))
-	return must(LoadIdentity(ca.CertPEM, must(signer.Sign(public, id, hosts)), key))
+	return must(LoadIdentity(must(signer.Sign(tlsKey, id, hosts)), key, signing))
 }
 
 func serve(t *testing.T, config *tls.Config) *httptest.Server {
@@ -58,7 +64,7 @@ func TestClientsAcceptOnlyTheNetworksAuthorityAndListedHosts(t *testing.T) {
 func TestAHostNameDoesNotMakeOneKeeperAnother(t *testing.T) {
 	ca := must(NewAuthority("test"))
 	server := serve(t, enrol(ca, 1, KeeperName(2)).APIConfig())
-	if caller := enrol(ca, 3); !connects(server, caller.PeerClientConfig(1)) || connects(server, caller.PeerClientConfig(2)) {
+	if caller := enrol(ca, 3); !connects(server, caller.PeerClientConfig(1, public)) || connects(server, caller.PeerClientConfig(2, public)) {
 		t.Fatal("the server must pass for keeper 1 and not for keeper 2")
 	}
 }
@@ -66,12 +72,37 @@ func TestAHostNameDoesNotMakeOneKeeperAnother(t *testing.T) {
 func TestClientAcceptsOnlyTheKeeperThatItCalls(t *testing.T) {
 	ca := must(NewAuthority("test"))
 	server := serve(t, enrol(ca, 7, "keeper.example", KeeperName(8)).APIConfig())
-	trust, stranger := must(NewTrust(ca.CertPEM)), must(NewTrust(must(NewAuthority("test")).CertPEM))
-	if !connects(server, trust.KeeperConfig(7)) {
+	if !connects(server, KeeperConfig(7, public)) {
 		t.Error("keeper 7 was refused at an address that its certificate does not list")
 	}
-	if connects(server, trust.KeeperConfig(8)) || connects(server, stranger.KeeperConfig(7)) {
+	if connects(server, KeeperConfig(8, public)) || connects(server, KeeperConfig(7, make([]byte, ed25519.PublicKeySize))) {
 		t.Error("it passed for another keeper, or for one of another network")
+	}
+}
+
+func TestTheAuthorityCannotPoseAsAKeeperOrRelay(t *testing.T) {
+	ca := must(NewAuthority("test"))
+	genuine := enrol(ca, 1).pair.Load().Certificate
+	cert, key, err := ca.Issue(1, nil)
+	forged := must(tls.X509KeyPair(must(cert, err), key))
+	for name, chain := range map[string][][]byte{
+		"with no endorsement":           forged.Certificate,
+		"with the keeper's endorsement": {forged.Leaf.Raw, genuine[1]},
+		"with the keeper's whole chain": {forged.Leaf.Raw, genuine[0], genuine[1]},
+	} {
+		forged.Certificate = chain
+		if connects(serve(t, &tls.Config{Certificates: []tls.Certificate{forged}}), KeeperConfig(1, public)) {
+			t.Errorf("it passed for a keeper %s", name)
+		}
+	}
+	relay := func() *Identity {
+		cert, key, err := ca.IssueRelay(1, nil)
+		return must(LoadRelay(must(cert, err), key))
+	}
+	listed := relay()
+	client := RelayConfig(1, listed.KeyHash())
+	if !connects(serve(t, listed.APIConfig()), client) || connects(serve(t, relay().APIConfig()), client) {
+		t.Error("only the relay with the listed key must pass")
 	}
 }
 
@@ -91,12 +122,12 @@ func TestKeepersAndClientsConnectWhateverTheDate(t *testing.T) {
 					t.Fatal(err)
 				}
 			})
-			keeper := must(LoadIdentity(ca.CertPEM, cert, key))
-			if !connects(serve(t, keeper.APIConfig()), must(NewTrust(ca.CertPEM)).KeeperConfig(1)) {
+			keeper := must(LoadIdentity(cert, key, signing))
+			if !connects(serve(t, keeper.APIConfig()), KeeperConfig(1, public)) {
 				t.Error("a client refused the keeper")
 			}
-			peers := serve(t, keeper.PeerServerConfig(func(uint64) bool { return true }))
-			caller := http.Client{Transport: &http.Transport{TLSClientConfig: keeper.PeerClientConfig(1)}}
+			peers := serve(t, keeper.PeerServerConfig(func(uint64) ed25519.PublicKey { return public }))
+			caller := http.Client{Transport: &http.Transport{TLSClientConfig: keeper.PeerClientConfig(1, public)}}
 			defer caller.CloseIdleConnections()
 			response, err := caller.Get(peers.URL)
 			if err != nil {
@@ -119,7 +150,7 @@ func TestCertificatesMeetBrowsersRulesAndTolerateSlowClocks(t *testing.T) {
 }
 
 func TestBadMaterialIsRefused(t *testing.T) {
-	ca, other := must(NewAuthority("test")), must(NewAuthority("test"))
+	ca := must(NewAuthority("test"))
 	cert, key, err := ca.Issue(1, nil)
 	otherKey, public, err2 := NewKey()
 	if err != nil || err2 != nil {
@@ -128,9 +159,9 @@ func TestBadMaterialIsRefused(t *testing.T) {
 	edwards := encodePEM(publicBlock, must(x509.MarshalPKIXPublicKey(make(ed25519.PublicKey, 32))))
 	failure := func(_ any, err error) error { return err }
 	for name, err := range map[string]error{
-		"another authority":     failure(LoadIdentity(other.CertPEM, cert, key)),
-		"another key":           failure(LoadIdentity(ca.CertPEM, cert, otherKey)),
-		"authority as a keeper": failure(LoadIdentity(ca.CertPEM, ca.CertPEM, ca.KeyPEM)),
+		"keeper as a relay":     failure(LoadRelay(cert, key)),
+		"another key":           failure(LoadIdentity(cert, otherKey, signing)),
+		"authority as a keeper": failure(LoadIdentity(ca.CertPEM, ca.KeyPEM, signing)),
 		"keeper as authority":   failure(LoadAuthority(cert, key)),
 		"empty CA file":         failure(ClientConfig(nil)),
 		"keeper 0":              failure(ca.Sign(public, 0, nil)),

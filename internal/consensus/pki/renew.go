@@ -1,7 +1,7 @@
 package pki
 
 import (
-	"crypto/ecdsa"
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -11,42 +11,42 @@ import (
 	"time"
 )
 
-// ErrNotRenewal means that a certificate cannot take the place of a keeper's own.
-var ErrNotRenewal = errors.New("not a renewal of this keeper's certificate")
+// ErrNotRenewal means that a certificate cannot take the place of a server's own.
+var ErrNotRenewal = errors.New("not a renewal of this server's certificate")
 
-// Renew returns a fresh certificate for the key in one that this authority gave keeper id.
-func (a *Authority) Renew(certPEM []byte, id uint64) ([]byte, error) {
+// Renew returns a fresh certificate for the key in an old one, which the keeper or relay of that name has presented.
+// It is for the given hosts. Only if this authority signed the old one does it keep those that that one names.
+func (a *Authority) Renew(certPEM []byte, name string, hosts []string) ([]byte, error) {
 	old, err := parseCertificate(certPEM)
 	if err != nil {
 		return nil, err
 	}
-	if old.CheckSignatureFrom(a.pair.Leaf) != nil || old.Subject.CommonName != KeeperName(id) {
-		return nil, fmt.Errorf("the certificate is not one that this authority gave keeper %d", id)
+	if old.Subject.CommonName != name {
+		return nil, fmt.Errorf("the certificate is not that of %s", name)
 	}
-	hosts := slices.DeleteFunc(old.DNSNames, func(name string) bool { return name == KeeperName(id) })
-	for _, ip := range old.IPAddresses {
-		hosts = append(hosts, ip.String())
+	if old.CheckSignatureFrom(a.pair.Leaf) == nil {
+		hosts = slices.DeleteFunc(old.DNSNames, func(host string) bool { return host == name })
+		for _, ip := range old.IPAddresses {
+			hosts = append(hosts, ip.String())
+		}
 	}
-	return a.Sign(encodePEM(publicBlock, old.RawSubjectPublicKeyInfo), id, hosts)
+	return a.certify(encodePEM(publicBlock, old.RawSubjectPublicKeyInfo), name, hosts)
 }
 
 // CertPEM returns the certificate in use.
 func (i *Identity) CertPEM() []byte { return encodePEM(certBlock, i.pair.Load().Leaf.Raw) }
 
 // Renew checks a certificate, has it saved, and then uses it for new
-// connections. It must be for the same keeper and key, and be no step back.
+// connections. It must be for the same name and key, and be no step back. Any authority will do.
 func (i *Identity) Renew(certPEM []byte, save func(certPEM []byte) error) error {
+	i.renewing.Lock()
+	defer i.renewing.Unlock()
 	old := i.pair.Load()
 	leaf, err := parseCertificate(certPEM)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotRenewal, err)
 	}
-	id, err := i.trust.keeperOf(leaf)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrNotRenewal, err)
-	}
-	key, ok := leaf.PublicKey.(*ecdsa.PublicKey)
-	if !ok || !key.Equal(old.Leaf.PublicKey) || id != i.id {
+	if !bytes.Equal(keyHash(leaf), keyHash(old.Leaf)) || leaf.Subject.CommonName != old.Leaf.Subject.CommonName {
 		return fmt.Errorf("%w: it has another key or name", ErrNotRenewal)
 	}
 	if isStepBack(old.Leaf, leaf, time.Now()) {
@@ -55,7 +55,8 @@ func (i *Identity) Renew(certPEM []byte, save func(certPEM []byte) error) error 
 	if err := save(certPEM); err != nil {
 		return err
 	}
-	i.pair.Store(&tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: old.PrivateKey, Leaf: leaf})
+	chain := slices.Concat([][]byte{leaf.Raw}, old.Certificate[1:])
+	i.pair.Store(&tls.Certificate{Certificate: chain, PrivateKey: old.PrivateKey, Leaf: leaf})
 	return nil
 }
 

@@ -35,8 +35,8 @@ func TestOnlyACertificateFromAFastClockGivesWayToOneThatExpiresSooner(t *testing
 			err := errors.Join(
 				at(test.old, func() (err error) { authority, err = NewAuthority("test"); return err }),
 				at(test.old, func() (err error) { old, key, err = authority.Issue(1, nil); return err }),
-				at(test.next, func() (err error) { next, err = authority.Renew(old, 1); return err }))
-			identity, loadErr := LoadIdentity(authority.CertPEM, old, key)
+				at(test.next, func() (err error) { next, err = authority.Renew(old, KeeperName(1), nil); return err }))
+			identity, loadErr := LoadIdentity(old, key, signing)
 			if err := errors.Join(err, loadErr); err != nil {
 				t.Fatal(err)
 			}
@@ -53,5 +53,31 @@ func TestOnlyACertificateFromAFastClockGivesWayToOneThatExpiresSooner(t *testing
 				t.Errorf("got %v", err)
 			}
 		})
+	}
+}
+
+func TestAnotherAuthorityTakesOverWithItsOwnHostNames(t *testing.T) {
+	old, next := must(NewAuthority("test")), must(NewAuthority("test"))
+	keeper := enrol(old, 1, "claimed.example")
+	server := serve(t, keeper.APIConfig())
+	accepted := func(ca *Authority, host string) bool {
+		config := must(ClientConfig(ca.CertPEM))
+		config.ServerName = host
+		return connects(server, config)
+	}
+	renew := func(ca *Authority, host string) {
+		fresh := must(ca.Renew(keeper.CertPEM(), KeeperName(1), []string{host}))
+		must(0, keeper.Renew(fresh, func([]byte) error { return nil }))
+	}
+	renew(next, "listed.example")
+	if !accepted(next, "listed.example") || accepted(next, "claimed.example") || accepted(old, "claimed.example") {
+		t.Error("the certificate must be the new authority's, and only for the host that it was told")
+	}
+	renew(next, "proxy.example")
+	if !accepted(next, "listed.example") || !connects(server, KeeperConfig(1, public)) {
+		t.Error("a renewal lost the host name or the endorsement")
+	}
+	if _, err := next.Renew(keeper.CertPEM(), KeeperName(2), nil); err == nil {
+		t.Error("keeper 1's key was certified as keeper 2's")
 	}
 }

@@ -1,61 +1,84 @@
 package pki
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+
+	"kestrelgrid.example/assay/internal/support/canon"
 )
+
+// Assay's own programs trust no authority and read no clock. They know a keeper by its key in the
+// roster, which endorses its TLS key, and a relay by the hash of its TLS key in the list of relays.
+// So a leaked authority cannot pose as either, and replacing it interrupts nothing.
+// journal/certificate-authority.md has the alternatives.
 
 var errNoCertificate = errors.New("the other end has no certificate")
 
-// Trust tells which keeper a certificate belongs to.
-//
-// It reads no clock, so a machine with a wrong date connects, and a network
-// outlives its certificates. Expiry would protect nothing: a renewal keeps the
-// key, and it is the roster that ends a keeper's standing.
-type Trust struct{ authority *x509.Certificate }
-
-// NewTrust trusts the network's authority and no other.
-func NewTrust(caPEM []byte) (*Trust, error) {
-	authority, err := parseCertificate(caPEM)
-	if err != nil {
-		return nil, err
-	}
-	return &Trust{authority: authority}, nil
+// keyHash names the TLS key in a certificate.
+func keyHash(leaf *x509.Certificate) []byte {
+	return canon.New("tls-key").Bytes(leaf.RawSubjectPublicKeyInfo).Sum()
 }
 
-// KeeperConfig is for a client that connects only to the given keeper, at whatever address.
-func (t *Trust) KeeperConfig(id uint64) *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		// VerifyConnection takes the place of the standard check, which goes by host name and date.
-		InsecureSkipVerify: true,
-		VerifyConnection:   t.verifier(func(found uint64) bool { return found == id }),
+// endorsement returns the certificate that a keeper sends after its own. It only carries the keeper's
+// signature of its TLS key, as the subject key identifier. It is on no path to the authority, so browsers ignore it.
+func endorsement(pair tls.Certificate, signing ed25519.PrivateKey) ([]byte, error) {
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "endorsement"}, NotBefore: pair.Leaf.NotBefore, NotAfter: pair.Leaf.NotAfter,
+		SubjectKeyId: ed25519.Sign(signing, keyHash(pair.Leaf)),
 	}
+	return x509.CreateCertificate(rand.Reader, template, template, pair.Leaf.PublicKey, pair.PrivateKey)
 }
 
-// verifier passes a connection whose other end is a keeper that accept allows.
-func (t *Trust) verifier(accept func(id uint64) bool) func(tls.ConnectionState) error {
-	return func(state tls.ConnectionState) error {
+// KeeperConfig is for a client that connects only to the keeper with the given ID and key, at whatever address.
+func KeeperConfig(id uint64, key ed25519.PublicKey) *tls.Config {
+	return clientConfig(keeperVerifier(func(found uint64) ed25519.PublicKey {
+		if found != id {
+			return nil
+		}
+		return key
+	}))
+}
+
+// RelayConfig is for a client that connects only to the relay with the given hash of its TLS key, at whatever address.
+func RelayConfig(id uint64, tlsKeyHash []byte) *tls.Config {
+	return clientConfig(func(state tls.ConnectionState) error {
 		if len(state.PeerCertificates) == 0 {
 			return errNoCertificate
 		}
-		id, err := t.keeperOf(state.PeerCertificates[0])
+		if !bytes.Equal(keyHash(state.PeerCertificates[0]), tlsKeyHash) {
+			return fmt.Errorf("the certificate is not for the key that the operator lists for %s", RelayName(id))
+		}
+		return nil
+	})
+}
+
+func clientConfig(verify func(tls.ConnectionState) error) *tls.Config {
+	// VerifyConnection takes the place of the standard check, which goes by authority, host name and date.
+	return &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, VerifyConnection: verify}
+}
+
+// keeperVerifier passes a connection whose other end is a keeper for which keyOf has a key.
+func keeperVerifier(keyOf func(id uint64) ed25519.PublicKey) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		id, err := PeerID(state)
 		if err != nil {
 			return err
 		}
-		if !accept(id) {
+		key, chain := keyOf(id), state.PeerCertificates
+		switch {
+		case len(key) != ed25519.PublicKeySize:
 			return fmt.Errorf("%s is not expected here", KeeperName(id))
+		case len(chain) == 1:
+			return fmt.Errorf("%s does not prove its key: the keepers must be upgraded, or this is not one of them", KeeperName(id))
+		case !ed25519.Verify(key, keyHash(chain[0]), chain[1].SubjectKeyId):
+			return fmt.Errorf("the certificate is not endorsed by the key of %s, so it may be of another network", KeeperName(id))
 		}
 		return nil
 	}
-}
-
-// keeperOf returns the keeper to which the authority gave a certificate.
-func (t *Trust) keeperOf(leaf *x509.Certificate) (uint64, error) {
-	if err := leaf.CheckSignatureFrom(t.authority); err != nil {
-		return 0, fmt.Errorf("the certificate is from an unknown authority: %w", err)
-	}
-	return ParseKeeperName(leaf.Subject.CommonName)
 }

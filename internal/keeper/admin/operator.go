@@ -5,15 +5,12 @@ package admin
 import (
 	"context"
 	"crypto/rand"
-	"errors"
-	"log/slog"
-	"sync"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -21,7 +18,7 @@ import (
 
 // Service is the AdminService, and the OperatorService but for ListAccounts.
 type Service struct {
-	Network  *pb.Network
+	serve.Renewer
 	Identity *keys.Identity
 	Keys     keys.Folder
 	Shares   *members.Shares
@@ -31,10 +28,6 @@ type Service struct {
 	StartID []byte
 	// VouchForDisk lets the replica trust its disk.
 	VouchForDisk func(context.Context) error
-	Logger       *slog.Logger
-
-	// renewing orders changes of the certificate.
-	renewing sync.Mutex
 }
 
 func (s *Service) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
@@ -50,7 +43,7 @@ func (s *Service) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (*p
 
 // checkProposal returns the roster in force, if the operator has proposed next to follow it.
 func (s *Service) checkProposal(ctx context.Context, next *pb.Roster, signature []byte) (*pb.Roster, error) {
-	if err := s.checkOperator(next.GetSuccessions(), protocol.ProposalHash(protocol.NetworkID(s.Network), next), signature); err != nil {
+	if err := s.CheckOperator(next.GetSuccessions(), protocol.ProposalHash(protocol.NetworkID(s.Network), next), signature); err != nil {
 		return nil, err
 	}
 	if err := protocol.CheckKeepers(next.GetKeepers()); err != nil {
@@ -96,33 +89,7 @@ func (s *Service) Prepare(ctx context.Context, r *pb.PrepareRequest) (*pb.Prepar
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
 	}
 	if err := s.Keys.SaveHandover(r.GetHandover()); err != nil {
-		return nil, cannotStore(err)
+		return nil, serve.CannotStore(err)
 	}
 	return &pb.PrepareResponse{Confirmation: beacon.Group{Commits: next.GetCommits()}.Confirm(share)}, nil
-}
-
-func (s *Service) GetCertificate(context.Context, *pb.GetCertificateRequest) (*pb.GetCertificateResponse, error) {
-	return &pb.GetCertificateResponse{CertificatePem: string(s.Identity.CertPEM())}, nil
-}
-
-func (s *Service) Renew(_ context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
-	hash := protocol.RenewalHash(protocol.NetworkID(s.Network), r.GetCertificatePem())
-	if err := s.checkOperator(r.GetSuccessions(), hash, r.GetSignature()); err != nil {
-		return nil, err
-	}
-	s.renewing.Lock()
-	defer s.renewing.Unlock()
-	err := s.Identity.Renew([]byte(r.GetCertificatePem()), s.Keys.SaveCertificate)
-	if errors.Is(err, pki.ErrNotRenewal) {
-		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
-	}
-	if err != nil {
-		return nil, cannotStore(err)
-	}
-	s.Logger.Info("renewed the certificate", "expires", s.Identity.Expires())
-	return new(pb.RenewResponse), nil
-}
-
-func cannotStore(err error) error {
-	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper cannot write to its key folder: %v", err)
 }

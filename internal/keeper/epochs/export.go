@@ -8,6 +8,9 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
+// lastVersionWithAuthority is the last whose exports name the certificate authority.
+const lastVersionWithAuthority = 2
+
 // Export sends all that is needed to recompute a stored epoch. The items are the
 // same on every keeper and in every backup. If its openings are wanted, it sends
 // nothing and refuses with REASON_NOT_FOUND once they have been pruned, and with
@@ -55,7 +58,11 @@ func (x exporter) start(file *pb.Network, before *pb.Checkpoint) error {
 	network := &pb.Network{
 		Version: protocol.RulesOf(x.summary), Keepers: before.GetRoster().GetKeepers(),
 		Name: file.GetName(), GroupKey: file.GetGroupKey(), OperatorKey: file.GetOperatorKey(),
-		GenesisHash: file.GetGenesisHash(), CaPem: file.GetCaPem(),
+		GenesisHash: file.GetGenesisHash(),
+	}
+	// The authority can be replaced, so keepers' files differ in it. Released exports keep the bytes that they had.
+	if network.GetVersion() <= lastVersionWithAuthority {
+		network.CaPem = file.GetCaPem()
 	}
 	if err := x.send(&pb.ExportResponse{Item: &pb.ExportResponse_Network{Network: network}}); err != nil {
 		return err

@@ -3,7 +3,9 @@
 package members
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -21,6 +23,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const contactsPath = "/contacts/1"
@@ -126,6 +129,13 @@ func (g *Group) UpdateAddresses() {
 		g.current = addresses
 		g.Peers.SetMembers(addresses)
 	}
+}
+
+// KeyOf returns a keeper's key. The roster's word counts before what other keepers have said.
+func (g *Group) KeyOf(id uint64) ed25519.PublicKey {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return cmp.Or(protocol.FindKeeper(g.Latest.State().Roster.GetKeepers(), id), g.known[id]).GetKey()
 }
 
 // contacts returns the keepers that this one talks to.

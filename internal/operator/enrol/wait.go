@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -169,7 +170,7 @@ func (c *Candidate) check(r *pb.InstallRequest) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	_, err = pki.LoadIdentity([]byte(network.GetCaPem()), []byte(r.GetCertificatePem()), tlsSecret)
+	_, err = tls.X509KeyPair([]byte(r.GetCertificatePem()), tlsSecret)
 	return id, err
 }
 
@@ -191,7 +192,7 @@ func (c *Candidate) install(r *pb.InstallRequest, id uint64) error {
 
 // found gives one of a network's first keepers its share and its data folder.
 func (c *Candidate) found(r *pb.InstallRequest, id uint64) error {
-	identity, err := c.home.Keys().Identity(r.GetNetwork())
+	identity, err := c.home.Keys().Identity()
 	if err != nil {
 		return err
 	}

@@ -61,9 +61,8 @@ func (f Folder) SaveCertificate(certificate []byte) error {
 	return Replace(f.Path(CertificateFile), certificate)
 }
 
-// Identity reads the keeper's keys, and checks its certificate against the
-// network's authority. Its ID is the one in the certificate.
-func (f Folder) Identity(network *pb.Network) (*Identity, error) {
+// Identity reads the keeper's keys. Its ID is the one in the certificate.
+func (f Folder) Identity() (*Identity, error) {
 	signing, err := Load(f.Path(SigningFile))
 	if err != nil {
 		return nil, err
@@ -73,7 +72,7 @@ func (f Folder) Identity(network *pb.Network) (*Identity, error) {
 		return nil, err
 	}
 	identity, err := load(f.Path(CertificateFile), func(certificate []byte) (*pki.Identity, error) {
-		return pki.LoadIdentity([]byte(network.GetCaPem()), certificate, tlsKey)
+		return pki.LoadIdentity(certificate, tlsKey, signing)
 	})
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
@@ -61,9 +62,8 @@ func startStores(tb testing.TB, size int, bytesASecond rate.Limit) (stores []*St
 				}
 			},
 		}))
-		cert, key, err := authority.Issue(id, nil)
-		identity := must(pki.LoadIdentity(authority.CertPEM, cert, must(key, err)))
-		transport = peer.New(peer.Config{Identity: identity, DeliverProofs: store.Deliver})
+		identity := pkitest.Identity(authority, id, pkitest.SigningKey(id))
+		transport = peer.New(peer.Config{Identity: identity, KeyOf: pkitest.KeyOf, DeliverProofs: store.Deliver})
 		listener := slowListener{must(net.Listen("tcp", "127.0.0.1:0")), rate.NewLimiter(bytesASecond, 1<<20)}
 		addresses[id], stores, transports = listener.Addr().String(), append(stores, store), append(transports, transport)
 		running.Go(func() { must(0, transport.Serve(ctx, listener)) })

@@ -640,7 +640,7 @@ type Network struct {
 	OperatorKey []byte `protobuf:"bytes,4,opt,name=operator_key,json=operatorKey,proto3" json:"operator_key,omitempty"`
 	// The hash of the checkpoint that epoch 1 starts from.
 	GenesisHash []byte `protobuf:"bytes,5,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
-	// The authority that signs keepers' TLS certificates.
+	// The authority that signs TLS certificates, for ordinary TLS clients. It can be replaced.
 	CaPem   string    `protobuf:"bytes,6,opt,name=ca_pem,json=caPem,proto3" json:"ca_pem,omitempty"`
 	Keepers []*Keeper `protobuf:"bytes,7,rep,name=keepers,proto3" json:"keepers,omitempty"`
 	// The generation of the roster that keepers lists. Absent means 1. Clients follow only later ones.
@@ -897,7 +897,9 @@ type Relay struct {
 	// HOST:PORT of its API.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The SHA-256 of the token by which keepers know it.
-	TokenHash     []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	// The hash of the TLS key by which clients know it.
+	TlsKeyHash    []byte `protobuf:"bytes,4,opt,name=tls_key_hash,json=tlsKeyHash,proto3" json:"tls_key_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +951,13 @@ func (x *Relay) GetAddress() string {
 func (x *Relay) GetTokenHash() []byte {
 	if x != nil {
 		return x.TokenHash
+	}
+	return nil
+}
+
+func (x *Relay) GetTlsKeyHash() []byte {
+	if x != nil {
+		return x.TlsKeyHash
 	}
 	return nil
 }
@@ -4771,12 +4780,14 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"generation\x12'\n" +
 	"\x06relays\x18\x02 \x03(\v2\x0f.assay.v1.RelayR\x06relays\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x126\n" +
-	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"P\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"r\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"token_hash\x18\x03 \x01(\fR\ttokenHash\"\x83\x01\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12 \n" +
+	"\ftls_key_hash\x18\x04 \x01(\fR\n" +
+	"tlsKeyHash\"\x83\x01\n" +
 	"\x06Keeper\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +

@@ -54,9 +54,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, record.Close()) }()
 	o := &observer{Config: c, record: record, targets: newTargets(c.Scenario, population), stored: map[[sha256.Size]byte]bool{}}
-	if o.web, err = newWeb(c.Client.Network()); err != nil {
-		return err
-	}
+	o.web = newWeb(c.Client.Network())
 	defer o.web.close()
 
 	ctx, cancel := context.WithCancel(ctx)

@@ -26,17 +26,13 @@ type site struct {
 	client  *http.Client
 }
 
-func newWeb(network *pb.Network) (*web, error) {
-	trust, err := pki.NewTrust([]byte(network.GetCaPem()))
-	if err != nil {
-		return nil, err
-	}
+func newWeb(network *pb.Network) *web {
 	w := &web{keepers: map[uint64]site{}}
 	for _, k := range network.GetKeepers() {
-		transport := &http.Transport{TLSClientConfig: trust.KeeperConfig(k.GetId()), ForceAttemptHTTP2: true}
+		transport := &http.Transport{TLSClientConfig: pki.KeeperConfig(k.GetId(), k.GetKey()), ForceAttemptHTTP2: true}
 		w.keepers[k.GetId()] = site{k.GetAddress(), &http.Client{Transport: transport}}
 	}
-	return w, nil
+	return w
 }
 
 // request is a GET, or a POST if it has a content type.

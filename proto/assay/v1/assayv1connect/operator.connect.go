@@ -71,7 +71,7 @@ type OperatorServiceClient interface {
 	// Stores the deals from which this keeper gets its share if that roster is ordered.
 	Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error)
 	GetCertificate(context.Context, *v1.GetCertificateRequest) (*v1.GetCertificateResponse, error)
-	// Replaces this keeper's TLS certificate, without a restart.
+	// Replaces this keeper's TLS certificate, without a restart. Relays serve it too, and GetCertificate, for their own.
 	Renew(context.Context, *v1.RenewRequest) (*v1.RenewResponse, error)
 }
 
@@ -203,7 +203,7 @@ type OperatorServiceHandler interface {
 	// Stores the deals from which this keeper gets its share if that roster is ordered.
 	Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error)
 	GetCertificate(context.Context, *v1.GetCertificateRequest) (*v1.GetCertificateResponse, error)
-	// Replaces this keeper's TLS certificate, without a restart.
+	// Replaces this keeper's TLS certificate, without a restart. Relays serve it too, and GetCertificate, for their own.
 	Renew(context.Context, *v1.RenewRequest) (*v1.RenewResponse, error)
 }
 

@@ -1,0 +1,59 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Renewer answers the operator's calls about the certificate of a keeper or relay.
+type Renewer struct {
+	Network  *pb.Network
+	Identity *pki.Identity
+	// Save stores a certificate durably.
+	Save func(certificate []byte) error
+	// Successions returns the replacements of the operator's key that the server has learnt of since its start.
+	Successions func() []*pb.Succession
+	Logger      *slog.Logger
+}
+
+// CheckOperator refuses a signature that is not by the operator's latest key. It needs no quorum:
+// a server that was down while the key was replaced learns of that from the caller's chain.
+func (s Renewer) CheckOperator(offered []*pb.Succession, hash, signature []byte) error {
+	chain := protocol.Longest(s.Successions(), s.Network.GetSuccessions())
+	if protocol.Extends(offered, chain) {
+		chain = offered
+	}
+	return protocol.CheckOperator(s.Network, chain, hash, signature)
+}
+
+// GetCertificate returns the certificate in use.
+func (s Renewer) GetCertificate(context.Context, *pb.GetCertificateRequest) (*pb.GetCertificateResponse, error) {
+	return &pb.GetCertificateResponse{CertificatePem: string(s.Identity.CertPEM())}, nil
+}
+
+// Renew stores a certificate that the operator has signed for, and uses it for new connections.
+func (s Renewer) Renew(_ context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
+	hash := protocol.RenewalHash(protocol.NetworkID(s.Network), r.GetCertificatePem())
+	if err := s.CheckOperator(r.GetSuccessions(), hash, r.GetSignature()); err != nil {
+		return nil, err
+	}
+	err := s.Identity.Renew([]byte(r.GetCertificatePem()), s.Save)
+	if errors.Is(err, pki.ErrNotRenewal) {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
+	}
+	if err != nil {
+		return nil, CannotStore(err)
+	}
+	s.Logger.Info("renewed the certificate", "expires", s.Identity.Expires())
+	return new(pb.RenewResponse), nil
+}
+
+// CannotStore is the refusal for a failed write to the key folder.
+func CannotStore(err error) error {
+	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this server cannot write to its key folder: %v", err)
+}
