@@ -122,7 +122,7 @@ groups:
       - alert: AssayRelayCertificateExpiring
         expr: assay_relay_certificate_expiry_seconds - time() < 60 * 86400
         labels: {severity: ticket}
-        annotations: {summary: "Relay {{ $labels.instance }} has under 60 days left. Add a new relay, and remove it."}
+        annotations: {summary: "Relay {{ $labels.instance }} has under 60 days left. Run assay keepers renew."}
   - name: assay-host
     rules:
       - alert: AssayHostCutOff

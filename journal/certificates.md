@@ -27,3 +27,5 @@ ready, the client has no reason to ask another. Asking a second keeper at each s
 **Later.** A keeper refused any renewal that expired sooner, so that an old one could not be played again. A certificate made on a clock a year fast
 could then not be mended for a year. The keeper now makes one exception, by its own clock: the old certificate was made in the future, and the new one is valid now.
 Dropping the rule would have let an operator's slow clock install an expired certificate. A new authority is valid from 1970, since it cannot be renewed at all.
+
+**Later.** Assay's own programs no longer check the authority either, and it can be replaced: see [Replacing the certificate authority](certificate-authority.md).
