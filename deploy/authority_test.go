@@ -40,7 +40,7 @@ func TestTheAuthorityIsReplacedWhileEpochsRun(t *testing.T) {
 	stopRelay := relay()
 	_, _, stopCharlie := host("alpha"), host("bravo"), host("charlie")
 	c := get(client.Open(file("original.json"), client.Options{Patience: patience}))
-	defer c.Close()
+	t.Cleanup(c.Close)
 	run("release")
 	awaitSettlement(t, c)
 	run("keeper backup --config keeper-1/keeper.toml backup")
@@ -75,13 +75,7 @@ func TestTheAuthorityIsReplacedWhileEpochsRun(t *testing.T) {
 	if get(client.ReadNetwork(file("network.json"))).GetCaPem() != authority {
 		t.Error("the network file has another authority than ca.pem")
 	}
-	for _, address := range servers {
-		now, _ := secureNode("", address, []byte(authority)).fetch("/livez")
-		before, _ := secureNode("", address, []byte(oldAuthority)).fetch("/livez")
-		if now != http.StatusOK || before != 0 {
-			t.Errorf("a browser gets %d from %s with the new authority, and %d with the old", now, address, before)
-		}
-	}
+	wantBrowsersToFollow(t, servers, oldAuthority, authority)
 
 	var epochs []settled
 	until(t, "the backup has the last epoch", func() bool {
@@ -89,6 +83,23 @@ func TestTheAuthorityIsReplacedWhileEpochsRun(t *testing.T) {
 		epochs = readBackup(file("backup"))
 		return uint64(len(epochs)) >= last
 	})
+	wantPaidAndNothingBurnt(t, epochs, last)
+}
+
+func wantBrowsersToFollow(t *testing.T, servers []string, oldAuthority, authority string) {
+	t.Helper()
+	for _, address := range servers {
+		now, _ := secureNode("", address, []byte(authority)).fetch("/livez")
+		before, _ := secureNode("", address, []byte(oldAuthority)).fetch("/livez")
+		if now != http.StatusOK || before != 0 {
+			t.Errorf("a browser gets %d from %s with the new authority, and %d with the old", now, address, before)
+		}
+	}
+}
+
+// wantPaidAndNothingBurnt expects the host that was down to be paid again by a given epoch.
+func wantPaidAndNothingBurnt(t *testing.T, epochs []settled, last uint64) {
+	t.Helper()
 	for i, e := range epochs {
 		paid := func(name string) bool { return e.payouts[name].GetReward() > 0 }
 		if burnt := e.after.GetTotals().GetBurnt(); burnt > 0 || !paid("alpha") || !paid("bravo") || uint64(i+1) == last && !paid("charlie") {
