@@ -31,6 +31,9 @@ const (
 	postsPerKey   = 4
 	// verifyBatch is the most posts whose signatures are checked together. From 95 on, the library needs a quarter of the memory.
 	verifyBatch = 128
+	// longestQueued is how long a post may stay in the queue, where other connections' posts can overtake it.
+	// One that was taken later would be applied after its client had given it up, which is at 30 s.
+	longestQueued = 25 * time.Second
 )
 
 var (

@@ -3,6 +3,7 @@ package posts
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -142,13 +143,32 @@ func (s *Intake) process(ctx context.Context, posts []*post) error {
 	if len(tickets) == 0 {
 		return nil
 	}
-	_, err := s.Health.Await(ctx, all.done, nil)
+	done, err := s.Health.Await(ctx, all.done, time.After(longestQueued))
+	if !done && err == nil {
+		s.refuseUntaken(tickets)
+		_, err = s.Health.Await(ctx, all.done, nil)
+	}
 	if err != nil {
 		for _, ticket := range tickets {
 			s.queue.Withdraw(ticket)
 		}
 	}
 	return err
+}
+
+// refuseUntaken refuses the posts that are still in the queue, except newcomers', which may be held there on purpose.
+func (s *Intake) refuseUntaken(tickets []*admit.Ticket[*post]) {
+	for _, ticket := range tickets {
+		p := ticket.Item
+		if p.class == admit.Newcomer {
+			continue
+		}
+		withdrawn := s.queue.Withdraw(ticket)
+		if withdrawn {
+			p.result.Err = errQueueFull
+			p.finish()
+		}
+	}
 }
 
 func (s *Intake) newPost(view *ledger.View, command *pb.Command) *post {

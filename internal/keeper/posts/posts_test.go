@@ -56,3 +56,23 @@ func TestAPostIsQueuedByItsKindAndByWhoSignsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAKnownHostsPostIsRefusedForWaitingTooLong(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1, 0}})
+	s, all := New(Config{Network: n.Network}), &group{done: make(chan struct{})}
+	all.left.Store(int64(len(n.Hosts)))
+	var tickets []*admit.Ticket[*post]
+	for _, h := range n.Hosts {
+		p := s.newPost(n.View(), h.ClaimCommand(h.Work(256, 0)))
+		p.group = all
+		tickets = append(tickets, s.queue.Push(p, 1, p.class, admit.Source{}))
+	}
+	// The second time, the known host's post is no longer in the queue, as if a worker had taken it.
+	for range 2 {
+		s.refuseUntaken(tickets)
+		known, newcomer := tickets[0].Item.result.Err, tickets[1].Item.result.Err
+		if pb.ReasonOf(known) != pb.Reason_REASON_OVERLOADED || newcomer != nil || s.Waiting() != 1 || all.left.Load() != 1 {
+			t.Errorf("the posts got %v and %v, and %d are unfinished", known, newcomer, all.left.Load())
+		}
+	}
+}

@@ -88,14 +88,16 @@ func (q *Queue[T]) Push(item T, cost int64, class Class, from Source) *Ticket[T]
 	return ticket
 }
 
-// Withdraw removes an item that no worker has taken yet, and otherwise does nothing.
-func (q *Queue[T]) Withdraw(ticket *Ticket[T]) {
+// Withdraw removes an item that no worker has taken yet, and reports whether it did.
+func (q *Queue[T]) Withdraw(ticket *Ticket[T]) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if ticket.place != (place{}) {
-		ticket.place.leave()
-		q.left(ticket)
+	if ticket.place == (place{}) {
+		return false
 	}
+	ticket.place.leave()
+	q.left(ticket)
+	return true
 }
 
 // HoldNewcomers keeps newcomers' items in the queue, or lets them go again.
