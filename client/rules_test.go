@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Each test here fails without one of the rules that journal/contest.md measures.
+// Each test here fails without one of the rules that journal/dial-storm.md measures.
 
 func TestSlowKeeperIsProbedEverMoreRarely(t *testing.T) {
 	virtual(t, func(t *testing.T) {

@@ -108,3 +108,5 @@ made the client sit out a second one. A pause that has grown to a stay is now ne
 We did not try session resumption: a keeper's ticket keys end with its process, and a restart is when handshakes pile up.
 
 **Later.** Unary calls now travel in [frames](frames.md), at a third of the cost above. The rules for leaving a keeper are the same.
+
+**Later.** [The dial storm](dial-storm.md) applies comparison to late relays too, and measures every rule again. The code now calls a contest a comparison (`client/compare.go`). The patches named above are in `ad5cdd3`.

@@ -90,3 +90,5 @@ None is clear of the noise but the last. What is left is the price of a call in 
 and would be the riskiest code that a stranger can reach. Relays take those calls off the keepers instead.
 
 Later: workers take up to 128 posts at a time. See [a keeper's processor time](keeper-cpu.md#each-step).
+
+**Later.** An average hid a dip at four times the load, which a limit on the actual wait removed: see [the dial storm](dial-storm.md#overload-then-half-the-load).

@@ -80,3 +80,5 @@ A paused relay costs most, since nothing tells its hosts. They probe after 1 s a
 - Relays' certificates are replaced, not renewed.
 
 **Later.** [Frames](frames.md) replaced HTTP/2 between the Go client and a relay, and a lane's gap now grows while keepers are slow.
+
+**Later.** A relay that is late is left only for one that is prompt: see [the dial storm](dial-storm.md). The code calls a lane a batcher.
