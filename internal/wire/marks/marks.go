@@ -2,6 +2,7 @@
 package marks
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -39,6 +40,10 @@ func (m Marks) Of(mark Mark) protocol.Bitmap {
 // Since returns the changes from earlier marks of the same claims.
 func (m Marks) Since(earlier Marks) *pb.MarkChanges {
 	changes, next := new(pb.MarkChanges), 0
+	// A keeper makes new marks far less often than it sends them, and the same memory compares at once.
+	if bytes.Equal(m, earlier) {
+		return changes
+	}
 	for at, value := range m {
 		if value != earlier[at] {
 			changes.Gaps, changes.Values = append(changes.Gaps, uint32(at-next)), append(changes.Values, value)
