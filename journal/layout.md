@@ -138,3 +138,15 @@ The last pass read the scenario runner, the fault check, the commands, the froze
 | Code shared by the frozen rules and today's | Today's rules [could then not change](frozen-rules.md#the-options). |
 | Code shared by the promise checkers, the fault check and the ledger | Their worth is that they share none. |
 | One `must` for the tests, in place of some two dozen copies of 7 lines | Every file that calls it would need an import, which gives much of that back. |
+
+## A trial of the guide
+
+A language model that had not seen the code read only `CONTRIBUTING.md`, as of 36af55c, and named the files for three changes. It then made each change roughly, and threw it away. No person has tried this.
+
+| change | files that it named | outcome |
+| --- | --- | --- |
+| a read call, `GetLargestHost` | the seven in the guide's row | Right. The six of code were enough: it built at once, and a test got an answer through a relay. The row left out the page of refusals and its test. |
+| a second committee's vote earns twice the pay | `protocol/money.go`, `ledger/pay.go` and `ledger/settle.go`; the protocol, the vectors and the verifier | Partly wrong. The row for rewards names the first two, and neither changes: they see only totals of slots. The change is two lines of `settle.go`, which only the ballot's path named. Three ledger tests then failed, as they should. |
+| a validator waits longer with a partly filled ballot | `host/ballot.go` | Right, but a guess from the ballot's path, since no row covered it. It is one constant. |
+
+The guide did not mention second committees. Nor did it say that two checkers in the lab work out pay for themselves: a search found those, and the tests of `promise` and of the simulation passed with the change. It now has a row or a sentence for each of these gaps. The trial was not repeated with the new text.
