@@ -77,3 +77,21 @@ My first limits were 1 MiB and a bound on size times branches. `BenchmarkLoadAtT
 | many large functions | | 1.6 s, 201 MB |
 
 These are the worst shapes that I thought of, not a proof. Real code fits: a Rust module of 136 KB with maps, sorting, and printing and parsing of floats passes, as does AssemblyScript with its collector.
+
+## A second language, from the page alone
+
+A language model that had seen neither the example nor the code for modules wrote [`examples/sort`](../examples/sort) from `docs/benchmarks.md`: a heapsort in AssemblyScript, and a runner in Go. No person has tried this. AssemblyScript was chosen over Rust because its compiler is three npm packages, which install in 2 s.
+
+The first build, of 959 bytes, passed `assay puzzle check` with its runner. The check advised cost 15, at 0.88 ms a unit. Two hosts with the module and one with the runner were paid in epoch 1, and the audit and the second verifier both agreed with its export.
+
+The runner was 3.9 times as fast, in one run on a busy machine. It sorts by buckets, since the numbers are evenly spread. That is a shortcut which the check cannot see: a module fixes the outputs, and not the algorithm.
+
+| what misled, in that run or in mistakes made on purpose | now |
+| --- | --- |
+| The page did not mention the second verifier. | It links to it. |
+| The host with the runner scored no more than the others. Its funds held it at 1,000, as its log said. | The page says why all score alike. |
+| A typed array returned in place of its bytes was refused, but for repeating an output. | The page names the cause. |
+| Without `--use abort=`, the advice was to define `env.abort` in the module. | The message gives the flag. |
+| A native program in place of the module was "too large", with advice to strip it. | The message names that mistake too. |
+| `--puzzle bench.bin` was told to use a WebAssembly module, which it was. | The message says that the name must end in `.wasm`. |
+| `--runner sort`, with no `./`, ran the system's `sort`, which never answers. | The page warns of it. The check still prints nothing until the runner's minute is up. |

@@ -56,7 +56,7 @@ func New(kind string, cost uint32) (Puzzle, error) {
 	case KindArgon2id:
 		return newArgon(cost)
 	default:
-		return nil, fmt.Errorf("unknown puzzle %q: use %q, %q or a WebAssembly module", kind, KindChain, KindArgon2id)
+		return nil, fmt.Errorf("unknown puzzle %q: use %q, %q or a WebAssembly module's file, whose name ends in .wasm", kind, KindChain, KindArgon2id)
 	}
 }
 

@@ -93,7 +93,7 @@ func (c *paramChanges) apply(ctx context.Context, p *pb.Params, source load.Sour
 		return nil, err
 	}
 	if p.GetPuzzle() != was.GetPuzzle() && (!fields.Changed("cost") || !fields.Changed("min-score")) {
-		return nil, errors.New("another puzzle has units of another size: give --cost and --min-score too")
+		return nil, errors.New("another puzzle has units of another size: give --cost and --min-score too (for a module, `assay puzzle check` advises both)")
 	}
 	return module, tryModule(ctx, p, module)
 }

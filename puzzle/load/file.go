@@ -27,7 +27,7 @@ func ReadFile(path string) ([]byte, error) {
 	case len(module) == 0:
 		return nil, fmt.Errorf("%s is empty", path)
 	case len(module) > puzzle.MaxModuleSize:
-		return nil, fmt.Errorf("%s is too large: a module has at most %d bytes, so strip any debug information", path, puzzle.MaxModuleSize)
+		return nil, fmt.Errorf("%s is too large: a module has at most %d bytes, so strip any debug information, and check that it is WebAssembly and not a native program", path, puzzle.MaxModuleSize)
 	}
 	return module, nil
 }

@@ -45,8 +45,11 @@ func refuseImports(r *reader) {
 	from := r.name()
 	name := r.name()
 	advice := "define it in the module"
-	if strings.HasPrefix(from, "wasi") {
+	switch {
+	case strings.HasPrefix(from, "wasi"):
 		advice = "build it for bare wasm32, without WASI"
+	case from == "env" && name == "abort":
+		advice = "if it is AssemblyScript, build it with `--use abort=`"
 	}
 	r.failf("it imports %.80q, but a benchmark has no files, network, clock, randomness or other imports: %s", from+"."+name, advice)
 }
