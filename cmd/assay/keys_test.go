@@ -57,6 +57,8 @@ func TestOneShortRowDoesNotBlockAPayoutFileOf4000(t *testing.T) {
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "b", "--csv", fileHolding(t, "key,amount\n"+lines[short-1]))
 	c.Play()
 	expectOn(t, c, debitCommand(), 0, "0 debited now, 3999 already", append(payout, "--receipt", receipt)...)
+	expectOn(t, c, debitCommand(), 0, "3999 already", append(payout, "--receipt", receipt)...)
+	expectOn(t, c, debitCommand(), exitBadInput, "is not its receipt", "--id", "next", "host-0", "1", "--receipt", receipt)
 	if textOf(t, receipt) != covered {
 		t.Error("the receipt is not the covered rows")
 	}

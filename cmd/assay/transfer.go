@@ -1,15 +1,18 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
-	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -46,7 +49,7 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 A row of a file that its free balance does not cover is left out, and the others are
 carried out. The command then exits with 1, unless --receipt says which rows to pay.`
 		cmd.Flags().StringVar(&f.paymentsKeyFile, "payments-key", "", "sign with the payments key in this `file`")
-		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`; a repeat writes the same")
+		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this new CSV `file`; a repeat gives the same")
 		cmd.MarkFlagsMutuallyExclusive("payments-key", "operator-key")
 	}
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
@@ -85,12 +88,24 @@ func reportShort(cmd *cobra.Command, rows []weights.Amount, count operator.Trans
 		cmd.PrintErrf("row %d is left out: %s did not have %d free\n", number, accountLabel(&pb.Account{Name: row.Name, Key: row.Key}), row.Amount)
 	}
 	if receipt != "" {
-		return keys.Replace(receipt, amountsFile(count.Carried))
+		return writeReceipt(receipt, amountsFile(count.Carried))
 	}
 	if len(count.Short) > 0 {
 		return exitError{exitBadAnswer, fmt.Errorf("%d of %d rows are left out, and stay so under this ID; all others are debited", len(count.Short), len(rows))}
 	}
 	return nil
+}
+
+// writeReceipt never changes a file, which may be the receipt of an order that is still to be paid.
+func writeReceipt(path string, text []byte) error {
+	err := disk.WriteNew(path, text)
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if earlier, _ := os.ReadFile(path); bytes.Equal(earlier, text) {
+		return nil
+	}
+	return fmt.Errorf("the order is carried out, but %s exists and is not its receipt: repeat the command with a new file for --receipt", path)
 }
 
 func readAmounts(cmd *cobra.Command, file, name string, args []string, debit bool) ([]weights.Amount, error) {
