@@ -18,7 +18,7 @@ func VerifyLines(network *pb.Network, signed *pb.SignedLines) error {
 	}
 	message := protocol.LinesHash(protocol.NetworkID(network), signed.GetLines())
 	if err := beacon.Verify(network.GetGroupKey(), message, signed.GetSignature()); err != nil {
-		return fmt.Errorf("a majority of keepers did not sign these lines: %w", err)
+		return fmt.Errorf("this network's keepers did not sign these lines, which are altered or of another network: %w", err)
 	}
 	return nil
 }

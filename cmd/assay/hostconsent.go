@@ -28,7 +28,7 @@ Adoption is for good. The owner then has the host's funds and earnings, and can 
 			if m.signer.For != nil {
 				return errors.New("this key stands in for a host that has an owner already")
 			}
-			adopter, err := owner.Account(cmd.Context(), m.client, args[0])
+			adopter, err := owner.Find(cmd.Context(), m.client, args[0])
 			if err != nil {
 				return err
 			}

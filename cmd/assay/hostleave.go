@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -56,6 +57,10 @@ interrupt and to repeat. The key stays out until 'assay host join'.`,
 		} else {
 			err = l.leave(cmd.Context())
 		}
+		if pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY {
+			// The folder may hold a new key that is yet to be put in force, which should not then leave.
+			return errors.Join(err, host.Join(m.dir))
+		}
 		if err != nil && !errors.Is(err, errJoined) {
 			cmd.PrintErrln("The host leaves whenever it runs. If it is not running, repeat this command: " +
 				"a claim that stays unopened earns nothing.")
@@ -95,6 +100,15 @@ type leaver struct {
 	*machine
 	out io.Writer
 	log *slog.Logger
+}
+
+// watch is the machine's, but fails if another key signs for the host.
+func (l leaver) watch(ctx context.Context, afterRevision uint64) (*pb.WatchResponse, error) {
+	now, err := l.machine.watch(ctx, afterRevision)
+	if err != nil {
+		return nil, err
+	}
+	return now, host.CheckSigner(l.signer, now.GetStanding().GetAccount())
 }
 
 // leaveAtOnce says goodbye in the open epoch.
@@ -199,5 +213,8 @@ func (l leaver) printGone(now *pb.WatchResponse) {
 		return
 	}
 	fmt.Fprintf(l.out, "The key has left, and its balance of %d is free. The host can be stopped.\n", account.GetBalance())
+	if len(account.GetOwner()) > 0 {
+		fmt.Fprintf(l.out, "Its owner takes that back with `assay owner fund %s 0`.\n", shellescape.Quote(accountLabel(account)))
+	}
 	fmt.Fprint(l.out, joinAgain)
 }

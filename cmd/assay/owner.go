@@ -58,6 +58,7 @@ Adopting costs the fee of one claim.`,
 		&cobra.Command{Use: "init", Short: "Make the owner's key, unless it exists, and print the public half", Args: cobra.NoArgs, RunE: f.init},
 		&cobra.Command{
 			Use: "fund MACHINE ALLOWANCE", Short: "Set what a machine may hold, and move the difference", Args: cobra.ExactArgs(2),
+			Long: "MACHINE is its whole name, such as acme/rack-1, or its first key. ALLOWANCE replaces the one that it has.",
 			RunE: f.order(fundMachine),
 		},
 		&cobra.Command{

@@ -23,6 +23,8 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 	asOwner(exitBadInput, "assay owner init", "show")
 	ownerKey, firstKey := asOwner(0, "", "init"), asHost("old", 0, "", "init")
 	asOwner(exitBadInput, "no account yet", "fund", firstKey, "1")
+	asOwner(exitBadInput, "no account yet", "show")
+	asHost("old", exitBadInput, "no account yet", "consent", "acme")
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "--name", "acme", ownerKey, "100000")
 
 	consent := asHost("old", 0, "consent:", "consent", "acme")
@@ -43,6 +45,9 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 	for range 2 {
 		asOwner(0, nextKey+" signs for it", "replace", "acme/1", nextKey)
 	}
+	asHost("old", exitBadInput, nextKey+" signs for this host", "leave")
+	asHost("new", 0, "assay owner fund acme/1 0", "leave")
+	asOwner(exitBadInput, "is a machine, and its owner is "+ownerKey, "show", "acme/1")
 	asOwner(0, nextKey, "show")
 	expectOn(t, c, accountCommand(), 0, "signer   "+nextKey, firstKey)
 	expectOn(t, c, statementCommand(), 0, "sweep", "acme")

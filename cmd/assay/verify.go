@@ -32,7 +32,7 @@ it proves. It asks no keeper. Its exit code is 1 if the proof is not valid.`,
 		}
 		p := new(pb.Proof)
 		if err := readMessage(args[0], p); err != nil {
-			return err
+			return fmt.Errorf("%w\n`assay statement --proof` and `assay verdict --json` make proofs, and `assay audit` checks an export", err)
 		}
 		return showProof(cmd, trusted, p, *asJSON)
 	}

@@ -124,7 +124,7 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	if err != nil {
 		return err
 	}
-	if err := h.checkSigner(response.GetStanding().GetAccount()); err != nil {
+	if err := CheckSigner(h.signer, response.GetStanding().GetAccount()); err != nil {
 		return err
 	}
 	if err := h.config.Seals.check(h.config.Network, response.GetEpoch()); err != nil {
@@ -135,10 +135,10 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	return ctx.Err()
 }
 
-// checkSigner keeps the host from starting on an epoch while another key signs for it.
-func (h *Host) checkSigner(account *pb.Account) error {
-	if signer := protocol.SigningKey(h.signer.Public(), account.GetSigner()); !bytes.Equal(signer, h.signer.SigningKey()) {
-		return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "key %x signs for this host, and this folder has key %x", signer, h.signer.SigningKey())
+// CheckSigner fails if another key than its own signs for a host.
+func CheckSigner(own protocol.Signer, account *pb.Account) error {
+	if signer := protocol.SigningKey(own.Public(), account.GetSigner()); !bytes.Equal(signer, own.SigningKey()) {
+		return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "key %x signs for this host, and this folder has key %x", signer, own.SigningKey())
 	}
 	return nil
 }

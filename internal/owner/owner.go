@@ -53,9 +53,21 @@ func KeyOf(ctx context.Context, c *client.Client, who string) ([]byte, error) {
 	return account.GetKey(), err
 }
 
+// Find returns the account of an owner, or of one that can become an owner.
+func Find(ctx context.Context, c *client.Client, who string) (*pb.Account, error) {
+	account, err := Account(ctx, c, who)
+	switch {
+	case pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND:
+		return nil, fmt.Errorf("owner %q has no account yet: the market's operator opens one by crediting the owner's public key", who)
+	case len(account.GetOwner()) > 0:
+		return nil, fmt.Errorf("%q is a machine, and its owner is %x", who, account.GetOwner())
+	}
+	return account, err
+}
+
 // Read returns an owner's account, and its machines' in order of name.
 func Read(ctx context.Context, c *client.Client, who string) (account *pb.Account, machines []*pb.Account, err error) {
-	if account, err = Account(ctx, c, who); err != nil {
+	if account, err = Find(ctx, c, who); err != nil {
 		return nil, nil, err
 	}
 	machines, err = c.Accounts(ctx, &pb.ListAccountsRequest{Owner: hex.EncodeToString(account.GetKey())})
@@ -125,11 +137,7 @@ func (o Owner) ReplaceKey(ctx context.Context, machine string, signer []byte) (*
 }
 
 func (o Owner) account(ctx context.Context) (*pb.Account, error) {
-	own, err := Account(ctx, o.Client, hex.EncodeToString(o.Signer.Public()))
-	if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
-		return nil, fmt.Errorf("the owner has no account yet: ask the market's operator to credit key %x", o.Signer.Public())
-	}
-	return own, err
+	return Find(ctx, o.Client, hex.EncodeToString(o.Signer.Public()))
 }
 
 func (o Owner) give(ctx context.Context, order *pb.OwnerOrder) (*pb.Account, error) {

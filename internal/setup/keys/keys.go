@@ -77,6 +77,10 @@ func Load(path string) (ed25519.PrivateKey, error) {
 // LoadPrivate is Load, but refuses a file that any user can reach. Its group
 // may, since that is how a container is given a mounted secret or volume.
 func LoadPrivate(path string) (ed25519.PrivateKey, error) {
+	key, err := Load(path)
+	if err != nil {
+		return nil, err
+	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -84,9 +88,9 @@ func LoadPrivate(path string) (ed25519.PrivateKey, error) {
 	// Windows has no such modes.
 	if info.Mode().Perm()&otherUsers != 0 && runtime.GOOS != "windows" {
 		return nil, fmt.Errorf(
-			"other users have access to %[1]s, and whoever reads it can burn the bond: run `chmod 600 %[1]s`", path)
+			"other users have access to %[1]s, and whoever reads it can sign with it: run `chmod 600 %[1]s`", path)
 	}
-	return Load(path)
+	return key, nil
 }
 
 // Public returns the public half of a key.
