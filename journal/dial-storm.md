@@ -28,8 +28,12 @@ Each row is one run of 20,000 hosts, three relays and five keepers, all on two t
 | 2 | both, and no probes for a while after a slow one (dropped) | 1.07 | 578 | 53,203 | 83 |
 | 2 | **both changes** | 1.06 | 331 | 53,781 | 82 |
 | 2 | without the turn through the run queue | 3.95 | 11,791 | 132,007 | 130 |
+| 3 | **both changes**, to the end of the epoch | 1.17 | 1,320 | 84,051 | 89 |
+| 3 | the same, on the threads of the two worst rows | 1.70 | 7,776 | 89,868 | 107 |
 
-Group 1 still had the rule that was dropped. At this size the old build also kept opening claims, and slightly faster: 17,244 against 15,515 in two minutes. Keepers took the CPU that the swarms gave up, since the kernel shares it by threads. The collapse came at 30,000 hosts, where 12,359 and 15,426 made the seal in two runs.
+Group 1 still had the rule that was dropped. Group 3 shows that the threads matter too, and we do not know why. On the same two threads, the dials were 2.64 before, 3.95 without the turn, and 1.70 now.
+
+At this size the change gains no speed. The old build kept opening claims, and in two runs slightly faster: 17,244 against 15,515 in two minutes in group 1. Keepers took the CPU that the swarms gave up, at up to 5 ms an opening, and one run of group 3 opened only about 16,700 claims in the window. The collapse came at 30,000 hosts, where 12,359 and 15,426 made the seal in two runs.
 
 With 60,000 hosts on four cores, three runs opened 43,586, 16,806 and 13,630 claims by the midpoint, against 380. No keeper had over 194 entries waiting. **That misses the goal of 54,000.** The four cores were shared with other work, at load averages of 160 to 270. They have 2.4 ms for each host until the midpoint, and keepers, relays and swarms took about 6 ms a host in the runs of 20,000.
 
