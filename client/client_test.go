@@ -111,11 +111,11 @@ func TestServerWithoutTheListedKeyGetsNoRequestWhateverItsAuthority(t *testing.T
 		network, mocks = startRelays(t, 1)
 		relay := network.GetRelays().GetRelays()[0]
 		c, _ = newClient(t, network, mocks, Options{})
-		if err := c.ProbeRelay(t.Context(), relay); err != nil {
+		if _, err := c.ProbeRelay(t.Context(), relay); err != nil {
 			t.Fatal(err)
 		}
 		relay.TlsKeyHash[0]++
-		if err := c.ProbeRelay(t.Context(), relay); err == nil {
+		if _, err := c.ProbeRelay(t.Context(), relay); err == nil {
 			t.Error("a relay with another key was called")
 		}
 	})

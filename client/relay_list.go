@@ -20,16 +20,13 @@ func relayTarget(relay *pb.Relay) target {
 // Relays returns the newest signed list of relays that the client has been shown, or nil if the network never had any.
 func (c *Client) Relays() *pb.RelayList { return c.cluster.members.Load().relays }
 
-// ProbeRelay returns why a listed relay does not serve, or nil if it says that it does.
-func (c *Client) ProbeRelay(ctx context.Context, relay *pb.Relay) error {
+// ProbeRelay returns a listed relay's own status, if it answers, and an error unless it says that it serves.
+func (c *Client) ProbeRelay(ctx context.Context, relay *pb.Relay) (*pb.GetStatusResponse, error) {
 	status, err := callRelayItself(ctx, c, relay, new(pb.GetStatusRequest), callPlainly.GetStatus)
-	switch {
-	case err != nil:
-		return err
-	case !status.GetReady():
-		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper serves it: %.200q", status.GetWaiting())
+	if err == nil && !status.GetReady() {
+		err = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper serves it: %.200q", status.GetWaiting())
 	}
-	return nil
+	return status, err
 }
 
 // GetRelayCertificate returns a listed relay's TLS certificate.

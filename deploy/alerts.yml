@@ -149,6 +149,17 @@ groups:
           or assay_host_faults_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: page}
         annotations: {summary: "Host {{ $labels.instance }} got two results for one computation. Test its hardware."}
+      - alert: AssayHostBondBurnt
+        expr: >-
+          increase(assay_host_burnt_total[1h]) > 0
+          or assay_host_burnt_total > 0 and time() - process_start_time_seconds < 3600
+        labels: {severity: page}
+        annotations: {summary: "The bond of host {{ $labels.instance }} is burnt. Stop it, and run assay explain."}
+      - alert: AssayHostLowFunds
+        expr: assay_host_short_of_funds == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Host {{ $labels.instance }} lacks the funds for its full score. Run assay host test."}
   - name: assay-node
     rules:
       - alert: AssayNodeRestarting

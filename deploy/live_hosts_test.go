@@ -11,6 +11,9 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -120,4 +123,63 @@ func TestAHostWithTooFewCoresForItsChecksAlerts(t *testing.T) {
 	}
 	n.await(n.addHost(0, host.Plan{}, nil), "assay_host_behind", 1)
 	n.prometheus().scrape(2).wantFiring("AssayHostBehind")
+}
+
+func TestAHostWhoseBondBurnsAlertsAlsoAfterARestart(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{Keepers: 3, Hosts: 16})
+	// The host gets the same wrong outputs each time, so its own check lets the claim through.
+	var broken atomic.Bool
+	broken.Store(true)
+	h := n.addHost(0, host.Plan{Target: keepertest.Score, Work: func(p puzzle.Puzzle) puzzle.Puzzle { return flakyCore{p, &broken} }}, nil)
+	n.nodes = []*node{h}
+	n.await(h, "assay_host_score", keepertest.Score)
+	p := n.prometheus().scrape(2)
+	p.wantFiring()
+	n.RunTo(1, pb.Phase_PHASE_VALIDATION)
+	n.await(h, "assay_host_opened", 1)
+	n.RunTo(2, pb.Phase_PHASE_WORK)
+	burnt := get(n.Client.GetHost(t.Context(), &pb.GetHostRequest{Epoch: 1, Host: "host-0"})).GetHost().GetPayout().GetBurnt()
+	n.await(h, "assay_host_burnt_total", float64(burnt))
+	p.scrape(1).wantFiring("AssayHostBondBurnt")
+
+	h.stop()
+	n.nodes = nil
+	n.await(n.addHost(0, host.Plan{}, nil), "assay_host_burnt_total", float64(burnt))
+	n.prometheus().scrape(1).wantFiring("AssayHostBondBurnt")
+}
+
+func TestAHostThatIsShortOfFundsAlertsUntilItIsCredited(t *testing.T) {
+	t.Parallel()
+	const minutes = 6
+	n := newNetwork(t, keepertest.Options{Newcomers: 1})
+	transfer := func(id string, amount uint64, direction operator.Direction) {
+		get(n.AsOperator().Transfer(t.Context(), id, []weights.Amount{{Name: "host-4", Amount: amount}}, direction))
+	}
+	n.nodes = nil
+	p := n.prometheus()
+	// The host learns of its funds with each phase at the latest.
+	playEpoch := func(h *node, epoch, score uint64) {
+		n.RunTo(epoch, pb.Phase_PHASE_WORK)
+		n.await(h, "assay_host_epoch", float64(epoch))
+		n.await(h, "assay_host_score", float64(score))
+		n.RunTo(epoch, pb.Phase_PHASE_VALIDATION)
+		n.await(h, "assay_host_opened", 1)
+	}
+
+	transfer("all", ledgertest.Funds, operator.Debit)
+	h := n.addHost(4, host.Plan{Target: 2 * keepertest.Score}, nil)
+	n.await(h, "assay_host_ready", 1)
+	p.scrape(minutes).wantFiring("AssayHostLowFunds")
+
+	h.stop()
+	n.nodes = nil
+	transfer("half", protocol.Stake(n.Epoch().GetParams(), keepertest.Score), operator.Credit)
+	h = n.addHost(4, host.Plan{Target: 2 * keepertest.Score}, nil)
+	playEpoch(h, 1, keepertest.Score)
+	n.prometheus().scrape(minutes).wantFiring("AssayHostLowFunds")
+
+	transfer("plenty", ledgertest.Funds, operator.Credit)
+	playEpoch(h, 2, 2*keepertest.Score)
+	n.prometheus().scrape(minutes).wantFiring()
 }

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"context"
+	"encoding/hex"
 	"io"
 	"log/slog"
 	"net"
@@ -126,9 +127,13 @@ func (n *network) addHost(key int, plan host.Plan, api host.API) *node {
 		Network: n.Operator.Network, Seals: host.NewSeals(n.Network), Key: n.Hosts[key].Key, API: api,
 		Plan: func(uint64) host.Plan { return plan }, Pool: host.NewPool(1), Log: n.logger(),
 	})
-	server := httptest.NewServer(monitor.Metrics(h))
+	watcher := monitor.New(h)
+	server := httptest.NewServer(watcher.Handler())
 	return n.add(&node{job: "assay-host", url: server.URL, web: server.Client()}, func(ctx context.Context) error {
 		defer server.Close()
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		watching.Go(func() { watcher.Progress(ctx, n.Client, hex.EncodeToString(n.Hosts[key].Public()), n.logger()) })
 		return h.Run(ctx)
 	})
 }

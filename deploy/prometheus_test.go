@@ -19,7 +19,7 @@ import (
 // samples are the values of some series at one moment.
 type samples map[string]float64
 
-// read returns the series of a node that rules may use, with the labels that Prometheus adds.
+// read returns the series of a node that rules and the dashboard may use, with the labels that Prometheus adds.
 func (n *node) read() samples {
 	labels := fmt.Sprintf("job=%q,instance=%q", n.job, n.url)
 	status, text := n.fetch("/metrics")
@@ -28,7 +28,7 @@ func (n *node) read() samples {
 	}
 	found := samples{"up{" + labels + "}": 1}
 	for line := range strings.Lines(text) {
-		used := strings.HasPrefix(line, "assay_") && !strings.Contains(line, "_duration_") || strings.HasPrefix(line, "process_start_")
+		used := strings.HasPrefix(line, "assay_") || strings.HasPrefix(line, "process_")
 		if !used {
 			continue
 		}
@@ -124,10 +124,16 @@ func (p *prometheus) want(query string, alerts []string) {
 		firing = append(firing, object{"labels": fmt.Sprintf("{alertname=%q}", alert), "value": 1})
 	}
 	check := object{"expr": "group by (alertname) (" + query + ")", "eval_time": fmt.Sprint(len(p.minutes)-1, "m"), "exp_samples": firing}
+	p.check(check)
+}
+
+// check has promtool compare queries' results with the samples that each expects.
+func (p *prometheus) check(checks ...object) {
+	p.t.Helper()
 	// JSON is also YAML.
 	test := get(json.Marshal(object{
 		"rule_files": []string{get(filepath.Abs("alerts.yml"))},
-		"tests":      []object{{"interval": "1m", "input_series": p.series(), "promql_expr_test": []object{check}}},
+		"tests":      []object{{"interval": "1m", "input_series": p.series(), "promql_expr_test": checks}},
 	}))
 	file := filepath.Join(p.t.TempDir(), "test.yml")
 	get(0, os.WriteFile(file, test, 0o600))

@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/listen"
+	"kestrelgrid.example/assay/internal/support/version"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/runner"
@@ -66,7 +67,7 @@ func hostCommand() *cobra.Command {
 	cmd.PersistentFlags().IntVar(&f.runnerCopies, "runner-copies", 0, "run this many copies of it, such as 1 for a GPU (default one a core)")
 	cmd.PersistentFlags().BoolVar(&f.limits.Restake, "restake", false,
 		"stake earnings too; the score grows if funds limit it, but earnings cannot be paid out while they are staked")
-	metrics := cmd.Flags().String("metrics", "", "serve /metrics at this `address`, such as 127.0.0.1:9464")
+	metrics := cmd.Flags().String("metrics", "", "serve /metrics, /livez, /readyz and /status at this `address`, such as 127.0.0.1:9464")
 	logs := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		log, err := logs.logger(cmd)
@@ -173,6 +174,7 @@ func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) err
 		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss, Restake: limits.Restake,
 		Dir: m.dir, Pool: m.pool, Runner: m.runner, Log: log,
 	})
+	watcher := monitor.New(h)
 	group, ctx := errgroup.WithContext(ctx)
 	if metrics != "" {
 		listener, err := net.Listen("tcp", metrics)
@@ -180,19 +182,17 @@ func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) err
 			return fmt.Errorf("--metrics: %w", err)
 		}
 		log.Info("serving metrics", "url", "http://"+listener.Addr().String()+"/metrics")
-		group.Go(func() error { return serveHostMetrics(ctx, listener, h) })
+		group.Go(func() error { return serveHostMetrics(ctx, listener, watcher.Handler()) })
 	}
 	public := hex.EncodeToString(m.signer.Public())
-	log.Info("started", "key", public, "network", network.GetName(), "cores", m.pool.Cores())
+	log.Info("started", "key", public, "network", network.GetName(), "cores", m.pool.Cores(), "version", version.String())
 	group.Go(func() error { return h.Run(ctx) })
-	monitor.Progress(ctx, h, m.client, public, log)
+	watcher.Progress(ctx, m.client, public, log)
 	return group.Wait()
 }
 
-func serveHostMetrics(ctx context.Context, listener net.Listener, h *host.Host) error {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", monitor.Metrics(h))
-	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}
+func serveHostMetrics(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second}
 	if err := listen.Serve(ctx, server, listener, listen.Limit(listen.Few)); err != nil {
 		return fmt.Errorf("serve metrics: %w", err)
 	}

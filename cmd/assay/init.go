@@ -22,6 +22,7 @@ import (
 type initFlags struct {
 	dir, name, hosts, backup string
 	deal, force              bool
+	relays                   []string
 	params                   *paramChanges
 }
 
@@ -55,6 +56,7 @@ one whose keepers are lost. What happened after the backup's last epoch is lost 
 	flags.StringVar(&f.hosts, "hosts", "", "today's hosts and weights, as a CSV `file`")
 	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from a backup `folder`")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
+	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
 	f.params = paramFlags(cmd, protocol.DefaultParams())
 	cmd.MarkFlagsOneRequired("hosts", "from-backup")
@@ -66,6 +68,9 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if err := protocol.CheckName(f.name); err != nil {
 		return fmt.Errorf("--name: %w", err)
 	}
+	if len(f.relays) > 0 && !f.deal {
+		return errors.New("--relay needs --deal; otherwise run `assay relays add` once the keepers are up")
+	}
 	start, lost, err := f.start(cmd)
 	if err != nil {
 		return err
@@ -75,6 +80,7 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	}
 	layout := setup.Layout(f.dir)
 	plan := setup.Plan{Name: f.name, Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) { return start.Genesis(roster, layout.Hosts()) }}
+	plan.Relays = f.relays
 	found := foundInvited
 	if f.deal {
 		found = foundHere

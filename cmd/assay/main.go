@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/support/version"
 )
 
 // Exit codes that scripts rely on.
@@ -37,7 +38,7 @@ func (e exitError) Unwrap() error { return e.error }
 var root = &cobra.Command{
 	Use:           "assay",
 	Short:         "Check claimed compute work by small, weighted, randomly drawn committees",
-	Version:       version(),
+	Version:       version.String(),
 	SilenceUsage:  true,
 	SilenceErrors: true,
 }

@@ -123,15 +123,15 @@ func (f *relaysFlags) list(cmd *cobra.Command, _ []string) error {
 		_, err := fmt.Fprintln(cmd.OutOrStdout(), "The network has no relays, so hosts call the keepers.")
 		return err
 	}
-	troubles := probeRelays(cmd.Context(), c, relays)
+	statuses, troubles := probeRelays(cmd.Context(), c, relays)
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "RELAY\tADDRESS\tSTATE")
+	fmt.Fprintln(table, "RELAY\tADDRESS\tSTATE\tVERSION")
 	for i, relay := range relays {
 		state := "serves"
 		if troubles[i] != nil {
 			state = fmt.Sprintf("down: %q", troubles[i].Error())
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\n", relay.GetId(), relay.GetAddress(), state)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", relay.GetId(), relay.GetAddress(), state, shownVersion(statuses[i]))
 	}
 	if err := table.Flush(); err != nil || slices.Contains(troubles, nil) {
 		return err
@@ -139,14 +139,14 @@ func (f *relaysFlags) list(cmd *cobra.Command, _ []string) error {
 	return exitError{exitUnavailable, errors.New("no relay serves")}
 }
 
-func probeRelays(ctx context.Context, c *client.Client, relays []*pb.Relay) []error {
+func probeRelays(ctx context.Context, c *client.Client, relays []*pb.Relay) ([]*pb.GetStatusResponse, []error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	troubles := make([]error, len(relays))
+	statuses, troubles := make([]*pb.GetStatusResponse, len(relays)), make([]error, len(relays))
 	var probing sync.WaitGroup
 	for i, relay := range relays {
-		probing.Go(func() { troubles[i] = c.ProbeRelay(ctx, relay) })
+		probing.Go(func() { statuses[i], troubles[i] = c.ProbeRelay(ctx, relay) })
 	}
 	probing.Wait()
-	return troubles
+	return statuses, troubles
 }

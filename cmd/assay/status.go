@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,15 +107,15 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 	if status.GetEpoch() != nil {
 		printOpenEpoch(table, status.GetEpoch(), status.GetNow())
 	}
-	fmt.Fprintln(table, "\nKEEPER\tADDRESS\tSTATE\tTERM\tAPPLIED\tHEARS\tDISK REACHES")
+	fmt.Fprintln(table, "\nKEEPER\tADDRESS\tSTATE\tTERM\tAPPLIED\tHEARS\tDISK REACHES\tVERSION")
 	var notes []string
 	for _, report := range status.GetKeepers() {
 		if s := report.GetStatus(); s == nil {
-			fmt.Fprintf(table, "%d\t%s\tunreachable\t-\t-\t-\t-\n", report.GetKeeper(), report.GetAddress())
+			fmt.Fprintf(table, "%d\t%s\tunreachable\t-\t-\t-\t-\t-\n", report.GetKeeper(), report.GetAddress())
 			notes = append(notes, report.GetError())
 		} else {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\t%s\n", report.GetKeeper(), report.GetAddress(),
-				client.KeeperState(s), s.GetTerm(), s.GetApplied(), s.GetLive(), diskReach(s))
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\t%s\t%s\n", report.GetKeeper(), report.GetAddress(),
+				client.KeeperState(s), s.GetTerm(), s.GetApplied(), s.GetLive(), diskReach(s), shownVersion(s))
 			if roster := setup.IDs(s.GetRoster().GetKeepers()); s.GetLeader() == s.GetKeeper() && !slices.Equal(roster, s.GetMembers()) {
 				notes = append(notes, fmt.Sprintf("The keepers are changing: %v vote until all of %v have caught up.", s.GetMembers(), roster))
 			}
@@ -128,6 +129,11 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(notes, "\n"))
 	}
 	return table.Flush()
+}
+
+// shownVersion keeps what a server says of its version to one short word of plain text.
+func shownVersion(s *pb.GetStatusResponse) string {
+	return cmp.Or(strings.Trim(fmt.Sprintf("%.64q", s.GetVersion()), `"`), "-")
 }
 
 func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {

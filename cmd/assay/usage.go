@@ -17,7 +17,7 @@ var audiences = []struct {
 	commands []string
 }{
 	{"Try it out:", []string{"demo", "odds", "committee"}},
-	{"Run a node:", []string{"host", "owner", "keeper", "relay"}},
+	{"Run a node:", []string{"host", "owner", "keeper", "relay", "health"}},
 	{"Operate a market:", []string{"init", "puzzle", "credit", "debit", "earnings", "params", "hold", "release", "keepers", "relays", "keys", "vouch"}},
 	{"Read the record:", []string{"status", "account", "statement", "results", "explain", "explore"}},
 	{"Verify the record:", []string{"verdict", "verify", "watch", "export", "audit"}},

@@ -13,6 +13,8 @@ const fallParts = 4
 type pastScore struct {
 	score  uint64
 	params []byte
+	// limited is set if the funds covered no more, and the host wanted more.
+	limited bool
 }
 
 // explainLowScore says so if the sealed score is all that the funds covered, or is well below the one before.
@@ -20,10 +22,11 @@ func (c *claimant) explainLowScore(v *view) {
 	p, account := c.params(), v.standing.GetAccount()
 	stakeable := capital(c.params(), account, c.host.config.Restake)
 	now := &pastScore{score: v.standing.GetScore(), params: protocol.ParamsHash(p)}
+	now.limited = now.score < c.plan.Target && now.score >= protocol.Affordable(p, stakeable)
 	before := c.host.lastScore.Swap(now)
 	switch {
 	case now.score >= c.plan.Target:
-	case now.score >= protocol.Affordable(p, stakeable):
+	case now.limited:
 		c.log.Warn("the funds limit the score", "score", now.score, "funds", stakeable, "earnings_kept_back", funds(account)-stakeable,
 			"advice", "The host stopped working at the highest score whose stake it can cover. "+
 				"`assay host test` says how much it needs; ask the market's operator or the host's owner for that. "+
@@ -33,4 +36,15 @@ func (c *claimant) explainLowScore(v *view) {
 			"advice", "If units is as low as the score, the machine did less work: look for other load, or for heat. "+
 				"Otherwise its last raise did not reach the keepers in time.")
 	}
+}
+
+// shortOfFunds reports whether more funds would let the host claim more.
+func (t *term) shortOfFunds(v *view) bool {
+	p, config := t.params(), t.host.config
+	least := leastClaim(p, *config.MaxLoss)
+	if v.leaving || t.plan.Target < least {
+		return false
+	}
+	last := t.host.lastScore.Load()
+	return last != nil && last.limited || protocol.Affordable(p, capital(p, v.standing.GetAccount(), config.Restake)) < least
 }

@@ -26,6 +26,8 @@ type Status struct {
 	Duties, Voted int
 	// Behind is set while the checks will not be finished by the deadline.
 	Behind bool
+	// ShortOfFunds is set if the funds limited the last sealed score, or cover no claim that the host would make now.
+	ShortOfFunds bool
 	// Twin is set if another process has used the key in this epoch or the last.
 	Twin bool
 	// Leaving is set while the owner wants the key to stay out, and Gone once it has no weight, claim or bond.
@@ -56,6 +58,7 @@ func (h *Host) Status() Status {
 		s.NextWork = millis(nextWorkAt(e, now) - now)
 	}
 	s.Units, s.Score, s.Opened = t.units.Load(), t.score.Load(), t.opened.Load()
+	s.ShortOfFunds = t.shortOfFunds(v)
 	s.Twin = twin > 0 && twin+1 >= e.GetNumber()
 	s.Gone = v.leaving && !t.hasClaim(v) && holdsNothing(s.Account)
 	owesVotes := t.validator.report(&s, now <= e.GetMidpoint())

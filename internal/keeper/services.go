@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/uplink"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/support/version"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -127,6 +128,6 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 		Ready: trouble == nil, Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
 		Epoch: last.Epoch, Roster: last.Roster, AppliedAt: last.Stamp, Now: moment.Record,
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
-		StartId: k.startID, NetworkId: k.networkID(),
+		StartId: k.startID, NetworkId: k.networkID(), Version: version.String(),
 	}, nil
 }

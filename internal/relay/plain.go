@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/version"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -32,7 +33,9 @@ func (r *Relay) callPlainly(ctx context.Context, procedure string, request, resp
 // GetStatus is the relay's own, by which clients tell whether it serves. Its keeper is 0.
 func (p plainService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	now := p.relay.state.Load()
-	return &pb.GetStatusResponse{Ready: now.trouble == "", Waiting: now.trouble, Epoch: now.epoch, NetworkId: p.relay.networkID()}, nil
+	return &pb.GetStatusResponse{
+		Ready: now.trouble == "", Waiting: now.trouble, Epoch: now.epoch, NetworkId: p.relay.networkID(), Version: version.String(),
+	}, nil
 }
 
 // StreamFacts starts with an empty message, as a keeper does.

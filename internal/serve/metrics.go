@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/spool"
+	"kestrelgrid.example/assay/internal/support/version"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -35,6 +36,7 @@ func newMetrics(s *Server) *metrics {
 		turnedAway: with.NewCounterVec(
 			prometheus.CounterOpts{Name: "turned_away_total", Help: "Requests refused unread."}, []string{"lane"}),
 	}
+	s.config.Metrics.MustRegister(version.Metric())
 	with.NewGauge(prometheus.GaugeOpts{Name: "memory_limit_bytes", Help: "The memory limit."}).Set(float64(s.config.Memory))
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "log_dropped_lines_total", Help: "Lines of output that nobody read in time."},
 		func() float64 { return float64(spool.Dropped()) })

@@ -1,5 +1,3 @@
-// Package monitor shows a running host to its operator, as a log and as
-// Prometheus metrics.
 package monitor
 
 import (
@@ -11,13 +9,8 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/support/spool"
+	"kestrelgrid.example/assay/internal/support/version"
 )
-
-// Source is the part of a host that can be watched.
-type Source interface {
-	Status() host.Status
-	Counters() *host.Counters
-}
 
 const prefix = "assay_host_"
 
@@ -27,6 +20,7 @@ var gauges = []struct {
 	name, help string
 	read       func(status) float64
 }{
+	{"ready", "1 while /readyz succeeds.", func(s status) float64 { return flag(trouble(s) == nil) }},
 	{"epoch", "The open epoch, or 0 before a keeper has answered.",
 		func(s status) float64 { return float64(s.Epoch.GetNumber()) }},
 	{"phase", "The open epoch's phase, numbered as in the schema.",
@@ -39,6 +33,8 @@ var gauges = []struct {
 	{"opened", "1 once the claim is opened.", func(s status) float64 { return flag(s.Opened) }},
 	{"weight", "Voting weight.", func(s status) float64 { return float64(s.Account.GetWeight()) }},
 	{"balance", "Funds that are free to stake.", func(s status) float64 { return float64(s.Account.GetBalance()) }},
+	{"short_of_funds", "1 if its funds limited its last sealed score, or cover no claim now.",
+		func(s status) float64 { return flag(s.ShortOfFunds) }},
 	{"duties", "Claims to check in the first round.", func(s status) float64 { return float64(s.Duties) }},
 	{"duties_done", "Those that need no more from this host.", func(s status) float64 { return float64(s.Voted) }},
 	{"behind", "1 while the checks will not be finished by the deadline.",
@@ -52,9 +48,9 @@ var gauges = []struct {
 	{"restart_safe", "1 while a restart costs nothing.", func(s status) float64 { return flag(s.RestartCost == "") }},
 }
 
-// Metrics returns the handler of a host's /metrics.
-func Metrics(h Source) http.Handler {
-	registry := prometheus.NewRegistry()
+func (m *Monitor) metrics() http.Handler {
+	h, registry := m.host, prometheus.NewRegistry()
+	prometheus.WrapRegistererWithPrefix(prefix, registry).MustRegister(version.Metric())
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, g := range gauges {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + g.name, Help: g.help},
@@ -73,6 +69,7 @@ func Metrics(h Source) http.Handler {
 		{"check_errors", "Checks that gave no vote.", counters.CheckErrors.Load},
 		{"faults", "Computations that gave two different results.", counters.Faults.Load},
 		{"refusals", "Requests and votes that the record turned down.", counters.Refusals.Load},
+		{"burnt", "Funds burnt at the settlements since the last one before its start.", m.burnt.Load},
 		{"log_dropped_lines", "Lines of the log that were dropped, as its reader was slow or gone.", spool.Dropped},
 	} {
 		options := prometheus.CounterOpts{Name: prefix + c.name + "_total", Help: c.help}

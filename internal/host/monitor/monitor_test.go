@@ -3,11 +3,15 @@ package monitor
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/support/version"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -32,7 +36,7 @@ func TestMetricsShowAHostThatIsBehind(t *testing.T) {
 	h := &still{status: host.Status{Epoch: &pb.Epoch{Number: 7}, Duties: 600, Behind: true, RestartCost: "votes"}}
 	h.counters.Checks.Add(12)
 	page := httptest.NewRecorder()
-	Metrics(h).ServeHTTP(page, httptest.NewRequest("GET", "/metrics", nil))
+	New(h).Handler().ServeHTTP(page, httptest.NewRequest("GET", "/metrics", nil))
 	wantAll(t, page.Body.String(), "\nassay_host_epoch 7\n", "\nassay_host_duties 600\n", "\nassay_host_behind 1\n",
 		"\nassay_host_restart_safe 0\n", "\nassay_host_checks_total 12\n")
 }
@@ -46,7 +50,7 @@ func (r oneRecord) GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResp
 func TestProgressTellsEachStepOfAnEpochOnce(t *testing.T) {
 	var text strings.Builder
 	record := &pb.HostRecord{Claim: &pb.ClaimRecord{Verdict: &pb.Fact{Outcome: pb.Outcome_OUTCOME_UNDECIDED}}}
-	p := progress{record: oneRecord{record}, log: slog.New(slog.NewTextHandler(&text, nil))}
+	p := progress{record: oneRecord{record}, burnt: new(atomic.Uint64), log: slog.New(slog.NewTextHandler(&text, nil))}
 	show := func(epoch uint64, phase pb.Phase, s host.Status) {
 		s.Epoch = &pb.Epoch{Number: epoch, Phase: phase, Params: &pb.Params{WorkMs: 1 << 30}}
 		p.show(t.Context(), s)
@@ -65,7 +69,7 @@ func TestProgressTellsEachStepOfAnEpochOnce(t *testing.T) {
 func TestProgressTellsOfLeavingAndThenFallsSilent(t *testing.T) {
 	var text strings.Builder
 	record := &pb.HostRecord{Payout: &pb.Payout{Reward: 3000, Left: true}}
-	p := progress{record: oneRecord{record}, log: slog.New(slog.NewTextHandler(&text, nil))}
+	p := progress{record: oneRecord{record}, burnt: new(atomic.Uint64), log: slog.New(slog.NewTextHandler(&text, nil))}
 	show := func(epoch uint64, s host.Status) {
 		s.Epoch = &pb.Epoch{Number: epoch, Phase: pb.Phase_PHASE_WORK}
 		p.show(t.Context(), s)
@@ -77,5 +81,52 @@ func TestProgressTellsOfLeavingAndThenFallsSilent(t *testing.T) {
 	wantAll(t, text.String(), "leaving: no new claim", "reward=3000", "the key has left", "taking part again", "msg=working")
 	if strings.Contains(text.String(), "epoch=3") {
 		t.Errorf("a host that has left went on logging:\n%s", &text)
+	}
+}
+
+func TestAHostIsReadyOnlyWhileItFollowsTheRecord(t *testing.T) {
+	epoch := &pb.Epoch{Number: 7}
+	for reason, s := range map[string]host.Status{
+		"ok":          {Epoch: epoch, Silence: 30 * time.Second},
+		"record yet":  {},
+		"for 2m0s":    {Epoch: epoch, Silence: 2 * time.Minute},
+		"other rules": {Epoch: epoch, Outdated: true},
+	} {
+		get := func(path string) *httptest.ResponseRecorder {
+			page := httptest.NewRecorder()
+			New(&still{status: s}).Handler().ServeHTTP(page, httptest.NewRequest("GET", path, nil))
+			return page
+		}
+		ready := get("/readyz")
+		if (ready.Code == http.StatusOK) != (reason == "ok") || get("/livez").Code != http.StatusOK {
+			t.Errorf("%s: /readyz answers %d, and /livez %d", reason, ready.Code, get("/livez").Code)
+		}
+		wantAll(t, ready.Body.String(), reason)
+		wantAll(t, get("/status").Body.String(), `"version":"`+version.String()+`"`)
+	}
+}
+
+// burningRecord burns 10 in every epoch, and answers only while it is up.
+type burningRecord struct{ up bool }
+
+func (r *burningRecord) GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResponse, error) {
+	if !r.up {
+		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no quorum")
+	}
+	return &pb.GetHostResponse{Host: &pb.HostRecord{Payout: &pb.Payout{Burnt: 10}}}, nil
+}
+
+func TestEachBurnCountsOnceThroughARestartAndAnOutage(t *testing.T) {
+	record := new(burningRecord)
+	p := progress{record: record, burnt: new(atomic.Uint64), log: slog.New(slog.DiscardHandler)}
+	for _, step := range []struct {
+		up           bool
+		epoch, burnt uint64
+	}{{true, 5, 10}, {true, 5, 10}, {false, 6, 10}, {true, 8, 40}, {true, 8, 40}} {
+		record.up = step.up
+		p.show(t.Context(), host.Status{Epoch: &pb.Epoch{Number: step.epoch}, Opened: true})
+		if p.burnt.Load() != step.burnt {
+			t.Fatalf("after %+v it counts %d", step, p.burnt.Load())
+		}
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -22,8 +24,8 @@ const glance = 500 * time.Millisecond
 // Progress logs, until ctx ends, each phase, the progress of work and checks,
 // when a restart is safe, and the outcome and payout of each epoch. The host's
 // key is given in hex.
-func Progress(ctx context.Context, h Source, record Record, key string, log *slog.Logger) {
-	p := progress{record: record, key: key, log: log}
+func (m *Monitor) Progress(ctx context.Context, record Record, key string, log *slog.Logger) {
+	p := progress{record: record, key: key, log: log, burnt: &m.burnt}
 	ticker := time.NewTicker(glance)
 	defer ticker.Stop()
 	for {
@@ -31,7 +33,7 @@ func Progress(ctx context.Context, h Source, record Record, key string, log *slo
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			p.show(ctx, h.Status())
+			p.show(ctx, m.host.Status())
 		}
 	}
 }
@@ -40,11 +42,14 @@ type progress struct {
 	record Record
 	key    string
 	log    *slog.Logger
+	burnt  *atomic.Uint64
 
 	last   host.Status
 	nextAt time.Time
 	// told is the last epoch whose outcome has been logged.
 	told uint64
+	// unread is the first epoch whose settlement has not been read, or 0 before any epoch is known.
+	unread uint64
 }
 
 func (p *progress) show(ctx context.Context, s host.Status) {
@@ -53,9 +58,10 @@ func (p *progress) show(ctx context.Context, s host.Status) {
 		return
 	}
 	p.last = s
-	if ended := last.Epoch.GetNumber(); ended != e.GetNumber() && (last.Score > 0 || last.Account.GetWeight() > 0) {
-		p.lookUp(ctx, ended)
+	if last.Gone {
+		p.unread = e.GetNumber() // a key that has left has nothing to settle
 	}
+	p.readSettlements(ctx, e.GetNumber())
 	log := p.log.With("epoch", e.GetNumber())
 	showLeaving(log, last, s)
 	if s.Gone {
@@ -66,7 +72,7 @@ func (p *progress) show(ctx context.Context, s host.Status) {
 		p.nextAt = time.Now().Add(max(time.Duration(e.GetParams().GetWorkMs())*time.Millisecond/20, 2*time.Second))
 		showPhase(log, s, moved)
 		if s.Opened && p.told < e.GetNumber() {
-			p.lookUp(ctx, e.GetNumber())
+			_ = p.lookUp(ctx, e.GetNumber()) // the settlement is read again in any case
 		}
 	}
 	switch {
@@ -75,6 +81,20 @@ func (p *progress) show(ctx context.Context, s host.Status) {
 		log.Info("a restart is safe until the next work phase", "earliest_in", s.NextWork.Round(time.Second))
 	default:
 		log.Info("a restart would resume, at a cost", "cost", s.RestartCost)
+	}
+}
+
+// readSettlements reads each settlement once, from the last before the host's start: a bond can
+// burn while the host is down or cut off. One that cannot be read now is left for the next glance.
+func (p *progress) readSettlements(ctx context.Context, open uint64) {
+	if p.unread == 0 {
+		p.unread = max(open-1, 1)
+	}
+	for p.unread < open {
+		if answered := p.lookUp(ctx, p.unread); !answered {
+			return
+		}
+		p.unread++
 	}
 }
 
@@ -104,12 +124,12 @@ func showPhase(log *slog.Logger, s host.Status, moved bool) {
 }
 
 // lookUp logs what the record says of the host's part in an epoch.
-func (p *progress) lookUp(ctx context.Context, epoch uint64) {
+func (p *progress) lookUp(ctx context.Context, epoch uint64) (answered bool) {
 	log := p.log.With("epoch", epoch)
 	response, err := p.record.GetHost(ctx, &pb.GetHostRequest{Epoch: epoch, Host: p.key})
 	if err != nil {
 		log.Debug("cannot look up the outcome", "why", err)
-		return
+		return !client.Retryable(err)
 	}
 	claim, payout := response.GetHost().GetClaim(), response.GetHost().GetPayout()
 	final := protocol.FinalFact(claim)
@@ -121,9 +141,14 @@ func (p *progress) lookUp(ctx context.Context, epoch uint64) {
 			log.Error("the claim is not accepted", "outcome", outcome, "basis", word(final.GetBasis().String()))
 		}
 	}
-	if payout == nil {
-		return
+	if payout != nil && epoch < p.last.Epoch.GetNumber() {
+		p.burnt.Add(payout.GetBurnt())
+		showPayout(log, payout)
 	}
+	return true
+}
+
+func showPayout(log *slog.Logger, payout *pb.Payout) {
 	log.Info("settled", "earned", payout.GetEarned(), "reward", payout.GetReward(), "fee", payout.GetFee(),
 		"pace", payout.GetPace(), "old_weight", payout.GetWeight(), "weight", payout.GetNextWeight(),
 		"slots_done", payout.GetSlotsDone(), "slots_owed", payout.GetSlotsOwed(), "balance", payout.GetBalance())

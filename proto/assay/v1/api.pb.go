@@ -1059,7 +1059,9 @@ type GetStatusResponse struct {
 	// It has left the roster. It goes on voting until it is no longer one of the members.
 	Removed bool `protobuf:"varint,24,opt,name=removed,proto3" json:"removed,omitempty"`
 	// The network's ID in hex, as the `network` parameter of a URL takes it.
-	NetworkId     string `protobuf:"bytes,25,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	NetworkId string `protobuf:"bytes,25,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	// The release of the program that answers, as `assay version` prints it.
+	Version       string `protobuf:"bytes,26,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,6 +1239,13 @@ func (x *GetStatusResponse) GetRemoved() bool {
 func (x *GetStatusResponse) GetNetworkId() string {
 	if x != nil {
 		return x.NetworkId
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
 	}
 	return ""
 }
@@ -3045,7 +3054,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\xd9\x04\n" +
+	"\x10GetStatusRequest\"\xf3\x04\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -3075,7 +3084,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"disk_stamp\x18\x17 \x01(\x03R\tdiskStamp\x12\x18\n" +
 	"\aremoved\x18\x18 \x01(\bR\aremoved\x12\x1d\n" +
 	"\n" +
-	"network_id\x18\x19 \x01(\tR\tnetworkId\"\xb4\x02\n" +
+	"network_id\x18\x19 \x01(\tR\tnetworkId\x12\x18\n" +
+	"\aversion\x18\x1a \x01(\tR\aversion\"\xb4\x02\n" +
 	"\rNetworkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12%\n" +

@@ -1,0 +1,78 @@
+# Three keepers, a relay and a host on one machine. docs/deployment.md says how to use it.
+name: assay
+
+x-image: &image
+  image: assay
+  # The service "found" builds the image. A registry's image of this name would be a stranger's.
+  pull_policy: never
+  read_only: true
+  security_opt: ["no-new-privileges:true"]
+
+x-node: &node
+  <<: *image
+  restart: unless-stopped
+  cap_drop: [ALL]
+  depends_on: {found: {condition: service_completed_successfully}}
+
+x-keeper: &keeper
+  <<: *node
+  command: [keeper, --keys, keys, --data, data]
+  # The default is three quarters of the machine's memory, which these nodes share.
+  environment: {ASSAY_MEMORY: 2GiB}
+
+services:
+  # Founds the network once, and gives each node only its own secrets.
+  # It is root so that it can hand the new volumes to the image's user.
+  found:
+    <<: *image
+    build: {context: .., dockerfile: deploy/Containerfile, args: {VERSION: "${VERSION:-}"}}
+    user: "0:0"
+    healthcheck: {disable: true}
+    entrypoint: [sh, -euc]
+    command:
+      - |
+        test -e founded && exit
+        printf 'name,weight,balance,key\nfirst,1000,1000000000,%s\n' "$$(assay host init --dir /mnt/host)" >hosts.csv
+        assay init --deal --hosts hosts.csv --relay relay:7400 ${INIT_FLAGS:-} keeper-1:7400 keeper-2:7400 keeper-3:7400
+        for keeper in keeper-1 keeper-2 keeper-3; do
+          mv $$keeper/keys $$keeper/data /mnt/$$keeper
+          cp network.json genesis.bin /mnt/$$keeper
+          rm -r $$keeper
+        done
+        mv relay-1 /mnt/relay/keys
+        cp network.json /mnt/relay
+        cp network.json /mnt/host
+        chown -R "$$(stat -c %u:%g .)" . /mnt/*
+        touch founded
+    volumes:
+      - operator:/data
+      - keeper-1:/mnt/keeper-1
+      - keeper-2:/mnt/keeper-2
+      - keeper-3:/mnt/keeper-3
+      - relay:/mnt/relay
+      - host:/mnt/host
+
+  keeper-1: {<<: *keeper, volumes: ["keeper-1:/data"]}
+  keeper-2: {<<: *keeper, volumes: ["keeper-2:/data"]}
+  keeper-3: {<<: *keeper, volumes: ["keeper-3:/data"]}
+
+  relay:
+    <<: *node
+    command: [relay, --keys, keys]
+    environment: {ASSAY_MEMORY: 1GiB}
+    volumes: ["relay:/data"]
+
+  host:
+    <<: *node
+    command: [host, --dir, ., --cores, "${HOST_CORES:-2}"]
+    volumes: ["host:/data"]
+
+  # Runs one command with the operator's keys: docker compose run --rm operator status
+  operator:
+    <<: *image
+    profiles: [tools]
+    cap_drop: [ALL]
+    healthcheck: {disable: true}
+    volumes: ["operator:/data"]
+
+volumes: {operator: {}, keeper-1: {}, keeper-2: {}, keeper-3: {}, relay: {}, host: {}}
