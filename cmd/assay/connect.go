@@ -51,9 +51,9 @@ func (n *networkFile) readWithGenesis(path string) (*pb.Network, *pb.Checkpoint,
 // update makes the file list a roster's keepers.
 func (n *networkFile) update(network *pb.Network, roster *pb.Roster) error {
 	next := client.WithRoster(network, roster)
-	// The relays may have changed since the file was read.
+	// The relays and the authority may have changed since the file was read.
 	if now, err := n.read(); err == nil {
-		next.Relays = now.GetRelays()
+		next.Relays, next.CaPem = now.GetRelays(), now.GetCaPem()
 	}
 	return setup.WriteNetwork(n.path, next, next.GetKeepers())
 }
