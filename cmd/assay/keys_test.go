@@ -107,7 +107,8 @@ func TestTheOperatorsKeyIsReplacedAndTheOldOneCanDoNothing(t *testing.T) {
 	expectOn(t, c, creditCommand(), exitBadInput, "has been replaced", "--id", "a", "host-0", "1", "--operator-key", oldKey)
 	expectOn(t, c, keysCommand(), exitBadInput, "has been replaced", "replace", "--operator-key", oldKey)
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "host-0", "1")
-	expectOn(t, c, keepersCommand(), 0, "Renewed the certificates of keepers [1 2 3]", "renew")
+	// The listed relay does not run, and is the only server that the renewal misses.
+	expectOn(t, c, keepersCommand(), exitUnavailable, "Renewed the certificates of keepers [1 2 3].\nrelay 1:", "renew")
 	refuseAdminCalls(t, c, old)
 	expectOn(t, c, keepersCommand(), 0, "now [1 2]", "remove", "3")
 	c.Stop(3)
