@@ -32,6 +32,8 @@ Only rounds were built. They cost a lone viewer nothing, and a crowd up to 100 m
 the quorum read's. In 4 s, one viewer caused 120 to 360 calls to the keeper, mostly the census's, and 2,000 viewers
 496 to 720.
 
+Later: quorum reads are 20 ms apart, since a lone viewer who turns pages quickly did wait for them. See [statements](statements.md#wrong-guesses-and-limits).
+
 Verdicts come from the fact stream, each fetched once. A page uses exactly as many facts as the quorum read's summary
 counts, so the picture and the figures agree, and are as fresh as that read. The census keeps no verdicts at all,
 so its age cannot make one vanish.

@@ -56,7 +56,7 @@ not exist for old epochs or dropped accounts. An embedded B-tree would be less c
 - The explorer spaced its quorum reads 100 ms apart, so a page asked for just after another waited that long whatever the keeper did. The gap is now 20 ms, which is what a warm page takes.
 - Each key that is ever funded stays in three files. This history has no fakes. With 10,000 new keys an epoch the longest spans would have 41 million rows, and their pages were not timed.
 - A page reads all of an account's lines in each epoch that it touches, so an owner of thousands of machines has slower pages.
-- Working out the old lines of a year in format 2 was not timed. An epoch with an order costs a pass over its log.
+- An old epoch with an order costs a pass over its log: 54 ms, as the median of 5, for one that 5291f35 stored of `kestrel.toml`, with a 4 MB log and a credit after the votes. A whole year in format 2 was not timed.
 
 ## How it is checked
 

@@ -36,3 +36,27 @@ func TestAnOrdersLinesShowAtOnceAndStayAsTheyAre(t *testing.T) {
 	}
 	equal(t, "lines in the next epoch", len(n.Open().Lines(key)), 0)
 }
+
+func TestAnUpgradedEpochHasTheLinesOfOrdersFromBeforeTheUpgrade(t *testing.T) {
+	n, version := underRules1(t)
+	host := n.NewHost("funded")
+	key := protocol.Key(host.Public())
+	order := func(id string, transfer *pb.Transfer) ledger.Result {
+		n.Now++
+		return n.Log(&pb.Command{Kind: &pb.Command_Order{Order: n.Operator.Order(&pb.Order{Id: id, Epoch: 1, Transfers: []*pb.Transfer{transfer}})}})[0]
+	}
+	wantRefusal(t, order("out", &pb.Transfer{Host: key[:], Debit: 2}), pb.Reason_REASON_UNFUNDED)
+	accept(t, order("in", &pb.Transfer{Host: key[:], Name: host.Name, Credit: 5}))
+	accept(t, order("in", &pb.Transfer{Host: key[:], Name: host.Name, Credit: 5}))
+	accept(t, order("out", &pb.Transfer{Host: key[:], Debit: 2}))
+	*version = protocol.Version3
+	accept(t, order("more", &pb.Transfer{Host: key[:], Credit: 1}))
+
+	var got []string
+	for _, l := range n.Settle().(*ledger.View).Lines(key) {
+		got = append(got, fmt.Sprint(l.GetName(), " ", l.GetOrder(), " ", l.GetTotal()))
+	}
+	if want := []string{"funded in 5", "funded out 3", "funded more 4"}; !slices.Equal(got, want) {
+		t.Errorf("the lines are %q, not %q", got, want)
+	}
+}
