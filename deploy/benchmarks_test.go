@@ -21,9 +21,10 @@ func TestBenchmarksPageWorksAsWritten(t *testing.T) {
 	followPage(t, "benchmarks.md", dir)
 	read := func(name string) string { return string(get(os.ReadFile(filepath.Join(dir, name)))) }
 
-	paid := regexp.MustCompile(`msg=settled epoch=1 .*reward=[1-9]`)
 	for _, host := range []string{"alpha", "bravo", "charlie"} {
-		if !paid.MatchString(read(host + ".log")) {
+		// This is its row of `assay results`. Its own log may end before it has read the settlement.
+		paid := regexp.MustCompile(`(?m)^1 +` + host + ` +\d+ +[a-z ]+ [1-9]\d* +0 `)
+		if !paid.MatchString(read("page.log")) {
 			t.Errorf("%s was not paid for epoch 1", host)
 		}
 	}
