@@ -36,6 +36,7 @@ func (v *voter) refusedVotes() []*pb.RefusedVote {
 type ballot struct {
 	*pb.Ballot
 	hash    [32]byte
+	account *account
 	row     int32
 	round   *vote.Round
 	holding committee.Holding
@@ -67,14 +68,14 @@ func (s *state) readBallot(posted *pb.Ballot) (*ballot, error) {
 	if err := s.needSeal(posted.GetEpoch(), posted.GetSealId()); err != nil {
 		return nil, err
 	}
-	row, err := s.rowOf(posted.GetValidator())
+	validator, err := s.validator(posted.GetValidator())
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkVoter(posted); err != nil {
+	if err := validator.checkSigner(posted.GetSigner()); err != nil {
 		return nil, err
 	}
-	seat := s.table.Seat(int(row))
+	seat := s.table.Seat(int(validator.row))
 	if given := posted.GetSeat(); seat != (committee.Seat{Offset: given.GetOffset(), Weight: given.GetWeight()}) {
 		return nil, pb.Refuse(pb.Reason_REASON_DRIFTED, "the sealed table gives this validator weight %d at offset %d, not %d at %d; fetch the seat again",
 			seat.Weight, seat.Offset, given.GetWeight(), given.GetOffset())
@@ -85,21 +86,21 @@ func (s *state) readBallot(posted *pb.Ballot) (*ballot, error) {
 	}
 	votes := len(posted.GetVotes()) / vote.Size
 	return &ballot{
-		Ballot: posted, hash: [32]byte(protocol.BallotHash(s.network, posted)), row: row, round: round,
+		Ballot: posted, hash: [32]byte(protocol.BallotHash(s.network, posted)), account: validator, row: validator.row, round: round,
 		holding: round.Holding(seat), key: round.Key(posted.GetValidator()), fates: make([]pb.Fate, votes), marks: make([]mark, votes),
 	}, nil
 }
 
-// rowOf returns the row of the weight table that a key holds.
-func (s *state) rowOf(key []byte) (int32, error) {
+// validator returns the account of a key that holds a row of the weight table.
+func (s *state) validator(key []byte) (*account, error) {
 	if err := checkKey(key); err != nil {
-		return 0, err
+		return nil, err
 	}
 	a := s.bank.of(key)
 	if a == nil || a.row == absent {
-		return 0, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no weight in epoch %d, so it sits on no committee", s.number())
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no weight in epoch %d, so it sits on no committee", s.number())
 	}
-	return a.row, nil
+	return a, nil
 }
 
 // fateOf judges the i-th vote of a ballot, which is on the given place.
@@ -149,7 +150,7 @@ func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 	for _, i := range at {
 		b, result := l.foundIn(r, i).ballot, &results[i]
 		// A ballot that was read ahead may be by a key that has been replaced since.
-		if b == nil || l.rekeyed && l.checkVoter(b.Ballot) != nil {
+		if b == nil || l.rekeyed && b.account.checkSigner(b.GetSigner()) != nil {
 			b, result.Err = l.readBallot(r.GetBatch().GetCommands()[i].GetBallot())
 		}
 		if b != nil {

@@ -109,11 +109,11 @@ func (v *View) hasVoted(validator []byte, number uint32) (func(claim uint32) boo
 	if len(validator) == 0 || round == nil || len(v.snapshot.claims) == 0 {
 		return func(uint32) bool { return false }, nil
 	}
-	row, err := v.rowOf(validator)
+	account, err := v.validator(validator)
 	if err != nil {
 		return nil, err
 	}
-	holding := round.Holding(v.table.Seat(int(row)))
+	holding := round.Holding(v.table.Seat(int(account.row)))
 	return func(claim uint32) (voted bool) {
 		votes, listed := v.voting.panel(claim, number)
 		for slot := range holding.SlotsOn(claim) {

@@ -26,11 +26,6 @@ func (a *account) checkSigner(signer []byte) error {
 	}
 }
 
-// checkVoter is checkSigner for a ballot whose shape has been checked.
-func (s *state) checkVoter(b *pb.Ballot) error {
-	return s.bank.of(b.GetValidator()).checkSigner(b.GetSigner())
-}
-
 // checkOrderer refuses an order that its signer may not give, and reports whether that is the operator.
 func (s *state) checkOrderer(o *pb.Order) (byOperator bool, _ error) {
 	switch signer := protocol.SigningKey(s.firstOperator, o.GetSigner()); {
