@@ -73,10 +73,14 @@ func (f *operating) runWithAnyKey(act operation) func(*cobra.Command, []string) 
 		if err != nil {
 			return fmt.Errorf("only the operator's key can do this: %w", err)
 		}
-		err = act(cmd, operator.Operator{Client: c, Signer: setup.OperatorSigner(key, c.Network(), c.Successions())}, args)
-		if client.Retryable(err) {
-			return fmt.Errorf("%w\nIt may have been carried out all the same. Repeating the very same command is safe", err)
-		}
-		return err
+		return safeToRepeat(act(cmd, operator.Operator{Client: c, Signer: setup.OperatorSigner(key, c.Network(), c.Successions())}, args))
 	}
+}
+
+// safeToRepeat says so of an order that got no answer. It returns any other error as it is.
+func safeToRepeat(err error) error {
+	if client.Retryable(err) {
+		return fmt.Errorf("%w\nIt may have been carried out all the same. Repeating the very same command is safe", err)
+	}
+	return err
 }

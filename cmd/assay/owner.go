@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -40,33 +41,28 @@ func ownerCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&f.keyFile, "owner-key", cmp.Or(os.Getenv(config.Variable("owner-key")), "owner.key"),
 		"the owner's key `file` (environment: ASSAY_OWNER_KEY)")
 	add := &cobra.Command{
-		Use: "add CONSENT ALLOWANCE", Short: "Adopt a machine for good, and fund it", Args: cobra.ExactArgs(2),
+		Use: "add CONSENT ALLOWANCE", Short: "Adopt a machine for good, and fund it",
 		Long: `CONSENT is what "assay host consent" prints on the machine. ALLOWANCE is what the machine
 may hold, and so the most that a thief can burn. "assay host test" says how much it needs.
 Adopting costs the fee of one claim.`,
 	}
 	name := add.Flags().String("name", "", "name a machine that has no name; the owner's name and a slash go before it")
-	add.RunE = f.order(func(ctx context.Context, o owner.Owner, args []string) (*pb.Account, error) {
+	f.giveOrder(add, func(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
 		consent, badConsent := owner.ParseConsent(args[0])
 		allowance, badAmount := parseAllowance(args[1])
 		if err := cmp.Or(badConsent, badAmount); err != nil {
 			return nil, err
 		}
-		return o.Adopt(ctx, consent, weights.Name(*name), allowance)
+		return d.Adopt(ctx, consent, weights.Name(*name), allowance)
 	})
-	cmd.AddCommand(add, ownerShowCommand(f),
+	cmd.AddCommand(add, ownerShowCommand(f), ownerSignCommand(f), ownerSendCommand(f),
 		&cobra.Command{Use: "init", Short: "Make the owner's key, unless it exists, and print the public half", Args: cobra.NoArgs, RunE: f.init},
-		&cobra.Command{
-			Use: "fund MACHINE ALLOWANCE", Short: "Set what a machine may hold, and move the difference", Args: cobra.ExactArgs(2),
-			Long: "MACHINE is its whole name, such as acme/rack-1, or its first key. ALLOWANCE replaces the one that it has.",
-			RunE: f.order(fundMachine),
-		},
-		&cobra.Command{
-			Use: "replace MACHINE NEW-KEY", Short: "Replace a machine's key at once, keeping its name, weight and funds", Args: cobra.ExactArgs(2),
+		f.giveOrder(&cobra.Command{Use: "fund MACHINE ALLOWANCE", Short: "Set what a machine may hold, and move the difference"}, fundMachine),
+		f.giveOrder(&cobra.Command{
+			Use: "replace MACHINE NEW-KEY", Short: "Replace a machine's key at once, keeping its name, weight and funds",
 			Long: `NEW-KEY is what "assay host init --for MACHINE" prints, in a new folder. Any goodbye of
 the open epoch is void, and so is a claim that is not sealed yet.`,
-			RunE: f.order(replaceMachineKey),
-		})
+		}, replaceMachineKey))
 	return cmd
 }
 
@@ -79,37 +75,59 @@ func (f *ownerFlags) init(cmd *cobra.Command, _ []string) error {
 	return nil
 }
 
-func (f *ownerFlags) signer(c *client.Client) (protocol.Signer, error) {
+func (f *ownerFlags) signer(network *pb.Network) (protocol.Signer, error) {
 	key, err := keys.LoadPrivate(f.keyFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("there is no key at %s: run `assay owner init`, or name the file with --owner-key", f.keyFile)
 	}
-	return protocol.Signer{Network: protocol.NetworkID(c.Network()), Key: key}, err
+	return protocol.Signer{Network: protocol.NetworkID(network), Key: key}, err
 }
 
-// order returns a RunE that gives an order about a machine, and says how that stands afterwards.
-func (f *ownerFlags) order(give func(context.Context, owner.Owner, []string) (*pb.Account, error)) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, args []string) error {
+// draft makes the order that a command's arguments ask for.
+type draft func(context.Context, owner.Drafter, []string) (*pb.OwnerOrder, error)
+
+// giveOrder makes a command sign and send its order, or only print it.
+func (f *ownerFlags) giveOrder(cmd *cobra.Command, draft draft) *cobra.Command {
+	draftFor := cmd.Flags().String("draft-for", "", "only print the order of this `owner`, by name or key, for assay owner sign")
+	cmd.Args = cobra.ExactArgs(2)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := f.network.connect()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		signer, err := f.signer(c)
+		who, signer := *draftFor, protocol.Signer{}
+		if who == "" {
+			if signer, err = f.signer(c.Network()); err != nil {
+				return err
+			}
+			who = hex.EncodeToString(signer.Public())
+		}
+		drafter, err := owner.NewDrafter(cmd.Context(), c, who)
 		if err != nil {
 			return err
 		}
-		machine, err := give(cmd.Context(), owner.Owner{Client: c, Signer: signer}, args)
-		if client.Retryable(err) {
-			return fmt.Errorf("%w\nIt may have been carried out all the same. Repeating the very same command is safe", err)
-		}
+		order, err := draft(cmd.Context(), drafter, args)
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Machine %s holds %d, and has an allowance of %d. Key %x signs for it.\n",
-			accountLabel(machine), protocol.Total(machine), machine.GetAllowance(), protocol.SigningKey(machine.GetKey(), machine.GetSigner()))
-		return err
+		if *draftFor != "" {
+			return printJSON(cmd, order)
+		}
+		return sendOwnerOrder(cmd, c, signer.OwnerOrder(order))
 	}
+	return cmd
+}
+
+// sendOwnerOrder also says how the machine stands afterwards.
+func sendOwnerOrder(cmd *cobra.Command, c *client.Client, order *pb.OwnerOrder) error {
+	machine, err := owner.Send(cmd.Context(), c, order)
+	if err != nil {
+		return safeToRepeat(err)
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Machine %s holds %d, and has an allowance of %d. Key %x signs for it.\n",
+		accountLabel(machine), protocol.Total(machine), machine.GetAllowance(), protocol.SigningKey(machine.GetKey(), machine.GetSigner()))
+	return err
 }
 
 func parseAllowance(text string) (uint64, error) {
@@ -117,20 +135,20 @@ func parseAllowance(text string) (uint64, error) {
 	return row.Amount, err
 }
 
-func fundMachine(ctx context.Context, o owner.Owner, args []string) (*pb.Account, error) {
+func fundMachine(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
 	allowance, err := parseAllowance(args[1])
 	if err != nil {
 		return nil, err
 	}
-	return o.Fund(ctx, args[0], allowance)
+	return d.Fund(ctx, args[0], allowance)
 }
 
-func replaceMachineKey(ctx context.Context, o owner.Owner, args []string) (*pb.Account, error) {
+func replaceMachineKey(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
 	key, err := parsePublicKey(args[1])
 	if err != nil {
 		return nil, err
 	}
-	return o.ReplaceKey(ctx, args[0], key)
+	return d.ReplaceKey(ctx, args[0], key)
 }
 
 // accountLabel returns an account's name, or else its key in hex.

@@ -35,7 +35,15 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 	for range 2 {
 		asOwner(0, "acme/1 holds 30000", "add", "--name", "1", consent, "30 000")
 	}
-	asOwner(0, "holds 20000", "fund", "acme/1", "20000")
+	// This order is signed offline.
+	draft := fileHolding(t, expectOn(t, c, ownerCommand(), 0, "", "fund", "--draft-for", "acme", "acme/1", "20000"))
+	expectOn(t, c, ownerCommand(), exitBadInput, "signature is not by", "send", draft)
+	expectOn(t, c, ownerCommand(), exitBadInput, "is another key", "sign", draft, "--owner-key", filepath.Join(dir, "old", "host.key"))
+	asOwner(exitBadInput, "not an owner's order", "sign", c.Layout.Network())
+	signed := fileHolding(t, asOwner(0, "", "sign", draft))
+	for range 2 {
+		expectOn(t, c, ownerCommand(), 0, "holds 20000", "send", signed)
+	}
 
 	asHost("old", exitBadInput, "has a key already", "init", "--for", "acme/1")
 	nextKey := asHost("new", 0, "", "init", "--for", "acme/1")
@@ -57,7 +65,7 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 		Machines []struct{ Name, Allowance string }
 	}
 	noError(t, json.Unmarshal([]byte(expectOn(t, c, ownerCommand(), 0, "", "show", "acme", "--json")), &shown))
-	if len(shown.Machines) != 1 || shown.Machines[0].Allowance != "20000" || shown.Owner.Nonce != "4" {
+	if len(shown.Machines) != 1 || shown.Machines[0].Allowance != "20000" || shown.Owner.Nonce != "5" {
 		t.Errorf("it shows %+v", shown)
 	}
 }

@@ -27,7 +27,7 @@ func ownerShowCommand(f *ownerFlags) *cobra.Command {
 		}
 		defer c.Close()
 		if len(args) == 0 {
-			signer, err := f.signer(c)
+			signer, err := f.signer(c.Network())
 			if err != nil {
 				return err
 			}

@@ -140,7 +140,8 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 	if o.GetConsent() != nil {
 		l.adopt(owner, machine, l.adoptionFee(o))
 	}
-	if len(o.GetNewSigner()) > 0 {
+	// Naming the key in force again voids nothing, so the same command is safe to repeat.
+	if len(o.GetNewSigner()) > 0 && !bytes.Equal(o.GetNewSigner(), machine.readTies().signer) {
 		l.replaceSigner(machine, o.GetNewSigner())
 	}
 	if o.Allowance != nil {

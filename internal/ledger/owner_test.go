@@ -119,6 +119,9 @@ func TestAReplacementUndoesAThiefsClaimAndGoodbye(t *testing.T) {
 	thief := f.replaceKey()
 	wantRefusal(t, thief.Leave(), wrongKey)
 	equal(t, "the claims", f.Open().Summary().GetCounts().GetClaims(), 0)
+	accept(t, f.machine.Claim(score, score))
+	accept(t, f.owner.Give(ledgertest.Replacement(f.machine)))
+	equal(t, "the claims once the same key is named again", f.Open().Summary().GetCounts().GetClaims(), 1)
 	earn(t, f.Net)
 	if p := f.machine.In(f.Settled).GetPayout(); p.GetLeft() || p.GetBurnt() > 0 || p.GetNextWeight() != score {
 		t.Errorf("the machine was settled as {%v}", p)

@@ -2,12 +2,10 @@
 package owner
 
 import (
-	"bytes"
 	"context"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -86,72 +84,4 @@ func Sum(machines ...*pb.Account) (sums Sums) {
 		sums.Locked += m.GetBond() + m.GetStaked()
 	}
 	return sums
-}
-
-// Owner acts on a running network with an owner's key. Each order returns the machine's account, and is safe to repeat.
-type Owner struct {
-	Client *client.Client
-	Signer protocol.Signer
-}
-
-// Adopt makes a host a machine of this owner's, and funds it. A name is optional, and goes after the owner's.
-func (o Owner) Adopt(ctx context.Context, consent *pb.Consent, name string, allowance uint64) (*pb.Account, error) {
-	order := &pb.OwnerOrder{Machine: consent.GetHost(), Consent: consent, Allowance: &allowance}
-	machine, err := Account(ctx, o.Client, hex.EncodeToString(consent.GetHost()))
-	if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
-		return nil, err
-	}
-	if bytes.Equal(machine.GetOwner(), o.Signer.Public()) {
-		order.Consent = nil
-	}
-	own, err := o.account(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if name != "" {
-		order.Name = own.GetName() + "/" + strings.TrimPrefix(name, own.GetName()+"/")
-	}
-	return o.give(ctx, order)
-}
-
-// Fund sets a machine's allowance.
-func (o Owner) Fund(ctx context.Context, machine string, allowance uint64) (*pb.Account, error) {
-	key, err := KeyOf(ctx, o.Client, machine)
-	if err != nil {
-		return nil, err
-	}
-	return o.give(ctx, &pb.OwnerOrder{Machine: key, Allowance: &allowance})
-}
-
-// ReplaceKey has another key sign for a machine.
-func (o Owner) ReplaceKey(ctx context.Context, machine string, signer []byte) (*pb.Account, error) {
-	account, err := Account(ctx, o.Client, machine)
-	if err != nil {
-		return nil, err
-	}
-	// A second order would void the claim that the new key has made.
-	if bytes.Equal(account.GetSigner(), signer) && bytes.Equal(account.GetOwner(), o.Signer.Public()) {
-		return account, nil
-	}
-	return o.give(ctx, &pb.OwnerOrder{Machine: account.GetKey(), NewSigner: signer})
-}
-
-func (o Owner) account(ctx context.Context) (*pb.Account, error) {
-	return Find(ctx, o.Client, hex.EncodeToString(o.Signer.Public()))
-}
-
-func (o Owner) give(ctx context.Context, order *pb.OwnerOrder) (*pb.Account, error) {
-	own, err := o.account(ctx)
-	if err != nil {
-		return nil, err
-	}
-	open, err := o.Client.GetEpoch(ctx, new(pb.GetEpochRequest))
-	if err != nil {
-		return nil, err
-	}
-	order.Nonce, order.Epoch = own.GetNonce()+1, open.GetEpoch().GetNumber()
-	if _, err := o.Client.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: o.Signer.OwnerOrder(order)}); err != nil {
-		return nil, err
-	}
-	return Account(ctx, o.Client, hex.EncodeToString(order.GetMachine()))
 }

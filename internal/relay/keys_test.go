@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"encoding/hex"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
@@ -17,20 +16,24 @@ func TestAnOwnerBehindARelayReplacesAKeyBetweenTheClaimAndTheOpening(t *testing.
 	t.Parallel()
 	n, ctx := newNetwork(t, keepertest.Options{}, 1), t.Context()
 	players := n.players(func(int) string { return n.address(1) })
-	machine, acme := players[0], owner.Owner{Client: players[0].Client, Signer: n.NewHost("acme").Signer}
-	get(n.AsOperator().Transfer(ctx, "acme", []weights.Amount{{Key: acme.Signer.Public(), Amount: ledgertest.Funds}}, operator.Credit))
-	get(acme.Adopt(ctx, machine.Consent(&pb.Consent{Epoch: 1, Owner: acme.Signer.Public()}), "", ledgertest.Funds))
+	machine, acme := players[0], n.NewHost("acme")
+	drafter := func() owner.Drafter { return get(owner.NewDrafter(ctx, machine.Client, acme.Name)) }
+	send := func(order *pb.OwnerOrder, err error) {
+		get(owner.Send(ctx, machine.Client, acme.OwnerOrder(get(order, err))))
+	}
+	get(n.AsOperator().Transfer(ctx, "acme", []weights.Amount{{Name: acme.Name, Key: acme.Public(), Amount: ledgertest.Funds}}, operator.Credit))
+	send(drafter().Adopt(ctx, machine.Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()}), "", ledgertest.Funds))
 
 	n.play(players, func() {
 		stale := machine.Opening(n.Epoch())
 		machine.For, machine.Key = machine.Public(), ledgertest.Key("next")
-		get(acme.ReplaceKey(ctx, machine.Name, machine.SigningKey()))
+		send(drafter().ReplaceKey(ctx, machine.Name, machine.SigningKey()))
 		if _, err := machine.PostOpening(ctx, stale); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
 			t.Errorf("the old key's opening gives %v", err)
 		}
 	})
 	n.play(players, func() {})
-	own, machines, err := owner.Read(ctx, acme.Client, hex.EncodeToString(acme.Signer.Public()))
+	own, machines, err := owner.Read(ctx, machine.Client, acme.Name)
 	if err != nil || len(machines) != 1 || own.GetEarnings() == 0 {
 		t.Errorf("the owner is {%v}, with the machines %v (%v)", own, machines, err)
 	}

@@ -64,7 +64,7 @@ export class Owners {
     owner.balance -= fee + lack;
     machine.balance += lack;
     books.totals.fees += fee;
-    if (order.newSigner.length > 0) {
+    if (order.newSigner.length > 0 && !same(order.newSigner, machine.signer)) {
       machine.signer = order.newSigner;
       books.leaving.delete(hex(machine.key));
       if (inWorkPhase) this.pool.refund({ host: machine.key });

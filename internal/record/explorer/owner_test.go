@@ -14,21 +14,27 @@ import (
 func TestAnOwnersPageShowsItsMachinesTogether(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
-	acme := owner.Owner{Client: s.Client, Signer: s.addHost("acme").Signer}
+	acme := s.addHost("acme")
 	s.Hosts = s.Hosts[:len(s.Hosts)-1]
 	s.expect("/owners/acme", http.StatusOK, "It has no machines")
+	var nonce uint64
+	give := func(order *pb.OwnerOrder) {
+		nonce++
+		order.Nonce, order.Epoch = nonce, 1
+		s.must(owner.Send(t.Context(), s.Client, acme.OwnerOrder(order)))
+	}
 	adopt := func(h *keepertest.Host, name string, allowance uint64) {
-		s.must(acme.Adopt(t.Context(), h.Consent(&pb.Consent{Epoch: 1, Owner: acme.Signer.Public()}), name, allowance))
+		give(&pb.OwnerOrder{Machine: h.Public(), Consent: h.Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()}), Name: name, Allowance: &allowance})
 	}
 	adopt(s.Hosts[0], "", 70_000)
 	adopt(s.Hosts[1], "", 80_000)
 	s.Play()
-	adopt(s.NewHost("marked"), markup, 0)
+	adopt(s.NewHost("marked"), "acme/"+markup, 0)
 	for i := range hostsAPage {
-		adopt(s.NewHost(fmt.Sprint(i)), fmt.Sprint("idle-", i), 0)
+		adopt(s.NewHost(fmt.Sprint(i)), fmt.Sprint("acme/idle-", i), 0)
 	}
 	next := s.NewHost("next").Public()
-	s.must(acme.ReplaceKey(t.Context(), "host-0", next))
+	give(&pb.OwnerOrder{Machine: s.Hosts[0].Public(), NewSigner: next})
 
 	if page := s.expect("/owners/acme", http.StatusOK, "150,000 with its machines", "1 to 50 of 53"); strings.Contains(page, "<img src=x") {
 		t.Error("a machine's name is not escaped")

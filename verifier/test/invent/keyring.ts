@@ -206,6 +206,7 @@ export class Keyring {
     }
     if (dice.oneIn(5)) order.name = dice.pick(["acme/a", "acme/b", "acme/c", "/a", "dee"]);
     if (dice.oneIn(2)) order.newSigner = this.newKey().key;
+    if (dice.oneIn(6)) order.newSigner = books.accounts.get(hex(machine.key))?.signer ?? EMPTY;
     if (order.newSigner.length === 0 || dice.oneIn(3))
       order.allowance = dice.pick([0n, 150n, 700n, 700n, 2000n, 9000n]);
     return this.signOwnerOrder(order);

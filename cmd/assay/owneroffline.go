@@ -1,0 +1,68 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"kestrelgrid.example/assay/internal/owner"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func ownerSignCommand(f *ownerFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "sign FILE", Short: "Sign an order that --draft-for has printed, with no connection", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			order, err := readOwnerOrder(args[0])
+			if err != nil {
+				return err
+			}
+			network, err := f.network.read()
+			if err != nil {
+				return err
+			}
+			signer, err := f.signer(network)
+			if err != nil {
+				return err
+			}
+			if !bytes.Equal(order.GetOwner(), signer.Public()) {
+				return fmt.Errorf("the order is for owner %.32x, and %s is another key", order.GetOwner(), f.keyFile)
+			}
+			cmd.PrintErr(owner.Describe(order), "If that is right, give the output to `assay owner send`.\n")
+			return printJSON(cmd, signer.OwnerOrder(order))
+		},
+	}
+}
+
+func ownerSendCommand(f *ownerFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "send FILE", Short: "Send an order that 'assay owner sign' has printed", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			order, err := readOwnerOrder(args[0])
+			if err != nil {
+				return err
+			}
+			c, err := f.network.connect()
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			return sendOwnerOrder(cmd, c, order)
+		},
+	}
+}
+
+func readOwnerOrder(path string) (*pb.OwnerOrder, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	order := new(pb.OwnerOrder)
+	if err := protojson.Unmarshal(text, order); err != nil {
+		return nil, fmt.Errorf("%s is not an owner's order: %w", path, err)
+	}
+	return order, nil
+}

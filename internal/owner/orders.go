@@ -1,0 +1,102 @@
+package owner
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"kestrelgrid.example/assay/client"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Drafter makes an owner's next order from the record. It needs no secret, so the order can be signed offline.
+// Making the same draft again after its order was carried out gives one that changes nothing more.
+type Drafter struct {
+	client *client.Client
+	owner  *pb.Account
+	epoch  uint64
+}
+
+// NewDrafter reads the account of an owner, given by name or by key.
+func NewDrafter(ctx context.Context, c *client.Client, who string) (Drafter, error) {
+	account, err := Account(ctx, c, who)
+	if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+		return Drafter{}, fmt.Errorf("the owner has no account yet: ask the market's operator to credit %.80q", who)
+	}
+	if err != nil {
+		return Drafter{}, err
+	}
+	open, err := c.GetEpoch(ctx, new(pb.GetEpochRequest))
+	return Drafter{c, account, open.GetEpoch().GetNumber()}, err
+}
+
+func (d Drafter) about(machine []byte) *pb.OwnerOrder {
+	return &pb.OwnerOrder{Owner: d.owner.GetKey(), Nonce: d.owner.GetNonce() + 1, Epoch: d.epoch, Machine: machine}
+}
+
+// Adopt drafts the order that makes a host a machine, and funds it. A name is optional, and goes after the owner's.
+func (d Drafter) Adopt(ctx context.Context, consent *pb.Consent, name string, allowance uint64) (*pb.OwnerOrder, error) {
+	machine, err := Account(ctx, d.client, hex.EncodeToString(consent.GetHost()))
+	if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+		return nil, err
+	}
+	order := d.about(consent.GetHost())
+	order.Allowance = &allowance
+	if !bytes.Equal(machine.GetOwner(), d.owner.GetKey()) {
+		order.Consent = consent
+	}
+	if prefix := d.owner.GetName() + "/"; name != "" {
+		order.Name = prefix + strings.TrimPrefix(name, prefix)
+	}
+	return order, nil
+}
+
+// Fund drafts the order that sets a machine's allowance.
+func (d Drafter) Fund(ctx context.Context, machine string, allowance uint64) (*pb.OwnerOrder, error) {
+	key, err := KeyOf(ctx, d.client, machine)
+	if err != nil {
+		return nil, err
+	}
+	order := d.about(key)
+	order.Allowance = &allowance
+	return order, nil
+}
+
+// ReplaceKey drafts the order that has another key sign for a machine.
+func (d Drafter) ReplaceKey(ctx context.Context, machine string, signer []byte) (*pb.OwnerOrder, error) {
+	key, err := KeyOf(ctx, d.client, machine)
+	if err != nil {
+		return nil, err
+	}
+	order := d.about(key)
+	order.NewSigner = signer
+	return order, nil
+}
+
+// Send has a signed order carried out, and returns the machine's account afterwards.
+func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Account, error) {
+	if _, err := c.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: order}); err != nil {
+		return nil, err
+	}
+	return Account(ctx, c, hex.EncodeToString(order.GetMachine()))
+}
+
+// Describe says in sentences all that an order does, for whoever is about to sign it.
+func Describe(order *pb.OwnerOrder) string {
+	text := fmt.Sprintf("Order %d is about machine %x.\n", order.GetNonce(), order.GetMachine())
+	if order.GetConsent() != nil {
+		text += "It adopts the machine for good.\n"
+	}
+	if order.GetName() != "" {
+		text += fmt.Sprintf("It names it %q.\n", order.GetName())
+	}
+	if len(order.GetNewSigner()) > 0 {
+		text += fmt.Sprintf("It has key %x sign for it.\n", order.GetNewSigner())
+	}
+	if order.Allowance != nil {
+		text += fmt.Sprintf("It sets its allowance to %d.\n", order.GetAllowance())
+	}
+	return text
+}

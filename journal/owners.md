@@ -1,0 +1,58 @@
+# Owners, and replacing keys
+
+A host was its key. A leak cost its name, weight and funds, and ten machines were ten accounts to fund and pay. The operator's key could not be replaced at all. Filecoin gives a miner an owner key and a worker key, and Ethereum gives a validator withdrawal credentials that are set once. Both ideas are used here.
+
+## A host stays its first key
+
+| option | why it lost or won |
+| --- | --- |
+| Move the account to the new key | The key is in the sealed table, the job, the salt and every brief, so the move would wait for the settlement, and the thief would have the rest of the epoch. History, statements and proofs would be split over two keys. Not built. |
+| Keep the name, and look the signing key up before checking a signature | Keepers and audits check signatures in batches, ahead of the state. They would need the state of that very entry. Not built. |
+| **Keep the name, and have the post say which key signed** | The signature is checked with no state, as before. The rules compare 32 bytes. A host that never replaced its key sends the same bytes as before. |
+
+Relays, proofs, the archive and the draw needed no change. A replacement takes effect within its entry, and voids the thief's goodbye and unsealed claim, which a raise could not undo.
+
+The cost was taken from CPU profiles of `BenchmarkEpoch` (100,000 hosts, `-cpu 8`, 12 rounds). The machine had a load of about 150, so wall times meant nothing.
+
+| comparing the signer | CPU | beside |
+| --- | --- | --- |
+| when a ballot is read | 0.02 s | 7.1 s for reading ballots |
+| again when it is applied, always | 0.25 s | 20.2 s for applying ballots |
+| **again only in an epoch with a replacement** | no sample | 22.8 s |
+| when an opening is applied | 0.47 s | 25.8 s for applying everything |
+
+The floor is no cost at all, and the second check is needed because a ballot may be read before its key is replaced. The openings' time is nearly all one load from the account, whose `claim` the next line reads anyway, so most of it is probably a cache miss that has only moved. The checkpoint's new hash took 0.53 s of that hash's 2.74 s.
+
+## Funds go out by order, and come back by themselves
+
+| option | what a thief with one machine's key can burn |
+| --- | --- |
+| Claims draw on the owner's balance | All of it, with one false claim. |
+| The same, with a cap for each machine, or a refill at each settlement | The cap in every epoch, until someone notices. Stopping at an offence does not help: an unopened claim is none, and costs a tenth of its reward. |
+| **An allowance that only an order fills, and a sweep above it** | The allowance, once. `TestAThiefWhoIsNeverStoppedCostsAtMostTheAllowance` plays 40 epochs of each attack. |
+
+Only the last was built. It works because an honest machine earns more than it pays, and so refills itself. It also leaves the host's code and the claim's rules as they were.
+
+## No replay, and no bloat
+
+- Owners' orders have a nonce. IDs, as the operator's have, would let any owner fill a list that every checkpoint carries for 1,440 epochs.
+- Adoption is for good, and the accounts of owners and machines are never dropped. A dropped account would forget its nonce or its owner, and an old order or consent would work again.
+- Such accounts cost the checkpoint space for ever, so an adoption costs a fee, and an owner has at most 4,096.
+- An owner's key cannot claim, so it is never on a machine. It cannot be replaced either: whoever stole it would replace it first.
+- An owner's names start with its own, or it could take a name that the operator is about to credit.
+
+What is left: a thief with the key of a host that has no owner can consent to an owner of its own. That needs an account that the operator opened, so the thief is known.
+
+## The operator's key
+
+The first key is part of the network's ID, so it stays there, and a chain of signed successions leads from it. The question was where the chain lives. A new message would have needed its own way through keepers, relays and clients. But the roster already reaches all of them, and it must be signed again anyway, or a client that knows the new key would refuse the roster in force. So a replacement is that roster, ordered again with one more succession.
+
+Relays passed a roster on only when its generation rose. A host with the first network file could then learn the new key from the list of relays, and refuse the roster that the relay still held. They now also pass on one with a longer chain.
+
+The payments key's rule lists what its order may have, not what it may not. The field for modules was added to orders at the same time, and was the operator's alone with no change here.
+
+## Checks
+
+- A table tries 13 keys on 27 kinds of order and post, before and after a checkpoint (`internal/ledger/keys_test.go`).
+- Seeded random epochs with owners, thieves, payouts and replays conserve money, and no settlement takes from an owner.
+- The audit and the second verifier agree on 20 invented networks that reach each new rule. One author wrote both sides of these rules, so that shows that the page is complete less than it did for the earlier ones.
