@@ -55,4 +55,4 @@ The payments key's rule lists what its order may have, not what it may not. The 
 
 - A table tries 13 keys on 27 kinds of order and post, before and after a checkpoint (`internal/ledger/keys_test.go`).
 - Seeded random epochs with owners, thieves, payouts and replays conserve money, and no settlement takes from an owner.
-- The audit and the second verifier agree on 20 invented networks that reach each new rule. One author wrote both sides of these rules, so that shows that the page is complete less than it did for the earlier ones.
+- The audit and the second verifier agree on 20 invented networks that reach each new rule. Both sides of these rules were written together, so their agreement finds slips in the code, but says little about gaps in the page.
