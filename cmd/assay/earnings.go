@@ -27,6 +27,8 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 	network := networkFlag(cmd)
 	file := cmd.Flags().String("out", "", "write a new payout `file` for assay debit --csv; one that exists is never changed")
 	least := cmd.Flags().Uint64("min", 1, "leave out smaller amounts")
+	asJSON := jsonFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("json", "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := network.connect()
 		if err != nil {
@@ -42,6 +44,9 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 			if amount := protocol.Payable(a); amount >= max(*least, 1) {
 				rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: amount})
 			}
+		}
+		if *asJSON {
+			return printAmountsJSON(cmd, rows)
 		}
 		if *file == "" {
 			return printAmounts(cmd.OutOrStdout(), rows)
@@ -65,6 +70,14 @@ func printAmounts(w io.Writer, rows []weights.Amount) error {
 		fmt.Fprintf(table, "%x\t%d\t%s\n", row.Key, row.Amount, row.Name)
 	}
 	return table.Flush()
+}
+
+func printAmountsJSON(cmd *cobra.Command, rows []weights.Amount) error {
+	objects := make([]map[string]any, len(rows))
+	for i, row := range rows {
+		objects[i] = map[string]any{"key": fmt.Sprintf("%x", row.Key), "name": row.Name, "amount": row.Amount}
+	}
+	return printJSON(cmd, objects)
 }
 
 // amountsFile returns the text of a file of amounts. It has no names, since an account that is paid in full can lose its name.

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // firstKeyFile is in the folder of a key that replaces a host's first. It holds the public half of that first key.
@@ -30,10 +32,10 @@ func hostInitCommand(f *hostFlags) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		next := "Ask the market's operator to credit the public key above. `assay host test` says how much."
 		if *replaced != "" {
-			if err := f.saveFirstKey(cmd.Context(), *replaced); err != nil {
+			var err error
+			if next, err = f.saveFirstKey(cmd.Context(), *replaced); err != nil {
 				return err
 			}
-			next = "Have the host's owner run `assay owner replace` with the public key above."
 		}
 		if err := printNewKey(cmd, f.keyPath()); err != nil {
 			return err
@@ -44,25 +46,38 @@ func hostInitCommand(f *hostFlags) *cobra.Command {
 	return cmd
 }
 
-// saveFirstKey makes a new folder that of a host's next key.
-func (f *hostFlags) saveFirstKey(ctx context.Context, host string) error {
+// saveFirstKey makes a folder that of a host's next key, unless it serves another host. It returns what to do next.
+func (f *hostFlags) saveFirstKey(ctx context.Context, host string) (advice string, _ error) {
 	c, err := f.network.connect()
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer c.Close()
-	first, err := owner.KeyOf(ctx, c, host)
+	account, err := owner.Account(ctx, c, host)
 	if err != nil {
-		return err
+		return "", err
 	}
 	saved, err := f.firstKey()
-	if err != nil || bytes.Equal(saved, first) {
-		return err
+	if err != nil {
+		return "", err
 	}
-	if _, err := keys.Load(f.keyPath()); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s has a key already: give the new one a new folder with --dir", f.dir)
+	key, err := keys.LoadOrGenerate(f.keyPath())
+	if err != nil {
+		return "", err
 	}
-	return disk.WriteNew(filepath.Join(f.dir, firstKeyFile), fmt.Appendf(nil, "%x\n", first))
+	_, noAccount := owner.Account(ctx, c, hex.EncodeToString(keys.Public(key)))
+	switch {
+	case noAccount == nil || saved != nil && !bytes.Equal(saved, account.GetKey()):
+		return "", fmt.Errorf("%s has a key already, which is in use: give the new one a new folder with --dir", f.dir)
+	case pb.ReasonOf(noAccount) != pb.Reason_REASON_NOT_FOUND:
+		return "", noAccount
+	case saved == nil:
+		err = disk.WriteNew(filepath.Join(f.dir, firstKeyFile), fmt.Appendf(nil, "%x\n", account.GetKey()))
+	}
+	if bytes.Equal(account.GetSigner(), keys.Public(key)) {
+		return "This key signs for the host already. To replace it, make another in a new folder.", err
+	}
+	return "Have the host's owner run `assay owner replace` with the public key above.", err
 }
 
 // firstKey returns the key by which the record knows the host, or nil if that is the folder's own.

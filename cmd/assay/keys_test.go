@@ -73,6 +73,7 @@ func TestEarningsAreWrittenOnceAndCanBeDebitedWhileHostsClaim(t *testing.T) {
 	c.Play()
 	c.Seal(c.Hosts...)
 	expectOn(t, c, earningsCommand(), 0, "host-3")
+	expectOn(t, c, earningsCommand(), 0, `"name": "host-3"`, "--json")
 	expectOn(t, c, earningsCommand(), 0, "Accounts in it: 4", "--out", some)
 	expectOn(t, c, earningsCommand(), exitBadInput, "exists", "--out", some)
 	expectOn(t, c, debitCommand(), 0, "4 debited now", "--id", "some", "--csv", some)

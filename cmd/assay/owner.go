@@ -57,7 +57,10 @@ Adopting costs the fee of one claim.`,
 	})
 	cmd.AddCommand(add, ownerShowCommand(f), ownerSignCommand(f), ownerSendCommand(f),
 		&cobra.Command{Use: "init", Short: "Make the owner's key, unless it exists, and print the public half", Args: cobra.NoArgs, RunE: f.init},
-		f.giveOrder(&cobra.Command{Use: "fund MACHINE ALLOWANCE", Short: "Set what a machine may hold, and move the difference"}, fundMachine),
+		f.giveOrder(&cobra.Command{
+			Use: "fund MACHINE ALLOWANCE", Short: "Set what a machine may hold, and move the difference",
+			Long: "MACHINE is its name, such as acme/rack-1 or rack-1, or its first key. ALLOWANCE replaces the one that it has.",
+		}, fundMachine),
 		f.giveOrder(&cobra.Command{
 			Use: "replace MACHINE NEW-KEY", Short: "Replace a machine's key at once, keeping its name, weight and funds",
 			Long: `NEW-KEY is what "assay host init --for MACHINE" prints, in a new folder. Any goodbye of

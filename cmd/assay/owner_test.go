@@ -36,7 +36,7 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 		asOwner(0, "acme/1 holds 30000", "add", "--name", "1", consent, "30 000")
 	}
 	// This order is signed offline.
-	draft := fileHolding(t, expectOn(t, c, ownerCommand(), 0, "", "fund", "--draft-for", "acme", "acme/1", "20000"))
+	draft := fileHolding(t, expectOn(t, c, ownerCommand(), 0, "", "fund", "--draft-for", "acme", "1", "20000"))
 	expectOn(t, c, ownerCommand(), exitBadInput, "signature is not by", "send", draft)
 	expectOn(t, c, ownerCommand(), exitBadInput, "is another key", "sign", draft, "--owner-key", filepath.Join(dir, "old", "host.key"))
 	asOwner(exitBadInput, "not an owner's order", "sign", c.Layout.Network())
@@ -46,8 +46,11 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 	}
 
 	asHost("old", exitBadInput, "has a key already", "init", "--for", "acme/1")
-	nextKey := asHost("new", 0, "", "init", "--for", "acme/1")
+	// A folder that was made without --for can be given it later.
+	nextKey := asHost("new", 0, "", "init")
+	asHost("new", 0, nextKey, "init", "--for", "acme/1")
 	asHost("new", 0, nextKey, "init", "--for", firstKey)
+	asHost("new", exitBadInput, "has a key already", "init", "--for", "host-0")
 	asHost("new", exitBadInput, "has an owner already", "consent", "acme")
 	asOwner(exitBadInput, "not a public key", "replace", "acme/1", "new")
 	for range 2 {

@@ -21,10 +21,7 @@ type Drafter struct {
 
 // NewDrafter reads the account of an owner, given by name or by key.
 func NewDrafter(ctx context.Context, c *client.Client, who string) (Drafter, error) {
-	account, err := Account(ctx, c, who)
-	if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
-		return Drafter{}, fmt.Errorf("the owner has no account yet: ask the market's operator to credit %.80q", who)
-	}
+	account, err := Find(ctx, c, who)
 	if err != nil {
 		return Drafter{}, err
 	}
@@ -34,6 +31,15 @@ func NewDrafter(ctx context.Context, c *client.Client, who string) (Drafter, err
 
 func (d Drafter) about(machine []byte) *pb.OwnerOrder {
 	return &pb.OwnerOrder{Owner: d.owner.GetKey(), Nonce: d.owner.GetNonce() + 1, Epoch: d.epoch, Machine: machine}
+}
+
+// keyOf is KeyOf, but also takes the name that Adopt was given, without the owner's before it.
+func (d Drafter) keyOf(ctx context.Context, machine string) ([]byte, error) {
+	named, err := Account(ctx, d.client, d.owner.GetName()+"/"+machine)
+	if err == nil && bytes.Equal(named.GetOwner(), d.owner.GetKey()) {
+		return named.GetKey(), nil
+	}
+	return KeyOf(ctx, d.client, machine)
 }
 
 // Adopt drafts the order that makes a host a machine, and funds it. A name is optional, and goes after the owner's.
@@ -55,7 +61,7 @@ func (d Drafter) Adopt(ctx context.Context, consent *pb.Consent, name string, al
 
 // Fund drafts the order that sets a machine's allowance.
 func (d Drafter) Fund(ctx context.Context, machine string, allowance uint64) (*pb.OwnerOrder, error) {
-	key, err := KeyOf(ctx, d.client, machine)
+	key, err := d.keyOf(ctx, machine)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +72,7 @@ func (d Drafter) Fund(ctx context.Context, machine string, allowance uint64) (*p
 
 // ReplaceKey drafts the order that has another key sign for a machine.
 func (d Drafter) ReplaceKey(ctx context.Context, machine string, signer []byte) (*pb.OwnerOrder, error) {
-	key, err := KeyOf(ctx, d.client, machine)
+	key, err := d.keyOf(ctx, machine)
 	if err != nil {
 		return nil, err
 	}
