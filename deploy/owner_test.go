@@ -50,7 +50,7 @@ func checkOwner(t *testing.T, dir string, epochs []settled) {
 	for _, name := range []string{"acme/m1", "acme/m2", "acme/m3"} {
 		checkMachine(t, name, epochs, paid.Epoch)
 	}
-	if refusal := read("thief.txt"); !strings.Contains(refusal, "has replaced its key") {
+	if refusal := read("thief.txt"); !strings.Contains(refusal, "signs for this host") {
 		t.Errorf("the old key was told %q", refusal)
 	}
 	if last := epochs[len(epochs)-1].after; len(last.GetRoster().GetSuccessions()) != 1 {

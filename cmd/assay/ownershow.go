@@ -33,7 +33,11 @@ func ownerShowCommand(f *ownerFlags) *cobra.Command {
 			}
 			args = []string{hex.EncodeToString(signer.Public())}
 		}
-		account, machines, err := owner.Read(cmd.Context(), c, args[0])
+		account, err := owner.Find(cmd.Context(), c, args[0])
+		if err != nil {
+			return err
+		}
+		machines, err := owner.Machines(cmd.Context(), c, account)
 		if err != nil {
 			return err
 		}

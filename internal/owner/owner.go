@@ -64,14 +64,11 @@ func Find(ctx context.Context, c *client.Client, who string) (*pb.Account, error
 	return account, err
 }
 
-// Read returns an owner's account, and its machines' in order of name.
-func Read(ctx context.Context, c *client.Client, who string) (account *pb.Account, machines []*pb.Account, err error) {
-	if account, err = Find(ctx, c, who); err != nil {
-		return nil, nil, err
-	}
-	machines, err = c.Accounts(ctx, &pb.ListAccountsRequest{Owner: hex.EncodeToString(account.GetKey())})
+// Machines returns the accounts of an owner's machines, in order of name.
+func Machines(ctx context.Context, c *client.Client, owner *pb.Account) ([]*pb.Account, error) {
+	machines, err := c.Accounts(ctx, &pb.ListAccountsRequest{Owner: hex.EncodeToString(owner.GetKey())})
 	slices.SortStableFunc(machines, func(a, b *pb.Account) int { return strings.Compare(a.GetName(), b.GetName()) })
-	return account, machines, err
+	return machines, err
 }
 
 // Sums are what some machines have together. Locked is the part of Held that is bonded or staked.

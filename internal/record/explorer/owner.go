@@ -29,7 +29,10 @@ func (x *Explorer) owner(ctx context.Context, r *http.Request) (page, error) {
 	}
 	var view ownerView
 	err = x.record.spend(ctx, func() (err error) {
-		view.Account, view.Machines, err = owner.Read(ctx, x.record.client, who)
+		if view.Account, err = owner.Account(ctx, x.record.client, who); err != nil {
+			return err
+		}
+		view.Machines, err = owner.Machines(ctx, x.record.client, view.Account)
 		return err
 	})
 	if err != nil {
