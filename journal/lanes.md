@@ -61,7 +61,7 @@ Nanoseconds a hash, in `Compute`:
 
 **More chains** on the SHA extensions need their schedules in memory, since those instructions reach only 16 registers. The one thing that they fix is the idle time at the end of a step. Letting pairs take turns fixes most of that with less assembly than before, so we did that.
 
-Not tried: AVX2 lanes, and folding the constant half of a chain's block into the schedule, which would save about 5% of the instructions.
+Not tried then: AVX2 lanes, and folding the constant half of a chain's block into the schedule, which would save about 5% of the instructions.
 
 ## Single blocks
 
@@ -102,3 +102,28 @@ A seat's places come out of the shuffle in no order. Nanoseconds a place, among 
 The keys are spread evenly, so two buckets a key leave them almost in order. An insertion sort finishes, and makes its first move without a branch. That is 0.18 core-seconds for 100,000 ballots of 128, from 1.4. The same sort orders an opening's picks.
 
 Millions of places miss the cache, at 40 ns each, and need 24 bytes each of working memory. Walking every committee in order takes about 65 ms whatever the seat, and needs no memory. We first switched at an eighth of the weight, where the walk still lost by 56 ns to 40. It now takes over at a sixth.
+
+## Later: a kernel for a chain's steps
+
+Where checks dominate, the kernel is nine tenths of the time. These figures are from virtual machines with 32 AMD EPYC threads (Zen 3) and no AVX-512, running nothing else.
+
+**We had the wrong floor for that processor.** It starts a `SHA256RNDS2` every cycle, so the rounds need 10 ns a hash. `SHA256MSG2` takes two cycles, and the schedule most of the rest. With two threads on a core, every operation counts.
+
+| kernel, ns a hash | one thread | all 32 |
+| --- | --- | --- |
+| pairs, with a call for each step | 20.6 to 23.4 | 31.4, 30.8, 30.6, 29.7 |
+| all steps in one call, with hashes kept as words | 18.6 to 24.0 | 29.3, 27.8, 27.0, 27.1 |
+| **and no work on the padding that is known** | 17.9 to 19.9 | **27.3, 25.8, 26.6, 27.0** |
+| and three-operand AVX instructions, which save moves | 17.9 to 19.1 | 27.1, 26.5, 25.4, 25.6 |
+
+The gain is 13%. The last row's is within the noise, and it would need a second path for processors without AVX.
+
+These lost. They are in `experiments/kernels`, and each range is of three runs.
+
+| kernel | one thread | all 32 | pairs in the same runs, all 32 |
+| --- | --- | --- | --- |
+| `avx2-mixed.patch`: eight schedules at once on AVX2, between the rounds | 3,470 to 3,484 | 3,681 to 3,776 | 29.6 to 30.4 |
+| `avx2-apart.patch`: the same, with `VZEROUPPER` after every eight rounds, its best spacing | 22.3 to 23.1 | 31.3 to 35.9 | 27.3 to 29.5 |
+| `fours.patch`: four chains, with schedules in memory | 20.4 to 33.0 | 31.3 to 33.6 | 29.2 to 31.5 |
+
+By our count AVX2 needs 30% fewer operations, and we believed that only Intel's processors pay for mixing it with the SHA extensions. On Zen 5 it took 25 ns. Here each round cost 100 ns, so **a check of the vendor would have shipped a kernel 170 times slower.**
