@@ -39,7 +39,8 @@ def play(options: argparse.Namespace) -> None:
         rig.add_relays()
     for node in rig.hosts:
         node.start(rig.build)
-    watch = subprocess.Popen([build / "watch", "--dir", rig.folder], stdout=subprocess.PIPE, text=True)
+    command: Command = [build / "watch", "--dir", rig.folder, f"--modules={options.modules}"]
+    watch = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     rig.follow(watch.stdout or [])
     time.sleep(2)  # for the hosts to connect
     run(rig.build / "assay", "release", *rig.network)
@@ -67,6 +68,7 @@ def main() -> int:
     parser.add_argument("dir", type=path, help="a new folder for the run")
     parser.add_argument("--build", type=path, required=True, help="a folder made by ./build")
     parser.add_argument("--old", type=path, help="for an upgrade, the same for the last release")
+    parser.add_argument("--modules", action="store_true", help="change the puzzle to sound and broken modules in turn")
     parser.add_argument("--hosts", type=int, default=300)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--keepers", nargs="+", metavar="HOST:PORT", help="for prepare, which only writes the folder")

@@ -4,7 +4,6 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"flag"
 	"log"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
 	"kestrelgrid.example/assay/internal/setup/keys"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -67,30 +65,14 @@ func run() error {
 		config.Key = secrets[i]
 		public := keys.Public(config.Key)
 		// A third of the hosts call the keepers even if there are relays.
-		c, err := client.New(network, client.Options{Spread: public, Observe: postsTo(calls), Direct: public[0]%3 == 0})
+		c, err := client.New(network, client.Options{Spread: public, Observe: calls.NotePost, Direct: public[0]%3 == 0})
 		if err != nil {
 			return err
 		}
 		config.API = actor{c, role, protocol.Signer{Network: config.Network, Key: config.Key}}
-		config.Plan = func(epoch uint64) host.Plan { return cast.plan(role, h.Score, epoch) }
+		config.Plan = func(epoch uint64) host.Plan { return cast.plan(c, role, h.Score, epoch) }
 		player := host.New(config)
 		group.Go(func() error { return player.Run(ctx) })
 	}
 	return group.Wait()
-}
-
-// postsTo records claims, ballots, and openings with a digest in place of the proof.
-func postsTo(calls *record.Writer) func(client.Attempt) {
-	return func(a client.Attempt) {
-		switch r := a.Request.(type) {
-		case *pb.PostClaimRequest, *pb.PostBallotRequest:
-			calls.Note(a)
-		case *pb.PostOpeningRequest:
-			sent := r.GetOpening()
-			digest := sha256.Sum256(sent.GetProof())
-			opening := &pb.Opening{Epoch: sent.GetEpoch(), Host: sent.GetHost(), ProofDigest: digest[:]}
-			a.Request = &pb.PostOpeningRequest{Opening: opening}
-			calls.Note(a)
-		}
-	}
 }

@@ -17,6 +17,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -40,7 +41,7 @@ type cast struct {
 }
 
 // plan is one epoch of a role.
-func (c cast) plan(role record.Role, score, epoch uint64) host.Plan {
+func (c cast) plan(api *client.Client, role record.Role, score, epoch uint64) host.Plan {
 	p := host.Plan{Target: score}
 	if role.Pads() {
 		p.Work = func(work puzzle.Puzzle) puzzle.Puzzle { return pad(role, work) }
@@ -48,7 +49,7 @@ func (c cast) plan(role record.Role, score, epoch uint64) host.Plan {
 	begin := sync.OnceValue(func() time.Time { return time.Now().Add(rand.N(voteSpread)) })
 	p.Vote = func(ctx context.Context, sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
 		if role == record.Cartel && epoch%3 == 1 && c.roles[check.Host].Pads() {
-			return c.openedBy(sealed, check)
+			return c.openedBy(ctx, api, sealed, check)
 		}
 		if !wake.Sleep(ctx, time.Until(begin()), nil) {
 			return nil, ctx.Err()
@@ -62,8 +63,8 @@ func (c cast) plan(role record.Role, score, epoch uint64) host.Plan {
 }
 
 // openedBy returns the outputs that a cheat opens.
-func (c cast) openedBy(sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
-	honest, err := puzzle.New(sealed.GetParams().GetPuzzle(), sealed.GetParams().GetCost())
+func (c cast) openedBy(ctx context.Context, api *client.Client, sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
+	honest, err := load.Puzzle(ctx, sealed.GetParams(), api.Module)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +92,7 @@ type padded struct {
 
 func (p padded) Unit(job puzzle.Job, i uint64) puzzle.Output {
 	if i%p.every == 0 {
-		return puzzle.Output{}
+		return puzzle.Output{1} // under a module, zeros could not be opened
 	}
 	return p.work.Unit(job, i)
 }

@@ -25,6 +25,10 @@ type epoch struct {
 	named         map[string]*pb.HostRecord
 	claimants     map[uint64]*pb.HostRecord
 	network       []byte
+	// takenBack holds the signatures of the claims whose keys were replaced in the work phase.
+	takenBack map[string]bool
+	// trapsOn reports whether the epoch's module fails on a unit. It is nil under the built-in puzzle.
+	trapsOn func(unit uint64) bool
 	// claims is what the judge makes of each claim, by index. judgeOpenings fills it in.
 	claims []*claim
 	// judgeVotes fills in the rest: the key in each slot, each slot's position by round, the votes that count, and
@@ -35,29 +39,40 @@ type epoch struct {
 	receipts   map[string]*pb.Receipt
 }
 
-// loadEpochs reads the keepers' copies of each epoch, which must all be there and be the same, proofs included.
+// readCopies reads the keepers' copies of one thing, which must all be there and be the same. It returns nil if there is none.
+func (j *judge) readCopies(dir, name string) ([]byte, error) {
+	paths, err := filepath.Glob(filepath.Join(dir, "copies", name+"-keeper-*"))
+	if err != nil || len(paths) == 0 {
+		return nil, err
+	}
+	j.expect("P7", len(paths) == j.keepers, "only %d keepers served %s", len(paths), name)
+	copies := make([][]byte, len(paths))
+	for i, path := range paths {
+		if copies[i], err = os.ReadFile(path); err != nil {
+			return nil, err
+		}
+		j.expect("P7", bytes.Equal(copies[i], copies[0]), "%s differs from %s", path, paths[0])
+	}
+	return copies[0], nil
+}
+
+// loadEpochs reads every epoch, with its proofs.
 func (j *judge) loadEpochs(dir string) error {
 	network, err := client.ReadNetwork(filepath.Join(dir, "network.json"))
 	if err != nil {
 		return err
 	}
+	j.keepers, j.operator = len(network.GetKeepers()), network.GetOperatorKey()
 	for number := uint64(1); ; number++ {
-		paths, err := filepath.Glob(filepath.Join(dir, "copies", fmt.Sprintf("epoch-%d-keeper-*", number)))
-		if err != nil || len(paths) == 0 {
+		data, err := j.readCopies(dir, fmt.Sprint("epoch-", number))
+		if data == nil {
 			return err
 		}
-		j.expect("P7", len(paths) == len(network.GetKeepers()), "only %d keepers served epoch %d", len(paths), number)
-		copies := make([][]byte, len(paths))
-		for i, path := range paths {
-			if copies[i], err = os.ReadFile(path); err != nil {
-				return err
-			}
-			j.expect("P7", bytes.Equal(copies[i], copies[0]), "%s differs from %s", path, paths[0])
-		}
-		e, err := parseEpoch(copies[0])
+		e, err := parseEpoch(data)
 		if err != nil {
-			return fmt.Errorf("%s: %w", paths[0], err)
+			return fmt.Errorf("epoch %d: %w", number, err)
 		}
+		e.dropReplacedKeys()
 		e.network = hash("network",
 			[]byte(network.GetName()), network.GetGroupKey(), network.GetOperatorKey(), network.GetGenesisHash())
 		if last := j.epochs[number-1]; last != nil {
@@ -65,6 +80,14 @@ func (j *judge) loadEpochs(dir string) error {
 		}
 		j.epochs[number], j.facts = e, append(j.facts, e.facts...)
 	}
+}
+
+// lastCheckpoint returns the state at the end of the run, or nil if no epoch was read back.
+func (j *judge) lastCheckpoint() *pb.Checkpoint {
+	if last := j.epochs[uint64(len(j.epochs))]; last != nil {
+		return last.after
+	}
+	return nil
 }
 
 func parseEpoch(data []byte) (*epoch, error) {

@@ -24,7 +24,7 @@ const shown = 3
 // required are the promises that every run must test.
 var required = []string{
 	"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10",
-	"cover", "fresh", "money", "once", "pay", "proof", "secret", "weight",
+	"cover", "fresh", "keys", "lines", "money", "once", "owner", "pay", "payout", "proof", "secret", "weight",
 }
 
 // fault is a line of faults.jsonl.
@@ -39,12 +39,16 @@ type fault struct {
 }
 
 type judge struct {
-	calls  []record.Call
-	faults []fault
-	cast   []record.Host
+	calls   []record.Call
+	faults  []fault
+	cast    []record.Host
+	keepers int
 	// epochs and facts are the record as it was read back at the end.
 	epochs map[uint64]*epoch
 	facts  []*pb.Fact
+	// lines holds each key's statement, and operator is the operator's first key.
+	lines    map[string][]*pb.Line
+	operator []byte
 
 	judged     map[string]int
 	violations map[string][]string
@@ -70,12 +74,17 @@ func main() {
 	orders := j.judgeOrders()
 	for _, number := range slices.Sorted(maps.Keys(j.epochs)) {
 		e := j.epochs[number]
+		j.judgeModule(e, orders)
 		j.judgeOpenings(e)
 		j.judgeVotes(e)
 		j.judgeOutcomes(e)
 		j.judgePay(e)
 		j.judgeMoney(e, orders)
+		j.judgeLines(e, orders)
 	}
+	j.judgeStatementReads()
+	j.judgeOwnerOrders()
+	j.judgeKeys()
 	j.judgePosts()
 	j.judgeReads()
 	j.judgeSecrecy()
@@ -100,7 +109,7 @@ func (j *judge) load(dir string) (err error) {
 	for decoder := json.NewDecoder(bytes.NewReader(notes)); ; {
 		var f fault
 		if err := decoder.Decode(&f); errors.Is(err, io.EOF) {
-			return j.loadEpochs(dir)
+			return errors.Join(j.loadEpochs(dir), j.loadLines(dir))
 		} else if err != nil {
 			return err
 		}
@@ -117,7 +126,8 @@ func (j *judge) judgeFaults() {
 		}
 		for _, c := range j.calls {
 			switch c.Request.(type) {
-			case *pb.PostOrderRequest, *pb.PostClaimRequest, *pb.PostOpeningRequest, *pb.GetAccountsRequest:
+			case *pb.PostOrderRequest, *pb.PostClaimRequest, *pb.PostOpeningRequest, *pb.GetAccountsRequest,
+				*pb.ListStatementRequest:
 				if c.Start > f.Since && c.End < f.At {
 					j.expect("quorum", c.Response == nil, "keeper %d answered a %T without a quorum", c.Keeper, c.Request)
 				}

@@ -18,12 +18,8 @@ func holdings(c *pb.Checkpoint) (held map[string]uint64, sum uint64) {
 // judgeMoney works out every account from the orders as they were sent, and the payouts.
 func (j *judge) judgeMoney(e *epoch, orders map[string]*order) {
 	want, _ := holdings(e.before)
-	for _, past := range e.after.GetOrders() {
-		if sent := orders[past.GetId()]; sent != nil && past.GetEpoch() == e.GetNumber() {
-			for _, t := range sent.GetTransfers() {
-				want[string(t.GetHost())] += t.GetCredit() - t.GetDebit()
-			}
-		}
+	for _, t := range e.transfers(orders) {
+		want[string(t.GetHost())] += t.GetCredit() - t.GetDebit()
 	}
 	for _, a := range e.before.GetAccounts() {
 		paid, owed := e.hosts[string(a.GetKey())].GetPayout().GetBackPay(), a.GetUnpaid()
@@ -39,6 +35,7 @@ func (j *judge) judgeMoney(e *epoch, orders map[string]*order) {
 		want[key] += p.GetReward() - p.GetFee() - p.GetBurnt()
 	}
 	got, sum := holdings(e.after)
+	j.judgeOwners(e, want, got)
 	for key, amount := range want {
 		j.expect("money", got[key] == amount, "epoch %d: %q holds %d, not %d",
 			e.GetNumber(), e.hosts[key].GetName(), got[key], amount)

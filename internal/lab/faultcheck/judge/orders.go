@@ -1,8 +1,10 @@
 package main
 
 import (
+	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -15,20 +17,69 @@ type order struct {
 	sent, confirmed int64
 	// fresh counts the answers that it had not been carried out before.
 	fresh int
+	// shorts holds the rows that each answer said were left out.
+	shorts [][]uint32
 }
 
 const never = math.MaxInt64
 
-func (o *order) overdraws() bool {
-	return slices.ContainsFunc(o.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > record.TillFunds })
+// overdrawn returns the rows that no balance covers.
+func (o *order) overdrawn() (rows []uint32) {
+	for row, t := range o.GetTransfers() {
+		if t.GetDebit() > record.TillFunds {
+			rows = append(rows, uint32(row))
+		}
+	}
+	return rows
 }
 
-// judgeOrders checks that each sound order happened once, and each overdraft never. It returns them by ID.
+// sound reports whether the order must be carried out.
+func (o *order) sound() bool {
+	return (o.GetSkipShort() || o.overdrawn() == nil) && !strings.HasPrefix(o.GetId(), record.Stolen)
+}
+
+// promise names what the order tests.
+func (o *order) promise() string {
+	switch {
+	case strings.HasPrefix(o.GetId(), record.Stolen) || o.PaymentsKey != nil:
+		return "keys"
+	case o.GetSkipShort():
+		return "payout"
+	case o.GetParams() != nil:
+		return "module"
+	}
+	return "once"
+}
+
+// transfers yields each row that the epoch's orders carried out, as it was sent, with its order's ID.
+func (e *epoch) transfers(orders map[string]*order) iter.Seq2[string, *pb.Transfer] {
+	return func(yield func(string, *pb.Transfer) bool) {
+		for _, o := range e.carriedOut(orders) {
+			for _, t := range o.GetTransfers() {
+				if t.GetDebit() <= record.TillFunds && !yield(o.GetId(), t) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// carriedOut returns the orders of the epoch, in turn.
+func (e *epoch) carriedOut(orders map[string]*order) (done []*order) {
+	for _, past := range e.after.GetOrders() {
+		if sent := orders[past.GetId()]; sent != nil && past.GetEpoch() == e.GetNumber() {
+			done = append(done, sent)
+		}
+	}
+	return done
+}
+
+// judgeOrders checks that each sound order happened once, and any other never. It returns them by ID.
 func (j *judge) judgeOrders() map[string]*order {
 	orders := map[string]*order{}
 	for _, c := range j.calls {
 		request, _ := c.Request.(*pb.PostOrderRequest)
-		if len(request.GetOrder().GetTransfers()) == 0 {
+		if request.GetOrder() == nil {
 			continue
 		}
 		o := orders[request.GetOrder().GetId()]
@@ -39,23 +90,25 @@ func (j *judge) judgeOrders() map[string]*order {
 		o.sent = min(o.sent, c.Start)
 		if response, ok := c.Response.(*pb.PostOrderResponse); ok {
 			o.confirmed = min(o.confirmed, c.End)
+			o.shorts = append(o.shorts, response.GetShort())
 			if !response.GetRepeated() {
 				o.fresh++
 			}
 		}
 	}
 	listed := map[string]int{}
-	if last := j.epochs[uint64(len(j.epochs))]; last != nil {
-		for _, past := range last.after.GetOrders() {
-			listed[past.GetId()]++
-		}
+	for _, past := range j.lastCheckpoint().GetOrders() {
+		listed[past.GetId()]++
 	}
 	for id, o := range orders {
 		want := 1
-		if o.overdraws() {
+		if !o.sound() {
 			want = 0
 		}
-		j.expect("once", listed[id] == want && o.fresh <= want && (o.confirmed != never) == (want == 1),
+		for _, short := range o.shorts {
+			j.expect(o.promise(), slices.Equal(short, o.overdrawn()), "order %s was said to leave out rows %v", id, short)
+		}
+		j.expect(o.promise(), listed[id] == want && o.fresh <= want && (o.confirmed != never) == (want == 1),
 			"order %s should happen %d times: it is listed %d times, and was said to be new %d times",
 			id, want, listed[id], o.fresh)
 	}
@@ -68,7 +121,7 @@ func (j *judge) judgeOrders() map[string]*order {
 func (j *judge) judgeCounter(orders map[string]*order) {
 	var sent, confirmed []int64
 	for _, o := range orders {
-		if !o.overdraws() {
+		if o.sound() && strings.HasPrefix(o.GetId(), record.Till) {
 			sent, confirmed = append(sent, o.sent), append(confirmed, o.confirmed)
 		}
 	}

@@ -44,15 +44,15 @@ func (j *judge) judgeOutcomes(e *epoch) {
 		if !paid {
 			short++
 		}
-		if keepsPlaces {
+		if keepsPlaces && e.trapsOn == nil {
 			j.expect("place", placed && paid, "epoch %d: %s has an accepted claim: %t; is paid for all duties: %t",
 				e.GetNumber(), member.Name, placed, paid)
 		}
 	}
 	counts := e.GetCounts()
-	fmt.Printf("epoch %d: rules %d, attempt %d, excused %t, %v, %d called, %d%% of slots silent, %d left; "+
+	fmt.Printf("epoch %d: rules %d, %.12s, attempt %d, excused %t, %v, %d called, %d%% of slots silent, %d left; "+
 		"honest: %d not accepted, %d short of duties\n",
-		e.GetNumber(), e.GetRules(), e.GetAttempt(), e.GetDutiesExcused(), outcomes, counts.GetCalled(),
+		e.GetNumber(), e.GetRules(), e.GetParams().GetPuzzle(), e.GetAttempt(), e.GetDutiesExcused(), outcomes, counts.GetCalled(),
 		100*(counts.GetSlots()-counts.GetSlotsVoted())/max(counts.GetSlots(), 1), left, unplaced, short)
 }
 
@@ -70,6 +70,10 @@ func (j *judge) judgeClaim(e *epoch, h *pb.HostRecord) {
 	deserves := c.opening != nil && !record.RoleOf(h.GetName()).Pads()
 	j.expect("P8", accepted(claim) == deserves && (c.opening == nil || c.untrue() != deserves),
 		"%s, opened at %d, is %v", who, claim.GetOpenedAt(), outcome)
+	if e.trapsOn != nil && slices.Contains(c.right[:], [shortSize]byte{}) {
+		j.expect("broken", !accepted(claim) && (h.GetPayout().GetBurnt() == 0 || c.untrue() || !record.RoleOf(h.GetName()).VotesTruly()),
+			"%s has a failed sample, is %v and cost %d", who, outcome, h.GetPayout().GetBurnt())
+	}
 	if claim.GetAcceptance() != nil {
 		j.expect("P4", accepted(claim) && !claim.GetRuledFalse(), "%s was accepted, and then %v", who, outcome)
 	}

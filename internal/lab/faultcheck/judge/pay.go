@@ -51,10 +51,10 @@ func (e *epoch) duties() map[string]*duty {
 }
 
 // conversion returns what turns a weight of the table into the epoch's units, and the least next weight that a key
-// with no pace keeps. A run never changes its settings, and its sums are far from overflow.
+// with no pace keeps. A run changes no setting but the puzzle, and its sums are far from overflow.
 func (e *epoch) conversion(duties map[string]*duty) (convert func(uint64) uint64, floor uint64) {
 	least := e.GetParams().GetMinScore()
-	if e.before.GetTableOrigin().GetParams() != nil {
+	if e.before.GetTableOrigin().GetParams().GetPuzzle() == e.GetParams().GetPuzzle() {
 		return func(w uint64) uint64 { return w }, max(least/16, 1)
 	}
 	var pace, scored, total, rows uint64

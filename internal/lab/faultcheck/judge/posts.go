@@ -19,8 +19,9 @@ func (j *judge) judgePosts() {
 		switch r := c.Request.(type) {
 		case *pb.PostClaimRequest:
 			claim := r.GetClaim()
-			// A work phase that starts again refunds the claims under its old challenge.
-			if e := j.settled(claim.GetEpoch()); e != nil && bytes.Equal(claim.GetChallenge(), e.GetChallenge()) {
+			// A work phase that starts again refunds the claims under its old challenge, and a new key that of the old one.
+			e := j.settled(claim.GetEpoch())
+			if e != nil && bytes.Equal(claim.GetChallenge(), e.GetChallenge()) && !e.takenBack[string(claim.GetSignature())] {
 				sealed := e.hosts[string(claim.GetHost())].GetClaim()
 				j.expect("P5", sealed.GetScore() >= claim.GetScore(), "epoch %d: a claim of %d was confirmed, and %d sealed",
 					e.GetNumber(), claim.GetScore(), sealed.GetScore())

@@ -48,10 +48,14 @@ func (e *epoch) picks(h *pb.HostRecord) (units [samples]uint64) {
 // outputs are the short outputs of a claim's samples.
 type outputs [samples][shortSize]byte
 
-// rightOutputs does the work of a claim's samples. It knows only the sha256-chain puzzle.
+// rightOutputs does the work of a claim's samples. It knows sha256-chain, and the modules that `watch` orders.
 func (e *epoch) rightOutputs(h *pb.HostRecord) (right outputs) {
 	job := hash("job", e.network, e.GetNumber(), e.GetChallenge(), h.GetKey())
 	for s, unit := range e.picks(h) {
+		if e.trapsOn != nil {
+			right[s] = e.moduleOutput(job, unit)
+			continue
+		}
 		x := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clone(job), unit))
 		for range e.GetParams().GetCost() - 1 {
 			x = sha256.Sum256(x[:])

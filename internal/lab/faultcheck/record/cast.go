@@ -67,12 +67,21 @@ func Hosts(dir string) ([]Host, error) {
 	return hosts, nil
 }
 
-// Every order that is meant to succeed moves 1 from the account Source to the account Counter.
+// Each of the traders' orders that is meant to succeed moves 1 from the account Source to the account Counter.
 const (
 	Source  = "till-source"
 	Counter = "till-counter"
 	// TillFunds is what the two hold together.
 	TillFunds = 1_000_000_000
-	// OpenTills is the ID of the order that funds them.
-	OpenTills = "open-tills"
+	// Till starts the IDs of those orders, and of the one that funds the two accounts.
+	Till = "till-"
+)
+
+const (
+	// Owner is the account that owns the machines of `watch`.
+	Owner = "owner"
+	// Stolen starts the ID of each order that is signed by a key that may not give it.
+	Stolen = "stolen-"
+	// TrapMark stands where a module of package wasmtest has the number of the unit on which it traps.
+	TrapMark = "trap on:"
 )

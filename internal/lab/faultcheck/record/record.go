@@ -3,6 +3,7 @@ package record
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,6 +56,20 @@ func (w *Writer) Note(a client.Attempt) {
 	}
 	if err := errors.Join(requestErr, responseErr, json.NewEncoder(w.file).Encode(l)); err != nil {
 		log.Fatal(err)
+	}
+}
+
+// NotePost records a host's claim, ballot, or opening with a digest in place of the proof, and no other call.
+func (w *Writer) NotePost(a client.Attempt) {
+	switch r := a.Request.(type) {
+	case *pb.PostClaimRequest, *pb.PostBallotRequest:
+		w.Note(a)
+	case *pb.PostOpeningRequest:
+		sent := r.GetOpening()
+		digest := sha256.Sum256(sent.GetProof())
+		opening := &pb.Opening{Epoch: sent.GetEpoch(), Host: sent.GetHost(), Signer: sent.GetSigner(), ProofDigest: digest[:]}
+		a.Request = &pb.PostOpeningRequest{Opening: opening}
+		w.Note(a)
 	}
 }
 

@@ -1,6 +1,6 @@
-// Command watch is a fault check's operator and readers, which share one clock. It gives orders and polls
+// Command watch is a fault check's operator, owner and readers, which share one clock. It gives orders and polls
 // every keeper until SIGTERM. Then it holds the next epoch, lets the open one settle, and saves every
-// keeper's copy of every epoch.
+// keeper's copy of every epoch and statement.
 package main
 
 import (
@@ -9,12 +9,15 @@ import (
 	"log"
 	"os/signal"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
-	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -22,8 +25,9 @@ import (
 const callTimeout = 2 * time.Second
 
 var (
-	dir   = flag.String("dir", ".", "the run's folder")
-	limit = flag.Duration("limit", 30*time.Minute, "give up after this long")
+	dir     = flag.String("dir", ".", "the run's folder")
+	modules = flag.Bool("modules", false, "order sound and broken modules in turn")
+	limit   = flag.Duration("limit", 30*time.Minute, "give up after this long")
 )
 
 // watcher holds what the operator and the readers share.
@@ -31,11 +35,14 @@ type watcher struct {
 	calls *record.Writer
 	hosts []record.Host
 	// The roaming client may call any keeper, and the relayed one any relay. Each pinned client calls one keeper.
-	roaming  *client.Client
-	relayed  *client.Client
-	pinned   []*client.Client
-	operator protocol.Signer
-	view     view
+	roaming *client.Client
+	relayed *client.Client
+	pinned  []*client.Client
+	network *pb.Network
+	// operator and payer sign with the operator's key and the payments key that are in force, as far as is known.
+	operator, payer atomic.Pointer[protocol.Signer]
+	thief           thief
+	view            view
 }
 
 func main() {
@@ -63,7 +70,10 @@ func run() error {
 		go w.pollStatus(ctx, c)
 		w.poll(ctx, c)
 	}
-	if err := w.trade(ctx, playing); err != nil {
+	var business errgroup.Group
+	business.Go(func() error { return w.trade(ctx, playing) })
+	business.Go(func() error { return w.runMarket(ctx, playing) })
+	if err := business.Wait(); err != nil {
 		return err
 	}
 	last, err := w.hold(ctx)
@@ -78,8 +88,8 @@ func newWatcher() (*watcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &watcher{operator: protocol.Signer{Network: protocol.NetworkID(network)}}
-	if w.operator.Key, err = keys.Load(filepath.Join(*dir, "operator.key")); err != nil {
+	w := &watcher{network: network}
+	if err := w.loadOperator(); err != nil {
 		return nil, err
 	}
 	if w.hosts, err = record.Hosts(*dir); err != nil {

@@ -8,14 +8,17 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -24,20 +27,24 @@ const (
 	maxAmount  = 1000
 	// One order in so many overdraws an account, and must change nothing.
 	overdrawOdds = 10
+	tooMuch      = 1 << 60
 )
 
-func tillKey(name string) []byte {
+// keyOf makes up a key for a name.
+func keyOf(name string) ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte(name))
-	return keys.Public(ed25519.NewKeyFromSeed(seed[:]))
+	return ed25519.NewKeyFromSeed(seed[:])
 }
+
+func tillKey(name string) []byte { return keys.Public(keyOf(name)) }
 
 // trade gives orders while playing lasts, and returns once each has a definite answer.
 func (w *watcher) trade(ctx, playing context.Context) error {
-	opening := &pb.Order{Id: record.OpenTills, Transfers: []*pb.Transfer{
+	opening := &pb.Order{Id: record.Till + "opening", Transfers: []*pb.Transfer{
 		{Host: tillKey(record.Source), Name: record.Source, Credit: record.TillFunds - 1},
 		{Host: tillKey(record.Counter), Name: record.Counter, Credit: 1},
 	}}
-	if err := w.sendUntilAnswered(ctx, w.sign(opening)); err != nil {
+	if err := w.sendUntilAnswered(ctx, &w.operator, w.dated(opening)); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -45,17 +52,12 @@ func (w *watcher) trade(ctx, playing context.Context) error {
 		group.Go(func() error {
 			var given []*pb.Order
 			for client.Pause(playing, orderPause, nil) == nil {
-				order, err := w.newOrder(fmt.Sprintf("trade-%d-%d", trader, len(given)))
+				order, err := w.newOrder(fmt.Sprintf("%s%d-%d", record.Till, trader, len(given)))
 				if err != nil {
 					return err
 				}
 				given = append(given, order)
-				// A copy races the order through one keeper, and an old order is given again through another.
-				var copies sync.WaitGroup
-				copies.Go(func() { w.offer(ctx, order) })
-				copies.Go(func() { w.offer(ctx, given[rand.N(len(given))]) })
-				_ = w.sendUntilAnswered(ctx, order) // the judge decides whether a refusal is right
-				copies.Wait()
+				w.giveLast(ctx, &w.operator, given)
 			}
 			return ctx.Err()
 		})
@@ -72,35 +74,63 @@ func (w *watcher) newOrder(id string) (*pb.Order, error) {
 	transfer := &pb.Transfer{Host: keys.Public(key)}
 	switch amount := 1 + rand.Uint64N(maxAmount); {
 	case rand.N(overdrawOdds) == 0:
-		transfer.Debit = 1 << 60
+		transfer.Debit = tooMuch
 	case rand.N(2) == 0:
 		transfer.Debit = amount
 	default:
 		transfer.Credit = amount
 	}
-	return w.sign(&pb.Order{Id: id, Transfers: []*pb.Transfer{
+	return w.dated(&pb.Order{Id: id, Transfers: []*pb.Transfer{
 		{Host: tillKey(record.Source), Debit: 1}, {Host: tillKey(record.Counter), Credit: 1}, transfer,
 	}}), nil
 }
 
-func (w *watcher) sign(order *pb.Order) *pb.Order {
+// openEpoch returns the number of the newest epoch that a reader has seen.
+func (w *watcher) openEpoch() uint64 {
 	open, _ := w.view.latest()
-	order.Epoch = max(open.GetNumber(), 1)
-	return w.operator.Order(order)
+	return max(open.GetNumber(), 1)
 }
 
-// offer sends an order to any one keeper, or through a relay.
-func (w *watcher) offer(ctx context.Context, order *pb.Order) {
+func (w *watcher) dated(order *pb.Order) *pb.Order {
+	order.Epoch = w.openEpoch()
+	return order
+}
+
+func signed(by *protocol.Signer, order *pb.Order) *pb.PostOrderRequest {
+	return &pb.PostOrderRequest{Order: by.Order(proto.CloneOf(order))}
+}
+
+// giveLast gives the last of some orders. A copy races it through one keeper, and any of them is given again through another.
+func (w *watcher) giveLast(ctx context.Context, by *atomic.Pointer[protocol.Signer], given []*pb.Order) {
+	order := given[len(given)-1]
+	var copies sync.WaitGroup
+	copies.Go(func() { w.offer(ctx, signed(by.Load(), order)) })
+	copies.Go(func() { w.offer(ctx, signed(by.Load(), given[rand.N(len(given))])) })
+	_ = w.sendUntilAnswered(ctx, by, order) // the judge decides whether a refusal is right
+	copies.Wait()
+}
+
+// anyRoute returns the client of any one keeper, or that of the relays.
+func (w *watcher) anyRoute() *client.Client {
+	routes := append([]*client.Client{w.relayed}, w.pinned...)
+	return routes[rand.N(len(routes))]
+}
+
+// offer sends an order once.
+func (w *watcher) offer(ctx context.Context, r *pb.PostOrderRequest) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	routes := append([]*client.Client{w.relayed}, w.pinned...)
-	_, _ = routes[rand.N(len(routes))].PostOrder(ctx, &pb.PostOrderRequest{Order: order})
+	_, _ = w.anyRoute().PostOrder(ctx, r)
 }
 
-// sendUntilAnswered sends an order until it is carried out or refused for good.
-func (w *watcher) sendUntilAnswered(ctx context.Context, order *pb.Order) error {
+// sendUntilAnswered sends an order until it is carried out or refused for good. It waits for the successor of a replaced key.
+func (w *watcher) sendUntilAnswered(ctx context.Context, by *atomic.Pointer[protocol.Signer], order *pb.Order) error {
 	for {
-		if _, err := w.roaming.PostOrder(ctx, &pb.PostOrderRequest{Order: order}); !client.Retryable(err) {
+		_, err := w.roaming.PostOrder(ctx, signed(by.Load(), order))
+		if !client.Retryable(err) && pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
+			return err
+		}
+		if err := client.Pause(ctx, pollPause, nil); err != nil {
 			return err
 		}
 	}
@@ -113,7 +143,7 @@ func (w *watcher) hold(ctx context.Context) (uint64, error) {
 	if answer, err := w.roaming.GetEpoch(ctx, &pb.GetEpochRequest{}); err == nil {
 		held = answer.GetEpoch().GetNumber() + 1
 	}
-	if err := w.sendUntilAnswered(ctx, w.sign(&pb.Order{Id: "last-hold", HoldEpoch: &held})); err != nil {
+	if err := w.sendUntilAnswered(ctx, &w.operator, w.dated(&pb.Order{Id: "last-hold", HoldEpoch: &held})); err != nil {
 		return 0, err
 	}
 	for client.Pause(ctx, pollPause, nil) == nil {

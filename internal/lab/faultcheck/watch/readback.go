@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"iter"
 	"log"
@@ -12,18 +13,25 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// readBackPatience is how long a keeper gets to serve an epoch.
+// readBackPatience is how long a keeper gets to serve an epoch or a statement.
 const readBackPatience = 30 * time.Second
 
-// readBack saves each keeper's own export of the epochs up to last. The judge misses any that fails, and any proof.
+// readBack saves each keeper's own export of the epochs up to last, and all its statements.
+// The judge misses any that fails, and any proof.
 func (w *watcher) readBack(ctx context.Context, last uint64) error {
+	accounts, err := w.roaming.Accounts(ctx, &pb.ListAccountsRequest{})
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	for i, c := range w.pinned {
+		group.Go(func() error { return saveStatements(ctx, c, i+1, accounts) })
 		group.Go(func() error {
 			for epoch := uint64(1); epoch <= last; epoch++ {
 				data, err := fetch(ctx, c.Export, epoch)
@@ -46,20 +54,34 @@ func (w *watcher) readBack(ctx context.Context, last uint64) error {
 	return group.Wait()
 }
 
-type exporter func(context.Context, uint64) iter.Seq2[*pb.ExportResponse, error]
+func saveStatements(ctx context.Context, c *client.Client, keeper int, accounts []*pb.Account) error {
+	statement := func(ctx context.Context, key []byte) iter.Seq2[*pb.Line, error] {
+		return c.Statement(ctx, hex.EncodeToString(key), 0, 0)
+	}
+	var all []byte
+	for _, account := range accounts {
+		data, err := fetch(ctx, statement, account.GetKey())
+		if err != nil {
+			log.Printf("keeper %d, the statement of %s: %v", keeper, account.GetName(), err)
+			return nil
+		}
+		all = append(all, data...)
+	}
+	return os.WriteFile(filepath.Join(*dir, "copies", fmt.Sprint("lines-keeper-", keeper)), all, 0o600)
+}
 
-// fetch repeats an export until it is whole, or the keeper's time is over.
-func fetch(ctx context.Context, export exporter, epoch uint64) ([]byte, error) {
+// fetch repeats a read until it is whole, or the keeper's time is over.
+func fetch[K any, M proto.Message](ctx context.Context, read func(context.Context, K) iter.Seq2[M, error], what K) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readBackPatience)
 	defer cancel()
-	data, err := encode(export(ctx, epoch))
+	data, err := encode(read(ctx, what))
 	for err != nil && client.Pause(ctx, time.Second, nil) == nil {
-		data, err = encode(export(ctx, epoch))
+		data, err = encode(read(ctx, what))
 	}
 	return data, err
 }
 
-func encode(items iter.Seq2[*pb.ExportResponse, error]) ([]byte, error) {
+func encode[M proto.Message](items iter.Seq2[M, error]) ([]byte, error) {
 	var data bytes.Buffer
 	for item, err := range items {
 		if err == nil {

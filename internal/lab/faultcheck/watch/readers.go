@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	pollPause     = 50 * time.Millisecond
-	outputsPause  = 500 * time.Millisecond
-	snoopedClaims = 16
+	pollPause      = 50 * time.Millisecond
+	outputsPause   = 500 * time.Millisecond
+	snoopedClaims  = 16
+	statementPause = 100 * time.Millisecond
+	statementPage  = 8
 	// rewind is how many facts a broken stream reads again.
 	rewind = 100
 )
@@ -61,8 +63,12 @@ func (v *view) seeStatus(s *pb.GetStatusResponse) {
 
 // note records every call but those that are saved in another form, or promise nothing.
 func (w *watcher) note(a client.Attempt) {
-	switch a.Request.(type) {
+	switch r := a.Request.(type) {
 	case *pb.StreamFactsRequest, *pb.ExportRequest, *pb.GetStatusRequest:
+	case *pb.ListStatementRequest:
+		if !r.GetOldestFirst() {
+			w.calls.Note(a)
+		}
 	default:
 		w.calls.Note(a)
 	}
@@ -140,6 +146,12 @@ func (w *watcher) poll(ctx context.Context, c *client.Client) {
 	go repeat(ctx, pollPause, func(ctx context.Context) { _, _ = c.GetEpoch(ctx, &pb.GetEpochRequest{}) })
 	go repeat(ctx, pollPause, func(ctx context.Context) {
 		_, _ = c.GetAccounts(ctx, &pb.GetAccountsRequest{Hosts: []string{record.Source, record.Counter}})
+	})
+	go repeat(ctx, statementPause, func(ctx context.Context) {
+		// A statement that is read all the time shows a stale page, and the others a line that changes later.
+		for _, host := range []string{record.Counter, record.Owner, w.hosts[rand.N(len(w.hosts))].Name} {
+			_, _ = c.ListStatement(ctx, &pb.ListStatementRequest{Host: host, PageSize: statementPage})
+		}
 	})
 	go repeat(ctx, pollPause, func(ctx context.Context) {
 		if _, fact := w.view.latest(); fact != nil {
