@@ -34,7 +34,7 @@ func TestFloodOfEveryCallFromOneAddressCostsHostsNothing(t *testing.T) {
 	account := get(c.Client.GetAccount(t.Context(), &pb.GetAccountRequest{Host: "host-0"})).GetAccount()
 	f := &flood.Flood{
 		Address: c.Network.GetKeepers()[0].GetAddress(), Trust: get(pki.ClientConfig([]byte(c.Network.GetCaPem()))),
-		Calls: flood.Calls(c.Epoch(), account), Connections: 4, Callers: 8,
+		Calls: flood.Calls(c.Epoch(), account), Connections: 4, Callers: 8, Framed: 2,
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	var flooding sync.WaitGroup

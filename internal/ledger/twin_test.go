@@ -108,8 +108,9 @@ func (w *twin) follow(before *pb.Epoch, entry *pb.Entry, results []ledger.Result
 		}
 	}
 	for i, cmd := range commands {
-		if receipt := results[i].Receipt; receipt != nil && !w.logged[string(receipt.GetBallotHash())] {
-			w.logged[string(receipt.GetBallotHash())] = results[i].Changes
+		// A ballot is the same whichever key signs it. Any network's ID serves to tell ballots apart.
+		if name := string(protocol.BallotHash(nil, cmd.GetBallot())); results[i].Receipt != nil && !w.logged[name] {
+			w.logged[name] = results[i].Changes
 			wantFates(w.t, results[i], w.cast(cmd.GetBallot())...)
 		}
 	}
