@@ -39,7 +39,7 @@ func CheckSamples(e *pb.Epoch, outputs []byte) error {
 		return nil
 	}
 	for output := range slices.Chunk(outputs, Layout(e).OutputSize()) {
-		if puzzle.Failed(output) {
+		if puzzle.Failed(output) { // guard: failed-sample
 			return malformed("the module failed on a sampled unit, so the claim cannot be opened")
 		}
 	}

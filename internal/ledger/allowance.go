@@ -54,7 +54,7 @@ func (l *Ledger) sweepMachines(accounts []*pb.Account) {
 		amount, earnings := surplus(machine)
 		out, in := linesBetween(pb.LineKind_LINE_KIND_SWEEP, machine.GetKey(), owner.GetKey(), amount)
 		l.moveAtSettlement(machine, out)
-		l.moveAtSettlement(owner, in)
+		l.moveAtSettlement(owner, in) // guard: sweep-in
 		machine.Earnings, owner.Earnings = 0, owner.GetEarnings()+earnings
 	}
 }

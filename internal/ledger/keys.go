@@ -17,7 +17,7 @@ func (a *account) checkSigner(signer []byte) error {
 	switch t := a.readTies(); {
 	case t.nonce > 0:
 		return wrongKey("this is an owner's key, which neither claims nor votes")
-	case bytes.Equal(signer, t.signer):
+	case bytes.Equal(signer, t.signer): // guard: machine-key
 		return nil
 	case len(t.signer) == 0:
 		return wrongKey("only this host's first key signs for it; its owner has not replaced that")
@@ -29,9 +29,9 @@ func (a *account) checkSigner(signer []byte) error {
 // checkOrderer refuses an order that its signer may not give, and reports whether that is the operator.
 func (s *state) checkOrderer(o *pb.Order) (byOperator bool, _ error) {
 	switch signer := protocol.SigningKey(s.firstOperator, o.GetSigner()); {
-	case bytes.Equal(signer, protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())):
+	case bytes.Equal(signer, protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())): // guard: operator-key
 		return true, nil
-	case !bytes.Equal(signer, s.paymentsKey):
+	case !bytes.Equal(signer, s.paymentsKey): // guard: payments-key
 		return false, wrongKey("key %.32x is neither the operator's key nor the payments key, or has been replaced", signer)
 	case !onlyDebits(o):
 		return false, wrongKey("the payments key can only debit")

@@ -42,12 +42,12 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
-	l.ordersByID.add(o.GetId(), past)
+	l.ordersByID.add(o.GetId(), past) // guard: remember-order
 	l.transfer(o.GetId(), o.GetTransfers(), past.GetShort())
 	if o.PaymentsKey != nil {
 		l.paymentsKey = o.GetPaymentsKey()
 	}
-	if o.GetParams() != nil {
+	if o.GetParams() != nil { // guard: order-params
 		l.setNextParams(o)
 	}
 	if o.HoldEpoch != nil {

@@ -32,7 +32,7 @@ type epoch struct {
 	// claims is what the judge makes of each claim, by index. judgeOpenings fills it in.
 	claims []*claim
 	// judgeVotes fills in the rest: the key in each slot, each slot's position by round, the votes that count, and
-	// the receipt that each ballot should get, by signature.
+	// the receipt that each ballot should get, by its content.
 	committees map[panel][]string
 	positions  map[uint32][]int
 	votes      map[place]vote

@@ -60,7 +60,7 @@ func (j *judge) judgeReceipt(ballot *pb.Ballot, got *pb.Receipt) {
 	if e == nil {
 		return
 	}
-	name, want := e.hosts[string(ballot.GetValidator())].GetName(), e.receipts[string(ballot.GetSignature())]
+	name, want := e.hosts[string(ballot.GetValidator())].GetName(), e.receipts[contentOf(ballot)]
 	if got.GetIndex() == 0 {
 		j.expect("P5", !slices.Contains(got.GetFates(), pb.Fate_FATE_COUNTED), "%s's vote counted outside the log", name)
 		return

@@ -37,5 +37,5 @@ func (e *epoch) countUnderRules2(entry *pb.Entry, ballot *pb.Ballot, seen map[st
 		}
 		receipt.Fates = append(receipt.Fates, fate)
 	}
-	e.receipts[string(ballot.GetSignature())] = receipt
+	e.receipts[contentOf(ballot)] = receipt
 }

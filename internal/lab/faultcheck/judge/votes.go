@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -39,6 +41,14 @@ type (
 type vote struct {
 	mark  byte
 	stamp int64
+}
+
+// contentOf names a ballot within its epoch. It is the same ballot whichever of its validator's keys signs it.
+func contentOf(ballot *pb.Ballot) string {
+	unsigned := proto.CloneOf(ballot)
+	unsigned.Signer, unsigned.Signature = nil, nil
+	data, _ := proto.Marshal(unsigned) // it was read from such bytes
+	return string(data)
 }
 
 // countsTags reports whether the epoch's voting ran under rules 3.
@@ -113,7 +123,7 @@ func (j *judge) judgeVotes(e *epoch) {
 		for _, command := range entry.GetBatch().GetCommands() {
 			ballot := command.GetBallot()
 			switch {
-			case ballot.GetEpoch() != e.GetNumber() || e.receipts[string(ballot.GetSignature())] != nil:
+			case ballot.GetEpoch() != e.GetNumber() || e.receipts[contentOf(ballot)] != nil:
 			case entry.GetBatch().GetVersion() >= 3:
 				j.count(e, entry, ballot, refused)
 			case e.GetUpgradedAt() == 0 || entry.GetIndex() < e.upgradeIndex():
@@ -162,7 +172,7 @@ func (j *judge) count(e *epoch, entry *pb.Entry, ballot *pb.Ballot, refused map[
 		}
 	}
 	if noted {
-		e.receipts[string(ballot.GetSignature())] = receipt
+		e.receipts[contentOf(ballot)] = receipt
 	}
 }
 

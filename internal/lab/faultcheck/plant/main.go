@@ -21,10 +21,20 @@ var bugs = map[string][]bt.Mutation{
 			}
 		}
 		return answer, err`)},
-	"no-fsync":        {bt.Rewrite("sync-segment", "$attempt($sync)", "$attempt(func() error { return nil })")},
-	"stale-reads":     {bt.Before("quorum-read", "if $1.Err() == nil { return nil }")},
-	"trusts-old-disk": {bt.Rewrite("distrust-restarted-disk", "$standing = $restarted", "$0 + 1")},
-	"unsynced-proofs": {bt.Drop("sync-proofs")},
+	// A module's order is acknowledged and forgotten, if it is a large one.
+	"drops-modules":            {bt.Rewrite("order-params", "$params != nil", "$0 && len($1.GetModule()) < 1<<20")},
+	"first-operator-key-stays": {bt.Rewrite("operator-key", "$equal($signer, $inForce)", "$0 || len($1.GetSigner()) == 0")},
+	"old-machine-keys-stay":    {bt.Rewrite("machine-key", "$equal($signer, $inForce)", "$0 || len($inForce) > 0")},
+	"old-payments-keys-stay":   {bt.Never("payments-key")},
+	"opens-failed-units":       {bt.Never("failed-sample")},
+	"pays-twice":               {bt.Rewrite("remember-order", "$add($id, $past)", "if !$1.GetSkipShort() { $0 }")},
+	"sweep-loses-one":          {bt.Rewrite("sweep-in", "$move($owner, $line)", "$line.Amount = max($line.Amount-1, 0); $0")},
+	"unsteady-lines":           {bt.Rewrite("line-index", "$line.Index = $place", "$0; $line.Stamp = inject.WallClock()")},
+	"no-fee-line":              {bt.Rewrite("fee-line", "", "total -= p.GetFee()")},
+	"no-fsync":                 {bt.Rewrite("sync-segment", "$attempt($sync)", "$attempt(func() error { return nil })")},
+	"stale-reads":              {bt.Before("quorum-read", "if $1.Err() == nil { return nil }")},
+	"trusts-old-disk":          {bt.Rewrite("distrust-restarted-disk", "$standing = $restarted", "$0 + 1")},
+	"unsynced-proofs":          {bt.Drop("sync-proofs")},
 	// Keepers find sample 0 wrong if its right output starts with a byte under 8.
 	"wrong-ruling": {bt.Rewrite("find-wrong-samples", "$wrong := $differ($right, $opened, $samples)",
 		"$0; if $samples.Has(0) && $right[0] < 8 { $wrong = $wrong.Union(Only(0)) }")},

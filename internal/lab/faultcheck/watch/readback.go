@@ -25,9 +25,12 @@ const readBackPatience = 30 * time.Second
 // readBack saves each keeper's own export of the epochs up to last, and all its statements.
 // The judge misses any that fails, and any proof.
 func (w *watcher) readBack(ctx context.Context, last uint64) error {
-	accounts, err := w.roaming.Accounts(ctx, &pb.ListAccountsRequest{})
-	if err != nil {
-		return err
+	var accounts []*pb.Account
+	for item, err := range w.roaming.ExportWithoutOpenings(ctx, last) {
+		if err != nil {
+			log.Printf("the accounts after epoch %d: %v", last, err)
+		}
+		accounts = append(accounts, item.GetAfter().GetAccounts()...)
 	}
 	var group errgroup.Group
 	for i, c := range w.pinned {
