@@ -74,7 +74,7 @@ func keeperVerifier(keyOf func(id uint64) ed25519.PublicKey) func(tls.Connection
 		switch {
 		case len(key) != ed25519.PublicKeySize:
 			return fmt.Errorf("%s is not expected here", KeeperName(id))
-		case len(chain) == 1:
+		case len(chain) == 1: // guard: unendorsed-keeper
 			return fmt.Errorf("%s does not prove its key: the keepers must be upgraded, or this is not one of them", KeeperName(id))
 		case !ed25519.Verify(key, keyHash(chain[0]), chain[1].SubjectKeyId):
 			return fmt.Errorf("the certificate is not endorsed by the key of %s, so it may be of another network", KeeperName(id))

@@ -1,12 +1,14 @@
 // Command plant builds the assay program with one of the bugs that the judge must catch.
+// Without a bug it builds the fault check's own programs.
 //
-//	go run ./internal/lab/faultcheck/plant FOLDER BUG
+//	go run ./internal/lab/faultcheck/plant FOLDER [BUG]
 package main
 
 import (
 	"log"
 	"maps"
 	"os"
+	"os/exec"
 	"slices"
 
 	bt "kestrelgrid.example/assay/internal/lab/buildtest"
@@ -46,9 +48,29 @@ var bugs = map[string][]bt.Mutation{
 	},
 }
 
+// callOldKeepers lets `watch` play through an upgrade. Assay's own client refuses the keepers of earlier releases.
+var callOldKeepers = bt.Rewrite("unendorsed-keeper", "$a == 1", "$0: return nil; case false")
+
+func buildCheck(dir string) error {
+	overlay, err := bt.Overlay(dir, callOldKeepers)
+	if err != nil {
+		return err
+	}
+	const check = "kestrelgrid.example/assay/internal/lab/faultcheck/"
+	build := exec.Command("go", "build", "-trimpath", "-overlay", overlay, "-o", dir, check+"crowd", check+"watch", check+"judge")
+	build.Stderr = os.Stderr
+	return build.Run()
+}
+
 func main() {
+	if len(os.Args) == 2 {
+		if err := buildCheck(os.Args[1]); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	if len(os.Args) != 3 || bugs[os.Args[2]] == nil {
-		log.Fatalf("usage: plant FOLDER BUG, with one of %v", slices.Sorted(maps.Keys(bugs)))
+		log.Fatalf("usage: plant FOLDER [BUG], with one of %v", slices.Sorted(maps.Keys(bugs)))
 	}
 	if _, err := bt.Program(os.Args[1], bugs[os.Args[2]]...); err != nil {
 		log.Fatal(err)

@@ -7,6 +7,9 @@ import (
 )
 
 func TestEveryBugFitsTheCode(t *testing.T) {
+	if _, err := buildtest.Overlay(t.TempDir(), callOldKeepers); err != nil {
+		t.Error(err)
+	}
 	for name, bug := range bugs {
 		if _, err := buildtest.Overlay(t.TempDir(), bug...); err != nil {
 			t.Errorf("%s: %v", name, err)
