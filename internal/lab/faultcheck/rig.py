@@ -45,8 +45,8 @@ def on(machine: int) -> Command:
     return ["nsenter", f"--net=/run/netns/m{machine}"]
 
 
-def found(folder: Path, assay: Path, hosts: int, seed: int, keepers: list[str]) -> dict[str, int]:
-    """Writes a network's folder, and returns each host's score."""
+def found(folder: Path, assay: Path, hosts: int, seed: int, places: list[str]) -> dict[str, int]:
+    """Writes a network's folder, and returns each host's score. The places are the last arguments of `assay init`."""
     draw = random.Random(seed)
     roles = [role for role, share in ROLES.items() for _ in range(max(1, share * hosts // 1000))]
     roles += ["honest"] * (hosts - len(roles) - 1)
@@ -61,7 +61,7 @@ def found(folder: Path, assay: Path, hosts: int, seed: int, keepers: list[str]) 
     rows = "".join(f"{name},{score},1000000000\n" for name, score in scores.items())
     (folder / "hosts.csv").write_text("name,weight,balance\n" + rows)
     settings = [*WINDOWS, "--cost", "4", "--min-score", str(MIN_SCORE), "--period", "1s"]
-    run(assay, "init", "--deal", "--dir", folder, "--hosts", folder / "hosts.csv", *settings, *keepers)
+    run(assay, "init", "--deal", "--dir", folder, "--hosts", folder / "hosts.csv", *settings, *places)
     return scores
 
 

@@ -72,13 +72,15 @@ def main() -> int:
     parser.add_argument("--hosts", type=int, default=300)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--keepers", nargs="+", metavar="HOST:PORT", help="for prepare, which only writes the folder")
+    parser.add_argument("--relays", nargs="+", default=[], metavar="HOST:PORT", help="for prepare")
     options = parser.parse_args()
     if options.plan.startswith("upgrade") and not options.old:
         parser.error("an upgrade needs --old")
     if options.plan == "prepare":
         if not options.keepers:
             parser.error("prepare needs --keepers")
-        found(options.dir, (options.old or options.build) / "assay", options.hosts, options.seed, options.keepers)
+        places = [*options.keepers, *[f"--relay={relay}" for relay in options.relays]]
+        found(options.dir, (options.old or options.build) / "assay", options.hosts, options.seed, places)
         return 0
     if os.getpid() == 1 and INSIDE in os.environ:
         signal.signal(signal.SIGTERM, signal.default_int_handler)  # process 1 would ignore it
