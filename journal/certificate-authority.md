@@ -34,6 +34,7 @@ By hand, networks founded by the releases of formats 1 and 2 were upgraded and h
 
 - Today's programs cannot connect to a keeper of an earlier release, which sends no endorsement. They say that the keepers must be upgraded.
   A fallback to the authority would have let a leaked one ask for the fallback.
+- A proxy that ends a keeper's TLS must present both of its certificates. That was not tried.
 - A keeper that is not ready admits the keepers that its contacts name. It now takes their keys on the same word, until its roster names them.
 - Ordinary TLS clients still need the new `ca.pem` from the operator. We did not let a keeper hand it out: a browser that imports an authority trusts it for every site.
   For the same reason a new authority takes host names from the operator's list, and not from the certificate that a server presents.
