@@ -65,6 +65,14 @@ func with(id byte, content ...[]byte) []byte {
 
 func running(code ...byte) []byte { return module{code: code}.binary() }
 
+// hiddenLoop is valid, and returns at once. Its v128.const has a padded opcode, of which wazero reads
+// only the first byte. It would then take the constant for code: an endless loop that no meter counts.
+func hiddenLoop() []byte {
+	never, paddedConst := []byte{0x41, 0, 0x04, 0x40, 0x00}, []byte{0xfd, 0x8c, 0x00}
+	constant := []byte{0x0b, 0x03, 0x40, 0x0c, 0, 0x0b, 0x02, 0x40, 0x41, 0, 1, 1, 1, 1, 1, 1}
+	return running(join(never, paddedConst, constant, []byte{0x1a, 0x0b})...)
+}
+
 type refusal struct {
 	why    string
 	binary []byte
@@ -92,6 +100,8 @@ func refusals() []refusal {
 		{"shared", with(memories, []byte{1, 3, 1, 1})},
 		{"threads", running(0xfe, 3, 0)},
 		{"relaxed SIMD", running(0xfd, 0x85, 2)},
+		{"more bytes than it needs", hiddenLoop()},
+		{"more bytes than it needs", running(0x00, 0xfd, 0x8e, 0x81, 0x00, 0x1a)},
 		{"tail calls", running(0x12, 0)},
 		{"on tables", running(0xfc, 15, 0)},
 		{"do not fit its table", with(elements, []byte{1, 0, 0x41, 0, 0x0b, 1, 0})},

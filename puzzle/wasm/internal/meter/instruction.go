@@ -1,6 +1,9 @@
 package meter
 
-import "fmt"
+import (
+	"encoding/binary"
+	"fmt"
+)
 
 // The instructions that are read, written or counted in a way of their own.
 // A pair named First and Last bounds a run of instructions that are alike.
@@ -191,9 +194,14 @@ func (r *reader) bulkInstruction() uint32 {
 	return op
 }
 
+// vectorInstruction refuses a padded opcode. wazero reads only an opcode's first byte, and runs
+// the rest as instructions. That is harmless in the shortest form, where the rest is a nop.
 func (r *reader) vectorInstruction() uint32 {
+	before := r.rest
 	op := r.uint()
 	switch {
+	case len(r.since(before)) > len(binary.AppendUvarint(nil, uint64(op))):
+		r.fail(unsupported("a SIMD opcode that is written with more bytes than it needs"))
 	case op <= vectorStore, op == vectorLoad32Zero, op == vectorLoad64Zero:
 		r.skipTwoNumbers()
 	case op == vectorConst, op == vectorShuffle:
