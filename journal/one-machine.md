@@ -1,6 +1,6 @@
 # Rules 3 on one machine
 
-**Later:** [slack](slack.md) and a faster kernel brought checks to 9.4 times, and receipts back under 250 ms. The limit on a swarm now follows its weight.
+**Later:** [slack](slack.md) and a faster kernel brought checks to 9.4 times, and made receipts faster. The limit on a swarm now follows its weight.
 
 **Result.** Checks are 7 to 8 times faster than at `5291f35`, where the goal was 10. Assay is twice as fast as tuned CometBFT, where the goal was 5. The goals for silence, floods and lazy validators are met.
 

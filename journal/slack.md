@@ -69,6 +69,13 @@ Only the memory was kept. No other step shows by itself, and longer gaps slow ev
 
 At `6a40132`, `bench/compare scenarios/kestrel.toml` gave 0.43, 0.31 and 0.34 s, against 1.10, 0.76 and 0.70 s for CometBFT. That is 2.2 times by the medians. The peer was not changed.
 
+| the whole scenario, in turns | p99, s | ballot's receipt at p99, ms | cores' wait for other tenants, s |
+| --- | --- | --- | --- |
+| `ad5cdd3` | 0.49, 0.34, 0.54 | 354, 205, 315 | 1.9, 1.6, 12.1 |
+| `6a40132` | 0.31, 0.77, 0.30 | 178, 398, 132 | 1.1, 63.5, 1.1 |
+
+Receipts are faster, but not back at the 87 to 101 ms of `5291f35`, whose ballots came over a longer time. The client changed too between these commits, and we did not time the two apart.
+
 **Five times is out of this design's reach.** It would be 0.15 s, or 4.8 core-seconds on this machine, and the hosts alone use 3.7. The peer runs the same hosts, API and rules, so it shares any gain there.
 What differs is the log, and Assay's is about a tenth of the total.
 
