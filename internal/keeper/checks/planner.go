@@ -68,9 +68,11 @@ func New(config Config) *Planner { return &Planner{config: config} }
 type epoch struct {
 	sealID  []byte
 	checker *vote.Checker
-	// seedSeen is when the planner first saw the seed, and lastBehind when its keeper was last behind.
-	seedSeen, lastBehind time.Duration
-	claims               []claim
+	// seedSeen is when the planner first saw the seed, and lastAsked when it was last asked for a job.
+	seedSeen, lastAsked time.Duration
+	// listened is a clock that stands still while the keeper is behind. Silences are measured by it.
+	listened time.Duration
+	claims   []claim
 	// pending lists the claims that were not final at the last survey.
 	pending []uint32
 	// queue holds what that survey found to do, most urgent first.
@@ -102,6 +104,8 @@ type claim struct {
 	votes       uint8
 	openedSeen  time.Duration
 	lastVote    time.Duration
+	// silentSince is the epoch's listened time at its opening or its last vote.
+	silentSince time.Duration
 	// dueSince is when it came to need a keeper. It counts only while due is set.
 	due      bool
 	dueSince time.Duration
@@ -129,9 +133,10 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 	if e == nil {
 		return nil, loadRetry
 	}
-	if now.Behind {
-		e.lastBehind = now.Now
+	if !now.Behind {
+		e.listened += now.Now - e.lastAsked
 	}
+	e.lastAsked = now.Now
 	if e.idleAt == view.Index() {
 		return nil, 0
 	}
@@ -153,7 +158,7 @@ func (p *Planner) newEpoch(view *ledger.View, now time.Duration) *epoch {
 	}
 	checker := vote.CheckerOf(work, p.config.Network, view.Summary())
 	seal := view.Summary().GetSeal()
-	e := &epoch{sealID: seal.GetId(), checker: checker, seedSeen: now, claims: make([]claim, seal.GetClaims())}
+	e := &epoch{sealID: seal.GetId(), checker: checker, seedSeen: now, lastAsked: now, claims: make([]claim, seal.GetClaims())}
 	for index := range seal.GetClaims() {
 		e.pending = append(e.pending, index)
 	}

@@ -82,6 +82,16 @@ func TestAKeeperThatIsBehindTakesNoSilenceForAStall(t *testing.T) {
 	w.wantFinalBy(2500 * ms)
 }
 
+func TestAKeeperThatIsOftenBehindStillNoticesAStall(t *testing.T) {
+	w := newWorld(t, 1, equalWeights(100), 0)
+	w.open(w.Hosts)
+	w.vote(w.Hosts[30:], protocol.FirstRound, 500*ms, time.Second)
+	for i := range 200 {
+		w.at(time.Duration(i)*20*ms, func() { w.keepers[0].behind = i%2 == 0 })
+	}
+	w.wantFinalBy(3 * time.Second)
+}
+
 func TestKnownHostsComeFirstAndThenTheCheapestClaim(t *testing.T) {
 	const known, claims = 6, 12
 	w := newWorld(t, 1, append(equalWeights(known), make([]uint64, claims-known)...), 0)

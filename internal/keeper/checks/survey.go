@@ -135,7 +135,7 @@ func (e *epoch) enqueue(t task) {
 // note records a claim's opening and new votes.
 func (e *epoch) note(c *claim, cover ledger.Cover, now time.Duration) {
 	if !c.opened {
-		c.opened, c.openedSeen, c.lastVote = true, now, now
+		c.opened, c.openedSeen, c.silentSince = true, now, e.listened
 	}
 	if votes := uint8(cover.Valid + cover.Invalid); votes > c.votes {
 		if c.votes == 0 {
@@ -144,7 +144,7 @@ func (e *epoch) note(c *claim, cover ledger.Cover, now time.Duration) {
 		}
 		e.votes += int(votes - c.votes)
 		e.lastVotes += now - c.lastVote
-		c.votes, c.lastVote = votes, now
+		c.votes, c.lastVote, c.silentSince = votes, now, e.listened
 	}
 }
 
@@ -152,7 +152,7 @@ func (e *epoch) note(c *claim, cover ledger.Cover, now time.Duration) {
 // longer the silence must last: a pause after a few quick validators says little, and would cost keepers the most.
 func (e *epoch) stalled(view *ledger.View, c *claim, cover ledger.Cover, now time.Duration) bool {
 	window := time.Duration(view.Summary().GetParams().GetValidationMs()) * time.Millisecond
-	quiet := now - max(c.lastVote, e.lastBehind)
+	quiet := e.listened - c.silentSince
 	switch {
 	case cover.ToCome == 0, cover.Called, cover.Uncovered.Without(vote.Spot()).Len() <= max(fewSamples, e.allowance):
 		return true
