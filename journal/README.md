@@ -22,6 +22,25 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Escalation](escalation.md) | Under rules 2, a second committee at the midpoint, then the keepers' own re-run. |
 | [Signatures](signatures.md) | One Ed25519 rule for every runtime, and one full hash over a ballot's briefs. |
 
+## A market's own benchmark
+
+| page | decided or measured |
+| --- | --- |
+| [Metering a module](module-metering.md) | Steps, stack and NaNs are counted by rewriting it. That costs the example 1 to 3%, where wazero's timeout checks cost 230%. |
+| [Where a module is kept](module-storage.md) | In the order and in checkpoints, with no store of its own. |
+| [A module that fails on some units](broken-modules.md) | An opening with a failed sample is refused, so nobody gains and no bond burns. |
+| [Runners](runners.md) | A host's native program does its work and never its votes. |
+
+## Funds and keys
+
+| page | decided or measured |
+| --- | --- |
+| [Statements over a year](statements.md) | Lines stay in their epochs, and masks find them: 12 ms for an idle account's year, against 2.8 s. |
+| [Proving an amount](proofs-of-lines.md) | Keepers sign lines when asked. A tree in the settlement cost 311 ms at 100,000 hosts. |
+| [Paying a host while it runs](getting-paid.md) | The record counts earnings, and the host leaves them alone. |
+| [Owners, and replacing keys](owners.md) | A host stays its first key, and a post names its signer. |
+| [Replacing the certificate authority](certificate-authority.md) | Assay's own programs trust no authority, so a replacement is only a renewal. |
+
 ## Money, weight and time
 
 | page | decided or measured |
@@ -45,6 +64,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Lagging](lagging.md) | A keeper is healthy only while it keeps up with most others. |
 | [Membership](membership.md) | Founding by invitation, resharing, and restores that cannot fork the record. |
 | [The speed of the log](log-speed.md) | Followers send large proposals to all keepers: 250 MB on distant 1 Gbit/s links took 13.8 s, and takes 3.2 against 2.6 for bare TCP. |
+| [Coming back](coming-back.md) | A restarted keeper is sent whole what it missed, and gets no samples until it can run them. |
 | [The keeper's core](core.md) | No lock shared with Apply, and what the simulation's port found. |
 
 ## Storage
@@ -66,6 +86,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The keeper sets the pace](pacing.md) | One queue, whose window follows what finishes: 93% of capacity at four times the load, against 55%. |
 | [Relays](relays.md) | One signed tree for each batch of answers, sealed openings, and briefs that cannot be withheld. |
 | [Leaving a keeper](contest.md) | A client moves only when another keeper answers while its own sends nothing. |
+| [The dial storm](dial-storm.md) | A client leaves a late relay only for one that proves prompt. Each of its rules, with and without. |
 | [Admission](admission.md) | Fair turns by address and connection, in place of a rate limit. |
 | [Budgets](budgets.md) | Fifteen budgets took room back from the address that held most. |
 | [Redials](redial.md) | An earlier client judged a keeper by real calls, and paced its dials. |
@@ -93,6 +114,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Changing settings](changing-settings.md) | An order names the settings that it replaces, and is reviewed for lock-outs and typos. |
 | [Input](operator-input.md) | Totals rows, column titles, long order IDs and keys in base64. |
 | [Alerts that fire](alerts.md) | Every alert is tested on what real nodes serve, and health has one judge. |
+| [Containers, the dashboard and hosts' alerts](running-it.md) | How they are tested with no engine or Grafana. |
 | [Crash output](crash-output.md) | A crash ends the process even if nothing reads its log. |
 
 ## Speed and scale
@@ -106,11 +128,22 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Scale](scale.md) | The bottlenecks from 4,000 hosts to 100,000, and a plan for a million. |
 | [Commands and endpoints](interfaces.md) | What was slow at 100,000 hosts, and memory over 200 epochs. |
 | [Rules 3 on one machine](one-machine.md) | Old against new and CometBFT, the floor of `checks.toml`, and why two goals are missed. |
-| [Rules 3 on separate machines](roofline.md) | From 10.6 s to under 4 at 100,000 hosts, step by step, and what gave way at a million. |
+| [Rules 3 on separate machines](roofline.md) | From 10.6 s to under 4 at 100,000 hosts, step by step, and six tries at a million. |
+| [Silence at 100,000 hosts](silence-at-scale.md) | Keepers run first what a second committee cannot cover, and a busy keeper still notices a stall. |
+| [Slack](slack.md) | Keepers put off batches and surveys by a 128th of the time since the seed. Three other orders of work lost. |
 | [Frames](frames.md) | A lean protocol beside HTTP/2, memory that is ready before the seal, and why signs of life did not pay. |
 | [The ledger's speed](ledger-speed.md) | 12.8 million votes: shards, reading entries ahead of the log, and Go's nil checks. |
 | [A keeper's processor time](keeper-cpu.md) | Giving synced pages back, faster signing and unsealing, and false claims that passed for silence. |
 | [The speed of an audit](audit-speed.md) | Items are verified on all cores, and rulings re-run with full lanes. |
+
+## The code
+
+| page | decided or measured |
+| --- | --- |
+| [The keeper's layout](layout.md) | Why the keeper is nine packages, each heuristic with and without, and the lines before and after. |
+| [The order of imports](layers.md) | One test states the layers. |
+| [Planted bugs that survive a rename](planting-bugs.md) | A comment marks the line, and a pattern finds the code. |
+| [The tests' time](test-time.md) | It went to waiting in turn, not to sleeps. |
 
 ## Checking
 

@@ -41,6 +41,8 @@ The calm figure is from a keeper's metrics. The observer reads 100,000 accounts 
 
 The restarted leader replayed its own log in 0.3 s, took 11 s to catch up on the rest, and served 2.5 s later. We did not find out what bounds that copy. The likely cause is the bytes that may be under way to one follower.
 
+[Coming back](coming-back.md) found the causes, and that guess was wrong.
+
 ## A million hosts
 
 The floor is 11 s.
@@ -51,7 +53,12 @@ The floor is 11 s.
 | the same | 34,000 hosts missed the seal. 91% of the rest were opened after 85 s, and 54,000 still were not after 220 s. | The stuck hosts were in 9 of the 80 swarms. Thousands of their dials waited for minutes for the one lock of Go's resolver, which no timeout ends. Some relays were also at their limit of 20,000 files. | A swarm resolves each address once, and there are 96 relays. A real host has the resolver to itself. |
 | 96 relays | Only 317,000 hosts made the seal. | The resolver's lock had also been slowing the dials. Swarms of 12,500 hosts, starved of cores, found relays slow, dialled others beside them, and ran out of files. | Smaller swarms. |
 | 500,000 hosts, in swarms of 6,250 | All passed, with a p99 of 28.8 s and every promise kept. | | |
-| a million, in 144 swarms, with 80 relays | All made the seal. Openings came at 22,000 a second for half a minute, and stopped near 726,000. Keepers accepted those, mostly by running the samples themselves, and then idled. We ended the run after 170 s. | Several of the hosts' machines were full, with 62,500 hosts on 8 cores and up to 2.5 connections a host. Swarms ran out of files, and one machine out of memory. | None yet. It needs twice the machines for hosts. |
+| a million, in 144 swarms, with 80 relays | All made the seal. Openings came at 22,000 a second for half a minute, and stopped near 726,000. Keepers accepted those, mostly by running the samples themselves, and then idled. We ended the run after 170 s. | Several of the hosts' machines were full, with 62,500 hosts on 8 cores and up to 2.5 connections a host. Swarms ran out of files, and one machine out of memory. | Twice the machines for hosts, and [the end of blind moves](dial-storm.md). |
+| a million on 34 machines, with 80 relays on 16 | 853,000 made the seal, and openings came at 3,000 a second. One machine of 29,000 hosts had dialled 1.7 million times. | TCP keep-alives. One every 3 s from 62,000 hosts filled the single thread of a relay machine's tunnel, long before the seal. Three lost probes closed a connection. Its host then dialled, repeated the dial every 3 s, and probed other relays: about 20 times the packets of an idle host. | With 32 relays or more, clients space all three by the number of relays over 16. In virtual time, a client of 80 silent relays dials 11 times a minute, where one of 16 dials 73 times. |
+| the same, with hosts on 30 machines and relays on 20 | **All passed, with a p99 of 67.9 s** and every promise kept. Hosts opened 1.09 connections each. | Keepers were bound by their cores, and one lost 350 s of them to other tenants. | Unchanged marks are compared at once. That was 6% of a keeper's time. |
+
+The last two tries differ in the machines as well as in the change, so the change's gain by itself is known only in virtual time.
+We had expected the hosts' cores to give way again. It was the idle connections, which no run of 100,000 could show: there a relay has a machine to itself.
 
 A host that is short of processor time cannot tell that from a slow relay, and its further dials make both worse. One host on its own machine does not meet this, but it is what bounds a swarm.
 
