@@ -39,6 +39,7 @@ Only the last was built. It works because an honest machine earns more than it p
 - Adoption is for good, and the accounts of owners and machines are never dropped. A dropped account would forget its nonce or its owner, and an old order or consent would work again.
 - Such accounts cost the checkpoint space for ever, so an adoption costs a fee, and an owner has at most 4,096.
 - An owner's key cannot claim, so it is never on a machine. It cannot be replaced either: whoever stole it would replace it first.
+- An owner's order goes ahead of newcomers only if its machine is a known host. At first all did, and any funded key could buy a known host's share of memory and cores for good, for one fee and no work.
 - An owner's names start with its own, or it could take a name that the operator is about to credit.
 
 What is left: a thief with the key of a host that has no owner can consent to an owner of its own. That needs an account that the operator opened, so the thief is known.
@@ -48,6 +49,15 @@ What is left: a thief with the key of a host that has no owner can consent to an
 The first key is part of the network's ID, so it stays there, and a chain of signed successions leads from it. The question was where the chain lives. A new message would have needed its own way through keepers, relays and clients. But the roster already reaches all of them, and it must be signed again anyway, or a client that knows the new key would refuse the roster in force. So a replacement is that roster, ordered again with one more succession.
 
 Relays passed a roster on only when its generation rose. A host with the first network file could then learn the new key from the list of relays, and refuse the roster that the relay still held. They now also pass on one with a longer chain.
+
+A replaced key can still sign successions of its own, and a longer chain than the real one. At first a keeper took a list of relays with any chain that extended what it knew. A review found two ways in which the old key went on working, each now a test in `internal/keeper/succession_test.go`:
+
+| the keeper | what the old key could do | now |
+| --- | --- | --- |
+| was down during the replacement | Give it a list of relays. It kept that chain for good, refused the operator's lists, and passed the thief's on to hosts. | A list must have the successions of the roster in force, which a quorum confirms. Changing relays needed a majority already. |
+| has lost its disk | Vouch for the empty disk, since its network file changed only with the keepers. | It writes each succession into that file. |
+
+What is left: a vouch cannot wait for a quorum, so a keeper that was down throughout takes the old key's until it has caught up. And a thief who signs a list of the highest generation before the replacement freezes the relays, though it could as well have taken the key.
 
 The payments key's rule lists what its order may have, not what it may not. The field for modules was added to orders at the same time, and was the operator's alone with no change here.
 

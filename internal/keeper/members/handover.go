@@ -25,12 +25,14 @@ func (g *Group) HoldsShare(roster *pb.Roster) bool {
 	return g.adopted.Load() == roster.GetGeneration() && protocol.FindKeeper(roster.GetKeepers(), g.ID) != nil
 }
 
-// followShares keeps the key folder in step with the roster.
+// followShares keeps the key folder and the network file in step with the roster.
+// By the file, a keeper that has lost its disk still knows which keys of the operator's are replaced.
 func (g *Group) followShares(ctx context.Context) {
+	var followed *pb.Roster
 	for wait := time.Duration(0); wake.Sleep(ctx, wait, nil); {
 		wait = rosterInterval
 		roster := g.Latest.State().Roster
-		if roster.GetGeneration() == g.adopted.Load() {
+		if !protocol.LaterRoster(roster, followed) {
 			continue
 		}
 		// Until it is ready, a keeper may be replaying rosters that are long gone.
@@ -43,6 +45,7 @@ func (g *Group) followShares(ctx context.Context) {
 			wait = askInterval
 			continue
 		}
+		followed = roster
 		g.adopted.Store(roster.GetGeneration())
 	}
 }
@@ -59,7 +62,7 @@ func (g *Group) adopt(ctx context.Context, roster *pb.Roster) error {
 			return err
 		}
 	}
-	if roster.GetGeneration() == g.FirstRoster.GetGeneration() {
+	if !protocol.LaterRoster(roster, g.FirstRoster) {
 		return nil
 	}
 	if err := g.Shares.retire(roster); err != nil {

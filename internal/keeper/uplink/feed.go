@@ -38,7 +38,7 @@ type feed struct {
 }
 
 func (s *Service) Follow(ctx context.Context, r *pb.FollowRequest, stream *connect.ServerStream[pb.FollowResponse]) error {
-	if err := s.adopt(r.GetRelays()); err != nil {
+	if err := s.adopt(ctx, r.GetRelays()); err != nil {
 		return err
 	}
 	f := &feed{Service: s, tableID: r.GetTableId(), rows: r.GetRows(), sealID: r.GetSealId(), claims: r.GetClaims()}

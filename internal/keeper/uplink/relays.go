@@ -99,20 +99,17 @@ func (s *Service) storedRelays() (*pb.RelayList, error) {
 	return list, nil
 }
 
-func (s *Service) OfferRelays(_ context.Context, r *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
-	err := s.adopt(r.GetRelays())
+func (s *Service) OfferRelays(ctx context.Context, r *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
+	err := s.adopt(ctx, r.GetRelays())
 	return &pb.OfferRelaysResponse{Relays: s.list.Load()}, err
 }
 
 // adopt stores a list and follows it, if it is later than this keeper's.
-func (s *Service) adopt(list *pb.RelayList) error {
+func (s *Service) adopt(ctx context.Context, list *pb.RelayList) error {
 	if list.GetGeneration() <= s.list.Load().GetGeneration() {
 		return nil
 	}
-	if !protocol.Extends(list.GetSuccessions(), s.successions()) {
-		return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "the list of relays is signed by a key that is no longer the operator's")
-	}
-	if err := protocol.CheckRelays(s.Network, list); err != nil {
+	if err := s.checkRelays(ctx, list); err != nil {
 		return err
 	}
 	data, err := proto.Marshal(list)
@@ -132,9 +129,21 @@ func (s *Service) adopt(list *pb.RelayList) error {
 	return nil
 }
 
-// successions returns all replacements of the operator's key that this keeper knows of.
-func (s *Service) successions() []*pb.Succession {
-	return protocol.Longest(s.Latest.State().Roster.GetSuccessions(), s.list.Load().GetSuccessions(), s.Network.GetSuccessions())
+// checkRelays refuses a list that the operator's key in force has not signed. It asks a quorum
+// which key that is: a replaced key can sign successions of its own, and a keeper that lags would believe them.
+func (s *Service) checkRelays(ctx context.Context, list *pb.RelayList) error {
+	if err := protocol.CheckRelays(s.Network, list); err != nil {
+		return err
+	}
+	view, err := s.Health.ConfirmedView(ctx)
+	if err != nil {
+		return err
+	}
+	offered, inForce := list.GetSuccessions(), view.Roster().GetSuccessions()
+	if len(offered) != len(inForce) || !protocol.Extends(offered, inForce) {
+		return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "the list of relays is not signed by the operator's key in force")
+	}
+	return nil
 }
 
 // RelaysAfter returns the list of relays if it is later than a generation.
