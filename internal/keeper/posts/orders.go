@@ -27,8 +27,3 @@ func OrderCommand(r *pb.PostOrderRequest) *pb.Command {
 func OrderResponse(result ledger.Result) *pb.PostOrderResponse {
 	return &pb.PostOrderResponse{Repeated: !result.Changes, Short: result.Short}
 }
-
-// IsOrder reports whether a command is an order, the operator's or an owner's.
-func IsOrder(command *pb.Command) bool {
-	return command.GetOrder() != nil || command.GetOwnerOrder() != nil
-}

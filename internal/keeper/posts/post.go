@@ -207,7 +207,10 @@ func classOf(view *ledger.View, command *pb.Command, signer []byte) admit.Class 
 	switch {
 	case command.GetBallot() != nil && hasWeight(view, signer):
 		return admit.Ballot
-	case IsOrder(command) || view.Known(signer):
+	case command.GetOrder() != nil || view.Known(signer):
+		return admit.Known
+	case view.Known(command.GetOwnerOrder().GetMachine()):
+		// Any funded key can become an owner, so an owner is known only by a machine that has worked.
 		return admit.Known
 	}
 	return admit.Newcomer

@@ -41,15 +41,18 @@ func TestACopyIsNotLoggedIfItsPostWasAppliedWhileItWasVerified(t *testing.T) {
 func TestAPostIsQueuedByItsKindAndByWhoSignsIt(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1, 0}})
 	s, known, newcomer := New(Config{Network: n.Network}), n.Hosts[0], n.Hosts[1]
+	owner := n.NewOwner("acme", 1)
 	for name, c := range map[string]struct {
 		command *pb.Command
 		want    admit.Class
 	}{
-		"a known host's claim": {known.ClaimCommand(known.Work(256, 0)), admit.Known},
-		"its ballot":           {known.BallotCommand(new(pb.Ballot)), admit.Ballot},
-		"a newcomer's claim":   {newcomer.ClaimCommand(newcomer.Work(256, 0)), admit.Newcomer},
-		"its ballot, in vain":  {newcomer.BallotCommand(new(pb.Ballot)), admit.Newcomer},
-		"an order":             {&pb.Command{Kind: &pb.Command_Order{Order: new(pb.Order)}}, admit.Known},
+		"a known host's claim":                {known.ClaimCommand(known.Work(256, 0)), admit.Known},
+		"its ballot":                          {known.BallotCommand(new(pb.Ballot)), admit.Ballot},
+		"a newcomer's claim":                  {newcomer.ClaimCommand(newcomer.Work(256, 0)), admit.Newcomer},
+		"its ballot, in vain":                 {newcomer.BallotCommand(new(pb.Ballot)), admit.Newcomer},
+		"an order":                            {&pb.Command{Kind: &pb.Command_Order{Order: new(pb.Order)}}, admit.Known},
+		"an owner's order about a known host": {owner.Command(owner.Adoption(known, 0)), admit.Known},
+		"one about a newcomer":                {owner.Command(owner.Adoption(newcomer, 0)), admit.Newcomer},
 	} {
 		if _, class := s.Classify(n.View(), c.command); class != c.want {
 			t.Errorf("%s has class %d, not %d", name, class, c.want)

@@ -203,7 +203,7 @@ func (b *batch) responseTo(command *pb.Command, result ledger.Result) proto.Mess
 		return nil
 	case command.GetBallot() != nil:
 		return &pb.PostBallotResponse{Receipt: b.Signer.Receipt(b.ID, result.Receipt)}
-	case posts.IsOrder(command):
+	case command.GetOrder() != nil, command.GetOwnerOrder() != nil:
 		return posts.OrderResponse(result)
 	}
 	return nil
