@@ -20,6 +20,8 @@ took all the others. Nothing showed that a debit had been carried out, which is 
 The third was chosen. It reuses the way in which keepers sign a head: one keeper names the lines' places, each reads its own copy, and a majority's parts combine.
 A keeper is never told an amount. A proof took 6.3 ms from one keeper, as the median of 15 in `bench/timing --year`, against 6.6 ms for a verdict's.
 
+Keepers sign no line twice in one proof. At first they did, and `assay verify` would have shown one payment as up to a hundred.
+
 ## What it gives up
 
 Signed lines are no part of the tree that watchers compare. A majority that signed a false line would be caught by `assay audit --proof`, which recomputes the

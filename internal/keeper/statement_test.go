@@ -97,7 +97,8 @@ func TestLinesAreProvenOnlyByAMajorityAndReadWithoutOneOnceSettled(t *testing.T)
 	for _, r := range []*pb.ProveLinesRequest{{Epoch: 2, Host: key, Lines: []uint32{1}}, {Epoch: 3, Host: key, Lines: []uint32{0}}} {
 		wantReason(t, pb.Reason_REASON_NOT_FOUND, failure(c.Client.ProveLines(ctx, r)))
 	}
-	for _, r := range []*pb.ProveLinesRequest{{Epoch: 1, Host: key}, {Host: key, Lines: []uint32{0}}, {Epoch: 1, Host: key[1:], Lines: []uint32{0}}} {
+	paidTwice := &pb.ProveLinesRequest{Epoch: 2, Host: key, Lines: []uint32{0, 0}}
+	for _, r := range []*pb.ProveLinesRequest{{Epoch: 1, Host: key}, {Host: key, Lines: []uint32{0}}, {Epoch: 1, Host: key[1:], Lines: []uint32{0}}, paidTwice} {
 		wantReason(t, pb.Reason_REASON_MALFORMED, failure(c.Client.ProveLines(ctx, r)))
 	}
 	for _, token := range []string{"?", "1", "0.0", "1.0x", "1.4294967296"} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"net/http"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -49,6 +50,10 @@ func (p *Prover) ProveLines(ctx context.Context, r *pb.ProveLinesRequest) (*pb.P
 func (p *Prover) readLines(ctx context.Context, r *pb.ProveLinesRequest) ([]*pb.Line, error) {
 	if n := len(r.GetLines()); n == 0 || n > proof.MaxLines || r.GetEpoch() == 0 || len(r.GetHost()) != len(protocol.Key{}) {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "give an epoch, a host's key and 1 to %d lines", proof.MaxLines)
+	}
+	// A line that stood twice in a proof would read as two payments.
+	if distinct := slices.Compact(slices.Sorted(slices.Values(r.GetLines()))); len(distinct) < len(r.GetLines()) {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "give each line only once")
 	}
 	return p.Lines(ctx, r)
 }
