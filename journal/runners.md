@@ -29,3 +29,5 @@ A runner lives for one claim. That costs a start and 16 units of the module in e
 ## What went wrong
 
 A worker whose chunk failed went on to the next one. That was harmless while only a cancelled context could fail a chunk. With a runner that crashed, a later failure overwrote the place of the first, and a gap of unfinished outputs entered the claim. The test with a crashing runner found it, by a claim that stayed unopened.
+
+A host looked for failed units among its samples before it ran them again. A runner that gave zeros for a few units was so never found out: the log blamed the module, and the host lost claim after claim. The samples are now run first.

@@ -125,14 +125,17 @@ func (c *claimant) prepareOpening(v *view) (*pb.Opening, error) {
 	signer, sealID := c.host.signer, v.epoch.GetSeal().GetId()
 	picks := puzzle.Pick(sealID, signer.Public(), tree.Score())
 	outputs, proof := tree.Open(picks)
+	// This comes first: zeros that a runner or a fault has made up are not the module's failure.
+	if err := c.checkOwn(c.ctx, v.epoch, &picks, outputs); err != nil {
+		return nil, err
+	}
 	if protocol.CheckSamples(v.epoch, outputs) != nil {
 		return nil, errFailedSample
 	}
-	opening := signer.Opening(&pb.Opening{
+	return signer.Opening(&pb.Opening{
 		Epoch: v.epoch.GetNumber(), SealId: sealID, Score: tree.Score(), Root: tree.Root(),
 		Outputs: outputs, Proof: proof,
-	})
-	return opening, c.checkOwn(c.ctx, v.epoch, &picks, outputs)
+	}), nil
 }
 
 // completeOutputs computes what the sealed score needs and this process lacks.
