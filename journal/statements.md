@@ -55,7 +55,7 @@ not exist for old epochs or dropped accounts. An embedded B-tree would be less c
 - Reading side by side was expected to be needed for the target. One file at a time meets it too, at 43 ms. It stays for the margin: the slowest of 15 cold pages from all over the year took 87 ms even so.
 - The explorer spaced its quorum reads 100 ms apart, so a page asked for just after another waited that long whatever the keeper did. The gap is now 20 ms, which is what a warm page takes.
 - Each key that is ever funded stays in three files. This history has no fakes. With 10,000 new keys an epoch the longest spans would have 41 million rows, and their pages were not timed.
-- A page reads all of an account's lines in each epoch that it touches, so an owner of thousands of machines has slower pages.
+- A page reads all of an account's lines in each epoch that it touches, so an owner of thousands of machines has slower pages. With 4,096 lines an epoch, even a page of one line took 38 ms of one core (`BenchmarkPageOfTheLargestOwner`, on a busy machine). Its caller was charged 0.3 ms for the 16 files, so a stranger could use a hundred times its share. Each line read is now charged too. Reading only a page's lines would be faster, but their indexes depend on where the payout's lines fall among them.
 - An old epoch with an order costs a pass over its log: 54 ms, as the median of 5, for one that 5291f35 stored of `kestrel.toml`, with a 4 MB log and a credit after the votes. A whole year in format 2 was not timed.
 
 ## How it is checked

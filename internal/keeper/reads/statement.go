@@ -43,7 +43,7 @@ func (s *Service) ListStatement(ctx context.Context, r *pb.ListStatementRequest)
 	if page.Next.Epoch > 0 {
 		answer.NextPageToken = fmt.Sprintf(placeToken, page.Next.Epoch, page.Next.Index)
 	}
-	return answer, spendOnFiles(ctx, page.Reads)
+	return answer, serve.Spend(ctx, time.Duration(page.Reads)*fileWork+time.Duration(page.LinesRead)*lineWork)
 }
 
 func parsePlace(token string) (place statements.Place, _ error) {
@@ -94,8 +94,11 @@ func (s *Service) keyOf(ctx context.Context, host string) (protocol.Key, error) 
 	return protocol.Key(confirmed.GetAccount().GetKey()), nil
 }
 
-// fileWork is what a client is charged for each file that a search looks for. docs/limits.md states it.
-const fileWork = 20 * time.Microsecond
+// A client is charged for each file that a search looks for, and for each line that it reads. docs/limits.md states these.
+const (
+	fileWork = 20 * time.Microsecond
+	lineWork = 600 * time.Nanosecond
+)
 
 func spendOnFiles(ctx context.Context, files int) error {
 	return serve.Spend(ctx, time.Duration(files)*fileWork)

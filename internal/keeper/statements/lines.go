@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -72,8 +73,8 @@ type Page struct {
 	Lines []*pb.Line
 	// Next is the zero Place on the last page.
 	Next Place
-	// Reads counts the files that were looked for.
-	Reads int
+	// Reads counts the files that were looked for, and LinesRead all of the key's lines in the epochs that were read.
+	Reads, LinesRead int
 }
 
 // List returns one page of a statement. It may be short and still have a next one.
@@ -85,11 +86,13 @@ func (x *Index) List(q Query) (Page, error) {
 	} else if q.From.Epoch > 0 {
 		search.Last = min(q.Last, q.From.Epoch)
 	}
+	var linesRead atomic.Int64
 	found, err := Find(x, search, func(number uint64) ([]*pb.Line, error) {
 		lines, err := x.Lines(number, q.Key)
+		linesRead.Add(int64(len(lines)))
 		return q.arrange(lines), err
 	})
-	page := Page{Lines: found.Items, Reads: found.Reads}
+	page := Page{Lines: found.Items, Reads: found.Reads, LinesRead: int(linesRead.Load())}
 	switch {
 	case len(found.Items) > q.Size:
 		next := found.Items[q.Size]

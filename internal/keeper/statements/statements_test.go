@@ -171,3 +171,31 @@ func TestPagesHoldTheLedgersLinesWhateverTheStateOfTheIndex(t *testing.T) {
 		t.Errorf("the index was made again as %v", again)
 	}
 }
+
+// largestOwner returns a history in whose every epoch one key has as many lines as an owner has sweeps at most.
+func largestOwner(tb testing.TB) (*history, Query) {
+	n := ledgertest.New(tb, ledgertest.Config{Weights: []uint64{1, 0}})
+	h := &history{net: n, store: epochs.NewStore(get(archive.Open(memdisk.New())))}
+	h.Index = get(Open(memdisk.New(), h, slog.New(slog.DiscardHandler)))
+	key := n.Hosts[1].Public()
+	for epoch := range readsAtOnce + 1 {
+		sweeps := slices.Repeat([]*pb.Transfer{{Host: key, Credit: 1}}, protocol.MaxMachines)
+		get(0, n.Order(&pb.Order{Id: fmt.Sprint(epoch), Transfers: sweeps}).Err)
+		get(0, h.store.Write(n.Settle(), func(func(*pb.Entry, error) bool) {}))
+	}
+	return h, Query{Key: protocol.Key(key), First: 2, Last: h.Archived(), Size: 1}
+}
+
+func TestAPageCountsAllTheLinesThatItRead(t *testing.T) {
+	h, query := largestOwner(t)
+	if page := get(h.List(query)); len(page.Lines) != 1 || page.LinesRead != readsAtOnce*protocol.MaxMachines {
+		t.Errorf("a page of %d lines counts %d as read", len(page.Lines), page.LinesRead)
+	}
+}
+
+func BenchmarkPageOfTheLargestOwner(b *testing.B) {
+	h, query := largestOwner(b)
+	for b.Loop() {
+		get(h.List(query))
+	}
+}
