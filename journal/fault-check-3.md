@@ -5,6 +5,8 @@ locks. [The second check](fault-check-2.md) knew none of that. Its judge was wri
 [the protocol](../docs/protocol.md) alone, without reading the ledger or the project's own checkers. It agreed with the
 keepers on every fate, mark, reward and weight from its first run, so the page was enough to write it.
 
+> **Later:** [The fourth check](fault-check-4.md) adds statements, payouts, owners, replaced keys and modules.
+
 P1 to P10 held in every run. One smaller promise was broken, and is mended.
 
 ## What it found
