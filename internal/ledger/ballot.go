@@ -41,15 +41,19 @@ type ballot struct {
 	round   *vote.Round
 	holding committee.Holding
 	key     vote.Key
+	// votes is the ballot's own, kept here to spare each shard a miss of the cache.
+	votes []byte
+	// starts has the first vote on each range of claims or a later one, and then the first on no claim.
+	starts [claimRanges + 1]uint16
 	// fates has an item for each vote. They are filled in as the votes are judged.
 	fates []pb.Fate
 	// marks has an item for each vote too, which is unmarked until its tag has been checked.
 	marks []mark
 }
 
-func (b *ballot) place(i int) committee.Place { return b.round.PlaceAt(b.GetVotes(), i) }
+func (b *ballot) place(i int) committee.Place { return b.round.PlaceAt(b.votes, i) }
 
-func (b *ballot) tag(i int) vote.Tag { return vote.TagAt(b.GetVotes(), i) }
+func (b *ballot) tag(i int) vote.Tag { return vote.TagAt(b.votes, i) }
 
 func (b *ballot) counted() (votes int) {
 	for _, fate := range b.fates {
@@ -87,8 +91,29 @@ func (s *state) readBallot(posted *pb.Ballot) (*ballot, error) {
 	votes := len(posted.GetVotes()) / vote.Size
 	return &ballot{
 		Ballot: posted, hash: [32]byte(protocol.BallotHash(s.network, posted)), account: validator, row: validator.row, round: round,
-		holding: round.Holding(seat), key: round.Key(posted.GetValidator()), fates: make([]pb.Fate, votes), marks: make([]mark, votes),
+		holding: round.Holding(seat), key: round.Key(posted.GetValidator()),
+		votes: posted.GetVotes(), fates: make([]pb.Fate, votes), marks: make([]mark, votes),
 	}, nil
+}
+
+// readBallotToCount also judges the votes by the seal, and finds where each range of claims starts among them.
+func (s *state) readBallotToCount(posted *pb.Ballot) (*ballot, error) {
+	b, err := s.readBallot(posted)
+	if err != nil {
+		return nil, err
+	}
+	next := 0
+	for i := range b.fates {
+		p := b.place(i)
+		b.fates[i] = s.voting.fateBySeal(b, p)
+		for ; next <= claimRanges && s.voting.rangeStart(next) <= p.Claim; next++ {
+			b.starts[next] = uint16(i)
+		}
+	}
+	for ; next <= claimRanges; next++ {
+		b.starts[next] = uint16(len(b.fates))
+	}
+	return b, nil
 }
 
 // validator returns the account of a key that holds a row of the weight table.
@@ -103,16 +128,22 @@ func (s *state) validator(key []byte) (*account, error) {
 	return a, nil
 }
 
-// fateOf judges the i-th vote of a ballot, which is on the given place.
-func (s *state) fateOf(b *ballot, i int, p committee.Place) pb.Fate {
-	if int(p.Claim) >= len(s.voting.claims) {
+// fateBySeal judges a ballot's vote on a place as far as the seal alone can.
+func (v *voting) fateBySeal(b *ballot, p committee.Place) pb.Fate {
+	switch {
+	case int(p.Claim) >= len(v.claims):
 		return pb.Fate_FATE_NO_SUCH_CLAIM
+	case !b.holding.Has(p): // guard: outsider-vote
+		return pb.Fate_FATE_NOT_IN_COMMITTEE
 	}
+	return pb.Fate_FATE_COUNTED
+}
+
+// fateNow judges the i-th vote of a ballot, which is on the given place, and which fateBySeal would count.
+func (s *state) fateNow(b *ballot, i int, p committee.Place) pb.Fate {
 	round := b.round.Number
 	votes, listed := s.voting.panel(p.Claim, round)
 	switch {
-	case !b.holding.Has(p): // guard: outsider-vote
-		return pb.Fate_FATE_NOT_IN_COMMITTEE
 	case round == protocol.FirstRound && s.clock.pastMidpoint && !s.hasCommittee(p.Claim):
 		return pb.Fate_FATE_NOT_CALLED
 	case round == protocol.SecondRound && b.round.Checks(p.Slot, listed).Empty():
@@ -151,7 +182,7 @@ func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 		b, result := l.foundIn(r, i).ballot, &results[i]
 		// A ballot that was read ahead may be by a key that has been replaced since.
 		if b == nil || l.rekeyed && b.account.checkSigner(b.GetSigner()) != nil {
-			b, result.Err = l.readBallot(r.GetBatch().GetCommands()[i].GetBallot())
+			b, result.Err = l.readBallotToCount(r.GetBatch().GetCommands()[i].GetBallot())
 		}
 		if b != nil {
 			result.Receipt = l.firstReceipt(b)
@@ -230,7 +261,10 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 	// For a validator in good standing, one vote that counts is reason enough.
 	limited := v.voting.voters[b.row].junk.Load() > protocol.MaxVotes
 	for i := range b.fates {
-		b.fates[i] = v.fateOf(b, i, b.place(i))
+		b.fates[i] = v.voting.fateBySeal(b, b.place(i))
+		if b.fates[i] == pb.Fate_FATE_COUNTED {
+			b.fates[i] = v.fateNow(b, i, b.place(i))
+		}
 		if b.fates[i] == pb.Fate_FATE_COUNTED && !limited {
 			break
 		}

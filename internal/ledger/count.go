@@ -3,7 +3,6 @@ package ledger
 import (
 	"runtime"
 	"slices"
-	"sort"
 	"sync"
 
 	"kestrelgrid.example/assay/committee"
@@ -12,10 +11,17 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// votesAShard is how many votes make a piece of work worth handing to another core.
-const votesAShard = 2048
+const (
+	// votesAShard is how many votes make a piece of work worth handing to another core.
+	votesAShard = 2048
+	// claimRanges is how many equal ranges the claims are cut into. A shard takes whole ones.
+	claimRanges = 32
+)
 
-// shard counts an entry's votes on one range of claims. Nothing that it
+// rangeStart returns the first claim of a range. That of the range after the last is the number of claims.
+func (v *voting) rangeStart(n int) uint32 { return uint32(len(v.claims) * n / claimRanges) }
+
+// shard counts an entry's votes on some ranges of claims. Nothing that it
 // changes belongs to any other claim, so shards run side by side.
 type shard struct {
 	*Ledger
@@ -44,16 +50,11 @@ func (l *Ledger) count(ballots []*ballot) {
 	if votes == 0 {
 		return
 	}
-	shards, claims := make([]*shard, min(votes/votesAShard+1, runtime.GOMAXPROCS(0))), len(l.voting.claims)
+	shards := make([]*shard, min(votes/votesAShard+1, runtime.GOMAXPROCS(0), claimRanges))
 	inParallel(len(shards), 1, func(n, _ int) {
 		shards[n] = shardPool.Get().(*shard)
-		shards[n].run(l, ballots, uint32(claims*n/len(shards)), uint32(claims*(n+1)/len(shards)))
+		shards[n].run(l, ballots, claimRanges*n/len(shards), claimRanges*(n+1)/len(shards))
 	})
-	for _, b := range ballots {
-		for i := b.seek(uint32(claims)); i < len(b.fates); i++ {
-			b.fates[i] = pb.Fate_FATE_NO_SUCH_CLAIM
-		}
-	}
 	for _, s := range shards {
 		l.counts().SlotsVoted += uint64(s.marked)
 		for _, index := range s.changed {
@@ -65,16 +66,9 @@ func (l *Ledger) count(ballots []*ballot) {
 	l.touched = l.touched[:0]
 }
 
-// seek returns the first of a ballot's votes that is not on an earlier claim.
-func (b *ballot) seek(claim uint32) int {
-	if last := len(b.fates) - 1; b.place(last).Claim < claim {
-		return last + 1
-	}
-	return sort.Search(len(b.fates), func(i int) bool { return b.place(i).Claim >= claim })
-}
-
-// run deals with the claims from first up to end.
-func (s *shard) run(l *Ledger, ballots []*ballot, first, end uint32) {
+// run deals with the ranges of claims from one up to another.
+func (s *shard) run(l *Ledger, ballots []*ballot, from, to int) {
+	first, end := l.voting.rangeStart(from), l.voting.rangeStart(to)
 	s.Ledger, s.changed, s.marked = l, s.changed[:0], 0
 	for _, index := range l.touched {
 		if first <= index && index < end {
@@ -82,13 +76,12 @@ func (s *shard) run(l *Ledger, ballots []*ballot, first, end uint32) {
 			s.changed = append(s.changed, index)
 		}
 	}
+	fetchVotes(ballots, from, to)
 	for _, b := range ballots {
-		for i := b.seek(first); i < len(b.fates); i++ {
-			place := b.place(i)
-			if place.Claim >= end {
-				break
+		for i := int(b.starts[from]); i < int(b.starts[to]); i++ {
+			if b.fates[i] == pb.Fate_FATE_COUNTED {
+				s.add(voteRef{b, i}, b.place(i))
 			}
-			s.add(voteRef{b, i}, place)
 			if s.full() {
 				s.step()
 			}
@@ -118,10 +111,12 @@ func (s *shard) step() {
 	voting.early.fetchPlaces(s.unopened)
 	for n, p := range s.places {
 		b, i := s.votes[n].ballot, s.votes[n].i
-		b.fates[i] = s.fateOf(b, i, p)
-		if b.fates[i] == pb.Fate_FATE_COUNTED {
-			s.countVote(b, i, p, b.marks[i])
+		// A fate is written only if it changes, because shards share the cache lines of a ballot's fates.
+		if fate := s.fateNow(b, i, p); fate != pb.Fate_FATE_COUNTED {
+			b.fates[i] = fate
+			continue
 		}
+		s.countVote(b, i, p, b.marks[i])
 	}
 	s.reset()
 }

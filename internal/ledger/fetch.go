@@ -20,6 +20,17 @@ func (v *voting) fetchClaims(places []committee.Place) {
 	runtime.KeepAlive(sum)
 }
 
+// fetchVotes reads the start, the middle and the end of each ballot's votes on some ranges of claims.
+func fetchVotes(ballots []*ballot, from, to int) {
+	var sum byte
+	for _, b := range ballots {
+		if first, last := int(b.starts[from]), int(b.starts[to])-1; first <= last {
+			sum += b.votes[first*vote.Size] + b.votes[last*vote.Size] + b.votes[(first+last)/2*vote.Size]
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 // fetchOutputs reads both ends of each first-round slot's window. Its test for nil spares Go's own, which reads the first output.
 func (v *voting) fetchOutputs(places []committee.Place) {
 	const size, last = uint(len(vote.Outputs{})), (vote.Window - 1) * puzzle.ShortSize

@@ -53,7 +53,7 @@ func (v *View) readCommand(cmd *pb.Command, m *marker) (f found) {
 	case *pb.Command_Opening:
 		f.opener, _ = v.readOpening(kind.Opening)
 	case *pb.Command_Ballot:
-		f.ballot, _ = v.readBallot(kind.Ballot)
+		f.ballot, _ = v.readBallotToCount(kind.Ballot)
 		// What a second committee checks depends on a call, which may be yet to come.
 		if f.ballot != nil && f.ballot.round.Number == protocol.FirstRound {
 			m.addBallot(v.voting, f.ballot)
