@@ -20,6 +20,31 @@ func (v *voting) fetchClaims(places []committee.Place) {
 	runtime.KeepAlive(sum)
 }
 
+// fetchFound reads what an entry's openings and ballots will need on the applying goroutine. Its first loop finds their places.
+func (v *voting) fetchFound(all []found) {
+	var sum int64
+	for i := range all {
+		if a := all[i].opener; a != nil {
+			sum += int64(a.claim)
+		}
+		if b := all[i].ballot; b != nil {
+			sum += int64(b.hash[0]) + int64(b.row)
+		}
+	}
+	for i := range all {
+		if a := all[i].opener; a != nil {
+			runtime.KeepAlive(v.status(uint32(a.claim)))
+			runtime.KeepAlive(v.outputs[a.claim])
+			sum += v.claims[a.claim].openedAt.Load()
+		}
+		if b := all[i].ballot; b != nil {
+			runtime.KeepAlive(v.ballots.chain(&b.hash).Load())
+			sum += v.voters[b.row].junk.Load() + int64(v.early.keys[b.row][0])
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 // fetchVotes reads the start, the middle and the end of each ballot's votes on some ranges of claims.
 func fetchVotes(ballots []*ballot, from, to int) {
 	var sum byte

@@ -146,6 +146,9 @@ func (l *Ledger) run(entry *Reading) []Result {
 		}
 		commands = nil
 	}
+	if l.voting != nil && l.voting == entry.voting {
+		l.voting.fetchFound(entry.found)
+	}
 	var ballots []int
 	for i, cmd := range commands {
 		if cmd.GetBallot() != nil {
