@@ -2,7 +2,9 @@ package headroom
 
 import (
 	"os"
+	"reflect"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -17,6 +19,8 @@ const (
 	roomPercent = 160
 	// spanBytes is the unit in which Go's heap hands out memory for small objects.
 	spanBytes = 8 << 10
+	// hugePageBytes is the size of a huge page where small ones have 4 KiB.
+	hugePageBytes = 2 << 20
 )
 
 // Bursts prepares memory shortly before each burst of work that a process can foresee. The burst then
@@ -49,7 +53,8 @@ func (b *Bursts) Expect(atMs, nowMs int64) {
 var garbage atomic.Pointer[[spanBytes]byte]
 
 // prepare leaves the heap with no garbage, and with up to the given bytes of free pages that have been written to.
-// It stops writing at a deadline, so that its last collection ends before the burst.
+// It then makes them huge pages, in which reads of places far apart cost less (journal/ledger-speed.md).
+// It stops at a deadline, so that its last collection ends before the burst.
 func prepare(bytes int, deadline time.Time) {
 	runtime.GC()
 	live := liveBytes()
@@ -57,12 +62,20 @@ func prepare(bytes int, deadline time.Time) {
 	burstHeap.Store(size)
 	setPercent(live)
 	time.AfterFunc(burstLength, func() { burstHeap.CompareAndSwap(size, 0) })
+	var regions []uintptr
 	for ; bytes > 0 && time.Now().Before(deadline); bytes -= spanBytes {
 		span := new([spanBytes]byte)
 		for page := 0; page < spanBytes; page += os.Getpagesize() {
 			span[page] = 1
 		}
 		garbage.Store(span)
+		regions = append(regions, reflect.ValueOf(span).Pointer()&^(hugePageBytes-1))
 	}
 	runtime.GC()
+	// This comes last, since it can take longer than the writing, and gains less.
+	for _, start := range slices.Compact(regions) {
+		if time.Now().Before(deadline) {
+			useHugePage(start)
+		}
+	}
 }
