@@ -32,7 +32,7 @@ type loggedBallots struct {
 }
 
 func newLoggedBallots(hosts int) loggedBallots {
-	return loggedBallots{maphash.MakeSeed(), make([]atomic.Pointer[loggedBallot], max(chainsAHost*hosts, leastChains))}
+	return loggedBallots{maphash.MakeSeed(), makeWritten[atomic.Pointer[loggedBallot]](max(chainsAHost*hosts, leastChains))}
 }
 
 func (l *loggedBallots) chain(hash *[32]byte) *atomic.Pointer[loggedBallot] {

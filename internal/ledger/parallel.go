@@ -32,3 +32,12 @@ func inParallel(n, size int, work func(from, to int)) {
 	take()
 	<-done
 }
+
+// makeWritten makes a slice and writes to all of it, on all cores. Otherwise the applying goroutine would
+// wait for the kernel twice a page: at the first read, and again at the first write.
+func makeWritten[T any](n int) []T {
+	const itemsAWorker = 1 << 15
+	items := make([]T, n)
+	inParallel(n, itemsAWorker, func(from, to int) { clear(items[from:to]) })
+	return items
+}

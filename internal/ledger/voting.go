@@ -62,9 +62,9 @@ func (l *Ledger) beginVoting() {
 	claims := len(l.snapshot.claims)
 	l.voting = &voting{
 		rounds: [2]*vote.Round{vote.NewRound(l.summary, protocol.FirstRound), vote.NewRound(l.summary, protocol.SecondRound)},
-		claims: make([]claim, claims), outputs: slices.Repeat([]*vote.Outputs{new(vote.Outputs)}, claims), statuses: make([]atomic.Pointer[status], claims),
-		openedBits: make([]atomic.Uint64, claims/64+1), voters: make([]voter, l.table.Len()), ballots: newLoggedBallots(len(l.snapshot.members)),
-		early: earlyVotes{byClaim: make([]atomic.Pointer[earlyPanel], claims), keys: make([]vote.Key, l.table.Len())},
+		claims: makeWritten[claim](claims), outputs: slices.Repeat([]*vote.Outputs{new(vote.Outputs)}, claims), statuses: makeWritten[atomic.Pointer[status]](claims),
+		openedBits: make([]atomic.Uint64, claims/64+1), voters: makeWritten[voter](l.table.Len()), ballots: newLoggedBallots(len(l.snapshot.members)),
+		early: earlyVotes{byClaim: makeWritten[atomic.Pointer[earlyPanel]](claims), keys: makeWritten[vote.Key](l.table.Len())},
 	}
 }
 
