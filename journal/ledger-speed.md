@@ -66,13 +66,41 @@ fell from 7.3 to 4.1 s. The last two steps were not measured there.
 
 **The audit** reads ahead in the same way. An export of 100,000 hosts took 8.2 to 13.0 s before, and 5.4 to 6.8 s after, in three runs each.
 
+## Later: huge pages, and less in the shards
+
+Keepers still took 3.6 to 4.6 s, for a goal of 4. In five keepers' profiles the applying goroutine had 12.3 of 104 core-seconds. Of that, 0.7 was shards searching ballots for their
+first vote, 0.4 the test of a seat, and 0.4 writing fates into cache lines that other shards were writing too. About 1.0 was single misses for each opening and ballot.
+
+The figures are from `BenchmarkEpoch/mixed` with `-cpu 8`, with the thread's CPU time read as in `thread.patch`, and 600 MB prepared before each seal. The six builds ran side by side at
+load averages of 120 to 170. Each value is the median of five runs, in core-seconds. **None of this was timed on separate machines.**
+
+| build | applying thread | all threads | with huge pages: applying | all |
+| --- | --- | --- | --- | --- |
+| before | 2.38 | 7.32 | 1.94 | 5.93 |
+| reading judges votes by the seal and finds the shards' bounds; a fate is written only if it changes | 2.26 | 7.15 | 1.98 | 6.18 |
+| and accounts, statuses and voters are fetched for a whole entry | 2.11 | 6.90 | 1.92 | 6.21 |
+
+**Huge pages** gain most: a tenth to a fifth of all CPU. The other two steps take 5% and 7% off the applying thread on small pages. On huge ones they are lost in the noise.
+We kept them because a large heap outgrows what is prepared, and other systems have only small pages.
+
+We had dropped huge pages because a fault then costs 2 MB at once. But the heap is now written to before the seal, so `headroom` asks for them then, with `MADV_COLLAPSE`. That leaves
+no lasting setting, so later faults stay small. The first time, it took 4 to 5 ms a MB on these virtual machines, and after that next to nothing. Our first version asked while it wrote, which could
+have used up the time for writing. It now asks afterwards, until the same deadline. Relays get the same, and were not measured.
+
+**Arrays are written when they are made.** With a million hosts, 1.7 of the applying goroutine's 3.7 s were in the first writes to the epoch's arrays. All cores now write to them at the seed.
+With 100,000 hosts and the heap given back first, that thread's faults fell from 33,000 to 28,600. Its time, 1.89 against 1.80 s, is within the noise. A million hosts were not run again.
+
+**Owners' keys** add nothing to a ballot on the applying goroutine until some key is replaced. An opening's check was 2% of that goroutine. It was the first read of the account, which is now fetched ahead.
+
+**Not tried: preparing more.** A keeper still grows from 505 to 830 MB in the first 1.6 s. Writing to more of its room starts a second collection, after which Go [gives the pages back](keeper-cpu.md). A larger room raises the peak.
+
 ## What did not pay
 
 | tried | result |
 | --- | --- |
 | shards from 1,024 or 512 votes, and not 2,048 | applying thread 2.2 to 2.7 core-s at 2,048 and at 1,024, and 2.3 to 2.4 at 512. With full entries, 512 was worse. |
 | workers that stay awake for 0.5 ms after an entry (`lingering.patch`) | applying thread 1.9 against 2.2 core-s, but 9.3 to 11.3 in all against 7.3 to 8.3, and no better wall time. It was not tried on idle cores. |
-| huge pages for the whole heap | about a tenth less CPU. That needs Linux's `madvise` on Go's heap, and a fault then costs 2 MB at once. |
+| huge pages for the whole heap | about a tenth less CPU. That needs Linux's `madvise` on Go's heap, and a fault then costs 2 MB at once. Later it did pay, as above. |
 
 ## What is left
 
