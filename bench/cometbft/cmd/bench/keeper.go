@@ -82,7 +82,7 @@ func (f *keeperFlags) config() (config keeper.Config, err error) {
 	if config.Genesis, err = setup.LoadGenesis(setup.Layout(filepath.Dir(f.network)).Genesis(), config.Network); err != nil {
 		return config, err
 	}
-	identity, err := config.Keys.Identity(config.Network)
+	identity, err := config.Keys.Identity()
 	if err != nil {
 		return config, err
 	}
