@@ -50,14 +50,14 @@ The first key is part of the network's ID, so it stays there, and a chain of sig
 
 Relays passed a roster on only when its generation rose. A host with the first network file could then learn the new key from the list of relays, and refuse the roster that the relay still held. They now also pass on one with a longer chain.
 
-A replaced key can still sign successions of its own, and a longer chain than the real one. At first a keeper took a list of relays with any chain that extended what it knew. A review found two ways in which the old key went on working, each now a test in `internal/keeper/succession_test.go`:
+A replaced key can still sign successions of its own, and a longer chain than the real one. At first a keeper took a list of relays with any chain that extended what it knew. A review and the fault check found two ways in which the old key went on working. `internal/keeper/succession_test.go` and `cmd/assay/vouch_test.go` now play them:
 
 | the keeper | what the old key could do | now |
 | --- | --- | --- |
 | was down during the replacement | Give it a list of relays. It kept that chain for good, refused the operator's lists, and passed the thief's on to hosts. | A list must have the successions of the roster in force, which a quorum confirms. Changing relays needed a majority already. |
-| has lost its disk | Vouch for the empty disk, since its network file changed only with the keepers. | It writes each succession into that file. |
+| has restarted, and has no quorum | Vouch for its disk, and renew its certificate. It knew only its last checkpoint's roster, and its network file changed only with the keepers. | It writes each succession into that file. `assay keys replace` waits for that, since keepers that were killed just as it returned still took the old key. |
 
-What is left: a vouch cannot wait for a quorum, so a keeper that was down throughout takes the old key's until it has caught up. And a thief who signs a list of the highest generation before the replacement freezes the relays, though it could as well have taken the key.
+What is left: a vouch cannot wait for a quorum, so a keeper that was down throughout takes the old key's until it has caught up or has the new network file. The command names such keepers. And a thief who signs a list of the highest generation before the replacement freezes the relays, though it could as well have taken the key.
 
 The payments key's rule lists what its order may have, not what it may not. The field for modules was added to orders at the same time, and was the operator's alone with no change here.
 

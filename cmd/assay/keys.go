@@ -137,6 +137,10 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 	if err := renameDurably(path+nextKeySuffix, path); err != nil {
 		return err
 	}
+	if unaware := o.AwaitKeepers(cmd.Context()); len(unaware) > 0 {
+		cmd.PrintErrf("Keepers %v have not stored the new key. Until they catch up, the old one can vouch for them; to prevent that, give them %s before they start.\n",
+			unaware, f.network.path)
+	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The operator's key is now %x. Back up %s, and publish %s.\n", keys.Public(key), path, f.network.path)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -55,9 +56,18 @@ func (f *operating) confirmKey(ctx context.Context, o operator.Operator) (operat
 		o.Signer.Successions = o.Client.Successions()
 	}
 	if !o.Signer.IsOperator() {
-		return o, setup.NotOperator(f.keyPath(), o.Client.Network())
+		return o, f.notOperator(o)
 	}
 	return o, nil
+}
+
+// notOperator is the error for a key that is not in force. It says so if a replacement has left another beside it.
+func (f *operating) notOperator(o operator.Operator) error {
+	refusal, next := setup.NotOperator(f.keyPath(), o.Client.Network()), f.keyPath()+nextKeySuffix
+	if _, err := os.Stat(next); err != nil {
+		return refusal
+	}
+	return fmt.Errorf("%w\n`assay keys replace` was cut short: repeat it, or until there is a quorum give --operator-key %s", refusal, next)
 }
 
 // runWithAnyKey is run, but leaves it to the keepers to say what the key may do.

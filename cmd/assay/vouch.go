@@ -37,7 +37,8 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 	cmd.Flags().Uint64Var(&id, "keeper", 0, "the keeper's `ID`")
 	force := cmd.Flags().Bool("force", false, "vouch for a disk that ends early, since its keeper stopped early")
 	cobra.CheckErr(cmd.MarkFlagRequired("keeper"))
-	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, _ []string) error {
+	// Only the keeper judges the key: without a quorum it shows no later one, though it may know of it.
+	cmd.RunE = f.runWithAnyKey(func(cmd *cobra.Command, o operator.Operator, _ []string) error {
 		if id == 0 {
 			return errors.New("keeper IDs start at 1")
 		}
@@ -57,7 +58,11 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 			return fmt.Errorf("%s. If it did stop then, add --force", lag)
 		}
 		signature := ed25519.Sign(o.Signer.Key, protocol.VouchHash(o.Signer.Network, id, status.GetStartId()))
-		if _, err := target.Vouch(cmd.Context(), &pb.VouchRequest{Signature: signature, Successions: o.Signer.Successions}); err != nil {
+		_, err = target.Vouch(cmd.Context(), &pb.VouchRequest{Signature: signature, Successions: c.Successions()})
+		if pb.ReasonOf(err) == pb.Reason_REASON_BAD_SIGNATURE {
+			return fmt.Errorf("keeper %d refuses the key, unless it has just restarted: %w", id, f.notOperator(o))
+		}
+		if err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Keeper %d now counts in quorums.\n", id)

@@ -1,6 +1,18 @@
 package main
 
-import "testing"
+import (
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
 
 func TestVouchingForADiskThatEndsEarlyNeedsForce(t *testing.T) {
 	t.Parallel()
@@ -12,4 +24,46 @@ func TestVouchingForADiskThatEndsEarlyNeedsForce(t *testing.T) {
 	vouch(exitBadInput, "before keeper 2's", "--keeper", "1")
 	vouch(0, "now counts", "--keeper", "2")
 	vouch(0, "now counts", "--keeper", "1", "--force")
+}
+
+// withOwnNetworkFiles gives each keeper a network file of its own, which it is slow to write.
+func withOwnNetworkFiles() func(uint64, *keeper.Config) {
+	const writing = 500 * time.Millisecond
+	var files sync.Map
+	return func(id uint64, config *keeper.Config) {
+		if file, written := files.Load(id); written {
+			config.Network = file.(*pb.Network)
+		}
+		first := config.Network
+		config.OnRoster = func(roster *pb.Roster) error {
+			time.Sleep(writing)
+			files.Store(id, client.WithRoster(first, roster))
+			return nil
+		}
+	}
+}
+
+func TestOnlyTheNewKeyVouchesAfterAnOutageThatFollowsAReplacement(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: withOwnNetworkFiles()})
+	path, firstFile := c.Layout.OperatorKey(), textOf(t, c.Layout.Network())
+	expectOn(t, c, keysCommand(), 0, "is now", "replace")
+	for id := uint64(1); id <= 3; id++ {
+		c.Stop(id)
+	}
+	c.Start(1)
+	c.Start(2)
+	c.Until("it asks to be vouched for", func() bool { return strings.Contains(c.Status(1).GetWaiting(), "vouch") })
+
+	// The operator's files are put back to what a replacement leaves if it is cut short after its order.
+	noError(t, os.Rename(path, path+nextKeySuffix))
+	noError(t, keys.Save(path, c.Operator.Key))
+	noError(t, os.WriteFile(c.Layout.Network(), []byte(firstFile), 0o600))
+	for _, id := range []string{"1", "2"} {
+		expectOn(t, c, vouchCommand(), exitBadInput, "cut short", "--keeper", id)
+		expectOn(t, c, vouchCommand(), 0, "now counts", "--keeper", id, "--operator-key", path+nextKeySuffix)
+	}
+	c.Leader()
+	expectOn(t, c, keysCommand(), 0, "is now", "replace")
+	expectOn(t, c, keysCommand(), 0, "so far: 1", "list")
 }

@@ -3,7 +3,9 @@ package operator
 import (
 	"bytes"
 	"context"
+	"time"
 
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -41,4 +43,23 @@ func (o Operator) HandOver(ctx context.Context, next protocol.Signer) (Operator,
 
 func (o Operator) inForce(now *pb.GetSettingsResponse, s protocol.Signer) bool {
 	return bytes.Equal(s.SigningKey(), protocol.OperatorKey(o.Client.Network().GetOperatorKey(), now.GetRoster().GetSuccessions()))
+}
+
+// AwaitKeepers waits a while for running keepers to store the replacement that made this the operator's key.
+// It returns those that have not, and those that do not answer. Without a quorum they may take the old key's word.
+func (o Operator) AwaitKeepers(ctx context.Context) (unaware []uint64) {
+	const patience, pause = 10 * time.Second, 100 * time.Millisecond
+	for deadline := time.Now().Add(patience); ; {
+		unaware = nil
+		anyRuns := false
+		for _, report := range o.Client.Survey(ctx, surveyTimeout).GetKeepers() {
+			status := report.GetStatus()
+			if !status.GetHoldsShare() || !protocol.Extends(status.GetRoster().GetSuccessions(), o.Signer.Successions) {
+				unaware, anyRuns = append(unaware, report.GetKeeper()), anyRuns || status != nil
+			}
+		}
+		if !anyRuns || time.Now().After(deadline) || !wake.Sleep(ctx, pause, nil) {
+			return unaware
+		}
+	}
 }

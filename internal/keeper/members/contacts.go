@@ -58,8 +58,8 @@ type Config struct {
 // Group is a keeper's place among the others.
 type Group struct {
 	Config
-	// adopted is the generation of the roster that the key folder is in step with.
-	adopted atomic.Uint64
+	// adopted is the roster that the key folder and the network file are in step with.
+	adopted atomic.Pointer[pb.Roster]
 
 	// mu guards the address book, which is the rest.
 	mu sync.Mutex

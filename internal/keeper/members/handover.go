@@ -20,19 +20,18 @@ const (
 	askInterval, askTimeout = time.Second, 3 * time.Second
 )
 
-// HoldsShare reports whether the keeper is in a roster, has its share, and has destroyed older ones.
+// HoldsShare reports whether the keeper is in a roster, has its share, has destroyed older ones, and has the roster in its network file.
 func (g *Group) HoldsShare(roster *pb.Roster) bool {
-	return g.adopted.Load() == roster.GetGeneration() && protocol.FindKeeper(roster.GetKeepers(), g.ID) != nil
+	return !protocol.LaterRoster(roster, g.adopted.Load()) && protocol.FindKeeper(roster.GetKeepers(), g.ID) != nil
 }
 
 // followShares keeps the key folder and the network file in step with the roster.
-// By the file, a keeper that has lost its disk still knows which keys of the operator's are replaced.
+// By the file, a keeper that starts without a quorum still knows which keys of the operator's are replaced.
 func (g *Group) followShares(ctx context.Context) {
-	var followed *pb.Roster
 	for wait := time.Duration(0); wake.Sleep(ctx, wait, nil); {
 		wait = rosterInterval
 		roster := g.Latest.State().Roster
-		if !protocol.LaterRoster(roster, followed) {
+		if !protocol.LaterRoster(roster, g.adopted.Load()) {
 			continue
 		}
 		// Until it is ready, a keeper may be replaying rosters that are long gone.
@@ -45,8 +44,7 @@ func (g *Group) followShares(ctx context.Context) {
 			wait = askInterval
 			continue
 		}
-		followed = roster
-		g.adopted.Store(roster.GetGeneration())
+		g.adopted.Store(roster)
 	}
 }
 

@@ -1049,7 +1049,7 @@ type GetStatusResponse struct {
 	Members []uint64 `protobuf:"varint,14,rep,packed,name=members,proto3" json:"members,omitempty"`
 	// The stamp of the last entry applied since the last checkpoint, or 0.
 	AppliedAt int64 `protobuf:"varint,15,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
-	// It has its seed share of the roster, and has destroyed older ones.
+	// It has its seed share of the roster, has destroyed older ones, and has stored the roster in its network file.
 	HoldsShare bool `protobuf:"varint,20,opt,name=holds_share,json=holdsShare,proto3" json:"holds_share,omitempty"`
 	// The last log entry on its disk, and the latest stamp there. All are 0 for an empty disk.
 	// Of two disks, the one with the higher term reaches further, and then the one with the higher index.
