@@ -60,7 +60,7 @@ An instance leaves 15 KB of garbage. In `BenchmarkExample` on 32 threads, with i
 | `memory.grow` | The rewritten module declares its maximum. |
 | elements outside the table | wazero skips them, where the standard traps, so they are refused. |
 | threads, relaxed SIMD | Refused. |
-| a SIMD opcode with padding | Refused. The standard allows `fd 8c 00` for `v128.const`, but wazero reads one byte of an opcode, and so ran the constant as code that the meter had skipped. A module of 16 such bytes returned at once in Node, and here looped past its cancellation until the test was ended. Fuzzing had missed it, since wazero's compiler and interpreter misread alike. It was found by comparing how each operand is read here and in wazero's source, which showed no other difference. |
+| a SIMD opcode with padding | Refused. The standard allows `fd 8c 00` for `v128.const`, but wazero reads one byte of an opcode, and so ran the constant as code that the meter had skipped. A module of 16 such bytes returned at once in Node, and here looped past its cancellation until the test was ended. Fuzzing had missed it, since wazero's compiler and interpreter misread alike. It was found by reading wazero's source. `TestWazeroReadsEveryOperandAsTheMeterDoes` now tries every opcode with 17 forms of operands: it fails without this refusal, and shows no other difference. |
 | bugs in a compiler | All 348 arithmetic instructions agree with Node 20 on 1,000 inputs each, rich in edge values. 1.9 million fuzzed files gave no difference between wazero's compiler and its interpreter. **Only amd64 was run.** |
 
 ## Bounding the compiler
