@@ -167,6 +167,7 @@ func (m *market) proofs(state string) {
 
 // spaced leaves time between requests for proofs, after each of which a keeper rests.
 func (m *market) spaced(row string, n int, do func(i int)) {
+	defer m.noteFailure(row)
 	for i := range n {
 		time.Sleep(200 * time.Millisecond)
 		m.add(row, func() { do(i) })

@@ -5,11 +5,15 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
 	"kestrelgrid.example/assay/committee"
 )
+
+// mostKeysMade bounds the folders that `init` is asked to make. Each takes 8 KB of disk.
+const mostKeysMade = 100_000
 
 // timeCommand times a command that can be repeated, and whose output must hold want.
 func (m *market) timeCommand(row, want string, args ...string) {
@@ -18,9 +22,11 @@ func (m *market) timeCommand(row, want string, args ...string) {
 
 func (m *market) offlineCommands() {
 	m.writeCSV("weights.csv", "name,weight", func(h *host) string { return fmt.Sprint(h.name, ",", h.weight) })
-	m.once("`init`, making hosts' keys", func() { m.init(m.path("keyless"), "weights.csv") })
-	made := must(os.ReadDir(m.path("keyless/hosts")))
-	expect(len(made) == len(m.hosts), len(made))
+	if len(m.hosts) <= mostKeysMade {
+		m.once("`init`, making hosts' keys", func() { m.init(m.path("keyless"), "weights.csv") })
+		made := must(os.ReadDir(m.path("keyless/hosts")))
+		expect(len(made) == len(m.hosts), len(made))
+	}
 	m.timeCommand("`committee`", fmt.Sprintf("of %d hosts hold the %d slots", len(m.hosts), committee.Slots),
 		"committee", "--weights", m.path("weights.csv"), "--seed", "5eed", "--participant", m.heaviest.name)
 	m.timeCommand("`odds`", "128", "odds", "--claims", fmt.Sprint(len(m.hosts)))
@@ -62,10 +68,12 @@ func (m *market) fileCommands() {
 	m.timeCommand("`export`", "Wrote epoch 1", "export", "--epoch", "1", "--out", m.path("export"))
 	m.note("size of that export", "%.1f MB", float64(must(os.Stat(m.path("export"))).Size())/1e6)
 	m.timeCommand("`audit`", all, "audit", m.path("export"))
+	check(os.Remove(m.path("export")))
 	m.once("`keeper backup`", func() { m.says("holds 1 settled", "keeper", "backup", m.path("backup"), "--data", m.layout.Data(1)) })
 	m.once("`keeper restore`", func() {
 		m.says("Restored 1 settled", "keeper", "restore", m.path("backup"), "--data", m.path("restored"))
 	})
+	check(errors.Join(os.RemoveAll(m.path("backup")), os.RemoveAll(m.path("restored"))))
 }
 
 func (m *market) operatorCommands() {

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Timing times every command and endpoint against a real keeper process, and
-// checks each answer. A wrong one ends it with a panic.
+// checks each answer. A wrong one is noted in its row, and ends the run with a panic once the table is printed.
 //
 //	go build -o B/ ./cmd/assay ./bench/timing
 //	B/timing --assay B/assay           # 100 and 100,000 hosts; needs 4 GB of disk
@@ -36,6 +36,7 @@ func main() {
 		defer os.RemoveAll(dir)
 	}
 	results := new(table)
+	defer func() { expect(len(results.failed) == 0, results.failed) }()
 	defer results.print()
 	if *year {
 		timeYear(dir, results)
@@ -60,10 +61,14 @@ func timeMarket(dir string, hosts int, results *table) {
 	m.restart("restart after it")
 	m.lookups("settled")
 	m.lookupCommands("settled")
+	m.payoutCommands()
+	m.ownerCommands()
+	m.explorerPages()
 	m.downloads()
 	m.fileCommands()
 	m.hostCommands()
 	m.operatorCommands()
+	m.note("the keeper's peak resident since its restart", "%d MB", m.stop())
 }
 
 func check(err error) {

@@ -23,7 +23,6 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/run"
 	"kestrelgrid.example/assay/internal/lab/testnet/skew"
 	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -34,7 +33,7 @@ const (
 	score = 256
 	funds = 1_000_000_000_000
 	// inFlight is how many hosts post at once.
-	inFlight = 64
+	inFlight = 512
 )
 
 // market is a network of one keeper process, with its hosts played from here.
@@ -68,8 +67,7 @@ func found(dir string, hosts int, results *table) *market {
 	check(os.MkdirAll(dir, 0o700))
 	each(hosts, func(i int) {
 		name, spread := fmt.Sprint("host-", i), rand.New(rand.NewPCG(1, uint64(i))).NormFloat64()
-		key := ed25519.NewKeyFromSeed(canon.New("timing").Text(name).Sum())
-		m.hosts[i] = &host{Signer: protocol.Signer{Key: key}, name: name, weight: max(score, uint64(1330*math.Exp(1.5*spread)))}
+		m.hosts[i] = &host{Signer: protocol.Signer{Key: keyFor(name)}, name: name, weight: max(score, uint64(1330*math.Exp(1.5*spread)))}
 	})
 	slices.SortFunc(m.hosts, func(a, b *host) int { return bytes.Compare(a.Key[ed25519.SeedSize:], b.Key[ed25519.SeedSize:]) })
 	m.writeCSV("hosts.csv", "name,weight,key,balance", func(h *host) string { return fmt.Sprintf("%s,%d,%x,%d", h.name, h.weight, h.Public(), funds) })
@@ -97,7 +95,7 @@ func (m *market) init(dir, hosts string) {
 		return must(address, err)
 	}
 	m.says(fmt.Sprintf("with %d hosts", len(m.hosts)), "init", "--dir", dir, "--hosts", m.path(hosts), "--cost", "1", "--min-score", fmt.Sprint(score),
-		"--work", "5m", "--validation", "15m", "--deal", address()+","+address())
+		"--work", "10m", "--validation", "30m", "--deal", address()+","+address())
 }
 
 var reserved []any

@@ -21,12 +21,12 @@ func (m *market) play(whileOpen func()) {
 	m.once("`release`", func() { m.says("No epoch is held", "release") })
 	e := m.await(pb.Phase_PHASE_WORK)
 	m.once("`hold`", func() { m.says("Epoch 2 will not begin", "hold") })
-	each(len(m.hosts), func(i int) { m.claim(e, m.hosts[i]) })
+	m.once("all claims", func() { each(len(m.hosts), func(i int) { m.claim(e, m.hosts[i]) }) })
 	m.hurry(pb.Phase_PHASE_WORK, math.MaxInt64)
 	m.sealed = m.await(pb.Phase_PHASE_VALIDATION)
-	each(len(m.hosts), func(i int) { m.open(m.hosts[i]) })
+	m.once("all openings", func() { each(len(m.hosts), func(i int) { m.open(m.hosts[i]) }) })
 	round, checker := vote.NewRound(m.sealed, protocol.FirstRound), must(vote.NewChecker(m.heaviest.Network, m.sealed))
-	each(len(m.hosts), func(i int) { m.vote(round, checker, m.hosts[i]) })
+	m.once("all votes", func() { each(len(m.hosts), func(i int) { m.vote(round, checker, m.hosts[i]) }) })
 	// Keepers' spot checks may end after the last vote.
 	until(func() bool { return int(m.status().GetEpoch().GetCounts().GetPassed()) == len(m.hosts) })
 	whileOpen()
@@ -53,7 +53,7 @@ func (m *market) claim(e *pb.Epoch, h *host) {
 	check(puzzle.Work(ctx, work, puzzle.NewJob(h.Network, 1, e.GetChallenge(), h.Public()), 0, outputs))
 	h.tree = protocol.Layout(e).NewTree(puzzle.NewSalt(h.Network, 1, h.Public()), outputs)
 	request := &pb.PostClaimRequest{Claim: h.Claim(&pb.Claim{Epoch: 1, Challenge: e.GetChallenge(), Score: score, Root: h.tree.Root()})}
-	m.add("PostClaim, 64 at once", func() { must(m.client.PostClaim(ctx, request)) })
+	m.add("PostClaim, 512 at once", func() { must(m.client.PostClaim(ctx, request)) })
 }
 
 func (m *market) opening(h *host) *pb.Opening {
@@ -64,7 +64,8 @@ func (m *market) opening(h *host) *pb.Opening {
 
 func (m *market) open(h *host) {
 	request := &pb.PostOpeningRequest{Opening: h.Opening(m.opening(h))}
-	m.add("PostOpening, 64 at once", func() { must(m.client.PostOpening(ctx, request)) })
+	h.tree = nil // a million trees would take gigabytes
+	m.add("PostOpening, 512 at once", func() { must(m.client.PostOpening(ctx, request)) })
 }
 
 // vote votes with all of a host's slots.
@@ -87,7 +88,7 @@ func (m *market) vote(round *vote.Round, checker *vote.Checker, h *host) {
 		}
 		ballot.BriefsHash = round.BriefsHash(ballot.GetVotes(), func(claim uint32) vote.Brief { return briefs[claim] })
 		request := &pb.PostBallotRequest{Ballot: h.Ballot(ballot)}
-		m.add("PostBallot, 64 at once", func() {
+		m.add("PostBallot, 512 at once", func() {
 			fates := must(m.client.PostBallot(ctx, request)).GetReceipt().GetFates()
 			expect(len(fates) == len(places) && slices.Max(fates) == pb.Fate_FATE_COUNTED, fates)
 		})
@@ -98,7 +99,7 @@ func (m *market) vote(round *vote.Round, checker *vote.Checker, h *host) {
 func (m *market) briefs(places []committee.Place) map[uint32]vote.Brief {
 	ask := &pb.GetBriefsRequest{Epoch: 1, Round: protocol.FirstRound, Claims: claimsOf(places)}
 	var encoded []byte
-	m.add("GetBriefs, 64 at once", func() { encoded = must(m.client.GetBriefs(ctx, ask)).GetBriefs() })
+	m.add("GetBriefs, 512 at once", func() { encoded = must(m.client.GetBriefs(ctx, ask)).GetBriefs() })
 	briefs := map[uint32]vote.Brief{}
 	for _, brief := range must(vote.ParseBriefs(encoded, protocol.FirstRound)) {
 		briefs[brief.Claim] = brief

@@ -4,10 +4,7 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,8 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/statements"
-	"kestrelgrid.example/assay/internal/lab/testnet/process"
-	"kestrelgrid.example/assay/internal/lab/testnet/run"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -80,8 +75,8 @@ func (m *market) timeStatements(last uint64) {
 		slices.Reverse(lines)
 		must(protocol.AddUp(lines[0].GetTotal()-uint64(lines[0].GetAmount()), lines))
 	}
-	page, stop := m.explore()
-	defer stop()
+	x := m.explore()
+	defer x.stop()
 	// Each start has a full page before it, and they spread over the year.
 	start := func(i int) uint64 { return last - last*9/10*uint64(i)/pagesTimed }
 	for _, kind := range []struct {
@@ -93,12 +88,14 @@ func (m *market) timeStatements(last uint64) {
 			list(&pb.ListStatementRequest{Host: m.pick(i).name, LastEpoch: start(i)}, pageLines)
 		}},
 		{"ListStatement, an idle account's year", func(int) { list(&pb.ListStatementRequest{Host: idleName}, idleLines) }},
-		{"explorer, a busy host's newest page", func(i int) { page("/hosts/"+m.pick(i).name, fmt.Sprintf(`id="line-%d-1"`, last)) }},
+		{"explorer, a busy host's newest page", func(i int) { x.page("/hosts/"+m.pick(i).name, fmt.Sprintf(`id="line-%d-1"`, last)) }},
 		{"explorer, pages from all over the year", func(i int) {
-			page(fmt.Sprintf("/hosts/%s?from=%d", m.pick(i).name, start(i)), "<td data-label=\"Kind\">reward")
+			x.page(fmt.Sprintf("/hosts/%s?from=%d", m.pick(i).name, start(i)), "<td data-label=\"Kind\">reward")
 		}},
 		// Each address is new, as a repeat of one waits for its next round.
-		{"explorer, an idle account's year", func(i int) { page(fmt.Sprintf("/hosts/%s?try=%d", idleName, i), fmt.Sprint("order-", idleFirst, "<")) }},
+		{"explorer, an idle account's year", func(i int) {
+			x.page(fmt.Sprintf("/hosts/%s?try=%d", idleName, i), fmt.Sprint("order-", idleFirst, "<"))
+		}},
 	} {
 		for i := range pagesTimed {
 			m.evict()
@@ -115,27 +112,4 @@ func (m *market) timeStatements(last uint64) {
 	m.spaced("ProveLines", pagesTimed, func(i int) {
 		must(m.client.ProveLines(ctx, &pb.ProveLinesRequest{Epoch: last, Host: m.pick(i).Public(), Lines: []uint32{0, 1}}))
 	})
-}
-
-// explore starts an explorer, and returns a function that reads a page, which must have some text.
-func (m *market) explore() (page func(path, want string), stop func()) {
-	address, reservation, err := run.ReservePort()
-	reserved = append(reserved, must(reservation, err))
-	explorer := must(process.Start(process.Spec{
-		Binary: *assay, Log: m.path("explorer.log"), Args: []string{"explore", "--network", m.layout.Network(), "--listen", address},
-	}))
-	get := func(path string) ([]byte, error) {
-		response, err := http.Get("http://" + address + path)
-		if err != nil {
-			return nil, err
-		}
-		defer response.Body.Close()
-		return io.ReadAll(response.Body)
-	}
-	until(func() bool { _, err := get("/keepers"); return err == nil })
-	page = func(path, want string) {
-		body := must(get(path))
-		expect(bytes.Contains(body, []byte(want)), fmt.Sprintf("no %q in %s: %s", want, path, body))
-	}
-	return page, func() { explorer.Stop(context.Background()) }
 }

@@ -23,6 +23,7 @@ type table struct {
 	rows, columns []string
 	taken         map[cell][]time.Duration
 	notes         map[cell]string
+	failed        []string
 }
 
 type cell struct{ row, column string }
@@ -61,7 +62,17 @@ func (t *table) add(row string, do func()) {
 	t.taken[at] = append(t.taken[at], took)
 }
 
+// noteFailure is deferred by a measurement, so that one which fails does not cost a long run its other rows.
+func (t *table) noteFailure(row string) {
+	if failure := recover(); failure != nil {
+		t.failed = append(t.failed, row)
+		delete(t.taken, t.cell(row))
+		t.note(row, "FAILED: %.200v", failure)
+	}
+}
+
 func (t *table) times(row string, n int, do func(i int)) {
+	defer t.noteFailure(row)
 	for i := range n {
 		t.add(row, func() { do(i) })
 	}
@@ -71,6 +82,7 @@ func (t *table) times(row string, n int, do func(i int)) {
 func (t *table) once(row string, do func()) { t.times(row, 1, func(int) { do() }) }
 
 func (t *table) repeat(row string, do func(i int)) {
+	defer t.noteFailure(row)
 	for i, start := 0, time.Now(); i < repeats && time.Since(start) < patience; i++ {
 		t.add(row, func() { do(i) })
 	}

@@ -10,8 +10,9 @@ import (
 	"kestrelgrid.example/assay/internal/support/textfile"
 )
 
-// MaxSize is the size in bytes of the largest file that Read accepts.
-const MaxSize = 64 << 20
+// MaxSize is the size in bytes of the largest file that Read accepts. It holds a row with
+// a key, a name and two numbers for each of the most claims that an epoch can have.
+const MaxSize = 256 << 20
 
 // headerLines is how far down the file the header may be.
 const headerLines = 50

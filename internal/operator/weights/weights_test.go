@@ -94,7 +94,7 @@ func TestErrorsNameTheLineValueAndCause(t *testing.T) {
 
 func TestOversizedFileIsRefusedNotCutShort(t *testing.T) {
 	file := io.MultiReader(strings.NewReader("name,weight\na,1\n"), bytes.NewReader(bytes.Repeat([]byte{'\n'}, MaxSize)))
-	if _, err := Read(file); err == nil || !strings.Contains(err.Error(), "larger than 64 MiB") {
+	if _, err := Read(file); err == nil || !strings.Contains(err.Error(), "larger than 256 MiB") {
 		t.Errorf("got %v", err)
 	}
 }
