@@ -44,6 +44,17 @@ Only the last was built. It works because an honest machine earns more than it p
 
 What is left: a thief with the key of a host that has no owner can consent to an owner of its own. That needs an account that the operator opened, so the thief is known.
 
+## What a newcomer tripped over
+
+`owner replace` took any public key. Given one from a plain `host init`, it shut out the old key, and the new folder then ran as another host, with no funds.
+
+| option | why it lost or won |
+| --- | --- |
+| A host with no account looks for a machine that names its key as signer | An owner can name any key without holding it. So it could take over the work of a newcomer whose key it had seen. Not built. |
+| **`host init --for` prints the new key together with the machine's, and `replace` takes only that** | It needs no rule and no look-up, and also catches a folder that was made for another machine. |
+
+A goodbye counted only for a key with weight or a claim, so a funded machine that had never worked kept its allowance when it left. An allowance now counts too. Strangers still cannot fill the log with goodbyes: each one ends the allowance, and only an owner's order gives another.
+
 ## The operator's key
 
 The first key is part of the network's ID, so it stays there, and a chain of signed successions leads from it. The question was where the chain lives. A new message would have needed its own way through keepers, relays and clients. But the roster already reaches all of them, and it must be signed again anyway, or a client that knows the new key would refuse the roster in force. So a replacement is that roster, ordered again with one more succession.

@@ -93,7 +93,7 @@ func (m *market) operatorCommands() {
 		})
 	}
 	expect(balance() == before+5, "another balance")
-	m.once("`params`, a change", func() { m.says("7m0s", "params", "--work", "7m") })
-	m.timeCommand("`params`", "7m0s", "params")
+	m.once("`params`, a change", func() { m.says("12m0s", "params", "--work", "12m") })
+	m.timeCommand("`params`", "12m0s", "params")
 	m.once("`keepers renew`", func() { m.command("keepers", "renew") })
 }

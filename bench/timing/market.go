@@ -95,7 +95,7 @@ func (m *market) init(dir, hosts string) {
 		return must(address, err)
 	}
 	m.says(fmt.Sprintf("with %d hosts", len(m.hosts)), "init", "--dir", dir, "--hosts", m.path(hosts), "--cost", "1", "--min-score", fmt.Sprint(score),
-		"--work", "10m", "--validation", "30m", "--deal", address()+","+address())
+		"--max-claims", fmt.Sprint(protocol.MaxClaims), "--work", "10m", "--validation", "30m", "--deal", address()+","+address())
 }
 
 var reserved []any

@@ -30,14 +30,11 @@ func hostInitCommand(f *hostFlags) *cobra.Command {
 	}
 	replaced := cmd.Flags().String("for", "", "make a new key for this `host`, by name or first key, whose owner will replace its old one")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		next := "Ask the market's operator to credit the public key above. `assay host test` says how much."
-		if *replaced != "" {
-			var err error
-			if next, err = f.saveFirstKey(cmd.Context(), *replaced); err != nil {
-				return err
-			}
+		public, next, err := f.initKey(cmd.Context(), *replaced)
+		if err != nil {
+			return err
 		}
-		if err := printNewKey(cmd, f.keyPath()); err != nil {
+		if _, err := fmt.Fprintln(cmd.OutOrStdout(), public); err != nil {
 			return err
 		}
 		cmd.PrintErrf("The secret key is %s. Back it up, and run it on one machine only.\n%s\n", f.keyPath(), next)
@@ -46,38 +43,51 @@ func hostInitCommand(f *hostFlags) *cobra.Command {
 	return cmd
 }
 
-// saveFirstKey makes a folder that of a host's next key, unless it serves another host. It returns what to do next.
-func (f *hostFlags) saveFirstKey(ctx context.Context, host string) (advice string, _ error) {
+// initKey gives the folder a key, unless it has one. It returns what to pass on, and what to do next.
+func (f *hostFlags) initKey(ctx context.Context, replaced string) (public, advice string, _ error) {
+	if replaced != "" {
+		return f.initNextKey(ctx, replaced)
+	}
+	key, err := keys.LoadOrGenerate(f.keyPath())
+	if err != nil {
+		return "", "", err
+	}
+	return hex.EncodeToString(keys.Public(key)), "Ask the market's operator to credit the public key above. `assay host test` says how much.", nil
+}
+
+// initNextKey makes a folder that of a host's next key, unless it serves another host.
+func (f *hostFlags) initNextKey(ctx context.Context, host string) (public, advice string, _ error) {
 	c, err := f.network.connect()
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	defer c.Close()
 	account, err := owner.Account(ctx, c, host)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	saved, err := f.firstKey()
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	key, err := keys.LoadOrGenerate(f.keyPath())
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	_, noAccount := owner.Account(ctx, c, hex.EncodeToString(keys.Public(key)))
 	switch {
 	case noAccount == nil || saved != nil && !bytes.Equal(saved, account.GetKey()):
-		return "", fmt.Errorf("%s has a key already, which is in use: give the new one a new folder with --dir", f.dir)
+		return "", "", fmt.Errorf("%s has a key already, which is in use: give the new one a new folder with --dir", f.dir)
 	case pb.ReasonOf(noAccount) != pb.Reason_REASON_NOT_FOUND:
-		return "", noAccount
+		return "", "", noAccount
 	case saved == nil:
 		err = disk.WriteNew(filepath.Join(f.dir, firstKeyFile), fmt.Appendf(nil, "%x\n", account.GetKey()))
 	}
+	public = owner.NewKey{Signer: keys.Public(key), Machine: account.GetKey()}.String()
 	if bytes.Equal(account.GetSigner(), keys.Public(key)) {
-		return "This key signs for the host already. To replace it, make another in a new folder.", err
+		return public, "This key signs for the host already. To replace it, make another in a new folder.", err
 	}
-	return "Have the host's owner run `assay owner replace` with the public key above.", err
+	return public, "Have the host's owner run `assay owner replace` with the line above.", err
 }
 
 // firstKey returns the key by which the record knows the host, or nil if that is the folder's own.

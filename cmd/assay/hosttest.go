@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/host"
@@ -81,7 +82,7 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 }
 
 func printForecast(w io.Writer, f host.Forecast, key string) {
-	fmt.Fprintf(w, "Speed    %.0f units or %.1f checks a second on %d cores\n", f.Units, f.Checks, f.Cores)
+	fmt.Fprintf(w, "Speed    %.0f units or %.1f checks a second on %s\n", f.Units, f.Checks, english.Plural(f.Cores, "core", ""))
 	fmt.Fprintf(w, "Score    about %d (the minimum is %d)\n", f.Score, f.MinScore)
 	fmt.Fprintf(w, "Stake    a bond of %d and a fee of %d a claim\n", f.Bond, f.Fee)
 	fmt.Fprintf(w, "Reward   %d an epoch at full weight, and %d at its weight now\n", f.Reward, f.FirstReward)

@@ -147,7 +147,7 @@ func fundMachine(ctx context.Context, d owner.Drafter, args []string) (*pb.Owner
 }
 
 func replaceMachineKey(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
-	key, err := parsePublicKey(args[1])
+	key, err := owner.ParseNewKey(args[1])
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,7 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 	for range 2 {
 		asOwner(0, "acme/1 holds 30000", "add", "--name", "1", consent, "30 000")
 	}
+	asOwner(exitBadInput, "adopted already, with an allowance of 30000", "add", "--name", "1", consent, "40000")
 	// This order is signed offline.
 	draft := fileHolding(t, expectOn(t, c, ownerCommand(), 0, "", "fund", "--draft-for", "acme", "1", "20000"))
 	expectOn(t, c, ownerCommand(), exitBadInput, "signature is not by", "send", draft)
@@ -48,16 +49,17 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 	asHost("old", exitBadInput, "has a key already", "init", "--for", "acme/1")
 	// A folder that was made without --for can be given it later.
 	nextKey := asHost("new", 0, "", "init")
-	asHost("new", 0, nextKey, "init", "--for", "acme/1")
-	asHost("new", 0, nextKey, "init", "--for", firstKey)
+	asOwner(exitBadInput, "assay host init --for", "replace", "acme/1", nextKey)
+	asOwner(exitBadInput, "for another machine", "replace", "acme/1", asHost("other", 0, "", "init", "--for", "host-0"))
+	newKey := asHost("new", 0, nextKey, "init", "--for", "acme/1")
+	asHost("new", 0, newKey, "init", "--for", firstKey)
 	asHost("new", exitBadInput, "has a key already", "init", "--for", "host-0")
 	asHost("new", exitBadInput, "has an owner already", "consent", "acme")
-	asOwner(exitBadInput, "not a public key", "replace", "acme/1", "new")
+	asOwner(exitBadInput, "not a machine's new key", "replace", "acme/1", "new")
 	for range 2 {
-		asOwner(0, nextKey+" signs for it", "replace", "acme/1", nextKey)
+		asOwner(0, nextKey+" signs for it", "replace", "acme/1", newKey)
 	}
 	asHost("old", exitBadInput, nextKey+" signs for this host", "leave")
-	asHost("new", 0, "assay owner fund acme/1 0", "leave")
 	asOwner(exitBadInput, "is a machine, and its owner is "+ownerKey, "show", "acme/1")
 	asOwner(0, nextKey, "show")
 	expectOn(t, c, accountCommand(), 0, "signer   "+nextKey, firstKey)
@@ -71,4 +73,10 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 	if len(shown.Machines) != 1 || shown.Machines[0].Allowance != "20000" || shown.Owner.Nonce != "5" {
 		t.Errorf("it shows %+v", shown)
 	}
+
+	// The machine has never had weight, and its funds return all the same.
+	asHost("new", 0, "leaves when epoch 1 settles", "leave", "--now")
+	c.Play()
+	asHost("new", 0, "its owner has its funds", "leave")
+	expectOn(t, c, earningsCommand(), 0, `"name": "host-0"`, "--json")
 }

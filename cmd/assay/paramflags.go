@@ -86,6 +86,7 @@ func (c *paramChanges) apply(ctx context.Context, p *pb.Params, source load.Sour
 	if p.GetPuzzle() == was.GetPuzzle() && p.GetCost() == was.GetCost() {
 		return nil, protocol.CheckParams(p)
 	}
+	given := p.GetPuzzle()
 	if module, err = chooseModule(ctx, p, source); err != nil {
 		return nil, fmt.Errorf("--puzzle: %w", err)
 	}
@@ -95,5 +96,8 @@ func (c *paramChanges) apply(ctx context.Context, p *pb.Params, source load.Sour
 	if p.GetPuzzle() != was.GetPuzzle() && (!fields.Changed("cost") || !fields.Changed("min-score")) {
 		return nil, errors.New("another puzzle has units of another size: give --cost and --min-score too (for a module, `assay puzzle check` advises both)")
 	}
-	return module, tryModule(ctx, p, module)
+	if err := tryModule(ctx, p, module); err != nil {
+		return nil, fmt.Errorf("--puzzle %s: %w; `assay puzzle check` says more", given, err)
+	}
+	return module, nil
 }

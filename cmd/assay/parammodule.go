@@ -2,11 +2,12 @@ package main
 
 import (
 	"context"
-	"fmt"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
+	"kestrelgrid.example/assay/puzzle/wasm"
 )
 
 // chooseModule returns the module of settings that a command line has changed, or nil if their puzzle is built in.
@@ -28,12 +29,12 @@ func tryModule(ctx context.Context, p *pb.Params, binary []byte) error {
 	if !puzzle.IsModule(p.GetPuzzle()) {
 		return nil
 	}
-	module, err := load.Module(ctx, p.GetPuzzle(), load.From(binary))
-	if err == nil {
-		err = module.Try(ctx, p.GetCost())
+	if err := protocol.CheckModule(p.GetPuzzle(), binary); err != nil {
+		return err
 	}
+	module, err := wasm.Load(ctx, binary)
 	if err != nil {
-		return fmt.Errorf("--puzzle: %w; `assay puzzle check` says more", err)
+		return err
 	}
-	return nil
+	return module.Try(ctx, p.GetCost())
 }

@@ -56,6 +56,12 @@ func TestInitAndParamsRefuseAModuleThatFailsTheCheck(t *testing.T) {
 			t.Errorf("init %v gives %v, want %q", flags, err, want)
 		}
 	}
+	for _, module := range [][]byte{wasmtest.Traps(), wasmtest.ImportsFiles()} {
+		_, err := foundWith(t, append(puzzleFlags(t, module), "--hosts", hosts)...)
+		if text := fmt.Sprint(err); !strings.Contains(text, "benchmark.wasm: ") || strings.Contains(text, puzzle.ModuleKind(module)) {
+			t.Errorf("a refused module is not named by its file: %v", err)
+		}
+	}
 	genesis, err := foundWith(t, append(puzzleFlags(t, wasmtest.Largest()), "--hosts", hosts)...)
 	if err != nil || !bytes.Equal(genesis.GetModule(), wasmtest.Largest()) {
 		t.Fatalf("the largest module gives a genesis with %d bytes of it (%v)", len(genesis.GetModule()), err)
@@ -90,5 +96,18 @@ func TestOtherSettingsCanChangeWhileTheModuleIsBroken(t *testing.T) {
 	expectOn(t, c, paramsCommand(), 0, "", append(puzzleFlags(t, wasmtest.Mix()), "--at-once")...)
 	if got := c.Epoch().GetParams().GetPuzzle(); got != puzzle.ModuleKind(wasmtest.Mix()) {
 		t.Errorf("the open epoch's puzzle is %s", got)
+	}
+}
+
+func TestExplainSaysWhetherTheModuleIsWhyAClaimWasAbandoned(t *testing.T) {
+	t.Parallel()
+	for want, module := range map[string][]byte{"module fails on sample 0, which is unit": wasmtest.Traps(), "module fails on none": wasmtest.Mix()} {
+		c := keepertest.New(t, keepertest.Options{})
+		c.UseModule(module)
+		epoch := c.Seal(c.Hosts...).GetNumber()
+		c.RunTo(epoch+1, pb.Phase_PHASE_WORK)
+		for _, text := range []string{"abandoned", want} {
+			expectOn(t, c, explainCommand(), 0, text, "--epoch", fmt.Sprint(epoch), "--host", "host-0")
+		}
 	}
 }

@@ -58,6 +58,9 @@ It needs no network. Exits with 1 if the module or its runner should not be used
 		if err != nil {
 			return err
 		}
+		if len(options.Runner) > 0 {
+			cmd.PrintErrf("The runner is %s. It has %v to answer, and must flush its output after each request.\n", options.Runner[0], runner.StartLimit)
+		}
 		report, err := puzzlecheck.Check(cmd.Context(), binary, options)
 		if err != nil {
 			return err
@@ -75,16 +78,17 @@ It needs no network. Exits with 1 if the module or its runner should not be used
 	return cmd
 }
 
-// runnerCommand splits the value of --runner, and checks that its program exists.
+// runnerCommand splits the value of --runner, and finds its program.
 func runnerCommand(flag string) ([]string, error) {
 	command := strings.Fields(flag)
 	if len(command) == 0 {
 		return nil, nil
 	}
-	if _, err := exec.LookPath(command[0]); err != nil {
+	program, err := exec.LookPath(command[0])
+	if err != nil {
 		return nil, fmt.Errorf("--runner: %w", err)
 	}
-	return command, nil
+	return append([]string{program}, command[1:]...), nil
 }
 
 func printPuzzleReport(out io.Writer, path string, r puzzlecheck.Report, options puzzlecheck.Options) error {

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"bufio"
+	"context"
 	"encoding/json"
+	"io"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -44,5 +48,24 @@ func TestPuzzleServeAnswersEachRequest(t *testing.T) {
 	lines := regexp.MustCompile("(?m)^[0-9a-f]{32}$").FindAllString(out, -1)
 	if err != nil || len(lines) != 3 || lines[0] == lines[1] || lines[1] != lines[2] {
 		t.Errorf("got %q, %v", out, err)
+	}
+}
+
+func TestPuzzleCheckNamesTheRunnerBeforeItWaitsForIt(t *testing.T) {
+	program, err := exec.LookPath("sort") // it reads to the end before it answers
+	noError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	said, stderr := io.Pipe()
+	cmd := puzzleCheckCommand()
+	cmd.SilenceErrors, cmd.SilenceUsage = true, true
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(stderr)
+	cmd.SetArgs([]string{exampleModule, "--runner", "sort"})
+	go func() { stderr.CloseWithError(cmd.ExecuteContext(ctx)) }()
+	line, _ := bufio.NewReader(said).ReadString('\n')
+	cancel()
+	_, _ = io.Copy(io.Discard, said)
+	if !strings.Contains(line, "The runner is "+program+". It has 1m0s") {
+		t.Errorf("it says %q", line)
 	}
 }

@@ -92,7 +92,7 @@ func (t *term) reserveClaim() bool {
 // leaveIfDue says goodbye, once in a term, if the host is leaving and will raise its claim no more.
 func (t *term) leaveIfDue(v *view) {
 	scoreMayRise := t.hasClaim(v) && v.epoch.GetSeal() == nil
-	onRecord := v.standing.GetScore() > 0 || v.standing.GetAccount().GetWeight() > 0
+	onRecord := v.standing.GetScore() > 0 || !holdsNothing(v.standing.GetAccount())
 	if !v.leaving || t.saidGoodbye || v.standing.GetLeaving() || scoreMayRise || !onRecord {
 		return
 	}
@@ -113,9 +113,9 @@ func (t *term) sayGoodbye() {
 	}
 }
 
-// holdsNothing reports whether an account has no weight, claim or bond.
+// holdsNothing reports whether an account has no weight, claim, bond or allowance.
 func holdsNothing(a *pb.Account) bool {
-	return a.GetWeight() == 0 && a.GetStaked() == 0 && a.GetBond() == 0
+	return a.GetWeight() == 0 && a.GetStaked() == 0 && a.GetBond() == 0 && a.GetAllowance() == 0
 }
 
 // Departure is when a key that says goodbye in the open epoch is free.
@@ -126,7 +126,7 @@ type Departure struct {
 	Held  bool
 	// Locked is the funds that are not free yet.
 	Locked uint64
-	// Done is set if the key has no weight, no claim and no bond.
+	// Done is set if the key has no weight, claim, bond or allowance.
 	Done bool
 }
 

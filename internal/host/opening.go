@@ -108,8 +108,8 @@ func (c *claimant) explainNoClaim(sealed *view) {
 	case c.failures.hopeless() && c.score.Load() == 0:
 		c.log.Error("no claim is made, as the module fails on too many units", "advice", adviceModule)
 	case c.score.Load() > 0:
-		c.log.Warn("the claim gave way to larger bonds at the seal",
-			"advice", "Nothing is lost but this epoch's reward. A higher score keeps a place.")
+		c.log.Warn("the claim got no place, as the epoch has too many",
+			"advice", "Its stake is refunded, but it earns nothing and any weight falls. Places go by weight and then by score. Tell the operator if it recurs.")
 	case c.worked && c.work.units() < c.least && !c.staysOut(sealed):
 		c.log.Warn("the work fell short of a score worth claiming", "units", c.work.units(), "needs", c.least,
 			"advice", "If the host ran for the whole work phase, run `assay host test`.")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -74,6 +75,32 @@ func TestANewKeyWaitsForItsOwnersOrderAndThenFinishesTheEpoch(t *testing.T) {
 		r.wantPaid(r.settle(), 0, testScore)
 		if refusals := fresh.Counters().Refusals.Load(); refusals > 0 {
 			t.Errorf("the new key was refused %d times", refusals)
+		}
+	})
+}
+
+func TestAMachineWithNoWeightSaysGoodbyeSoThatItsFundsReturn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := joinLate(t), memdisk.New()
+		r.write(func() {
+			owner := r.net.NewOwner("acme", ledgertest.Funds)
+			if err := owner.Give(owner.Adoption(r.net.Hosts[0], 1000)).Err; err != nil {
+				t.Error(err)
+			}
+		})
+		leave(t, dir)
+		r.start(0, honest, onDisk(dir))
+		if r.departure().Done {
+			t.Error("it counts as gone while it has an allowance")
+		}
+		r.settle()
+		r.read(func() {
+			if funds := protocol.Total(r.net.AccountOf(r.net.Hosts[0].Public())); funds > 0 {
+				t.Errorf("it still holds %d", funds)
+			}
+		})
+		if !r.departure().Done {
+			t.Error("it has not left")
 		}
 	})
 }

@@ -242,3 +242,16 @@ func TestShortRowsAreLeftOutAndStaySoInEveryRepeat(t *testing.T) {
 	}
 	equal(t, "the balance", n.AccountOf(key).GetBalance(), 106)
 }
+
+func TestAMachineWithNoWeightReturnsItsFundsByLeaving(t *testing.T) {
+	f := newFleet(t)
+	idle := f.NewHost("idle")
+	accept(t, f.owner.Give(f.owner.Adoption(idle, allowance)))
+	f.Settle()
+	before := f.own().GetBalance()
+	accept(t, idle.Leave())
+	f.Settle()
+	equal(t, "the machine's funds", protocol.Total(f.AccountOf(idle.Public())), 0)
+	equal(t, "its allowance", f.AccountOf(idle.Public()).GetAllowance(), 0)
+	equal(t, "the owner's balance", f.own().GetBalance(), before+allowance)
+}

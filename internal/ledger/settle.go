@@ -39,6 +39,8 @@ func (l *Ledger) settle() (Record, error) {
 		if a.position != absent {
 			l.pay(a, next, l.payouts[a.position])
 			digest = protocol.ChainPayout(digest, a.key[:], l.payouts[a.position])
+		} else if a.read().leaving {
+			next.Allowance = 0
 		}
 		// Accounts with nothing left are forgotten, so that throwaway identities do not pile up.
 		if next.GetBalance()|next.GetBond()|next.GetWeight() != 0 || protocol.Known(next.GetWeightedEpoch(), l.number()+1) || protocol.Tied(next) {

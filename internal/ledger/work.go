@@ -81,8 +81,8 @@ func (s *state) needWork(posted *pb.Claim) error {
 	return nil
 }
 
-// planGoodbye notes that a key leaves at settlement. A key with neither weight
-// nor a claim has nothing to leave, and so cannot use goodbyes to fill the log.
+// planGoodbye notes that a key leaves at settlement. A key with no weight, claim
+// or allowance has nothing to leave, and so cannot use goodbyes to fill the log.
 func (s *state) planGoodbye(g *pb.Goodbye) (change, error) {
 	if err := s.needEpoch(g.GetEpoch()); err != nil {
 		return nil, err
@@ -91,7 +91,7 @@ func (s *state) planGoodbye(g *pb.Goodbye) (change, error) {
 	if err := a.checkSigner(g.GetSigner()); err != nil {
 		return nil, err
 	}
-	if h := a.read(); a == nil || a.weight == 0 && h.score == 0 || h.leaving {
+	if h := a.read(); a == nil || a.weight == 0 && h.score == 0 && a.readTies().allowance == 0 || h.leaving {
 		return nil, nil
 	}
 	return func(*Ledger) { a.change(func(h *holding) { h.leaving = true }) }, nil

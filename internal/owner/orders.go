@@ -52,6 +52,8 @@ func (d Drafter) Adopt(ctx context.Context, consent *pb.Consent, name string, al
 	order.Allowance = &allowance
 	if !bytes.Equal(machine.GetOwner(), d.owner.GetKey()) {
 		order.Consent = consent
+	} else if machine.GetAllowance() != allowance {
+		return nil, fmt.Errorf("that machine is adopted already, with an allowance of %d: change that with `assay owner fund`", machine.GetAllowance())
 	}
 	if prefix := d.owner.GetName() + "/"; name != "" {
 		order.Name = prefix + strings.TrimPrefix(name, prefix)
@@ -71,13 +73,16 @@ func (d Drafter) Fund(ctx context.Context, machine string, allowance uint64) (*p
 }
 
 // ReplaceKey drafts the order that has another key sign for a machine.
-func (d Drafter) ReplaceKey(ctx context.Context, machine string, signer []byte) (*pb.OwnerOrder, error) {
+func (d Drafter) ReplaceKey(ctx context.Context, machine string, next NewKey) (*pb.OwnerOrder, error) {
 	key, err := d.keyOf(ctx, machine)
 	if err != nil {
 		return nil, err
 	}
+	if !bytes.Equal(next.Machine, key) {
+		return nil, fmt.Errorf("the new key was made for another machine than %q: for %x", machine, next.Machine)
+	}
 	order := d.about(key)
-	order.NewSigner = signer
+	order.NewSigner = next.Signer
 	return order, nil
 }
 

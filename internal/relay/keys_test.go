@@ -27,7 +27,7 @@ func TestAnOwnerBehindARelayReplacesAKeyBetweenTheClaimAndTheOpening(t *testing.
 	n.play(players, func() {
 		stale := machine.Opening(n.Epoch())
 		machine.For, machine.Key = machine.Public(), ledgertest.Key("next")
-		send(drafter().ReplaceKey(ctx, machine.Name, machine.SigningKey()))
+		send(drafter().ReplaceKey(ctx, machine.Name, owner.NewKey{Signer: machine.SigningKey(), Machine: machine.Public()}))
 		if _, err := machine.PostOpening(ctx, stale); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
 			t.Errorf("the old key's opening gives %v", err)
 		}

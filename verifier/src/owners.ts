@@ -101,7 +101,10 @@ export class Owners {
 }
 
 export function sweepAll(books: Books): void {
-  for (const account of books.accounts.values()) if (account.owner.length > 0) sweep(books, account);
+  for (const [key, account] of books.accounts) {
+    if (books.leaving.has(key)) account.allowance = 0n;
+    if (account.owner.length > 0) sweep(books, account);
+  }
 }
 
 function sweep(books: Books, machine: pb.Account): void {

@@ -258,7 +258,8 @@ export class Replay {
     const { epoch, host } = goodbye;
     demand(this.version > 1, "version 1 has no goodbye");
     this.demandSigned(host, hashes.goodbyeHash(books.networkId, goodbye), goodbye);
-    const takesPart = books.accounts.get(hex(host))?.weight || this.pool.has(host);
+    const account = books.accounts.get(hex(host));
+    const takesPart = account?.weight || account?.allowance || this.pool.has(host);
     if (epoch === books.epoch && takesPart && !this.outdated && mayPost(books, host, goodbye))
       books.leaving.add(hex(host));
   }

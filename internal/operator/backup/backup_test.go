@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -12,6 +13,8 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 )
 
 func get[T any](value T, err error) T {
@@ -70,5 +73,38 @@ func FuzzManifest(f *testing.F) {
 		if m, err := parseManifest(manifestFile, text, network); err == nil && m.Version != 1 && m != written {
 			t.Errorf("read %v", m)
 		}
+	})
+}
+
+func TestARestoredKeeperHasTheModule(t *testing.T) {
+	data, ctx, module := "", t.Context(), wasmtest.Mix()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+		if id == 1 && data != "" {
+			config.Data = get(disk.OS(data))
+		}
+	}})
+	// A backup is taken from a real folder, so keeper 1 moves to one.
+	c.Stop(1)
+	data = t.TempDir()
+	c.Start(1)
+	c.UseModule(module)
+	c.Play()
+	b := get(OpenOrCreate(t.TempDir(), c.Network, c.Genesis))
+	defer b.Close()
+	c.Until("the backup has the epoch", func() bool { return b.Update(ctx, data, 0) == nil && b.Epoch > 0 })
+	c.Stop(1)
+	data = t.TempDir()
+	get(0, b.Restore(ctx, data, c.Network))
+
+	// Before it has heard from any other keeper, its disk has the module.
+	restored := Backup{Manifest: b.Manifest, Network: b.Network, archive: get(openArchive(data))}
+	if got := get(restored.Checkpoint()).GetModule(); !bytes.Equal(got, module) {
+		t.Errorf("the restored folder has %d bytes of a module of %d", len(got), len(module))
+	}
+	c.Start(1)
+	c.Play()
+	c.Until("it serves the module", func() bool {
+		served, _ := c.Client.At(1).Module(ctx, puzzle.ModuleKind(module))
+		return bytes.Equal(served, module)
 	})
 }

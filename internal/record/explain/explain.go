@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/client"
@@ -18,6 +19,8 @@ import (
 type API interface {
 	ScoreAPI
 	GetCommittee(context.Context, *pb.GetCommitteeRequest) (*pb.GetCommitteeResponse, error)
+	Network() *pb.Network
+	Module(ctx context.Context, kind string) ([]byte, error)
 	Claimants(ctx context.Context, epoch uint64, claims []uint32) iter.Seq2[*pb.HostRecord, error]
 }
 
@@ -59,7 +62,11 @@ func Host(ctx context.Context, api API, number uint64, name string) (*Explanatio
 	if err != nil {
 		return nil, err
 	}
-	x.Claim = append(Claim(epoch, host, slots[0], slots[1]), reasons...)
+	failure, err := moduleFailure(ctx, api, epoch, host)
+	if err != nil {
+		return nil, err
+	}
+	x.Claim = slices.Concat(Claim(epoch, host, slots[0], slots[1]), failure, reasons)
 	x.Duties, err = Duties(epoch, host, func(claims []uint32) iter.Seq2[*pb.HostRecord, error] { return api.Claimants(ctx, x.Epoch, claims) })
 	return x, err
 }

@@ -376,3 +376,23 @@ func TestBrowserShowsAStatementOnAPhoneAndDownloadsIt(t *testing.T) {
 		t.Errorf("the file has %q", rows)
 	}
 }
+
+func TestBrowserShowsAnOwnersMachinesOnAPhone(t *testing.T) {
+	t.Parallel()
+	b := openPhone(t, keepertest.Options{})
+	b.addOwner()
+	b.visit("/hosts/acme")
+	b.do(chromedp.Click(`main a[href^="/owners/"]`))
+	b.shows("h1", "Machines of acme")
+	b.shows("tbody", markup)
+	b.counts("main img, main script, [onerror]", 0)
+	for _, width := range []int64{1000, 360, phoneWidth} {
+		b.do(chromedp.EmulateViewport(width, 740))
+		b.await("%s.concat(%s).length === 0", cutOff, unlabelled)
+		b.save(fmt.Sprint(width, "-owner"))
+	}
+	b.do(chromedp.Click("[rel=next]"))
+	b.shows("tbody", "70,000")
+	b.await("%s.concat(%s).length === 0", cutOff, unlabelled)
+	b.save("owner-page-2")
+}

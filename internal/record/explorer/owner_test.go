@@ -11,9 +11,8 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-func TestAnOwnersPageShowsItsMachinesTogether(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, keepertest.Options{})
+// addOwner adds acme, with over a page of machines. It returns the key that now signs for one of them, host-0.
+func (s *site) addOwner() (next []byte) {
 	acme := s.addHost("acme")
 	s.Hosts = s.Hosts[:len(s.Hosts)-1]
 	s.expect("/owners/acme", http.StatusOK, "It has no machines")
@@ -21,7 +20,7 @@ func TestAnOwnersPageShowsItsMachinesTogether(t *testing.T) {
 	give := func(order *pb.OwnerOrder) {
 		nonce++
 		order.Nonce, order.Epoch = nonce, 1
-		s.must(owner.Send(t.Context(), s.Client, acme.OwnerOrder(order)))
+		s.must(owner.Send(s.t.Context(), s.Client, acme.OwnerOrder(order)))
 	}
 	adopt := func(h *keepertest.Host, name string, allowance uint64) {
 		give(&pb.OwnerOrder{Machine: h.Public(), Consent: h.Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()}), Name: name, Allowance: &allowance})
@@ -33,9 +32,15 @@ func TestAnOwnersPageShowsItsMachinesTogether(t *testing.T) {
 	for i := range hostsAPage {
 		adopt(s.NewHost(fmt.Sprint(i)), fmt.Sprint("acme/idle-", i), 0)
 	}
-	next := s.NewHost("next").Public()
+	next = s.NewHost("next").Public()
 	give(&pb.OwnerOrder{Machine: s.Hosts[0].Public(), NewSigner: next})
+	return next
+}
 
+func TestAnOwnersPageShowsItsMachinesTogether(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, keepertest.Options{})
+	next := s.addOwner()
 	if page := s.expect("/owners/acme", http.StatusOK, "150,000 with its machines", "1 to 50 of 53"); strings.Contains(page, "<img src=x") {
 		t.Error("a machine's name is not escaped")
 	}

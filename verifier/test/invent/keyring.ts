@@ -20,6 +20,7 @@ export const SITUATIONS = [
   ...["a voided claim", "a voided goodbye", "an adoption", "a named machine", "a refused owner's order"],
   ...["an owner's limit", "earnings swept", "an allowance ended", "a short row", "a debit by the payments key"],
   ...["more by the payments key", "an order by a later key", "an order by a replaced key", "keepers under a later key"],
+  "an idle machine that left",
 ];
 
 const hostOf = (post: pb.Claim | pb.Opening | pb.Ballot | pb.Goodbye) => ("host" in post ? post.host : post.validator);
@@ -75,6 +76,8 @@ export class Keyring {
       note("an adoption", !then?.owner.length);
       note("a named machine", now.name.includes("/"));
       note("an allowance ended", replay.result && then?.allowance && !now.allowance);
+      const idle = then?.allowance && !then.weight && !then.staked;
+      note("an idle machine that left", replay.result && idle && leaving.has(hex(now.key)));
       note("earnings swept", replay.result && books.account(now.owner).earnings);
     }
     commands.forEach((kind, i) => {
