@@ -100,7 +100,7 @@ func (x *Explorer) epochPage(ctx context.Context, e *pb.Epoch, h head, shown *pb
 	view.Troubles = keeperTroubles(h)
 	if shown.GetSeal() != nil {
 		view.Troubles = append(view.Troubles, epochTroubles(shown)...)
-		if err := x.record.study(ctx, shown, func(s sealed) { view.Results = resultsOf(shown, s) }); err != nil {
+		if err := x.record.study(ctx, shown, func(s *sealed) { view.Results = s.resultsAt(shown) }); err != nil {
 			return page{}, err
 		}
 	}
@@ -153,9 +153,19 @@ func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
 	return "", 0
 }
 
-func resultsOf(e *pb.Epoch, s sealed) *results {
+// resultsAt adds to the results what can change without a new fact or census.
+func (s *sealed) resultsAt(e *pb.Epoch) *results {
+	r := s.results()
+	r.Epoch, r.Escalations.Epoch = e, e
+	if s.census != nil {
+		r.TurnoutAgeMs = s.census.ageMs()
+	}
+	return &r
+}
+
+func resultsOf(e *pb.Epoch, s *sealed) results {
 	claims, hosts := s.claims, s.census
-	r := &results{Epoch: e, Parts: tallyOf(claims).standing(), Timing: timingOf(s.facts), Escalations: table{Epoch: e}}
+	r := results{Parts: tallyOf(claims).standing(), Timing: timingOf(s.facts)}
 	if len(claims) > maxSquares {
 		r.Columns = new(claimChart(claims))
 	}
@@ -172,7 +182,7 @@ func resultsOf(e *pb.Epoch, s sealed) *results {
 		}
 	}
 	if hosts != nil {
-		r.Turnout, r.final, r.TurnoutAgeMs = new(turnoutChart(e, hosts.members)), hosts.final, hosts.ageMs()
+		r.Turnout, r.final = new(turnoutChart(e, hosts.members)), hosts.final
 	}
 	return r
 }

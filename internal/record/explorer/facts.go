@@ -118,33 +118,6 @@ func (s standing) Outcome() pb.Outcome {
 	return cmp.Or(s.Resolution.Outcome, s.Verdict.Outcome)
 }
 
-// sealed is all that is known of an epoch's claims and hosts.
-type sealed struct {
-	facts  []fact
-	claims []standing
-	// census is nil while the first is being taken.
-	census *census
-}
-
-// study calls use with an epoch. That takes time and memory in proportion to
-// its hosts, so only a few pages do it at once.
-func (r *record) study(ctx context.Context, e *pb.Epoch, use func(sealed)) error {
-	hosts, err := r.census(e)
-	if err != nil {
-		return err
-	}
-	facts, err := r.facts(ctx, e)
-	if err != nil {
-		return err
-	}
-	if r.studying.Acquire(ctx, 1) != nil {
-		return errBusy
-	}
-	defer r.studying.Release(1)
-	use(sealed{facts, standings(e, facts), hosts})
-	return nil
-}
-
 // standings returns each sealed claim's standing, by index.
 func standings(e *pb.Epoch, facts []fact) []standing {
 	all := make([]standing, e.GetSeal().GetClaims())

@@ -83,11 +83,11 @@ func (x *Explorer) hosts(ctx context.Context, r *http.Request) (page, error) {
 		return page{}, err
 	}
 	p := page{template: "hosts", Section: "Hosts", Data: &view, Live: true}
-	err = x.record.study(ctx, view.Epoch, func(s sealed) {
+	err = x.record.study(ctx, view.Epoch, func(s *sealed) {
 		view.Counting = s.census == nil
 		if !view.Counting {
 			view.AgeMs, p.Live = s.census.ageMs(), !s.census.final
-			view.Rows, view.pager = turnTo(r, number, view.pick(s.census.members, s.claims))
+			view.Rows, view.pager = turnTo(r, number, view.pick(s))
 		}
 	})
 	if view.Show == "escalated" {
@@ -106,25 +106,39 @@ func (x *Explorer) askedSealedEpoch(ctx context.Context, r *http.Request) (*pb.E
 }
 
 // pick counts, for every filter, the hosts that match the query, and returns those of the filter shown.
-func (v *hostsView) pick(members []member, claims []standing) (picked []row) {
-	matches := matcher(v.Query)
-	for i := range members {
-		m := &members[i]
+func (v *hostsView) pick(s *sealed) (picked []row) {
+	var lists [][]row
+	if v.Query == "" {
+		lists = s.lists()
+	} else {
+		lists = s.listsMatching(v.Query)
+	}
+	for i, list := range lists {
+		v.Filters[i].Count = len(list)
+		if v.Filters[i].Key == v.Show {
+			picked = list
+		}
+	}
+	return picked
+}
+
+// listsMatching returns, for every filter, the hosts that it keeps among those that match a query.
+func (s *sealed) listsMatching(query string) [][]row {
+	lists, matches := make([][]row, len(filters)), matcher(query)
+	for i := range s.census.members {
+		m := &s.census.members[i]
 		if !matches(m.Name, m.Key) {
 			continue
 		}
 		item := row{Host: m}
 		if m.Score > 0 {
-			item.Standing = &claims[m.claim]
+			item.Standing = &s.claims[m.claim]
 		}
-		for i := range v.Filters {
-			if f := &v.Filters[i]; f.keeps(item) {
-				f.Count++
-				if f.Key == v.Show {
-					picked = append(picked, item)
-				}
+		for i, f := range filters {
+			if f.keeps(item) {
+				lists[i] = append(lists[i], item)
 			}
 		}
 	}
-	return picked
+	return lists
 }

@@ -24,6 +24,8 @@ const (
 	keptSummaries = 4096
 	// keptEpochs bounds the epochs whose facts and census are in memory.
 	keptEpochs = 6
+	// keptMoments lets the live page and one other epoch both be served without going through their hosts again.
+	keptMoments = 2
 )
 
 // record is all that the explorer asks of the keepers.
@@ -42,6 +44,7 @@ type record struct {
 	settled   atomic.Uint64
 	summaries *lru.Cache[uint64, *pb.Epoch]
 	details   *lru.Cache[uint64, *detail]
+	studied   *lru.Cache[moment, *sealed]
 	directory directory
 }
 
@@ -61,6 +64,7 @@ func newRecord(ctx context.Context, c *client.Client) *record {
 	// These fail only for a size below 1.
 	r.summaries, _ = lru.New[uint64, *pb.Epoch](keptSummaries)
 	r.details, _ = lru.New[uint64, *detail](keptEpochs)
+	r.studied, _ = lru.New[moment, *sealed](keptMoments)
 	return r
 }
 
