@@ -5,8 +5,8 @@
 // The index and the proofs have the caller's keys. The record and the openings are
 // streams, keyed by position. The proofs are written apart from the rest, and
 // later. They and the openings can be pruned; the other two are kept for good. An
-// Archive holds no file open and nothing in memory between calls, so its cost does
-// not grow with its age. It starts no goroutine and is safe for concurrent use.
+// Archive holds no file open, and only a few large files' directories in memory, so its
+// cost does not grow with its age. It starts no goroutine and is safe for concurrent use.
 //
 // A missing file is an error that matches fs.ErrNotExist, a damaged one is a
 // *disk.CorruptError, and one of another format is a *disk.VersionError.
@@ -65,8 +65,9 @@ func ParseName(name string) (File, bool) {
 
 // Archive is a folder of settled epochs.
 type Archive struct {
-	dir    disk.FS
-	drafts atomic.Uint64
+	dir         disk.FS
+	drafts      atomic.Uint64
+	directories directories
 	// naming is held while a file's name is visible but not yet durable.
 	naming sync.RWMutex
 }
@@ -76,7 +77,7 @@ func Open(dir disk.FS) (*Archive, error) {
 	if _, err := disk.RemoveDrafts(dir); err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	return &Archive{dir: dir}, nil
+	return &Archive{dir: dir, directories: newDirectories()}, nil
 }
 
 // Has reports whether an epoch's index and record are durably stored.
@@ -173,7 +174,9 @@ func (a *Archive) scan(f File, from []byte) iter.Seq2[Row, error] {
 }
 
 // Table opens one file for many reads. The caller must close it.
-func (a *Archive) Table(f File) (*Table, error) {
+func (a *Archive) Table(f File) (*Table, error) { return a.open(f, a.directories) }
+
+func (a *Archive) open(f File, known directories) (*Table, error) {
 	file, err := a.dir.Open(f.Name())
 	if err != nil {
 		return nil, err
@@ -182,7 +185,7 @@ func (a *Archive) Table(f File) (*Table, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	table, err := readTable(file, size, f, a.dir.Path(f.Name()))
+	table, err := readTable(file, size, f, a.dir.Path(f.Name()), known)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -192,7 +195,7 @@ func (a *Archive) Table(f File) (*Table, error) {
 
 // Verify reads and checks every byte of a file.
 func (a *Archive) Verify(f File) error {
-	table, err := a.Table(f)
+	table, err := a.open(f, directories{})
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ type block struct {
 
 // readTable checks all but the blocks. The header makes sure that a file under
 // the wrong name is not taken for another epoch.
-func readTable(in io.ReaderAt, size int64, f File, path string) (*Table, error) {
+func readTable(in io.ReaderAt, size int64, f File, path string, known directories) (*Table, error) {
 	t, want := &Table{in: in, path: path}, header(f)
 	head, err := t.read(0, uint32(min(int64(len(want)), size)))
 	if err != nil {
@@ -50,7 +50,7 @@ func readTable(in io.ReaderAt, size int64, f File, path string) (*Table, error) 
 	if !bytes.Equal(footer, encodeFooter(directory, t.rows)) || directory.offset > end || directory.end() != end {
 		return nil, t.corrupt("its footer is missing or fails its checksum")
 	}
-	return t, t.readDirectory(directory, uint64(len(want)))
+	return t, known.load(t, directory, uint64(len(want)))
 }
 
 // readDirectory checks that the blocks exactly fill the file from offset on.

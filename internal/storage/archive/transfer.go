@@ -51,7 +51,7 @@ func (a *Archive) Copy(ctx context.Context, source Source, f File) error {
 	if err != nil {
 		return err
 	}
-	table, err := readTable(draft, size, f, f.Name())
+	table, err := readTable(draft, size, f, f.Name(), directories{})
 	if err == nil {
 		err = table.verify()
 	}
