@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"regexp"
 	"strconv"
+	"strings"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -132,8 +133,17 @@ func cell(value reflect.Value) string {
 // formulaStart matches where a spreadsheet could see a formula begin: at the
 // start of a name, or after a sign that it may take for the separator. A quote
 // is no help there, since the cell that it would see does not start with one.
-var formulaStart = regexp.MustCompile(`(^|[,;|\t])([\s\pZ"]*[=+\-@'＝＋－＠])`)
+var formulaStart = regexp.MustCompile(`(^|[,;|\t])([\s\pZ"]*[` + formulaSigns + `])`)
+
+// formulaSigns starts with the dash, which is then no range in formulaStart.
+const formulaSigns = `-=+@'＝＋－＠`
 
 // asText puts an apostrophe before each possible formula in a name. One that is
 // there already gets another, so that the change can be undone.
-func asText(name string) string { return formulaStart.ReplaceAllString(name, "$1'$2") }
+func asText(name string) string {
+	// Most cells have no such sign, and the pattern is slow enough to set the pace of a large file.
+	if !strings.ContainsAny(name, formulaSigns) {
+		return name
+	}
+	return formulaStart.ReplaceAllString(name, "$1'$2")
+}
