@@ -50,8 +50,10 @@ func (j *judge) judgeOwners(e *epoch, want, got map[string]uint64) {
 // judgeOwnerOrders checks that each of the owner's orders happened once, and that the accounts end as the last ones say.
 func (j *judge) judgeOwnerOrders() {
 	confirmed, fresh := map[uint64]*pb.OwnerOrder{}, map[uint64]int{}
+	var sent uint64
 	for _, c := range j.calls {
 		request, _ := c.Request.(*pb.PostOrderRequest)
+		sent = max(sent, request.GetOwnerOrder().GetNonce())
 		if answer, ok := c.Response.(*pb.PostOrderResponse); ok && request.GetOwnerOrder() != nil {
 			confirmed[request.GetOwnerOrder().GetNonce()] = request.GetOwnerOrder()
 			if !answer.GetRepeated() {
@@ -78,5 +80,6 @@ func (j *judge) judgeOwnerOrders() {
 			delete(want, string(a.GetKey()))
 		}
 	}
-	j.expect("owner", len(confirmed) > 0 && len(want) == 0, "of %d orders of the owner, %d accounts are missing", len(confirmed), len(want))
+	j.expect("owner", sent > 0 && uint64(len(confirmed)) == sent && len(want) == 0,
+		"%d of the owner's %d orders were confirmed, and %d of their accounts are missing", len(confirmed), sent, len(want))
 }

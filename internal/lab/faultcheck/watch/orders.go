@@ -123,11 +123,12 @@ func (w *watcher) offer(ctx context.Context, r *pb.PostOrderRequest) {
 	_, _ = w.anyRoute().PostOrder(ctx, r)
 }
 
-// sendUntilAnswered sends an order until it is carried out or refused for good. It waits for the successor of a replaced key.
+// sendUntilAnswered sends an order until it is carried out or refused for good. It waits for the operator's next key.
 func (w *watcher) sendUntilAnswered(ctx context.Context, by *atomic.Pointer[protocol.Signer], order *pb.Order) error {
 	for {
 		_, err := w.roaming.PostOrder(ctx, signed(by.Load(), order))
-		if !client.Retryable(err) && pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
+		handingOver := by == &w.operator && pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY
+		if !client.Retryable(err) && !handingOver {
 			return err
 		}
 		if err := client.Pause(ctx, pollPause, nil); err != nil {

@@ -42,7 +42,7 @@ func (w *watcher) own(ctx, playing context.Context) error {
 		}
 		order.Machine = inForce[i].Public()
 		if err := w.giveAsOwner(ctx, &pb.PostOrderRequest{OwnerOrder: owner.OwnerOrder(order)}); err != nil {
-			return err
+			break // the judge finds the refusal in the record
 		}
 		if order.GetNewSigner() != nil {
 			w.thief.learn(func(ctx context.Context, c *client.Client) {
@@ -61,13 +61,14 @@ func (w *watcher) openAccount(ctx context.Context, name string) error {
 	return w.sendUntilAnswered(ctx, &w.operator, w.dated(&pb.Order{Id: "open-" + name, Transfers: []*pb.Transfer{credit}}))
 }
 
-// giveAsOwner sends an order until it is carried out, while a copy races it. The thief then sends it again.
+// giveAsOwner sends an order until it is answered, while a copy races it. The thief then sends it again.
 func (w *watcher) giveAsOwner(ctx context.Context, r *pb.PostOrderRequest) error {
 	go w.offer(ctx, r)
 	for {
-		if _, err := w.roaming.PostOrder(ctx, r); err == nil {
+		_, err := w.roaming.PostOrder(ctx, r)
+		if !client.Retryable(err) {
 			w.thief.order(r)
-			return nil
+			return err
 		}
 		if err := client.Pause(ctx, orderPause, nil); err != nil {
 			return err
