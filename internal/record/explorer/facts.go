@@ -14,6 +14,9 @@ import (
 // factsACall is how many streamed facts count as one call of the budget.
 const factsACall = 2048
 
+// errStillReading is for a page whose time ran out. The facts read so far are kept, so a later try gets further.
+var errStillReading = pb.Refuse(pb.Reason_REASON_OVERLOADED, "this epoch's verdicts are still being read")
+
 // fact is what pages need of an acceptance, verdict or resolution. The zero fact is none.
 type fact struct {
 	Outcome pb.Outcome
@@ -56,7 +59,11 @@ func (r *record) facts(ctx context.Context, e *pb.Epoch) ([]fact, error) {
 	log.mu.Lock()
 	defer log.mu.Unlock()
 	for !log.soFar.reaches(want) {
-		if err := r.spend(ctx, func() error { return r.fetchFacts(ctx, e, log, want) }); err != nil {
+		err := r.spend(ctx, func() error { return r.fetchFacts(ctx, e, log, want) })
+		if err != nil && ctx.Err() != nil {
+			return nil, errStillReading
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -1,7 +1,9 @@
 package explorer
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -32,5 +34,18 @@ func TestAnEpochIsGoneThroughAgainOnlyWhenItHasChanged(t *testing.T) {
 	}
 	if study(settled) != after {
 		t.Error("a settled epoch was gone through twice")
+	}
+}
+
+func TestAPageThatRunsOutOfTimeForVerdictsDoesNotBlameTheQuorum(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, keepertest.Options{})
+	e := s.Seal(s.Hosts...)
+	e.Counts.Passed = 1 // a verdict that never comes
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err := s.x.record.facts(ctx, e)
+	if p := problem(err); p.Title != "Too busy" || !p.Live {
+		t.Errorf("the page is %+v", p)
 	}
 }
