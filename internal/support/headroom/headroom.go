@@ -24,6 +24,8 @@ const (
 	// Garbage may match what is live up to doubledHeap, and be leastPercent of it beyond.
 	doubledHeap  = 128 << 20
 	leastPercent = 30
+	// From hugeHeap on it may match what is live again: a collection then takes seconds, and they would follow each other.
+	hugeHeap = 1 << 30
 )
 
 var (
@@ -72,5 +74,9 @@ func AfterCollections(ctx context.Context, note func(live int64)) {
 // percent returns the garbage allowed, as a percentage of what is live.
 func percent(live, reserve uint64) int {
 	live = max(live, smallestHeap)
-	return int(max(100*(reserve+min(live, doubledHeap))/live, leastPercent))
+	matched := min(live, doubledHeap)
+	if live >= hugeHeap {
+		matched = live
+	}
+	return int(max(100*(reserve+matched)/live, leastPercent))
 }

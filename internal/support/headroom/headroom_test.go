@@ -6,14 +6,14 @@ import (
 	"testing"
 )
 
-func TestGarbageHasAFloorAndALargeHeapDoesNotDouble(t *testing.T) {
+func TestGarbageHasAFloorAndOnlySmallAndHugeHeapsDouble(t *testing.T) {
 	const mib = 1 << 20
 	for _, c := range []struct {
 		live, reserve uint64
 		want          int
 	}{
 		{0, 0, 100}, {0, 128 * mib, 3300}, {64 * mib, 0, 100}, {64 * mib, 128 * mib, 300},
-		{512 * mib, 128 * mib, 50}, {4096 * mib, 128 * mib, leastPercent},
+		{512 * mib, 128 * mib, 50}, {1000 * mib, 128 * mib, leastPercent}, {4096 * mib, 128 * mib, 103},
 	} {
 		if got := percent(c.live, c.reserve); got != c.want {
 			t.Errorf("%d MiB live and %d reserved: %d%%, not %d%%", c.live/mib, c.reserve/mib, got, c.want)
