@@ -6,7 +6,7 @@ It then names the tests that notice. All rules take several minutes. The working
 """
 import concurrent.futures, json, os, re, subprocess, sys, tempfile
 
-RULES = {
+RULES: dict[str, list[tuple[str, str, str]]] = {
     "as it is": [],
     "probe gap grows": [("attempt.go", "longestProbeGap = 4 *", "longestProbeGap = 1 *")],
     "unready twice": [("attempt.go", "(!unready || wasUnready)", "(true || wasUnready)")],
@@ -22,12 +22,12 @@ RULES = {
     "pauses grow by a quarter": [("failover.go", "pauseGrowth = 1.25", "pauseGrowth = 2")],
     "overload limit doubles": [("failover.go", "overloadLimit << failed.overloadMoves", "overloadLimit")],
     "redial a broken connection": [("failover.go", "case wasConnected &&", "case false &&")],
-    "brief dials": [("dial.go", "retry.Jitter(redialEvery)", "retry.Jitter(time.Hour)")],
+    "brief dials": [("dial.go", "retry.Jitter(slowdown * redialEvery)", "retry.Jitter(time.Hour)")],
     "patience doubles": [("signed_state.go", "s.moves++", "")],
 }
 
 
-def measure(rule):
+def measure(rule: str) -> tuple[dict[str, str], list[str]]:
     with tempfile.TemporaryDirectory() as folder:
         files = {os.path.abspath("client/measure_test.go"): os.path.abspath("experiments/contest/measure_test.go.txt")}
         for name, old, new in RULES[rule]:
@@ -42,7 +42,7 @@ def measure(rule):
     return rows, re.findall(r"^--- FAIL: (\w+)", run.stdout, re.M)
 
 
-def differs(row, usual):
+def differs(row: str, usual: str) -> bool:
     numbers = (map(float, re.findall(r"[-\d.]+", text)) for text in (row, usual))
     return any(abs(a - b) > max(0.15 * abs(b), 0.5) for a, b in zip(*numbers))
 

@@ -17,13 +17,14 @@ import subprocess
 import sys
 import tempfile
 import time
+from typing import Any
 
 POLL_S = 0.005
 NS_PER_S = 1e9
 
 
-def core_seconds(parent: int) -> collections.Counter:
-    used: collections.Counter = collections.Counter()
+def core_seconds(parent: int) -> dict[str, float]:
+    used: dict[str, float] = collections.defaultdict(float)
     for children in pathlib.Path(f"/proc/{parent}/task").glob("*/children"):
         for pid in children.read_text().split():
             kind = pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1]
@@ -31,14 +32,14 @@ def core_seconds(parent: int) -> collections.Counter:
     return used
 
 
-def measure(run: subprocess.Popen, folder: pathlib.Path) -> str:
+def measure(run: subprocess.Popen[str], folder: pathlib.Path) -> str:
     assert run.stderr
     next(line for line in run.stderr if "work:" in line)
     network = next(folder.rglob("network.json"))
     address = re.findall(r"127\.0\.0\.1:\d+", network.read_text())[0]
     keeper = http.client.HTTPSConnection(address, context=ssl._create_unverified_context())
 
-    def epoch() -> dict:
+    def epoch() -> dict[str, Any]:
         keeper.request("POST", "/assay.v1.RecordService/GetEpoch", '{"epoch": 1}', {"Content-Type": "application/json"})
         return {key.replace("_", "").lower(): value for key, value in json.load(keeper.getresponse())["epoch"].items()}
 
@@ -50,7 +51,7 @@ def measure(run: subprocess.Popen, folder: pathlib.Path) -> str:
         if int(now["counts"].get("passed", 0)) >= 0.99 * int(now["counts"]["claims"]):
             break
         time.sleep(max(POLL_S, (time.time() - int(now["sealat"]) / 1000) / 200))
-    took, used = time.time() - int(now["sealedat"]) / 1000, core_seconds(run.pid) - before
+    took, used = time.time() - int(now["sealedat"]) / 1000, {kind: seconds - before[kind] for kind, seconds in core_seconds(run.pid).items()}
     return f"{took:.2f} s, keepers {used['keeper']:.1f}, swarms {used['swarm']:.1f}, claims {now['counts']['claims']}"
 
 
