@@ -29,7 +29,7 @@ The third policy, to stake no earnings at all, came first and was wrong. The dep
 An order may now leave out the debits that a balance does not cover. The rows left out are kept beside the order's ID. Without that, a payer that lost the answer could not learn what to pay.
 
 - Taking as much as there is would pay hosts sooner, but the record would have to keep an amount for each row, and the payer's file would no longer be what it pays.
-- `skip_short` is signed, but is no part of the content by which an ID is known. So a file that an earlier release paid is still seen as a repeat.
+- `skip_short` is signed, but is no part of the content by which an ID is known. So a file that an earlier release paid is still seen as a repeat. At first a repeat without it succeeded even if rows had been left out, so a client that never reads `short` would have paid them. That repeat is now refused. Neither outcome changes the state, so logs replay alike.
 - `assay debit` exits with 1 if it left rows out, unless it writes a receipt. An older script takes 0 to mean that it may pay every row.
 
 ## Exactly once

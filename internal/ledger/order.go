@@ -23,10 +23,13 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	refusal = cmp.Or(refusal, s.checkRoster(o.GetRoster()))
 	epoch, content, past := s.number(), protocol.OrderContentHash(o), s.ordersByID.get(o.GetId())
 	switch stale := s.needRecent("order", o.GetEpoch()); {
-	case past != nil && bytes.Equal(past.GetContentHash(), content):
-		return nil, nil
-	case past != nil:
+	case past != nil && !bytes.Equal(past.GetContentHash(), content):
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d", o.GetId(), past.GetEpoch())
+	case len(past.GetShort()) > 0 && !o.GetSkipShort():
+		// Without skip_short, success means that every row was carried out.
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the order %q left short rows out in epoch %d; repeat it with skip_short to learn which", o.GetId(), past.GetEpoch())
+	case past != nil:
+		return nil, nil
 	case stale != nil:
 		return nil, stale
 	case len(o.GetReplacesParams()) > 0 && !bytes.Equal(o.GetReplacesParams(), protocol.ParamsHash(s.nextParams)):

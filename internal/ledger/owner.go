@@ -11,6 +11,7 @@ import (
 )
 
 // In one epoch an owner may give spareOrders, and ordersAMachine for each of its machines. So it cannot fill the log.
+// Only the spare ones are free.
 const (
 	spareOrders    = 16
 	ordersAMachine = 4
@@ -113,16 +114,16 @@ func (s *state) checkMachineName(o *pb.OwnerOrder, owner, machine *account) erro
 }
 
 func (s *state) checkOwnersFunds(o *pb.OwnerOrder, owner, machine *account) error {
-	free, fee, missing := owner.read().balance, s.adoptionFee(o), lack(machine.message(machine.read()), o.GetAllowance())
+	free, fee, missing := owner.read().balance, s.ownersFee(o, owner), lack(machine.message(machine.read()), o.GetAllowance())
 	if fee > free || missing > free-fee {
 		return pb.Refuse(pb.Reason_REASON_UNFUNDED, "the owner has %d, and this takes %d for the machine and a fee of %d", free, missing, fee)
 	}
 	return nil
 }
 
-// adoptionFee is charged because a machine's account is kept for good.
-func (s *state) adoptionFee(o *pb.OwnerOrder) uint64 {
-	if o.GetConsent() == nil {
+// ownersFee is charged because a machine's account, and every order, is kept for good.
+func (s *state) ownersFee(o *pb.OwnerOrder, owner *account) uint64 {
+	if o.GetConsent() == nil && owner.readTies().ordersGiven < spareOrders {
 		return 0
 	}
 	return s.params().GetFee()
@@ -131,6 +132,7 @@ func (s *state) adoptionFee(o *pb.OwnerOrder) uint64 {
 func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account) {
 	l.bank.transferring.Lock()
 	defer l.bank.transferring.Unlock()
+	fee := l.ownersFee(o, owner)
 	owner.changeTies(func(t *ties) { t.nonce, t.lastOrder, t.ordersGiven = o.GetNonce(), hash, t.ordersGiven+1 })
 	machine := l.bank.open(o.GetMachine())
 	if o.GetName() != "" {
@@ -138,8 +140,10 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 		l.bank.byName.add(o.GetName(), machine)
 	}
 	if o.GetConsent() != nil {
-		l.adopt(owner, machine, l.adoptionFee(o))
+		adopt(owner, machine)
 	}
+	l.move(owner, &pb.Line{Kind: pb.LineKind_LINE_KIND_FEE, Amount: -int64(fee), Other: machine.key[:]})
+	l.totals.fees += fee
 	// Naming the key in force again voids nothing, so the same command is safe to repeat.
 	if len(o.GetNewSigner()) > 0 && !bytes.Equal(o.GetNewSigner(), machine.readTies().signer) {
 		l.replaceSigner(machine, o.GetNewSigner())
@@ -150,14 +154,12 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 	owner.change(func(h *holding) { h.earnings = min(h.earnings, h.balance) })
 }
 
-func (l *Ledger) adopt(owner, machine *account, fee uint64) {
+func adopt(owner, machine *account) {
 	machine.changeTies(func(t *ties) { t.owner = owner.key[:] })
 	owner.changeTies(func(t *ties) {
 		at, _ := slices.BinarySearchFunc(t.machines, machine.key[:], byKey)
 		t.machines = slices.Insert(slices.Clone(t.machines), at, machine)
 	})
-	l.move(owner, &pb.Line{Kind: pb.LineKind_LINE_KIND_FEE, Amount: -int64(fee), Other: machine.key[:]})
-	l.totals.fees += fee
 }
 
 // replaceSigner also undoes what the old key has done in this epoch, as far as nothing rests on it yet.

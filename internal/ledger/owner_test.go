@@ -210,6 +210,27 @@ func TestAnOwnerIsKeptToItsFundsItsNamesAndItsShareOfTheLog(t *testing.T) {
 	equal(t, "the machines", len(slices.Collect(f.Open().Machines("acme", protocol.Key{}))), 2)
 }
 
+func TestMachinesBuyAnOwnerNoFreeOrders(t *testing.T) {
+	const machines, free = 10, 16
+	f, fee := newFleet(t), ledgertest.Params().GetFee()
+	for i := range machines - 1 {
+		accept(t, f.owner.Give(f.owner.Adoption(f.NewHost(fmt.Sprint("idle ", i)), 0)))
+	}
+	f.Settle()
+	idle := func() ledger.Result {
+		return f.owner.Give(&pb.OwnerOrder{Machine: f.NewHost("idle 0").Public(), Allowance: new(uint64)})
+	}
+	before := f.own().GetBalance()
+	for range 4 * machines {
+		accept(t, idle())
+	}
+	equal(t, "the fees", before-f.own().GetBalance(), (4*machines-free)*fee)
+	accept(t, f.Order(&pb.Order{Id: "all", Transfers: []*pb.Transfer{{Host: f.owner.Public(), Debit: f.own().GetBalance()}}}))
+	wantRefusal(t, idle(), pb.Reason_REASON_UNFUNDED)
+	f.Settle()
+	f.replaceKey()
+}
+
 func TestEarningsAreRewardsLessFeesAndDebits(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score}})
 	key := n.Hosts[0].Public()
@@ -237,9 +258,8 @@ func TestShortRowsAreLeftOutAndStaySoInEveryRepeat(t *testing.T) {
 	equal(t, "a short row opens an account", n.Open().Account("unknown") != nil, false)
 	accept(t, n.Order(&pb.Order{Id: "more", Transfers: []*pb.Transfer{{Host: key, Credit: 100}}}))
 	n.Settle()
-	for _, skipShort := range []bool{true, false} {
-		equal(t, "the short rows of a repeat", fmt.Sprint(payout(skipShort).Short), "[1 2]")
-	}
+	equal(t, "the short rows of a repeat", fmt.Sprint(payout(true).Short), "[1 2]")
+	wantRefusal(t, payout(false), pb.Reason_REASON_CONFLICT)
 	equal(t, "the balance", n.AccountOf(key).GetBalance(), 106)
 }
 

@@ -51,7 +51,7 @@ export class Owners {
     const owner = books.accounts.get(hex(order.owner));
     const machine = books.accounts.get(hex(order.machine)) ?? create(pb.AccountSchema, { key: order.machine });
     if (!owner || !this.isInTurn(order, owner) || !this.mayCommand(order, owner, machine)) return;
-    const fee = order.consent ? books.params.fee : 0n;
+    const fee = order.consent || this.ordersGiven(owner) >= SPARE_ORDERS ? books.params.fee : 0n;
     const lack = greatest((order.allowance ?? 0n) - totalOf(machine), 0n);
     if (!this.mayName(order.name, owner, machine) || owner.balance < fee + lack) return;
 
@@ -80,10 +80,13 @@ export class Owners {
     return this.machines.get(hex(owner)) ?? 0;
   }
 
+  private ordersGiven(owner: pb.Account): bigint {
+    return owner.nonce - (this.firstNonces.get(hex(owner.key)) ?? 0n);
+  }
+
   private isInTurn({ nonce, epoch }: pb.OwnerOrder, owner: pb.Account): boolean {
-    const given = owner.nonce - (this.firstNonces.get(hex(owner.key)) ?? 0n);
     const allowed = SPARE_ORDERS + ORDERS_PER_MACHINE * BigInt(this.machinesOf(owner.key));
-    return nonce === owner.nonce + 1n && this.books.isRecent(epoch) && given < allowed;
+    return nonce === owner.nonce + 1n && this.books.isRecent(epoch) && this.ordersGiven(owner) < allowed;
   }
 
   private mayCommand({ consent }: pb.OwnerOrder, owner: pb.Account, machine: pb.Account): boolean {

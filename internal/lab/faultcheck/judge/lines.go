@@ -66,15 +66,15 @@ func (e *epoch) causes(orders map[string]*order) map[cause]int64 {
 		due[cause{host: key, kind: pb.LineKind_LINE_KIND_BURN}] = -int64(h.GetPayout().GetBurnt())
 		due[cause{host: key, kind: pb.LineKind_LINE_KIND_REWARD}] = int64(h.GetPayout().GetReward())
 	}
-	for _, a := range e.adopted() {
-		due[cause{host: string(a.GetOwner()), other: string(a.GetKey()), kind: pb.LineKind_LINE_KIND_FEE}] = -int64(e.GetParams().GetFee())
-	}
 	return due
 }
 
 // judgeLines checks that an epoch's lines have exactly those amounts, and end at what each account holds.
 func (j *judge) judgeLines(e *epoch, orders map[string]*order) {
 	due := e.causes(orders)
+	for _, o := range j.charged(e) {
+		due[cause{host: string(o.GetOwner()), other: string(o.GetMachine()), kind: pb.LineKind_LINE_KIND_FEE}] -= int64(e.GetParams().GetFee())
+	}
 	held, _ := holdings(e.after)
 	for key, amount := range held {
 		var total uint64

@@ -8,25 +8,37 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// adopted returns the machines that got their owner in the epoch.
-func (e *epoch) adopted() (machines []*pb.Account) {
-	owned := map[string]bool{}
-	for _, a := range e.before.GetAccounts() {
-		owned[string(a.GetKey())] = a.GetOwner() != nil
-	}
-	for _, a := range e.after.GetAccounts() {
-		if a.GetOwner() != nil && !owned[string(a.GetKey())] {
-			machines = append(machines, a)
+// freeOrders is how many of an owner's orders in an epoch cost nothing, unless they adopt.
+const freeOrders = 16
+
+// charged returns the owner's orders that cost a fee in an epoch, by nonce.
+func (j *judge) charged(e *epoch) map[uint64]*pb.OwnerOrder {
+	before, after := lastNonce(e.before), lastNonce(e.after)
+	orders := map[uint64]*pb.OwnerOrder{}
+	for _, c := range j.calls {
+		request, _ := c.Request.(*pb.PostOrderRequest)
+		o := request.GetOwnerOrder()
+		inEpoch := before < o.GetNonce() && o.GetNonce() <= after
+		if inEpoch && (o.GetConsent() != nil || o.GetNonce() > before+freeOrders) {
+			orders[o.GetNonce()] = o
 		}
 	}
-	return machines
+	return orders
+}
+
+// lastNonce returns that of the only owner.
+func lastNonce(c *pb.Checkpoint) (nonce uint64) {
+	for _, a := range c.GetAccounts() {
+		nonce = max(nonce, a.GetNonce())
+	}
+	return nonce
 }
 
 // judgeOwners checks that an owner and its machines together hold what they should, and that the machines are swept.
 // It takes them out of the two tables of holdings.
 func (j *judge) judgeOwners(e *epoch, want, got map[string]uint64) {
-	for _, machine := range e.adopted() {
-		want[string(machine.GetOwner())] -= e.GetParams().GetFee()
+	for _, o := range j.charged(e) {
+		want[string(o.GetOwner())] -= e.GetParams().GetFee()
 	}
 	excess := map[string]int64{}
 	for _, a := range e.after.GetAccounts() {
