@@ -135,7 +135,7 @@ func (c *Client) Network() *pb.Network { return c.cluster.network }
 
 // Keepers returns the keepers of the newest signed roster that the client
 // has been shown, and until then the network file's, at the addresses that it dials.
-func (c *Client) Keepers() []*pb.Keeper { return c.cluster.members.Load().keepers }
+func (c *Client) Keepers() []*pb.Keeper { return c.cluster.members.Load().roster.GetKeepers() }
 
 // Close drops the idle connections of c and of all that share them.
 func (c *Client) Close() {

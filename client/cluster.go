@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"net"
 	"slices"
 	"sync"
@@ -32,9 +33,8 @@ type cluster struct {
 
 // members is one generation of the roster, and one of the list of relays. It is immutable.
 type members struct {
-	generation uint64
-	keepers    []*pb.Keeper
-	relays     *pb.RelayList
+	roster *pb.Roster
+	relays *pb.RelayList
 	// direct are the keepers' endpoints. Calls are routed among endpoints: the relays', or else the same.
 	direct, endpoints []*endpoint
 }
@@ -45,19 +45,28 @@ func newCluster(network *pb.Network, options Options) *cluster {
 		c.dial = new(net.Dialer).DialContext
 	}
 	c.successions.Store(new(protocol.Longest(network.GetSuccessions(), network.GetRelays().GetSuccessions())))
-	c.members.Store(c.membersOf(max(network.GetGeneration(), 1), network.GetKeepers(), network.GetRelays(), new(members)))
+	roster := &pb.Roster{Generation: max(network.GetGeneration(), 1), Keepers: network.GetKeepers(), Successions: network.GetSuccessions()}
+	c.members.Store(c.membersOf(roster, network.GetRelays(), new(members)))
 	return c
 }
 
 // learn follows a later roster, if the operator has signed it.
 func (c *cluster) learn(roster *pb.Roster) {
 	byLatestKey := c.followOperator(roster.GetSuccessions())
-	if !byLatestKey || roster.GetGeneration() <= c.members.Load().generation || protocol.CheckRoster(c.network, roster) != nil {
+	if !byLatestKey || !protocol.LaterRoster(roster, c.members.Load().roster) || protocol.CheckRoster(c.network, roster) != nil {
 		return
 	}
-	c.follow(func(old *members) *members {
-		return c.membersOf(roster.GetGeneration(), WithRoster(c.network, roster).GetKeepers(), old.relays, old)
-	})
+	later := &pb.Roster{Generation: roster.GetGeneration(), Keepers: WithRoster(c.network, roster).GetKeepers(), Successions: roster.GetSuccessions()}
+	c.follow(func(old *members) *members { return c.membersOf(later, old.relays, old) })
+}
+
+// knownGeneration returns that of the client's roster, or 0 if a replaced key signed that: a thief may have made it up.
+func (c *cluster) knownGeneration() uint64 {
+	roster := c.members.Load().roster
+	if len(roster.GetSuccessions()) < len(*c.successions.Load()) {
+		return 0
+	}
+	return roster.GetGeneration()
 }
 
 // follow puts changed members in force, unless another call has brought later ones meanwhile.
@@ -66,7 +75,7 @@ func (c *cluster) follow(change func(old *members) *members) {
 	defer c.changing.Unlock()
 	old := c.members.Load()
 	next := change(old)
-	if next.generation <= old.generation && next.relays.GetGeneration() <= old.relays.GetGeneration() {
+	if !protocol.LaterRoster(next.roster, old.roster) && next.relays.GetGeneration() <= old.relays.GetGeneration() {
 		return
 	}
 	c.members.Store(next)
@@ -79,15 +88,18 @@ func (c *cluster) follow(change func(old *members) *members) {
 }
 
 // membersOf keeps the endpoints that stay.
-func (c *cluster) membersOf(generation uint64, keepers []*pb.Keeper, relays *pb.RelayList, old *members) *members {
-	next, existing := &members{generation: generation, keepers: keepers, relays: relays}, old.all()
+func (c *cluster) membersOf(roster *pb.Roster, relays *pb.RelayList, old *members) *members {
+	next, existing := &members{roster: roster, relays: relays}, old.all()
 	keepOrMake := func(t target) *endpoint {
-		if i := slices.IndexFunc(existing, func(e *endpoint) bool { return e.id == t.id && e.relay == t.relay }); i >= 0 {
+		same := func(e *endpoint) bool {
+			return e.id == t.id && e.relay == t.relay && e.address == t.address && bytes.Equal(e.key, t.key)
+		}
+		if i := slices.IndexFunc(existing, same); i >= 0 {
 			return existing[i]
 		}
 		return c.newEndpoint(t)
 	}
-	for _, keeper := range keepers {
+	for _, keeper := range roster.GetKeepers() {
 		next.direct = append(next.direct, keepOrMake(target{id: keeper.GetId(), address: keeper.GetAddress(), key: keeper.GetKey()}))
 	}
 	if c.direct || len(relays.GetRelays()) == 0 {

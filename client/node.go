@@ -19,6 +19,7 @@ import (
 func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	return call(ctx, c, r, r.GetWaitMs(), func(ctx context.Context, e *endpoint) (*pb.WatchResponse, error) {
 		request := proto.CloneOf(r)
+		request.KnownGeneration = min(r.GetKnownGeneration(), c.cluster.knownGeneration())
 		request.KnownRelays = c.Relays().GetGeneration()
 		response, err := e.unary().Watch(ctx, request)
 		c.cluster.learn(response.GetRoster())

@@ -79,8 +79,7 @@ func (a *attempt) askSealed(ctx context.Context, question *pb.Question, response
 
 func (a *attempt) ask(ctx context.Context, question *pb.Question, wait time.Duration, response proto.Message) error {
 	c := a.client.cluster
-	known := c.members.Load()
-	request := &pb.AskRequest{Question: question, KnownGeneration: known.generation, KnownRelays: known.relays.GetGeneration()}
+	request := &pb.AskRequest{Question: question, KnownGeneration: c.knownGeneration(), KnownRelays: a.client.Relays().GetGeneration()}
 	start := time.Now()
 	reply, err := callRelay(ctx, a, wait, sendQuestion, request)
 	if err != nil {

@@ -72,7 +72,7 @@ func (c *cluster) learnRelays(list *pb.RelayList) {
 	byLatestKey := c.followOperator(list.GetSuccessions())
 	later := list.GetGeneration() > c.members.Load().relays.GetGeneration()
 	if byLatestKey && later && protocol.CheckRelays(c.network, list) == nil {
-		c.follow(func(old *members) *members { return c.membersOf(old.generation, old.keepers, list, old) })
+		c.follow(func(old *members) *members { return c.membersOf(old.roster, list, old) })
 	}
 }
 

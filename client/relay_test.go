@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -180,5 +182,23 @@ func TestPollsLeaveARelayWithTheirClientAlone(t *testing.T) {
 			poll.end()
 			neighbour.end()
 		})
+	}
+}
+
+func TestARosterOfALaterKeyOutranksAnyOfAnEarlierOne(t *testing.T) {
+	signer := func(seed byte) protocol.Signer {
+		return protocol.Signer{Key: ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))}
+	}
+	keeperAt := func(address string) []*pb.Keeper {
+		return []*pb.Keeper{{Id: 2, Key: signer(address[0]).Public(), Address: address, PeerAddress: address}}
+	}
+	old, next := signer(0), signer(1)
+	network := &pb.Network{OperatorKey: old.Public()}
+	old.Network = protocol.NetworkID(network)
+	c := newCluster(network, Options{}).client(Options{})
+	c.Learn(old.Order(&pb.Order{Roster: &pb.Roster{Generation: math.MaxUint64, Keepers: keeperAt("thief:1")}}).GetRoster())
+	c.Learn(old.HandOver(&pb.Roster{Generation: 2, Keepers: keeperAt("real:1")}, next))
+	if address := c.cluster.members.Load().find(2).address; address != "real:1" {
+		t.Errorf("it calls %s", address)
 	}
 }

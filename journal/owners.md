@@ -42,6 +42,20 @@ Only the last was built. It works because an honest machine earns more than it p
 - An owner's order goes ahead of newcomers only if its machine is a known host. At first all did, and any funded key could buy a known host's share of memory and cores for good, for one fee and no work.
 - An owner's names start with its own, or it could take a name that the operator is about to credit.
 
+### What a fee buys
+
+Orders are kept for good, and at first each machine gave its owner 4 free ones in every epoch. The sizes below are calculated: an order with a new key and an allowance has about 180 bytes, and costs a keeper one signature check.
+
+| for one fee | kept for good |
+| --- | --- |
+| a claim, with its opening and votes | 4.6 to 9.6 KB, once (from [a year's history](../docs/performance.md#a-years-history)) |
+| an adoption, at first | 720 bytes in every epoch. That passes a claim within 14 epochs, and comes to 12.6 MB in a year of 17,500. With 4,096 machines it is 52 GB. |
+| **an adoption or an order, now** | the order and its statement lines, once, and for an adoption one account |
+
+Every order past an owner's 16th in an epoch now costs the fee. Two other bounds were not built. To count only machines with weight would let an owner fund just 16 new or stopped machines an epoch. To charge for every order would keep an owner that has just been paid out from replacing a stolen key.
+
+The 16 free orders come to 2.9 KB an epoch, which is less than one claim. They do not end, but a stranger cannot multiply them: only the operator opens an account that can become an owner. That also bounds the idle accounts in a checkpoint, at 4,096 for each such account.
+
 What is left: a thief with the key of a host that has no owner can consent to an owner of its own. That needs an account that the operator opened, so the thief is known.
 
 ## What a newcomer tripped over
@@ -68,7 +82,23 @@ A replaced key can still sign successions of its own, and a longer chain than th
 | was down during the replacement | Give it a list of relays. It kept that chain for good, refused the operator's lists, and passed the thief's on to hosts. | A list must have the successions of the roster in force, which a quorum confirms. Changing relays needed a majority already. |
 | has restarted, and has no quorum | Vouch for its disk, and renew its certificate. It knew only its last checkpoint's roster, and its network file changed only with the keepers. | It writes each succession into that file. `assay keys replace` waits for that, since keepers that were killed just as it returned still took the old key. |
 
-What is left: a vouch cannot wait for a quorum, so a keeper that was down throughout takes the old key's until it has caught up or has the new network file. The command names such keepers. And a thief who signs a list of the highest generation before the replacement freezes the relays, though it could as well have taken the key.
+What is left: a vouch cannot wait for a quorum, so a keeper that was down throughout takes the old key's until it has caught up or has the new network file. The command names such keepers.
+
+### What a thief signs before the replacement
+
+Anything that only rises can be pushed to its top by a thief, and then outlasts the stolen key. We went through each such number, and four tests failed.
+
+| the thief | then | now |
+| --- | --- | --- |
+| signs a list of relays of generation 2^64-1 | The relays could never be changed again. | Each key has a million generations, above those of the key before. |
+| gives each keeper another list of one generation | `assay keys replace` stopped at the conflict, before it had ordered anything. | It only reads the lists, and always signs a new one, even if that is empty. |
+| shows a client a roster of generation 2^64-1 | The client ignored all real ones. It also kept its connection to the thief for any keeper or relay with the same ID. | More successions outrank any generation, and a connection is kept only for the same key and address. |
+| renews a certificate for 20 years | Every real one expired sooner, and was refused. | One that outlasts any made today may be replaced. |
+| orders a roster, a hold, a payments key, or uses up an order's ID | Nothing lasts. The log takes only the next generation, the others are overwritten, and orders have no counter. | unchanged |
+
+For relays, the other option was to rank lists by successions and then generation, as rosters are. It was not built. It needs a new field wherever a caller says which list it has, and a change to every comparison in keepers, relays and clients. And a relay's ID is the generation that added it, so a thief could still have used up the IDs. Ranges change no comparison and no message. Their price is IDs such as 1000001.
+
+A replacement keeps the payments key and the listed relays, since most replacements follow no theft, and to drop them would stop payouts and hosts.
 
 The payments key's rule lists what its order may have, not what it may not. The field for modules was added to orders at the same time, and was the operator's alone with no change here.
 

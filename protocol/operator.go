@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -30,9 +32,9 @@ func VouchHash(network []byte, keeper uint64, startID []byte) []byte {
 	return canon.New("vouch").Bytes(network).Uint(keeper).Bytes(startID).Sum()
 }
 
-// LaterRoster reports whether a roster has later keepers than another, or a later key of the operator's.
+// LaterRoster reports whether a roster is signed by a later key of the operator's than another, or by the same and has later keepers.
 func LaterRoster(r, than *pb.Roster) bool {
-	return r.GetGeneration() > than.GetGeneration() || len(r.GetSuccessions()) > len(than.GetSuccessions())
+	return cmp.Or(cmp.Compare(len(r.GetSuccessions()), len(than.GetSuccessions())), cmp.Compare(r.GetGeneration(), than.GetGeneration())) > 0
 }
 
 // RenewalHash returns what the operator signs to replace a keeper's certificate.

@@ -10,6 +10,19 @@ import (
 // MaxRelays bounds a list of relays.
 const MaxRelays = 1000
 
+// generationsAKey is how many generations of the list each of the operator's keys has to itself. Those of a later
+// key are higher, so nothing that a thief has signed outranks them. journal/owners.md has the alternative.
+const generationsAKey = 1_000_000
+
+// NextRelayGeneration returns the generation of the list that the operator signs after a given one.
+func (s Signer) NextRelayGeneration(list *pb.RelayList) (uint64, error) {
+	first := uint64(len(s.Successions)) * generationsAKey
+	if list.GetGeneration() >= first+generationsAKey-1 {
+		return 0, pb.Refuse(pb.Reason_REASON_LIMIT, "this key can sign no further list of relays; run `assay keys replace`")
+	}
+	return max(first, list.GetGeneration()+1), nil
+}
+
 // RelaysHash returns what the operator signs to list relays.
 func RelaysHash(network []byte, list *pb.RelayList) []byte {
 	f := canon.New("relays").Bytes(network).Uint(list.GetGeneration()).Uint(uint64(len(list.GetRelays())))
@@ -31,10 +44,14 @@ func CheckRelays(network *pb.Network, list *pb.RelayList) error {
 	if len(list.GetRelays()) > MaxRelays {
 		return malformed("a network has at most %d relays, not %d", MaxRelays, len(list.GetRelays()))
 	}
+	successions := uint64(len(list.GetSuccessions()))
+	if list.GetGeneration()/generationsAKey != successions {
+		return malformed("generation %d of the relays is not one that a key with %d successions signs", list.GetGeneration(), successions)
+	}
 	var last uint64
 	for _, relay := range list.GetRelays() {
-		if relay.GetId() <= last {
-			return malformed("relay IDs must rise from 1, but %d follows %d", relay.GetId(), last)
+		if relay.GetId() <= last || relay.GetId() > list.GetGeneration() {
+			return malformed("relay IDs must rise from 1 to at most the list's generation, but %d follows %d", relay.GetId(), last)
 		}
 		if relay.GetAddress() == "" || len(relay.GetTokenHash()) != sha256.Size || len(relay.GetTlsKeyHash()) != sha256.Size {
 			return malformed("relay %d needs an address, and the hashes of a token and a TLS key", relay.GetId())

@@ -110,8 +110,13 @@ func setPaymentsKey(cmd *cobra.Command, o operator.Operator, args []string) (err
 // replaceKey stores the new key before it is ordered, and gives it the old one's name last. So every step can be repeated.
 func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []string) error {
 	path := f.keyPath()
-	// Once the key is replaced, a later list of relays that the old one signed would not be taken.
-	if _, err := f.changeRelays(cmd.Context(), o, func(latest *pb.RelayList) (*pb.RelayList, error) { return latest, nil }); err != nil {
+	// Once the key is replaced, the client takes no list of relays that the old one signed, so the file gets the latest now.
+	// No list is offered: a thief may have given the keepers conflicting ones, and that must not stop the replacement.
+	relays, err := o.OfferRelays(cmd.Context(), nil)
+	if err != nil {
+		return err
+	}
+	if err := f.storeRelays(cmd.Context(), o, relays); err != nil {
 		return err
 	}
 	key, err := keys.LoadOrGenerate(path + nextKeySuffix)
@@ -125,12 +130,11 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 	if err != nil {
 		return err
 	}
-	_, err = f.changeRelays(cmd.Context(), o, func(old *pb.RelayList) (*pb.RelayList, error) {
-		if old == nil {
-			return nil, nil
-		}
-		return o.Signer.Relays(&pb.RelayList{Generation: old.GetGeneration() + 1, Relays: old.GetRelays()}), nil
-	})
+	// Even an empty list is signed, since it displaces any that a thief has given to a keeper or a host.
+	relays, err = setup.RemoveRelays(o.Signer, relays, nil)
+	if err == nil {
+		err = f.publishRelays(cmd.Context(), o, relays)
+	}
 	if err != nil {
 		return fmt.Errorf("the key in %s is in force, and this command must be repeated: %w", path+nextKeySuffix, err)
 	}

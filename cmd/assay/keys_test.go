@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -131,16 +132,49 @@ func refuseAdminCalls(t *testing.T, c *keepertest.Cluster, old operator.Operator
 		next := &pb.Roster{Generation: 2, Keepers: c.Network.GetKeepers()[:2], Successions: key.Successions}
 		proposal := key.Sign(protocol.ProposalHash(key.Network, next))
 		vouch := key.Sign(protocol.VouchHash(key.Network, 1, c.Status(1).GetStartId()))
-		var refusals [5]error
+		var refusals [4]error
 		_, refusals[0] = o.Renew(ctx, c.Authority)
 		_, refusals[1] = c.Client.Reshare(ctx, &pb.ReshareRequest{Roster: next, Signature: proposal})
 		_, refusals[2] = c.Client.Prepare(ctx, &pb.PrepareRequest{Handover: &pb.Handover{Roster: next}, Signature: proposal})
 		_, refusals[3] = c.Client.At(1).Vouch(ctx, &pb.VouchRequest{Signature: vouch, Successions: key.Successions})
-		_, refusals[4] = o.OfferRelays(ctx, key.Relays(&pb.RelayList{Generation: 99}))
+		highest := key.Relays(&pb.RelayList{Generation: uint64(len(key.Successions))*1_000_000 + 999_999})
+		held, err := c.Client.At(1).OfferRelays(ctx, &pb.OfferRelaysRequest{Relays: highest})
+		if len(held.GetRelays().GetRelays()) != 1 {
+			t.Errorf("the keeper's relays are now {%v} (%v)", held, err)
+		}
 		for call, err := range refusals {
 			if reason := pb.ReasonOf(err); reason != pb.Reason_REASON_BAD_SIGNATURE && reason != pb.Reason_REASON_WRONG_KEY {
 				t.Errorf("call %d gives %v", call, err)
 			}
 		}
 	}
+}
+
+func TestReplacingTheKeyTakesBackWhatAThiefHasFrozen(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
+	expectOn(t, c, relaysCommand(), 0, "Relay 1", "add", notARelay(t))
+	thief, hash := c.AsOperator(), make([]byte, 32)
+	noError(t, thief.SetPaymentsKey(ctx, c.NewHost("thief").Public()))
+	_, err := thief.Hold(ctx, math.MaxUint64)
+	noError(t, err)
+	// Each keeper gets another list, of the highest generation that it takes.
+	for keeper := uint64(1); keeper <= 3; keeper++ {
+		for _, generation := range []uint64{999_999, math.MaxUint64} {
+			own := []*pb.Relay{{Id: generation - keeper, Address: notARelay(t), TokenHash: hash, TlsKeyHash: hash}}
+			list := thief.Signer.Relays(&pb.RelayList{Generation: generation, Relays: own})
+			_, err := c.Client.At(keeper).OfferRelays(ctx, &pb.OfferRelaysRequest{Relays: list})
+			if taken := err == nil; taken != (generation == 999_999) {
+				t.Errorf("generation %d gives %v", generation, err)
+			}
+		}
+	}
+
+	expectOn(t, c, keysCommand(), 0, "is now", "replace")
+	file, err := client.ReadNetwork(c.Layout.Network())
+	noError(t, err)
+	expectOn(t, c, relaysCommand(), 0, "No relay is left", "remove", fmt.Sprint(file.GetRelays().GetRelays()[0].GetId()))
+	expectOn(t, c, relaysCommand(), 0, "Relay 1000002", "add", notARelay(t))
+	expectOn(t, c, keysCommand(), 0, "Only the operator's key", "revoke-payments")
+	expectOn(t, c, releaseCommand(), 0, "")
 }

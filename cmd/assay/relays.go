@@ -86,26 +86,37 @@ func (f *relaysFlags) remove(cmd *cobra.Command, o operator.Operator, args []str
 	return err
 }
 
-// changeRelays makes the list that follows from the latest one. The file comes before the keepers,
-// so that a command that is cut short leaves a list which the next one hands out.
+// changeRelays makes and publishes the list that follows from the latest one.
 func (f *operating) changeRelays(ctx context.Context, o operator.Operator, next func(*pb.RelayList) (*pb.RelayList, error)) (*pb.RelayList, error) {
-	settings, err := o.Client.GetSettings(ctx, new(pb.GetSettingsRequest))
-	if err != nil {
-		return nil, err
-	}
 	latest, err := o.OfferRelays(ctx, o.Client.Relays())
 	if err != nil {
 		return nil, err
 	}
+	list, err := next(latest)
+	if err != nil {
+		return nil, err
+	}
+	return list, f.publishRelays(ctx, o, list)
+}
+
+// publishRelays gives the file a list before the keepers, so that a command that is cut short leaves one which the next hands out.
+func (f *operating) publishRelays(ctx context.Context, o operator.Operator, list *pb.RelayList) error {
+	if err := f.storeRelays(ctx, o, list); err != nil {
+		return err
+	}
+	_, err := o.OfferRelays(ctx, list)
+	return err
+}
+
+// storeRelays writes the network file with a list of relays, and with the roster in force.
+func (f *operating) storeRelays(ctx context.Context, o operator.Operator, list *pb.RelayList) error {
+	settings, err := o.Client.GetSettings(ctx, new(pb.GetSettingsRequest))
+	if err != nil {
+		return err
+	}
 	network := client.WithRoster(o.Client.Network(), settings.GetRoster())
-	if network.Relays, err = next(latest); err != nil {
-		return nil, err
-	}
-	if err := setup.WriteNetwork(f.network.path, network, network.GetKeepers()); err != nil {
-		return nil, err
-	}
-	_, err = o.OfferRelays(ctx, network.GetRelays())
-	return network.GetRelays(), err
+	network.Relays = list
+	return setup.WriteNetwork(f.network.path, network, network.GetKeepers())
 }
 
 func (f *relaysFlags) list(cmd *cobra.Command, _ []string) error {

@@ -24,7 +24,7 @@ func TestAKeeperTakesAListOfRelaysOnlyFromTheKeyThatTheLogHasInForce(t *testing.
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	offer := func(signer protocol.Signer, generation uint64) error {
-		list := signer.Relays(&pb.RelayList{Generation: generation})
+		list := signer.Relays(&pb.RelayList{Generation: uint64(len(signer.Successions))*1_000_000 + generation})
 		return failure(c.Client.At(3).OfferRelays(t.Context(), &pb.OfferRelaysRequest{Relays: list}))
 	}
 	wantReason(t, pb.Reason_REASON_WRONG_KEY, offer(handOverOutsideTheLog(c, c.Operator, "unordered"), 7))

@@ -29,8 +29,11 @@ func (l Layout) AddRelays(operator protocol.Signer, authority *pki.Authority, li
 		if len(next.GetRelays()) == protocol.MaxRelays {
 			return nil, fmt.Errorf("a network has at most %d relays", protocol.MaxRelays)
 		}
-		next.Generation++
-		id := next.GetGeneration()
+		id, err := operator.NextRelayGeneration(next)
+		if err != nil {
+			return nil, err
+		}
+		next.Generation = id
 		hosts, err := Addresses{API: address}.Hosts()
 		if err != nil {
 			return nil, err
@@ -63,6 +66,10 @@ func RemoveRelays(operator protocol.Signer, list *pb.RelayList, ids []uint64) (*
 			return nil, fmt.Errorf("no relay %d is listed", id)
 		}
 	}
+	generation, err := operator.NextRelayGeneration(list)
+	if err != nil {
+		return nil, err
+	}
 	staying := slices.DeleteFunc(slices.Clone(list.GetRelays()), func(r *pb.Relay) bool { return slices.Contains(ids, r.GetId()) })
-	return operator.Relays(&pb.RelayList{Generation: list.GetGeneration() + 1, Relays: staying}), nil
+	return operator.Relays(&pb.RelayList{Generation: generation, Relays: staying}), nil
 }

@@ -61,11 +61,12 @@ func (i *Identity) Renew(certPEM []byte, save func(certPEM []byte) error) error 
 }
 
 // isStepBack reports whether next expires sooner than old for no good reason.
-// The one good reason is that old was made on a fast clock, and next is valid now.
+// The one good reason is that old lasts longer than any that is made now, as a fast clock
+// or a thief with the operator's key would have it, and next is valid now.
 func isStepBack(old, next *x509.Certificate, now time.Time) bool {
-	madeInTheFuture := old.NotBefore.Add(backdate).After(now)
+	lastsTooLong := old.NotAfter.After(now.Add(keeperLife - backdate))
 	validNow := !now.Before(next.NotBefore) && now.Before(next.NotAfter)
-	mends := madeInTheFuture && validNow
+	mends := lastsTooLong && validNow
 	return next.NotAfter.Before(old.NotAfter) && !mends
 }
 
