@@ -1,6 +1,6 @@
 # Settled epochs on disk
 
-> **Later:** The 47 GB a year below is the indexes alone. [A stored epoch's size](stored-checkpoints.md#what-a-year-takes) has the whole.
+> **Later:** The 47 GB a year below is the indexes alone. [A stored epoch's size](stored-checkpoints.md#what-a-year-takes) has the whole. At a million hosts, reading a directory for each look-up was too slow, so [the last few large ones are kept](interfaces.md#at-a-million-hosts).
 
 A year is 17,500 epochs and 70 million verdicts. The targets are a look-up under 10 ms at p99, a restart under 5 s, and memory as with none. Three facts shaped the choice: a settled epoch never changes, every look-up names its epoch, and a keeper with an empty disk must get the history from another.
 

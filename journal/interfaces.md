@@ -1,4 +1,4 @@
-# Commands and endpoints at 100,000 hosts
+# Commands and endpoints at 100,000 hosts, and at a million
 
 The aim was to time each command and endpoint at 100 and at 100,000 hosts, and to fix the worst.
 
@@ -57,6 +57,57 @@ A wrong guess: `GetCommittee` on an archived epoch was expected to be among the 
 | `init`, making every host's key | 27 and 34 s | a folder, a file and three syncs a host, once in a network's life. With keys in the file it takes 1 to 2 s |
 | `audit` | 21 and 42 s | it replays 12.8 million votes in order |
 | a restart late in a full epoch | 11 and 16 s | the same replay, since state is checkpointed only at settlement. After settlement it takes 1.2 s |
+
+## At a million hosts
+
+    TMPDIR=/dev/shm B/timing --assay B/assay --hosts 1000000    # 15 minutes
+
+The program now also times payouts, an owner with 1,000 machines and the explorer. It notes a row that fails and goes on, since
+a run is too long to lose. The files were in memory, because the disk had no room. A row that grew by far more than ten times from
+100,000 hosts was taken as a fault.
+
+**Two things failed.**
+
+- `init` refused the file of hosts, which was 96 MB against a limit of 64 MiB. `debit` shares that limit, so it could not have read
+  what `earnings` writes for a million accounts. The limit is now 256 MiB.
+- The explorer's first view of a settled epoch ran out of its 8 s, and then blamed a lost quorum. A page that runs out of time while it
+  reads verdicts now says that it is busy. The cause is next.
+
+**Reading a settled epoch by pages was quadratic.** Each look-up opened the index and parsed its whole directory, which grows with
+the epoch. All verdicts took 0.34 s at 100,000 hosts and 14.5 s at a million, against 1.4 s while the epoch was open.
+
+| option | why it lost or won |
+| --- | --- |
+| A second level in the directory | A new file format, and stored files would stay slow. Not built. |
+| Keep the file open for a stream | It helps one call, and not pages or proofs. Not built. |
+| **Keep the last 8 directories of 64 KiB or more** | No change of format, and small epochs cost what they did. The key has the directory's checksum from the footer, which is read each time, so nothing needs invalidating. `Verify` does not use it. |
+
+**The explorer went through every host for each view,** to draw charts and to count its lists. It now does so once for each
+number of facts and census, and keeps the last two. Views of an open epoch whose verdicts are still arriving gain nothing.
+
+| at a million hosts, settled | before | directories kept | and charts kept | floor: the same at 100 hosts |
+| --- | --- | --- | --- | --- |
+| `assay verdict` | 570 ms | 85 ms | | 73 ms |
+| the explorer's first view | fails at 8 s | 5.1 s | 4.9 s | |
+| the epoch's page, again | | 164 ms | 3.1 ms | 4.6 ms |
+| a page of the list of hosts | | 458 ms | 3.9 ms | 3.5 ms |
+
+Those are medians of five, or single first views, on one data folder at a load average of 7 to 13. The next figures are from two whole runs, the
+first at a load of about 90 and the second at about 15, so only their large changes count: `GetVerdict` 6.9 to 0.5 ms, a verdict with its proof 242 to 6.8 ms,
+all verdicts 14.5 to 1.8 s, and all pages of hosts 17 to 11 s.
+
+**CSV** ran the pattern that finds formulas over every text cell. Looking for one of its signs first took a row from 10.5 to 4.0 µs
+(`go test ./internal/record/results -bench CSVRow`).
+
+A wrong guess: `export` and `audit` were expected to hit a limit on messages or time. Both grew about tenfold, and nothing else failed.
+
+| left, at a million hosts | takes | why |
+| --- | --- | --- |
+| `export` | 63 s | This is now the widest gap: `keeper backup` copies and checks the same data in 9 s. In a profile of an export from a backup at 100,000 hosts, 27% went to reading a 16 KB block for each proof, 23% to decoding, 17% to encoding and 15% to the collector. Stages on several cores were not tried, as they would take cores from posts |
+| `audit` | 50 s | it replays 128 million votes |
+| from settlement until an export can begin | 43 s | in the first run, 23 s to archive and 16 s to gather proofs |
+| a restart late in a full epoch | 28 s | the same replay as an audit's |
+| the explorer's first view, and its census | 4.7 and 26 s | they are 489 and 4,000 calls, and it allows itself 200 a second |
 
 ## Nothing piles up
 

@@ -6,6 +6,7 @@
 //	go build -o B/ ./cmd/assay ./bench/timing
 //	B/timing --assay B/assay           # 100 and 100,000 hosts; needs 4 GB of disk
 //	B/timing --assay B/assay --year    # 70 million stored verdicts; needs 16 GB
+//	B/timing --assay B/assay --hosts 1000000    # needs about 15 GB of memory and 15 GB of disk
 package main
 
 import (
