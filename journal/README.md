@@ -126,7 +126,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Proof placement](proof-placement.md) | Proofs go beside the log: three copies in batches, at the links' floor. In the log they had tied. |
 | [Brief delivery](brief-delivery.md) | Keepers push briefs: a cache saved no CPU. |
 | [Scale](scale.md) | The bottlenecks from 4,000 hosts to 100,000, and a plan for a million. |
-| [Commands and endpoints](interfaces.md) | What was slow at 100,000 hosts, and memory over 200 epochs. |
+| [Commands and endpoints](interfaces.md) | What was slow at 100,000 hosts, what failed at a million, and memory over 200 epochs. |
 | [Rules 3 on one machine](one-machine.md) | Old against new and CometBFT, the floor of `checks.toml`, and why two goals are missed. |
 | [Rules 3 on separate machines](roofline.md) | From 10.6 s to under 4 at 100,000 hosts, step by step, and six tries at a million. |
 | [Silence at 100,000 hosts](silence-at-scale.md) | Keepers run first what a second committee cannot cover, and a busy keeper still notices a stall. |
@@ -162,3 +162,4 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The first fault check](fault-check.md) | Power cuts, partitions and lost disks on separate machines, under rules 1. |
 | [The second fault check](fault-check-2.md) | Rules 2 and the upgrade, before a judge that shares no logic with Assay. |
 | [The third fault check](fault-check-3.md) | Rules 3 and relays under faults and power cuts. It found a read that showed half an order. |
+| [The fourth fault check](fault-check-4.md) | Statements, payouts, owners, replaced keys and modules. It found that a replaced operator's key could still vouch. |
