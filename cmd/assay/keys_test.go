@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -122,12 +124,17 @@ func TestTheOperatorsKeyIsReplacedAndTheOldOneCanDoNothing(t *testing.T) {
 	expectOn(t, c, auditCommand(), 0, "", exports)
 }
 
-// refuseAdminCalls fails unless keepers refuse all that a replaced key asks of them outside the log, also by a key that it has made.
+// refuseAdminCalls fails unless keepers refuse all that a replaced key asks of them outside the log, also by keys that it has made.
+// Those have fewer successions than the key in force, as many, and more.
 func refuseAdminCalls(t *testing.T, c *keepertest.Cluster, old operator.Operator) {
 	t.Helper()
-	heir := setup.OperatorSigner(ledgertest.Key("heir"), c.Network, nil)
-	heir.Successions = old.Signer.HandOver(c.Genesis.GetRoster(), heir).GetSuccessions()
-	for _, key := range []protocol.Signer{old.Signer, heir} {
+	stolen := []protocol.Signer{old.Signer}
+	for i := range 3 {
+		heir := setup.OperatorSigner(ledgertest.Key(fmt.Sprint("heir ", i)), c.Network, nil)
+		heir.Successions = stolen[i].HandOver(&pb.Roster{Successions: stolen[i].Successions}, heir).GetSuccessions()
+		stolen = append(stolen, heir)
+	}
+	for _, key := range stolen {
 		o, ctx := operator.Operator{Client: c.Client, Signer: key}, t.Context()
 		next := &pb.Roster{Generation: 2, Keepers: c.Network.GetKeepers()[:2], Successions: key.Successions}
 		proposal := key.Sign(protocol.ProposalHash(key.Network, next))
@@ -137,16 +144,35 @@ func refuseAdminCalls(t *testing.T, c *keepertest.Cluster, old operator.Operator
 		_, refusals[1] = c.Client.Reshare(ctx, &pb.ReshareRequest{Roster: next, Signature: proposal})
 		_, refusals[2] = c.Client.Prepare(ctx, &pb.PrepareRequest{Handover: &pb.Handover{Roster: next}, Signature: proposal})
 		_, refusals[3] = c.Client.At(1).Vouch(ctx, &pb.VouchRequest{Signature: vouch, Successions: key.Successions})
-		highest := key.Relays(&pb.RelayList{Generation: uint64(len(key.Successions))*1_000_000 + 999_999})
-		held, err := c.Client.At(1).OfferRelays(ctx, &pb.OfferRelaysRequest{Relays: highest})
-		if len(held.GetRelays().GetRelays()) != 1 {
-			t.Errorf("the keeper's relays are now {%v} (%v)", held, err)
-		}
 		for call, err := range refusals {
 			if reason := pb.ReasonOf(err); reason != pb.Reason_REASON_BAD_SIGNATURE && reason != pb.Reason_REASON_WRONG_KEY {
-				t.Errorf("call %d gives %v", call, err)
+				t.Errorf("with %d successions, call %d gives %v", len(key.Successions), call, err)
 			}
 		}
+		refuseRelays(t, c, key)
+	}
+}
+
+// refuseRelays fails unless a keeper keeps its list of relays, whichever generation a key that is not in force signs.
+func refuseRelays(t *testing.T, c *keepertest.Cluster, key protocol.Signer) {
+	t.Helper()
+	offer := func(list *pb.RelayList) (*pb.RelayList, error) {
+		answer, err := c.Client.At(1).OfferRelays(t.Context(), &pb.OfferRelaysRequest{Relays: list})
+		return answer.GetRelays(), err
+	}
+	before, err := offer(nil)
+	noError(t, err)
+	highest := uint64(len(key.Successions))*1_000_000 + 999_999
+	// A list that is not later than the keeper's own is ignored.
+	_, err = offer(key.Relays(&pb.RelayList{Generation: highest}))
+	if later := highest > before.GetGeneration(); later != (pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY) {
+		t.Errorf("generation %d gives %v", highest, err)
+	}
+	if _, err := offer(key.Relays(&pb.RelayList{Generation: math.MaxUint64})); pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED {
+		t.Errorf("a generation beyond the key's own gives %v", err)
+	}
+	if after, err := offer(nil); len(after.GetRelays()) != 1 || !proto.Equal(after, before) {
+		t.Errorf("the keeper's relays are now {%v} (%v)", after, err)
 	}
 }
 

@@ -263,6 +263,18 @@ func TestShortRowsAreLeftOutAndStaySoInEveryRepeat(t *testing.T) {
 	equal(t, "the balance", n.AccountOf(key).GetBalance(), 106)
 }
 
+func TestAnOrderThatLeftNothingOutIsARepeatWithOrWithoutSkipShort(t *testing.T) {
+	for _, skipShort := range []bool{true, false} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, 0}})
+		key := n.Hosts[1].Public()
+		rows := []*pb.Transfer{{Host: key, Debit: 1}}
+		accept(t, n.Order(&pb.Order{Id: "payout", SkipShort: skipShort, Transfers: rows}))
+		repeat := n.Order(&pb.Order{Id: "payout", SkipShort: !skipShort, Transfers: rows})
+		equal(t, "it is a repeat", repeat.Err == nil && !repeat.Changes, true)
+		equal(t, "the balance", n.AccountOf(key).GetBalance(), ledgertest.Funds-1)
+	}
+}
+
 func TestAMachineWithNoWeightReturnsItsFundsByLeaving(t *testing.T) {
 	f := newFleet(t)
 	idle := f.NewHost("idle")

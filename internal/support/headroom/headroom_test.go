@@ -13,7 +13,7 @@ func TestGarbageHasAFloorAndOnlySmallAndHugeHeapsDouble(t *testing.T) {
 		want          int
 	}{
 		{0, 0, 100}, {0, 128 * mib, 3300}, {64 * mib, 0, 100}, {64 * mib, 128 * mib, 300},
-		{512 * mib, 128 * mib, 50}, {1000 * mib, 128 * mib, leastPercent}, {4096 * mib, 128 * mib, 103},
+		{512 * mib, 128 * mib, 50}, {1023 * mib, 128 * mib, leastPercent}, {1024 * mib, 0, 100}, {4096 * mib, 128 * mib, 103},
 	} {
 		if got := percent(c.live, c.reserve); got != c.want {
 			t.Errorf("%d MiB live and %d reserved: %d%%, not %d%%", c.live/mib, c.reserve/mib, got, c.want)
