@@ -34,7 +34,7 @@ The last column counts observations in one `check`. None was a violation. The th
 | lines | Statements add up, and a line never changes or disappears (statements.md). | Readers poll three statements at each keeper and through relays. At the end every statement is read from every keeper. | Each total follows from the last, and ends each epoch at the account. Amounts are those of the orders as sent and of the payouts. A page is a run of the final statement, and reaches as far as any before it. | 368,325 |
 | payout | A payout is paid exactly once (operations.md). | Two or three a second with the payments key, each with a short row. A copy races each, and an old one is sent again under the newest key. | It is listed once, is said to be new at most once, and every answer names the same short row. `money` and `lines` see a second debit. | 4,331 |
 | keys | A replaced key is refused from that moment (owners.md, operations.md). | The payments key changes every 2 s, a machine's every 6 s in any phase, and the operator's every 15 s. A thief gets each once its replacement is acknowledged. The old host runs on. | No post sent after the acknowledgement succeeds or has an effect. The judge drops replaced keys' posts from the log before it counts votes and openings. | 4,927 |
-| owner | An owner's and its machines' funds are conserved (owners.md). | An owner adopts three machines, runs them, and changes their allowances. Its orders are raced and sent again. | Together they hold what orders and pay give. Machines are swept. Keys, allowances and the nonce end as confirmed. | 264 |
+| owner | An owner's and its machines' funds are conserved (owners.md). | An owner adopts three machines, runs them, and changes their allowances. Its orders are raced and sent again. | Together they hold what orders and pay give, less the owner's fees. Machines are swept. Keys, allowances and the nonce end as confirmed. | 264 |
 | module | An acknowledged module survives (operations.md). | With `--modules`, one is ordered every 1.5 s, and every other one has 1 MiB. | Each order is listed, and each epoch ends with the bytes of the last. | 214 |
 | broken | A broken module burns no honest bond and passes no fake (benchmarks.md). | Epoch 3 traps on one unit, and epoch 4 on all. Cheats make outputs up, and one opens the zeros. | No claim with a failed sample is accepted, or costs an honest bond. The judge does the module's work in Go, with no WebAssembly runtime. | 84 |
 
@@ -54,9 +54,15 @@ Four to seven at a time, on a shared 32-core AMD EPYC with a load average of 35 
 | with its first half (f846b53) | `peaks`, `relays`, `upgrade-in-work`, `upgrade-in-votes`; `disks`, `repairs` and `outages` with modules | 30 | 1,133,314 | kept |
 | with its first half | `check`, in 352 s | 21 | 853,372 | kept |
 | with all of the mend | `outages`; `repairs` and `mixed` with modules | 16 | 1,388,060 | kept |
+| c5bd2b6, with fees for owners' orders and ranked lists of relays | `check`, in 351 s | 21 | 858,059 | kept |
+| c5bd2b6 | `mixed` with modules | 6 | 345,960 | kept |
 
 Under the module that traps on one unit, about a quarter of the claims could not be opened. Under the one that always traps, no honest host claimed,
 six cheats failed, and the one with the zeros was abandoned. The epoch after it accepted honest claims again.
+
+An owner's orders past its 16th in an epoch [cost a fee](../docs/protocol-keys.md#owners), and the judge was changed to match. No plan reaches that rule:
+in the runs of c5bd2b6 the owner gave at most 14. So `calm` was played twice more, with `ownerPause` at 2.5 s. The owner gave 17 orders in the first epoch, and
+the judge passed the run. With a ledger that also lets the 17th go free, it failed `owner` and `lines`, each by one fee.
 
 Four runs failed, and each time the fault was in the check:
 
@@ -107,6 +113,18 @@ Every test that was changed or deleted since ad5cdd3 was read for having become 
 | the planted bugs | All 33 of the simulation and all 23 of the checkers remain, the latter with the same words. |
 | the flood | `bench/flood` used to start about two floods of 8 connections by accident, and now starts one of 16, and 8 in frames. The keeper's test floods in frames too now. |
 
+So were those that changed from 79ba0d9 to c5bd2b6, and the check's own changes.
+
+| test | verdict |
+| --- | --- |
+| `refuseAdminCalls` | Weaker: it offered only lists of relays that a keeper ignores as old. It passed, as did the keeper's own test, when keepers only counted a list's successions. Now the thief's keys have fewer successions than the key in force, as many, and more, and that bug fails it. |
+| the repeat of an order with short rows | It follows the new rule, but no longer showed that `skip_short` is no part of an order's content. A new test repeats an order that left nothing out, with the flag changed. |
+| `keeper/succession_test.go` | The same, with each key's own generations. |
+| the tests of "another key" | As strict. Without the check of a keeper's endorsement, five tests in four packages fail. Without that of a relay's key, two do. |
+| `headroom`'s table | It follows the new rule, and still has the floor. It now has both sides of 1 GiB too. |
+| cheats that pad with outputs other than zeros | As strict. With modules, one cheat still opens zeros in every epoch, also under SHA-256. |
+| the check's client, which accepts old keepers | It hides nothing. Keepers, relays and `assay host` come from the build under test, and refuse a keeper that does not prove its key. |
+
 ## On separate machines
 
 The [README](../internal/lab/faultcheck/README.md#on-separate-machines) has the steps. The plan has five keepers, two relays and 2,000 hosts, and lasts six epochs.
@@ -117,5 +135,6 @@ On one machine, with SIGKILL for the cuts and with modules, it took 232 s and 35
 
 - Vouches, renewals and lists of relays by a replaced key, and a change of authority, other than by hand.
 - A replaced machine key that repeats a post, a machine that cheats or leaves, and the loss of an owner's key.
+- An owner's fee past 16 orders, other than in the two runs above, and a repeat of a payout without `skip_short`.
 - Proofs of lines, runners, modules that loop or take memory, and `--at-once`.
 - All that the third check does not show.
