@@ -13,7 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/history"
 )
 
-// maxDetails bounds how many violations of one promise are spelt out.
+// maxDetails bounds how many violations of one kind are spelt out. A common kind must not hide a rare one.
 const maxDetails = 10
 
 // Result is what one checker found.
@@ -25,8 +25,11 @@ type Result struct {
 	Violations int `json:"violations"`
 	// Unproven counts those of the violations that say too little was observed.
 	Unproven int `json:"unproven"`
-	// Details describes the first few violations.
+	// Details describes the first few violations of each kind.
 	Details []string `json:"-"`
+	// kinds has the format of each detail, and described how many details each format has.
+	kinds     []string
+	described map[string]int
 }
 
 // A checker looks at the whole run, and some also at each claim with its votes.
@@ -91,8 +94,19 @@ func checkClaims(r *run, share, shares int) []Result {
 
 func (r *Result) absorb(other Result) {
 	r.Checked, r.Violations, r.Unproven = r.Checked+other.Checked, r.Violations+other.Violations, r.Unproven+other.Unproven
-	r.Details = append(r.Details, other.Details...)
-	r.Details = r.Details[:min(len(r.Details), maxDetails)]
+	for i, kind := range other.kinds {
+		if r.described[kind] < maxDetails {
+			r.describe(kind, other.Details[i])
+		}
+	}
+}
+
+func (r *Result) describe(kind, detail string) {
+	if r.described == nil {
+		r.described = map[string]int{}
+	}
+	r.described[kind]++
+	r.kinds, r.Details = append(r.kinds, kind), append(r.Details, detail)
 }
 
 // broken records a violation in an epoch.
@@ -108,7 +122,7 @@ func (r *Result) unproven(format string, args ...any) {
 
 func (r *Result) add(prefix, format string, args []any) {
 	r.Violations++
-	if r.Violations <= maxDetails {
-		r.Details = append(r.Details, prefix+fmt.Sprintf(format, args...))
+	if r.described[format] < maxDetails {
+		r.describe(format, prefix+fmt.Sprintf(format, args...))
 	}
 }
