@@ -28,7 +28,9 @@ await run(async () => {
   try {
     const { epoch, roster } = await keepers.call(OperatorService.method.getSettings, {}, { signal });
     keepers.learn(roster);
-    const order = create(OrderSchema, { id: values.id, epoch: epoch?.number, transfers });
+    // An order names its signer once the operator's first key has been replaced.
+    const signer = keepers.successions.at(-1)?.key;
+    const order = create(OrderSchema, { id: values.id, epoch: epoch?.number, transfers, signer });
     order.signature = operator.sign(orderHash(keepers.networkId, order));
     const { repeated } = await keepers.call(NodeService.method.postOrder, { order }, { signal });
     console.log(repeated ? "already credited" : "credited");

@@ -7,11 +7,12 @@ import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromJsonString, toJsonString } from "@bufbuild/protobuf";
 import type { DescMessage, DescMethod, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
-import { Reason, type Keeper, type Network, type Roster } from "../verifier/gen/assay/v1/record_pb.js";
+import { Reason, type Keeper, type Network, type Roster, type Succession } from "../verifier/gen/assay/v1/record_pb.js";
 import { signedBy } from "../verifier/src/ed25519.js";
 import { reason } from "../verifier/src/errors.js";
 import { at } from "../verifier/src/frame.js";
 import { networkId, orderedRosterHash } from "../verifier/src/hashes.js";
+import { checkSuccessions, keepsSuccessions, operatorKey } from "../verifier/src/keys.js";
 import { Refused, refusedBy, type WireError } from "./refusal.js";
 
 /** The version of the rules that these programs follow. */
@@ -34,6 +35,8 @@ export class Keepers {
   readonly networkId: Uint8Array;
   generation: bigint;
   members: readonly Keeper[];
+  /** The replacements of the operator's key. */
+  successions: readonly Succession[];
   /** The keeper in use, modulo their number. Clients start at random, so that they spread out. */
   private turn: number;
 
@@ -41,16 +44,34 @@ export class Keepers {
     this.networkId = networkId(network);
     this.generation = network.generation || 1n;
     this.members = network.keepers;
+    this.successions = network.successions;
     this.turn = randomInt(this.members.length);
   }
 
   /** Follows a later roster, if the operator has signed it. */
   learn(roster: Roster | undefined): void {
-    if (!roster || roster.generation <= this.generation) return;
-    if (!signedBy(RULES, this.network.operatorKey, orderedRosterHash(this.networkId, roster), roster.signature)) return;
+    if (!roster || !this.isLater(roster) || !this.isSigned(roster)) return;
+    this.successions = roster.successions;
     this.generation = roster.generation;
     // A keeper never moves, and the address that the network file gives it may be a proxy's.
     this.members = roster.keepers.map((keeper) => this.members.find(({ id }) => id === keeper.id) ?? keeper);
+  }
+
+  /** What a later key of the operator's signs outranks all that an earlier one signed. */
+  private isLater(roster: Roster): boolean {
+    if (!keepsSuccessions(roster, this.successions)) return false;
+    return roster.successions.length > this.successions.length || roster.generation > this.generation;
+  }
+
+  /** Whether the roster's successions lead from the operator's first key to the one that signed it. */
+  private isSigned(roster: Roster): boolean {
+    try {
+      checkSuccessions(this, roster);
+    } catch {
+      return false;
+    }
+    const key = operatorKey(this.network, roster);
+    return signedBy(RULES, key, orderedRosterHash(this.networkId, roster), roster.signature);
   }
 
   /** Makes a call that has one answer. A final refusal is thrown as Refused. */

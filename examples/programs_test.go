@@ -19,6 +19,8 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/buildtest"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -53,6 +55,7 @@ func TestTheExamplesTakePartWhileKeepersAreReplaced(t *testing.T) {
 
 	m.RunTo(2, pb.Phase_PHASE_WORK)
 	m.checkFacts(facts())
+	m.replaceOperatorKey()
 	m.replace(2, 5)
 	m.playWithCheats()
 
@@ -192,6 +195,17 @@ func (m *market) replace(leave, join uint64) {
 		return slices.Contains(members, join) && !slices.Contains(members, leave) && m.Status(join).GetHoldsShare()
 	})
 	m.Stop(leave)
+}
+
+// replaceOperatorKey puts a new key in force, and repeats the first credit with it.
+func (m *market) replaceOperatorKey() {
+	file := filepath.Join(m.t.TempDir(), "operator.key")
+	next := setup.OperatorSigner(get(keys.Generate(file)), m.Network, nil)
+	m.Operator = get(m.AsOperator().HandOver(m.t.Context(), next)).Signer
+	repeat := m.example("credit", "--operator-key", file, "--id", "invoice-1", m.key, fmt.Sprint(credit))
+	if output := m.run(repeat); output != "already credited\n" {
+		m.t.Errorf("the first credit, repeated with the new key, printed %q", output)
+	}
 }
 
 // awaitClaims waits for a number of claims in the open epoch, and for the example's whole score if it is to claim.

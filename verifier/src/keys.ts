@@ -24,7 +24,10 @@ export function mayPost(books: Books, host: Uint8Array, { signer }: { signer: Ui
   return !account?.nonce && same(signer, account?.signer ?? EMPTY);
 }
 
-export function checkSuccessions({ network, networkId }: Books, { successions }: pb.Roster): void {
+export function checkSuccessions(
+  { network, networkId }: Pick<Books, "network" | "networkId">,
+  { successions }: pb.Roster,
+): void {
   demand(successions.length <= MAX_SUCCESSIONS, `it has ${successions.length} successions`);
   const keys = [network.operatorKey, ...successions.map(({ key }) => key)];
   demand(new Set(keys.map(hex)).size === keys.length, "it has an operator's key twice");
@@ -45,12 +48,15 @@ export function authorOf(books: Books, order: pb.Order): "operator" | "payments"
   return same(key, books.paymentsKey) && debits && !more ? "payments" : undefined;
 }
 
+/** Whether a roster's successions start with the known ones. */
+export function keepsSuccessions({ successions }: pb.Roster, known: readonly pb.Succession[]): boolean {
+  return known.every(({ key }, i) => same(key, successions[i]?.key ?? EMPTY));
+}
+
 /** Whether a roster has the successions of the one in force, and so many more. */
-export function addsSuccessions(books: Books, { successions }: pb.Roster, more: number): boolean {
+export function addsSuccessions(books: Books, roster: pb.Roster, more: number): boolean {
   const known = books.roster.successions;
-  return (
-    successions.length === known.length + more && known.every(({ key }, i) => same(key, successions[i]?.key ?? EMPTY))
-  );
+  return roster.successions.length === known.length + more && keepsSuccessions(roster, known);
 }
 
 export function replacesOperatorKey(books: Books, roster: pb.Roster): boolean {
