@@ -22,8 +22,9 @@ miss it twice over. Their keepers share the operator's network file, and they st
 
 A keeper that was down during the replacement cannot know of it. The command names such keepers, and [faults.md](../docs/faults.md#where-the-promises-end) says so.
 
-One harmless race remains where keepers share the operator's network file, as on one machine. In 2 of 21 replacements a keeper wrote back the list of
-relays from just before. Commands went on working, and fetched the newer list.
+One harmless race showed where keepers share the operator's network file, as on one machine. In 2 of 21 replacements a keeper wrote back the list of
+relays from just before. Commands went on working, and fetched the newer list. The keeper had read the file before the command wrote it, and wrote
+after. Writers now lock the file's folder. A test of that fails in 10 of 10 runs without the lock.
 
 ## The new promises
 

@@ -50,7 +50,7 @@ func (f *operating) replaceAuthority(cmd *cobra.Command, o operator.Operator, _ 
 		return err
 	}
 	network.CaPem = string(authority.CertPEM)
-	if err := setup.WriteNetwork(f.network.path, network, network.GetKeepers()); err != nil {
+	if err := f.network.write(network); err != nil {
 		return err
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "The authority is replaced. Back up %s, and publish %s and %s.\n", f.authorityKeyPath(), layout.Authority(), f.network.path)

@@ -2,11 +2,14 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
@@ -50,12 +53,30 @@ func (n *networkFile) readWithGenesis(path string) (*pb.Network, *pb.Checkpoint,
 
 // update makes the file list a roster's keepers.
 func (n *networkFile) update(network *pb.Network, roster *pb.Roster) error {
+	defer n.lock()()
 	next := client.WithRoster(network, roster)
 	// The relays and the authority may have changed since the file was read.
 	if now, err := n.read(); err == nil {
 		next.Relays, next.CaPem = now.GetRelays(), now.GetCaPem()
 	}
 	return setup.WriteNetwork(n.path, next, next.GetKeepers())
+}
+
+// write replaces the file.
+func (n *networkFile) write(network *pb.Network) error {
+	defer n.lock()()
+	return setup.WriteNetwork(n.path, network, network.GetKeepers())
+}
+
+// lock makes the file's writers take turns, since keepers, relays and the operator may share it. The folder is
+// locked, as each write makes a new file. Where that fails the write goes ahead: most files have one writer.
+func (n *networkFile) lock() (unlock func()) {
+	const patience, retry = 5 * time.Second, 5 * time.Millisecond
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	folder := flock.New(filepath.Dir(n.path), flock.SetFlag(os.O_RDONLY))
+	_, _ = folder.TryLockContext(ctx, retry)
+	return func() { _ = folder.Close() }
 }
 
 // connect returns a client of the network. Its errors may be returned as they

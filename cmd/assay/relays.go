@@ -116,7 +116,7 @@ func (f *operating) storeRelays(ctx context.Context, o operator.Operator, list *
 	}
 	network := client.WithRoster(o.Client.Network(), settings.GetRoster())
 	network.Relays = list
-	return setup.WriteNetwork(f.network.path, network, network.GetKeepers())
+	return f.network.write(network)
 }
 
 func (f *relaysFlags) list(cmd *cobra.Command, _ []string) error {

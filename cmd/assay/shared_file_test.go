@@ -1,0 +1,32 @@
+package main
+
+import (
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestKeepersThatShareTheNetworkFileKeepALaterListOfRelays(t *testing.T) {
+	c := keepertest.New(t, keepertest.Options{Keepers: 1})
+	file := &networkFile{path: c.Layout.Network()}
+	for generation := uint64(1); generation <= 20; generation++ {
+		var writers errgroup.Group
+		for range 3 {
+			writers.Go(func() error { return file.update(c.Network, c.Genesis.GetRoster()) })
+		}
+		later := proto.CloneOf(c.Network)
+		later.Relays = c.Operator.Relays(&pb.RelayList{Generation: generation})
+		writers.Go(func() error { return file.write(later) })
+		noError(t, writers.Wait())
+
+		stored, err := file.read()
+		noError(t, err)
+		if got := stored.GetRelays().GetGeneration(); got != generation {
+			t.Fatalf("the file has list %d of the relays, want %d", got, generation)
+		}
+	}
+}
