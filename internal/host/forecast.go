@@ -24,7 +24,7 @@ type Pace struct {
 
 // MeasurePace times the network's puzzle for about the given time, and then the runner, if it has a command.
 func MeasurePace(ctx context.Context, params *pb.Params, source load.Source, pool *Pool, faster runner.Config, length time.Duration) (Pace, error) {
-	p, err := load.Puzzle(ctx, params, source)
+	p, err := pool.loadPuzzle(ctx, params, source)
 	if err != nil {
 		return Pace{}, err
 	}

@@ -3,15 +3,29 @@ package host
 import (
 	"context"
 
+	"kestrelgrid.example/assay/internal/support/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
 )
 
+// moduleGarbagePerCore is how much more garbage may gather between two collections once a module runs.
+// Each unit leaves 15 KB, and a host's heap is so small that 32 cores would collect it 30 times a second.
+// See journal/module-metering.md.
+const moduleGarbagePerCore = 4 << 20
+
+// loadPuzzle returns the puzzle of some settings, and makes room for its garbage if it is a module.
+func (p *Pool) loadPuzzle(ctx context.Context, params *pb.Params, source load.Source) (puzzle.Puzzle, error) {
+	if puzzle.IsModule(params.GetPuzzle()) {
+		headroom.Reserve(p.Cores() * moduleGarbagePerCore)
+	}
+	return load.Puzzle(ctx, params, source)
+}
+
 // loadPuzzle returns the puzzle of some settings, and tries for its module until ctx ends.
 func (h *Host) loadPuzzle(ctx context.Context, params *pb.Params) (puzzle.Puzzle, error) {
 	for pause := newRetrier(); ctx.Err() == nil; {
-		p, err := load.Puzzle(ctx, params, h.config.API.Module)
+		p, err := h.config.Pool.loadPuzzle(ctx, params, h.config.API.Module)
 		if err == nil {
 			return p, nil
 		}
