@@ -49,7 +49,31 @@ Resetting one instance would have to cover memory, its size, globals, tables and
 
 That is under 1% of a 1 ms unit, so resetting was not built.
 
-An instance leaves 15 KB of garbage. In `BenchmarkExample` on 32 threads, with its tiny heap, that mattered: a unit came every 180 and 185 µs, against 132 and 125 with `GOGC=2000` and 83 to 113 for wazero alone. So I gave the host 4 MiB of room for each core. It then did 5,710, 9,672 and 6,829 units a second, against 6,963, 8,404 and 7,009 without, and took 80 to 125 MB more, so the room was taken out again. All those runs got only 10 to 17 cores of a busy machine. **32 idle cores were not measured**, and the room may pay there.
+An instance leaves 15 KB of garbage. In `BenchmarkExample` on 32 threads, with its tiny heap, that mattered: a unit came every 180 and 185 µs, against 132 and 125 with `GOGC=2000` and 83 to 113 for wazero alone. So I gave the host 4 MiB of room for each core. It then did 5,710, 9,672 and 6,829 units a second, against 6,963, 8,404 and 7,009 without, and took 80 to 125 MB more, so the room was taken out again. All those runs got only 10 to 17 cores of a busy machine.
+
+**Later, on 32 idle threads, the room paid and is back.** These are Zen 3 machines that ran nothing else. Each value is one run, in turns with the others of its table.
+
+| `BenchmarkExample`, µs between units | wazero alone (the floor) | the module |
+| --- | --- | --- |
+| as it is | 80, 76, 74 | 102, 105, 100 |
+| `GOGC=2000` | 83, 73, 72 | 86, 80, 78 |
+
+| `assay host test --for 3s`, no room | units a second | collections |
+| --- | --- | --- |
+| one core | 599, 585, 625 | 12, 12, 13 |
+| 32 cores | 10,372, 10,646, 10,336 | 112, 91, 92 |
+| and `GOGC=400` | 11,183, 11,657, 11,766 | 15, 20, 16 |
+| and `GOGC=2000` | 11,938, 13,307, 12,662 | 4, 4, 3 |
+| and `GOGC=off` (the floor) | 11,849, 13,859, 11,893 | 0 |
+
+| `assay host test`, another machine | one core | 32 cores | MiB at 32 |
+| --- | --- | --- | --- |
+| no room | 496, 654, 670 | 9,294, 11,032, 11,299 | 46, 47, 47 |
+| **4 MiB a core** | 590, 591, 646 | **11,244, 11,644, 12,493** | 180, 181, 181 |
+
+The pairs gain 21, 6 and 11%, and the first pair's slow run was the first on a fresh machine. A host makes the room only when it loads a module. Wazero alone gains just 17 to 19 times from 32 threads, so most of the rest is the machine.
+
+On that processor **the example misses the goal of 5%**: steps and fresh instances cost 7.9, 7.4 and 7.6% of a unit of 1.26 ms. We did not find out why counting costs more there.
 
 ## The same in every runtime
 

@@ -59,3 +59,15 @@ which also covers long polls, and the six seeds then passed.
 
 One schedule of an earlier trial ended with "address already in use". Keepers' ports were chosen below 32,768, where Linux's
 outgoing ports usually begin. On those machines they begin at 16,384, and keepers' ports now lie below that.
+
+## Later: 60,000 hosts on four threads
+
+`bench/scale/growth.toml` was cut to 60,000 hosts in 24 swarms, with 45 s of work and 72 s of validation, and played with five keepers under `taskset` on four threads, with `GOMAXPROCS=8`. Keepers' metrics were read each second until the window's midpoint. The goals were 54,000 claims opened by then, and at most 500 committed entries waiting. The first was set on Zen 5.
+
+| machine | build | opened | most entries waiting |
+| --- | --- | --- | --- |
+| Zen 3, idle | `45fe17f` | 21,857, 23,672, 27,624 | 25, 71, 57 |
+| Zen 5, at a load of 13 to 244 | shortly after `45fe17f` | 16,607, 23,242 | 161, 70 |
+| the same, in turns with it | `ad5cdd3` | 2,518, 1,631 | 19, 37 |
+
+The backlog is bounded, and **the share is missed in every run**. No idle Zen 5 was at hand, and the runs were not profiled, so we cannot say how much of the miss is the machine.

@@ -85,3 +85,14 @@ Profiles from separate machines had keepers at 4.5 of 8 cores, and their tunnels
 Marks are now made a third as often. That was not timed by itself. A run with it and with slack took 4.6 s, against 3.6 to 4.2 s before on other machines, so **neither showed a gain there**. Under that load the gap between batches was probably at its limit already.
 
 The goroutine that applies the log still takes 2.4 s, and does nearly half of the shards' work itself, because the other cores are busy. So we did not try `lingering.patch` again. A key agreement before the seal is still the largest step that is left.
+
+## Later: whole runs
+
+At `45fe17f`, with promises checked and in turns, `checks.toml` took 4.96, 4.76 and 4.70 s, and `5291f35` took 47.8, 46.6 and 47.9 s. The pairs give 9.6, 9.8 and 10.2 times, so the goal of 10 is met in one of three.
+
+Regrouping the folders and the changes beside it did not slow `kestrel.toml`. In turns:
+
+| build | p99, s | a ballot's acknowledgement: p99, ms |
+| --- | --- | --- |
+| `ad5cdd3` | 0.66 (the machine's first run), 0.37, 0.40, 0.37, 0.37 | 446, 252, 218, 257, 231 |
+| `6b6d0a7` | 0.35, 0.36, 0.31, 0.28, 0.32 | 166, 137, 164, 139, 137 |
