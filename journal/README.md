@@ -26,7 +26,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 
 | page | decided or measured |
 | --- | --- |
-| [Metering a module](module-metering.md) | Steps, stack and NaNs are counted by rewriting it. That costs the example 1 to 3%, where wazero's timeout checks cost 230%. |
+| [Metering a module](module-metering.md) | Steps, stack and NaNs are counted by rewriting it. That costs the example 1 to 8%, by the processor, where wazero's timeout checks cost 230%. |
 | [Where a module is kept](module-storage.md) | In the order and in checkpoints, with no store of its own. |
 | [A module that fails on some units](broken-modules.md) | An opening with a failed sample is refused, so nobody gains and no bond burns. |
 | [Runners](runners.md) | A host's native program does its work and never its votes. |
@@ -128,7 +128,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Scale](scale.md) | The bottlenecks from 4,000 hosts to 100,000, and a plan for a million. |
 | [Commands and endpoints](interfaces.md) | What was slow at 100,000 hosts, what failed at a million, and memory over 200 epochs. |
 | [Rules 3 on one machine](one-machine.md) | Old against new and CometBFT, the floor of `checks.toml`, and why two goals are missed. |
-| [Rules 3 on separate machines](roofline.md) | From 10.6 s to under 4 at 100,000 hosts, step by step, and six tries at a million. |
+| [Rules 3 on separate machines](roofline.md) | From 10.6 s to under 4 at 100,000 hosts, step by step, and each try at a million. |
 | [Silence at 100,000 hosts](silence-at-scale.md) | Keepers run first what a second committee cannot cover, and a busy keeper still notices a stall. |
 | [Slack](slack.md) | Keepers put off batches and surveys by a 128th of the time since the seed. Three other orders of work lost. |
 | [Frames](frames.md) | A lean protocol beside HTTP/2, memory that is ready before the seal, and why signs of life did not pay. |

@@ -33,6 +33,8 @@ The machines disturbed the p99 more than the first change helped it. Its effect 
 With half a second's margin there was still one miss, which cost 0.7 s. A proposer needs up to 0.35 s to dial the keeper again, and its proposal may then wait at the leader.
 The larger buffer did nothing for a calm run: 5.44 s with it, and 5.08 s without.
 
+In the final runs, on other machines, the leader's death added 0.3, 1.7 and 3.1 s to the calm run before it, and the keeper served again after 2.6, 7.2 and 4.5 s. So each goal is still missed in one run of three. We did not trace those runs.
+
 ## Not built
 
 | option | why not |

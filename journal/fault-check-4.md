@@ -132,6 +132,15 @@ The [README](../internal/lab/faultcheck/README.md#on-separate-machines) has the 
 Two keepers lose power once, all five six times, and relays twice. Once one disk comes back empty, and once two, with three vouches.
 On one machine, with SIGKILL for the cuts and with modules, it took 232 s and 359,180 calls, and the judge and the audit passed it.
 
+It was then played twice on eight virtual machines, where a cut drops every write that was not synced. Both runs kept every promise, and passed the audit.
+
+| commit | with | epochs | calls | failed | through relays | judged under P4 | under P5 | lines of statements |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `4bf24d1` | keepers' disks held to 400 operations a second | 6 | 399,808 | 50,820 | 49,602 | 503,712 | 55,242 | 179,893 |
+| `4e189d3`, after the last fixes | modules, some of them broken | 7 | 412,473 | 40,127 | 48,773 | 569,529 | 52,898 | 186,736 |
+
+In the second run's sixth epoch, which had a sound module and two cuts, about 300 honest hosts made no claim. They lost no bond. We did not find out why; all 2,000 hosts shared eight cores.
+
 ## What it does not show
 
 - Vouches, renewals and lists of relays by a replaced key, and a change of authority, other than by hand.

@@ -1,6 +1,6 @@
 # Rules 3 on separate machines
 
-**Result.** At production cost, 256 hosts have their verdicts 5.7 times sooner. 100,000 hosts take 3.6 to 4.2 s, where 90,000 took 20. One Raft log was enough, so claims were not split over several. [Performance](../docs/performance.md) has today's figures; this page has the way there.
+**Result.** At production cost, 256 hosts have their verdicts 5.7 times sooner. 100,000 hosts take about 4 s on undisturbed machines, where 90,000 took 20. A million settle in 68 to 82 s. One Raft log was enough, so claims were not split over several. [Performance](../docs/performance.md) has today's figures; this page has the way there.
 
 The machines were virtual, with 8 AMD EPYC threads each, and joined by software tunnels that use those threads. Unless a cell lists more, each figure is one run.
 
@@ -56,13 +56,33 @@ The floor is 11 s.
 | a million, in 144 swarms, with 80 relays | All made the seal. Openings came at 22,000 a second for half a minute, and stopped near 726,000. Keepers accepted those, mostly by running the samples themselves, and then idled. We ended the run after 170 s. | Several of the hosts' machines were full, with 62,500 hosts on 8 cores and up to 2.5 connections a host. Swarms ran out of files, and one machine out of memory. | Twice the machines for hosts, and [the end of blind moves](dial-storm.md). |
 | a million on 34 machines, with 80 relays on 16 | 853,000 made the seal, and openings came at 3,000 a second. One machine of 29,000 hosts had dialled 1.7 million times. | TCP keep-alives. One every 3 s from 62,000 hosts filled the single thread of a relay machine's tunnel, long before the seal. Three lost probes closed a connection. Its host then dialled, repeated the dial every 3 s, and probed other relays: about 20 times the packets of an idle host. | With 32 relays or more, clients space all three by the number of relays over 16. In virtual time, a client of 80 silent relays dials 11 times a minute, where one of 16 dials 73 times. |
 | the same, with hosts on 30 machines and relays on 20 | **All passed, with a p99 of 67.9 s** and every promise kept. Hosts opened 1.09 connections each. | Keepers were bound by their cores, and one lost 350 s of them to other tenants. | Unchanged marks are compared at once. That was 6% of a keeper's time. |
+| `45fe17f`, on other machines, with a window of 300 s | All passed, with a p99 of 82.2 s. Keepers spent 1.96 ms a host, and held 5.7 GB. | Profiles from 20 s and from 40 s showed the collector at 29% of a keeper's time. It ran whenever a heap of nearly 3 GB had grown by 30%, a rule that was chosen to keep 100,000 hosts under 1 GB. | A heap of over 1 GiB may double. |
+| `248802b`, on the same machines | All passed, with a p99 of 73.2 s. Keepers spent 1.58 ms a host, and held 8.4 GB. | Keepers' cores, of which the tunnels and other tenants took about a third. The seed also took 3.4 s after the seal. | None yet. |
 
-The last two tries differ in the machines as well as in the change, so the change's gain by itself is known only in virtual time.
+Two more runs gave no figure. We stopped one after its profiles, and the other's keepers found their ports still taken by the run before.
+
+**What is left at a million.** The goal of 60 s needs about a fifth less CPU time. In the profiles, reading entries ahead and marking votes took 18 to 27%, and unsealing openings and checking signatures 16%. We did not profile the 3.4 s to the seed.
+
+The sixth and seventh tries differ in the machines as well as in the change, so the change's gain by itself is known only in virtual time.
 We had expected the hosts' cores to give way again. It was the idle connections, which no run of 100,000 could show: there a relay has a machine to itself.
 
 A host that is short of processor time cannot tell that from a slow relay, and its further dials make both worse. One host on its own machine does not meet this, but it is what bounds a swarm.
 
 In the second try we first blamed the full relays, then the hosts' memory. Listing the unopened claims by swarm, and then one swarm's goroutines, found the cause.
+
+## After the new layout
+
+`growth.toml` was played with `ad5cdd3` and `45fe17f` in turns. After the first pair, keepers and relays were moved to quieter machines. In brackets is the most CPU time that other tenants took from a keeper.
+
+| pair | `45fe17f`: p99, s | `ad5cdd3`: p99, s |
+| --- | --- | --- |
+| 1 | 5.46 (243) | 9.46 (244) |
+| 2 | 3.77 (9) | 4.42 (68) |
+| 3 | 4.02 (47) | 4.28 (68) |
+| 4 | 7.95 (206) | 6.99 (248) |
+
+The new build is no slower. Other tenants matter more than any change between the two: one keeper that loses a quarter of its time can double the p99, although relays steer posts away from a slow keeper.
+In the quiet pairs, keepers spent 0.84 and 0.87 ms a host, where they had spent 0.98 and 0.99, and held 100 MB more.
 
 ## 256 hosts at production cost
 

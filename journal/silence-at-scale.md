@@ -43,5 +43,6 @@ A claim counts as stalled after half a second without a vote. That wait began an
 | what cannot be covered runs first | 38, at 256 | 280 | about 68 | 1.49 |
 | and the clock | the same | 280 | about 59 | 1.47 |
 
-Each is one run, read from a keeper's metrics. The first two rows differ in too much to be compared.
-Keepers still run 0.4 million samples more than the floor, because they never idle: until the second ballots have been counted, they go on with samples that those will cover.
+Three whole runs of the last build then took 59.1, 53.1 and 49.6 s, with 1.26 to 1.33 million samples.
+Each row is one run, read from a keeper's metrics. The first two rows differ in too much to be compared.
+Keepers still run 0.2 to 0.4 million samples more than the floor, because they never idle: until the second ballots have been counted, they go on with samples that those will cover.
