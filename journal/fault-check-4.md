@@ -139,7 +139,7 @@ It was then played twice on eight virtual machines, where a cut drops every writ
 | `4bf24d1` | keepers' disks held to 400 operations a second | 6 | 399,808 | 50,820 | 49,602 | 503,712 | 55,242 | 179,893 |
 | `4e189d3`, after the last fixes | modules, some of them broken | 7 | 412,473 | 40,127 | 48,773 | 569,529 | 52,898 | 186,736 |
 
-In the second run's sixth epoch, which had a sound module and two cuts, about 300 honest hosts made no claim. They lost no bond. We did not find out why; all 2,000 hosts shared eight cores.
+In the second run's sixth epoch, which had a sound module and two cuts, about 300 honest hosts made no claim. They lost no bond. We did not confirm why. The likely cause is the check itself: it orders a new module every 2 s, every other one of 1 MiB, so 2,000 hosts on one machine may have had 2 GB to fetch in a work phase of 10 s.
 
 ## What it does not show
 
