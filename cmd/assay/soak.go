@@ -9,12 +9,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/internal/lab/testnet/process"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/soak"
 )
 
-// maxLoad bounds --load.
-const maxLoad = 32
+const (
+	// maxLoad bounds --load.
+	maxLoad = 32
+	// filesASchedule allows for a schedule's proxies, which hold both ends of every host's connection in this process.
+	filesASchedule = 2500
+)
 
 func init() { root.AddCommand(soakCommand()) }
 
@@ -32,7 +37,7 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	var config soak.Config
 	cmd.Flags().Int64Var(&config.FirstSeed, "seed", 1, "the seed of the first schedule; the others follow it")
 	cmd.Flags().IntVar(&config.Runs, "runs", 10, "how many schedules to play")
-	cmd.Flags().IntVar(&config.Parallel, "parallel", max(1, runtime.GOMAXPROCS(0)/2), "how many to play at a time")
+	cmd.Flags().IntVar(&config.Parallel, "parallel", max(1, min(runtime.GOMAXPROCS(0)/2, process.OpenFileLimit()/filesASchedule)), "how many to play at a time")
 	cmd.Flags().IntVar(&config.Load, "load", 0, "overload the machine with this many busy `threads` for each core")
 	cmd.Flags().BoolVar(&config.EqualPriority, "equal-priority", false, "do not run hosts at nice 10")
 	cmd.Flags().StringVar(&config.Dir, "dir", "soak", "the `folder` that keeps the files of those that fail")
