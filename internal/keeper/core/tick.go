@@ -19,12 +19,26 @@ type ticker struct {
 	// unapplied is the nonce of the last tick until that is applied, and then 0.
 	unapplied atomic.Uint64
 	sentAt    time.Duration
+	// applied is the last applied entry, and movedAt when that last rose or was the last committed one.
+	applied uint64
+	movedAt time.Duration
+}
+
+// stuckAfter is how long a keeper may apply none of the committed entries before it stops proposing ticks. If all
+// keepers are stuck, hosts cannot act, and the gap in the log makes that an outage. Ticks would use up their windows.
+const stuckAfter = 2 * time.Second
+
+func (t *ticker) noteProgress(now Moment) {
+	if now.Applied != t.applied || now.Applied >= now.Commit {
+		t.applied, t.movedAt = now.Applied, now.Now
+	}
 }
 
 // tick proposes a tick if one is due, and returns how long the next can wait.
 func (c *Core) tick(now Moment, view *ledger.View, propose func([]byte) error) (pause time.Duration, _ error) {
+	c.ticker.noteProgress(now)
 	stamp, wanted := view.NextTick()
-	if !wanted || now.Leader != c.config.ID {
+	if !wanted || now.Leader != c.config.ID || now.Now-c.ticker.movedAt > stuckAfter {
 		return MaxPause, nil
 	}
 	gap := tickGap
