@@ -84,3 +84,13 @@ With keepers 260 ms apart and a 2 s window, no epoch ever sealed. A gap of 250 m
 
 A longer gap in the rules would have hidden all three, but also real outages in short windows, and it would have needed a new version.
 With 50 hosts, the p99 from seal to verdict is now 2.1 s at a round trip of 260 ms, and 4.9 s at 600 ms.
+
+## When every keeper hangs
+
+That first change had a cost, which seed 19 of the soak showed in one run of six. All three keepers stopped applying entries for 23 s, just after a seal. The seed's shares were already in the log, and the leader went on sending ticks.
+When the keepers woke, they applied the seed, the deadline and the settlement within 40 ms. The log had no gap, so there was no outage, and all 410 honest claims were abandoned. No bond burnt.
+
+The leader now sends no tick once it has applied nothing for 2 s while committed entries wait. Distant keepers are not affected, since their ticks are not yet committed. In a test, a hang of 40 s left a gap of 1 s before, and now leaves about 38.
+We chose 2 s because a keeper counts as stuck after that long. The longest single entry that we have seen, near the seal of a million claims, took under 3.4 s, and an outage needs a gap of 5 s more.
+
+Posts that a hung keeper still proposes also carry stamps, and can shorten the gap. The windows of posts under way bound them, but we did not test that.

@@ -89,3 +89,35 @@ func TestDistantKeepersLeaveNoOutageInTheRecord(t *testing.T) {
 		t.Errorf("the log has %d entries, want at most %d", len(log), most)
 	}
 }
+
+func TestALeaderThatAppliesNothingStopsTicking(t *testing.T) {
+	c, now := newSoleKeeper(ledgertest.Params(), func([]byte) {}), leading
+	var log []replica.Entry
+	// step lets some time pass, in which all is committed at once, and returns the longest gap between two stamps so far.
+	step := func(length time.Duration, applying bool) (longestGap time.Duration) {
+		for end := now.Now + length; now.Now < end; now.Now += 10 * time.Millisecond {
+			now.Record = 1 + now.Now.Milliseconds()
+			for ; applying && now.Applied < now.Commit; now.Applied++ {
+				get(0, c.Apply(log[now.Applied]))
+			}
+			get(c.Step(now, func(data []byte) error {
+				now.Commit++
+				log = append(log, replica.Entry{Index: now.Commit, Stamp: now.Record, Data: data})
+				return nil
+			}))
+		}
+		for i := 1; i < len(log); i++ {
+			longestGap = max(longestGap, time.Duration(log[i].Stamp-log[i-1].Stamp)*time.Millisecond)
+		}
+		return longestGap
+	}
+	const hang = 40 * time.Second
+	tick := time.Duration(ledger.TickMs(ledgertest.Params())) * time.Millisecond
+	if gap := step(5*time.Second, true); gap > 2*tick {
+		t.Fatalf("a healthy leader left a gap of %v", gap)
+	}
+	step(hang, false)
+	if gap := step(5*time.Second, true); gap < hang-2*time.Second-2*tick {
+		t.Errorf("a hang of %v left a gap of only %v", hang, gap)
+	}
+}
