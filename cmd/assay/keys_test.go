@@ -93,7 +93,7 @@ func TestTheOperatorsKeyIsReplacedAndTheOldOneCanDoNothing(t *testing.T) {
 	noError(t, keys.Save(oldKey, old.Signer.Key))
 
 	// The first replacement is cut short after its order, and the command finishes it.
-	next, err := keys.Generate(c.Layout.OperatorKey() + nextKeySuffix)
+	next, err := keys.Generate(c.Layout.OperatorKey() + keys.NextSuffix)
 	noError(t, err)
 	_, err = old.HandOver(ctx, setup.OperatorSigner(next, c.Network, nil))
 	noError(t, err)

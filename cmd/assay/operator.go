@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -63,11 +62,13 @@ func (f *operating) confirmKey(ctx context.Context, o operator.Operator) (operat
 
 // notOperator is the error for a key that is not in force. It says so if a replacement has left another beside it.
 func (f *operating) notOperator(o operator.Operator) error {
-	refusal, next := setup.NotOperator(f.keyPath(), o.Client.Network()), f.keyPath()+nextKeySuffix
-	if _, err := os.Stat(next); err != nil {
+	refusal := setup.NotOperator(f.keyPath(), o.Client.Network())
+	file, err := keys.OpenReplaceable(f.keyPath())
+	if err != nil || !file.HasNext() {
 		return refusal
 	}
-	return fmt.Errorf("%w\n`assay keys replace` was cut short: repeat it, or until there is a quorum give --operator-key %s", refusal, next)
+	return fmt.Errorf("%w\n`assay keys replace` was cut short: repeat it with the same network file, or until there is a quorum give --operator-key %s",
+		refusal, file.NextPath())
 }
 
 // runWithAnyKey is run, but leaves it to the keepers to say what the key may do.

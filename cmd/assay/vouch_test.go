@@ -56,12 +56,12 @@ func TestOnlyTheNewKeyVouchesAfterAnOutageThatFollowsAReplacement(t *testing.T) 
 	c.Until("it asks to be vouched for", func() bool { return strings.Contains(c.Status(1).GetWaiting(), "vouch") })
 
 	// The operator's files are put back to what a replacement leaves if it is cut short after its order.
-	noError(t, os.Rename(path, path+nextKeySuffix))
+	noError(t, os.Rename(path, path+keys.NextSuffix))
 	noError(t, keys.Save(path, c.Operator.Key))
 	noError(t, os.WriteFile(c.Layout.Network(), []byte(firstFile), 0o600))
 	for _, id := range []string{"1", "2"} {
 		expectOn(t, c, vouchCommand(), exitBadInput, "cut short", "--keeper", id)
-		expectOn(t, c, vouchCommand(), 0, "now counts", "--keeper", id, "--operator-key", path+nextKeySuffix)
+		expectOn(t, c, vouchCommand(), 0, "now counts", "--keeper", id, "--operator-key", path+keys.NextSuffix)
 	}
 	c.Leader()
 	expectOn(t, c, keysCommand(), 0, "is now", "replace")

@@ -15,6 +15,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -79,12 +80,7 @@ func WriteNetwork(path string, network *pb.Network, keepers []*pb.Keeper) error 
 	return writePublic(path, append(text, '\n'))
 }
 
-func writePublic(path string, text []byte) error {
-	if err := keys.Replace(path, text); err != nil {
-		return err
-	}
-	return os.Chmod(path, 0o644)
-}
+func writePublic(path string, text []byte) error { return disk.Replace(path, text, 0o644) }
 
 // LoadAuthority reads the key that signs a network's certificates. The file of a
 // later authority has its certificate too, so it works with any of the network's files.
@@ -97,7 +93,11 @@ func LoadAuthority(keyPath string, network *pb.Network) (*pki.Authority, error) 
 }
 
 // ReplaceAuthority makes a new authority, and writes it over the old one's key and certificate.
+// The old key may be missing or damaged, but a file with any other secret is refused.
 func (l Layout) ReplaceAuthority(keyPath, name string) (*pki.Authority, error) {
+	if keys.HoldsSigningSecret(keyPath) {
+		return nil, fmt.Errorf("%s holds a signing key or a seed share, not the certificate authority's key, so it is not written over", keyPath)
+	}
 	authority, err := pki.NewAuthority(name)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"regexp"
 	"runtime"
 	"strings"
@@ -151,14 +150,4 @@ func WriteNew(path string, data []byte) error {
 }
 
 // Replace is WriteNew for a file that holds no secret, and may exist.
-func Replace(path string, data []byte) error {
-	draft, err := disk.NewDraftBeside(path)
-	if err != nil {
-		return err
-	}
-	defer draft.Discard()
-	if _, err := draft.Write(data); err != nil {
-		return err
-	}
-	return draft.Commit(filepath.Base(path))
-}
+func Replace(path string, data []byte) error { return disk.Replace(path, data, 0o600) }

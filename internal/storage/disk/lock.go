@@ -26,9 +26,14 @@ func Lock(path string) (io.Closer, error) { return LockContext(context.Backgroun
 
 // LockContext is Lock, but also gives up when ctx ends.
 func LockContext(ctx context.Context, path string) (io.Closer, error) {
+	return LockAs(ctx, path, lockFile)
+}
+
+// LockAs is LockContext for one job in a folder that has other uses. The name is that of the job's lock file.
+func LockAs(ctx context.Context, path, name string) (io.Closer, error) {
 	giveUp := time.Now().Add(lockPatience)
 	for {
-		lock, err := TryLock(path)
+		lock, err := tryLock(path, name)
 		if !errors.Is(err, ErrLocked) || time.Now().After(giveUp) || ctx.Err() != nil {
 			return lock, err
 		}
@@ -38,11 +43,13 @@ func LockContext(ctx context.Context, path string) (io.Closer, error) {
 
 // TryLock claims a folder, creating it if it is missing, until the result is
 // closed or the process ends. The caller must keep the result reachable.
-func TryLock(path string) (io.Closer, error) {
+func TryLock(path string) (io.Closer, error) { return tryLock(path, lockFile) }
+
+func tryLock(path, name string) (io.Closer, error) {
 	if _, err := OS(path); err != nil {
 		return nil, err
 	}
-	lock := flock.New(filepath.Join(path, lockFile))
+	lock := flock.New(filepath.Join(path, name))
 	held, err := lock.TryLock()
 	if err != nil {
 		return nil, fmt.Errorf("lock %s: %w", path, err)
