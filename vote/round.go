@@ -47,10 +47,19 @@ type Round struct {
 	windows   []Samples
 }
 
-// NewRound returns a round of a sealed epoch, or nil if it has no such round.
+// NewRound returns a round of a sealed epoch, or nil if no vote can be cast in it.
 func NewRound(e *pb.Epoch, number uint32) *Round {
+	if number == protocol.SecondRound && e.GetInheritedVotes() {
+		return nil
+	}
+	return RecordedRound(e, number)
+}
+
+// RecordedRound is NewRound for readers of the record. It also gives the second
+// round of an upgraded epoch, whose committees may have sat under the earlier rules.
+func RecordedRound(e *pb.Epoch, number uint32) *Round {
 	size := protocol.CommitteeSize(e, number)
-	if size == 0 || number == protocol.SecondRound && e.GetInheritedVotes() {
+	if size == 0 {
 		return nil
 	}
 	r := &Round{

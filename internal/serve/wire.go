@@ -3,15 +3,14 @@ package serve
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"runtime/debug"
 	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/panics"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -101,14 +100,9 @@ func (interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect
 }
 
 // run guards, counts and times one call.
-func (s *Server) run(procedure string, handle func() error) (err error) {
+func (s *Server) run(procedure string, handle func() error) error {
 	start := time.Now()
-	defer func() {
-		// A fault in one call must not end the process.
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%s panicked: %v\n%s", procedure, cause, debug.Stack())
-		}
-		s.metrics.observe(procedure, err, time.Since(start))
-	}()
-	return s.config.Guard(procedure, handle)
+	err := panics.Catch(func() error { return s.config.Guard(procedure, handle) })
+	s.metrics.observe(procedure, err, time.Since(start))
+	return err
 }

@@ -3,11 +3,10 @@ package health
 import (
 	"context"
 	"errors"
-	"fmt"
-	"runtime/debug"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/panics"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -72,12 +71,7 @@ func UnlessLagging[T any](m *Monitor, read func() (T, error)) (none T, _ error) 
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		defer func() {
-			if cause := recover(); cause != nil {
-				err = fmt.Errorf("a read panicked: %v\n%s", cause, debug.Stack())
-			}
-		}()
-		answer, err = read()
+		answer, err = panics.CatchValue(read)
 	}()
 	select {
 	case <-done:

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/support/panics"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -82,7 +83,7 @@ func (p *Prover) signTogether(
 	answers := make(chan answer, len(roster.GetKeepers()))
 	for _, k := range roster.GetKeepers() {
 		go func() {
-			cosignature, err := ask(ctx, k)
+			cosignature, err := panics.CatchValue(func() (*pb.Cosignature, error) { return ask(ctx, k) })
 			answers <- answer{k.GetId(), cosignature, err}
 		}()
 	}

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/support/panics"
 )
 
 const (
@@ -54,7 +55,7 @@ func Find[T any](x *Index, search Search, read func(epoch uint64) ([]T, error)) 
 		var reading errgroup.Group
 		for _, s := range unread(steps) {
 			found.Reads++
-			reading.Go(func() (err error) {
+			readStep := func() (err error) {
 				s.read = true
 				if s.isEpoch() {
 					s.items, err = read(s.first)
@@ -62,7 +63,8 @@ func Find[T any](x *Index, search Search, read func(epoch uint64) ([]T, error)) 
 					s.parts, err = x.partsWith(s.span, term)
 				}
 				return err
-			})
+			}
+			reading.Go(func() error { return panics.Catch(readStep) })
 		}
 		if err := reading.Wait(); err != nil {
 			return found, err

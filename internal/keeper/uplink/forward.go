@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/support/panics"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -102,6 +103,7 @@ func (s *Service) answerAll(ctx context.Context, questions []*pb.Question, send 
 	}
 	b := &batch{Service: s, view: view, questions: questions, send: send}
 	var group errgroup.Group
+	start := func(answer func() error) { group.Go(func() error { return panics.Catch(answer) }) }
 	var atOnce part
 	posts := map[admit.Class][]relayedPost{}
 	for i, q := range questions {
@@ -118,11 +120,11 @@ func (s *Service) answerAll(ctx context.Context, questions []*pb.Question, send 
 			signer, class := s.Posts.Classify(view, command)
 			posts[class] = append(posts[class], relayedPost{i, command, signer})
 		case kind == envelope.LookUp || !b.poll(i, &atOnce):
-			group.Go(func() error { return b.lookUp(ctx, i) })
+			start(func() error { return b.lookUp(ctx, i) })
 		}
 	}
 	for class, ofClass := range posts {
-		group.Go(func() error { return b.post(ctx, class, ofClass) })
+		start(func() error { return b.post(ctx, class, ofClass) })
 	}
 	err = b.finish(&atOnce)
 	return cmp.Or(err, group.Wait())

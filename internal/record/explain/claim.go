@@ -104,7 +104,7 @@ func (t *text) committee(epoch *pb.Epoch, c *pb.ClaimRecord, round uint32, slots
 			roundName(round), len(votes), committee.Quorum(len(votes)), valid, invalid, len(votes)-valid-invalid)
 	}
 	if len(slots) == len(votes) && len(votes) == protocol.CommitteeSize(epoch, round) && checkSeal(epoch) == nil {
-		t.voters(epoch, c, vote.NewRound(epoch, round), slots)
+		t.voters(epoch, c, vote.RecordedRound(epoch, round), slots)
 	}
 	if invalid > 0 && hasWindows(epoch) {
 		t.say("An invalid vote is one that does not match the opening. It covers nothing, and is no offence.")

@@ -118,7 +118,7 @@ func findDuties(epoch *pb.Epoch, seat *pb.Seat, claimants Claimants) ([]duty, er
 		return nil, err
 	}
 	rounds := []*vote.Round{vote.NewRound(epoch, protocol.FirstRound)}
-	if second := vote.NewRound(epoch, protocol.SecondRound); second != nil && epoch.GetCounts().GetCalled() > 0 {
+	if second := vote.RecordedRound(epoch, protocol.SecondRound); second != nil && epoch.GetCounts().GetCalled() > 0 {
 		rounds = append(rounds, second)
 	}
 	// slots has, for each claim, the seat's slots in either round.

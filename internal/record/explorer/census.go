@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/support/paging"
+	"kestrelgrid.example/assay/internal/support/panics"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -91,7 +92,7 @@ func (r *record) census(e *pb.Epoch) (*census, error) {
 func (r *record) retake(t *censusTaker, e *pb.Epoch) {
 	ctx, cancel := context.WithTimeout(r.ctx, censusTimeout)
 	defer cancel()
-	taken, err := r.takeCensus(ctx, e)
+	taken, err := panics.CatchValue(func() (*census, error) { return r.takeCensus(ctx, e) })
 	r.scanning.Release(1)
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -119,7 +119,7 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 		if len(sitting.GetSlots()) != len(votes) || len(votes) != protocol.CommitteeSize(e, round) {
 			return page{}, fmt.Errorf("a committee of %d slots has %d votes", len(sitting.GetSlots()), len(votes))
 		}
-		view.Panels = append(view.Panels, newPanel(e, host.GetClaim(), vote.NewRound(e, round), sitting.GetSlots()))
+		view.Panels = append(view.Panels, newPanel(e, host.GetClaim(), round, sitting.GetSlots()))
 	}
 	title := fmt.Sprintf("%s in epoch %d", label(host.GetName(), host.GetKey()), e.GetNumber())
 	return page{template: "claim", Title: title, Section: "Hosts", Data: view, Live: !isSettled(e)}, nil
@@ -127,7 +127,8 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 
 // newPanel takes the votes from the host's record and not from the slots, which
 // were read later, so that the picture agrees with the sentences.
-func newPanel(e *pb.Epoch, c *pb.ClaimRecord, round *vote.Round, slots []*pb.Slot) panel {
+func newPanel(e *pb.Epoch, c *pb.ClaimRecord, number uint32, slots []*pb.Slot) panel {
+	round := vote.RecordedRound(e, number)
 	p := panel{Name: "First", Quorum: committee.Quorum(len(slots))}
 	if round.Number == protocol.SecondRound {
 		p.Name = "Second"

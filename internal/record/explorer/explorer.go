@@ -99,7 +99,7 @@ func (x *Explorer) handler(read pageReader) http.HandlerFunc {
 		}
 		// The copy outlives this viewer, since later rounds are read with it.
 		asked := r.Clone(x.record.ctx)
-		x.answers.join(r.URL.RequestURI(), func() answer {
+		made, err := x.answers.join(r.URL.RequestURI(), func() answer {
 			ctx, cancel := context.WithTimeout(asked.Context(), pageTimeout)
 			defer cancel()
 			p, err := read(ctx, asked)
@@ -107,7 +107,11 @@ func (x *Explorer) handler(read pageReader) http.HandlerFunc {
 				p = problem(err)
 			}
 			return x.render(p)
-		}).write(w)
+		})
+		if err != nil {
+			made = x.render(problem(err))
+		}
+		made.write(w)
 	}
 }
 

@@ -77,7 +77,7 @@ func TestASecondCommitteeIsDrawnWithTheSlotsThatWereAsked(t *testing.T) {
 	w := httptest.NewRecorder()
 	err := templates.ExecuteTemplate(w, "claim", claimView{
 		Epoch: e, Host: record, Cover: newCover(explain.CoverOf(e, record.GetClaim())),
-		Panels: []panel{newPanel(e, record.GetClaim(), n.Round(protocol.SecondRound), slots)},
+		Panels: []panel{newPanel(e, record.GetClaim(), protocol.SecondRound, slots)},
 	})
 	for _, phrase := range []string{"accepted, verdict to come", "64 valid 448 with no sample to check", "1 covered by the second committee K 127 run"} {
 		if text := textOf(w); err != nil || !strings.Contains(text, phrase) {

@@ -10,10 +10,14 @@ import (
 
 // keepers shows each keeper's own view, so it works best when it is needed most: without a quorum.
 func (x *Explorer) keepers(context.Context, *http.Request) (page, error) {
+	survey, err := x.record.survey()
+	if err != nil {
+		return page{}, err
+	}
 	view := struct {
 		Survey          *pb.NetworkStatus
 		Ready, Majority int
-	}{Survey: x.record.survey()}
+	}{Survey: survey}
 	view.Majority = protocol.Majority(len(view.Survey.GetKeepers()))
 	for _, report := range view.Survey.GetKeepers() {
 		if report.GetStatus().GetReady() {

@@ -88,7 +88,7 @@ type head struct {
 
 // head returns a head that shows all that was committed before the call.
 func (r *record) head() head {
-	return r.heads.join("", func() (h head) {
+	latest, err := r.heads.join("", func() (h head) {
 		ctx, cancel := context.WithTimeout(r.ctx, headTimeout)
 		defer cancel()
 		if h.status, h.err = r.client.GetStatus(ctx, new(pb.GetStatusRequest)); h.err != nil {
@@ -99,6 +99,10 @@ func (r *record) head() head {
 		r.settled.Store(max(r.settled.Load()+1, h.status.GetEpoch().GetNumber(), h.open.GetNumber()) - 1)
 		return h
 	})
+	if err != nil {
+		return head{err: err}
+	}
+	return latest
 }
 
 // epoch returns an epoch's summary, with the head that it is from if it is the
@@ -154,7 +158,7 @@ func (r *record) detail(e *pb.Epoch) *detail {
 	return fresh
 }
 
-func (r *record) survey() *pb.NetworkStatus {
+func (r *record) survey() (*pb.NetworkStatus, error) {
 	return r.surveys.join("", func() *pb.NetworkStatus { return r.client.Survey(r.ctx, surveyTimeout) })
 }
 

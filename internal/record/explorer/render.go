@@ -7,8 +7,10 @@ import (
 	"embed"
 	"errors"
 	"html/template"
+	"log/slog"
 	"net/http"
 
+	"kestrelgrid.example/assay/internal/support/panics"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -73,7 +75,12 @@ func problem(err error) page {
 		view.Detail = refusal.GetMessage()
 	}
 	p := page{template: "problem", Live: true}
+	_, panicked := errors.AsType[*panics.Error](err)
 	switch reason := pb.ReasonOf(err); {
+	case panicked:
+		slog.Error("could not make a page", "reason", err)
+		p.status, p.Live, view.Title = http.StatusInternalServerError, false, "The explorer could not make this page"
+		view.Detail = "This is a fault in the explorer, and its log says where."
 	case reason == pb.Reason_REASON_NOT_FOUND:
 		p.status, p.Live, view.Title = http.StatusNotFound, false, "Not found"
 		view.Advice = "The record has nothing like that. Search by a host's name or key, or by an epoch's number."

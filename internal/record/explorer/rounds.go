@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/panics"
 )
 
 // rounds lets many callers share one read, and yet gives none of them an answer
@@ -21,10 +23,12 @@ type rounds[V any] struct {
 type round[V any] struct {
 	done  chan struct{}
 	value V
+	err   error
 }
 
 // join returns the value of the key's next round. Every read of a key must do the same.
-func (r *rounds[V]) join(key string, read func() V) V {
+// It fails only if the read panics.
+func (r *rounds[V]) join(key string, read func() V) (V, error) {
 	r.mu.Lock()
 	joined, running := r.next[key]
 	if joined == nil {
@@ -39,13 +43,13 @@ func (r *rounds[V]) join(key string, read func() V) V {
 		go r.run(key, read)
 	}
 	<-joined.done
-	return joined.value
+	return joined.value, joined.err
 }
 
 func (r *rounds[V]) run(key string, read func() V) {
 	for due := r.take(key); due != nil; due = r.take(key) {
 		gap := time.After(cmp.Or(r.gap, roundGap))
-		due.value = read()
+		due.value, due.err = panics.CatchValue(func() (V, error) { return read(), nil })
 		close(due.done)
 		<-gap
 	}

@@ -26,7 +26,7 @@ func TestRoundsAreSharedYetNeverOlderThanTheCall(t *testing.T) {
 			time.Sleep(during / callers)
 			calls.Go(func() {
 				asked := time.Now()
-				if began := r.join("page", read); began.Before(asked) || began.Sub(asked) > roundGap {
+				if began, err := r.join("page", read); err != nil || began.Before(asked) || began.Sub(asked) > roundGap {
 					t.Errorf("a caller got a read that began %v after it asked", began.Sub(asked))
 				}
 			})
