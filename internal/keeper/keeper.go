@@ -161,7 +161,7 @@ func loadIdentity(config Config) (*keys.Identity, error) {
 		return nil, fmt.Errorf("%s is not the key that the network file gives keeper %d", config.Keys.Path(keys.SigningFile), identity.ID())
 	}
 	// A keeper that joined later, or has shared the key anew, has no share of the first roster.
-	share, err := config.Keys.Share(config.Genesis.GetRoster())
+	share, err := config.Keys.ShareOrRemake(identity, config.Genesis.GetRoster())
 	if err == nil && share.Index != identity.ID() {
 		err = fmt.Errorf("%s holds the seed share of keeper %d, not of keeper %d", config.Keys, share.Index, identity.ID())
 	}

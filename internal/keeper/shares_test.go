@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"crypto/rand"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"kestrelgrid.example/assay/beacon"
@@ -30,6 +31,27 @@ func TestADamagedShareIsReportedAndReadAgain(t *testing.T) {
 	c.Play()
 	wantMetric(t, c, 1, "assay_keeper_damaged_shares_total 1")
 	wantMetric(t, c, 1, "assay_keeper_proposal_errors_total 1")
+}
+
+func TestAZeroedShareIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Change(3, 0)
+	awaitMembers(c, []uint64{1, 2}, 1, 2)
+	c.Stop(3)
+	// Keeper 1 still has its handover. Keeper 2 must fetch that too.
+	for id, pattern := range map[uint64]string{1: "share-2.key", 2: "*-2*"} {
+		c.Stop(id)
+		for _, path := range get(filepath.Glob(c.Layout.Keys(id).Path(pattern))) {
+			get(0, os.WriteFile(path, make([]byte, 100), 0o600))
+		}
+		c.Start(id)
+	}
+	awaitMembers(c, []uint64{1, 2}, 1, 2)
+	for id := uint64(1); id <= 2; id++ {
+		get(c.Layout.Keys(id).Share(c.Status(id).GetRoster()))
+	}
+	c.Play()
 }
 
 func TestSigningNeedsNoDisk(t *testing.T) {

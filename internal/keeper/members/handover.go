@@ -1,10 +1,8 @@
 package members
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io/fs"
 	"net/http"
 	"time"
 
@@ -52,11 +50,7 @@ func (g *Group) followShares(ctx context.Context) {
 func (g *Group) adopt(ctx context.Context, roster *pb.Roster) error {
 	member := protocol.FindKeeper(roster.GetKeepers(), g.ID) != nil
 	if member {
-		_, err := g.Shares.For(roster)
-		if errors.Is(err, fs.ErrNotExist) {
-			err = g.fetchShare(ctx, roster)
-		}
-		if err != nil {
+		if err := g.obtainShare(ctx, roster); err != nil {
 			return err
 		}
 	}
@@ -73,22 +67,28 @@ func (g *Group) adopt(ctx context.Context, roster *pb.Roster) error {
 	return nil
 }
 
-// fetchShare gets the handover from another keeper, for one that is new or was down.
-func (g *Group) fetchShare(ctx context.Context, roster *pb.Roster) error {
+// obtainShare turns to the other keepers if this one is new, was down, or has damaged files.
+func (g *Group) obtainShare(ctx context.Context, roster *pb.Roster) error {
+	_, unreadable := g.Shares.For(roster)
+	if unreadable == nil {
+		return nil
+	}
+	if err := g.fetchHandover(ctx, roster); err != nil {
+		return errors.Join(unreadable, err)
+	}
+	_, err := g.Shares.For(roster)
+	return err
+}
+
+// fetchHandover stores the handover of a roster, from any other keeper whose copy gives this one a share.
+func (g *Group) fetchHandover(ctx context.Context, roster *pb.Roster) error {
 	handovers, failures := askPeers[pb.Handover](ctx, g, roster.GetKeepers(), handoverPath)
 	for _, handover := range handovers {
-		if !bytes.Equal(protocol.RosterHash(handover.GetRoster()), protocol.RosterHash(roster)) {
-			continue
+		_, err := g.Shares.Identity.OpenFor(roster, handover)
+		if err == nil {
+			return g.Shares.Keys.ReplaceHandover(handover)
 		}
-		if _, err := g.Shares.Identity.Open(handover); err != nil {
-			failures = errors.Join(failures, err)
-			continue
-		}
-		if err := g.Shares.Keys.SaveHandover(handover); err != nil {
-			return err
-		}
-		_, err := g.Shares.For(roster)
-		return err
+		failures = errors.Join(failures, err)
 	}
 	missing := errors.New("this keeper has no seed share, and no other keeper gave it the deals for one")
 	return errors.Join(missing, failures)

@@ -1,9 +1,7 @@
 package members
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 	"sync/atomic"
 
@@ -38,31 +36,11 @@ func (s *Shares) For(roster *pb.Roster) (beacon.Share, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	share, err := s.load(roster)
+	share, err := s.Keys.ShareOrRemake(s.Identity, roster)
 	if err == nil {
 		s.held.Store(&heldShare{share, roster.GetGeneration()})
 	}
 	return share, err
-}
-
-// load reads the key folder. The first call after a change of roster opens the handover for it.
-func (s *Shares) load(roster *pb.Roster) (beacon.Share, error) {
-	share, missing := s.Keys.Share(roster)
-	if !errors.Is(missing, fs.ErrNotExist) {
-		return share, missing
-	}
-	handover, err := s.Keys.Handover(roster)
-	if errors.Is(err, fs.ErrNotExist) {
-		return share, missing
-	}
-	if err != nil {
-		return share, err
-	}
-	share, err = s.Identity.Open(handover)
-	if err != nil {
-		return share, err
-	}
-	return share, s.Keys.SaveShare(roster.GetGeneration(), share)
 }
 
 // Sign returns a partial signature that it has checked, since a bad one holds up the epoch.

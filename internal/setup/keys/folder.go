@@ -99,9 +99,9 @@ func (f Folder) Share(roster *pb.Roster) (beacon.Share, error) {
 	return share, err
 }
 
-func (f Folder) sharePath(generation uint64) string {
-	return f.Path(fmt.Sprintf("share-%d.key", generation))
-}
+func (f Folder) sharePath(generation uint64) string { return f.Path(shareName(generation)) }
+
+func shareName(generation uint64) string { return fmt.Sprintf("share-%d.key", generation) }
 
 func parseShare(text []byte) (share beacon.Share, err error) {
 	data, err := decodeBlock(text, blockShare)

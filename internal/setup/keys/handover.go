@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"regexp"
-	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -74,6 +71,51 @@ func (f Folder) SaveHandover(h *pb.Handover) error {
 	return nil
 }
 
+// ReplaceHandover stores a handover in the place of any damaged one of its roster.
+func (f Folder) ReplaceHandover(h *pb.Handover) error {
+	if err := f.destroyIfPresent(handoverName(h.GetRoster())); err != nil {
+		return err
+	}
+	return f.SaveHandover(h)
+}
+
+// OpenHandover returns the share that the stored handover of a roster gives a keeper.
+func (f Folder) OpenHandover(keeper *Identity, roster *pb.Roster) (beacon.Share, error) {
+	handover, err := f.Handover(roster)
+	if err != nil {
+		return beacon.Share{}, err
+	}
+	return keeper.OpenFor(roster, handover)
+}
+
+// OpenFor is Open for a handover that must be of the given roster.
+func (i *Identity) OpenFor(roster *pb.Roster, h *pb.Handover) (beacon.Share, error) {
+	if !bytes.Equal(protocol.RosterHash(h.GetRoster()), protocol.RosterHash(roster)) {
+		return beacon.Share{}, errors.New("the handover is of another roster")
+	}
+	return i.Open(h)
+}
+
+// ShareOrRemake reads a keeper's share of a roster. One that is missing or damaged
+// it makes from the handover, and stores. With no handover, the error is that of Share.
+func (f Folder) ShareOrRemake(keeper *Identity, roster *pb.Roster) (beacon.Share, error) {
+	share, unreadable := f.Share(roster)
+	if unreadable == nil {
+		return share, nil
+	}
+	share, err := f.OpenHandover(keeper, roster)
+	if errors.Is(err, fs.ErrNotExist) {
+		return share, unreadable
+	}
+	if err != nil {
+		return share, err
+	}
+	if err := f.destroyIfPresent(shareName(roster.GetGeneration())); err != nil {
+		return share, err
+	}
+	return share, f.SaveShare(roster.GetGeneration(), share)
+}
+
 // Handover reads the handover of a roster. If there is none, the error matches fs.ErrNotExist.
 func (f Folder) Handover(roster *pb.Roster) (*pb.Handover, error) {
 	return load(f.Path(handoverName(roster)), parseHandover)
@@ -90,51 +132,4 @@ func parseHandover(text []byte) (*pb.Handover, error) {
 
 func handoverName(roster *pb.Roster) string {
 	return fmt.Sprintf("handover-%d-%.8x.pem", roster.GetGeneration(), protocol.RosterHash(roster))
-}
-
-// generationFile also matches the hidden drafts that a crash leaves.
-var generationFile = regexp.MustCompile(`^\.?(?:share|handover)-(\d+)[-.]`)
-
-// Retire destroys the shares and handovers that a roster has made obsolete.
-func (f Folder) Retire(roster *pb.Roster) error {
-	dir, err := disk.OS(string(f))
-	if err != nil {
-		return err
-	}
-	names, err := dir.List()
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		match := generationFile.FindStringSubmatch(name)
-		if match == nil || name == handoverName(roster) || f.Path(name) == f.sharePath(roster.GetGeneration()) {
-			continue
-		}
-		if generation, err := strconv.ParseUint(match[1], 10, 64); err == nil && generation <= roster.GetGeneration() {
-			if err := destroy(dir, name); err != nil {
-				return err
-			}
-		}
-	}
-	return dir.Sync()
-}
-
-// destroy overwrites a file before it removes it, since removal leaves the
-// blocks readable. It renames it first, so a crash leaves nothing that looks
-// like a damaged share, and the next Retire finishes the job.
-func destroy(dir disk.FS, former string) error {
-	name := former + ".old"
-	if err := errors.Join(dir.Rename(former, name), dir.Sync()); err != nil {
-		return err
-	}
-	secret, err := disk.ReadFile(dir, name)
-	if err != nil {
-		return err
-	}
-	file, err := dir.Edit(name)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(make([]byte, len(secret)), 0)
-	return errors.Join(err, file.Sync(), file.Close(), dir.Remove(name))
 }

@@ -28,6 +28,24 @@ func TestRetireKeepsThePresentAndTheFutureAndFinishesAfterACrash(t *testing.T) {
 	}
 }
 
+func TestRetireSparesAKeptFileOfWhichACrashLeftASecondName(t *testing.T) {
+	folder, roster := Folder(t.TempDir()), &pb.Roster{Generation: 2}
+	kept := []string{handoverName(roster), "share-2.key"}
+	for _, name := range kept {
+		get(0, WriteNew(folder.Path(name), []byte("secret")))
+		get(0, os.Link(folder.Path(name), folder.Path("."+name+".DRAFT")))
+	}
+	get(0, folder.Retire(roster))
+	if left := get(get(disk.OS(string(folder))).List()); !slices.Equal(left, kept) {
+		t.Errorf("%v are left, want %v", left, kept)
+	}
+	for _, name := range kept {
+		if text := get(os.ReadFile(folder.Path(name))); string(text) != "secret" {
+			t.Errorf("%s holds %q", name, text)
+		}
+	}
+}
+
 func FuzzHandover(f *testing.F) {
 	f.Add([]byte("\x08\x01\x12\x06\x08\x02\x12\x02\x08\x01\x22\x01\x01"))
 	f.Fuzz(func(t *testing.T, data []byte) {
