@@ -104,7 +104,7 @@ func (a *attempt) monitor() error {
 		ctx, cancel = context.WithDeadlineCause(ctx, due.Add(attemptLimit+2*a.patience), errLate)
 		defer cancel()
 	}
-	gaps, wasUnready := retry.Doubling(lateAfter, longestProbeGap), false
+	gaps, wasUnready, tested := retry.Doubling(lateAfter, longestProbeGap), false, false
 	for ctx.Err() == nil {
 		awaitOwnBacklog(ctx, time.Now())
 		// On a slow link a probe would wait behind other answers, so any byte is a sign of life.
@@ -120,6 +120,12 @@ func (a *attempt) monitor() error {
 			return err
 		}
 		wasUnready = unready
+		if !tested && !unready && a.mayHaveStalled(due) {
+			tested = true
+			if e.stalls(ctx) {
+				return errStalled
+			}
+		}
 		sleep(ctx, max(gaps.NextBackOff(), time.Until(due.Add(lateAfter))))
 	}
 	return context.Cause(ctx)

@@ -36,7 +36,7 @@ type mock struct {
 	certificate tls.Certificate
 	*wire
 
-	paused, cutOff, behind atomic.Bool
+	paused, cutOff, behind, holdsWatch atomic.Bool
 	// delay is how long every call waits, that for the status too.
 	delay atomic.Int64
 	// pruned keepers hold no openings, and padding is the size of each item of an export.
@@ -204,7 +204,10 @@ func (m *mock) PostClaim(ctx context.Context, _ *pb.PostClaimRequest) (*pb.PostC
 }
 
 // Watch answers at once, as if there were news.
-func (m *mock) Watch(context.Context, *pb.WatchRequest) (*pb.WatchResponse, error) {
+func (m *mock) Watch(ctx context.Context, _ *pb.WatchRequest) (*pb.WatchResponse, error) {
+	if m.holdsWatch.Load() {
+		<-ctx.Done()
+	}
 	return new(pb.WatchResponse), nil
 }
 
