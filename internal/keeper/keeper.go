@@ -38,6 +38,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	"kestrelgrid.example/assay/internal/storage/wal"
+	"kestrelgrid.example/assay/internal/support/halt"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -196,7 +197,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.replica, err = k.config.newReplica(replica.Config{
 		ID: k.ID(), Members: setup.IDs(k.config.Network.GetKeepers()), Log: data.Log, Machine: machine{k},
 		Send:      func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
-		ReadAhead: k.core.ReadAhead, Clock: k.config.Clock, Logger: k.log,
+		ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
 	})
 	k.health = health.New(k.replica, k.core, k.latest, k.log)
 	return err
@@ -217,7 +218,7 @@ func (k *Keeper) Close() error {
 
 // Run serves the API and the other keepers on two plain TCP listeners, and
 // closes them. It returns nil once ctx ends, or the reason why it had to halt.
-func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
+func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	k.log.Info("starting", "network", k.config.Network.GetName(), "api", api.Addr(), "peer", peers.Addr())
 	if expires := k.identity.Expires(); time.Now().After(expires) {
 		k.log.Error("this keeper's certificate has expired; run `assay keepers renew`", "expired", expires)
@@ -228,7 +229,7 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 		return min(claims*burstBytesAClaim+min(k.server.KnownKeys(), mostBurstHosts)*burstBytesAHost, mostBurstBytes)
 	}
 	k.members.UpdateAddresses()
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(parent)
 	k.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.watchModule, k.archiveSettled, k.proofs.Run, k.gatherProofs, k.prover.Run,
@@ -239,9 +240,12 @@ func (k *Keeper) Run(ctx context.Context, api, peers net.Listener) error {
 	} {
 		group.Go(func() error { return loop(ctx) })
 	}
-	err := explain(group.Wait())
+	err := explain(halt.Wait(parent, ctx, group))
 	if err != nil {
 		k.log.Error("halted", "reason", err)
+	}
+	if errors.Is(err, halt.ErrHung) {
+		return err // closing would hang too
 	}
 	return errors.Join(err, k.Close())
 }

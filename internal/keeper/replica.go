@@ -13,6 +13,7 @@ type Replica interface {
 	core.Log
 	Run(ctx context.Context) error
 	Deliver(from uint64, data []byte)
+	Arriving(from uint64)
 	Propose(data []byte) error
 	Barrier(ctx context.Context) error
 	Now() int64

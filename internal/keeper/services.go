@@ -96,7 +96,8 @@ func (k *Keeper) openPeers(reader *reads.Service) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", k.archive.Handler())
 	k.peers = peer.New(peer.Config{
-		Identity: k.identity.Identity, Deliver: k.replica.Deliver, DeliverProofs: k.proofs.Deliver, Handler: mux, Logger: k.log,
+		Identity: k.identity.Identity, Deliver: k.replica.Deliver, Arriving: k.replica.Arriving,
+		DeliverProofs: k.proofs.Deliver, Handler: mux, Logger: k.log,
 		KeyOf: func(id uint64) ed25519.PublicKey { return k.members.KeyOf(id) },
 	})
 	k.members = members.New(members.Config{

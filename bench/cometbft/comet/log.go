@@ -190,6 +190,9 @@ func (l *Log) Compact(uint64, []byte) error { return nil }
 // Deliver drops a message, because validators talk over CometBFT's own connections.
 func (l *Log) Deliver(uint64, []byte) {}
 
+// Arriving does nothing, for the same reason.
+func (l *Log) Arriving(uint64) {}
+
 // LeaderChanged never fires. A proposal stays in the mempool whoever leads.
 func (l *Log) LeaderChanged() <-chan struct{} { return nil }
 

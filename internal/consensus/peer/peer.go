@@ -62,6 +62,8 @@ type Config struct {
 	// Deliver receives each message and owns it. Lanes call it concurrently,
 	// and while it blocks only that sender's lane waits.
 	Deliver func(from uint64, message []byte)
+	// Arriving, if set, is told now and then that bytes have come on a bulk lane, whose messages can take long.
+	Arriving func(from uint64)
 	// DeliverProofs is Deliver for what SendProofs sends. If it is nil, there are no lanes for proofs.
 	DeliverProofs func(from uint64, message []byte)
 	// Handler serves the requests of members' Clients. It may be nil.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -85,7 +86,11 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 	if kind.proofs {
 		deliver = t.config.DeliverProofs
 	}
-	in := bufio.NewReaderSize(conn, bufferBytes)
+	var source io.Reader = conn
+	if kind == bulkLane && t.config.Arriving != nil {
+		source = &watchedReader{Reader: conn, arriving: func() { t.config.Arriving(m.id) }}
+	}
+	in := bufio.NewReaderSize(source, bufferBytes)
 	for {
 		message, err := readFrame(in, kind.maxMessage)
 		if err != nil || ctx.Err() != nil {
@@ -94,6 +99,22 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 		}
 		deliver(m.id, message)
 	}
+}
+
+// watchedReader tells that bytes arrive, at most once a pulse.
+type watchedReader struct {
+	io.Reader
+	arriving func()
+	toldAt   time.Time
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if n > 0 && time.Since(r.toldAt) >= pulse {
+		r.toldAt = time.Now()
+		r.arriving()
+	}
+	return n, err
 }
 
 func sendPulses(ctx context.Context, conn *tls.Conn) {

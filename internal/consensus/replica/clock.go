@@ -11,6 +11,7 @@ type Clock func() (wallMs, monoMs int64)
 const MaxClockErrorMs = 500
 
 const (
+	longestTripMs = 2 * MaxClockErrorMs
 	// freshMs is the greatest age at which a reading of a clock is used.
 	freshMs = 3000
 	// A reading gives way to one whose trip was slower by this part of its
@@ -44,7 +45,7 @@ func (c *peerClock) echo(monoMs int64) int64 {
 func (c *peerClock) take(b beat, monoMs int64) {
 	c.heard, c.echoMs = true, b.sentMs-monoMs
 	trip := max(monoMs-b.echoMs, 0) // guard: reading-age
-	if b.echoMs < 0 || trip > 2*MaxClockErrorMs {
+	if b.echoMs < 0 || trip > longestTripMs {
 		return
 	}
 	if age := b.echoMs - c.readMs; !c.read || trip <= c.tripMs+age/ageDivisor || age > keepMs {

@@ -25,10 +25,10 @@ const (
 	// A follower keeps a copy until it is committed, within these limits.
 	maxCopiedBytes = 256 << 20
 	keepCopyTicks  = 30 * ticksASecond
-	// A copy counts as lost once none of its proposer's has moved for lostTicks,
-	// or the proposer has been silent for silentTicks.
-	lostTicks   = 2 * ticksASecond
-	silentTicks = ticksASecond / 2
+	// A proposer takes its copies for lost once none has been logged for lostTicks.
+	lostTicks = 2 * ticksASecond
+	// An append waits up to waitTicks for its copies. It holds up all later ones, and after maxLagMs the leader's stamps.
+	waitTicks = 8
 	// wholeTicks is how long a follower that lacked a copy asks for that proposer's entries whole.
 	wholeTicks = 2 * ticksASecond
 	// A keeper that comes back has no copies from while it was away, nor from the backTicks that the others need to find it.
@@ -58,9 +58,8 @@ type proposalCopy struct {
 // copies are what a node keeps of one keeper's large proposals.
 type copies struct {
 	kept []proposalCopy // in rising order
-	// The last that came, kept or not.
+	// lastNumber is that of the last that came, kept or not.
 	lastNumber uint64
-	lastTick   int64
 	bytes      int
 	// filledTick is when one last filled an entry.
 	filledTick int64
@@ -70,9 +69,12 @@ type copies struct {
 
 // filling is a follower's appends that wait for copies.
 type filling struct {
-	appends []*pb.Message // from one leader, in the order of their arrival
-	// sinceTick is when the first began to wait.
-	sinceTick int64
+	appends []waitingAppend // from one leader, in the order of their arrival
+}
+
+type waitingAppend struct {
+	*pb.Message
+	tick int64 // when it came
 }
 
 // namedEntry is an entry of the leader's term whose proposer sent everybody a copy.
@@ -126,7 +128,7 @@ func (n *Node) keepCopy(from *link, c proposalCopy) {
 		return
 	}
 	c.tick, c.term = n.ticks, n.hard.GetTerm()
-	theirs.lastNumber, theirs.lastTick = c.number, n.ticks
+	theirs.lastNumber = c.number
 	total := len(c.data)
 	for _, l := range n.links {
 		total += l.copies.bytes
@@ -173,10 +175,10 @@ func (n *Node) takeAppend(m *pb.Message) {
 	if len(f.appends) > 0 && m.GetTerm() < f.appends[0].GetTerm() {
 		return
 	}
-	if len(f.appends) == 0 || m.GetTerm() > f.appends[0].GetTerm() {
-		f.appends, f.sinceTick = nil, n.ticks
+	if len(f.appends) > 0 && m.GetTerm() > f.appends[0].GetTerm() {
+		f.appends = nil
 	}
-	f.appends = append(f.appends, m)
+	f.appends = append(f.appends, waitingAppend{m, n.ticks})
 	n.stepFilled()
 }
 
@@ -191,15 +193,15 @@ func (f *filling) forget(id uint64) {
 func (n *Node) stepFilled() {
 	f := &n.filling
 	for len(f.appends) > 0 && n.fill(f.appends[0]) {
-		n.step(f.appends[0])
+		n.step(f.appends[0].Message)
 		n.drain()
-		f.appends[0] = nil
-		f.appends, f.sinceTick = f.appends[1:], n.ticks
+		f.appends[0] = waitingAppend{}
+		f.appends = f.appends[1:]
 	}
 }
 
 // fill puts copies in the place of an append's names. It returns false if one is still on its way.
-func (n *Node) fill(m *pb.Message) bool {
+func (n *Node) fill(m waitingAppend) bool {
 	for i, e := range m.GetEntries() {
 		name, named := nameOf(e)
 		if !named {
@@ -207,7 +209,7 @@ func (n *Node) fill(m *pb.Message) bool {
 		}
 		proposer := n.link(name.keeper)
 		c := proposer.findCopy(name)
-		if c == nil && n.isComing(proposer, name) {
+		if c == nil && n.ticks-m.tick < waitTicks && n.isComing(proposer, name) {
 			return false
 		}
 		if c == nil {
@@ -239,8 +241,7 @@ func (l *link) findCopy(name copyName) *proposalCopy {
 func (n *Node) isComing(proposer *link, name copyName) bool {
 	theirs := &proposer.copies
 	due := proposer.incarnation == name.incarnation && name.number > theirs.lastNumber
-	lost := n.ticks-max(theirs.lastTick, n.filling.sinceTick) >= lostTicks || n.ticks-proposer.heardTick >= silentTicks
-	return due && !lost && n.ticks >= theirs.wholeUntilTick
+	return due && n.ticks >= theirs.wholeUntilTick
 }
 
 // wantsWhole returns the keepers whose copies this one has lately lacked.

@@ -22,11 +22,6 @@ const (
 	maxSlackTicks = 40
 	fadeTicks     = 20
 	outageTicks   = 80
-
-	// A leader resigns after quorumTicks without a quorum, or diskTicks
-	// without a write finishing.
-	quorumTicks = 30
-	diskTicks   = 200
 )
 
 type election struct {
@@ -102,7 +97,7 @@ func (n *Node) quorumLive() bool {
 func (n *Node) patience() int64 {
 	failed := int64(min(n.hard.GetTerm()-n.election.ledTerm, maxBackoff-1))
 	ticks := electionTicks*(1+failed) + n.election.jitter
-	if n.progress.lag != "" {
+	if n.standsLast() {
 		ticks += laggingPatienceTicks
 	}
 	for _, id := range n.voters() {
@@ -205,29 +200,4 @@ func (l *link) vote() standing {
 		return wiped
 	}
 	return l.grantsAs
-}
-
-// checkLeadership replaces Raft's own check, which would count untrusted
-// keepers and so keep a leader that can commit nothing.
-func (n *Node) checkLeadership() {
-	followed := n.ticks-n.election.ledSince <= quorumTicks || n.quorate(func(l *link) standing {
-		if l != n.self && n.ticks-l.answerTick > quorumTicks+n.election.slack {
-			return wiped
-		}
-		return l.countsAs(l.standing)
-	})
-	stalled := n.ticks-n.writtenTick > diskTicks
-	blocked := n.electionWouldUnblock()
-	if followed && !stalled && !blocked {
-		return
-	}
-	n.cfg.Logger.Warn("resigning as leader", "has_quorum", followed, "disk_stalled", stalled, "to_count_late_disks", blocked)
-	n.resign()
-}
-
-func (n *Node) resign() {
-	// The first check marks every follower silent, and the second acts on it.
-	for range 2 {
-		n.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
-	}
 }

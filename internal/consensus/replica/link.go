@@ -20,6 +20,7 @@ type link struct {
 	// witness is true if this run was known when the node last campaigned.
 	witness  bool
 	clock    peerClock
+	path     path
 	progress peerProgress
 	copies   copies
 	// wantsWhole has the keepers whose copies it asks the leader not to name.
@@ -57,7 +58,7 @@ func (n *Node) hear(from *link, m Message) {
 		from.backTick = n.ticks
 	}
 	if from.incarnation != m.sender {
-		*from = link{id: from.id, incarnation: m.sender, backTick: n.ticks}
+		*from = link{id: from.id, incarnation: m.sender, backTick: n.ticks, path: newPath(n.ticks)}
 		n.forgetProgress(from.id) // guard: forget-restarted-follower
 		n.filling.forget(from.id)
 		if from.id == n.leader {
@@ -69,6 +70,9 @@ func (n *Node) hear(from *link, m Message) {
 	}
 	from.standing = max(from.standing, m.standing)
 	from.heardTick = n.ticks
+	if !m.Urgent() {
+		n.Arriving(from.id)
+	}
 }
 
 func (n *Node) address(to uint64, m Message) Message {
@@ -97,11 +101,20 @@ func (n *Node) sendRaft(m *pb.Message) {
 	}
 }
 
+// peers returns the other members, and any further keepers that are live.
+func (n *Node) peers() []*link {
+	return slices.DeleteFunc(slices.Clone(n.links), func(l *link) bool { return l == n.self || !n.isMember(l.id) && !n.live(l) })
+}
+
 func (n *Node) sendBeats() {
-	for _, l := range n.links {
-		if l != n.self && (n.isMember(l.id) || n.live(l)) {
-			n.sendBeat(l)
-		}
+	for _, l := range n.peers() {
+		n.sendBeat(l)
+	}
+}
+
+func (n *Node) sendProbes() {
+	for _, l := range n.peers() {
+		n.send(l.id, Message{kind: kindProbe})
 	}
 }
 
@@ -109,7 +122,7 @@ func (n *Node) sendBeat(to *link) {
 	wall, mono := n.cfg.Clock()
 	n.send(to.id, Message{kind: kindBeat, beat: beat{
 		wallMs: wall, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
-		pace: n.pace(), wantsWhole: n.wantsWhole(),
+		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to),
 	}})
 }
 
@@ -117,6 +130,7 @@ func (n *Node) takeBeat(from *link, b beat) {
 	_, mono := n.cfg.Clock()
 	first := !from.clock.heard
 	from.clock.take(b, mono)
+	from.path.take(b, n.ticks, mono)
 	from.progress.pace, from.progress.toldMs = b.pace, b.echoMs
 	from.wantsWhole = b.wantsWhole // guard: wants-whole
 	if first {

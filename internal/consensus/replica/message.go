@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const messageVersion = 3
+const messageVersion = 4
 
 type messageKind byte
 
@@ -19,12 +19,13 @@ const (
 	kindRaft
 	kindMembers
 	kindCopy
+	kindProbe
 )
 
 const (
 	// headerSize covers the version, kind, standing and both incarnations.
 	headerSize = 3 + 8 + 8
-	beatSize   = 8 * 8
+	beatSize   = 7 * 8
 	// maxUrgentBytes of small proposals in one message may pass bulk data.
 	maxUrgentBytes = 64 << 10
 )
@@ -56,35 +57,42 @@ type beat struct {
 	// which the sender has held it, or negative if there was none.
 	echoMs     int64
 	installing bool      // the sender is busy with a snapshot
+	receives   bool      // both of the receiver's lanes reach the sender
 	wantsWhole keeperSet // those whose copies it has lately lacked
 	pace       pace
 }
 
 func (b beat) appendTo(data []byte) []byte {
-	data = appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bit(b.installing))
-	return appendWords(data, b.pace.applied, uint64(b.pace.lostMs), bit(b.pace.lagging), uint64(b.wantsWhole))
+	var bits uint64
+	for i, flag := range b.flags() {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	return appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bits, b.pace.applied, uint64(b.pace.lostMs), uint64(b.wantsWhole))
+}
+
+// flags lists what a beat sends as the bits of one word, lowest first.
+func (b *beat) flags() []*bool {
+	return []*bool{&b.installing, &b.receives, &b.pace.lagging, &b.pace.backlogged, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless}
 }
 
 func decodeBeat(body []byte) beat {
-	return beat{
+	b := beat{
 		wallMs: int64(word(body, 0)), sentMs: int64(word(body, 1)), echoMs: int64(word(body, 2)),
-		installing: word(body, 3) != 0, wantsWhole: keeperSet(word(body, 7)),
-		pace: pace{applied: word(body, 4), lostMs: int64(word(body, 5)), lagging: word(body, 6) != 0},
+		pace: pace{applied: word(body, 4), lostMs: int64(word(body, 5))}, wantsWhole: keeperSet(word(body, 6)),
 	}
-}
-
-func bit(set bool) uint64 {
-	if set {
-		return 1
+	for i, flag := range b.flags() {
+		*flag = word(body, 3)&(1<<i) != 0
 	}
-	return 0
+	return b
 }
 
 // Urgent reports whether the message must not wait behind bulk data. Appends
 // are never urgent, however small, because they must stay in order.
 func (m Message) Urgent() bool {
 	t := m.raft.GetType()
-	return m.kind != kindCopy && t != pb.MsgApp && t != pb.MsgSnap && sizeOf(m.raft.GetEntries()) <= maxUrgentBytes
+	return m.kind != kindCopy && m.kind != kindProbe && t != pb.MsgApp && t != pb.MsgSnap && sizeOf(m.raft.GetEntries()) <= maxUrgentBytes
 }
 
 // Encode returns the bytes to send. Several messages may share them, so they must not be modified.
@@ -96,6 +104,8 @@ func (m Message) Encode() ([]byte, error) {
 		return m.encodeCopy(), nil
 	case m.kind == kindRaft:
 		return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(m.header(proto.Size(m.raft)), m.raft)
+	case m.kind == kindProbe:
+		return append(m.header(probeBytes), make([]byte, probeBytes)...), nil
 	case m.kind == kindMembers:
 		return appendWords(m.header(0), m.members...), nil
 	}
@@ -140,6 +150,8 @@ func (m *Message) decodeBody(body []byte) error {
 	switch {
 	case m.kind == kindBeat && len(body) == beatSize:
 		m.beat = decodeBeat(body)
+		return nil
+	case m.kind == kindProbe:
 		return nil
 	case m.kind == kindMembers && len(body)%8 == 0:
 		for i := range len(body) / 8 {

@@ -42,6 +42,8 @@ type NodeConfig struct {
 	Members []uint64
 	Log     *wal.Log
 	Clock   Clock
+	// ProofsStalled, if set, reports whether too few keepers answer for this one to store a proof. It must not block.
+	ProofsStalled func() bool
 	// Seed must differ at every start of every keeper.
 	Seed   [32]byte
 	Logger *slog.Logger
@@ -90,7 +92,10 @@ type Node struct {
 	writtenTick int64 // when the disk last made progress or was idle
 
 	election  election
+	tenure    tenure
 	progress  progress
+	reach     reach
+	pause     pause
 	intake    intake
 	filling   filling
 	reads     reads
@@ -179,9 +184,15 @@ func (n *Node) Tick() {
 		}
 		_, n.time.agreed = n.readClocks()
 		n.time.tripMs = n.roundTripMs()
+		n.tickReach()
+		n.tickTenure()
 		n.tickProgress()
+		n.tickPause()
 		if n.ticks%beatTicks == 1 {
 			n.sendBeats()
+		}
+		if n.ticks%probeTicks == 0 {
+			n.sendProbes()
 		}
 		if n.role == raft.StateLeader {
 			n.raft.Tick()

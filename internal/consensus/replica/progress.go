@@ -42,6 +42,7 @@ const (
 const (
 	lagStuck   = "this keeper has stopped applying entries; its disk or its link to the leader may hang"
 	lagBehind  = "this keeper has fallen behind the others, and is catching up"
+	lagNoTime  = "this keeper does not know record time, as no majority of the clocks that it hears agree"
 	lagStarved = "this keeper's process gets too little processor time"
 )
 
@@ -50,6 +51,14 @@ type pace struct {
 	applied uint64
 	lostMs  int64
 	lagging bool
+	// backlogged is set while it applies none of the committed entries, or is far behind them.
+	backlogged bool
+	// cutOff and noProofs are as in reach.
+	cutOff, noProofs bool
+	// clockless is set while it could not stamp, for lack of an agreed time.
+	clockless bool
+	// fruitless is set by a leader that has long been unable to commit.
+	fruitless bool
 }
 
 // peerProgress is another keeper's pace, and how long it has been ahead of this one.
@@ -66,6 +75,9 @@ type peerProgress struct {
 type progress struct {
 	appliedTick int64 // when an entry was last applied
 	idleTick    int64 // when nothing committed was last left to apply
+	// mark is an entry that was committed by markTick. It moves on once it is applied.
+	mark        uint64
+	markTick    int64
 	tickMs      int64 // the monotonic clock at the last tick
 	lostMs      int64
 	calmUntilMs int64  // the last tick at whose start little time was lost
@@ -73,7 +85,17 @@ type progress struct {
 }
 
 func (n *Node) pace() pace {
-	return pace{applied: n.applied, lostMs: n.progress.lostMs, lagging: n.progress.lag != ""}
+	p := &n.progress
+	return pace{
+		applied: n.applied, lostMs: p.lostMs, lagging: p.lag != "",
+		backlogged: n.stuckFor(stuckTicks) || n.ticks-p.markTick >= behindTicks,
+		cutOff:     n.reach.cutOff, noProofs: n.reach.noProofs, clockless: !n.time.agreed, fruitless: n.fruitlessFor(fruitlessTicks),
+	}
+}
+
+// stuckFor reports whether the node has applied nothing for that long, while committed entries waited.
+func (n *Node) stuckFor(ticks int64) bool {
+	return n.ticks-max(n.progress.appliedTick, n.progress.idleTick) >= ticks
 }
 
 func (n *Node) tickProgress() {
@@ -87,6 +109,9 @@ func (n *Node) tickProgress() {
 	p.lostMs = min(max(p.lostMs+gap-fairGapMs, 0), maxLostMs)
 	if n.applied >= n.hard.GetCommit() || n.self.standing < current {
 		p.idleTick = n.ticks
+	}
+	if p.mark <= n.applied || n.self.standing < current {
+		p.mark, p.markTick = n.hard.GetCommit(), n.ticks
 	}
 	for _, l := range n.links {
 		if theirs := &l.progress; theirs.mark <= n.applied {
@@ -102,7 +127,8 @@ func (n *Node) tickProgress() {
 		n.cfg.Logger.Info("no longer lagging", "applied", n.applied)
 	}
 	p.lag = lag
-	if lag != "" && n.role == raft.StateLeader {
+	n.self.progress.pace = n.pace()
+	if lag != "" && lag != lagCutOff && n.role == raft.StateLeader {
 		n.handOver()
 	}
 }
@@ -122,12 +148,16 @@ func (n *Node) findLag() string {
 	// A keeper that lags goes on lagging until it has made up for it.
 	lagging := p.lag != ""
 	switch {
+	case n.lacksTime():
+		return lagNoTime
+	case n.reach.trouble != "" && slices.ContainsFunc(others, reachesOthers): // guard: unsound-links
+		return n.reach.trouble
 	case (p.lostMs >= starvedMs || lagging && p.lostMs > calmMs) && most(others, calm):
 		return lagStarved
 	case still >= stuckTicks && most(others, aheadFor(stuckTicks)),
 		still >= behindTicks && slices.ContainsFunc(others, aheadFor(behindTicks)):
 		return lagStuck
-	case min(still, n.ticks-p.idleTick) >= hungTicks:
+	case n.stuckFor(hungTicks):
 		return fmt.Sprintf("this keeper has not finished applying the entry after %d in a minute", n.applied)
 	case most(others, aheadFor(behindTicks)), lagging && most(others, aheadFor(0)):
 		return lagBehind
@@ -135,10 +165,24 @@ func (n *Node) findLag() string {
 	return ""
 }
 
-// keepsUp reports whether a keeper has caught up since it started, and does not lag.
+// lacksTime reports whether this keeper has caught up and has only its own clock to go by, while another knows record time.
+func (n *Node) lacksTime() bool {
+	n.readClocks() // it may learn the time
+	knowsTime := func(l *link) bool { return !l.progress.clockless }
+	return !n.time.known && n.self.standing == current && slices.ContainsFunc(n.workingVoters(), knowsTime)
+}
+
+// lag says why this keeper lags, if it does. It must not give a host a wrong time even once, so that part does not wait for a tick.
+func (n *Node) lag() string {
+	if n.lacksTime() {
+		return lagNoTime
+	}
+	return n.progress.lag
+}
+
+// keepsUp reports whether a keeper has caught up since it started, does not lag, and has sound links to this one and to a majority.
 func (n *Node) keepsUp(l *link) bool {
-	lagging := l.progress.lagging || l == n.self && n.progress.lag != ""
-	return l.standing == current && !lagging
+	return l.standing == current && !l.progress.lagging && !l.progress.cutOff && n.sound(l)
 }
 
 // workingVoters returns the other voters that are live and have caught up since they started.
@@ -168,7 +212,7 @@ func (n *Node) handOver() {
 	}
 	var heir *link
 	for _, l := range n.workingVoters() {
-		if !l.progress.lagging && (heir == nil || l.progress.applied > heir.progress.applied) {
+		if n.keepsUp(l) && (heir == nil || l.progress.applied > heir.progress.applied) {
 			heir = l
 		}
 	}

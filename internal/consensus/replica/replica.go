@@ -3,7 +3,8 @@
 // It wraps etcd/raft and adds what Raft assumes away: a keeper may return
 // with an old or empty disk (recovery.go), and its clock may be wrong
 // (clock.go). It also tells when a keeper that still answers gets nothing done
-// (progress.go).
+// (progress.go) or cannot reach the others (reach.go), and stops record time while
+// none can serve (pause.go).
 //
 // A [Node] holds all the logic and has no goroutine, clock or socket, so it
 // runs unchanged in a simulation. A [Runner] drives one in a real process.
@@ -72,12 +73,12 @@ type Status struct {
 	Joining []uint64
 	// Live are the members heard from in the last second, this one included.
 	Live []uint64
-	// Working are the live members that have caught up and do not lag.
+	// Working are the live members that have caught up, do not lag and have sound links.
 	Working []uint64
 	// Recovering is true from a start until the keeper has caught up.
 	Recovering bool
-	// Lagging is true while the keeper does not keep up with the others, or applies
-	// nothing at all. Its clients are then better off elsewhere.
+	// Lagging is true while the keeper does not keep up with the others, applies nothing at all,
+	// or cannot get posts or proofs to them as another can. Its clients are then better off elsewhere.
 	Lagging bool
 	Disk    DiskEnd
 	// Waiting says what the record waits for, and is empty when all is well.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
 	"sync"
@@ -14,6 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/internal/storage/wal"
+	"kestrelgrid.example/assay/internal/support/halt"
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 const (
@@ -37,6 +40,8 @@ type Config struct {
 	// Send carries a message to another keeper's Deliver, or drops it. It
 	// must not block. It may keep data, but not modify it.
 	Send func(to uint64, data []byte, urgent bool)
+	// ProofsStalled may be nil; see NodeConfig.
+	ProofsStalled func() bool
 	// Clock is the wall clock; time.Now if nil.
 	Clock  func() time.Time
 	Logger *slog.Logger
@@ -90,7 +95,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 		proposals: newQueue[*pb.Entry](), reads: newQueue[*round](),
 		writes: newQueue[Write](), batches: newQueue[Batch](), transfers: newQueue[*Transfer](),
 	}
-	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Log: cfg.Log, Logger: cfg.Logger}
+	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Log: cfg.Log, ProofsStalled: cfg.ProofsStalled, Logger: cfg.Logger}
 	nodeConfig.Clock = func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() }
 	rand.Read(nodeConfig.Seed[:])
 	var err error
@@ -106,8 +111,10 @@ func (r *Runner) monoMs() int64 { return time.Since(r.start).Milliseconds() }
 
 // Run keeps the log until ctx ends, and then returns nil. If the keeper must
 // halt, as after a failed fsync, a full disk or damage, it returns the reason.
-func (r *Runner) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
+// With halt.ErrHung, the log may still be in use.
+func (r *Runner) Run(parent context.Context) error {
+	group, ctx := errgroup.WithContext(parent)
+	group.Go(func() error { return r.watchTicks(ctx) })
 	group.Go(func() error { return r.tick(ctx) })
 	group.Go(func() error { return r.proposals.serve(ctx, r.forward) })
 	group.Go(func() error { return r.reads.serve(ctx, r.startRounds) })
@@ -124,7 +131,23 @@ func (r *Runner) Run(ctx context.Context) error {
 			return nil
 		})
 	})
-	return group.Wait()
+	return halt.Wait(parent, ctx, group)
+}
+
+// watchTicks fails once the node itself has hung for as long as a write may. It counts
+// its own seconds, so that a process that was suspended is not taken for a hung one.
+func (r *Runner) watchTicks(ctx context.Context) error {
+	var frozenSeconds int64
+	for last := r.view.Load(); wake.Sleep(ctx, time.Second, nil); {
+		frozenSeconds++
+		if now := r.view.Load(); now != last {
+			last, frozenSeconds = now, 0
+		}
+		if frozenSeconds*ticksASecond > deadDiskTicks {
+			return fmt.Errorf("the log has not run for %v, as when a read of the disk hangs", deadDiskTicks*TickInterval)
+		}
+	}
+	return nil
 }
 
 func (r *Runner) tick(ctx context.Context) error {
@@ -219,6 +242,11 @@ func (r *Runner) Deliver(from uint64, data []byte) {
 		return
 	}
 	r.with(func(n *Node) { n.Step(m) })
+}
+
+// Arriving is told that part of a long message from a keeper has come.
+func (r *Runner) Arriving(from uint64) {
+	r.with(func(n *Node) { n.Arriving(from) })
 }
 
 // Propose copies data and offers it for the log, without waiting. Success

@@ -128,7 +128,7 @@ func (n *Node) neededBy(index uint64) uint64 {
 		return index
 	}
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.State == tracker.StateReplicate && n.live(n.link(id)) {
+		if progress.State == tracker.StateReplicate && n.live(n.link(id)) && n.sound(n.link(id)) {
 			index = min(index, progress.Match)
 		}
 	})

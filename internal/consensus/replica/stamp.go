@@ -123,9 +123,12 @@ func (in *intake) nextBacklog() *backlog {
 	return nil
 }
 
-// stampHeld appends the held proposals, if commits keep up and the time is agreed.
+// stampHeld appends the held proposals, if commits keep up, the time is agreed and the record does not pause.
 func (n *Node) stampHeld() {
 	in := &n.intake
+	if in.heldBytes > 0 && !n.mayStamp() { // guard: pause-stamps
+		return
+	}
 	for n.lagMs() <= maxLagMs && in.nextBacklog() != nil { // guard: commits-keep-up
 		now, agreed := n.readClocks()
 		if !agreed {
@@ -140,6 +143,7 @@ func (n *Node) stampHeld() {
 			setStamp(p, max(now, n.stamp)) // guard: stamps-rise
 		}
 		in.stamping = next
+		_, n.pause.stampedMs = n.cfg.Clock()
 		n.append(next.entries)
 		n.drain()
 		in.stamping = held{} // Raft may have refused them

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -8,7 +9,10 @@ import (
 )
 
 // stalledMs is the wait for a commit past which the record counts as stalled.
-const stalledMs = 5000
+const (
+	stalledMs    = 5000
+	stalledTicks = stalledMs * ticksASecond / 1000
+)
 
 // Leader returns the leader's ID, or zero if none is known.
 func (n *Node) Leader() uint64 { return n.leader }
@@ -24,7 +28,7 @@ func (n *Node) Status() Status {
 		Members:    slices.Sorted(slices.Values(members)),
 		Joining:    slices.Sorted(slices.Values(n.learners())),
 		Recovering: n.self.standing < current,
-		Lagging:    n.progress.lag != "",
+		Lagging:    n.lag() != "",
 		Disk:       n.disk,
 	}
 	s.Live = slices.DeleteFunc(slices.Clone(s.Members), func(id uint64) bool { return !n.live(n.link(id)) })
@@ -36,13 +40,13 @@ func (n *Node) Status() Status {
 func (n *Node) waiting(s Status) string {
 	switch {
 	case s.Lagging:
-		return n.progress.lag
+		return n.lag()
 	case n.leader == n.cfg.ID && !n.time.agreed:
 		return "the leader lacks a majority of fresh clock readings that agree"
 	case n.lagMs() > stalledMs:
 		return "the leader's entries are not reaching a majority of disks"
 	case n.leader != raft.None && !s.Recovering:
-		return n.waitingForClocks()
+		return cmp.Or(n.waitingToServe(), n.waitingForClocks())
 	case n.leader != raft.None && n.snapshots.failure != nil:
 		return fmt.Sprintf("this keeper cannot copy the history that it lacks: %v", n.snapshots.failure)
 	case n.leader != raft.None:
@@ -57,6 +61,21 @@ func (n *Node) waiting(s Status) string {
 		return "this keeper has just started, and is looking for the others"
 	}
 	return n.missingQuorum(s)
+}
+
+// waitingToServe explains why a keeper that has a leader and does not lag still cannot take posts.
+func (n *Node) waitingToServe() string {
+	switch {
+	case n.reach.trouble != "":
+		return n.reach.trouble
+	case !n.time.known:
+		return lagNoTime
+	case n.pause.reason != "" && n.ticks-n.pause.runTick >= stalledTicks:
+		return n.pause.reason
+	case n.link(n.leader).progress.fruitless:
+		return fmt.Sprintf("the leader, keeper %d, commits nothing", n.leader)
+	}
+	return ""
 }
 
 // waitingForClocks explains a record whose phases do not end. Stamps never go

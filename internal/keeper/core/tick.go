@@ -24,8 +24,8 @@ type ticker struct {
 	movedAt time.Duration
 }
 
-// stuckAfter is how long a keeper may apply none of the committed entries before it stops proposing ticks. If all
-// keepers are stuck, hosts cannot act, and the gap in the log makes that an outage. Ticks would use up their windows.
+// stuckAfter is how long a keeper may apply none of the committed entries before it stops proposing ticks. If most
+// keepers are stuck the replica stamps nothing, and ticks would pile up before it.
 const stuckAfter = 2 * time.Second
 
 func (t *ticker) noteProgress(now Moment) {

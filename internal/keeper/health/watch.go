@@ -34,7 +34,7 @@ func (m *Monitor) WatchLeader(ctx context.Context, onChange func()) error {
 		}
 		tooFew := !moment.Ready() && len(moment.Live) < protocol.Majority(len(moment.Members))
 		switch serving := m.inService.active(); {
-		case !serving && moment.Ready() && m.keepingUp.active():
+		case !serving && moment.Ready() && !moment.Lagging && m.keepingUp.active():
 			m.enterService(ctx)
 		case serving && (moment.Now-lastReady > leaderGrace || tooFew):
 			m.inService.end()

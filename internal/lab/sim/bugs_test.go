@@ -24,6 +24,8 @@ var bugs = map[string][]bt.Mutation{
 	"take stale clock readings":            {bt.Rewrite("reading-age", "max($a, 0)", "0 * $0")},
 	"let stamps go back":                   {bt.Rewrite("stamps-rise", "max($now, $last)", "$now")},
 	"stamp while nothing commits":          {bt.Rewrite("commits-keep-up", "$keepsUp && $waiting", "$waiting")},
+	"stamp while no keeper can serve":      {bt.Never("pause-stamps")},
+	"serve over unsound links":             {bt.Never("unsound-links")},
 	"fill an entry with a later copy": {
 		bt.Rewrite("search-copy", "$at, $found := $search($copies, $number, $order)", "$0; $found = $at < len($copies)"),
 		bt.Rewrite("same-copy", "$missing || $otherRun", "$missing"),

@@ -10,10 +10,14 @@ import (
 // planFaults draws a storm. Each schedule uses only some kinds of fault, which
 // lets rare combinations come up far more often than an even mix would.
 func (w *world) planFaults() {
+	if w.chance(graySchedules) {
+		w.planGrayFault()
+		return
+	}
 	var faults []func()
 	for _, fault := range []func(){
 		w.crash, w.crashMany, w.crashInWrite, w.pause, w.failDisk, w.slowDisk, w.wipe, w.rollBack,
-		w.partition, w.cutLinks, w.garble, w.clog, w.burst,
+		w.partition, w.cutLinks, w.garble, w.clog, w.burst, w.grayFault,
 		w.rollBackOneOfMajority, w.rollBackNewLeader, w.clockFault(), w.changeKeepers, w.vouchEarly,
 	} {
 		if w.chance(0.45) {

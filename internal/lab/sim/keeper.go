@@ -38,9 +38,10 @@ type keeper struct {
 	// lostProofs lasts from damage until the keeper has its proofs again, and everDamaged for good.
 	lostProofs, everDamaged bool
 	// failing is set while the disk is meant to give errors.
-	failing bool
-	syncMax time.Duration
-	skewMs  int64
+	failing   bool
+	syncMax   time.Duration
+	skewMs    int64
+	hungUntil hangs
 }
 
 const usualSync = 4 * time.Millisecond
@@ -110,7 +111,7 @@ func (p *process) open() error {
 	members := slices.Concat(w.founders, w.operator.members)
 	slices.Sort(members)
 	config := replica.NodeConfig{
-		ID: p.id, Members: slices.Compact(members), Log: p.log, Logger: p.logger(),
+		ID: p.id, Members: slices.Compact(members), Log: p.log, ProofsStalled: p.proofs.Stalled, Logger: p.logger(),
 		Clock: func() (int64, int64) { return w.trueMs() + p.skewMs, (w.now - p.started).Milliseconds() },
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.rand.Uint64())

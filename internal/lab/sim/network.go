@@ -15,10 +15,16 @@ type network struct {
 	bulkDue, proofsDue links[time.Duration]
 	// clogged loses all bulk messages, while heartbeats and votes pass.
 	clogged bool
+	// jammedUntil is when that ends for one direction alone.
+	jammedUntil links[time.Duration]
+	slow        links[slowness]
 	// Chances for each message. A straggler is held up for seconds, so it may
 	// arrive after an election or a restart.
 	loss, repeat, straggle float64
 }
+
+// slowness is a further delay in one direction.
+type slowness struct{ delay, until time.Duration }
 
 type links[T any] [maxKeepers + 1][maxKeepers + 1]T
 
@@ -34,10 +40,14 @@ func (w *world) send(m replica.Message) {
 // carry calls deliver when a message arrives, if it does. Bulk messages keep the order of their connection.
 func (w *world) carry(from, to uint64, urgent bool, connections *links[time.Duration], deliver func()) {
 	net := &w.net
-	if net.cut[from][to] || net.clogged && !urgent || w.chance(net.loss) {
+	jammed := net.clogged || w.now < net.jammedUntil[from][to]
+	if net.cut[from][to] || jammed && !urgent || w.chance(net.loss) {
 		return
 	}
 	delay := w.between(net.delay, net.delay*3/2)
+	if slow := net.slow[from][to]; w.now < slow.until {
+		delay += slow.delay
+	}
 	if w.chance(net.repeat) {
 		w.after(delay+w.span(), deliver)
 	}

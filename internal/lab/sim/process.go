@@ -83,10 +83,10 @@ func (p *process) dispatch() {
 	p.writes = append(p.writes, out.Writes...)
 	if len(p.writes) > 0 && !p.writing {
 		p.writing = true
-		p.later(p.w.between(0, p.syncMax), p.persist)
+		p.later(p.w.takes(p.syncMax, p.hungUntil.log), p.persist)
 	}
 	if len(out.Batches) > 0 && len(p.batches) == 0 {
-		p.later(p.w.between(0, time.Millisecond), p.apply)
+		p.later(p.w.takes(time.Millisecond, p.hungUntil.apply), p.apply)
 	}
 	p.batches = append(p.batches, out.Batches...)
 	if t := out.Transfer; t != nil {

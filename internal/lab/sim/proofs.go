@@ -66,7 +66,7 @@ func (p *process) storeProofsSoon() {
 		return
 	}
 	p.storing = true
-	p.later(p.w.between(0, p.syncMax), func() {
+	p.later(p.w.takes(p.syncMax, p.hungUntil.proofs), func() {
 		p.storing = false
 		if err := p.storeProofs(); err != nil {
 			p.halt(err)

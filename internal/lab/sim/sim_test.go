@@ -82,7 +82,9 @@ func TestSchedules(t *testing.T) {
 	// A simulation in which these never happen would pass for the wrong reason.
 	for _, kind := range []string{
 		"rollback", "wipe", "halt", "skew", "burst", "snapshot transfer", "keepers changed", "quorum read",
-		"vote acknowledged", "proof exported", "second committee", "proofs handed over", "FATE_LATE", "OUTCOME_PASSED", "OUTCOME_FAILED", "OUTCOME_UNDECIDED",
+		"vote acknowledged", "proof exported", "second committee", "proofs handed over",
+		"crippled", "slow link", "jammed link", "hung disk", "all stop applying", "all stop storing proofs",
+		"FATE_LATE", "OUTCOME_PASSED", "OUTCOME_FAILED", "OUTCOME_UNDECIDED",
 	} {
 		if total.counts[kind] == 0 {
 			t.Errorf("no schedule had any %s", kind)

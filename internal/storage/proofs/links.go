@@ -32,6 +32,8 @@ type link struct {
 	// sentBytes counts all that it was ever sent.
 	sentBytes uint64
 	heardAt   time.Duration
+	// namedAt is when it was first seen in the roster.
+	namedAt, idleProbedAt time.Duration
 
 	// probe is the message that a suspect is sent, and nil for any other keeper.
 	probe      []byte

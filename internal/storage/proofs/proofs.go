@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,6 +61,7 @@ type Store struct {
 	links   links
 	saver   saver
 	fetcher fetcher
+	stalled atomic.Bool
 	// archived belongs to Read.
 	archived archivedProofs
 }
@@ -101,6 +103,8 @@ func (s *Store) Step(now time.Duration, keepers Keepers) (pause time.Duration) {
 		s.saver.answered(a.from, a.nonce)
 	}
 	s.links.watch(now, keepers)
+	s.links.probeIdle(now, keepers.Roster)
+	s.stalled.Store(s.links.answering(now, keepers.Roster) < copiesNeeded(keepers.Roster))
 	s.fetcher.step(now, keepers)
 	return s.saver.step(now, keepers.Roster)
 }

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// packetBytes is the most that a link with a wrong MTU lets through.
+const packetBytes = 1400
+
+// delay holds back the messages that match, and is a cluster's divert.
+func (c *cluster) delay(ms int64, matches func(Message) bool) func(Message) bool {
+	return func(m Message) bool {
+		if matches(m) {
+			c.flying = append(c.flying, flight{m, c.nowMs + ms})
+		}
+		return matches(m)
+	}
+}
+
+// jam loses a large message that matches, and then all that follow on its connection, as TCP does.
+func jam(matches func(Message) bool) func(Message) bool {
+	type connection struct {
+		from, to uint64
+		urgent   bool
+	}
+	jammed := map[connection]bool{}
+	return func(m Message) bool {
+		c := connection{m.From, m.To, m.Urgent()}
+		jammed[c] = jammed[c] || matches(m) && len(must(m.Encode())) > packetBytes
+		return jammed[c]
+	}
+}
+
+// slowDown lets the delay of the messages that match grow so gently that no timeout notices.
+func (c *cluster) slowDown(toMs int64, matches func(Message) bool) {
+	for ms := int64(0); ms <= toMs; ms += 50 {
+		c.divert = c.delay(ms, matches)
+		c.run(250 * time.Millisecond)
+	}
+}
+
+func TestAKeeperWithABadLinkSaysSoAndTheOthersCarryOn(t *testing.T) {
+	from := func(id uint64) func(Message) bool { return func(m Message) bool { return m.From == id } }
+	to := func(id uint64) func(Message) bool { return func(m Message) bool { return m.To == id } }
+	for name, strike := range map[string]func(*cluster, uint64){
+		"sends slowly":              func(c *cluster, id uint64) { c.slowDown(1200, from(id)) },
+		"receives slowly":           func(c *cluster, id uint64) { c.slowDown(1200, to(id)) },
+		"is mute":                   func(c *cluster, id uint64) { c.divert = from(id) },
+		"is deaf":                   func(c *cluster, id uint64) { c.divert = to(id) },
+		"sends no large packets":    func(c *cluster, id uint64) { c.divert = jam(from(id)) },
+		"receives no large packets": func(c *cluster, id uint64) { c.divert = jam(to(id)) },
+	} {
+		for role, id := range map[string]uint64{"leader": 1, "follower": 2} {
+			for _, count := range []int{3, 5} {
+				t.Run(role+" "+name, func(t *testing.T) {
+					c := running(t, count)
+					strike(c, id)
+					c.run(8 * time.Second)
+					term := c.keepers[3].Status().Term
+					c.load(12 * time.Second)
+					c.commit(3)
+					for other, k := range c.keepers {
+						s := k.Status()
+						if serves := s.Waiting == ""; serves == (other == id) {
+							t.Errorf("keeper %d of %d has %+v", other, count, s)
+						}
+						if other != id && (s.Leader == id || s.Term != term || slices.Contains(s.Working, id)) {
+							t.Errorf("keeper %d of %d has %+v, after term %d", other, count, s, term)
+						}
+					}
+					c.divert = nil
+					c.until("the keeper to serve again", func() bool { return c.keepers[id].Status().Waiting == "" })
+				})
+			}
+		}
+	}
+}
+
+func TestAFollowerThatCannotCallTheLeaderLags(t *testing.T) {
+	c := running(t, 5)
+	c.divert = func(m Message) bool { return m.From == 2 && m.To == 1 }
+	first, _ := c.load(10 * time.Second)
+	if s := c.keepers[2].Status(); len(first) != 1 || !s.Lagging || s.Waiting != lagLeaderLink || !c.leads(1) {
+		t.Errorf("these lagged: %v; keeper 2 has %+v", first, s)
+	}
+}
+
+func TestFollowersThatReachOnlyTheLeaderSendTheirHostsThere(t *testing.T) {
+	c := running(t, 5)
+	c.divert = func(m Message) bool { return m.From != 1 && m.To != 1 }
+	c.run(10 * time.Second)
+	if c.commit(1); !slices.Equal(c.lagging(), []uint64{2, 3, 4, 5}) || c.keepers[1].Status().Waiting != "" {
+		t.Errorf("keepers %v lag, and the leader has %+v", c.lagging(), c.keepers[1].Status())
+	}
+}
+
+func TestALongMessageThatIsStillArrivingIsNoJam(t *testing.T) {
+	c := running(t, 3)
+	c.divert = func(m Message) bool { return m.From == 2 && !m.Urgent() }
+	for range 20 {
+		c.keepers[1].Arriving(2)
+		c.keepers[3].Arriving(2)
+		if first, _ := c.load(time.Second); len(first) > 0 {
+			t.Fatalf("these lagged: %v", first)
+		}
+	}
+}
+
+func TestSlowLinksEverywhereTakeNobodyOut(t *testing.T) {
+	c := running(t, 5)
+	term := c.keepers[1].Status().Term
+	c.slowDown(700, func(Message) bool { return true })
+	if first, _ := c.load(15 * time.Second); len(first) > 0 || c.keepers[1].Status().Term != term {
+		t.Errorf("these lagged: %v; keeper 1 has %+v", first, c.keepers[1].Status())
+	}
+}
+
+func isAppend(m Message) bool { return m.raft.GetType() == pb.MsgApp }
+
+func TestALeaderThatCommitsNothingResignsThoughItsLinksSeemSound(t *testing.T) {
+	c := running(t, 5)
+	c.divert = func(m Message) bool { return m.From == 1 && isAppend(m) }
+	if c.commit(2); c.leads(1) {
+		t.Error("keeper 1 still leads")
+	}
+}
+
+func TestLeadersStopResigningWhenEveryCommitIsSlow(t *testing.T) {
+	c := running(t, 3)
+	c.divert = c.delay(7000, func(m Message) bool { return m.raft.GetType() == pb.MsgAppResp })
+	statusAfter := func(d time.Duration) Status {
+		for range d / time.Second {
+			c.propose(1, "x")
+			c.run(time.Second)
+		}
+		return c.keepers[1].Status()
+	}
+	before := statusAfter(30 * time.Second)
+	if after := statusAfter(20 * time.Second); after.Term != before.Term || after.Commit == before.Commit {
+		t.Errorf("%+v became %+v", before, after)
+	}
+}
+
+func TestFollowersAreNotReadyUnderALeaderThatCommitsNothing(t *testing.T) {
+	c := running(t, 3)
+	c.keepers[1].tenure.doublings, c.keepers[1].tenure.resignedTick = maxDoublings, c.keepers[1].ticks
+	c.divert = isAppend
+	c.load(8 * time.Second)
+	if waiting := c.keepers[2].Status().Waiting; !strings.Contains(waiting, "keeper 1, commits nothing") {
+		t.Errorf("keeper 2 says %q", waiting)
+	}
+}
+
+func TestAFollowersSlowCopiesDoNotHoldUpTheLog(t *testing.T) {
+	c := naming(t, 5)
+	var longestMs int64
+	for delayMs := int64(0); delayMs <= 1500; delayMs += 50 {
+		c.divert = c.delay(delayMs, func(m Message) bool { return m.kind == kindCopy && m.To != 1 })
+		c.propose(2, large(time.Duration(delayMs).String()))
+		start := c.nowMs
+		c.commit(1)
+		longestMs = max(longestMs, c.nowMs-start)
+	}
+	if longestMs > maxLagMs {
+		t.Errorf("a small proposal waited for %d ms of virtual time", longestMs)
+	}
+}
+
+func TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog(t *testing.T) {
+	c := running(t, 3)
+	c.divert = func(m Message) bool { return m.To == 2 }
+	c.load(5 * time.Second)
+	leader := c.keepers[1]
+	leader.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.State != tracker.StateReplicate {
+			t.Fatalf("Raft has given keeper %d up by itself", id)
+		}
+	})
+	if index := c.commit(3).Index; leader.neededBy(index) != index {
+		t.Errorf("the leader keeps the entries from %d to %d", leader.neededBy(index), index)
+	}
+}
+
+func TestAKeeperThatCannotKnowTheTimeNeitherServesNorLeads(t *testing.T) {
+	c := running(t, 5)
+	c.run(time.Second)
+	c.stop(5)
+	c.keepers[3].skewMs, c.keepers[4].skewMs = 3_600_000, 3_600_000
+	c.start(1)
+	c.until("keeper 1 to catch up", func() bool { return !c.keepers[1].Status().Recovering })
+	if s := c.keepers[1].Status(); !s.Lagging || s.Waiting != lagNoTime {
+		t.Errorf("keeper 1 has %+v", s)
+	}
+	if c.campaign(1); !c.leads(1) {
+		t.Fatal("keeper 1 was not elected")
+	}
+	c.expectTrueStamp(2)
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// A leader resigns after quorumTicks without a quorum, diskTicks without a
+	// write finishing, or fruitlessTicks in which it could commit nothing, if another might.
+	quorumTicks    = 30
+	diskTicks      = 200
+	fruitlessTicks = 5 * ticksASecond
+	// The next leader may do no better, if all disks or links are slow. So each resignation for
+	// lack of commits doubles that keeper's limit, up to maxDoublings times, until forgiveTicks pass without one.
+	maxDoublings = 4
+	forgiveTicks = 300 * ticksASecond
+	// standLastTicks is how long it then lets the others stand first.
+	standLastTicks = 30 * ticksASecond
+)
+
+// tenure is how well a node leads.
+type tenure struct {
+	commit       uint64
+	fruitfulTick int64 // when it last committed, had no cause to, or did not lead
+	doublings    int
+	resignedTick int64
+}
+
+func (n *Node) tickTenure() {
+	t := &n.tenure
+	waits := n.lagMs() > 0 || !n.time.agreed
+	if n.role != raft.StateLeader || !waits || n.time.agreed && n.hard.GetCommit() > t.commit {
+		t.fruitfulTick = n.ticks
+	}
+	t.commit = n.hard.GetCommit()
+	if n.ticks-t.resignedTick > forgiveTicks {
+		t.doublings = 0
+	}
+}
+
+// fruitlessFor reports whether this node leads, and has for that long been unable to stamp or to commit.
+func (n *Node) fruitlessFor(ticks int64) bool { return n.ticks-n.tenure.fruitfulTick > ticks }
+
+func couldLead(l *link) bool { return !l.progress.cutOff && !l.progress.clockless }
+
+// standsLast reports whether another keeper would probably lead better.
+func (n *Node) standsLast() bool {
+	resigned := n.tenure.doublings > 0 && n.ticks-n.tenure.resignedTick < standLastTicks
+	return resigned || n.progress.lag != ""
+}
+
+// checkLeadership replaces Raft's own check, which would count untrusted
+// keepers and so keep a leader that can commit nothing.
+func (n *Node) checkLeadership() {
+	followed := n.ticks-n.election.ledSince <= quorumTicks || n.quorate(func(l *link) standing {
+		if l != n.self && n.ticks-l.answerTick > quorumTicks+n.election.slack {
+			return wiped
+		}
+		return l.countsAs(l.standing)
+	})
+	stalled := n.ticks-n.writtenTick > diskTicks
+	blocked := n.electionWouldUnblock()
+	// It cannot hand over, since its heir would first need all of its entries.
+	cutOff := n.progress.lag == lagCutOff
+	fruitless := n.fruitlessFor(fruitlessTicks<<n.tenure.doublings) && slices.ContainsFunc(n.workingVoters(), couldLead) // guard: fruitless-leader
+	if followed && !stalled && !blocked && !cutOff && !fruitless {
+		return
+	}
+	if fruitless {
+		n.tenure.doublings, n.tenure.resignedTick = min(n.tenure.doublings+1, maxDoublings), n.ticks
+	}
+	n.cfg.Logger.Warn("resigning as leader", "has_quorum", followed, "disk_stalled", stalled, "to_count_late_disks", blocked,
+		"links_unsound", cutOff, "commits_nothing", fruitless)
+	n.resign()
+}
+
+func (n *Node) resign() {
+	// The first check marks every follower silent, and the second acts on it.
+	for range 2 {
+		n.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+}
