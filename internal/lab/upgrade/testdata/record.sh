@@ -6,14 +6,15 @@
 set -euo pipefail
 
 assay=$(realpath "$1")
+format=$2
 port=${3:-7410}
 here=$(dirname "$(realpath "$0")")
-out=$here/format-$2
+out=$here/format-$format
 mkdir -p "$out"
 work=$(mktemp -d)
 declare -A pids
 declare -A scores=([alice]=1600 [bob]=1200 [carol]=800 [dave]=600 [erin]=300)
-export ASSAY_NETWORK=net/network.json
+export ASSAY_NETWORK=net/network.json ASSAY_OWNER_KEY=net/owner.key
 
 # stop ends the named processes, or all.
 stop() {
@@ -123,6 +124,14 @@ start_host erin
 await '.phase == "PHASE_WORK"'
 "$assay" credit --id invoice-1 alice 5000 >/dev/null
 "$assay" debit --id payout-1 bob 700 >/dev/null
+if ((format >= 3)); then
+	"$assay" keys payments "$("$assay" keys new net/payments.key)" >/dev/null
+	printf 'name,amount\ncarol,300\nabsent,2000000\n' >net/payout-2.csv
+	"$assay" debit --payments-key net/payments.key --id payout-2 --csv net/payout-2.csv --receipt net/payout-2.paid >/dev/null
+	"$assay" credit --id invoice-2 --name acme "$("$assay" owner init)" 500000 >/dev/null
+	"$assay" host init --dir net/machine >/dev/null
+	"$assay" owner add --name rack-1 "$("$assay" host consent --dir net/machine acme)" 70000 >/dev/null
+fi
 await '.number == "3" and .phase == "PHASE_WAITING"'
 
 mkdir -p answers/{exports,pruned,proofs,results,accounts}
@@ -180,6 +189,22 @@ freeze voting validation
 claim undecided alice
 await '.phase == "PHASE_ESCALATION"'
 freeze undecided escalation
+
+# A module is the puzzle, a running host is adopted, and the open epoch has orders of each kind.
+if ((format >= 3)); then
+	begin market
+	"$assay" params --puzzle "$here/../../../../examples/matmul/matmul.wasm" --cost 1 --min-score 200 --at-once --force >/dev/null
+	"$assay" owner add "$("$assay" host consent --dir net/hosts/dave acme)" 900000 >/dev/null
+	"$assay" release >/dev/null
+	await '.phase == "PHASE_WORK" and .counts.claims == 5'
+	stop erin
+	"$assay" earnings --out net/payout-3.csv >/dev/null
+	"$assay" debit --payments-key net/payments.key --id payout-3 --csv net/payout-3.csv --receipt net/payout-3.paid >/dev/null
+	"$assay" owner fund --draft-for acme acme/rack-1 80000 >draft.json
+	"$assay" owner sign draft.json >net/unsent.json
+	await '.counts.passed == 4'
+	freeze market validation
+fi
 
 cd "$work"
 "$assay" run "$here/cheats.toml" --dir run >/dev/null 2>&1
