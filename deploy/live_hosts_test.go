@@ -52,7 +52,7 @@ func TestAHostThatHasNeverReachedAKeeperOrIsDownAlerts(t *testing.T) {
 type olderBuild struct{ host.API }
 
 func (b olderBuild) Watch(ctx context.Context, request *pb.WatchRequest) (*pb.WatchResponse, error) {
-	request.Rules = protocol.Version - 1
+	request.Rules = protocol.HostRules - 1
 	return b.API.Watch(ctx, request)
 }
 

@@ -68,7 +68,7 @@ func TestTheExamplesTakePartWhileKeepersAreReplaced(t *testing.T) {
 	m.Vote(e, m.Hosts[goHosts]) // its late claim has given it weight
 	m.awaitVotes(goHosts)
 	m.Until("the example has said goodbye", func() bool {
-		watch := &pb.WatchRequest{Host: m.account().GetKey(), Rules: protocol.Version}
+		watch := &pb.WatchRequest{Host: m.account().GetKey(), Rules: protocol.HostRules}
 		return get(m.Client.Watch(t.Context(), watch)).GetStanding().GetLeaving()
 	})
 	m.RunTo(4, pb.Phase_PHASE_WORK)

@@ -95,7 +95,7 @@ func (r refusals) ofKeeperCare() {
 
 func (r refusals) ofMalformedLookUps() {
 	r.expect("OUTDATED", &pb.WatchRequest{Host: r.member.Public()})
-	r.expect("MALFORMED", &pb.WatchRequest{Host: []byte("short"), Rules: protocol.Version},
+	r.expect("MALFORMED", &pb.WatchRequest{Host: []byte("short"), Rules: protocol.HostRules},
 		new(pb.GetAccountRequest), new(pb.GetAccountsRequest), new(pb.GetVerdictRequest), new(pb.GetHostRequest),
 		&pb.GetCommitteeRequest{Host: r.member.Name, Round: 3}, new(pb.ListHistoryRequest),
 		&pb.ListHostsRequest{PageToken: "?"}, &pb.ListHostsRequest{Claims: []uint32{0}, PageSize: 1},

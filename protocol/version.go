@@ -10,17 +10,20 @@ import (
 
 // One version number covers both the rules and the formats that store what they decide.
 const (
-	// Version1 and Version2 are only read and replayed.
+	// Versions before the last are only read and replayed.
 	Version1 = 1
 	Version2 = 2
 	Version3 = 3
+	Version4 = 4
 	// Version is the one that this program writes and runs under.
-	Version = Version3
+	Version = Version4
+	// HostRules is the last version that changed what a host must do. Hosts and keepers work together if theirs are equal.
+	HostRules = Version3
 )
 
 // ErrOutdatedHost is a keeper's answer to a host that follows older rules.
 var ErrOutdatedHost = pb.Refuse(pb.Reason_REASON_OUTDATED,
-	"this network follows rules %d, and this host's program does not: upgrade assay, and start it again on the same folder", Version)
+	"this network follows rules %d, and this host's program does not: upgrade assay, and start it again on the same folder", HostRules)
 
 // CheckVersion refuses stored data that this program cannot read. what names the data.
 func CheckVersion(what string, version uint32) error {
@@ -31,7 +34,10 @@ func CheckVersion(what string, version uint32) error {
 }
 
 // RulesOf returns the version of the rules that an epoch runs and settles under.
-func RulesOf(e *pb.Epoch) uint32 { return cmp.Or(e.GetRules(), Version1) }
+func RulesOf(e *pb.Epoch) uint32 { return cmp.Or(e.GetVersion(), HostRulesOf(e)) }
+
+// HostRulesOf returns the version of the rules that hosts must follow in an epoch.
+func HostRulesOf(e *pb.Epoch) uint32 { return cmp.Or(e.GetRules(), Version1) }
 
 // Layout returns the form of the trees and openings of an epoch's claims.
 func Layout(e *pb.Epoch) puzzle.Layout {

@@ -76,7 +76,7 @@ func eachRoundVector(t *testing.T, test func(*voteVectors, roundVector, *vote.Ro
 	t.Helper()
 	v := loadVectors(t)
 	e := &pb.Epoch{
-		Rules: protocol.Version, Params: protocol.DefaultParams(),
+		Rules: protocol.HostRules, Params: protocol.DefaultParams(),
 		Seal: &pb.Seal{Id: v.SealID, Claims: 1, TotalWeight: 1},
 	}
 	if len(v.Rounds) != protocol.SecondRound {

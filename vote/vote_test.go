@@ -21,7 +21,7 @@ import (
 func sealedEpoch(seed byte) *pb.Epoch {
 	params := protocol.DefaultParams()
 	params.Cost = 1
-	return &pb.Epoch{Params: params, Rules: protocol.Version, Seal: &pb.Seal{Epoch: 1, Id: []byte{seed}, Challenge: []byte{seed}, Claims: 1000, TotalWeight: 1000}}
+	return &pb.Epoch{Params: params, Rules: protocol.HostRules, Seal: &pb.Seal{Epoch: 1, Id: []byte{seed}, Challenge: []byte{seed}, Claims: 1000, TotalWeight: 1000}}
 }
 
 // someSamples returns a set of any density, and the same as a sorted list.

@@ -23,7 +23,7 @@ import (
 // nodeCalls times the calls of hosts that playing the epoch did not.
 func (m *market) nodeCalls() {
 	standing := func(h *host) *pb.Standing {
-		return must(m.client.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: h.Public()})).GetStanding()
+		return must(m.client.Watch(ctx, &pb.WatchRequest{Rules: protocol.HostRules, Host: h.Public()})).GetStanding()
 	}
 	m.repeat("Watch", func(i int) {
 		s := standing(m.pick(i))

@@ -29,7 +29,7 @@ func BenchmarkValidator(b *testing.B) {
 			params := protocol.DefaultParams()
 			params.Cost = c.cost
 			sealed := &pb.Epoch{
-				Rules: protocol.Version, Params: params, Deadline: math.MaxInt32,
+				Rules: protocol.HostRules, Params: params, Deadline: math.MaxInt32,
 				Seal: &pb.Seal{Id: make([]byte, 32), Claims: claims, TotalWeight: claims},
 			}
 			api := instant{votes: make(chan int)}

@@ -43,7 +43,7 @@ func FuzzUnpackBriefs(f *testing.F) {
 	brief := vote.Brief{Claim: 5, Score: 256, Listed: vote.Only(7)}
 	f.Add(brief.Append(nil, protocol.SecondRound), uint32(9), uint32(5), uint32(7), []byte("four"))
 	f.Add([]byte{1}, uint32(0), uint32(0), uint32(128), []byte{})
-	sealed := &pb.Epoch{Rules: protocol.Version, Params: protocol.DefaultParams(), Seal: &pb.Seal{Claims: 10, TotalWeight: 1}}
+	sealed := &pb.Epoch{Rules: protocol.HostRules, Params: protocol.DefaultParams(), Seal: &pb.Seal{Claims: 10, TotalWeight: 1}}
 	rules := vote.NewRound(sealed, protocol.SecondRound)
 	f.Fuzz(func(t *testing.T, briefs []byte, done, found, sample uint32, output []byte) {
 		batch := []duty{{{Claim: 0}}, {{Claim: 5}}, {{Claim: 9}}}

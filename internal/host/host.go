@@ -107,7 +107,7 @@ func (h *Host) stop() {
 func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) error {
 	response, err := h.config.API.Watch(ctx, &pb.WatchRequest{
 		AfterRevision: afterRevision, WaitMs: waitMs, KnownGeneration: h.view.Load().generation,
-		Host: h.signer.Public(), Rules: protocol.Version,
+		Host: h.signer.Public(), Rules: protocol.HostRules,
 	})
 	if pb.ReasonOf(err) == pb.Reason_REASON_OUTDATED {
 		err = fmt.Errorf("%w: %w", errNewerRules, err)
@@ -151,11 +151,11 @@ var (
 
 // CheckRules refuses an epoch under other rules than this program's. Any post could then cost the bond.
 func CheckRules(e *pb.Epoch) error {
-	switch rules := protocol.RulesOf(e); {
-	case rules > protocol.Version:
-		return fmt.Errorf("%w: it follows rules %d, and the network rules %d", errNewerRules, protocol.Version, rules)
-	case rules < protocol.Version:
-		return fmt.Errorf("%w: they follow rules %d, and this host rules %d", errOlderRules, rules, protocol.Version)
+	switch rules := protocol.HostRulesOf(e); {
+	case rules > protocol.HostRules:
+		return fmt.Errorf("%w: it follows rules %d, and the network rules %d", errNewerRules, protocol.HostRules, rules)
+	case rules < protocol.HostRules:
+		return fmt.Errorf("%w: they follow rules %d, and this host rules %d", errOlderRules, rules, protocol.HostRules)
 	}
 	return nil
 }

@@ -295,7 +295,7 @@ func TestOrderIsCarriedOutOnce(t *testing.T) {
 func TestLongPollsEndWhenTheirChangeComes(t *testing.T) {
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Newcomers: 1}), t.Context()
-	watch := &pb.WatchRequest{AfterRevision: c.Epoch().GetRevision(), WaitMs: 1, Rules: protocol.Version, Host: c.Hosts[0].Public()}
+	watch := &pb.WatchRequest{AfterRevision: c.Epoch().GetRevision(), WaitMs: 1, Rules: protocol.HostRules, Host: c.Hosts[0].Public()}
 	if got := get(c.Client.Watch(ctx, watch)); got.GetEpoch().GetRevision() != watch.GetAfterRevision() || got.GetRoster() == nil {
 		t.Errorf("with no change, Watch gives %v", got)
 	}
@@ -308,7 +308,7 @@ func TestLongPollsEndWhenTheirChangeComes(t *testing.T) {
 	}
 
 	// Only a host that was accepted in the last epoch is briefed before its opening.
-	newcomer := get(c.Client.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: c.Hosts[4].Public()})).GetStanding()
+	newcomer := get(c.Client.Watch(ctx, &pb.WatchRequest{Rules: protocol.HostRules, Host: c.Hosts[4].Public()})).GetStanding()
 	ask := &pb.GetBriefsRequest{Epoch: 1, Round: 1, Claims: []uint32{0, 1, 2, 3, 4}, WaitMs: 1 << 62}
 	if got := get(c.Client.GetBriefs(ctx, ask)); len(got.GetBriefs()) != 4*vote.BriefSize(1) {
 		t.Errorf("before any opening, GetBriefs gives %v", got)

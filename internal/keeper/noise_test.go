@@ -211,7 +211,7 @@ func FuzzAPI(f *testing.F) {
 		{api.NodeServicePostOpeningProcedure, c.Hosts[1].Opening(e)},
 		{api.NodeServicePostBallotProcedure, c.Hosts[1].Ballot(e)},
 		{api.NodeServicePostOrderProcedure, &pb.PostOrderRequest{Order: c.Operator.Order(&pb.Order{Id: "a", Epoch: 1, Params: e.GetParams()})}},
-		{api.NodeServiceWatchProcedure, &pb.WatchRequest{Rules: protocol.Version, Host: validator, WaitMs: -1, AfterRevision: 1 << 63}},
+		{api.NodeServiceWatchProcedure, &pb.WatchRequest{Rules: protocol.HostRules, Host: validator, WaitMs: -1, AfterRevision: 1 << 63}},
 		{api.NodeServiceGetBriefsProcedure, &pb.GetBriefsRequest{Epoch: 1, Round: 1, Validator: validator, Claims: []uint32{0, 3}}},
 		{api.NodeServiceGetProgressProcedure, &pb.GetProgressRequest{Epoch: 1}},
 		{api.RecordServiceGetEpochProcedure, &pb.GetEpochRequest{Epoch: 1<<64 - 1}},

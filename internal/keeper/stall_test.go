@@ -68,7 +68,7 @@ func TestKeeperWhoseDiskHangsSendsItsHostsAwayUntilItCatchesUp(t *testing.T) {
 	get(c.Client.At(leader.GetKeeper()).PostClaim(ctx, claim))
 	// A host that was kept waiting here would never learn of the seal, and lose its bond.
 	watch := &pb.WatchRequest{
-		AfterRevision: leader.GetEpoch().GetRevision(), WaitMs: 30_000, Rules: protocol.Version, Host: host.Public(),
+		AfterRevision: leader.GetEpoch().GetRevision(), WaitMs: 30_000, Rules: protocol.HostRules, Host: host.Public(),
 	}
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(c.Client.At(follower).Watch(ctx, watch)))
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(c.Client.At(follower).GetEpoch(ctx, new(pb.GetEpochRequest))))

@@ -48,7 +48,7 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.Checkpoint {
 	next := l.number() + 1
 	return &pb.Checkpoint{
-		Version: protocol.Version3, Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
+		Version: l.rules(), Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule, PaymentsKey: l.paymentsKey,
 		FactCount: l.nextFact(), FactsHash: l.factsHash,

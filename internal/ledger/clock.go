@@ -1,6 +1,9 @@
 package ledger
 
-import pb "kestrelgrid.example/assay/proto/assay/v1"
+import (
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
 
 // clock holds the open epoch's timers that are not published.
 type clock struct {
@@ -40,8 +43,8 @@ func TickMs(p *pb.Params) int64 {
 
 // NextTick returns the record time by which the log needs another entry, if it needs one.
 func (v *View) NextTick() (stamp int64, wanted bool) {
-	if v.upgrading {
-		return v.now, true
+	if v.rules() < protocol.Version {
+		return v.now, true // the tick upgrades the rules
 	}
 	if v.phase() == pb.Phase_PHASE_WAITING {
 		return v.summary.GetDueAt(), !v.held()

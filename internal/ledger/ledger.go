@@ -121,9 +121,12 @@ func (l *Ledger) ApplyRead(entry *Reading) (applied Applied, err error) {
 
 func (l *Ledger) apply(entry *Reading) (Applied, error) {
 	if l.old != nil {
-		if err := l.upgrade(entry.GetStamp()); err != nil {
+		if err := l.upgradeToRules3(entry.GetStamp()); err != nil {
 			return Applied{}, err
 		}
+	}
+	if l.rules() < protocol.Version4 && entry.GetBatch().GetVersion() >= protocol.Version4 {
+		l.upgradeToRules4(entry.GetStamp())
 	}
 	l.advance(entry.GetStamp())
 	applied := Applied{Results: l.run(entry)}

@@ -49,7 +49,7 @@ func TestAnUpgradedEpochHasTheLinesOfOrdersFromBeforeTheUpgrade(t *testing.T) {
 	accept(t, order("in", &pb.Transfer{Host: key[:], Name: host.Name, Credit: 5}))
 	accept(t, order("in", &pb.Transfer{Host: key[:], Name: host.Name, Credit: 5}))
 	accept(t, order("out", &pb.Transfer{Host: key[:], Debit: 2}))
-	*version = protocol.Version3
+	*version = protocol.Version
 	accept(t, order("more", &pb.Transfer{Host: key[:], Credit: 1}))
 
 	var got []string

@@ -63,6 +63,9 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 		DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),
 		Counts: &pb.Counts{Validators: uint32(l.table.Len())},
 	}
+	if from.GetVersion() > protocol.Version3 {
+		l.summary.Version = from.GetVersion()
+	}
 	l.bookOpeningFunds()
 	l.setParams(from.GetParams())
 	l.enter(pb.Phase_PHASE_WAITING)
@@ -109,6 +112,9 @@ func (l *Ledger) addFact(f *pb.Fact) *pb.Fact {
 }
 
 func (s *state) number() uint64 { return s.summary.GetNumber() }
+
+// rules returns the version of the rules in force.
+func (s *state) rules() uint32 { return protocol.RulesOf(s.summary) }
 
 func (s *state) phase() pb.Phase { return s.summary.GetPhase() }
 

@@ -191,7 +191,7 @@ func (u upgraded) checkLateVotes() {
 func (u upgraded) checkEpoch(e ledger.Record) {
 	s, was := e.Summary(), u.old.Summary()
 	if !slices.EqualFunc(e.Facts()[:len(u.old.Facts())], u.old.Facts(), func(a, b *pb.Fact) bool { return proto.Equal(a, b) }) ||
-		was.GetSeal() != nil && !proto.Equal(s.GetSeal(), was.GetSeal()) || s.GetRules() != protocol.Version || s.GetSettledAt() < u.old.GraceUntil {
+		was.GetSeal() != nil && !proto.Equal(s.GetSeal(), was.GetSeal()) || protocol.RulesOf(s) != protocol.Version || s.GetSettledAt() < u.old.GraceUntil {
 		u.t.Fatalf("the epoch was {%v}, and ends as {%v}", was, s)
 	}
 	for _, a := range u.old.Accounts {

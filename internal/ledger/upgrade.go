@@ -38,9 +38,9 @@ func (l *Ledger) oldView() *View {
 	}}
 }
 
-// upgrade moves the open epoch to rules 3, in whatever phase it is. The log itself
+// upgradeToRules3 moves the open epoch to rules 3, in whatever phase it is. The log itself
 // says when, so every keeper and every audit does so at the same entry.
-func (l *Ledger) upgrade(stamp int64) error {
+func (l *Ledger) upgradeToRules3(stamp int64) error {
 	h := l.old.HandOver(stamp)
 	l.old = nil
 	if err := l.load(h.Before(), h.Accounts, h.Totals, h.Orders); err != nil {
@@ -71,6 +71,11 @@ func (l *Ledger) upgrade(stamp int64) error {
 	}
 	l.revise()
 	return nil
+}
+
+// upgradeToRules4 changes nothing that a host acts on, so the epoch goes on as it is.
+func (l *Ledger) upgradeToRules4(stamp int64) {
+	l.summary.Version, l.summary.UpgradedAt = protocol.Version4, stamp
 }
 
 // inheritAccounts takes over claims and goodbyes, and pays what rules 2 had left unpaid.

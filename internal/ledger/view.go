@@ -80,7 +80,9 @@ func (v *View) Standing(key []byte) *pb.Standing {
 // Preview says what a command would do if no other came first. It checks no signature, so it
 // can turn away hopeless requests before they cost anything.
 func (v *View) Preview(cmd *pb.Command) Result {
-	if v.upgrading {
+	// An order would be logged under today's rules, so older ones cannot say what becomes of it.
+	isOrder := cmd.GetOrder() != nil || cmd.GetOwnerOrder() != nil
+	if v.upgrading || isOrder && v.rules() < protocol.Version {
 		return Result{Err: errUpgrading}
 	}
 	if b := cmd.GetBallot(); b != nil {

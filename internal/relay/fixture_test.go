@@ -149,7 +149,7 @@ func all(players []*player, act func(*player) error) {
 }
 
 func (p *player) watch(after uint64, waitMs int64) (*pb.WatchResponse, error) {
-	return p.Watch(p.t.Context(), &pb.WatchRequest{Host: p.Public(), Rules: protocol.Version, AfterRevision: after, WaitMs: waitMs})
+	return p.Watch(p.t.Context(), &pb.WatchRequest{Host: p.Public(), Rules: protocol.HostRules, AfterRevision: after, WaitMs: waitMs})
 }
 
 // await watches until the open epoch has reached a phase.

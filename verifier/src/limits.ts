@@ -4,7 +4,7 @@ import { isUsableKey } from "./ed25519.js";
 import { BadInput, demand } from "./errors.js";
 import { MAX_SCORE, isModuleOf, isPuzzle, namesModule } from "./puzzle.js";
 
-const LATEST_VERSION = 3;
+const LATEST_VERSION = 4;
 const WEEK_MS = 604_800_000n;
 const MAX_TEXT_BYTES = 128;
 export const MAX_VOTES = 4096;

@@ -23,6 +23,9 @@ import { Shares } from "./shares.js";
 import { countsOf } from "./summary.js";
 import { inheritVotes, payBack, raiseFee } from "./upgrade.js";
 
+/** The last version that changed what hosts must do. */
+const HOST_RULES = 3;
+
 export type AnyCourt = Court | OldCourt;
 
 /** All that follows from an epoch's entries. */
@@ -78,7 +81,8 @@ export class Replay {
     this.version = batch?.version || 1;
     checkVersion(`entry ${index}`, this.version);
     if (this.version >= 2 && books.rules === 1) this.upgradeToRules2(stamp);
-    if (this.version === 3 && books.rules === 2) this.upgradeToRules3(stamp);
+    if (this.version >= 3 && books.rules === 2) this.upgradeToRules3(stamp);
+    if (this.version >= 4 && books.rules === 3) this.upgradeToRules4(stamp);
     const since = books.now;
     books.index = index;
     books.now = stamp;
@@ -95,7 +99,7 @@ export class Replay {
 
   /** Whether the batch's commands are refused, because the rules have moved past its version. */
   private get outdated(): boolean {
-    return this.books.rules === 3 && this.version < 3;
+    return this.books.rules >= 3 && this.version < 3;
   }
 
   private upgradeToRules2(stamp: bigint): void {
@@ -122,6 +126,11 @@ export class Replay {
     if (stage.phase !== "court" || stage.court instanceof Court) return;
     summary.inheritedVotes = stage.court.sealed.deadlines.dutiesExcused = true;
     stage.court = inheritVotes(stage.court);
+  }
+
+  private upgradeToRules4(stamp: bigint): void {
+    this.books.rules = 4;
+    this.summary.upgradedAt = stamp;
   }
 
   private chargeAnyOutage(lastStamp: bigint): void {
@@ -383,7 +392,8 @@ export class Replay {
       settledAt: books.now,
       counts: countsOf(court.sealed, hosts),
       holdEpoch: books.holdEpoch,
-      ...(books.rules > 1 && { rules: books.rules, dueAt: books.timetable.dueAt }),
+      ...(books.rules > 1 && { rules: Math.min(books.rules, HOST_RULES), dueAt: books.timetable.dueAt }),
+      ...(books.rules > HOST_RULES && { version: books.rules }),
     };
     this.result = { epoch, facts: books.facts, hosts, after: books.close() };
   }

@@ -11,6 +11,7 @@ const folder = scratch();
 const FIXTURES = new Map<number, readonly string[]>([
   [1, PHASES],
   [2, [...PHASES, "voting", "undecided"]],
+  [3, [...PHASES, "voting", "undecided"]],
 ]);
 
 function recount(exports: string, network: string, ...flags: string[]) {
@@ -53,7 +54,7 @@ test("released networks verify across an upgrade in each phase, after a short st
       const whole = recount(join(networks, name, "exports"), network);
       assert.deepEqual(
         whole.map(({ rules }) => rules),
-        [format, format, 3, 3],
+        [format, format, 4, 4],
         name,
       );
       assert.deepEqual(recount(join(networks, name, "pruned"), network, "--without-openings"), whole, name);

@@ -44,7 +44,7 @@ func CheckWatch(r *pb.WatchRequest) error {
 	if n := len(r.GetHost()); n != 0 && n != len(protocol.Key{}) {
 		return pb.Refuse(pb.Reason_REASON_MALFORMED, "a host's key has %d bytes, not %d", len(protocol.Key{}), n)
 	}
-	if len(r.GetHost()) > 0 && r.GetRules() < protocol.Version {
+	if len(r.GetHost()) > 0 && r.GetRules() < protocol.HostRules {
 		return protocol.ErrOutdatedHost
 	}
 	return nil

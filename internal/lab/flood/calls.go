@@ -67,7 +67,7 @@ func costlyRequests(open *pb.Epoch, account *pb.Account) []proto.Message {
 	hash, signature := make([]byte, 32), make([]byte, 64)
 	score := open.GetParams().GetMinScore() + 2*account.GetWeight()
 	return []proto.Message{
-		&pb.WatchRequest{AfterRevision: 1 << 60, WaitMs: longestWaitMs, Host: key, Rules: protocol.Version},
+		&pb.WatchRequest{AfterRevision: 1 << 60, WaitMs: longestWaitMs, Host: key, Rules: protocol.HostRules},
 		&pb.GetBriefsRequest{
 			Round: protocol.SecondRound, Validator: key, Claims: make([]uint32, protocol.MaxVotes), WaitMs: longestWaitMs,
 		},

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator"
@@ -161,7 +162,7 @@ func (n *network) vouch(id uint64) {
 func (n *network) awaitUpgrade() *pb.Epoch {
 	n.t.Helper()
 	return n.await("the rules are upgraded", func(s *pb.GetStatusResponse) bool {
-		return s.GetEpoch().GetRules() == protocol.Version
+		return protocol.RulesOf(s.GetEpoch()) == protocol.Version
 	})
 }
 
@@ -174,14 +175,14 @@ func (n *network) settle(number uint64) {
 		}
 		if e := s.GetEpoch(); e.GetPhase() == pb.Phase_PHASE_WAITING {
 			n.wallMs.Store(max(n.wallMs.Load(), e.GetDueAt()))
-		} else if waitsForTime(e) {
+		} else if n.waitsForTime(e) {
 			n.wallMs.Store(max(n.wallMs.Load(), s.GetAppliedAt()+stepMs))
 		}
 		return false
 	})
 }
 
-func waitsForTime(e *pb.Epoch) bool {
+func (n *network) waitsForTime(e *pb.Epoch) bool {
 	counts, all := e.GetCounts(), uint32(len(scores))
 	switch e.GetPhase() {
 	case pb.Phase_PHASE_WORK:
@@ -191,9 +192,19 @@ func waitsForTime(e *pb.Epoch) bool {
 		if e.GetInheritedVotes() {
 			return counts.GetAccepted() == all
 		}
-		return counts.GetPassed() == all && counts.GetSlotsVoted() == counts.GetSlots()
+		return counts.GetPassed() == all && counts.GetSlotsVoted()+n.absentSlots(e) == counts.GetSlots()
 	case pb.Phase_PHASE_ESCALATION:
 		return counts.GetOpened() == all
 	}
 	return false
+}
+
+// absentSlots counts the slots of the host that never runs. Only rules 3 have left it any weight.
+func (n *network) absentSlots(e *pb.Epoch) uint64 {
+	answer, err := n.client.GetHost(n.ctx, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: "absent"})
+	if err != nil {
+		return 0
+	}
+	seat := answer.GetHost().GetSeat()
+	return uint64(len(protocol.NewDraw(e, protocol.FirstRound).Places(committee.Seat{Offset: seat.GetOffset(), Weight: seat.GetWeight()}, nil)))
 }

@@ -122,6 +122,9 @@ func settleAlone(t *testing.T, format uint32, fixture string) (n *network, numbe
 
 func TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds(t *testing.T) {
 	eachFormat(t, func(t *testing.T, format uint32) {
+		if format >= protocol.HostRules {
+			return // its hosts go on as they are
+		}
 		var networks sync.WaitGroup
 		defer networks.Wait()
 		for _, fixture := range []string{"sealed", "validation", "escalation"} {
@@ -188,9 +191,14 @@ func (n *network) expectAllAccepted(number uint64) {
 		if e.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND_SHARES {
 			weight = p.GetWeight()
 		}
-		reward := e.GetParams().GetRewardPerUnit() * (4*pace + min(weight, pace)) / 5
+		reward, slots := e.GetParams().GetRewardPerUnit()*(4*pace+min(weight, pace))/5, p.GetSlotsOwed()
+		// Rules 3 excuse no host that was away until the deadline, and the upgrade leaves that so.
+		wasAway := !e.GetDutiesExcused() && (claim == nil || e.GetDeadline() < min(e.GetUpgradedAt(), claim.GetOpenedAt()))
+		if wasAway {
+			reward, slots = e.GetParams().GetRewardPerUnit()*4*pace/5, 0
+		}
 		if p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetFee() != fee ||
-			p.GetNextWeight() != (4*weight+pace)/5 || p.GetReward() != reward || p.GetSlotsDone() != p.GetSlotsOwed() {
+			p.GetNextWeight() != (4*weight+pace)/5 || p.GetReward() != reward || p.GetSlotsDone() != slots {
 			n.t.Errorf("in epoch %d, %s claimed %d and got %v", number, h.GetName(), claim.GetScore(), p)
 		}
 	}

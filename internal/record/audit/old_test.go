@@ -40,7 +40,7 @@ func TestChangesPlantedInEpochsOfOldRulesAreNamed(t *testing.T) {
 		}
 		return nil
 	}
-	for _, format := range upgrade.Formats {
+	for _, format := range []uint32{protocol.Version1, protocol.Version2} {
 		honest := released(t, format, "cheats", "exports")
 		if e := expect(t, Options{}, []*file{honest}).Epochs[0]; e.Rules != format || e.Rulings == 0 || e.Openings == 0 {
 			t.Errorf("the report is %+v", e)

@@ -26,7 +26,7 @@ func (r *replay) verify(run []item) {
 	for i := range run {
 		batch := run[i].GetEntry().GetBatch()
 		for _, command := range batch.GetCommands() {
-			if batch.GetVersion() == protocol.Version && !lacksProof(command.GetOpening()) {
+			if batch.GetVersion() >= protocol.Version3 && !lacksProof(command.GetOpening()) {
 				together, places = append(together, command), append(places, &run[i])
 			} else {
 				fail(&run[i], command, r.verifyAlone(batch.GetVersion(), command))

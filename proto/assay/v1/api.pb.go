@@ -681,7 +681,7 @@ type PostOrderResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The order had been carried out before.
 	Repeated bool `protobuf:"varint,1,opt,name=repeated,proto3" json:"repeated,omitempty"`
-	// The transfers that were left out under skip_short, counted from 0. A repeat gives the same.
+	// The transfers that were left out, counted from 0. A repeat gives the same.
 	Short         []uint32 `protobuf:"varint,60,rep,packed,name=short,proto3" json:"short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1061,9 +1061,11 @@ type GetStatusResponse struct {
 	// The network's ID in hex, as the `network` parameter of a URL takes it.
 	NetworkId string `protobuf:"bytes,25,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	// The release of the program that answers, as `assay version` prints it.
-	Version       string `protobuf:"bytes,26,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version string `protobuf:"bytes,26,opt,name=version,proto3" json:"version,omitempty"`
+	// Set if the keeper serves, but is not ready because it still lacks proofs that it may have lost.
+	FetchingProofs bool `protobuf:"varint,40,opt,name=fetching_proofs,json=fetchingProofs,proto3" json:"fetching_proofs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1248,6 +1250,13 @@ func (x *GetStatusResponse) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetFetchingProofs() bool {
+	if x != nil {
+		return x.FetchingProofs
+	}
+	return false
 }
 
 // What `assay status --json` prints.
@@ -2688,6 +2697,7 @@ type CheckpointPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Orders        []*PastOrder           `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
+	Cutoffs       []*Cutoff              `protobuf:"bytes,3,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2732,6 +2742,13 @@ func (x *CheckpointPart) GetAccounts() []*Account {
 func (x *CheckpointPart) GetOrders() []*PastOrder {
 	if x != nil {
 		return x.Orders
+	}
+	return nil
+}
+
+func (x *CheckpointPart) GetCutoffs() []*Cutoff {
+	if x != nil {
+		return x.Cutoffs
 	}
 	return nil
 }
@@ -3054,7 +3071,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\xf3\x04\n" +
+	"\x10GetStatusRequest\"\x9c\x05\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -3085,7 +3102,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\aremoved\x18\x18 \x01(\bR\aremoved\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x19 \x01(\tR\tnetworkId\x12\x18\n" +
-	"\aversion\x18\x1a \x01(\tR\aversion\"\xb4\x02\n" +
+	"\aversion\x18\x1a \x01(\tR\aversion\x12'\n" +
+	"\x0ffetching_proofs\x18( \x01(\bR\x0efetchingProofs\"\xb4\x02\n" +
 	"\rNetworkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12%\n" +
@@ -3181,10 +3199,11 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x05facts\x18\x01 \x03(\v2\x0e.assay.v1.FactR\x05facts\"P\n" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
-	"\x10without_openings\x18\x02 \x01(\bR\x0fwithoutOpenings\"l\n" +
+	"\x10without_openings\x18\x02 \x01(\bR\x0fwithoutOpenings\"\x98\x01\n" +
 	"\x0eCheckpointPart\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12+\n" +
-	"\x06orders\x18\x02 \x03(\v2\x13.assay.v1.PastOrderR\x06orders\"\xf9\x02\n" +
+	"\x06orders\x18\x02 \x03(\v2\x13.assay.v1.PastOrderR\x06orders\x12*\n" +
+	"\acutoffs\x18\x03 \x03(\v2\x10.assay.v1.CutoffR\acutoffs\"\xf9\x02\n" +
 	"\x0eExportResponse\x12-\n" +
 	"\anetwork\x18\x01 \x01(\v2\x11.assay.v1.NetworkH\x00R\anetwork\x12.\n" +
 	"\x06before\x18\x02 \x01(\v2\x14.assay.v1.CheckpointH\x00R\x06before\x12'\n" +
@@ -3305,9 +3324,10 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*HostRecord)(nil),            // 64: assay.v1.HostRecord
 	(*Line)(nil),                  // 65: assay.v1.Line
 	(*PastOrder)(nil),             // 66: assay.v1.PastOrder
-	(*Network)(nil),               // 67: assay.v1.Network
-	(*Checkpoint)(nil),            // 68: assay.v1.Checkpoint
-	(*Entry)(nil),                 // 69: assay.v1.Entry
+	(*Cutoff)(nil),                // 67: assay.v1.Cutoff
+	(*Network)(nil),               // 68: assay.v1.Network
+	(*Checkpoint)(nil),            // 69: assay.v1.Checkpoint
+	(*Entry)(nil),                 // 70: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	49, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -3343,64 +3363,65 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	63, // 30: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
 	49, // 31: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
 	66, // 32: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	67, // 33: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	68, // 34: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	69, // 35: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	51, // 36: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	63, // 37: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	64, // 38: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	68, // 39: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	46, // 40: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	18, // 41: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 42: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 43: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 44: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 45: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 46: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	11, // 47: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13, // 48: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	15, // 49: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	17, // 50: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	22, // 51: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	24, // 52: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	26, // 53: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	28, // 54: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	30, // 55: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	33, // 56: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	35, // 57: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	37, // 58: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	39, // 59: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	41, // 60: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	43, // 61: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	45, // 62: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 63: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 64: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 65: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 66: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 67: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 68: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	12, // 69: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14, // 70: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	16, // 71: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 72: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 73: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 74: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 75: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	29, // 76: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	32, // 77: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	34, // 78: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	36, // 79: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	38, // 80: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	40, // 81: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	42, // 82: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	44, // 83: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	47, // 84: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 85: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	64, // [64:86] is the sub-list for method output_type
-	42, // [42:64] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	67, // 33: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	68, // 34: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	69, // 35: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	70, // 36: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	51, // 37: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	63, // 38: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	64, // 39: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	69, // 40: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	46, // 41: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	18, // 42: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 43: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 44: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 45: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 46: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 47: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	11, // 48: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13, // 49: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	15, // 50: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	17, // 51: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	22, // 52: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	24, // 53: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	26, // 54: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	28, // 55: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	30, // 56: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	33, // 57: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	35, // 58: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	37, // 59: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	39, // 60: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	41, // 61: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	43, // 62: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	45, // 63: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 64: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 65: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 66: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 67: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 68: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 69: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	12, // 70: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14, // 71: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	16, // 72: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 73: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 74: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 75: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 76: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	29, // 77: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	32, // 78: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	34, // 79: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	36, // 80: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	38, // 81: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	40, // 82: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	42, // 83: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	44, // 84: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	47, // 85: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 86: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	65, // [65:87] is the sub-list for method output_type
+	43, // [43:65] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }

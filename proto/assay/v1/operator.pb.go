@@ -95,7 +95,9 @@ func (x *Handover) GetDeals() [][]byte {
 }
 
 type GetSettingsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of an order to look up, if any.
+	OrderId       string `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +132,13 @@ func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
 	return file_assay_v1_operator_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *GetSettingsRequest) GetOrderId() string {
+	if x != nil {
+		return x.OrderId
+	}
+	return ""
+}
+
 type GetSettingsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Roster *Roster                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
@@ -140,7 +149,11 @@ type GetSettingsResponse struct {
 	// Where the open epoch's weights come from.
 	TableOrigin *TableOrigin `protobuf:"bytes,4,opt,name=table_origin,json=tableOrigin,proto3" json:"table_origin,omitempty"`
 	// Absent if there is none.
-	PaymentsKey   []byte `protobuf:"bytes,60,opt,name=payments_key,json=paymentsKey,proto3" json:"payments_key,omitempty"`
+	PaymentsKey []byte `protobuf:"bytes,60,opt,name=payments_key,json=paymentsKey,proto3" json:"payments_key,omitempty"`
+	// The last log entry that this answer covers. An order names it as seen_index.
+	Index uint64 `protobuf:"varint,61,opt,name=index,proto3" json:"index,omitempty"`
+	// The order that was carried out under order_id, if one was.
+	Order         *PastOrder `protobuf:"bytes,62,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +219,20 @@ func (x *GetSettingsResponse) GetTableOrigin() *TableOrigin {
 func (x *GetSettingsResponse) GetPaymentsKey() []byte {
 	if x != nil {
 		return x.PaymentsKey
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *GetSettingsResponse) GetOrder() *PastOrder {
+	if x != nil {
+		return x.Order
 	}
 	return nil
 }
@@ -997,15 +1024,18 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x06roster\x18\x02 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1f\n" +
 	"\vold_commits\x18\x03 \x03(\fR\n" +
 	"oldCommits\x12\x14\n" +
-	"\x05deals\x18\x04 \x03(\fR\x05deals\"\x14\n" +
-	"\x12GetSettingsRequest\"\xf6\x01\n" +
+	"\x05deals\x18\x04 \x03(\fR\x05deals\"/\n" +
+	"\x12GetSettingsRequest\x12\x19\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"\xb7\x02\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
 	"\vnext_params\x18\x03 \x01(\v2\x10.assay.v1.ParamsR\n" +
 	"nextParams\x128\n" +
 	"\ftable_origin\x18\x04 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12!\n" +
-	"\fpayments_key\x18< \x01(\fR\vpaymentsKey\"\x8c\x01\n" +
+	"\fpayments_key\x18< \x01(\fR\vpaymentsKey\x12\x14\n" +
+	"\x05index\x18= \x01(\x04R\x05index\x12)\n" +
+	"\x05order\x18> \x01(\v2\x13.assay.v1.PastOrderR\x05order\"\x8c\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1096,11 +1126,12 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*Epoch)(nil),                  // 20: assay.v1.Epoch
 	(*Params)(nil),                 // 21: assay.v1.Params
 	(*TableOrigin)(nil),            // 22: assay.v1.TableOrigin
-	(*Account)(nil),                // 23: assay.v1.Account
-	(*Succession)(nil),             // 24: assay.v1.Succession
-	(*Keeper)(nil),                 // 25: assay.v1.Keeper
-	(*Network)(nil),                // 26: assay.v1.Network
-	(*Checkpoint)(nil),             // 27: assay.v1.Checkpoint
+	(*PastOrder)(nil),              // 23: assay.v1.PastOrder
+	(*Account)(nil),                // 24: assay.v1.Account
+	(*Succession)(nil),             // 25: assay.v1.Succession
+	(*Keeper)(nil),                 // 26: assay.v1.Keeper
+	(*Network)(nil),                // 27: assay.v1.Network
+	(*Checkpoint)(nil),             // 28: assay.v1.Checkpoint
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	19, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
@@ -1108,38 +1139,39 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	20, // 2: assay.v1.GetSettingsResponse.epoch:type_name -> assay.v1.Epoch
 	21, // 3: assay.v1.GetSettingsResponse.next_params:type_name -> assay.v1.Params
 	22, // 4: assay.v1.GetSettingsResponse.table_origin:type_name -> assay.v1.TableOrigin
-	23, // 5: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	19, // 6: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	0,  // 7: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	24, // 8: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	25, // 9: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	19, // 10: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	26, // 11: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	27, // 12: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 13: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	1,  // 14: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 15: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 16: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 17: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 18: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	11, // 19: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	13, // 20: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	15, // 21: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	17, // 22: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 23: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 24: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 25: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 26: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 27: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	12, // 28: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	14, // 29: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	16, // 30: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	18, // 31: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	23, // 5: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
+	24, // 6: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	19, // 7: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	0,  // 8: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	25, // 9: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	26, // 10: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	19, // 11: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	27, // 12: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	28, // 13: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 14: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	1,  // 15: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 16: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 17: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 18: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 19: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	11, // 20: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	13, // 21: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	15, // 22: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	17, // 23: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 24: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 25: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 26: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 27: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 28: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	12, // 29: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	14, // 30: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	16, // 31: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	18, // 32: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

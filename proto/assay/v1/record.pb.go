@@ -1511,7 +1511,7 @@ type PastOrder struct {
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	ContentHash []byte                 `protobuf:"bytes,2,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
 	Epoch       uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The transfers that were left out under skip_short, counted from 0.
+	// The transfers that were left out, counted from 0.
 	Short         []uint32 `protobuf:"varint,60,rep,packed,name=short,proto3" json:"short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1575,6 +1575,67 @@ func (x *PastOrder) GetShort() []uint32 {
 	return nil
 }
 
+// A place in the log. Orders on its subject are void if they were signed before it.
+type Cutoff struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cutoff) Reset() {
+	*x = Cutoff{}
+	mi := &file_assay_v1_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cutoff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cutoff) ProtoMessage() {}
+
+func (x *Cutoff) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cutoff.ProtoReflect.Descriptor instead.
+func (*Cutoff) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Cutoff) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Cutoff) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Cutoff) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Where the weights of a table come from.
 type TableOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1589,7 +1650,7 @@ type TableOrigin struct {
 
 func (x *TableOrigin) Reset() {
 	*x = TableOrigin{}
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1662,7 @@ func (x *TableOrigin) String() string {
 func (*TableOrigin) ProtoMessage() {}
 
 func (x *TableOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1675,7 @@ func (x *TableOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
 func (*TableOrigin) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TableOrigin) GetParams() *Params {
@@ -1660,14 +1721,18 @@ type Checkpoint struct {
 	// The module that params names, if any. Hashes cover only that name.
 	Module []byte `protobuf:"bytes,40,opt,name=module,proto3" json:"module,omitempty"`
 	// A key that may order debits, and nothing else.
-	PaymentsKey   []byte `protobuf:"bytes,60,opt,name=payments_key,json=paymentsKey,proto3" json:"payments_key,omitempty"`
+	PaymentsKey []byte `protobuf:"bytes,60,opt,name=payments_key,json=paymentsKey,proto3" json:"payments_key,omitempty"`
+	// In the order in which they were set.
+	Cutoffs []*Cutoff `protobuf:"bytes,61,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	// The roster that comes into force once one of its new keepers joins.
+	NextRoster    *Roster `protobuf:"bytes,70,opt,name=next_roster,json=nextRoster,proto3" json:"next_roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1744,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1757,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -1814,6 +1879,20 @@ func (x *Checkpoint) GetPaymentsKey() []byte {
 	return nil
 }
 
+func (x *Checkpoint) GetCutoffs() []*Cutoff {
+	if x != nil {
+		return x.Cutoffs
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetNextRoster() *Roster {
+	if x != nil {
+		return x.NextRoster
+	}
+	return nil
+}
+
 // A host's score and its commitment to the work behind it.
 type Claim struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1831,7 +1910,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1922,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1935,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -1930,7 +2009,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2021,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2034,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -2039,7 +2118,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2130,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2143,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -2108,7 +2187,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2199,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2212,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -2234,7 +2313,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2325,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2338,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -2307,7 +2386,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2398,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2411,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -2395,6 +2474,8 @@ type Ruling struct {
 	// It found `sample` wrong.
 	Wrong  bool   `protobuf:"varint,5,opt,name=wrong,proto3" json:"wrong,omitempty"`
 	Sample uint32 `protobuf:"varint,6,opt,name=sample,proto3" json:"sample,omitempty"`
+	// The keeper cannot decide the claim. Such a ruling has no clean or wrong sample.
+	GivesUp bool `protobuf:"varint,10,opt,name=gives_up,json=givesUp,proto3" json:"gives_up,omitempty"`
 	// Only under rules 1 and 2. The outputs are those of a wrong sample.
 	Scope         Scope  `protobuf:"varint,4,opt,name=scope,proto3,enum=assay.v1.Scope" json:"scope,omitempty"`
 	RightOutput   []byte `protobuf:"bytes,7,opt,name=right_output,json=rightOutput,proto3" json:"right_output,omitempty"`
@@ -2405,7 +2486,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2498,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2511,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -2475,6 +2556,13 @@ func (x *Ruling) GetSample() uint32 {
 	return 0
 }
 
+func (x *Ruling) GetGivesUp() bool {
+	if x != nil {
+		return x.GivesUp
+	}
+	return false
+}
+
 func (x *Ruling) GetScope() Scope {
 	if x != nil {
 		return x.Scope
@@ -2508,7 +2596,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2608,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2621,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -2557,6 +2645,59 @@ func (x *Call) GetClaims() []uint32 {
 	return nil
 }
 
+// A new keeper's word that it is ready for the next roster to come into force.
+type Join struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keeper        uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Join) Reset() {
+	*x = Join{}
+	mi := &file_assay_v1_record_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Join) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Join) ProtoMessage() {}
+
+func (x *Join) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Join.ProtoReflect.Descriptor instead.
+func (*Join) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Join) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *Join) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // The sample that makes a claim false.
 type Finding struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2570,7 +2711,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2723,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2736,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -2636,7 +2777,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2789,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2802,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -2727,7 +2868,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2880,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2893,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -2808,14 +2949,22 @@ type Order struct {
 	// Leaves out each transfer whose debit the free balance does not cover, where it would otherwise refuse the order.
 	SkipShort bool `protobuf:"varint,61,opt,name=skip_short,json=skipShort,proto3" json:"skip_short,omitempty"`
 	// Becomes the payments key. Empty revokes it.
-	PaymentsKey   []byte `protobuf:"bytes,62,opt,name=payments_key,json=paymentsKey,proto3,oneof" json:"payments_key,omitempty"`
+	PaymentsKey []byte `protobuf:"bytes,62,opt,name=payments_key,json=paymentsKey,proto3,oneof" json:"payments_key,omitempty"`
+	// GetSettingsResponse.index when it was signed. The order is void once a later entry has refused its ID, or set what it sets.
+	SeenIndex uint64 `protobuf:"varint,63,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	// The transfers move earnings: a credit adds to them, and a debit takes nothing else.
+	Earnings bool `protobuf:"varint,64,opt,name=earnings,proto3" json:"earnings,omitempty"`
+	// Leaves out just these transfers, counted from 0 and in rising order. It cannot go with skip_short.
+	LeaveOut []uint32 `protobuf:"varint,65,rep,packed,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
+	// If the transfers are a part of a longer list, any 32 bytes that stand for the whole list.
+	ListHash      []byte `protobuf:"bytes,66,opt,name=list_hash,json=listHash,proto3" json:"list_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2976,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2989,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Order) GetId() string {
@@ -2934,6 +3083,34 @@ func (x *Order) GetPaymentsKey() []byte {
 	return nil
 }
 
+func (x *Order) GetSeenIndex() uint64 {
+	if x != nil {
+		return x.SeenIndex
+	}
+	return 0
+}
+
+func (x *Order) GetEarnings() bool {
+	if x != nil {
+		return x.Earnings
+	}
+	return false
+}
+
+func (x *Order) GetLeaveOut() []uint32 {
+	if x != nil {
+		return x.LeaveOut
+	}
+	return nil
+}
+
+func (x *Order) GetListHash() []byte {
+	if x != nil {
+		return x.ListHash
+	}
+	return nil
+}
+
 // A host's signed word that an owner may adopt it, for good.
 type Consent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2948,7 +3125,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3137,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3150,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -3021,15 +3198,17 @@ type OwnerOrder struct {
 	// Signs for the machine from now on.
 	NewSigner []byte `protobuf:"bytes,7,opt,name=new_signer,json=newSigner,proto3" json:"new_signer,omitempty"`
 	// The machine is filled up to this from the owner's balance, or gives back what it has above it.
-	Allowance     *uint64 `protobuf:"varint,8,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
-	Signature     []byte  `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	Allowance *uint64 `protobuf:"varint,8,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
+	Signature []byte  `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	// GetSettingsResponse.index when it was drafted. The order is void once a later entry has refused one of its owner's.
+	SeenIndex     uint64 `protobuf:"varint,10,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3220,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3233,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -3120,6 +3299,13 @@ func (x *OwnerOrder) GetSignature() []byte {
 	return nil
 }
 
+func (x *OwnerOrder) GetSeenIndex() uint64 {
+	if x != nil {
+		return x.SeenIndex
+	}
+	return 0
+}
+
 // One input to the rules.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3134,6 +3320,7 @@ type Command struct {
 	//	*Command_Goodbye
 	//	*Command_Call
 	//	*Command_OwnerOrder
+	//	*Command_Join
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3141,7 +3328,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3340,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3353,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -3257,6 +3444,15 @@ func (x *Command) GetOwnerOrder() *OwnerOrder {
 	return nil
 }
 
+func (x *Command) GetJoin() *Join {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Join); ok {
+			return x.Join
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -3297,6 +3493,10 @@ type Command_OwnerOrder struct {
 	OwnerOrder *OwnerOrder `protobuf:"bytes,60,opt,name=owner_order,json=ownerOrder,proto3,oneof"`
 }
 
+type Command_Join struct {
+	Join *Join `protobuf:"bytes,70,opt,name=join,proto3,oneof"`
+}
+
 func (*Command_Claim) isCommand_Kind() {}
 
 func (*Command_Opening) isCommand_Kind() {}
@@ -3315,6 +3515,8 @@ func (*Command_Call) isCommand_Kind() {}
 
 func (*Command_OwnerOrder) isCommand_Kind() {}
 
+func (*Command_Join) isCommand_Kind() {}
+
 // The data of one log entry. With no commands it is a tick, which only shows that the record is up.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3330,7 +3532,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3544,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3557,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -3398,7 +3600,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3612,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3625,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -3469,7 +3671,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3683,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3696,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -3604,7 +3806,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3818,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3831,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -3742,7 +3944,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3956,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3969,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -3916,7 +4118,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4130,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4143,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -4075,7 +4277,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4289,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4302,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -4145,7 +4347,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4157,7 +4359,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4170,7 +4372,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -4260,7 +4462,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4474,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4487,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -4432,7 +4634,7 @@ type Epoch struct {
 	// An outage in the validation window excuses every duty.
 	DutiesExcused bool   `protobuf:"varint,18,opt,name=duties_excused,json=dutiesExcused,proto3" json:"duties_excused,omitempty"`
 	HoldEpoch     uint64 `protobuf:"varint,19,opt,name=hold_epoch,json=holdEpoch,proto3" json:"hold_epoch,omitempty"`
-	// The version of the rules that it runs and settles under. Absent for rules 1, and so are the fields below.
+	// The version of the rules that hosts must follow in it. Absent for rules 1, and so are the fields below.
 	Rules uint32 `protobuf:"varint,20,opt,name=rules,proto3" json:"rules,omitempty"`
 	// If it was open under older rules, the stamp of the entry that upgraded it.
 	UpgradedAt int64 `protobuf:"varint,21,opt,name=upgraded_at,json=upgradedAt,proto3" json:"upgraded_at,omitempty"`
@@ -4451,13 +4653,15 @@ type Epoch struct {
 	WideOpenings bool `protobuf:"varint,28,opt,name=wide_openings,json=wideOpenings,proto3" json:"wide_openings,omitempty"`
 	// Its voting began before such an upgrade. No later vote counts, and keepers cover every sample.
 	InheritedVotes bool `protobuf:"varint,29,opt,name=inherited_votes,json=inheritedVotes,proto3" json:"inherited_votes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of the rules that it runs and settles under, if that is later than `rules`.
+	Version       uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4673,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4686,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -4688,6 +4892,13 @@ func (x *Epoch) GetInheritedVotes() bool {
 	return false
 }
 
+func (x *Epoch) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // The detail of every API error.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4700,7 +4911,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4923,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4936,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -4846,10 +5057,14 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\fR\vcontentHash\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05short\x18< \x03(\rR\x05short\"^\n" +
+	"\x05short\x18< \x03(\rR\x05short\"N\n" +
+	"\x06Cutoff\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"^\n" +
 	"\vTableOrigin\x12(\n" +
 	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
-	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xd0\x04\n" +
+	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xaf\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -4872,7 +5087,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06due_at\x18\x0e \x01(\x03R\x05dueAt\x128\n" +
 	"\ftable_origin\x18\x0f \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x16\n" +
 	"\x06module\x18( \x01(\fR\x06module\x12!\n" +
-	"\fpayments_key\x18< \x01(\fR\vpaymentsKey\"\xaf\x01\n" +
+	"\fpayments_key\x18< \x01(\fR\vpaymentsKey\x12*\n" +
+	"\acutoffs\x18= \x03(\v2\x10.assay.v1.CutoffR\acutoffs\x121\n" +
+	"\vnext_roster\x18F \x01(\v2\x10.assay.v1.RosterR\n" +
+	"nextRoster\"\xaf\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x12\n" +
@@ -4923,21 +5141,28 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12$\n" +
 	"\x05fates\x18\x05 \x03(\x0e2\x0e.assay.v1.FateR\x05fates\x12\x16\n" +
 	"\x06keeper\x18\x06 \x01(\x04R\x06keeper\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"\xff\x01\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"\x9a\x02\n" +
 	"\x06Ruling\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05claim\x18\x02 \x01(\rR\x05claim\x12\x16\n" +
 	"\x06keeper\x18\x03 \x01(\x04R\x06keeper\x12\x14\n" +
 	"\x05clean\x18\t \x01(\fR\x05clean\x12\x14\n" +
 	"\x05wrong\x18\x05 \x01(\bR\x05wrong\x12\x16\n" +
-	"\x06sample\x18\x06 \x01(\rR\x06sample\x12%\n" +
+	"\x06sample\x18\x06 \x01(\rR\x06sample\x12\x19\n" +
+	"\bgives_up\x18\n" +
+	" \x01(\bR\agivesUp\x12%\n" +
 	"\x05scope\x18\x04 \x01(\x0e2\x0f.assay.v1.ScopeR\x05scope\x12!\n" +
 	"\fright_output\x18\a \x01(\fR\vrightOutput\x12#\n" +
 	"\ropened_output\x18\b \x01(\fR\fopenedOutput\"L\n" +
 	"\x04Call\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x16\n" +
-	"\x06claims\x18\x03 \x03(\rR\x06claims\"\\\n" +
+	"\x06claims\x18\x03 \x03(\rR\x06claims\">\n" +
+	"\x04Join\x12\x16\n" +
+	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"\\\n" +
 	"\aFinding\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\rR\x05claim\x12\x16\n" +
 	"\x06sample\x18\x02 \x01(\rR\x06sample\x12#\n" +
@@ -4957,7 +5182,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xce\x03\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xc3\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -4973,14 +5198,19 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06signer\x18< \x01(\fR\x06signer\x12\x1d\n" +
 	"\n" +
 	"skip_short\x18= \x01(\bR\tskipShort\x12&\n" +
-	"\fpayments_key\x18> \x01(\fH\x01R\vpaymentsKey\x88\x01\x01B\r\n" +
+	"\fpayments_key\x18> \x01(\fH\x01R\vpaymentsKey\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"seen_index\x18? \x01(\x04R\tseenIndex\x12\x1a\n" +
+	"\bearnings\x18@ \x01(\bR\bearnings\x12\x1b\n" +
+	"\tleave_out\x18A \x03(\rR\bleaveOut\x12\x1b\n" +
+	"\tlist_hash\x18B \x01(\fR\blistHashB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_key\"g\n" +
 	"\aConsent\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\fR\x05owner\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x97\x02\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xb6\x02\n" +
 	"\n" +
 	"OwnerOrder\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\fR\x05owner\x12\x14\n" +
@@ -4992,9 +5222,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"new_signer\x18\a \x01(\fR\tnewSigner\x12!\n" +
 	"\tallowance\x18\b \x01(\x04H\x00R\tallowance\x88\x01\x01\x12\x1c\n" +
-	"\tsignature\x18\t \x01(\fR\tsignatureB\f\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
-	"_allowance\"\xa1\x03\n" +
+	"seen_index\x18\n" +
+	" \x01(\x04R\tseenIndexB\f\n" +
+	"\n" +
+	"_allowance\"\xc7\x03\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
@@ -5005,7 +5238,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\agoodbye\x18\a \x01(\v2\x11.assay.v1.GoodbyeH\x00R\agoodbye\x12$\n" +
 	"\x04call\x18\b \x01(\v2\x0e.assay.v1.CallH\x00R\x04call\x127\n" +
 	"\vowner_order\x18< \x01(\v2\x14.assay.v1.OwnerOrderH\x00R\n" +
-	"ownerOrderB\x06\n" +
+	"ownerOrder\x12$\n" +
+	"\x04join\x18F \x01(\v2\x0e.assay.v1.JoinH\x00R\x04joinB\x06\n" +
 	"\x04kind\"~\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
@@ -5128,7 +5362,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0ekeeper_samples\x18\r \x01(\x04R\rkeeperSamples\x12\x1c\n" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
 	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
-	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xc1\a\n" +
+	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xdb\a\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -5165,7 +5399,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"total_pace\x18\x1b \x01(\x04R\ttotalPace\x12#\n" +
 	"\rwide_openings\x18\x1c \x01(\bR\fwideOpenings\x12'\n" +
-	"\x0finherited_votes\x18\x1d \x01(\bR\x0einheritedVotes\"s\n" +
+	"\x0finherited_votes\x18\x1d \x01(\bR\x0einheritedVotes\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\"s\n" +
 	"\aRefusal\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.assay.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -5264,7 +5499,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),           // 0: assay.v1.Fate
 	(Scope)(0),          // 1: assay.v1.Scope
@@ -5285,34 +5520,36 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Account)(nil),     // 16: assay.v1.Account
 	(*Totals)(nil),      // 17: assay.v1.Totals
 	(*PastOrder)(nil),   // 18: assay.v1.PastOrder
-	(*TableOrigin)(nil), // 19: assay.v1.TableOrigin
-	(*Checkpoint)(nil),  // 20: assay.v1.Checkpoint
-	(*Claim)(nil),       // 21: assay.v1.Claim
-	(*Opening)(nil),     // 22: assay.v1.Opening
-	(*Seat)(nil),        // 23: assay.v1.Seat
-	(*Ballot)(nil),      // 24: assay.v1.Ballot
-	(*Goodbye)(nil),     // 25: assay.v1.Goodbye
-	(*Receipt)(nil),     // 26: assay.v1.Receipt
-	(*Ruling)(nil),      // 27: assay.v1.Ruling
-	(*Call)(nil),        // 28: assay.v1.Call
-	(*Finding)(nil),     // 29: assay.v1.Finding
-	(*Share)(nil),       // 30: assay.v1.Share
-	(*Transfer)(nil),    // 31: assay.v1.Transfer
-	(*Order)(nil),       // 32: assay.v1.Order
-	(*Consent)(nil),     // 33: assay.v1.Consent
-	(*OwnerOrder)(nil),  // 34: assay.v1.OwnerOrder
-	(*Command)(nil),     // 35: assay.v1.Command
-	(*Batch)(nil),       // 36: assay.v1.Batch
-	(*Entry)(nil),       // 37: assay.v1.Entry
-	(*Seal)(nil),        // 38: assay.v1.Seal
-	(*Fact)(nil),        // 39: assay.v1.Fact
-	(*Payout)(nil),      // 40: assay.v1.Payout
-	(*ClaimRecord)(nil), // 41: assay.v1.ClaimRecord
-	(*RefusedVote)(nil), // 42: assay.v1.RefusedVote
-	(*HostRecord)(nil),  // 43: assay.v1.HostRecord
-	(*Counts)(nil),      // 44: assay.v1.Counts
-	(*Epoch)(nil),       // 45: assay.v1.Epoch
-	(*Refusal)(nil),     // 46: assay.v1.Refusal
+	(*Cutoff)(nil),      // 19: assay.v1.Cutoff
+	(*TableOrigin)(nil), // 20: assay.v1.TableOrigin
+	(*Checkpoint)(nil),  // 21: assay.v1.Checkpoint
+	(*Claim)(nil),       // 22: assay.v1.Claim
+	(*Opening)(nil),     // 23: assay.v1.Opening
+	(*Seat)(nil),        // 24: assay.v1.Seat
+	(*Ballot)(nil),      // 25: assay.v1.Ballot
+	(*Goodbye)(nil),     // 26: assay.v1.Goodbye
+	(*Receipt)(nil),     // 27: assay.v1.Receipt
+	(*Ruling)(nil),      // 28: assay.v1.Ruling
+	(*Call)(nil),        // 29: assay.v1.Call
+	(*Join)(nil),        // 30: assay.v1.Join
+	(*Finding)(nil),     // 31: assay.v1.Finding
+	(*Share)(nil),       // 32: assay.v1.Share
+	(*Transfer)(nil),    // 33: assay.v1.Transfer
+	(*Order)(nil),       // 34: assay.v1.Order
+	(*Consent)(nil),     // 35: assay.v1.Consent
+	(*OwnerOrder)(nil),  // 36: assay.v1.OwnerOrder
+	(*Command)(nil),     // 37: assay.v1.Command
+	(*Batch)(nil),       // 38: assay.v1.Batch
+	(*Entry)(nil),       // 39: assay.v1.Entry
+	(*Seal)(nil),        // 40: assay.v1.Seal
+	(*Fact)(nil),        // 41: assay.v1.Fact
+	(*Payout)(nil),      // 42: assay.v1.Payout
+	(*ClaimRecord)(nil), // 43: assay.v1.ClaimRecord
+	(*RefusedVote)(nil), // 44: assay.v1.RefusedVote
+	(*HostRecord)(nil),  // 45: assay.v1.HostRecord
+	(*Counts)(nil),      // 46: assay.v1.Counts
+	(*Epoch)(nil),       // 47: assay.v1.Epoch
+	(*Refusal)(nil),     // 48: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	13, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -5328,50 +5565,53 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	16, // 10: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
 	17, // 11: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
 	18, // 12: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	19, // 13: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	23, // 14: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 15: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 16: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	2,  // 17: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	31, // 18: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	15, // 19: assay.v1.Order.params:type_name -> assay.v1.Params
-	14, // 20: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	33, // 21: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	21, // 22: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	22, // 23: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	24, // 24: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	27, // 25: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	30, // 26: assay.v1.Command.share:type_name -> assay.v1.Share
-	32, // 27: assay.v1.Command.order:type_name -> assay.v1.Order
-	25, // 28: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	28, // 29: assay.v1.Command.call:type_name -> assay.v1.Call
-	34, // 30: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	35, // 31: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	36, // 32: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 33: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 34: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 35: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	27, // 36: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	39, // 37: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	39, // 38: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	39, // 39: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	29, // 40: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 41: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	23, // 42: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	41, // 43: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	40, // 44: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	42, // 45: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 46: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	15, // 47: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	38, // 48: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	44, // 49: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 50: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	8,  // 51: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	20, // 13: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	19, // 14: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
+	14, // 15: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
+	24, // 16: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 17: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 18: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	2,  // 19: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	33, // 20: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	15, // 21: assay.v1.Order.params:type_name -> assay.v1.Params
+	14, // 22: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	35, // 23: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	22, // 24: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	23, // 25: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	25, // 26: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	28, // 27: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	32, // 28: assay.v1.Command.share:type_name -> assay.v1.Share
+	34, // 29: assay.v1.Command.order:type_name -> assay.v1.Order
+	26, // 30: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	29, // 31: assay.v1.Command.call:type_name -> assay.v1.Call
+	36, // 32: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	30, // 33: assay.v1.Command.join:type_name -> assay.v1.Join
+	37, // 34: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	38, // 35: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	3,  // 36: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	4,  // 37: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	5,  // 38: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	28, // 39: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	41, // 40: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	41, // 41: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	41, // 42: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	31, // 43: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 44: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	24, // 45: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	43, // 46: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	42, // 47: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	44, // 48: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	6,  // 49: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	15, // 50: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	40, // 51: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	46, // 52: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	7,  // 53: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	8,  // 54: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -5379,9 +5619,9 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[23].OneofWrappers = []any{}
 	file_assay_v1_record_proto_msgTypes[25].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[26].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[27].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[28].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -5391,6 +5631,7 @@ func file_assay_v1_record_proto_init() {
 		(*Command_Goodbye)(nil),
 		(*Command_Call)(nil),
 		(*Command_OwnerOrder)(nil),
+		(*Command_Join)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5398,7 +5639,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

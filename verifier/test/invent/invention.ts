@@ -44,13 +44,13 @@ export interface Plan {
 }
 
 /**
- * Of every ten seeds, six are upgraded to the latest version, each in its own phase. To rules 3, one in three of
- * those comes from rules 1. The rest begin under the latest version, apart from one that stays under rules 1.
+ * Of every ten seeds, six are upgraded to the latest version, each in its own phase. One in three of
+ * those comes from rules 1, and the others from the version before. The rest begin under the latest version, apart from one that stays under rules 1.
  */
 export function planOf(seed: number, latest: number): Plan {
   const [phase, pruned] = [PHASES[seed % 10], seed % 3 === 0];
-  if (phase)
-    return { seed, version: latest === 2 || seed % 30 >= 20 ? 1 : 2, upgrade: { to: latest, in: phase }, pruned };
+  const from = seed % 30 >= 20 ? 1 : latest - 1;
+  if (phase) return { seed, version: from, upgrade: { to: latest, in: phase }, pruned };
   return { seed, version: latest === 2 && seed % 10 === PHASES.length ? 1 : latest, pruned };
 }
 
@@ -156,7 +156,7 @@ export class Invention {
   private commands(): Kind[] {
     const { dice, books, version } = this.scene;
     const fresh = this.freshCommands().filter((kind) => kind !== undefined);
-    const commands = this.keyring && version === 3 ? this.keyring.extend(fresh) : fresh;
+    const commands = this.keyring && version >= 3 ? this.keyring.extend(fresh) : fresh;
     const posted = (this.posted[version] ??= []);
     posted.push(...commands);
     const repeated = posted.at(-1 - dice.below(40));
@@ -195,7 +195,7 @@ export class Invention {
     const { scene } = this;
     const { dice, odds, version } = scene;
     // The batch that upgrades an epoch already follows the new rules. An outdated one only repeats old votes.
-    const court = version === 3 && present instanceof OldCourt ? inheritVotes(present) : present;
+    const court = version >= 3 && present instanceof OldCourt ? inheritVotes(present) : present;
     if (version < 3 && court instanceof Court) return [];
     const ballot = () => (court instanceof Court ? voting.ballot(scene, court) : voting2.ballot(scene, court));
     const ruling = () =>

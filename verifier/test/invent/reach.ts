@@ -18,7 +18,7 @@ export function phaseOf({ stage }: Replay): Phase {
   return stage.court.sealed.deadlines.isOver(1) ? "escalation" : "validation";
 }
 
-/** An entry that was applied under rules 2 or 3, and how things stood before it. */
+/** An entry that was applied under rules 2 or later, and how things stood before it. */
 interface Step extends Pick<Scene, "books" | "replay"> {
   commands: pb.Command["kind"][];
   was: { rules: number; phase: Phase; now: bigint; onHold: boolean; orders: Set<string>; nextParams: Uint8Array };
@@ -170,6 +170,8 @@ const POST_AFTER_EIGHT = "a post that follows eight in other quarters";
 
 /** What the invented logs of some rules must reach. */
 export function situations(rules: number): string[] {
+  // Rules 4 vote and settle as rules 3 do.
+  if (rules === 4) return Object.keys(IN_AN_ENTRY).filter((name) => name !== "a ballot of an older version");
   return [...Object.keys(IN_AN_ENTRY), ...Object.keys(inASettlement(rules)), NINTH_POST, POST_AFTER_EIGHT];
 }
 

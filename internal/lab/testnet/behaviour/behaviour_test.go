@@ -53,7 +53,7 @@ func checkOf(h scenario.Host, score uint64) host.Check {
 
 func sealed(number uint64) *pb.Epoch {
 	return &pb.Epoch{
-		Number: number, Rules: protocol.Version, Params: &pb.Params{Puzzle: puzzle.KindChain, Cost: 1},
+		Number: number, Rules: protocol.HostRules, Params: &pb.Params{Puzzle: puzzle.KindChain, Cost: 1},
 		Seal: &pb.Seal{Id: make([]byte, 32)},
 	}
 }

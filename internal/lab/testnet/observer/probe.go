@@ -132,7 +132,7 @@ func callAbout(method protoreflect.MethodDescriptor, e *pb.Epoch, t target) requ
 	values := map[string]any{
 		"epoch uint64": t.epoch, "cursor uint64": e.GetFirstFact(), "claim uint32": t.claim, "claims uint32": t.claim,
 		"host bytes": t.host, "host string": hex.EncodeToString(t.host), "hosts string": hex.EncodeToString(t.host),
-		"round uint32": uint32(protocol.FirstRound), "rules uint32": uint32(protocol.Version), "page_size uint32": uint32(probedAPage),
+		"round uint32": uint32(protocol.FirstRound), "rules uint32": uint32(protocol.HostRules), "page_size uint32": uint32(probedAPage),
 	}
 	message, fields := dynamicpb.NewMessage(method.Input()), method.Input().Fields()
 	for i := range fields.Len() {

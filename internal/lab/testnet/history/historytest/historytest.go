@@ -161,7 +161,7 @@ func (w *writer) seal(epoch uint64) {
 		Midpoint: sealedAt + DeadlineMs/2, TotalPace: Validators * weight,
 		SecondDeadline: sealedAt + 2*DeadlineMs, SettledAt: sealedAt + 2*DeadlineMs, FirstFact: w.facts,
 		Counts: &pb.Counts{Opened: Fake + 1, SlotsVoted: 1, KeeperSamples: 2 * (Fake + 1)},
-		Rules:  protocol.Version, TableRule: pb.TableRule_TABLE_RULE_BLEND,
+		Rules:  protocol.HostRules, TableRule: pb.TableRule_TABLE_RULE_BLEND,
 	}
 	w.hosts = nil
 	var claims []*pb.Claim
