@@ -62,13 +62,14 @@ func TestEveryDamagedSyncedByteIsAnErrorThatNamesTheFile(t *testing.T) {
 
 func TestAMissingOrMisplacedSegmentIsAnError(t *testing.T) {
 	whole, l := populated(t)
-	for _, s := range l.segments[:len(l.segments)-1] {
+	for i, s := range l.segments {
 		name, d := segmentName(s.number), whole.Clone()
 		check(t, d.Remove(name))
 		if _, err := Open(d, small); damagedPath(err) != d.Path(name) {
 			t.Errorf("without %s: %v", name, err)
 		}
-		check(t, disk.WriteFile(d, name, must(disk.ReadFile(d, segmentName(s.number+1)))))
+		other := l.segments[(i+1)%len(l.segments)]
+		check(t, disk.WriteFile(d, name, must(disk.ReadFile(d, segmentName(other.number)))))
 		if _, err := Open(d, small); damagedPath(err) != d.Path(name) {
 			t.Errorf("with the wrong %s: %v", name, err)
 		}
@@ -76,6 +77,38 @@ func TestAMissingOrMisplacedSegmentIsAnError(t *testing.T) {
 	check(t, whole.Remove(checkpointName))
 	if _, err := Open(whole, small); damagedPath(err) == "" {
 		t.Errorf("without the checkpoint: %v", err)
+	}
+}
+
+func TestDamageToTheLastSyncIsAnErrorAfterAPowerCut(t *testing.T) {
+	d, l := populated(t)
+	last := l.index.places[len(l.index.places)-1]
+	name := segmentName(last.segment.number)
+	d.Crash(nil)
+	must(must(d.Edit(name)).WriteAt([]byte{0xFF}, last.offset+10))
+	if _, err := Open(d, small); damagedPath(err) != d.Path(name) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// Released logs, and one that stopped while it started a segment, do not say that a segment has a successor.
+func TestOpeningMarksEverySegmentThatHasASuccessor(t *testing.T) {
+	whole, l := populated(t)
+	for _, s := range l.segments {
+		mark := encodeMark(s.number, s.size)
+		must(s.file.WriteAt(slices.Concat(mark, mark), int64(len(segmentMagic))))
+		check(t, s.file.Sync())
+	}
+	if want := observe(t, l).String(); observe(t, must(Open(whole, small))).String() != want {
+		t.Fatal("the log has changed")
+	}
+	whole.Crash(nil)
+	for _, s := range slices.Backward(l.segments) {
+		name := segmentName(s.number)
+		check(t, whole.Remove(name))
+		if _, err := Open(whole, small); damagedPath(err) != whole.Path(name) {
+			t.Errorf("without %s and all after it: %v", name, err)
+		}
 	}
 }
 

@@ -41,6 +41,20 @@ func (l *Log) replay() error {
 			return err
 		}
 	}
+	return l.mend()
+}
+
+// mend finishes what a stop has cut short. A roll may have marked the last segment but one, and failed to sync that.
+func (l *Log) mend() error {
+	full := l.segments[:len(l.segments)-1]
+	for i, s := range full {
+		if s.continued && i < len(full)-1 {
+			continue
+		}
+		if err := s.mendContinued(); err != nil {
+			return err
+		}
+	}
 	return l.tail().mend()
 }
 
@@ -88,6 +102,9 @@ func (l *Log) replaySegments(names []string, c checkpoint) (needless []string, e
 		if err := l.replaySegment(s, offset); err != nil {
 			return nil, err
 		}
+	}
+	if l.tail().continued {
+		return nil, disk.Corrupt(l.dir, segmentName(newest+1), "it is missing")
 	}
 	return needless, nil
 }

@@ -13,12 +13,14 @@ import (
 
 // A segment's header is the magic and two marks. A mark is the segment's number
 // (8 bytes), a length known to be synced (8) and a checksum of both (4). Marks
-// are written in turn, each after a sync, so at most one can be torn.
+// are written in turn, each after a sync, so at most one can be torn. Once the
+// next segment exists, the number in both has continuedBit set.
 const (
 	segmentMagic  = "assay/1/wal-segment\n"
 	segmentSuffix = ".segment"
 	markSize      = 8 + 8 + 4
 	segmentHead   = int64(len(segmentMagic) + 2*markSize)
+	continuedBit  = 1 << 63
 )
 
 type segment struct {
@@ -27,6 +29,8 @@ type segment struct {
 	size     int64     // the end of the last whole batch
 	synced   int64
 	nextMark int // which of the two marks to overwrite
+	// continued is set if the next segment is known to have been created.
+	continued bool
 }
 
 func segmentName(number uint64) string { return fmt.Sprintf("%012d%s", number, segmentSuffix) }
@@ -78,7 +82,9 @@ func (s *segment) readHeader(dir disk.FS) (err error) {
 	for i := range 2 {
 		mark := marks[i*markSize:][:markSize]
 		synced := int64(binary.BigEndian.Uint64([]byte(mark[8:])))
-		if mark == string(encodeMark(s.number, synced)) && synced > s.synced {
+		continued := mark == string(encodeMark(s.number|continuedBit, synced))
+		s.continued = s.continued || continued
+		if (continued || mark == string(encodeMark(s.number, synced))) && synced > s.synced {
 			s.synced, s.nextMark = synced, 1-i
 		}
 	}
@@ -91,18 +97,46 @@ func (s *segment) readHeader(dir disk.FS) (err error) {
 	return nil
 }
 
-// sync makes the segment durable and then marks it so. The mark rides on the
-// next sync, and so costs no sync of its own.
+// sync makes the segment durable and then marks it so. The mark needs a sync of its
+// own: without it, damage to what was acknowledged last would look like a torn tail.
 func (s *segment) sync() error {
 	if err := s.file.Sync(); err != nil {
 		return err
 	}
 	s.file.Release(s.synced, s.size)
 	s.synced = s.size
+	return s.writeMark(s.number)
+}
+
+// markContinued notes that the next segment exists, so that its loss is noticed.
+func (s *segment) markContinued() error {
+	for range 2 {
+		if err := s.writeMark(s.number | continuedBit); err != nil {
+			return err
+		}
+	}
+	s.continued = true
+	return nil
+}
+
+func (s *segment) writeMark(number uint64) error {
 	offset := len(segmentMagic) + s.nextMark*markSize
 	s.nextMark = 1 - s.nextMark
-	_, err := s.file.WriteAt(encodeMark(s.number, s.synced), int64(offset))
-	return err
+	if _, err := s.file.WriteAt(encodeMark(number, s.synced), int64(offset)); err != nil {
+		return err
+	}
+	return s.file.Sync()
+}
+
+// mendContinued is markContinued for a segment whose header may not be durable as it was read.
+func (s *segment) mendContinued() error {
+	if err := s.rewrite(0, segmentHead); err != nil {
+		return err
+	}
+	if err := s.file.Sync(); err != nil {
+		return err
+	}
+	return s.markContinued()
 }
 
 // mend cuts a torn tail and makes the whole batches before it durable, since

@@ -131,7 +131,7 @@ func (f gatedFile) Sync() error {
 func TestReadsDoNotWaitForASync(t *testing.T) {
 	d := &gatedDisk{FS: memdisk.New()}
 	l := must(Open(d, Options{CacheBytes: 1}))
-	d.entered, d.gate = make(chan struct{}), make(chan struct{})
+	d.entered, d.gate = make(chan struct{}, 2), make(chan struct{})
 	check(t, l.Append(nil, randomEntries(rand.New(rand.NewPCG(1, 1)), 1, 1, 5)))
 	synced := make(chan error)
 	go func() { synced <- l.Sync() }()

@@ -3,8 +3,9 @@
 // The folder holds numbered segments and one checkpoint. A segment is a run of
 // batches, each some entries closed by the hard state; a batch counts only if
 // it is whole. A segment's header says how much of it has been synced, which
-// tells a torn tail (cut) from damage (an error). The checkpoint holds the
-// snapshot and the place in the segments from which to replay.
+// tells a torn tail (cut) from damage (an error), and whether another segment
+// follows. The checkpoint holds the snapshot and the place in the segments from
+// which to replay.
 //
 // The package starts no goroutine. Writes wait for each other; reads never
 // wait for the disk work of a write or of another read.

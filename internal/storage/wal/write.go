@@ -110,18 +110,17 @@ func (l *Log) writeBatch(entries []*raftpb.Entry, next state) error {
 	return nil
 }
 
-// roll starts a segment once the last is durable, mark included, so that only
-// the newest segment can have a torn tail.
+// roll starts a segment once the last is durable, so that only the newest can
+// have a torn tail. Nothing is written to it until the last one says that it exists.
 func (l *Log) roll() error {
 	if err := l.sync(); err != nil {
 		return err
 	}
-	if err := l.tail().file.Sync(); err != nil {
+	last := l.tail()
+	next, err := createSegment(l.dir, last.number+1)
+	if err != nil {
 		return err
 	}
-	next, err := createSegment(l.dir, l.tail().number+1)
-	if err == nil {
-		l.segments = append(l.segments, next)
-	}
-	return err
+	l.segments = append(l.segments, next)
+	return last.markContinued()
 }
