@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
@@ -19,8 +20,11 @@ func dataFlag(cmd *cobra.Command) *string {
 
 // badIfDamaged gives damage on a disk its exit code.
 func badIfDamaged(err error) error {
-	if _, damaged := errors.AsType[*disk.CorruptError](err); damaged {
+	if _, damaged := errors.AsType[*disk.CorruptError](err); damaged || errors.Is(err, archive.ErrBadCopy) {
 		return exitError{exitBadAnswer, err}
+	}
+	if errors.Is(err, backup.ErrIncomplete) {
+		return exitError{exitUnavailable, err}
 	}
 	return err
 }
@@ -29,8 +33,13 @@ func keeperBackupCommand(file *networkFile) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FOLDER",
 		Short: "Copy the settled epochs to a folder, while the keeper runs",
-		Long:  "Copy the settled epochs that a backup folder lacks, while the keeper runs.\nA backup holds no key, and nothing of the open epoch.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Copy the settled epochs that a backup folder lacks, while the keeper runs.
+A backup holds no key, and nothing of the open epoch.
+
+The exit code is 0 only if the folder then holds every settled epoch, all of one
+history. It is 1 if a file is damaged, missing or of another history, and 3 if the
+keeper is behind the others or still lacks proofs. What could be copied is kept.`,
+		Args: cobra.ExactArgs(1),
 	}
 	data, asJSON := dataFlag(cmd), jsonFlag(cmd)
 	genesisFile := cmd.Flags().String("genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
@@ -46,15 +55,15 @@ func keeperBackupCommand(file *networkFile) *cobra.Command {
 			return err
 		}
 		defer b.Close()
+		if b.AtLeast, err = settledEpochs(cmd, file); err != nil {
+			return err
+		}
 		err = b.Update(cmd.Context(), *data, *keep)
-		if err == nil && *verify {
-			err = b.Verify()
+		if *verify && (err == nil || errors.Is(err, backup.ErrIncomplete)) {
+			err = errors.Join(err, b.Verify())
 		}
 		if err != nil {
 			return badIfDamaged(err)
-		}
-		for _, epoch := range b.LacksProofs {
-			cmd.PrintErrf("The keeper has not gathered the proofs of epoch %d yet. The next run copies them.\n", epoch)
 		}
 		if *asJSON {
 			return printJSON(cmd, b.Manifest)
@@ -63,6 +72,22 @@ func keeperBackupCommand(file *networkFile) *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// settledEpochs asks the keepers how far the record has come, since a keeper that is down or cut off cannot tell.
+// After a disaster none answers, and the data folder is all there is.
+func settledEpochs(cmd *cobra.Command, file *networkFile) (uint64, error) {
+	c, err := file.connectDirectly()
+	if err != nil {
+		return 0, err
+	}
+	defer c.Close()
+	open := c.Survey(cmd.Context(), statusTimeout).GetEpoch().GetNumber()
+	if open == 0 {
+		cmd.PrintErrln("No keeper answers, so epochs that this one has not archived go unnoticed.")
+		return 0, nil
+	}
+	return open - 1, nil
 }
 
 func keeperRestoreCommand(file *networkFile) *cobra.Command {

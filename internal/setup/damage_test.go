@@ -89,12 +89,28 @@ func TestADataFolderIsRaisedToTheNewestFormatAndALaterOneIsNamed(t *testing.T) {
 		t.Errorf("another keeper got %v, and left %q", err, get(disk.ReadFile(d, ownerFile)))
 	}
 	get(0, get(OpenData(d, network, 7)).Log.Close())
-	if raised := string(get(disk.ReadFile(d, ownerFile))); !strings.HasPrefix(raised, "format 2, keeper 7, ") {
+	if raised := string(get(disk.ReadFile(d, ownerFile))); !strings.HasPrefix(raised, "format 3, keeper 7, ") {
 		t.Errorf("the folder says %q", raised)
 	}
 	get(0, disk.WriteFile(d, ownerFile, []byte("format 4; laid out in another way")))
 	_, err := OpenData(d, network, 7)
 	if other, ok := errors.AsType[*disk.VersionError](err); !ok || other.Found != 4 {
 		t.Errorf("a later format gives %v", err)
+	}
+}
+
+func TestARestoredFolderIsOnlyForKeepersOfItsNetwork(t *testing.T) {
+	path, ours, other := t.TempDir(), &pb.Network{Name: "ours"}, &pb.Network{Name: "other"}
+	dir := get(disk.OS(path))
+	get(0, ClaimForRestore(path, ours))
+	get(0, ClaimForRestore(path, ours))
+	for _, err := range []error{ClaimForRestore(path, other), failure(OpenData(dir, other, 7))} {
+		if err == nil || !strings.Contains(err.Error(), "another network's") {
+			t.Errorf("another network gets %v", err)
+		}
+	}
+	get(0, get(OpenData(dir, ours, 7)).Log.Close())
+	if _, err := OpenData(dir, ours, 8); err == nil {
+		t.Error("a second keeper takes the folder")
 	}
 }

@@ -3,8 +3,11 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -51,12 +54,7 @@ func OpenData(dir disk.FS, network *pb.Network, id uint64) (*Data, error) {
 
 // ReadArchive returns the archive's folder in a data folder of the network, which a keeper may be using.
 func ReadArchive(data string, network *pb.Network) (disk.FS, error) {
-	path := filepath.Join(data, ownerFile)
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("%s is not a keeper's data folder: %w", data, err)
-	}
-	found, err := parseOwner(path, text)
+	found, err := readOwner(data)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +62,25 @@ func ReadArchive(data string, network *pb.Network) (disk.FS, error) {
 		return nil, fmt.Errorf("%s is a data folder of another network", data)
 	}
 	return disk.OS(filepath.Join(data, ArchiveFolder))
+}
+
+// ReadSettled returns the checkpoint after the last epoch that a keeper is sure to have archived, or
+// nil if there is none. The keeper may be using its folder. One that waits to be filled cannot tell.
+func ReadSettled(data string) (*pb.Checkpoint, error) {
+	path := filepath.Join(data, LogFolder)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil, replica.ErrNotFilled
+	}
+	log, err := disk.OS(path)
+	if err != nil {
+		return nil, err
+	}
+	state, err := replica.PeekState(log)
+	if err != nil || len(state) == 0 {
+		return nil, err
+	}
+	checkpoint := new(pb.Checkpoint)
+	return checkpoint, proto.Unmarshal(state, checkpoint)
 }
 
 // Found makes the data folder of one of a new network's first keepers. It is

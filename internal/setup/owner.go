@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -17,7 +19,9 @@ const (
 	ownerLine = "format %d, keeper %d, network %x"
 	// dataFormat is the newest format of a data folder. Opening a folder raises it
 	// to this, so that an earlier release refuses the folder before it misreads any file.
-	dataFormat = 2
+	dataFormat = 3
+	// anyKeeper owns a folder that was restored from a backup, until a keeper of its network starts on it.
+	anyKeeper = 0
 )
 
 // owner is the content of ownerFile.
@@ -57,11 +61,34 @@ func claim(dir disk.FS, network *pb.Network, id uint64) error {
 	switch {
 	case err != nil:
 		return err
-	case found.keeper != id || !found.isOf(network):
-		return fmt.Errorf("this is another keeper's data folder, or the network file is damaged: "+
+	case found.keeper != id && found.keeper != anyKeeper || !found.isOf(network):
+		return fmt.Errorf("this is another keeper's data folder or another network's, or the network file is damaged: "+
 			"%s says %.120q, not %q", dir.Path(ownerFile), found, ours)
-	case found.format < dataFormat:
+	case found.format < dataFormat || found.keeper != id:
 		return disk.WriteFile(dir, ownerFile, []byte(ours.String()))
 	}
 	return nil
+}
+
+// ClaimForRestore marks a data folder that has no log as a network's, unless it is another's.
+func ClaimForRestore(data string, network *pb.Network) error {
+	dir, err := disk.OS(data)
+	if err != nil {
+		return err
+	}
+	found, err := readOwner(data)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return claim(dir, network, found.keeper)
+}
+
+// readOwner reads the mark of a data folder that a keeper may be using.
+func readOwner(data string) (owner, error) {
+	path := filepath.Join(data, ownerFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return owner{keeper: anyKeeper}, fmt.Errorf("%s is not a keeper's data folder: %w", data, err)
+	}
+	return parseOwner(path, text)
 }

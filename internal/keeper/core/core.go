@@ -91,9 +91,14 @@ func New(config Config) (*Core, error) { // guard: new-core
 	if err != nil {
 		return nil, err
 	}
+	network := protocol.NetworkID(config.Network)
 	c := &Core{
-		config: config, network: protocol.NetworkID(config.Network), store: epochs.NewStore(config.Archive), ledger: first,
+		config: config, network: network, store: epochs.NewStore(config.Archive, network), ledger: first,
 		outbox: outbox{keeper: config.ID, nonce: config.FirstNonce},
+	}
+	// A folder that was filled from another network's backup has its epochs from the first on.
+	if _, err := c.store.Epoch(1); epochs.IsForeign(err) {
+		return nil, err
 	}
 	c.planner = c.newPlanner()
 	c.state.Store(&state{view: first.View()})
@@ -181,13 +186,8 @@ func (c *Core) Restore(index uint64, snapshot []byte) error {
 	if checkpoint.GetIndex() != index {
 		return fmt.Errorf("the snapshot at entry %d holds the state after entry %d", index, checkpoint.GetIndex())
 	}
-	last, err := c.store.Epoch(checkpoint.GetEpoch() - 1)
-	if err != nil {
+	if err := c.store.CheckEnd(checkpoint); err != nil {
 		return err
-	}
-	if !epochs.SealedBy(c.network, last) {
-		return errors.New("the network file is not that of the settled epochs, so it is damaged: " +
-			"copy it from another keeper, and start with an empty data folder")
 	}
 	restored, err := ledger.New(c.config.Network, checkpoint, c.config.Combine)
 	if err != nil {

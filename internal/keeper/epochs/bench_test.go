@@ -24,7 +24,7 @@ func BenchmarkCheckpoints(b *testing.B) {
 				account := &pb.Account{Key: key, Name: fmt.Sprint("host-", i), Balance: 1e9}
 				before.Accounts = append(before.Accounts, account)
 			}
-			s, stored := NewStore(get(archive.Open(get(disk.OS(b.TempDir()))))), 0
+			s, stored := NewStore(get(archive.Open(get(disk.OS(b.TempDir())))), nil), 0
 			for {
 				after := payEvery(before, accounts/active)
 				ending, whole, err := s.planEnding(before, after)

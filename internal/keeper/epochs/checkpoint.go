@@ -82,11 +82,9 @@ func (s *Store) planEnding(before, after *pb.Checkpoint) (ending *Ending, whole 
 	if err != nil || !has || ending.GetReplayRows() >= rows(before) {
 		return ending, true, err
 	}
+	// A record that starts whole depends on no other, so a bad one before it stops nothing.
 	_, last, err := previous.readEnds()
-	if err != nil {
-		return nil, false, err
-	}
-	if last.GetReplayRows()+ending.GetReplayRows() >= rows(before) {
+	if usable := err == nil && sameEnd(last.GetAfter(), before); !usable || last.GetReplayRows()+ending.GetReplayRows() >= rows(before) {
 		return ending, true, nil
 	}
 	ending.ReplayRows += last.GetReplayRows()
@@ -95,12 +93,16 @@ func (s *Store) planEnding(before, after *pb.Checkpoint) (ending *Ending, whole 
 
 // readEnds returns the whole checkpoint that a record starts with, or nil, and its ending.
 func (e stored) readEnds() (*pb.Checkpoint, *Ending, error) {
-	file := archive.File{Epoch: e.number, Part: archive.Record}
-	table, err := e.store.archive.Table(file)
+	table, err := e.store.archive.Table(e.file(archive.Record))
 	if err != nil {
 		return nil, nil, e.decode(archive.Record, nil, err, nil)
 	}
 	defer table.Close()
+	return e.endsOf(table)
+}
+
+// endsOf is readEnds for a record that is open.
+func (e stored) endsOf(table *archive.Table) (*pb.Checkpoint, *Ending, error) {
 	read := func(position uint64, into proto.Message) error {
 		value, _, err := table.Get(archive.PositionKey(position))
 		return e.decode(archive.Record, value, err, into)
@@ -115,7 +117,7 @@ func (e stored) readEnds() (*pb.Checkpoint, *Ending, error) {
 	if ending.GetAfter() == nil {
 		return nil, nil, e.damaged(archive.Record, errors.New("it does not end with a checkpoint"))
 	}
-	err = read(0, first)
+	err := read(0, first)
 	return first.GetBefore(), ending, err
 }
 

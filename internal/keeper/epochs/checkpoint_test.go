@@ -58,7 +58,7 @@ func playHistory(t *testing.T, idle, epochs int) history {
 // store writes the epochs from the given one on, with no entries.
 func (h history) store(first int) (*Store, *memdisk.Disk) {
 	d := memdisk.New()
-	s := NewStore(get(archive.Open(d)))
+	s := NewStore(get(archive.Open(d)), protocol.NetworkID(h.net.Network))
 	for _, epoch := range h.settled[first-1:] {
 		get(0, s.Write(epoch, func(func(*pb.Entry, error) bool) {}))
 	}
@@ -127,7 +127,7 @@ func TestAMissingOrForeignBaseIsDamage(t *testing.T) {
 }
 
 func TestAnotherLayoutIsNamedAndIsNotDamage(t *testing.T) {
-	s := NewStore(get(archive.Open(memdisk.New())))
+	s := NewStore(get(archive.Open(memdisk.New())), nil)
 	begun := get(s.archive.Begin(1))
 	w := &writer{Writer: begun, putRow: begun.Put}
 	w.put(numberKey(sectionSummary, layoutWithLines+1), new(pb.Epoch))

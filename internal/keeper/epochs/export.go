@@ -33,6 +33,9 @@ func (s *Store) Export(
 	if err != nil {
 		return err
 	}
+	if !x.endsAt(after) {
+		return x.ofAnotherHistory(archive.Record)
+	}
 	if err := x.start(network, before); err != nil {
 		return err
 	}

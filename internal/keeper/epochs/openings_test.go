@@ -28,7 +28,7 @@ func TestAnUpgradedEpochExportsBothKindsOfOpening(t *testing.T) {
 			entry(protocol.Version3, &pb.Opening{Epoch: 1, Outputs: outputs, Proof: newProof, ProofDigest: digest[:]}),
 		}
 	}
-	s := NewStore(get(archive.Open(memdisk.New())))
+	s := NewStore(get(archive.Open(memdisk.New())), protocol.NetworkID(h.net.Network))
 	get(0, s.Write(h.settled[0], func(yield func(*pb.Entry, error) bool) {
 		for _, entry := range entries([]byte("an old proof"), nil) {
 			yield(entry, nil)

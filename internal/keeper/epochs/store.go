@@ -19,9 +19,10 @@ import (
 
 // Store holds settled epochs in an archive. It is safe for concurrent use.
 // A file that is damaged, or is missing though its epoch was stored, is a
-// *disk.CorruptError. One in a later layout is a *disk.VersionError.
+// *disk.CorruptError. So is a ForeignError. One in a later layout is a *disk.VersionError.
 type Store struct {
 	archive *archive.Archive
+	network []byte
 
 	// The table read last is kept, since look-ups of committees come in runs.
 	// Holding the lock while reading another bounds the memory that they use.
@@ -35,8 +36,8 @@ type Store struct {
 	firstFacts     []uint64
 }
 
-// NewStore returns a store that reads and writes a.
-func NewStore(a *archive.Archive) *Store { return &Store{archive: a} }
+// NewStore returns a store that reads and writes a, for the network with the given ID.
+func NewStore(a *archive.Archive, network []byte) *Store { return &Store{archive: a, network: network} }
 
 // Epoch reads an epoch that has been stored.
 func (s *Store) Epoch(number uint64) (Epoch, error) {
@@ -45,12 +46,6 @@ func (s *Store) Epoch(number uint64) (Epoch, error) {
 		_, err := i.readSummary()
 		return err
 	})
-}
-
-// SealedBy reports whether a sealed epoch belongs to the network with the given ID.
-func SealedBy(network []byte, epoch Epoch) bool {
-	seal := epoch.Summary().GetSeal()
-	return bytes.Equal(protocol.SealID(network, seal), seal.GetId())
 }
 
 // readSummary fills in the summary, and returns the layout of the index, which its key names.
@@ -66,7 +61,13 @@ func (i index) readSummary() (layout uint64, _ error) {
 		if layout != layoutWithoutLines && layout != layoutWithLines {
 			return 0, &disk.VersionError{Path: i.path(archive.Index), Found: layout, Newest: layoutWithLines}
 		}
-		return layout, i.decode(archive.Index, r.Value, nil, i.summary)
+		if err := i.decode(archive.Index, r.Value, nil, i.summary); err != nil {
+			return 0, err
+		}
+		if seal := i.summary.GetSeal(); !bytes.Equal(protocol.SealID(i.store.network, seal), seal.GetId()) {
+			return 0, i.ofAnotherNetwork()
+		}
+		return layout, nil
 	}
 	return 0, i.damaged(archive.Index, errors.New("it has no summary"))
 }
@@ -92,9 +93,11 @@ type stored struct {
 	summary *pb.Epoch
 }
 
-func (e stored) path(part archive.Part) string {
-	return "archive/" + archive.File{Epoch: e.number, Part: part}.Name()
+func (e stored) file(part archive.Part) archive.File {
+	return archive.File{Epoch: e.number, Part: part}
 }
+
+func (e stored) path(part archive.Part) string { return e.store.archive.Path(e.file(part)) }
 
 func (e stored) damaged(part archive.Part, cause error) error {
 	return &disk.CorruptError{Path: e.path(part), Reason: cause.Error()}

@@ -48,9 +48,13 @@ func numberKey(section byte, n uint64) []byte {
 func textKey[T string | []byte](section byte, text T) []byte { return append([]byte{section}, text...) }
 
 // Write stores a settled epoch with its log entries, unless it is stored already.
+// If another history's epoch is stored under its number, the error is a ForeignError.
 func (s *Store) Write(epoch ledger.Record, entries iter.Seq2[*pb.Entry, error]) error {
 	begun, err := s.archive.Begin(epoch.Number())
 	if errors.Is(err, fs.ErrExist) {
+		if err := s.CheckEnd(epoch.After()); IsForeign(err) {
+			return err
+		}
 		return nil
 	} else if err != nil {
 		return err

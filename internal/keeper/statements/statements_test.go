@@ -59,7 +59,7 @@ func playHistory(t *testing.T) *history {
 	}
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, 0}, Tune: short})
 	h := &history{
-		net: n, data: memdisk.New(), store: epochs.NewStore(get(archive.Open(memdisk.New()))), lines: map[protocol.Key][]*pb.Line{},
+		net: n, data: memdisk.New(), store: epochs.NewStore(get(archive.Open(memdisk.New())), protocol.NetworkID(n.Network)), lines: map[protocol.Key][]*pb.Line{},
 		busy: n.Hosts[0], seldom: n.Hosts[1], gone: n.NewHost("gone"),
 	}
 	h.Index = get(Open(h.data, h, slog.New(slog.NewTextHandler(t.Output(), nil))))
@@ -175,7 +175,7 @@ func TestPagesHoldTheLedgersLinesWhateverTheStateOfTheIndex(t *testing.T) {
 // largestOwner returns a history in whose every epoch one key has as many lines as an owner has sweeps at most.
 func largestOwner(tb testing.TB) (*history, Query) {
 	n := ledgertest.New(tb, ledgertest.Config{Weights: []uint64{1, 0}})
-	h := &history{net: n, store: epochs.NewStore(get(archive.Open(memdisk.New())))}
+	h := &history{net: n, store: epochs.NewStore(get(archive.Open(memdisk.New())), protocol.NetworkID(n.Network))}
 	h.Index = get(Open(memdisk.New(), h, slog.New(slog.DiscardHandler)))
 	key := n.Hosts[1].Public()
 	for epoch := range readsAtOnce + 1 {

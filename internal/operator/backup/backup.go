@@ -30,12 +30,15 @@ type Backup struct {
 	Network *pb.Network
 	Genesis *pb.Checkpoint
 
-	// LacksProofs holds the epochs whose proofs the keeper had not gathered by the end of Update. The next one copies them.
-	LacksProofs []uint64
+	// AtLeast is how many epochs the network is known to have settled. The caller may set it before Update.
+	AtLeast uint64
 
-	dir     string
-	archive *archive.Archive
-	lock    io.Closer
+	// patience is how long Update waits for what the keeper lacks.
+	patience time.Duration
+	folder   disk.FS
+	dir      string
+	archive  *archive.Archive
+	lock     io.Closer
 }
 
 // commit writes the manifest first, so that a new folder is known for a backup whenever it is cut short.
@@ -47,92 +50,46 @@ func (b *Backup) commit() error {
 	return setup.Layout(b.dir).Publish(b.Network, b.Genesis)
 }
 
-// Update copies the epochs that the backup lacks from a data folder, which a
-// keeper may be using, and checks each byte that it copies. It keeps the
-// openings of the last keepOpenings epochs.
-func (b *Backup) Update(ctx context.Context, data string, keepOpenings uint64) error {
-	source, err := setup.ReadArchive(data, b.Network)
-	if err != nil {
-		return err
-	}
-	files, err := archive.List(source)
-	if err != nil {
-		return err
-	}
-	last := max(b.Epoch, lastWhole(files))
-	firstOpenings := last + 1 - min(last, keepOpenings)
-	if err := b.archive.Fill(ctx, archive.FolderSource(source), 1, last, firstOpenings); err != nil {
-		return err
-	}
-	b.Epoch = last
-	if err := b.commit(); err != nil {
-		return err
-	}
-	if err := b.archive.Prune(firstOpenings); err != nil {
-		return err
-	}
-	return b.awaitProofs(ctx, archive.FolderSource(source), firstOpenings)
-}
-
-// A keeper gathers an epoch's proofs just after it has archived the rest.
-const (
-	proofsPatience = 10 * time.Second
-	proofsPoll     = 100 * time.Millisecond
-)
-
-// awaitProofs copies the proofs that the keeper gathers within proofsPatience, and notes the epochs that still lack theirs.
-func (b *Backup) awaitProofs(ctx context.Context, source archive.Source, first uint64) error {
-	store, end := epochs.NewStore(b.archive), time.Now().Add(proofsPatience)
-	b.LacksProofs = nil
-	for number := first; number <= b.Epoch; number++ {
-		lacks, err := store.LacksProofs(number)
-		for lacks && time.Now().Before(end) {
-			time.Sleep(proofsPoll)
-			if err := b.archive.Fill(ctx, source, number, number, number); err != nil {
-				return err
-			}
-			lacks, err = store.LacksProofs(number)
-		}
-		if err != nil {
-			return err
-		}
-		if lacks {
-			b.LacksProofs = append(b.LacksProofs, number)
-		}
-	}
-	return nil
-}
-
-// lastWhole returns the epoch before the first gap. A keeper that is being refilled has gaps.
-func lastWhole(files []archive.File) (last uint64) {
-	has := make(map[archive.File]bool, len(files))
-	for _, f := range files {
-		has[f] = true
-	}
-	for has[archive.File{Epoch: last + 1, Part: archive.Index}] && has[archive.File{Epoch: last + 1, Part: archive.Record}] {
-		last++
-	}
-	return last
-}
-
 // Verify reads every byte of the backup, and names each damaged or missing file.
+// If there is none, it checks that the epochs form one history from the genesis on.
 func (b *Backup) Verify() error {
 	files, err := b.archive.Files()
 	if err != nil {
 		return err
 	}
 	var damage []error
-	if whole := lastWhole(files); whole < b.Epoch {
-		damage = append(damage, b.damaged("it lacks files of epoch %d", whole+1))
-	}
 	for _, f := range files {
 		damage = append(damage, b.archive.Verify(f))
 	}
-	return errors.Join(damage...)
+	if err := errors.Join(damage...); err != nil {
+		return err
+	}
+	return b.checkHistory(b.archive)
 }
 
-func (b *Backup) damaged(format string, args ...any) error {
-	return &disk.CorruptError{Path: b.dir, Reason: fmt.Sprintf(format, args...)}
+// checkHistory checks that an archive holds the backup's epochs, each of which follows from the one before.
+func (b *Backup) checkHistory(a *archive.Archive) (err error) {
+	store, state := b.storeOf(a), b.Genesis
+	for range b.Epoch {
+		if state, err = store.Follow(state, checkIn(a)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkIn checks the files of an archive. Only openings and proofs may be missing.
+func checkIn(a *archive.Archive) epochs.Ensure {
+	return func(f archive.File, check archive.Check) error {
+		err := a.Check(f, check)
+		switch {
+		case !errors.Is(err, fs.ErrNotExist):
+			return err
+		case f.Part.Prunable():
+			return nil
+		}
+		return &disk.CorruptError{Path: a.Path(f), Reason: "it is missing"}
+	}
 }
 
 // Restore fills an empty data folder's archive, and may be run again after a
@@ -153,11 +110,21 @@ func (b *Backup) Restore(ctx context.Context, data string, network *pb.Network) 
 	if err := checkHasNoLog(data); err != nil {
 		return err
 	}
-	target, err := openArchive(data)
+	if err := setup.ClaimForRestore(data, network); err != nil {
+		return err
+	}
+	_, target, err := openArchive(data)
 	if err != nil {
 		return err
 	}
-	return target.Fill(ctx, b.archive.Source(), 1, b.Epoch, 1)
+	if err := target.Fill(ctx, b.archive.Source(), 1, b.Epoch, 1); err != nil {
+		return err
+	}
+	// This also covers the files that the folder had before.
+	if err := b.checkHistory(target); err != nil {
+		return fmt.Errorf("%w; empty %s before its keeper starts", err, data)
+	}
+	return nil
 }
 
 func checkHasNoLog(data string) error {

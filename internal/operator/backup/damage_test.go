@@ -87,7 +87,7 @@ func TestAMissingEpochIsFoundAndAnotherVersionIsNamed(t *testing.T) {
 	b := get(Open(dir))
 	_, err := b.Checkpoint()
 	wantError(t, "0000000002.index", err)
-	wantError(t, "lacks files of epoch 2", b.Verify())
+	wantError(t, "0000000002.index is damaged: it is missing", b.Verify())
 	get(0, b.Close())
 
 	get(0, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"version":4,"epoch":"another type"}`), 0o600))

@@ -27,7 +27,7 @@ func Open(dir string) (*Backup, error) {
 // OpenOrCreate opens a network's backup, and starts one if the folder is empty or
 // missing. It writes the manifest, network file and genesis again, so a damaged one may be deleted.
 func OpenOrCreate(dir string, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
-	empty, err := disk.IsEmpty(dir)
+	empty, err := isUnused(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -35,6 +35,15 @@ func OpenOrCreate(dir string, network *pb.Network, genesis *pb.Checkpoint) (*Bac
 		return nil, fmt.Errorf("%s is not a backup, and is not empty", dir)
 	}
 	return openLocked(dir, func(b *Backup) error { return b.adopt(network, genesis) })
+}
+
+// isUnused also passes what a first backup leaves if it fails before it has written a file.
+func isUnused(dir string) (bool, error) {
+	empty, err := disk.IsEmpty(dir, setup.ArchiveFolder)
+	if !empty || err != nil {
+		return false, err
+	}
+	return disk.IsEmpty(filepath.Join(dir, setup.ArchiveFolder))
 }
 
 // looksLikeBackup also knows a backup that has lost its manifest.
@@ -53,7 +62,7 @@ func openLocked(dir string, load func(*Backup) error) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{dir: dir, lock: lock}
+	b := &Backup{dir: dir, lock: lock, patience: defaultPatience}
 	if err := load(b); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
@@ -122,7 +131,7 @@ func (b *Backup) readManifest() error {
 // findEpochs opens the archive. Its files outrank a manifest that names fewer
 // epochs: an update was cut short, or a manifest with no checksum is damaged.
 func (b *Backup) findEpochs() (err error) {
-	if b.archive, err = openArchive(b.dir); err != nil {
+	if b.folder, b.archive, err = openArchive(b.dir); err != nil {
 		return err
 	}
 	files, err := b.archive.Files()
@@ -135,10 +144,11 @@ func (b *Backup) findEpochs() (err error) {
 }
 
 // openArchive opens the archive of a locked data folder or backup, which keep theirs alike.
-func openArchive(dir string) (*archive.Archive, error) {
+func openArchive(dir string) (disk.FS, *archive.Archive, error) {
 	folder, err := disk.OS(filepath.Join(dir, setup.ArchiveFolder))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return archive.Open(folder)
+	opened, err := archive.Open(folder)
+	return folder, opened, err
 }

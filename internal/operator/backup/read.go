@@ -6,21 +6,31 @@ import (
 	"iter"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // Checkpoint returns the state after the last epoch in the backup.
-func (b *Backup) Checkpoint() (*pb.Checkpoint, error) {
-	if b.Epoch == 0 {
+func (b *Backup) Checkpoint() (*pb.Checkpoint, error) { return b.checkpointAfter(b.Epoch) }
+
+func (b *Backup) checkpointAfter(number uint64) (*pb.Checkpoint, error) {
+	if number == 0 {
 		return b.Genesis, nil
 	}
-	store, err := b.storeWith(b.Epoch)
+	store, err := b.storeWith(number)
 	if err != nil {
 		return nil, err
 	}
-	_, after, err := store.Checkpoints(b.Epoch)
-	return after, err
+	_, after, err := store.Checkpoints(number)
+	if err != nil {
+		return nil, err
+	}
+	return after, store.CheckEnd(after)
+}
+
+func (b *Backup) storeOf(a *archive.Archive) *epochs.Store {
+	return epochs.NewStore(a, protocol.NetworkID(b.Network))
 }
 
 // storeWith returns the stored epochs, if the given one was sealed by the network of the backup's network file.
@@ -28,15 +38,9 @@ func (b *Backup) storeWith(number uint64) (*epochs.Store, error) {
 	if number == 0 || number > b.Epoch {
 		return nil, fmt.Errorf("%s holds epochs up to %d, and not epoch %d", b.dir, b.Epoch, number)
 	}
-	store := epochs.NewStore(b.archive)
-	epoch, err := store.Epoch(number)
-	if err != nil {
-		return nil, err
-	}
-	if !epochs.SealedBy(protocol.NetworkID(b.Network), epoch) {
-		return nil, b.damaged("epoch %d does not match its network file", number)
-	}
-	return store, nil
+	store := b.storeOf(b.archive)
+	_, err := store.Epoch(number)
+	return store, err
 }
 
 var errEnough = errors.New("the reader has stopped")

@@ -44,7 +44,8 @@ var (
 	writerParts = parts[1:]
 )
 
-func (p Part) prunable() bool { return p == Openings || p == Proofs }
+// Prunable reports whether the part is kept only for a while.
+func (p Part) Prunable() bool { return p == Openings || p == Proofs }
 
 // File names one part of one epoch.
 type File struct {
@@ -77,7 +78,18 @@ func Open(dir disk.FS) (*Archive, error) {
 	if _, err := disk.RemoveDrafts(dir); err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	return &Archive{dir: dir, directories: newDirectories()}, nil
+	return View(dir), nil
+}
+
+// View is Open for a folder that another process may be using, and must only be read.
+func View(dir disk.FS) *Archive { return &Archive{dir: dir, directories: newDirectories()} }
+
+// FilesOf returns an epoch's files in the order of copying.
+func FilesOf(epoch uint64) (files []File) {
+	for _, part := range parts {
+		files = append(files, File{epoch, part})
+	}
+	return files
 }
 
 // Has reports whether an epoch's index and record are durably stored.
@@ -125,10 +137,10 @@ func (a *Archive) Prune(before uint64) error {
 		return err
 	}
 	for _, f := range files {
-		if !f.Part.prunable() || f.Epoch >= before {
+		if !f.Part.Prunable() || f.Epoch >= before {
 			continue
 		}
-		if err := a.dir.Remove(f.Name()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := a.Remove(f); err != nil {
 			return err
 		}
 	}
@@ -193,14 +205,31 @@ func (a *Archive) open(f File, known directories) (*Table, error) {
 	return table, nil
 }
 
+// Check judges a file by what it holds.
+type Check func(*Table) error
+
 // Verify reads and checks every byte of a file.
-func (a *Archive) Verify(f File) error {
+func (a *Archive) Verify(f File) error { return a.Check(f, (*Table).verify) }
+
+// Check reads a file afresh, and returns what a check makes of it.
+func (a *Archive) Check(f File, check Check) error {
 	table, err := a.open(f, directories{})
 	if err != nil {
 		return err
 	}
 	defer table.Close()
-	return table.verify()
+	return check(table)
+}
+
+// Path names a file for an error message.
+func (a *Archive) Path(f File) string { return a.dir.Path(f.Name()) }
+
+// Remove deletes a file, if it is there. A crash may bring it back.
+func (a *Archive) Remove(f File) error {
+	if err := a.dir.Remove(f.Name()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (a *Archive) newDraft(f File) (*disk.Draft, error) {
@@ -211,6 +240,11 @@ func (a *Archive) commit(draft *disk.Draft, f File) error {
 	if err := draft.Sync(); err != nil {
 		return err
 	}
+	return a.name(draft, f)
+}
+
+// name makes a synced draft one of the archive's files.
+func (a *Archive) name(draft *disk.Draft, f File) error {
 	a.naming.Lock()
 	defer a.naming.Unlock()
 	return draft.Commit(f.Name())

@@ -13,6 +13,9 @@ import (
 // ErrBadCopy means that a Source sent a damaged file. Another may have it whole.
 var ErrBadCopy = errors.New("the copy was refused")
 
+// ErrCannotStore means that this archive's own disk failed during a copy, so no other Source can help.
+var ErrCannotStore = errors.New("the copy cannot be stored")
+
 // Source opens another archive's file. If it has none, the error matches
 // fs.ErrNotExist.
 type Source func(ctx context.Context, f File) (io.ReadCloser, error)
@@ -35,8 +38,8 @@ func FolderSource(dir disk.FS) Source {
 func (a *Archive) Source() Source { return FolderSource(a.dir) }
 
 // Copy fetches a file, checks every byte and stores it durably, replacing any
-// that is there. So it also repairs a damaged file.
-func (a *Archive) Copy(ctx context.Context, source Source, f File) error {
+// that is there. So it also repairs a damaged file. The copy must pass any further checks too.
+func (a *Archive) Copy(ctx context.Context, source Source, f File, checks ...Check) error {
 	in, err := source(ctx, f)
 	if err != nil {
 		return err
@@ -44,16 +47,22 @@ func (a *Archive) Copy(ctx context.Context, source Source, f File) error {
 	defer in.Close()
 	draft, err := a.newDraft(f)
 	if err != nil {
-		return err
+		return cannotStore(err)
 	}
 	defer draft.Discard()
-	size, err := io.Copy(draft, io.LimitReader(in, MaxFileBytes))
+	size, err := io.Copy(ownDisk{draft}, io.LimitReader(in, MaxFileBytes))
 	if err != nil {
 		return err
+	}
+	if err := draft.Sync(); err != nil {
+		return cannotStore(err)
 	}
 	table, err := readTable(draft, size, f, f.Name(), directories{})
 	if err == nil {
 		err = table.verify()
+	}
+	for i := 0; i < len(checks) && err == nil; i++ {
+		err = checks[i](table)
 	}
 	// The damage is the source's, and must not pass for damage to this disk.
 	if damage, ok := errors.AsType[*disk.CorruptError](err); ok {
@@ -62,7 +71,22 @@ func (a *Archive) Copy(ctx context.Context, source Source, f File) error {
 	if err != nil {
 		return err
 	}
-	return a.commit(draft, f)
+	return cannotStore(a.name(draft, f))
+}
+
+func cannotStore(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrCannotStore, err)
+}
+
+// ownDisk tells a failed write from a failed read of the source.
+type ownDisk struct{ io.Writer }
+
+func (d ownDisk) Write(p []byte) (int, error) {
+	n, err := d.Writer.Write(p)
+	return n, cannotStore(err)
 }
 
 // Fill copies the files that are missing from epochs first to last. Openings and
@@ -72,7 +96,7 @@ func (a *Archive) Copy(ctx context.Context, source Source, f File) error {
 func (a *Archive) Fill(ctx context.Context, source Source, first, last, firstOpenings uint64) error {
 	for epoch := first; epoch <= last; epoch++ {
 		for _, part := range parts {
-			if part.prunable() && epoch < firstOpenings {
+			if part.Prunable() && epoch < firstOpenings {
 				continue
 			}
 			if err := a.fill(ctx, source, File{epoch, part}); err != nil {
@@ -91,7 +115,7 @@ func (a *Archive) fill(ctx context.Context, source Source, f File) error {
 		return err
 	}
 	err := a.Copy(ctx, source, f)
-	if f.Part.prunable() && errors.Is(err, fs.ErrNotExist) {
+	if f.Part.Prunable() && errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err

@@ -29,10 +29,8 @@ func (s *Store) Archive(epoch uint64) error {
 	if !complete {
 		return nil
 	}
-	sorted := slices.Clone(digests)
-	slices.SortFunc(sorted, func(a, b Digest) int { return bytes.Compare(a[:], b[:]) })
 	err := s.config.Archive.WriteProofs(epoch, func(yield func(archive.Row, error) bool) {
-		for _, digest := range slices.Compact(sorted) {
+		for _, digest := range Sorted(digests) {
 			proof, found, err := s.files.read(epoch, digest)
 			if err == nil && !found {
 				err = errDamaged
@@ -47,6 +45,13 @@ func (s *Store) Archive(epoch uint64) error {
 		return nil
 	}
 	return err
+}
+
+// Sorted returns each digest once, in the order of the archive.
+func Sorted(digests []Digest) []Digest {
+	sorted := slices.Clone(digests)
+	slices.SortFunc(sorted, func(a, b Digest) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(sorted)
 }
 
 var errDamaged = errors.New("a proof was damaged since it was stored")

@@ -1,0 +1,174 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// ErrIncomplete means that the keeper lacks something that it may yet get. The backup holds all the rest.
+var ErrIncomplete = errors.New("the backup is incomplete")
+
+// A keeper archives an epoch just after it has settled, and gathers its proofs after that.
+const (
+	defaultPatience = 20 * time.Second
+	poll            = 100 * time.Millisecond
+)
+
+// Update copies the epochs that the backup lacks from a data folder, which a keeper may be using. It checks each
+// byte that it copies, and that it continues the backup's history. It keeps the openings of the last keepOpenings epochs.
+//
+// It returns nil only if the backup then holds every epoch that the keeper has archived, and at least AtLeast.
+// After an error the backup has all epochs up to the first that could not be copied.
+func (b *Backup) Update(ctx context.Context, data string, keepOpenings uint64) error {
+	from, err := b.openSource(data)
+	if err != nil {
+		return err
+	}
+	last := max(b.Epoch, b.AtLeast, from.last)
+	u := update{Backup: b, from: from, last: last, firstOpenings: last + 1 - min(last, keepOpenings)}
+	for giveUp := time.Now().Add(b.patience); ; {
+		err = u.run(ctx)
+		if !errors.Is(err, ErrIncomplete) || time.Now().After(giveUp) {
+			return err
+		}
+		if !wake.Sleep(ctx, poll, nil) {
+			return ctx.Err()
+		}
+		if u.from, err = b.openSource(data); err != nil {
+			return err
+		}
+	}
+}
+
+// update is one try at bringing a backup up to an epoch.
+type update struct {
+	*Backup
+	from                *source
+	last, firstOpenings uint64
+}
+
+func (u update) run(ctx context.Context) error {
+	if u.from.settled != nil {
+		if err := u.from.joined.CheckEnd(u.from.settled); epochs.IsForeign(err) {
+			return u.explain(err)
+		}
+	}
+	skipped, err := u.copyEpochs(ctx)
+	if err := errors.Join(skipped, u.explain(err), u.commit()); err != nil {
+		return err
+	}
+	if err := u.archive.Prune(u.firstOpenings); err != nil {
+		return err
+	}
+	return errors.Join(u.from.doubt, u.checkOpenings())
+}
+
+func (u update) explain(err error) error {
+	if epochs.IsForeign(err) {
+		return fmt.Errorf("%s and %s do not hold one history, so keep this backup and start another: %w", u.from.data, u.dir, err)
+	}
+	return err
+}
+
+// copyEpochs checks each epoch where its files lie, and only then copies it. Bad openings or proofs are skipped.
+func (u update) copyEpochs(ctx context.Context) (skipped, _ error) {
+	held, err := listFiles(u.archive)
+	if err != nil {
+		return nil, err
+	}
+	first := u.firstLacking(held)
+	state, err := u.checkpointAfter(first - 1)
+	if err != nil {
+		return nil, err
+	}
+	for number := first; number <= u.last; number++ {
+		if number > max(u.from.last, u.Epoch) {
+			return skipped, fmt.Errorf("%w: the network has settled epoch %d, which this keeper lacks; start it, or back up another", ErrIncomplete, u.last)
+		}
+		var unusable error
+		state, unusable, err = u.copyEpoch(ctx, state, held)
+		skipped = errors.Join(skipped, unusable)
+		if err != nil {
+			return skipped, err
+		}
+		u.Epoch = max(u.Epoch, number)
+	}
+	return skipped, nil
+}
+
+// wants reports whether a file is to be copied.
+func (u update) wants(f archive.File, held fileSet) bool {
+	return !held[f] && (!f.Part.Prunable() || f.Epoch >= u.firstOpenings && u.from.files[f])
+}
+
+// firstLacking returns the first epoch of which a file is to be copied, or the one after the last.
+func (u update) firstLacking(held fileSet) uint64 {
+	for number := uint64(1); number <= u.Epoch; number++ {
+		for _, f := range archive.FilesOf(number) {
+			if u.wants(f, held) {
+				return number
+			}
+		}
+	}
+	return u.Epoch + 1
+}
+
+func (u update) copyEpoch(ctx context.Context, before *pb.Checkpoint, held fileSet) (after *pb.Checkpoint, skipped, _ error) {
+	prunableChecks := map[archive.File][]archive.Check{}
+	after, err := u.from.joined.Follow(before, func(f archive.File, check archive.Check) error {
+		if f.Part.Prunable() {
+			prunableChecks[f] = []archive.Check{check}
+			return nil
+		}
+		return checkIn(u.from.both)(f, check)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, f := range archive.FilesOf(before.GetEpoch()) {
+		if !u.wants(f, held) {
+			continue
+		}
+		err := u.archive.Copy(ctx, u.from.archive.Source(), f, prunableChecks[f]...)
+		switch {
+		case err == nil:
+		case !f.Part.Prunable() || errors.Is(err, archive.ErrCannotStore):
+			return nil, skipped, fmt.Errorf("copy %s: %w", u.from.archive.Path(f), err)
+		case !errors.Is(err, fs.ErrNotExist): // the keeper has just pruned it
+			skipped = errors.Join(skipped, fmt.Errorf("copy %s: %w", u.from.archive.Path(f), err))
+		}
+	}
+	return after, skipped, ctx.Err()
+}
+
+// checkOpenings names the epochs that cannot be exported with their openings, though the keeper has not pruned those.
+func (u update) checkOpenings() error {
+	store := u.storeOf(u.archive)
+	var lacking []uint64
+	for number := max(u.firstOpenings, u.from.firstOpenings()); number <= u.last; number++ {
+		hasOpenings, err := u.archive.Exists(archive.File{Epoch: number, Part: archive.Openings})
+		if err != nil {
+			return err
+		}
+		lacksProofs, err := store.LacksProofs(number)
+		if err != nil {
+			return err
+		}
+		if number <= u.from.last && (!hasOpenings || lacksProofs) {
+			lacking = append(lacking, number)
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: it holds %d epochs and can found a network, but this keeper lacks the openings' proofs of epochs %v; "+
+		"run it again, back up another keeper, or lower --keep-openings", ErrIncomplete, u.Epoch, lacking)
+}
