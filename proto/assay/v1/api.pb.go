@@ -1035,10 +1035,11 @@ type GetStatusResponse struct {
 	Live       []uint64 `protobuf:"varint,5,rep,packed,name=live,proto3" json:"live,omitempty"`
 	Recovering bool     `protobuf:"varint,6,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// What the record waits for, if it is not running.
-	Waiting string  `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Epoch   *Epoch  `protobuf:"bytes,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Roster  *Roster `protobuf:"bytes,9,opt,name=roster,proto3" json:"roster,omitempty"`
-	Now     int64   `protobuf:"varint,10,opt,name=now,proto3" json:"now,omitempty"`
+	Waiting string `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Epoch   *Epoch `protobuf:"bytes,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The last one that was ordered. It may still wait for its new keeper.
+	Roster *Roster `protobuf:"bytes,9,opt,name=roster,proto3" json:"roster,omitempty"`
+	Now    int64   `protobuf:"varint,10,opt,name=now,proto3" json:"now,omitempty"`
 	// Drawn anew each time the keeper starts.
 	StartId []byte `protobuf:"bytes,11,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	// It has a leader, and keeps up with the other keepers.
@@ -1049,7 +1050,7 @@ type GetStatusResponse struct {
 	Members []uint64 `protobuf:"varint,14,rep,packed,name=members,proto3" json:"members,omitempty"`
 	// The stamp of the last entry applied since the last checkpoint, or 0.
 	AppliedAt int64 `protobuf:"varint,15,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
-	// It has its seed share of the roster, has destroyed older ones, and has stored the roster in its network file.
+	// It has its seed share of the roster in force, has destroyed older ones, and has stored the roster in its network file.
 	HoldsShare bool `protobuf:"varint,20,opt,name=holds_share,json=holdsShare,proto3" json:"holds_share,omitempty"`
 	// The last log entry on its disk, and the latest stamp there. All are 0 for an empty disk.
 	// Of two disks, the one with the higher term reaches further, and then the one with the higher index.
@@ -1064,8 +1065,10 @@ type GetStatusResponse struct {
 	Version string `protobuf:"bytes,26,opt,name=version,proto3" json:"version,omitempty"`
 	// Set if the keeper serves, but is not ready because it still lacks proofs that it may have lost.
 	FetchingProofs bool `protobuf:"varint,40,opt,name=fetching_proofs,json=fetchingProofs,proto3" json:"fetching_proofs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Keepers that `roster` lacks, and that go on counting until their successor has caught up.
+	Leaving       []*Keeper `protobuf:"bytes,70,rep,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1259,6 +1262,13 @@ func (x *GetStatusResponse) GetFetchingProofs() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetLeaving() []*Keeper {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
 // What `assay status --json` prints.
 type NetworkStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1266,9 +1276,11 @@ type NetworkStatus struct {
 	// At least one keeper is ready.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The open epoch and record time, from the keeper that has applied most.
-	Epoch         *Epoch                  `protobuf:"bytes,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Now           int64                   `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
-	Keepers       []*NetworkStatus_Report `protobuf:"bytes,5,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	Epoch   *Epoch                  `protobuf:"bytes,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Now     int64                   `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
+	Keepers []*NetworkStatus_Report `protobuf:"bytes,5,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	// Those that are being replaced or removed, and still count.
+	Leaving       []*NetworkStatus_Report `protobuf:"bytes,70,rep,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1346,13 @@ func (x *NetworkStatus) GetNow() int64 {
 func (x *NetworkStatus) GetKeepers() []*NetworkStatus_Report {
 	if x != nil {
 		return x.Keepers
+	}
+	return nil
+}
+
+func (x *NetworkStatus) GetLeaving() []*NetworkStatus_Report {
+	if x != nil {
+		return x.Leaving
 	}
 	return nil
 }
@@ -3071,7 +3090,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\x9c\x05\n" +
+	"\x10GetStatusRequest\"\xc8\x05\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -3103,13 +3122,15 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"network_id\x18\x19 \x01(\tR\tnetworkId\x12\x18\n" +
 	"\aversion\x18\x1a \x01(\tR\aversion\x12'\n" +
-	"\x0ffetching_proofs\x18( \x01(\bR\x0efetchingProofs\"\xb4\x02\n" +
+	"\x0ffetching_proofs\x18( \x01(\bR\x0efetchingProofs\x12*\n" +
+	"\aleaving\x18F \x03(\v2\x10.assay.v1.KeeperR\aleaving\"\xee\x02\n" +
 	"\rNetworkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12%\n" +
 	"\x05epoch\x18\x03 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x03R\x03now\x128\n" +
-	"\akeepers\x18\x05 \x03(\v2\x1e.assay.v1.NetworkStatus.ReportR\akeepers\x1a\x85\x01\n" +
+	"\akeepers\x18\x05 \x03(\v2\x1e.assay.v1.NetworkStatus.ReportR\akeepers\x128\n" +
+	"\aleaving\x18F \x03(\v2\x1e.assay.v1.NetworkStatus.ReportR\aleaving\x1a\x85\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x123\n" +
@@ -3319,15 +3340,16 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*Order)(nil),                 // 59: assay.v1.Order
 	(*OwnerOrder)(nil),            // 60: assay.v1.OwnerOrder
 	(*Finding)(nil),               // 61: assay.v1.Finding
-	(*Succession)(nil),            // 62: assay.v1.Succession
-	(*Fact)(nil),                  // 63: assay.v1.Fact
-	(*HostRecord)(nil),            // 64: assay.v1.HostRecord
-	(*Line)(nil),                  // 65: assay.v1.Line
-	(*PastOrder)(nil),             // 66: assay.v1.PastOrder
-	(*Cutoff)(nil),                // 67: assay.v1.Cutoff
-	(*Network)(nil),               // 68: assay.v1.Network
-	(*Checkpoint)(nil),            // 69: assay.v1.Checkpoint
-	(*Entry)(nil),                 // 70: assay.v1.Entry
+	(*Keeper)(nil),                // 62: assay.v1.Keeper
+	(*Succession)(nil),            // 63: assay.v1.Succession
+	(*Fact)(nil),                  // 64: assay.v1.Fact
+	(*HostRecord)(nil),            // 65: assay.v1.HostRecord
+	(*Line)(nil),                  // 66: assay.v1.Line
+	(*PastOrder)(nil),             // 67: assay.v1.PastOrder
+	(*Cutoff)(nil),                // 68: assay.v1.Cutoff
+	(*Network)(nil),               // 69: assay.v1.Network
+	(*Checkpoint)(nil),            // 70: assay.v1.Checkpoint
+	(*Entry)(nil),                 // 71: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	49, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -3346,82 +3368,84 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	61, // 13: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
 	51, // 14: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
 	52, // 15: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	51, // 16: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	48, // 17: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	62, // 18: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	51, // 19: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	49, // 20: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	49, // 21: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	63, // 22: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	63, // 23: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	63, // 24: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	31, // 25: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	64, // 26: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	64, // 27: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	64, // 28: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	65, // 29: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	63, // 30: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	49, // 31: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	66, // 32: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	67, // 33: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	68, // 34: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	69, // 35: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	70, // 36: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	51, // 37: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	63, // 38: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	64, // 39: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	69, // 40: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	46, // 41: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	18, // 42: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 43: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 44: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 45: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 46: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 47: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	11, // 48: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13, // 49: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	15, // 50: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	17, // 51: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	22, // 52: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	24, // 53: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	26, // 54: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	28, // 55: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	30, // 56: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	33, // 57: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	35, // 58: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	37, // 59: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	39, // 60: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	41, // 61: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	43, // 62: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	45, // 63: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 64: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 65: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 66: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 67: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 68: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 69: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	12, // 70: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14, // 71: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	16, // 72: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 73: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 74: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 75: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 76: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	29, // 77: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	32, // 78: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	34, // 79: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	36, // 80: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	38, // 81: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	40, // 82: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	42, // 83: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	44, // 84: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	47, // 85: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 86: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	65, // [65:87] is the sub-list for method output_type
-	43, // [43:65] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	62, // 16: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	51, // 17: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	48, // 18: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	48, // 19: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	63, // 20: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	51, // 21: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	49, // 22: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	49, // 23: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	64, // 24: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	64, // 25: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	64, // 26: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	31, // 27: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	65, // 28: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	65, // 29: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	65, // 30: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	66, // 31: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	64, // 32: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	49, // 33: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	67, // 34: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	68, // 35: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	69, // 36: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	70, // 37: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	71, // 38: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	51, // 39: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	64, // 40: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	65, // 41: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	70, // 42: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	46, // 43: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	18, // 44: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 45: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 46: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 47: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 48: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 49: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	11, // 50: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13, // 51: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	15, // 52: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	17, // 53: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	22, // 54: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	24, // 55: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	26, // 56: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	28, // 57: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	30, // 58: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	33, // 59: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	35, // 60: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	37, // 61: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	39, // 62: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	41, // 63: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	43, // 64: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	45, // 65: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 66: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 67: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 68: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 69: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 70: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 71: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	12, // 72: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14, // 73: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	16, // 74: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 75: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 76: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 77: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 78: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	29, // 79: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	32, // 80: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	34, // 81: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	36, // 82: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	38, // 83: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	40, // 84: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	42, // 85: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	44, // 86: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	47, // 87: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 88: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	67, // [67:89] is the sub-list for method output_type
+	45, // [45:67] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }

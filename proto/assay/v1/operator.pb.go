@@ -150,6 +150,8 @@ type GetSettingsResponse struct {
 	TableOrigin *TableOrigin `protobuf:"bytes,4,opt,name=table_origin,json=tableOrigin,proto3" json:"table_origin,omitempty"`
 	// Absent if there is none.
 	PaymentsKey []byte `protobuf:"bytes,60,opt,name=payments_key,json=paymentsKey,proto3" json:"payments_key,omitempty"`
+	// The roster that waits for its new keeper, if any. One that was cancelled has only its generation.
+	NextRoster *Roster `protobuf:"bytes,70,opt,name=next_roster,json=nextRoster,proto3" json:"next_roster,omitempty"`
 	// The last log entry that this answer covers. An order names it as seen_index.
 	Index uint64 `protobuf:"varint,61,opt,name=index,proto3" json:"index,omitempty"`
 	// The order that was carried out under order_id, if one was.
@@ -219,6 +221,13 @@ func (x *GetSettingsResponse) GetTableOrigin() *TableOrigin {
 func (x *GetSettingsResponse) GetPaymentsKey() []byte {
 	if x != nil {
 		return x.PaymentsKey
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetNextRoster() *Roster {
+	if x != nil {
+		return x.NextRoster
 	}
 	return nil
 }
@@ -363,8 +372,10 @@ func (x *ListAccountsResponse) GetNextPageToken() string {
 type ReshareRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next roster, without commits.
-	Roster        *Roster `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
-	Signature     []byte  `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Roster    *Roster `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	Signature []byte  `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The order that puts that roster on the record. The keeper deals only once it has been carried out.
+	Proposal      *Order `protobuf:"bytes,70,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +420,13 @@ func (x *ReshareRequest) GetRoster() *Roster {
 func (x *ReshareRequest) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *ReshareRequest) GetProposal() *Order {
+	if x != nil {
+		return x.Proposal
 	}
 	return nil
 }
@@ -1026,14 +1044,16 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"oldCommits\x12\x14\n" +
 	"\x05deals\x18\x04 \x03(\fR\x05deals\"/\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"\xb7\x02\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"\xea\x02\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
 	"\vnext_params\x18\x03 \x01(\v2\x10.assay.v1.ParamsR\n" +
 	"nextParams\x128\n" +
 	"\ftable_origin\x18\x04 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12!\n" +
-	"\fpayments_key\x18< \x01(\fR\vpaymentsKey\x12\x14\n" +
+	"\fpayments_key\x18< \x01(\fR\vpaymentsKey\x121\n" +
+	"\vnext_roster\x18F \x01(\v2\x10.assay.v1.RosterR\n" +
+	"nextRoster\x12\x14\n" +
 	"\x05index\x18= \x01(\x04R\x05index\x12)\n" +
 	"\x05order\x18> \x01(\v2\x13.assay.v1.PastOrderR\x05order\"\x8c\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
@@ -1044,10 +1064,11 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\rwith_earnings\x18= \x01(\bR\fwithEarnings\"m\n" +
 	"\x14ListAccountsResponse\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"X\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x85\x01\n" +
 	"\x0eReshareRequest\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"%\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12+\n" +
+	"\bproposal\x18F \x01(\v2\x0f.assay.v1.OrderR\bproposal\"%\n" +
 	"\x0fReshareResponse\x12\x12\n" +
 	"\x04deal\x18\x01 \x01(\fR\x04deal\"^\n" +
 	"\x0ePrepareRequest\x12.\n" +
@@ -1128,10 +1149,11 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*TableOrigin)(nil),            // 22: assay.v1.TableOrigin
 	(*PastOrder)(nil),              // 23: assay.v1.PastOrder
 	(*Account)(nil),                // 24: assay.v1.Account
-	(*Succession)(nil),             // 25: assay.v1.Succession
-	(*Keeper)(nil),                 // 26: assay.v1.Keeper
-	(*Network)(nil),                // 27: assay.v1.Network
-	(*Checkpoint)(nil),             // 28: assay.v1.Checkpoint
+	(*Order)(nil),                  // 25: assay.v1.Order
+	(*Succession)(nil),             // 26: assay.v1.Succession
+	(*Keeper)(nil),                 // 27: assay.v1.Keeper
+	(*Network)(nil),                // 28: assay.v1.Network
+	(*Checkpoint)(nil),             // 29: assay.v1.Checkpoint
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	19, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
@@ -1139,39 +1161,41 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	20, // 2: assay.v1.GetSettingsResponse.epoch:type_name -> assay.v1.Epoch
 	21, // 3: assay.v1.GetSettingsResponse.next_params:type_name -> assay.v1.Params
 	22, // 4: assay.v1.GetSettingsResponse.table_origin:type_name -> assay.v1.TableOrigin
-	23, // 5: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
-	24, // 6: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	19, // 7: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	0,  // 8: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	25, // 9: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	26, // 10: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	19, // 11: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	27, // 12: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	28, // 13: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 14: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	1,  // 15: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 16: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 17: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 18: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 19: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	11, // 20: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	13, // 21: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	15, // 22: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	17, // 23: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 24: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 25: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 26: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 27: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 28: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	12, // 29: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	14, // 30: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	16, // 31: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	18, // 32: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	19, // 5: assay.v1.GetSettingsResponse.next_roster:type_name -> assay.v1.Roster
+	23, // 6: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
+	24, // 7: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	19, // 8: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	25, // 9: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 10: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	26, // 11: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	27, // 12: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	19, // 13: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	28, // 14: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	29, // 15: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 16: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	1,  // 17: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 18: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 19: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 20: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 21: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	11, // 22: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	13, // 23: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	15, // 24: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	17, // 25: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 26: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 27: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 28: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 29: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 30: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	12, // 31: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	14, // 32: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	16, // 33: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	18, // 34: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }
