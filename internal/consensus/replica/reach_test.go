@@ -132,6 +132,40 @@ func TestALeaderThatCommitsNothingResignsThoughItsLinksSeemSound(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseEntriesOnlyTrickleResigns(t *testing.T) {
+	const appendMs = 2000
+	c := running(t, 3)
+	dueMs := map[uint64]int64{}
+	c.divert = func(m Message) bool {
+		slow := m.From == 1 && isAppend(m)
+		if slow {
+			dueMs[m.To] = max(dueMs[m.To], c.nowMs) + appendMs*int64(len(m.raft.GetEntries()))
+			c.flying = append(c.flying, flight{m, dueMs[m.To]})
+		}
+		return slow
+	}
+	if c.load(15 * time.Second); c.leads(1) {
+		t.Error("keeper 1 still leads")
+	}
+}
+
+func TestALeaderWaitsForTheSnapshotThatItsQuorumNeeds(t *testing.T) {
+	c := running(t, 3)
+	c.partition([]uint64{3})
+	c.load(2 * time.Second)
+	c.commit(1)
+	c.keepers[1].Compact(c.keepers[1].journal.snapshot())
+	c.run(time.Second)
+	term := c.keepers[1].Status().Term
+	c.stop(2)
+	c.partition()
+	c.divert = func(m Message) bool { return m.raft.GetType() == pb.MsgSnap }
+	c.keepers[3].snapshots.installing++
+	if c.load(20 * time.Second); c.keepers[1].Status().Term != term || c.keepers[1].lagMs() < stalledMs {
+		t.Errorf("keeper 1 has %+v, after term %d", c.keepers[1].Status(), term)
+	}
+}
+
 func TestLeadersStopResigningWhenEveryCommitIsSlow(t *testing.T) {
 	c := running(t, 3)
 	c.divert = c.delay(7000, func(m Message) bool { return m.raft.GetType() == pb.MsgAppResp })

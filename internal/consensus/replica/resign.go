@@ -9,7 +9,7 @@ import (
 
 const (
 	// A leader resigns after quorumTicks without a quorum, diskTicks without a
-	// write finishing, or fruitlessTicks in which it could commit nothing, if another might.
+	// write finishing, or fruitlessTicks in which it could log nothing new, if another might.
 	quorumTicks    = 30
 	diskTicks      = 200
 	fruitlessTicks = 5 * ticksASecond
@@ -23,25 +23,35 @@ const (
 
 // tenure is how well a node leads.
 type tenure struct {
-	commit       uint64
-	fruitfulTick int64 // when it last committed, had no cause to, or did not lead
+	fruitfulTick int64 // when it was last able to stamp, or did not lead
 	doublings    int
 	resignedTick int64
 }
 
 func (n *Node) tickTenure() {
 	t := &n.tenure
-	waits := n.lagMs() > 0 || !n.time.agreed
-	if n.role != raft.StateLeader || !waits || n.time.agreed && n.hard.GetCommit() > t.commit {
+	if n.role != raft.StateLeader || n.time.agreed && n.lagMs() <= maxLagMs || n.awaitsSnapshot() {
 		t.fruitfulTick = n.ticks
 	}
-	t.commit = n.hard.GetCommit()
 	if n.ticks-t.resignedTick > forgiveTicks {
 		t.doublings = 0
 	}
 }
 
-// fruitlessFor reports whether this node leads, and has for that long been unable to stamp or to commit.
+// awaitsSnapshot reports whether too few followers keep up until one has taken a snapshot. A new term would start that again.
+func (n *Node) awaitsSnapshot() bool {
+	keepingUp, installing := 1, false
+	for _, l := range n.workingVoters() {
+		if l.resendTick != 0 {
+			installing = true
+		} else if n.keepsUp(l) {
+			keepingUp++
+		}
+	}
+	return installing && keepingUp < n.majority()
+}
+
+// fruitlessFor reports whether this node leads, and has for that long lacked the time or waited for its entries to commit.
 func (n *Node) fruitlessFor(ticks int64) bool { return n.ticks-n.tenure.fruitfulTick > ticks }
 
 func couldLead(l *link) bool { return !l.progress.cutOff && !l.progress.clockless }
