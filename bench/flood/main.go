@@ -1,6 +1,6 @@
 // Command flood plays 2,000 honest hosts twice, calm and then beside a stranger who floods
-// every call of every keeper from one address. It fails if a host loses a claim or pay,
-// if the honest p99 doubles, or if a keeper passes its memory limit.
+// every call of every keeper, and any relay, from loopback addresses. It fails if a host loses
+// a claim or pay, if the honest p99 doubles, or if a keeper or relay passes its memory limit.
 //
 //	go build -o bin/ ./cmd/assay && go run ./bench/flood bin/assay
 package main
@@ -33,8 +33,9 @@ import (
 )
 
 const (
-	hosts = 2000
-	mib   = 1 << 20
+	hosts        = 2000
+	floodedEpoch = 2
+	mib          = 1 << 20
 )
 
 //go:embed scenario.toml
@@ -44,6 +45,10 @@ var (
 	connections = flag.Int("connections", 16, "connections to each keeper, half of which read no answer")
 	framed      = flag.Int("framed", 8, "more connections to each keeper that call in frames, half of which read no answer")
 	callers     = flag.Int("callers", 32, "callers for each call on each connection")
+	noisy       = flag.Int("noisy", 128, "more connections to each keeper that send frames of HTTP/2 that are no call")
+	stuffed     = flag.Int("stuffed", 128, "more connections to each keeper that send bodies that nothing reads")
+	addresses   = flag.Int("addresses", 1, "addresses that the stranger's connections are spread over")
+	relays      = flag.Int("relays", 0, "relays, through which the hosts call, and the stranger asks for briefs and cancels")
 	limitMiB    = flag.Uint64("memory", 1024, "each keeper's memory limit in MiB")
 )
 
@@ -65,7 +70,7 @@ func main() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		fmt.Printf("flooded %v: %d of %d passed, %d paid short, p99 %.3f s, largest keeper %d MiB, %d answers to the stranger\n",
+		fmt.Printf("flooded %v: %d of %d passed, %d paid short, p99 %.3f s, largest server %d MiB, %d answers to the stranger\n",
 			flooded, o.Honest.Passed, hosts, o.Short, o.Final.P99, o.peakMiB, o.answers)
 		outcomes = append(outcomes, o)
 	}
@@ -85,7 +90,7 @@ func play(assay string, flooded bool) (o outcome, err error) {
 	run := exec.Command(assay, "run", file, "--dir", stage, "--report", report, "--pprof")
 	run.Env = append(os.Environ(), fmt.Sprintf("GOMEMLIMIT=%dMiB", *limitMiB))
 	progress, err := run.StderrPipe()
-	if err = errors.Join(err, os.WriteFile(file, scenario, 0o600), run.Start()); err != nil {
+	if err = errors.Join(err, os.WriteFile(file, append(fmt.Appendf(nil, "relays = %d\n", *relays), scenario...), 0o600), run.Start()); err != nil {
 		return o, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -103,7 +108,8 @@ func play(assay string, flooded bool) (o outcome, err error) {
 		if flooded && strings.Contains(lines.Text(), "epoch 2 work") {
 			startFlood()
 		}
-		if strings.Contains(lines.Text(), "epoch 3") {
+		// Many addresses leave too little of the shared pool for the run's own export.
+		if strings.Contains(lines.Text(), "epoch 3") || *addresses > 1 && strings.Contains(lines.Text(), "epoch 2 settled") {
 			stop()
 		}
 	}
@@ -119,7 +125,7 @@ func play(assay string, flooded bool) (o outcome, err error) {
 	return o, err
 }
 
-// watchKeepers notes the largest size that a keeper with its files in the stage has had.
+// watchKeepers notes the largest size that a keeper or relay with its files in the stage has had.
 func watchKeepers(ctx context.Context, stage string, peakMiB *uint64) error {
 	for ; ctx.Err() == nil; time.Sleep(time.Second) {
 		all, err := procfs.AllProcs()
@@ -128,7 +134,7 @@ func watchKeepers(ctx context.Context, stage string, peakMiB *uint64) error {
 		}
 		for _, process := range all {
 			arguments, _ := process.CmdLine() // it may have ended
-			if slices.Contains(arguments, "keeper") && strings.Contains(strings.Join(arguments, " "), stage) {
+			if (slices.Contains(arguments, "keeper") || slices.Contains(arguments, "relay")) && strings.Contains(strings.Join(arguments, " "), stage) {
 				status, _ := process.NewStatus()
 				*peakMiB = max(*peakMiB, status.VmHWM/mib)
 			}
@@ -153,8 +159,17 @@ func floodKeepers(ctx context.Context, networkFile string, answers *int) error {
 	var floods []*flood.Flood
 	var running errgroup.Group
 	for _, keeper := range network.GetKeepers() {
-		f := &flood.Flood{Address: keeper.GetAddress(), Trust: trust, Calls: calls, Connections: *connections, Callers: *callers, Framed: *framed}
-		floods = append(floods, f)
+		floods = append(floods,
+			&flood.Flood{Address: keeper.GetAddress(), Calls: calls, Connections: *connections, Callers: *callers, Framed: *framed, Noisy: *noisy, Stuffed: *stuffed},
+			&flood.Flood{Address: keeper.GetAddress(), Calls: flood.Swelling(), Connections: *connections, Callers: 1})
+	}
+	for _, relay := range network.GetRelays().GetRelays() {
+		floods = append(floods, &flood.Flood{
+			Address: relay.GetAddress(), Calls: flood.RelayedBriefs(floodedEpoch), Framed: *framed, Cancels: true, Noisy: *noisy, Stuffed: *stuffed,
+		})
+	}
+	for _, f := range floods {
+		f.Trust, f.Addresses = trust, *addresses
 		running.Go(func() error { return f.Run(ctx) })
 	}
 	err = running.Wait()

@@ -13,6 +13,8 @@ import (
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // The pause before a question is sent to the keepers again grows from firstPause to longestPause.
@@ -49,6 +51,9 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question) (*pb.AskResponse, error
 	if err := r.hold(ctx, q); err != nil {
 		return nil, err
 	}
+	if err := serve.HoldAnswer(ctx, briefsSize(q)); err != nil {
+		return nil, err
+	}
 	var giveUpAt time.Time
 	for pauses := retry.Doubling(firstPause, longestPause); ; {
 		batchers := r.batchers
@@ -75,6 +80,15 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question) (*pb.AskResponse, error
 			return nil, err
 		}
 	}
+}
+
+// briefsSize returns the size of the briefs that a question asks for, which is many times its own.
+func briefsSize(q *pb.Question) int {
+	briefs := new(pb.GetBriefsRequest)
+	if q.GetProcedure() != api.NodeServiceGetBriefsProcedure || proto.Unmarshal(q.GetRequest(), briefs) != nil {
+		return 0
+	}
+	return min(len(briefs.GetClaims()), protocol.MaxVotes) * vote.BriefSize(briefs.GetRound())
 }
 
 // hold does a long poll's waiting, so that keepers hear of it only when there is news or its time is over.

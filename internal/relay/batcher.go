@@ -99,19 +99,15 @@ type outcome struct {
 	err      error
 }
 
-// pass sends a question to a keeper once.
+// pass sends a question to a keeper once. It then waits for the outcome even if its caller
+// has left, so that the caller's room is held and the answer is charged to it.
 func (b *batcher) pass(ctx context.Context, question *pb.Question) outcome {
 	if err := b.window.Enter(ctx, serve.SourceOf(ctx)); err != nil {
 		return outcome{err: err}
 	}
 	t := queued{question: question, done: make(chan outcome, 1)}
 	b.add(t)
-	select {
-	case result := <-t.done:
-		return result
-	case <-ctx.Done():
-		return outcome{err: ctx.Err()}
-	}
+	return <-t.done
 }
 
 func (b *batcher) add(t queued) {

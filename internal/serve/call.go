@@ -21,6 +21,8 @@ type call struct {
 	connection *connection
 	source     admit.Source
 	hold       *admit.Hold
+	// answerSize is the largest answer that the hold has room for.
+	answerSize int64
 	// cacheHeader is the answer's header if caches may keep the answer, should it prove immutable.
 	cacheHeader http.Header
 }
@@ -47,6 +49,9 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 	}
 	r = r.WithContext(context.WithValue(ctx, callKey{}, c))
 	r.Body = &body{ReadCloser: r.Body, call: c}
+	if r.ProtoMajor >= 2 && r.ContentLength < 0 && !c.limits.Dialogue {
+		r.Body = readAhead(r.Body)
+	}
 	statesLength := !c.limits.Stream && strings.HasPrefix(r.URL.Path, servicesPath) && !isGRPC(r)
 	s.dispatch(c, &answer{ResponseWriter: w, call: c, ctx: ctx, statesLength: statesLength}, r)
 }
@@ -72,14 +77,22 @@ func (c *call) admit(size int64) error {
 // holdAnswer takes the room for a large answer.
 func (c *call) holdAnswer(response proto.Message) error {
 	size := int64(proto.Size(response))
-	if size <= smallAnswer {
-		return nil
-	}
-	err := c.grow(answerGrowth * size)
+	err := c.reserveAnswer(size)
 	if err != nil {
 		c.connection.client.Charge(time.Duration(size) * byteWork)
 	}
 	return err
+}
+
+func (c *call) reserveAnswer(size int64) error {
+	if size <= max(smallAnswer, c.answerSize) {
+		return nil
+	}
+	if err := c.grow(answerGrowth * (size - c.answerSize)); err != nil {
+		return err
+	}
+	c.answerSize = size
+	return nil
 }
 
 func (c *call) grow(bytes int64) error {
@@ -95,6 +108,9 @@ func (c *call) turnAway(w http.ResponseWriter, r *http.Request, refusal error) {
 	if !c.hold.GrowToRefuse(callBytes) {
 		c.connection.hangUp()
 		return
+	}
+	if r.ProtoMajor >= 2 {
+		_ = r.Body.Close() // or it would be buffered for as long as the client leaves the refusal unread
 	}
 	c.server.Refuse(w, r, refusal)
 }

@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"net"
+	"time"
 
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/listen"
@@ -18,7 +19,8 @@ type listener struct {
 // then waits in the flooder's own buffers, where it costs neither parsing nor refusals.
 type connection struct {
 	net.Conn
-	client *admit.Client
+	client  *admit.Client
+	records units
 	// open ends when the connection is closed.
 	open   context.Context
 	closed context.CancelFunc
@@ -29,19 +31,27 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: conn}
+	c := &connection{Conn: conn, records: tlsRecords()}
 	c.open, c.closed = context.WithCancel(context.Background())
 	c.client = l.memory.Connect(listen.AddressOf(conn.RemoteAddr()), c.hangUp)
 	return c, nil
 }
 
-// Read waits after reading, since a connection that is quiet is inside Read already when its next bytes come.
+// Read charges for what TLS does with the bytes, whatever they turn out to be.
+// It waits after reading, since a connection that is quiet is inside Read already when its next bytes come.
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if err == nil && c.client.Wait(c.open) != nil {
+	work := readWork + time.Duration(n)*byteWork + time.Duration(c.records.count(p[:n]))*frameWork
+	if err == nil && !c.pay(work) {
 		return 0, net.ErrClosed
 	}
 	return n, err
+}
+
+// pay charges the client and waits until it is within its share. It reports whether the connection is still open.
+func (c *connection) pay(work time.Duration) bool {
+	c.client.Charge(work)
+	return c.client.Wait(c.open) == nil
 }
 
 func (c *connection) Close() error {

@@ -154,14 +154,8 @@ func (f *framedConnection) readCall(h frames.Header) error {
 func (f *framedConnection) turnAway(c *call, h frames.Header, refusal error) error {
 	f.server.metrics.turnedAway.WithLabelValues(c.limits.Name).Inc()
 	f.answer(c, h.Call, nil, refusal)
-	for left := h.Size; left > 0; left -= downloadStep {
-		step := min(left, downloadStep)
-		f.client.Charge(time.Duration(step) * byteWork)
-		if _, err := io.CopyN(io.Discard, f.secure, step); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := io.CopyN(io.Discard, f.secure, h.Size)
+	return err
 }
 
 // readBody reads a request, and notes when the client stalls.

@@ -28,6 +28,8 @@ const (
 
 	maxStreams     = 4096
 	maxHeaderBytes = 8 * kib
+	// streamWindow is how much of a body HTTP/2 buffers for a handler that does not read it.
+	streamWindow = mib
 
 	// connectionBytes is the most that a connection holds: its buffers for TLS and HTTP/2, and its goroutines.
 	connectionBytes = 96 * kib
@@ -41,6 +43,9 @@ const (
 	callWork    = 100 * time.Microsecond
 	byteWork    = 4 * time.Nanosecond
 	messageWork = 20 * time.Microsecond
+	// The same for a read of its socket, and for a record of TLS or a frame of HTTP/2 that it sends.
+	readWork  = 5 * time.Microsecond
+	frameWork = 10 * time.Microsecond
 )
 
 // Limits bounds one kind of call.
@@ -51,6 +56,8 @@ type Limits struct {
 	MaxBody int64
 	// DecodedPerByte is what a request holds for each of its bytes, once received and decoded.
 	DecodedPerByte int64
+	// MaxFields, if set, bounds a request's fields before it is decoded. An empty message takes far more room than its 2 bytes.
+	MaxFields int
 	// ExtraBytes and ExtraWork are what a call takes beyond an ordinary one.
 	ExtraBytes int64
 	ExtraWork  time.Duration
@@ -76,7 +83,7 @@ var (
 	exports       = &Limits{Name: "exports", MaxBody: 2 * kib, ExtraBytes: 16 * mib, Stream: true, Timeout: time.Hour}
 	downloads     = &Limits{Name: "downloads", MaxBody: 2 * kib, ExtraBytes: 16 * mib, Stream: true, Timeout: time.Hour}
 	reflections   = &Limits{
-		Name: "reflections", MaxBody: 4 * kib, ExtraBytes: 256 * kib, Stream: true, Timeout: answerTimeout, Dialogue: true,
+		Name: "reflections", MaxBody: 4 * kib, ExtraBytes: 256*kib + streamWindow, Stream: true, Timeout: answerTimeout, Dialogue: true,
 	}
 )
 

@@ -17,9 +17,10 @@ func RelayLimits() map[string]*Limits {
 			Name: "questions", MaxBody: envelope.MaxRequest + kib, DecodedPerByte: 3, Timeout: envelope.LongestQueue + readTimeout,
 		},
 		api.UplinkServiceForwardProcedure: {
-			Name: "batches", MaxBody: 2 * envelope.MaxRequest, DecodedPerByte: 4, Stream: true, Timeout: answerTimeout,
+			Name: "batches", MaxBody: 2 * envelope.MaxRequest, DecodedPerByte: 4, MaxFields: 2 * envelope.MaxBatch,
+			Stream: true, Timeout: answerTimeout,
 		},
-		api.UplinkServiceFollowProcedure:      {Name: "feeds", MaxBody: largestList, ExtraBytes: 4 * mib, Stream: true},
+		api.UplinkServiceFollowProcedure:      {Name: "feeds", MaxBody: largestList, DecodedPerByte: 64, ExtraBytes: 4 * mib, Stream: true},
 		api.UplinkServiceOfferRelaysProcedure: {Name: "lists of relays", MaxBody: largestList, DecodedPerByte: 64, ExtraWork: time.Millisecond},
 	}
 }
@@ -34,6 +35,28 @@ func RecognizeRelay(ctx context.Context) {
 // HoldOrder takes the room to decode an order of the given size that came inside a batch.
 func HoldOrder(ctx context.Context, size int) error {
 	return callOf(ctx).grow(int64(size) * orders.DecodedPerByte)
+}
+
+// HoldPart takes the room for one part of a stream's answer, until it is released.
+func HoldPart(ctx context.Context, size int) (release func(), _ error) {
+	c := callOf(ctx)
+	if c == nil || size <= smallAnswer {
+		return func() {}, nil
+	}
+	hold := c.connection.client.NewHold()
+	if !hold.Grow(answerGrowth * int64(size)) {
+		return nil, errNoRoom
+	}
+	hold.AwaitClient()
+	return hold.Release, nil
+}
+
+// HoldAnswer takes the room for an answer of up to the given size, before another server is asked for it.
+func HoldAnswer(ctx context.Context, size int) error {
+	if c := callOf(ctx); c != nil {
+		return c.reserveAnswer(int64(size))
+	}
+	return nil
 }
 
 // IsKnown reports whether a call came on a connection that has been recognized.

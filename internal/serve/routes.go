@@ -32,12 +32,11 @@ func (s *Server) Options(limits map[string]*Limits) connect.HandlerOption {
 	}
 	return connect.WithHandlerOptions(
 		connect.WithInterceptors(interceptor{s}),
-		connect.WithCodec(binaryCodec{}),
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		// Hashes and signatures do not compress, and clients ask for gzip by default.
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
-			return []connect.HandlerOption{connect.WithReadMaxBytes(int(s.limitsOf(spec.Procedure).MaxBody))}
+			l := s.limitsOf(spec.Procedure)
+			return append(codecs(l), connect.WithReadMaxBytes(int(l.MaxBody)))
 		}),
 	)
 }

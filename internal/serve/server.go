@@ -92,22 +92,29 @@ func (s *Server) Run(ctx context.Context, plain net.Listener) error {
 	headroom.AfterCollections(ctx, s.fitCalls)
 	go s.evictStalled(ctx)
 
-	server := &http.Server{
-		Handler: http.HandlerFunc(s.serveCall), TLSConfig: s.config.TLS,
-		ReadTimeout: readTimeout, WriteTimeout: answerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 * kib, MaxReceiveBufferPerConnection: 2 * mib,
-			SendPingTimeout: 2 * MaxWait, WriteByteTimeout: readTimeout,
-		},
-		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
-	}
+	server := s.newHTTPServer()
+	server.TLSConfig = s.config.TLS
 	s.offerFrames(server)
+	s.chargeHTTP2(server)
 	connections := listen.Limit(s.part(connectionsPart) / connectionBytes)
 	s.metrics.showFullness("connections", connections.Used)
 	if err := listen.Serve(ctx, server, listener{plain, s.memory}, connections); err != nil {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	return nil
+}
+
+func (s *Server) newHTTPServer() *http.Server {
+	return &http.Server{
+		Handler:     http.HandlerFunc(s.serveCall),
+		ReadTimeout: readTimeout, WriteTimeout: answerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 * kib, MaxReceiveBufferPerConnection: 2 * mib,
+			MaxReceiveBufferPerStream: streamWindow,
+			SendPingTimeout:           2 * MaxWait, WriteByteTimeout: readTimeout,
+		},
+		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+	}
 }
 
 // KnownKeys returns how many known keys have posted on the connections that are open.

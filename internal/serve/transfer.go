@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -36,10 +37,26 @@ func (b *body) Read(p []byte) (int, error) {
 		c.connection.client.Charge(time.Duration(b.read*c.limits.DecodedPerByte) * byteWork)
 	}
 	if b.read > c.limits.MaxBody && !c.limits.Dialogue {
+		c.hold.Resume()
 		return 0, c.server.wireError(c.limits.tooLarge())
 	}
 	return n, err
 }
+
+// readAhead reads a body to its end or its limit, and drops the rest. Under HTTP/2, a body of unstated length
+// would otherwise be buffered up to streamWindow while its handler does anything but read. The result fails as the body did.
+func readAhead(from io.ReadCloser) io.ReadCloser {
+	data, err := io.ReadAll(from)
+	_ = from.Close() // it cannot fail
+	if err != nil {
+		return io.NopCloser(io.MultiReader(bytes.NewReader(data), failedRead{err}))
+	}
+	return io.NopCloser(bytes.NewReader(data))
+}
+
+type failedRead struct{ err error }
+
+func (f failedRead) Read([]byte) (int, error) { return 0, f.err }
 
 // answer is a call's answer. It charges for what is sent, and notes when the client stalls.
 type answer struct {

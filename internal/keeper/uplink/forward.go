@@ -27,6 +27,8 @@ const (
 	revisionWait = time.Second
 	// questionWork is what a client is charged for unsealing one question, and signing its answer.
 	questionWork = 100 * time.Microsecond
+	// partBytes is the size at which the answers to polls are sent without waiting for the rest.
+	partBytes = 256 << 10
 )
 
 func (s *Service) Forward(ctx context.Context, r *pb.ForwardRequest, stream *connect.ServerStream[pb.ForwardResponse]) error {
@@ -70,6 +72,8 @@ type batch struct {
 // part gathers the answers that get one signature.
 type part struct {
 	items []*pb.ForwardResponse_Item
+	// size is that of the answers, in bytes.
+	size int
 	// watched is set if an answer needs the open epoch.
 	watched bool
 	// retry is why a question was left out. Its relay asks again, so that its host need not.
@@ -84,7 +88,9 @@ func (p *part) add(question int, response proto.Message, err error, knownKey []b
 			return
 		}
 	}
-	p.items = append(p.items, &pb.ForwardResponse_Item{Question: uint32(question), Answer: envelope.NewAnswer(response, err), KnownKey: knownKey})
+	answer := envelope.NewAnswer(response, err)
+	p.items = append(p.items, &pb.ForwardResponse_Item{Question: uint32(question), Answer: answer, KnownKey: knownKey})
+	p.size += len(answer.GetContent())
 }
 
 // relayedPost is a question that is a post.
@@ -106,7 +112,15 @@ func (s *Service) answerAll(ctx context.Context, questions []*pb.Question, send 
 	start := func(answer func() error) { group.Go(func() error { return panics.Catch(answer) }) }
 	var atOnce part
 	posts := map[admit.Class][]relayedPost{}
+	var failure error
 	for i, q := range questions {
+		if atOnce.size >= partBytes {
+			failure = b.finish(ctx, &atOnce)
+			atOnce = part{}
+		}
+		if failure != nil {
+			break // the relay asks the rest again
+		}
 		kind, err := envelope.KindOf(q)
 		switch {
 		case err != nil:
@@ -126,15 +140,20 @@ func (s *Service) answerAll(ctx context.Context, questions []*pb.Question, send 
 	for class, ofClass := range posts {
 		start(func() error { return b.post(ctx, class, ofClass) })
 	}
-	err = b.finish(&atOnce)
-	return cmp.Or(err, group.Wait())
+	err = b.finish(ctx, &atOnce)
+	return cmp.Or(failure, err, group.Wait())
 }
 
 // finish signs a part and sends it.
-func (b *batch) finish(p *part) (err error) {
+func (b *batch) finish(ctx context.Context, p *part) error {
 	if len(p.items) == 0 {
 		return p.retry
 	}
+	release, err := serve.HoldPart(ctx, p.size)
+	if err != nil {
+		return err
+	}
+	defer release()
 	attestation := &pb.Attestation{Keeper: b.ID, Now: b.Now()}
 	if p.watched {
 		attestation.Epoch, err = proto.Marshal(b.view.Summary())
@@ -175,7 +194,7 @@ func (b *batch) lookUp(ctx context.Context, question int) error {
 	response, err := b.lookUps[q.GetProcedure()](ctx, q.GetRequest())
 	var alone part
 	alone.add(question, response, b.Health.HaltIfCorrupt(err), nil)
-	return b.finish(&alone)
+	return b.finish(ctx, &alone)
 }
 
 func (b *batch) post(ctx context.Context, class admit.Class, posts []relayedPost) error {
@@ -195,7 +214,7 @@ func (b *batch) post(ctx context.Context, class admit.Class, posts []relayedPost
 		}
 		answers.add(posts[i].question, b.responseTo(commands[i], result), result.Err, knownKey)
 	}
-	return b.finish(&answers)
+	return b.finish(ctx, &answers)
 }
 
 // responseTo returns the response to a post, or nil if it is empty.

@@ -11,8 +11,11 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/assay/internal/wire/frames"
 )
 
 // From is the address that a flood comes from. Hosts on this machine have 127.0.0.1.
@@ -23,6 +26,8 @@ const (
 	mostUnread = 16
 	// redialPause follows a call that got no answer.
 	redialPause = 50 * time.Millisecond
+	// mostAddresses keeps a flood within 127.0.0.x.
+	mostAddresses = 250
 )
 
 // Flood is a flood of one server.
@@ -35,6 +40,12 @@ type Flood struct {
 	Connections, Callers int
 	// Framed is how many more connections send the unary calls in frames. Half of these read, too.
 	Framed int
+	// Cancels makes those cancel each call at once.
+	Cancels bool
+	// Noisy connections send frames of HTTP/2 that are no call, and Stuffed ones send bodies that nothing reads.
+	Noisy, Stuffed int
+	// Addresses is how many addresses, counting from From, the connections of each kind are spread over. 0 means 1.
+	Addresses int
 
 	mu       sync.Mutex
 	answered map[string]int
@@ -48,7 +59,7 @@ func (f *Flood) Run(ctx context.Context) error {
 	var callers sync.WaitGroup
 	for connection := range f.Connections {
 		reads := connection%2 == 0
-		transport := f.transport(reads)
+		transport := f.transport(connection, reads)
 		defer transport.CloseIdleConnections()
 		for _, call := range f.Calls {
 			for range f.Callers {
@@ -57,7 +68,17 @@ func (f *Flood) Run(ctx context.Context) error {
 		}
 	}
 	for connection := range f.Framed {
-		callers.Go(func() { f.repeatFramed(ctx, connection%2 == 0) })
+		callers.Go(func() {
+			f.redial(ctx, connection, frames.Protocol, func(c net.Conn) { f.sendFramed(c, connection%2 == 0) })
+		})
+	}
+	for connection := range f.Noisy {
+		callers.Go(func() {
+			f.redial(ctx, connection, "h2", func(c net.Conn) { sendNoise(c, noises[connection%len(noises)]) })
+		})
+	}
+	for connection := range f.Stuffed {
+		callers.Go(func() { f.redial(ctx, connection, "h2", sendUnreadBodies) })
 	}
 	callers.Wait()
 	return nil
@@ -71,8 +92,33 @@ func (f *Flood) Answered(path string) int {
 	return f.answered[path]
 }
 
-func (f *Flood) transport(reads bool) *http.Transport {
-	dialer, settings := &net.Dialer{LocalAddr: &net.TCPAddr{IP: From}}, new(http.HTTP2Config)
+// dialer gives the connections of one address successive numbers, so that each address has those that read and those that do not.
+func (f *Flood) dialer(connection int) *net.Dialer {
+	from := slices.Clone(From.To4())
+	from[3] += byte(connection / 2 % min(max(f.Addresses, 1), mostAddresses))
+	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
+}
+
+// redial uses a connection, and dials again whenever that ends.
+func (f *Flood) redial(ctx context.Context, connection int, protocol string, use func(net.Conn)) {
+	dialer := tls.Dialer{NetDialer: f.dialer(connection), Config: f.Trust.Clone()}
+	dialer.Config.NextProtos = []string{protocol}
+	for ; ctx.Err() == nil; time.Sleep(redialPause) {
+		conn, err := dialer.DialContext(ctx, "tcp", f.Address)
+		if err != nil {
+			continue
+		}
+		// Closing the socket itself does not wait for a write.
+		socket := conn.(*tls.Conn).NetConn()
+		stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
+		use(conn)
+		stop()
+		_ = socket.Close()
+	}
+}
+
+func (f *Flood) transport(connection int, reads bool) *http.Transport {
+	dialer, settings := f.dialer(connection), new(http.HTTP2Config)
 	if !reads {
 		settings.MaxReceiveBufferPerStream = 1
 	}

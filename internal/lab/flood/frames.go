@@ -1,33 +1,19 @@
 package flood
 
 import (
-	"context"
-	"crypto/tls"
 	"net"
-	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"kestrelgrid.example/assay/internal/wire/frames"
 )
 
-// repeatFramed writes calls as fast as the server reads them, and dials again whenever it hangs up.
-func (f *Flood) repeatFramed(ctx context.Context, reads bool) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: From}}, Config: f.Trust.Clone()}
-	dialer.Config.NextProtos = []string{frames.Protocol}
-	for ; ctx.Err() == nil; time.Sleep(redialPause) {
-		conn, err := dialer.DialContext(ctx, "tcp", f.Address)
-		if err != nil {
-			continue
-		}
-		if reads {
-			go f.countFrames(conn)
-		}
-		stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-		f.writeFrames(conn)
-		stop()
-		_ = conn.Close()
+// sendFramed writes calls as fast as the server reads them, until it hangs up.
+func (f *Flood) sendFramed(conn net.Conn, reads bool) {
+	if reads {
+		go f.countFrames(conn)
 	}
+	f.writeFrames(conn)
 }
 
 func (f *Flood) writeFrames(conn net.Conn) {
@@ -41,6 +27,11 @@ func (f *Flood) writeFrames(conn net.Conn) {
 		if err == nil {
 			_, err = conn.Write(frame.Bytes)
 			frame.Release()
+		}
+		if err == nil && f.Cancels {
+			cancel := frames.Signal(frames.Cancel, number)
+			_, err = conn.Write(cancel.Bytes)
+			cancel.Release()
 		}
 		if err != nil {
 			return

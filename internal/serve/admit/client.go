@@ -46,6 +46,7 @@ func (m *Memory) Connect(from string, hangUp func()) *Client {
 	defer m.mu.Unlock()
 	if m.addresses[from] == nil {
 		m.addresses[from] = &address{name: from, throttle: newThrottle()}
+		m.addressCount.Add(1)
 	}
 	a := m.addresses[from]
 	a.users++
@@ -82,6 +83,7 @@ func (m *Memory) leave(a *address) {
 	a.users--
 	if a.users == 0 {
 		delete(m.addresses, a.name)
+		m.addressCount.Add(-1)
 	}
 }
 
@@ -117,21 +119,19 @@ func (m *Memory) KnownKeys() int {
 
 // Charge counts work that the server has done for the client.
 func (c *Client) Charge(work time.Duration) {
-	throttle, cores := c.share()
-	throttle.charge(work, cores)
+	if keys := c.known.Load(); keys > 0 {
+		c.throttle.charge(work, float64(keys)*c.memory.cores)
+		return
+	}
+	c.memory.chargeStranger(c.address, work)
 }
 
 // Wait returns once the client is within its share of the cores.
 func (c *Client) Wait(ctx context.Context) error {
-	throttle, cores := c.share()
-	return throttle.wait(ctx, cores)
-}
-
-func (c *Client) share() (_ *throttle, cores float64) {
-	if keys := c.known.Load(); keys > 0 {
-		return c.throttle, float64(keys) * c.memory.cores
+	if c.Known() {
+		return c.throttle.wait(ctx, c.Charge)
 	}
-	return c.address.throttle, c.memory.cores
+	return c.address.throttle.wait(ctx, c.Charge)
 }
 
 func coresOfOneAddress() float64 { return coreShare * float64(runtime.GOMAXPROCS(0)) }

@@ -57,6 +57,11 @@ var poolSizes = [pools]struct {
 // twice against its own growth, so that it leaves room for the other connections of its address.
 type Memory struct {
 	cores float64
+	// strangers is charged for the work of all addresses, of which there are addressCount.
+	strangers    *throttle
+	addressCount atomic.Int64
+	// strangersWork is all that it has been charged, in nanoseconds.
+	strangersWork atomic.Int64
 
 	mu         sync.Mutex
 	size, used [pools]int64
@@ -78,7 +83,7 @@ type Hold struct {
 
 // NewMemory returns a memory with nothing taken.
 func NewMemory(capacity int64) *Memory {
-	m := &Memory{cores: coresOfOneAddress(), addresses: map[string]*address{}, byKey: map[Key]*Client{}}
+	m := &Memory{cores: coresOfOneAddress(), strangers: newThrottle(), addresses: map[string]*address{}, byKey: map[Key]*Client{}}
 	m.Resize(capacity)
 	return m
 }

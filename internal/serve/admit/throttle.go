@@ -42,7 +42,8 @@ func (t *throttle) debt() time.Duration {
 	return time.Until(t.paidUntil)
 }
 
-func (t *throttle) wait(ctx context.Context, cores float64) error {
+// wait returns once there is no debt. One that has had to wait is charged for waking.
+func (t *throttle) wait(ctx context.Context, charge func(time.Duration)) error {
 	if t.debt() <= 0 {
 		return nil
 	}
@@ -59,6 +60,6 @@ func (t *throttle) wait(ctx context.Context, cores float64) error {
 			return ctx.Err()
 		}
 	}
-	t.charge(wakeWork, cores)
+	charge(wakeWork)
 	return nil
 }

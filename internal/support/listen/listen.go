@@ -5,7 +5,6 @@ package listen
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -28,12 +27,7 @@ const (
 func Serve(ctx context.Context, server *http.Server, plain net.Listener, limit *Connections) error {
 	server.ReadHeaderTimeout = cmp.Or(server.ReadHeaderTimeout, server.ReadTimeout, defaultHeaderTimeout)
 	server.IdleTimeout = cmp.Or(server.IdleTimeout, defaultIdleTimeout)
-	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, unwrap(conn))
-	}
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		SetIdle(conn, state == http.StateNew || state == http.StateIdle)
-	}
+	Track(server)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	defer plain.Close()
 
@@ -53,6 +47,16 @@ func Serve(ctx context.Context, server *http.Server, plain net.Listener, limit *
 	}
 	// Serving ends as soon as the closing begins. Closing again here leaves no connection open to answer after the return.
 	return errors.Join(err, server.Close())
+}
+
+// Track lets a server take over connections of Serve. One that is wrapped must have a NetConn method, as that of TLS has.
+func Track(server *http.Server) {
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, unwrap(conn))
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		SetIdle(conn, state == http.StateNew || state == http.StateIdle)
+	}
 }
 
 type connectionKey struct{}
@@ -76,8 +80,8 @@ func Exempt(conn net.Conn) {
 func ExemptRequest(r *http.Request) { Exempt(r.Context().Value(connectionKey{}).(*connection)) }
 
 func unwrap(conn net.Conn) *connection {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+	if wrapped, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return unwrap(wrapped.NetConn())
 	}
 	return conn.(*connection)
 }

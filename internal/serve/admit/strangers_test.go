@@ -1,0 +1,41 @@
+package admit
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestManyAddressesTogetherGetTheStrangersShareAndDelayNoModestOne(t *testing.T) {
+	for _, addresses := range []int{2, 8, 64, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			const work, span, small = time.Millisecond, time.Minute, 200 * time.Microsecond
+			m, end := NewMemory(capacity), time.Now().Add(span)
+			m.cores = 1
+			var calls atomic.Int64
+			var flood sync.WaitGroup
+			for i := range addresses {
+				flood.Go(func() {
+					for c := m.Connect(fmt.Sprint(i), nil); c.Wait(t.Context()) == nil && time.Now().Before(end); calls.Add(1) {
+						c.Charge(work)
+					}
+				})
+			}
+			time.Sleep(span / 2)
+			modest, known, before := m.Connect("modest", nil), m.Connect("0", nil), time.Now()
+			known.Recognize(Key{1})
+			modest.Charge(small)
+			known.Charge(100 * work)
+			if modest.Wait(t.Context()) != nil || known.Wait(t.Context()) != nil || time.Since(before) > 0 {
+				t.Errorf("beside %d addresses, a modest stranger or a known host waited %v", addresses, time.Since(before))
+			}
+			flood.Wait()
+			if cores := float64(calls.Load()) * float64(work) / float64(span); cores < 0.9*strangersShares || cores > 1.1*strangersShares {
+				t.Errorf("%d addresses took %.2f cores", addresses, cores)
+			}
+		})
+	}
+}
