@@ -20,7 +20,7 @@ type Replica interface {
 	Status() replica.Status
 	LeaderChanged() <-chan struct{}
 	Vouch(ctx context.Context) error
-	ChangeMembers(ctx context.Context, ids []uint64) error
+	ChangeMembers(ctx context.Context, wanted replica.Members) error
 }
 
 func (c Config) newReplica(config replica.Config) (Replica, error) {

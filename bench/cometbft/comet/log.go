@@ -200,4 +200,4 @@ func (l *Log) LeaderChanged() <-chan struct{} { return nil }
 func (l *Log) Vouch(context.Context) error { return errors.ErrUnsupported }
 
 // ChangeMembers is refused, because the validators are those of the network file.
-func (l *Log) ChangeMembers(context.Context, []uint64) error { return errors.ErrUnsupported }
+func (l *Log) ChangeMembers(context.Context, replica.Members) error { return errors.ErrUnsupported }

@@ -36,6 +36,7 @@ type link struct {
 	counted    uint64 // how much of that Raft has been told
 	rejoinTick int64  // no rejoin entry is proposed before this tick
 	resendTick int64  // no snapshot is given up before this tick
+	offerTick  int64  // after an offer of the lead to it, no other is made before this tick
 }
 
 func (n *Node) link(id uint64) *link {

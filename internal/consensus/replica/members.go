@@ -1,16 +1,21 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 )
 
 // MaxMembers is the most keepers that a record may have.
 const MaxMembers = 64
+
+// offerTicks spaces a leaving leader's offers of the lead.
+const offerTicks = 4 * electionTicks
 
 // membership is who keeps the record from an entry onwards.
 type membership struct {
@@ -79,35 +84,45 @@ func memberChange(kind pb.ConfChangeType, id uint64) *pb.ConfChangeV2 {
 	return &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: &kind, NodeId: &id}}}
 }
 
-// ChangeMembers asks the leader for one step towards a set of keepers. The
-// caller repeats it until it reports that the set is reached.
-func (n *Node) ChangeMembers(ids []uint64) (reached bool, err error) {
-	ids = slices.Sorted(slices.Values(ids))
-	if err := checkMembers(ids); err != nil {
+// Members says who is to keep the record. Both lists are sorted.
+type Members struct {
+	Voters []uint64
+	// Joining are to be filled, and get no vote. One that has a vote keeps it.
+	Joining []uint64
+}
+
+func (m Members) all() []uint64 {
+	return slices.Sorted(slices.Values(slices.Concat(m.Voters, m.Joining)))
+}
+
+// ReachedIn reports whether a status shows these members.
+func (m Members) ReachedIn(s Status) bool {
+	lacksVote := func(id uint64) bool { return !slices.Contains(s.Members, id) }
+	return slices.Equal(m.all(), Members{s.Members, s.Joining}.all()) && !slices.ContainsFunc(m.Voters, lacksVote)
+}
+
+// ChangeMembers takes one step towards a set of keepers, if this node leads. Each
+// leader repeats it until it reports that the set is reached.
+func (n *Node) ChangeMembers(wanted Members) (reached bool, err error) {
+	if err := errors.Join(checkMembers(wanted.Voters), checkMembers(wanted.all())); err != nil {
 		return false, err
 	}
-	if n.self.standing == current && slices.Equal(ids, n.voters()) && len(n.learners()) == 0 {
+	if n.self.standing == current && wanted.ReachedIn(n.Status()) {
 		return true, nil
 	}
-	n.input(func() {
-		if n.role == raft.StateLeader {
-			n.steer(ids)
-		} else if n.leader != raft.None {
-			n.send(n.leader, Message{kind: kindMembers, members: ids})
-		}
-	})
+	n.input(func() { n.steer(wanted) })
 	return false, nil
 }
 
 // steer changes one keeper at a time. Newcomers catch up as learners and
 // vote before anyone leaves, so no step lowers the number of good copies.
-func (n *Node) steer(target []uint64) {
+func (n *Node) steer(wanted Members) {
 	if n.role != raft.StateLeader || n.self.standing < current {
 		return
 	}
-	change := n.nextArrival(target)
-	if change == nil && !slices.ContainsFunc(target, func(id uint64) bool { return !n.isVoter(id) }) {
-		change = n.nextDeparture(target)
+	change := n.nextArrival(wanted)
+	if change == nil && !slices.ContainsFunc(wanted.Voters, func(id uint64) bool { return !n.isVoter(id) }) {
+		change = n.nextDeparture(wanted)
 	}
 	if change == nil {
 		return
@@ -117,17 +132,18 @@ func (n *Node) steer(target []uint64) {
 	}
 }
 
-func (n *Node) nextArrival(target []uint64) *pb.ConfChangeV2 {
+func (n *Node) nextArrival(wanted Members) *pb.ConfChangeV2 {
+	all := wanted.all()
 	for _, id := range n.learners() {
-		if !slices.Contains(target, id) {
+		if !slices.Contains(all, id) {
 			return memberChange(pb.ConfChangeRemoveNode, id)
 		}
 	}
-	for _, id := range target {
+	for _, id := range all {
 		if !n.isMember(id) {
 			return memberChange(pb.ConfChangeAddLearnerNode, id)
 		}
-		if !n.isVoter(id) && n.ready(id) {
+		if slices.Contains(wanted.Voters, id) && !n.isVoter(id) && n.ready(id) {
 			return memberChange(pb.ConfChangeAddNode, id)
 		}
 	}
@@ -139,27 +155,51 @@ func (n *Node) ready(id uint64) bool {
 	return l.standing == current && n.live(l)
 }
 
-// nextDeparture removes absent keepers first and the leader last, after it
+func (n *Node) works(id uint64) bool { return n.ready(id) && n.keepsUp(n.link(id)) }
+
+// nextDeparture removes keepers that do not work first and the leader last, after it
 // has handed over.
-func (n *Node) nextDeparture(target []uint64) *pb.ConfChangeV2 {
-	var leaving, heir uint64
-	ready := 0
+func (n *Node) nextDeparture(wanted Members) *pb.ConfChangeV2 {
+	all := wanted.all()
+	var leaving uint64
+	var staying, working []uint64
 	for _, id := range n.voters() {
 		switch {
-		case !slices.Contains(target, id):
-			if id != n.cfg.ID && (leaving == 0 || !n.ready(id)) {
+		case !slices.Contains(all, id):
+			if id != n.cfg.ID && (leaving == 0 || !n.works(id)) {
 				leaving = id
 			}
-		case n.ready(id):
-			ready, heir = ready+1, id
+		case n.works(id):
+			staying, working = append(staying, id), append(working, id)
+		default:
+			staying = append(staying, id)
 		}
 	}
 	switch {
-	case ready <= len(target)/2: // those that stay could not carry on
+	case len(working) <= len(staying)/2: // those that stay could not carry on
 	case leaving != 0:
 		return memberChange(pb.ConfChangeRemoveNode, leaving)
-	case !slices.Contains(target, n.cfg.ID):
-		n.raft.TransferLeader(heir)
+	case !slices.Contains(all, n.cfg.ID):
+		n.passLead(working)
 	}
 	return nil
+}
+
+// passLead offers the lead to a candidate that holds every committed entry. Raft drops proposals
+// until an offer is taken or times out, so after a failed one it pauses, and then tries another.
+func (n *Node) passLead(candidates []uint64) {
+	if slices.ContainsFunc(n.links, func(l *link) bool { return n.ticks < l.offerTick }) {
+		return
+	}
+	var heir *link
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		fit := slices.Contains(candidates, id) && progress.Match >= n.hard.GetCommit()
+		if l := n.link(id); fit && (heir == nil || l.offerTick <= heir.offerTick) {
+			heir = l
+		}
+	})
+	if heir != nil {
+		heir.offerTick = n.ticks + offerTicks
+		n.raft.TransferLeader(heir.id)
+	}
 }

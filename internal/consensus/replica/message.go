@@ -17,7 +17,6 @@ type messageKind byte
 const (
 	kindBeat messageKind = iota + 1
 	kindRaft
-	kindMembers
 	kindCopy
 	kindProbe
 )
@@ -41,10 +40,9 @@ type Message struct {
 	// to a keeper before it restarted is acted on afterwards.
 	sender, receiver uint64
 
-	beat    beat
-	raft    *pb.Message
-	members []uint64
-	copy    proposalCopy
+	beat beat
+	raft *pb.Message
+	copy proposalCopy
 	// encoded is set on a copy that is being sent.
 	encoded []byte
 }
@@ -106,8 +104,6 @@ func (m Message) Encode() ([]byte, error) {
 		return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(m.header(proto.Size(m.raft)), m.raft)
 	case m.kind == kindProbe:
 		return append(m.header(probeBytes), make([]byte, probeBytes)...), nil
-	case m.kind == kindMembers:
-		return appendWords(m.header(0), m.members...), nil
 	}
 	return m.beat.appendTo(m.header(beatSize)), nil
 }
@@ -153,11 +149,6 @@ func (m *Message) decodeBody(body []byte) error {
 		return nil
 	case m.kind == kindProbe:
 		return nil
-	case m.kind == kindMembers && len(body)%8 == 0:
-		for i := range len(body) / 8 {
-			m.members = append(m.members, word(body, i))
-		}
-		return checkMembers(m.members)
 	case m.kind == kindCopy && len(body) > prefixSize && body[0] == formatProposal:
 		m.copy = proposalCopy{number: word(body[1:], 0), data: bytes.Clone(body)}
 		return nil

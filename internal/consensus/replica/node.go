@@ -226,8 +226,6 @@ func (n *Node) Step(m Message) {
 		switch m.kind {
 		case kindBeat:
 			n.takeBeat(from, m.beat)
-		case kindMembers:
-			n.steer(m.members)
 		case kindRaft:
 			n.route(from, m.standing, m.raft)
 		}

@@ -50,7 +50,7 @@ func (n *Node) Vouch() error {
 		return ErrEmptyDisk
 	}
 	n.self.standing = max(n.self.standing, vouched)
-	n.cfg.Logger.Warn("an operator vouched for this disk")
+	n.cfg.Logger.Warn("this disk is vouched for")
 	return nil
 }
 

@@ -214,7 +214,7 @@ func TestADiskFromBeforeGrowthDoesNotRunAlone(t *testing.T) {
 	c.keepers[2], c.keepers[3] = &member{}, &member{}
 	c.wipe(2)
 	c.wipe(3)
-	c.until("the new keepers to join", func() bool { return must(c.keepers[1].ChangeMembers(c.ids)) })
+	c.until("the new keepers to join", func() bool { return must(c.keepers[1].ChangeMembers(Members{Voters: c.ids})) })
 	c.propose(1, "x")
 	c.partition([]uint64{1})
 	c.rollBack(1)
@@ -294,7 +294,7 @@ func TestEntriesKeptForASlowFollowerAreNotAppliedTwice(t *testing.T) {
 func TestAChangeOfKeepersOutlastsARestartWithoutThoseThatLeft(t *testing.T) {
 	c := running(t, 5)
 	stay := []uint64{1, 2, 3}
-	c.until("the keepers to change", func() bool { return must(c.keepers[1].ChangeMembers(stay)) })
+	c.until("the keepers to change", func() bool { return must(c.keepers[1].ChangeMembers(Members{Voters: stay})) })
 	c.run(time.Second)
 	c.stop(c.ids...)
 	c.start(stay...)

@@ -344,14 +344,14 @@ func (r *Runner) Vouch(ctx context.Context) error {
 
 // ChangeMembers returns once exactly the given keepers keep the record. New
 // ones start with an empty data folder, and catch up before they count. It
-// may be interrupted and called again, best on a keeper that stays.
-func (r *Runner) ChangeMembers(ctx context.Context, ids []uint64) error {
+// takes steps only while this keeper leads, and may be interrupted and called again.
+func (r *Runner) ChangeMembers(ctx context.Context, wanted Members) error {
 	ticker := time.NewTicker(2 * TickInterval)
 	defer ticker.Stop()
 	for {
 		reached, err := false, ErrStopped
 		r.with(func(n *Node) {
-			reached, err = n.ChangeMembers(ids)
+			reached, err = n.ChangeMembers(wanted)
 			r.publish()
 		})
 		if reached || err != nil {

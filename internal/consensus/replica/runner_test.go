@@ -357,9 +357,19 @@ func TestRunnerReplacesTheLeaderWithANewKeeper(t *testing.T) {
 		f.members = append(slices.DeleteFunc(idsUpTo(3), func(id uint64) bool { return id == leader }), 9)
 		f.disks[9] = memory()
 		f.start(9)
-		if err := f.get(stays).ChangeMembers(t.Context(), f.members); err != nil {
-			t.Fatal(err)
+		// Whichever keeper leads takes the steps. The one that leaves may never learn that it is out.
+		changed := make(chan error, 4)
+		ctx, cancel := context.WithCancel(t.Context())
+		for _, id := range append([]uint64{leader}, f.members...) {
+			go func() { changed <- f.get(id).ChangeMembers(ctx, Members{Voters: f.members}) }()
 		}
+		for range f.members {
+			if err := <-changed; err != nil {
+				t.Fatal(err)
+			}
+		}
+		cancel()
+		<-changed
 		f.stop(leader)
 		f.stop(stays)
 		f.commit(9, "after")

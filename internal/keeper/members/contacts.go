@@ -32,7 +32,7 @@ const contactsPath = "/contacts/1"
 type Replica interface {
 	Status() replica.Status
 	Barrier(ctx context.Context) error
-	ChangeMembers(ctx context.Context, ids []uint64) error
+	ChangeMembers(ctx context.Context, wanted replica.Members) error
 }
 
 // Config is what a Group needs.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -70,9 +71,10 @@ func (w *world) changeKeepers() {
 
 func (w *world) operate() {
 	o := &w.operator
-	if running := w.running(); o.order != nil && len(running) > 0 {
-		p := pick(w, running...)
-		p.do(func() { w.advanceChange(p) })
+	for _, p := range w.running() {
+		if o.order != nil && p.node.Leader() == p.id {
+			p.do(func() { w.advanceChange(p) })
+		}
 	}
 	if !w.calm {
 		return
@@ -100,7 +102,7 @@ func (w *world) behind(id uint64) bool {
 	return p == nil || p.node.Status().Waiting != "" || p.core.Position().Archived < w.operator.goal || p.lacksProofs()
 }
 
-// advanceChange takes a change of keepers one step on, as keepers do: it changes the roster, hands the proofs over, and
+// advanceChange takes a change of keepers one step on, as a leader does: it changes the roster, hands the proofs over, and
 // moves the log's members. It then switches off some of the keepers that left. The
 // rest keep running, and must do no harm.
 func (w *world) advanceChange(p *process) {
@@ -116,7 +118,7 @@ func (w *world) advanceChange(p *process) {
 		p.handOver()
 		return
 	}
-	if reached, err := p.node.ChangeMembers(o.members); err != nil {
+	if reached, err := p.node.ChangeMembers(replica.Members{Voters: o.members}); err != nil {
 		w.fail("progress", "keeper %d refused the change of keepers: %v", p.id, err)
 	} else if !reached {
 		return
