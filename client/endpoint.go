@@ -105,7 +105,7 @@ func (e *endpoint) probe(ctx context.Context) (ready bool, err error) {
 	if isRefusal(err) {
 		return pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED, nil
 	}
-	return status.GetReady(), err
+	return Serves(status), err
 }
 
 // examine returns once the endpoint has answered or failed, with errNotReady if it says so.

@@ -37,7 +37,7 @@ func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkS
 	}
 	var furthest *pb.GetStatusResponse
 	for _, report := range status.GetKeepers() {
-		status.Ready = status.GetReady() || report.GetStatus().GetReady()
+		status.Ready = status.GetReady() || Serves(report.GetStatus())
 		if furthest == nil || report.GetStatus().GetApplied() > furthest.GetApplied() {
 			furthest = report.GetStatus()
 		}
@@ -46,11 +46,16 @@ func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkS
 	return status
 }
 
+// Serves reports whether a keeper or relay takes calls, by its own status. A keeper does so before it is ready.
+func Serves(s *pb.GetStatusResponse) bool { return s.GetReady() || s.GetFetchingProofs() }
+
 // KeeperState names the part that a keeper plays, by its own status.
 func KeeperState(s *pb.GetStatusResponse) string {
 	switch {
 	case s.GetRecovering():
 		return "recovering"
+	case s.GetFetchingProofs():
+		return "fetching proofs"
 	case !s.GetReady() && s.GetRemoved():
 		return "removed"
 	case !s.GetReady() && s.GetLeader() != 0 && s.GetApplied() < s.GetCommit():

@@ -2,7 +2,6 @@ package keeper_test
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"net/http"
 	"os"
@@ -17,8 +16,6 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup/keys"
-	"kestrelgrid.example/assay/internal/storage/archive"
-	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -153,46 +150,6 @@ func TestFailingDiskHaltsTheKeeperAndAcknowledgesNothing(t *testing.T) {
 		if reason := c.Halt(1); !errors.Is(reason, cause) {
 			t.Errorf("it halted with %v, want %v", reason, cause)
 		}
-	}
-}
-
-// damageFirstIndex spoils a keeper's index of epoch 1, and returns the file's name.
-func damageFirstIndex(t *testing.T, c *keepertest.Cluster, id uint64) string {
-	folder, name := get(c.Disk(id).Sub("archive")), archive.File{Epoch: 1, Part: archive.Index}.Name()
-	content := get(disk.ReadFile(folder, name))
-	get(rand.Read(content[len(content)/8:]))
-	if err := disk.WriteFile(folder, name, content); err != nil {
-		t.Fatal(err)
-	}
-	return name
-}
-
-func TestRefillPassesOverDamageAtTheLeader(t *testing.T) {
-	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{Keepers: 3})
-	c.Play()
-	c.Play()
-	want := get(verdictOf(t, c, 1, 1))
-	leader := c.Leader().GetKeeper()
-	get(exportOf(t, c, leader, 2))
-	damageFirstIndex(t, c, leader)
-	empty := leader%3 + 1
-	c.Stop(empty)
-	c.Disk(empty).Wipe()
-	c.Start(empty)
-	c.Leader()
-	wantEqual(t, get(verdictOf(t, c, empty, 1)), want)
-}
-
-func TestDamagedArchiveHaltsTheKeeperAndNamesTheFile(t *testing.T) {
-	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{})
-	c.Play()
-	get(exportOf(t, c, 1, 1))
-	name := damageFirstIndex(t, c, 1)
-	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(verdictOf(t, c, 1, 1)))
-	if reason := c.Halt(1); reason == nil || !strings.Contains(reason.Error(), name+" is damaged") {
-		t.Errorf("it halted with %v", reason)
 	}
 }
 

@@ -26,6 +26,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/keeper/mend"
 	"kestrelgrid.example/assay/internal/keeper/metrics"
 	"kestrelgrid.example/assay/internal/keeper/posts"
 	"kestrelgrid.example/assay/internal/keeper/prover"
@@ -98,6 +99,7 @@ type Keeper struct {
 	archive *archive.Archive
 	// archiving keeps this keeper's own archiving apart from copies from others.
 	archiving  sync.Mutex
+	mender     *mend.Mender
 	proofs     *proofs.Store
 	shares     *members.Shares
 	core       *core.Core
@@ -200,6 +202,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
 	})
 	k.health = health.New(k.replica, k.core, k.latest, k.log)
+	k.openMender()
 	return err
 }
 
@@ -233,7 +236,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	k.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.watchModule, k.archiveSettled, k.proofs.Run, k.gatherProofs, k.prover.Run,
-		k.statements.Run, k.intake.Run, k.members.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
+		k.statements.Run, k.intake.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

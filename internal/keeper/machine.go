@@ -3,22 +3,16 @@ package keeper
 import (
 	"context"
 	"errors"
-	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
-	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-const (
-	// maxUnarchived bounds the settled epochs in memory when the disk is slow.
-	maxUnarchived = 2
-	// fillStreams is how many archive files are copied at once, to hide round trips.
-	fillStreams = 8
-)
+// maxUnarchived bounds the settled epochs in memory when the disk is slow.
+const maxUnarchived = 2
 
 // machine is the keeper as the replica sees it. It tells waiters what each entry changed.
 type machine struct{ *Keeper }
@@ -52,40 +46,17 @@ func (m machine) Restore(index uint64, snapshot []byte) error {
 }
 
 func (m machine) Prepare(ctx context.Context, from uint64, snapshot []byte) error {
-	last, firstOpenings, err := m.core.Needs(snapshot)
+	checkpoint, err := core.DecodeSnapshot(snapshot)
 	if err != nil {
 		return err
 	}
 	m.archiving.Lock()
 	defer m.archiving.Unlock()
-	m.log.Info("copying settled epochs", "from", from, "through", last)
-	group, ctx := errgroup.WithContext(ctx)
-	for first, span := uint64(1), last/fillStreams+1; first <= last; first += span {
-		group.Go(func() error { return m.fill(ctx, from, first, min(first+span-1, last), firstOpenings) })
-	}
-	return group.Wait()
-}
-
-// fill turns to the other keepers if the sender's files are damaged. The
-// sender may never read them itself, and so stay the leader.
-func (m machine) fill(ctx context.Context, from, first, last, firstOpenings uint64) error {
-	fillFrom := func(id uint64) error {
-		return m.archive.Fill(ctx, archive.HTTPSource(m.peers.Client(), peer.URL(id, "")), first, last, firstOpenings)
-	}
-	err := fillFrom(from)
-	if !errors.Is(err, archive.ErrBadCopy) {
-		return err
-	}
-	m.log.Warn("another keeper has a damaged file", "peer", from, "reason", err)
-	for _, id := range m.replica.Status().Live {
-		if id == from || id == m.ID() {
-			continue
-		}
-		failure := fillFrom(id)
-		if failure == nil {
-			return nil
-		}
-		err = fmt.Errorf("%w; from keeper %d: %w", err, id, failure)
+	m.log.Info("copying settled epochs", "from", from, "through", checkpoint.GetEpoch()-1)
+	err = m.mender.Fill(ctx, from, checkpoint)
+	// No further try, from any keeper, can end otherwise.
+	if errors.Is(err, archive.ErrCannotStore) || epochs.IsForeign(err) {
+		m.health.Halt(err)
 	}
 	return err
 }

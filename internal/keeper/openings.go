@@ -10,8 +10,12 @@ import (
 	"kestrelgrid.example/assay/internal/support/wake"
 )
 
-// gatherPoll is how often an epoch that lacks proofs is checked for having them all.
-const gatherPoll = 20 * time.Millisecond
+const (
+	// gatherPoll is how often an epoch that lacks proofs is checked for having them all.
+	gatherPoll = 20 * time.Millisecond
+	// repairPause is how long gathering waits for a damaged file to be replaced, before it looks again.
+	repairPause = time.Second
+)
 
 // openProofs opens the store of openings' proofs. It needs the archive, and sends nothing until the keeper runs.
 func (k *Keeper) openProofs() error {
@@ -34,6 +38,10 @@ func (k *Keeper) gatherProofs(ctx context.Context) error {
 		fetched := pending > 0
 		for pending > 0 && wake.Sleep(ctx, gatherPoll, nil) {
 			pending, err = k.core.GatherProofs()
+		}
+		if k.mender.Report(err) {
+			wake.Sleep(ctx, repairPause, nil)
+			continue
 		}
 		if err != nil {
 			return err

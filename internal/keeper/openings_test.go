@@ -2,14 +2,21 @@ package keeper_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // wantAllProofs checks that keepers export the same epoch 1, with every host's proof.
@@ -43,7 +50,7 @@ func TestProofsOutlastTheLossOfEveryDiskInOneEpoch(t *testing.T) {
 		c.Stop(id)
 		c.Disk(id).Wipe()
 		c.Start(id)
-		c.Until("the keeper has its proofs again", func() bool { s := c.Status(id); return s.GetReady() && s.GetWaiting() == "" })
+		c.Until("the keeper has its proofs again", func() bool { return c.Status(id).GetReady() })
 	}
 	c.Vote(e, c.Hosts...)
 	c.RunTo(2, pb.Phase_PHASE_WORK)
@@ -81,4 +88,97 @@ func TestProofsPassToAKeeperThatReplacesTheOnlyOne(t *testing.T) {
 	c.Vote(e, c.Hosts...)
 	c.RunTo(2, pb.Phase_PHASE_WORK)
 	wantAllProofs(t, c, 2)
+}
+
+// loseProofs deletes a stopped keeper's loose proofs.
+func loseProofs(c *keepertest.Cluster, id uint64) {
+	folder := get(c.Disk(id).Sub(setup.OpeningsFolder))
+	for _, name := range get(folder.List()) {
+		get(0, folder.Remove(name))
+	}
+}
+
+func TestAKeeperIsNotReadyWhileAnotherMayHaveTheLastCopyOfAProof(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	e := c.Seal(c.Hosts...)
+	c.Stop(3)
+	c.Leader()
+	c.Open(e, c.Hosts...)
+	// Keeper 3 gets the log, and then loses its proofs again, as keeper 2 does.
+	c.Start(3)
+	c.Leader()
+	for id := uint64(1); id <= 3; id++ {
+		c.Stop(id)
+	}
+	for id := uint64(2); id <= 3; id++ {
+		loseProofs(c, id)
+		c.Start(id)
+		c.Until("it answers", func() bool { return c.Status(id) != nil })
+		signature := ed25519.Sign(c.Operator.Key, protocol.VouchHash(c.Operator.Network, id, c.Status(id).GetStartId()))
+		get(c.Client.At(id).Vouch(t.Context(), &pb.VouchRequest{Signature: signature}))
+	}
+	for id := uint64(2); id <= 3; id++ {
+		c.Until("it serves", func() bool { return client.Serves(c.Status(id)) })
+		if s := c.Status(id); s.GetReady() || !strings.Contains(s.GetWaiting(), "replace no other disk") {
+			t.Errorf("keeper %d lacks proofs that only keeper 1 has, and says %v", id, s)
+		}
+	}
+	c.Start(1)
+	c.Leader()
+	c.Stop(1)
+	c.Vote(e, c.Hosts...)
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+	wantAllProofs(t, c, 2, 3)
+}
+
+func TestAProofThatNoKeeperHasKeepsNoneWaiting(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts...)
+	restartAll := func() {
+		for id := uint64(1); id <= 3; id++ {
+			c.Stop(id)
+			loseProofs(c, id)
+		}
+		for id := uint64(1); id <= 3; id++ {
+			c.Start(id)
+		}
+		for id := uint64(1); id <= 3; id++ {
+			c.Until("it is well", func() bool { s := c.Status(id); return s.GetReady() && s.GetWaiting() == "" })
+		}
+	}
+	restartAll()
+	c.Vote(e, c.Hosts...)
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+	restartAll()
+}
+
+func TestARefillTakesOpeningsFromWhoeverKeepsThemLongest(t *testing.T) {
+	t.Parallel()
+	var short atomic.Uint64
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+		if id == short.Load() {
+			config.KeepOpenings = 1
+		}
+	}})
+	short.Store(1)
+	c.Stop(1)
+	c.Start(1)
+	c.Play()
+	c.Play()
+	wantAllProofs(t, c, 2, 3)
+	for _, id := range []uint64{2, 3} {
+		for leader := c.Leader().GetKeeper(); leader != 1; leader = c.Leader().GetKeeper() {
+			c.Stop(leader)
+			c.Leader()
+			c.Start(leader)
+		}
+		c.Stop(id)
+		c.Disk(id).Wipe()
+		c.Start(id)
+		c.Leader()
+	}
+	wantAllProofs(t, c, 2, 3)
 }

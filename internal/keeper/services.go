@@ -3,11 +3,13 @@ package keeper
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net/http"
 	"runtime"
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/keeper/admin"
+	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/keeper/metrics"
 	"kestrelgrid.example/assay/internal/keeper/polls"
@@ -119,14 +121,15 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 	trouble, waiting := k.health.Check(), ""
 	if trouble != nil {
 		waiting = trouble.Error()
-	} else if k.core.RefillingProofs() {
-		waiting = "this keeper is fetching the proofs that its disk lacks; replace no other disk until it has them"
+	} else if damage := k.mender.Trouble(); damage != nil {
+		waiting = damage.Error()
 	}
 	moment, last := k.health.Moment(), k.latest.State()
 	return &pb.GetStatusResponse{
 		Keeper: k.ID(), Leader: moment.Leader, Term: moment.Term, Applied: moment.Applied, Commit: moment.Commit,
 		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: waiting,
-		Ready: trouble == nil, Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
+		Ready: trouble == nil, FetchingProofs: errors.Is(trouble, health.ErrFetchingProofs),
+		Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
 		Epoch: last.Epoch, Roster: last.Roster, AppliedAt: last.Stamp, Now: moment.Record,
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
 		StartId: k.startID, NetworkId: k.networkID(), Version: version.String(),

@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -131,7 +132,7 @@ func (u *uplink) probe(ctx context.Context) (silent bool) {
 	switch {
 	case late && u.heard.Load() > before:
 		return false
-	case status.GetReady() || connect.CodeOf(err) == connect.CodeResourceExhausted:
+	case client.Serves(status) || connect.CodeOf(err) == connect.CodeResourceExhausted:
 		u.note(ready)
 	case err == nil:
 		u.note(unready)

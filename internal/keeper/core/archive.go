@@ -20,6 +20,15 @@ type Log interface {
 // Unarchived returns how many settled epochs wait in memory for Archive.
 func (c *Core) Unarchived() int { return len(c.state.Load().settled) }
 
+// LastArchived returns the checkpoint after the last epoch in the archive.
+func (c *Core) LastArchived() *pb.Checkpoint {
+	s := c.state.Load()
+	if len(s.settled) > 0 {
+		return s.settled[0].Before()
+	}
+	return s.view.Before()
+}
+
 // Archive stores the oldest settled epoch that is still in memory, prunes old
 // openings, and only then compacts the log. It returns the epoch's number, or
 // 0 if there was none. It must not run beside a Fill of the archive. After an
@@ -34,7 +43,7 @@ func (c *Core) Archive(log Log) (uint64, error) {
 	if err := c.store.Write(epoch, decodeEntries(log, epoch.Before().GetIndex()+1, after.GetIndex())); err != nil {
 		return 0, err
 	}
-	if err := c.config.Archive.Prune(c.firstOpenings(epoch.Number())); err != nil {
+	if err := c.config.Archive.Prune(c.FirstOpenings(epoch.Number())); err != nil {
 		return 0, err
 	}
 	snapshot, err := proto.Marshal(after)
@@ -61,18 +70,7 @@ func decodeEntries(log Log, from, to uint64) iter.Seq2[*pb.Entry, error] {
 	}
 }
 
-// Needs says what the archive must hold before another keeper's snapshot is
-// accepted: epochs 1 to last, with openings from firstOpenings on.
-func (c *Core) Needs(snapshot []byte) (last, firstOpenings uint64, err error) {
-	checkpoint, err := decodeSnapshot(snapshot)
-	if err != nil {
-		return 0, 0, err
-	}
-	last = checkpoint.GetEpoch() - 1
-	return last, c.firstOpenings(last), nil
-}
-
-// firstOpenings returns the oldest epoch that keeps its openings once last is settled.
-func (c *Core) firstOpenings(last uint64) uint64 {
+// FirstOpenings returns the oldest epoch that keeps its openings once last is settled.
+func (c *Core) FirstOpenings(last uint64) uint64 {
 	return last + 1 - min(last, c.config.KeepOpenings)
 }

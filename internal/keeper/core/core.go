@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -179,14 +180,16 @@ func decodeEntry(committed replica.Entry) (*pb.Entry, error) {
 // Restore replaces the state with a snapshot that Archive made, here or on
 // another keeper. The archive must already hold every epoch before it.
 func (c *Core) Restore(index uint64, snapshot []byte) error {
-	checkpoint, err := decodeSnapshot(snapshot)
+	checkpoint, err := DecodeSnapshot(snapshot)
 	if err != nil {
 		return err
 	}
 	if checkpoint.GetIndex() != index {
 		return fmt.Errorf("the snapshot at entry %d holds the state after entry %d", index, checkpoint.GetIndex())
 	}
-	if err := c.store.CheckEnd(checkpoint); err != nil {
+	// A file that is merely damaged can be fetched again while the keeper runs.
+	err = c.store.CheckEnd(checkpoint)
+	if _, damaged := errors.AsType[*disk.CorruptError](err); epochs.IsForeign(err) || err != nil && !damaged {
 		return err
 	}
 	restored, err := ledger.New(c.config.Network, checkpoint, c.config.Combine)
@@ -198,7 +201,8 @@ func (c *Core) Restore(index uint64, snapshot []byte) error {
 	return nil
 }
 
-func decodeSnapshot(snapshot []byte) (*pb.Checkpoint, error) {
+// DecodeSnapshot returns the checkpoint in a snapshot that Archive made.
+func DecodeSnapshot(snapshot []byte) (*pb.Checkpoint, error) {
 	checkpoint := new(pb.Checkpoint)
 	if err := proto.Unmarshal(snapshot, checkpoint); err != nil {
 		return nil, fmt.Errorf("the snapshot is not a checkpoint: %w", err)

@@ -197,9 +197,11 @@ func TestLogIsCompactedOnlyOnceTheArchiveIsDurable(t *testing.T) {
 	}
 }
 
-func TestSnapshotWithoutItsArchiveIsDamage(t *testing.T) {
+func TestSnapshotWithoutItsArchiveIsRestoredAndItsEpochIsDamage(t *testing.T) {
 	r := newRecord(t)
-	err := r.newCore(memdisk.New()).Restore(r.settled.After().GetIndex(), get(proto.Marshal(r.settled.After())))
+	c := r.newCore(memdisk.New())
+	get(0, c.Restore(r.settled.After().GetIndex(), get(proto.Marshal(r.settled.After()))))
+	_, err := c.Epoch(r.settled.Number())
 	if _, ok := errors.AsType[*disk.CorruptError](err); !ok {
 		t.Errorf("got %v", err)
 	}
@@ -248,8 +250,8 @@ func FuzzLog(f *testing.F) {
 		}
 		_ = c.Apply(replica.Entry{Index: next.GetIndex(), Stamp: next.GetStamp(), Data: data})
 		restoreErr := c.Restore(r.settled.After().GetIndex(), data)
-		if last, _, err := c.Needs(data); restoreErr == nil && (err != nil || last != c.Position().Archived) {
-			t.Errorf("a snapshot that restores needs epoch %d (%v)", last, err)
+		if got, err := core.DecodeSnapshot(data); restoreErr == nil && (err != nil || got.GetEpoch() != c.LastArchived().GetEpoch()) {
+			t.Errorf("a snapshot that restores starts epoch %d (%v)", got.GetEpoch(), err)
 		}
 	})
 }
@@ -289,8 +291,9 @@ func FuzzStoredEpoch(f *testing.F) {
 
 		c := r.newCore(folder)
 		failures := []error{c.Restore(r.settled.After().GetIndex(), r.snapshot)}
-		if failures[0] == nil {
-			epoch := get(c.Epoch(number))
+		epoch, err := c.Store().Epoch(number)
+		failures = append(failures, err)
+		if failures[0] == nil && err == nil {
 			failures = append(failures, failure(r.export(c)), failure(epoch.Host("host-1")), failure(epoch.Claimants([]uint32{0})),
 				failure(epoch.Hosts(nil, 9)), failure(epoch.Facts(0, 9)), failure(epoch.Seats()))
 		}

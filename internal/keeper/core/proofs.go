@@ -7,21 +7,33 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// submitOpening proposes an opening only once its proof is durable on a majority.
+// submitOpening proposes an opening only once its proof is durable on a majority. If the keepers
+// change before it is logged, their handover may miss it, so it is saved again before it is acknowledged.
 func (c *Core) submitOpening(command ledger.Verified, done func(ledger.Result)) {
 	logged := command.Command()
-	opening := logged.GetOpening()
-	c.config.Proofs.Save(opening.GetEpoch(), proofs.Digest(opening.GetProofDigest()), command.Proof(), func(err error) {
-		if err != nil {
-			done(ledger.Result{Err: err})
+	opening, generation := logged.GetOpening(), c.View().Roster().GetGeneration()
+	save := func(then func()) {
+		c.config.Proofs.Save(opening.GetEpoch(), proofs.Digest(opening.GetProofDigest()), command.Proof(), func(err error) {
+			if err != nil {
+				done(ledger.Result{Err: err})
+				return
+			}
+			then()
+		})
+	}
+	landed := func(result ledger.Result) {
+		if result.Err != nil || c.View().Roster().GetGeneration() == generation {
+			done(result)
 			return
 		}
-		c.outbox.add(logged, done)
-	})
+		save(func() { done(result) })
+	}
+	save(func() { c.outbox.add(logged, landed) })
 }
 
 // stepProofs tells the proof store who the keepers are, and when to refill the open epoch.
@@ -59,20 +71,25 @@ func (c *Core) refillAfterStart(now Moment, view *ledger.View) {
 		c.config.Proofs.Refill(view.Number())
 	}
 	c.refill.epoch = cmp.Or(c.refill.epoch, view.Number())
-	c.refill.done.Store(c.gathering.examined.Load() >= c.refill.epoch-1 && c.config.Proofs.Progress() == proofs.Progress{})
+	c.refill.done.Store(c.gathering.examined.Load() >= c.refill.epoch-1 && c.config.Proofs.Progress().Done())
 }
 
 // RefillingProofs reports whether this keeper still lacks proofs that it may have
-// lost before it started. While it does, no other disk should be replaced.
+// lost before it started, and that another may have. While it does, no other disk should be replaced.
 func (c *Core) RefillingProofs() bool { return !c.refill.done.Load() }
 
 // gathering is how far GatherProofs has come.
 type gathering struct {
 	// examined is the last archived epoch that it has looked at.
 	examined atomic.Uint64
-	// pending holds the epochs up to that one whose proofs are not in the archive, oldest first.
+	// pending holds the epochs up to that one whose proofs are not in the archive.
 	pending []uint64
+	// again is set if it must look at every epoch once more.
+	again atomic.Bool
 }
+
+// GatherAgain tells GatherProofs that the openings or proofs of archived epochs have come or gone.
+func (c *Core) GatherAgain() { c.gathering.again.Store(true) }
 
 // GatherProofs has the proof store fetch the proofs of archived epochs, and
 // archives those that are complete. It returns how many epochs still lack theirs.
@@ -99,30 +116,49 @@ func (c *Core) GatherProofs() (pending int, err error) {
 // findPending starts to gather the epochs that were archived since the last call.
 func (c *Core) findPending() error {
 	g, last := &c.gathering, c.Position().Archived
+	if g.again.Swap(false) {
+		g.examined.Store(0)
+	}
 	if last == g.examined.Load() {
 		return nil
 	}
 	// The last epoch's proofs stay in any case, for keepers that keep more openings than this one.
-	first := c.firstOpenings(last)
+	first := c.FirstOpenings(last)
 	c.config.Proofs.Forget(0, min(first, last)-1)
 	g.pending = slices.DeleteFunc(g.pending, func(number uint64) bool { return number < first })
 	for number := max(first, g.examined.Load()+1); number <= last; number++ {
-		lacks, err := c.store.LacksProofs(number)
-		if err != nil {
-			return err
-		}
-		if !lacks {
-			c.config.Proofs.Forget(number, number)
+		if slices.Contains(g.pending, number) {
 			continue
 		}
-		digests, err := c.store.Proofs(number)
-		if err != nil {
+		if err := c.examine(number); err != nil {
 			return err
 		}
-		c.config.Proofs.Gather(number, digests)
-		g.pending = append(g.pending, number)
 	}
 	g.examined.Store(last)
+	return nil
+}
+
+// examine starts to gather an archived epoch's proofs, or drops its loose copies if the archive has them.
+func (c *Core) examine(number uint64) error {
+	// While its openings may yet come from another keeper, a loose copy may be one of the last.
+	kept, err := c.config.Archive.Exists(archive.File{Epoch: number, Part: archive.Openings})
+	if !kept || err != nil {
+		return err
+	}
+	lacks, err := c.store.LacksProofs(number)
+	if err != nil {
+		return err
+	}
+	if !lacks {
+		c.config.Proofs.Forget(number, number)
+		return nil
+	}
+	digests, err := c.store.Proofs(number)
+	if err != nil {
+		return err
+	}
+	c.config.Proofs.Gather(number, digests)
+	c.gathering.pending = append(c.gathering.pending, number)
 	return nil
 }
 

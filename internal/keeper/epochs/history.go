@@ -20,7 +20,10 @@ import (
 //	openings  they are as many as the record has
 
 // ForeignError reports a file that is whole, but belongs to another network or to another history of this one.
-type ForeignError struct{ *disk.CorruptError }
+type ForeignError struct {
+	*disk.CorruptError
+	OtherNetwork bool
+}
 
 func (e ForeignError) Unwrap() error { return e.CorruptError }
 
@@ -31,11 +34,12 @@ func IsForeign(err error) bool {
 }
 
 func (e stored) ofAnotherNetwork() error {
-	return ForeignError{&disk.CorruptError{Path: e.path(archive.Index), Reason: "it was sealed by another network than that of the network file"}}
+	const reason = "it is of another network, or else the network file is damaged and must be copied from another keeper"
+	return ForeignError{CorruptError: &disk.CorruptError{Path: e.path(archive.Index), Reason: reason}, OtherNetwork: true}
 }
 
 func (e stored) ofAnotherHistory(part archive.Part) error {
-	return ForeignError{&disk.CorruptError{Path: e.path(part), Reason: "it belongs to another history than the epochs around it"}}
+	return ForeignError{CorruptError: &disk.CorruptError{Path: e.path(part), Reason: "it belongs to another history of this network"}}
 }
 
 // Ensure returns nil only once a file has passed a check, or may be done without.

@@ -17,7 +17,10 @@ var answeredWhileLagging = []string{
 	api.OperatorServiceGetCertificateProcedure, api.OperatorServiceRenewProcedure,
 }
 
-var errHalting = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is halting")
+var (
+	errHalting   = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is halting")
+	errRepairing = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper's copy of that epoch is damaged, and it is looking for another")
+)
 
 // Guard runs every call of a client. It sends the client to another keeper while this one lags or halts.
 func (m *Monitor) Guard(procedure string, call func() error) error {
@@ -27,14 +30,14 @@ func (m *Monitor) Guard(procedure string, call func() error) error {
 	return m.HaltIfCorrupt(call())
 }
 
-// HaltIfCorrupt passes on the error of a read, and halts the keeper if it is damage
-// on disk. Once the ledger has failed, no read can be trusted.
+// HaltIfCorrupt passes on the error of a read, unless it is damage on disk. That is repaired if it
+// can be, and otherwise halts the keeper. Once the ledger has failed, no read can be trusted.
 func (m *Monitor) HaltIfCorrupt(err error) error {
 	if _, corrupt := errors.AsType[*disk.CorruptError](err); corrupt {
-		select {
-		case m.halts <- err:
-		default:
+		if m.Storage != nil && m.Storage.Report(err) {
+			return errRepairing
 		}
+		m.Halt(err)
 		return errHalting
 	}
 	if m.core.Broken() {
@@ -43,7 +46,15 @@ func (m *Monitor) HaltIfCorrupt(err error) error {
 	return err
 }
 
-// AwaitHalt returns the first damage that HaltIfCorrupt is shown, or nil once ctx ends.
+// Halt ends the keeper, for the first reason that it is given.
+func (m *Monitor) Halt(reason error) {
+	select {
+	case m.halts <- reason:
+	default:
+	}
+}
+
+// AwaitHalt returns the reason that Halt is given, or nil once ctx ends.
 func (m *Monitor) AwaitHalt(ctx context.Context) error {
 	select {
 	case err := <-m.halts:

@@ -32,8 +32,22 @@ type Ledger interface {
 	Broken() bool
 }
 
+// Storage is what a keeper knows of its own files.
+type Storage interface {
+	// LacksProofs reports whether it has yet to fetch proofs that it may have lost before it started.
+	LacksProofs() bool
+	// Report reports whether an error is damage that will be repaired.
+	Report(error) bool
+}
+
+// ErrFetchingProofs is why a keeper that serves is not ready: whoever waits for it may then replace the disk that has the last copy.
+var ErrFetchingProofs = errors.New("this keeper serves, and is fetching the proofs that its disk lacks; replace no other disk until it has them")
+
 // Monitor judges one keeper. It does so while WatchLeader, WatchLag and AwaitHalt run.
 type Monitor struct {
+	// Storage may be set before the monitor runs.
+	Storage Storage
+
 	replica Replica
 	core    Ledger
 	latest  *latest.Record
@@ -70,6 +84,9 @@ func (m *Monitor) Check() error {
 	// The keeper has a leader, and still the record makes no progress.
 	if waiting := m.replica.Status().Waiting; waiting != "" {
 		return errors.New(waiting)
+	}
+	if m.Storage != nil && m.Storage.LacksProofs() {
+		return ErrFetchingProofs
 	}
 	return nil
 }

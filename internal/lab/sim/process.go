@@ -229,12 +229,13 @@ func (p *process) Prepare(ctx context.Context, from uint64, snapshot []byte) err
 	if source == nil || source.paused || p.w.net.cut[from][p.id] {
 		return errors.New("the source is out of reach")
 	}
-	last, firstOpenings, err := p.core.Needs(snapshot)
+	checkpoint, err := core.DecodeSnapshot(snapshot)
 	if err != nil {
 		return err
 	}
 	p.w.note("snapshot transfer", p.id, "from", from)
-	err = p.archive.Fill(ctx, source.archive.Source(), 1, last, firstOpenings)
+	last := checkpoint.GetEpoch() - 1
+	err = p.archive.Fill(ctx, source.archive.Source(), 1, last, p.core.FirstOpenings(last))
 	if errors.Is(err, memdisk.ErrStopped) {
 		p.halt(err)
 	}

@@ -32,10 +32,16 @@ func (s *Store) Deliver(from uint64, data []byte) {
 		}
 	case kindDone:
 		s.tellStep(from, m)
-	case kindFetch:
+	case kindFetch, kindSeek:
+		if m.kind == kindSeek {
+			s.fetcher.refillIfKnown(m.epoch)
+		}
 		const digestBytes = len(Digest{})
 		if len(m.body)%digestBytes == 0 && len(m.body) <= proofsPerFetch*digestBytes {
-			s.reads.push(func() error { return s.sendFound(from, m) }, len(data))
+			s.reads.push(func() error {
+				s.sendFound(from, m)
+				return nil
+			}, len(data))
 			s.sendDone(from, m)
 		}
 	}
@@ -89,21 +95,17 @@ func (s *Store) Read() error {
 	return nil
 }
 
-func (s *Store) sendFound(to uint64, fetch message) error {
+func (s *Store) sendFound(to uint64, fetch message) {
 	var found []unsaved
 	for wanted := range slices.Chunk(fetch.body, len(Digest{})) {
 		digest := Digest(wanted)
-		proof, ok, err := s.files.read(fetch.epoch, digest)
-		if err == nil && !ok {
-			proof, ok, err = s.archived.read(fetch.epoch, digest)
-		}
-		if err != nil {
-			return err
+		proof, ok := s.files.read(fetch.epoch, digest)
+		if !ok {
+			proof, ok = s.archived.read(fetch.epoch, digest)
 		}
 		if ok {
 			found = append(found, unsaved{digest: digest, proof: proof})
 		}
 	}
 	s.send(to, encode(kindFound, fetch.nonce, fetch.epoch, found), false)
-	return nil
 }

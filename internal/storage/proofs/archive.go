@@ -3,7 +3,6 @@ package proofs
 import (
 	"bytes"
 	"errors"
-	"io/fs"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -31,8 +30,9 @@ func (s *Store) Archive(epoch uint64) error {
 	}
 	err := s.config.Archive.WriteProofs(epoch, func(yield func(archive.Row, error) bool) {
 		for _, digest := range Sorted(digests) {
-			proof, found, err := s.files.read(epoch, digest)
-			if err == nil && !found {
+			var err error
+			proof, found := s.files.read(epoch, digest)
+			if !found {
 				err = errDamaged
 			}
 			if !yield(archive.Row{Key: digest[:], Value: proof}, err) {
@@ -74,18 +74,21 @@ type archivedProofs struct {
 	table   *archive.Table
 }
 
-func (a *archivedProofs) read(epoch uint64, digest Digest) (proof []byte, found bool, err error) {
+// read takes a file that cannot be read for one that lacks the proof. The archive's scan finds it.
+func (a *archivedProofs) read(epoch uint64, digest Digest) (proof []byte, found bool) {
+	var err error
 	if a.table == nil || a.epoch != epoch {
 		a.close()
 		a.epoch = epoch
 		a.table, err = a.archive.Table(archive.File{Epoch: epoch, Part: archive.Proofs})
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, false, nil
-	} else if err != nil {
-		return nil, false, err
+	if err == nil {
+		proof, found, err = a.table.Get(digest[:])
 	}
-	return a.table.Get(digest[:])
+	if err != nil {
+		a.close() // the file may be replaced
+	}
+	return proof, found
 }
 
 func (a *archivedProofs) close() {

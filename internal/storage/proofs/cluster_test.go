@@ -49,6 +49,10 @@ type machine struct {
 	store  *Store
 	paused bool
 	inbox  []func()
+	// unreached holds the keepers to which its messages are lost.
+	unreached []uint64
+	// readsHang stops only its answers to fetches.
+	readsHang bool
 }
 
 func newCluster(t *testing.T, size int) *cluster {
@@ -72,7 +76,7 @@ func (c *cluster) start(m *machine) {
 		ID: m.id, Dir: must(m.disk.Sub("openings")), Archive: m.archive, Wake: func() {}, FirstNonce: c.rand.Uint64(),
 		Send: func(id uint64, data []byte, _ bool) bool {
 			to := c.machines[id-1]
-			if to.store != nil && c.rand.Float64() >= c.loss {
+			if to.store != nil && c.rand.Float64() >= c.loss && !slices.Contains(m.unreached, id) {
 				to.inbox = append(to.inbox, func() { to.store.Deliver(m.id, slices.Clone(data)) })
 			}
 			return to.store != nil
@@ -104,7 +108,9 @@ func (c *cluster) step(m *machine) {
 	for _, deliver := range inbox {
 		deliver()
 	}
-	must(0, m.store.Read())
+	if !m.readsHang {
+		must(0, m.store.Read())
+	}
 	must(0, m.store.Write())
 	m.store.Step(c.now, c.keepers)
 }
@@ -165,8 +171,8 @@ func (c *cluster) holds(m *machine) (count int) {
 }
 
 func (c *cluster) has(m *machine, digest Digest) bool {
-	_, found, err := m.store.files.read(epoch, digest)
-	return must(found, err)
+	_, found := m.store.files.read(epoch, digest)
+	return found
 }
 
 // cutPower restarts all machines with nothing that was not synced.

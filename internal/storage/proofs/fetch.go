@@ -39,7 +39,12 @@ type Progress struct {
 	Searching bool
 	// Unfound counts the proofs that no keeper within reach had when it was last asked.
 	Unfound int
+	// Doubtful counts those of them that some keeper has yet to answer for. The rest are lost for good.
+	Doubtful int
 }
+
+// Done reports whether this keeper has every wanted proof that any keeper has.
+func (p Progress) Done() bool { return !p.Searching && p.Doubtful == 0 }
 
 // Progress returns how far the refills have come.
 func (s *Store) Progress() Progress {
@@ -62,12 +67,27 @@ type wanted struct {
 	retry, unfound []Digest
 	retryAt        time.Duration
 	pauses         retry.Pauses
+	// Each proof that was not found is in lost once every keeper has said that it lacks it, and until then in doubtful.
+	doubtful, lost map[Digest]bool
 }
 
 func (w *wanted) progress() Progress {
 	return Progress{
 		Searching: w.refill && w.examined < len(w.logged) || w.firstFetches > 0,
 		Unfound:   len(w.retry) + w.retries + len(w.unfound),
+		Doubtful:  len(w.doubtful),
+	}
+}
+
+func (w *wanted) noteUnfound(digests []Digest, deniedByAll bool) {
+	w.unfound = append(w.unfound, digests...)
+	for _, digest := range digests {
+		if deniedByAll {
+			w.lost[digest] = true
+			delete(w.doubtful, digest)
+		} else if !w.lost[digest] {
+			w.doubtful[digest] = true
+		}
 	}
 }
 
@@ -82,6 +102,8 @@ type fetch struct {
 	asked   []uint64
 	nonce   uint64
 	expires time.Duration
+	// answered holds those that have sent what they had.
+	answered []uint64
 }
 
 // fetcher gets the proofs that this keeper wants and lacks.
@@ -100,6 +122,8 @@ type fetcher struct {
 	// These belong to Step.
 	fetches             []*fetch
 	busyUntil, notAgain time.Duration
+	// slowAt is when a fetch last ended without the answer of a keeper that still answers probes.
+	slowAt time.Duration
 }
 
 func (f *fetcher) update(epoch uint64, change func(*wanted)) {
@@ -108,9 +132,20 @@ func (f *fetcher) update(epoch uint64, change func(*wanted)) {
 	at := slices.IndexFunc(f.epochs, func(w *wanted) bool { return w.epoch == epoch })
 	if at < 0 {
 		at = len(f.epochs)
-		f.epochs = append(f.epochs, &wanted{epoch: epoch, pauses: retry.Doubling(firstRetry, lastRetry)})
+		f.epochs = append(f.epochs, &wanted{
+			epoch: epoch, pauses: retry.Doubling(firstRetry, lastRetry), doubtful: map[Digest]bool{}, lost: map[Digest]bool{},
+		})
 	}
 	change(f.epochs[at])
+}
+
+// refillIfKnown is Refill for an epoch whose proofs are logged and not yet archived here.
+func (f *fetcher) refillIfKnown(epoch uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, w := range f.epochs {
+		w.refill = w.refill || w.epoch == epoch
+	}
 }
 
 func (f *fetcher) forget(first, last uint64) {
@@ -124,14 +159,16 @@ func (f *fetcher) progress() (all Progress) {
 		one := w.progress()
 		all.Searching = all.Searching || one.Searching
 		all.Unfound += one.Unfound
+		all.Doubtful += one.Doubtful
 	}
 	return all
 }
 
-func (f *fetcher) answered(nonce uint64) {
+func (f *fetcher) answered(from, nonce uint64) {
 	for _, x := range f.fetches {
 		if x.nonce == nonce {
 			x.expires = 0
+			x.answered = append(x.answered, from)
 		}
 	}
 }
@@ -196,27 +233,44 @@ func (w *wanted) nextFetch() *fetch {
 // askNext asks one more keeper for what a fetch still lacks. It returns false if the fetch has ended.
 func (f *fetcher) askNext(x *fetch, now time.Duration, keepers Keepers) bool {
 	w := x.of
-	x.digests = slices.DeleteFunc(x.digests, func(d Digest) bool { return f.files.has(w.epoch, d) })
-	if len(x.digests) > 0 && slices.Contains(f.epochs, w) && f.ask(x, now, slices.Concat(keepers.Roster, keepers.Leaving)) {
+	x.digests = slices.DeleteFunc(x.digests, func(d Digest) bool {
+		found := f.files.has(w.epoch, d)
+		if found {
+			delete(w.doubtful, d)
+		}
+		return found
+	})
+	// silent holds the keepers that may still have them.
+	silent := slices.DeleteFunc(slices.Concat(keepers.Roster, keepers.Leaving), func(keeper uint64) bool {
+		return keeper == f.self || slices.Contains(x.answered, keeper)
+	})
+	if len(x.digests) > 0 && slices.Contains(f.epochs, w) && f.ask(x, now, slices.Clone(silent)) {
 		return true
+	}
+	if len(x.digests) > 0 && slices.ContainsFunc(silent, func(keeper uint64) bool { return !f.links.to(keeper).suspect() }) {
+		f.slowAt = now
 	}
 	*x.counter -= x.counted
 	if len(w.unfound) == 0 {
 		w.retryAt = now + w.pauses.NextBackOff()
 	}
-	w.unfound = append(w.unfound, x.digests...)
+	w.noteUnfound(x.digests, len(silent) == 0)
 	return false
 }
 
 // ask sends a fetch to a keeper that has not had it. The nonce picks which, so that all share the work.
 func (f *fetcher) ask(x *fetch, now time.Duration, sources []uint64) bool {
 	x.nonce, x.expires = f.links.newNonce(), now+fetchLimit
-	data := newMessage(kindFetch, x.nonce, x.of.epoch, len(x.digests)*len(Digest{}))
+	kind := kindFetch
+	if slices.ContainsFunc(x.digests, func(d Digest) bool { return x.of.doubtful[d] }) {
+		kind = kindSeek
+	}
+	data := newMessage(kind, x.nonce, x.of.epoch, len(x.digests)*len(Digest{}))
 	for _, digest := range x.digests {
 		data = append(data, digest[:]...)
 	}
 	sources = slices.DeleteFunc(sources, func(keeper uint64) bool {
-		return keeper == f.self || slices.Contains(x.asked, keeper) || f.links.to(keeper).suspect()
+		return slices.Contains(x.asked, keeper) || f.links.to(keeper).suspect()
 	})
 	for i := range uint64(len(sources)) {
 		keeper := sources[(x.nonce+i)%uint64(len(sources))]

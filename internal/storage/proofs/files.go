@@ -19,8 +19,8 @@ import (
 const fileName = "%010d.%016x"
 
 // files holds the proofs that are not archived. Each run of a keeper appends to
-// new files, so a torn end needs no repair. A damaged proof counts as absent,
-// and is fetched again.
+// new files, so a torn end needs no repair. A proof that is damaged or cannot
+// be read counts as absent, and is fetched again.
 type files struct {
 	dir    disk.FS
 	loaded atomic.Bool
@@ -83,20 +83,25 @@ func (f *files) load(names []string) error {
 			return fmt.Errorf("read %s: %w", f.dir.Path(name), err)
 		}
 	}
+	if err := f.dir.Sync(); err != nil {
+		return err
+	}
 	f.loaded.Store(true)
 	return nil
 }
 
 func (f *files) loadFile(epoch uint64, name string) error {
-	opened, err := f.dir.Open(name)
+	opened, err := f.dir.Edit(name)
 	if err != nil {
 		return err
 	}
 	e, in := f.add(epoch, name, opened)
-	head := make([]byte, len(magic))
-	if _, err := in.ReadAt(head, 0); err != nil && !errors.Is(err, io.EOF) {
+	// A run that was killed may have left proofs unsynced, and they are about to count as held.
+	if err := in.Sync(); err != nil {
 		return err
 	}
+	head := make([]byte, len(magic))
+	_, _ = in.ReadAt(head, 0) // an unreadable head is a damaged one
 	if later, ok := errors.AsType[*disk.VersionError](disk.CheckMagic(f.dir.Path(name), head, magic)); ok {
 		return later
 	}
@@ -108,10 +113,7 @@ func (f *files) loadFile(epoch uint64, name string) error {
 			f.note(e, in, r)
 		}
 	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return nil // a damaged length hides the rest of the file
-	}
-	return scanner.Err()
+	return nil // a damaged length or a bad sector hides the rest of the file
 }
 
 // note indexes the records that start at the known end of a file.
@@ -194,23 +196,23 @@ func (f *files) has(epoch uint64, digest Digest) bool {
 }
 
 // read returns a proof, if it is here and matches its digest.
-func (f *files) read(epoch uint64, digest Digest) (proof []byte, found bool, err error) {
+func (f *files) read(epoch uint64, digest Digest) (proof []byte, found bool) {
 	in, at, found := f.locate(epoch, digest)
 	if !found {
-		return nil, false, nil
+		return nil, false
 	}
 	data := make([]byte, at.recordBytes)
-	if _, err := in.ReadAt(data, at.offset); err != nil && !errors.Is(err, io.EOF) {
-		return nil, false, fmt.Errorf("read %s: %w", f.dir.Path(in.name), err)
-	}
+	_, _ = in.ReadAt(data, at.offset) // the digest decides
 	proof = data[recordHeadBytes:]
 	if sha256.Sum256(proof) == digest {
-		return proof, true, nil
+		return proof, true
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	delete(f.epochs[epoch].index, digest)
-	return nil, false, nil
+	if e := f.epochs[epoch]; e != nil {
+		delete(e.index, digest)
+	}
+	return nil, false
 }
 
 // reload prepares for all of an epoch's proofs to be read.

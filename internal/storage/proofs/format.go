@@ -39,6 +39,8 @@ const (
 	kindFetch
 	// kindFound holds the records of those that the receiver of a kindFetch has.
 	kindFound
+	// kindSeek is a kindFetch for proofs that may be on a keeper which the sender cannot reach. The receiver fetches what it lacks too.
+	kindSeek
 )
 
 type message struct {

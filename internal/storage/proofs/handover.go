@@ -9,13 +9,13 @@ import (
 const (
 	// handoverBytes is how much a handover saves at a time.
 	handoverBytes = 2 * windowBytes
-	// handoverPatience is how long it waits for proofs that are on no keeper within reach.
+	// handoverPatience is how long it waits for proofs that may be on a keeper which has stopped answering.
 	handoverPatience = 30 * time.Second
 )
 
 // HandOver makes it safe to drop the keepers that have left the roster. It fetches
 // the logged proofs that this keeper lacks, and saves all of them again, on the
-// roster that Step is given. A proof that nobody has holds it up only for a while.
+// roster that Step is given. A proof that is only on keepers that are gone holds it up only for a while.
 // Done is called once, and must not block.
 func (s *Store) HandOver(done func(error)) {
 	f := &s.fetcher
@@ -37,15 +37,16 @@ type handover struct {
 	store *Store
 	left  []epochDigests
 	done  func(error)
-	// givesUpAt is 0 until the first Step.
-	givesUpAt time.Duration
+	// startedAt is 0 until the first Step.
+	startedAt time.Duration
 }
 
 // start begins to save if the refills have ended, and reports whether it did. The caller holds the fetcher's lock.
 func (h *handover) start(now time.Duration) bool {
 	f := &h.store.fetcher
-	h.givesUpAt = cmp.Or(h.givesUpAt, now+handoverPatience)
-	if progress := f.progress(); progress.Searching || progress.Unfound > 0 && now < h.givesUpAt {
+	h.startedAt = cmp.Or(h.startedAt, now)
+	patient := now < max(h.startedAt, f.slowAt)+handoverPatience
+	if progress := f.progress(); progress.Searching || !progress.Done() && patient {
 		return false
 	}
 	for _, w := range f.epochs {
@@ -57,10 +58,7 @@ func (h *handover) start(now time.Duration) bool {
 
 // saveSome saves the next proofs, and has Read call it again when they are durable.
 func (h *handover) saveSome() error {
-	proofs, err := h.readSome()
-	if err != nil {
-		return err
-	}
+	proofs := h.readSome()
 	if len(proofs) == 0 { // guard: handover-done
 		h.done(nil)
 		return nil
@@ -91,7 +89,7 @@ func (h *handover) proceed(results <-chan error) {
 	h.store.reads.push(h.saveSome, 0)
 }
 
-func (h *handover) readSome() (proofs []unsaved, _ error) {
+func (h *handover) readSome() (proofs []unsaved) {
 	for size := 0; len(h.left) > 0 && size < handoverBytes; {
 		next := &h.left[0]
 		if len(next.digests) == 0 {
@@ -100,14 +98,11 @@ func (h *handover) readSome() (proofs []unsaved, _ error) {
 		}
 		digest := next.digests[0]
 		next.digests = next.digests[1:]
-		proof, found, err := h.store.files.read(next.epoch, digest)
-		if err != nil {
-			return nil, err
-		}
+		proof, found := h.store.files.read(next.epoch, digest)
 		if found {
 			proofs = append(proofs, unsaved{epoch: next.epoch, digest: digest, proof: proof})
 			size += len(proof)
 		}
 	}
-	return proofs, nil
+	return proofs
 }

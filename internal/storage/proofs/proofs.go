@@ -96,7 +96,7 @@ func (s *Store) Close() {
 func (s *Store) Step(now time.Duration, keepers Keepers) (pause time.Duration) {
 	for _, a := range s.answers.take() {
 		if a.kind == kindFound {
-			s.fetcher.answered(a.nonce)
+			s.fetcher.answered(a.from, a.nonce)
 			continue
 		}
 		s.links.answered(a.from, a.nonce, now)

@@ -228,7 +228,7 @@ func TestAHandoverReachesARosterOfOnlyNewKeepers(t *testing.T) {
 
 // FuzzDeliver gives a keeper any bytes as a message. It may drop them, but not panic or halt.
 func FuzzDeliver(f *testing.F) {
-	for k := range kindFound + 2 {
+	for k := range kindSeek + 2 {
 		f.Add(encode(k, 1, epoch, []unsaved{{proof: make([]byte, 24)}}))
 		f.Add(newMessage(k, 1, epoch, 0))
 	}

@@ -1,0 +1,40 @@
+package keeper
+
+import (
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/keeper/mend"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/archive"
+)
+
+// openMender makes the part that keeps the archive whole. It asks no other keeper until this one runs.
+func (k *Keeper) openMender() {
+	k.mender = mend.New(mend.Config{
+		Archive: k.archive, Core: k.core, Others: k.others, UpToDate: k.health.UpToDate, OnArchive: &k.latest.OnArchive, Logger: k.log,
+		Source: func(id uint64) archive.Source { return archive.HTTPSource(k.peers.Client(), peer.URL(id, "")) },
+		Refetched: func() {
+			k.core.GatherAgain()
+			k.latest.NoteArchived()
+		},
+	})
+	k.health.Storage = storage{k}
+}
+
+// others returns the other keepers that vote or are in the roster, and those of them that are heard from.
+func (k *Keeper) others() (all, live []uint64) {
+	status := k.replica.Status()
+	ids := slices.Concat(status.Members, status.Live, setup.IDs(k.latest.State().Roster.GetKeepers()))
+	slices.Sort(ids)
+	all = slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == k.ID() })
+	live = slices.DeleteFunc(slices.Clone(all), func(id uint64) bool { return !slices.Contains(status.Live, id) })
+	return all, live
+}
+
+// storage is the keeper's files as its health sees them.
+type storage struct{ *Keeper }
+
+func (s storage) LacksProofs() bool { return !s.mender.HasOpenings() || s.core.RefillingProofs() }
+
+func (s storage) Report(err error) bool { return s.mender.Report(err) }

@@ -1,0 +1,236 @@
+package keeper_test
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+var firstIndex = archive.File{Epoch: 1, Part: archive.Index}
+
+func archiveOf(data disk.FS) disk.FS { return get(data.Sub(setup.ArchiveFolder)) }
+
+// contentOf returns nil for a file that is missing.
+func contentOf(data disk.FS, f archive.File) []byte {
+	content, _ := disk.ReadFile(archiveOf(data), f.Name())
+	return content
+}
+
+func damage(data disk.FS, f archive.File) {
+	content := contentOf(data, f)
+	clear(content[len(content)/8:])
+	get(0, disk.WriteFile(archiveOf(data), f.Name(), content))
+}
+
+func remove(data disk.FS, f archive.File) { get(0, archiveOf(data).Remove(f.Name())) }
+
+// copyEpochs puts all files of epochs first to last into another data folder.
+func copyEpochs(to, from disk.FS, first, last uint64) {
+	for number := first; number <= last; number++ {
+		for _, f := range archive.FilesOf(number) {
+			get(0, disk.WriteFile(archiveOf(to), f.Name(), contentOf(from, f)))
+		}
+	}
+}
+
+// playArchived settles epochs up to last, and waits until some keepers have all their files.
+func playArchived(t *testing.T, c *keepertest.Cluster, last uint64, keepers ...uint64) {
+	for c.Epoch().GetNumber() <= last {
+		c.Play()
+	}
+	for _, id := range keepers {
+		for number := uint64(1); number <= last; number++ {
+			get(exportOf(t, c, id, number))
+		}
+	}
+}
+
+func awaitSameFiles(c *keepertest.Cluster, got, want disk.FS, last uint64) {
+	for number := uint64(1); number <= last; number++ {
+		for _, f := range archive.FilesOf(number) {
+			c.Until("it has the right "+f.Name(), func() bool { return bytes.Equal(contentOf(got, f), contentOf(want, f)) })
+		}
+	}
+}
+
+func TestRefillPassesOverBadFilesAtTheLeader(t *testing.T) {
+	t.Parallel()
+	other := keepertest.New(t, keepertest.Options{})
+	playArchived(t, other, 1, 1)
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	playArchived(t, c, 2, 1, 2, 3)
+	want := c.Disk(1).Clone()
+	for _, spoil := range []func(disk.FS){
+		func(data disk.FS) { damage(data, firstIndex) },
+		func(data disk.FS) { remove(data, archive.File{Epoch: 1, Part: archive.Record}) },
+		func(data disk.FS) { copyEpochs(data, other.Disk(1), 1, 1) },
+	} {
+		leader := c.Leader().GetKeeper()
+		spoil(c.Disk(leader))
+		empty := leader%3 + 1
+		c.Stop(empty)
+		c.Disk(empty).Wipe()
+		c.Start(empty)
+		c.Leader()
+		if !bytes.Equal(contentOf(c.Disk(empty), firstIndex), contentOf(want, firstIndex)) {
+			t.Fatal("the refilled keeper is ready with another index")
+		}
+		awaitSameFiles(c, c.Disk(empty), want, 2)
+		copyEpochs(c.Disk(leader), want, 1, 1)
+	}
+}
+
+func TestALookUpOfADamagedFileHasItFetchedAgain(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	playArchived(t, c, 1, 1, 2, 3)
+	want := get(verdictOf(t, c, 1, 1))
+	for _, spoil := range []func(disk.FS, archive.File){damage, remove} {
+		spoil(c.Disk(1), firstIndex)
+		c.Until("it answers again", func() bool { return failure(verdictOf(t, c, 1, 1)) == nil })
+		wantEqual(t, get(verdictOf(t, c, 1, 1)), want)
+	}
+}
+
+func TestEveryBadFileIsFoundUnaskedAndReplaced(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	playArchived(t, c, 3, 1, 2, 3)
+	for _, spoil := range []func(disk.FS, archive.File){damage, remove} {
+		c.Stop(1)
+		for _, f := range get(archive.List(archiveOf(c.Disk(1)))) {
+			spoil(c.Disk(1), f)
+		}
+		c.Start(1)
+		awaitSameFiles(c, c.Disk(1), c.Disk(2), 3)
+		c.Until("it is well", func() bool { s := c.Status(1); return s.GetReady() && s.GetWaiting() == "" })
+	}
+}
+
+func TestALoneKeeperNamesItsDamagedFileAndGoesOn(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	playArchived(t, c, 1, 1)
+	whole := c.Disk(1).Clone()
+	damage(c.Disk(1), firstIndex)
+	damage(c.Disk(1), archive.File{Epoch: 1, Part: archive.Record})
+	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(verdictOf(t, c, 1, 1)))
+	if waiting := c.Status(1).GetWaiting(); !strings.Contains(waiting, "0000000001.") {
+		t.Errorf("it says %q", waiting)
+	}
+	c.Play()
+	get(exportOf(t, c, 1, 2))
+	copyEpochs(c.Disk(1), whole, 1, 1)
+	c.Until("it is well", func() bool { return c.Status(1).GetWaiting() == "" })
+	get(verdictOf(t, c, 1, 1))
+}
+
+func TestAnotherNetworksEpochsAreNeverServed(t *testing.T) {
+	t.Parallel()
+	c, other := keepertest.New(t, keepertest.Options{}), keepertest.New(t, keepertest.Options{})
+	playArchived(t, c, 2, 1)
+	playArchived(t, other, 1, 1)
+	copyEpochs(c.Disk(1), other.Disk(1), 1, 1)
+	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(verdictOf(t, c, 1, 1)))
+	c.Stop(1)
+	if _, err := keeper.Open(c.Config(1)); !epochs.IsForeign(err) {
+		t.Errorf("a start gives %v", err)
+	}
+}
+
+// forked returns a cluster of three that has settled epochs up to last, and the data folder
+// of another history of it, which shares only epoch 1 and ends with epoch 3.
+func forked(t *testing.T, last uint64) (c *keepertest.Cluster, otherHistory disk.FS) {
+	c = keepertest.New(t, keepertest.Options{Keepers: 3})
+	playArchived(t, c, 1, 1, 2, 3)
+	snapshots := map[uint64]*memdisk.Disk{}
+	each := func(do func(uint64)) {
+		for id := uint64(1); id <= 3; id++ {
+			do(id)
+		}
+	}
+	each(c.Stop)
+	each(func(id uint64) { snapshots[id] = c.Disk(id).Clone() })
+	each(c.Start)
+	playArchived(t, c, 3, 1)
+	each(c.Stop)
+	otherHistory = c.Disk(1).Clone()
+	each(func(id uint64) { c.SetDisk(id, snapshots[id]) })
+	each(c.Start)
+	playArchived(t, c, last, 1, 2, 3)
+	return c, otherHistory
+}
+
+func TestAnotherHistorysEpochsAreReplacedOrRefused(t *testing.T) {
+	t.Parallel()
+	c, otherHistory := forked(t, 4)
+
+	// A folder that was restored from the other history's backup is put right before it serves.
+	c.Stop(1)
+	c.Disk(1).Wipe()
+	copyEpochs(c.Disk(1), otherHistory, 1, 3)
+	c.Start(1)
+	c.Leader()
+	for number := uint64(1); number <= 4; number++ {
+		wantEqual(t, get(verdictOf(t, c, 1, number)), get(verdictOf(t, c, 2, number)))
+	}
+	awaitSameFiles(c, c.Disk(1), c.Disk(2), 4)
+
+	// The scan finds older epochs that were copied in.
+	c.Stop(1)
+	copyEpochs(c.Disk(1), otherHistory, 2, 3)
+	c.Start(1)
+	awaitSameFiles(c, c.Disk(1), c.Disk(2), 4)
+}
+
+func TestAKeeperHaltsIfItsLastEpochIsOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	c, otherHistory := forked(t, 3)
+	c.Stop(1)
+	copyEpochs(c.Disk(1), otherHistory, 2, 3)
+	c.Start(1)
+	if reason := c.Halt(1); !epochs.IsForeign(reason) {
+		t.Errorf("it halted with %v", reason)
+	}
+}
+
+// fullArchive is a data folder whose archive has no room.
+type fullArchive struct{ disk.FS }
+
+func (d fullArchive) Sub(name string) (disk.FS, error) {
+	if name != setup.ArchiveFolder {
+		return d.FS.Sub(name)
+	}
+	full := memdisk.New()
+	full.SetFull(true)
+	return full, nil
+}
+
+func TestADiskThatFillsInARefillHaltsTheKeeper(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(_ uint64, config *keeper.Config) {
+		if full.Load() {
+			config.Data = fullArchive{memdisk.New()}
+		}
+	}})
+	playArchived(t, c, 2, 1, 2, 3)
+	c.Stop(3)
+	full.Store(true)
+	c.Start(3)
+	if reason := c.Halt(3); !errors.Is(reason, syscall.ENOSPC) {
+		t.Errorf("it halted with %v", reason)
+	}
+}

@@ -1,0 +1,75 @@
+package mend
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// fillStreams is how many files are copied at once, to hide round trips.
+const fillStreams = 8
+
+// Fill makes the archive hold the epochs that lead to another keeper's snapshot, and no others in their place.
+// It must not run beside the keeper's own archiving. After a failure, the next call resumes where this one stopped.
+//
+// The error is an epochs.ForeignError if an epoch that this keeper has served does not lead there, and that
+// epoch then stays. It is one too if the snapshot's own epoch is not of the network of this keeper's network file.
+func (m *Mender) Fill(ctx context.Context, sender uint64, snapshot *pb.Checkpoint) error {
+	_, live := m.Others()
+	others := slices.DeleteFunc(live, func(id uint64) bool { return id == sender })
+	from := &donors{ids: slices.Concat([]uint64{sender}, others)}
+	served, last := m.Core.LastArchived().GetEpoch()-1, snapshot.GetEpoch()-1
+	if err := m.copyMissing(ctx, from, served+1, last); err != nil {
+		return err
+	}
+	return m.Core.Store().Trace(snapshot, served, func(f archive.File, check archive.Check) error {
+		fault := m.Archive.Check(f, check)
+		switch {
+		case fault == nil:
+			return ctx.Err()
+		case f.Part.Prunable():
+			return diskFailure(m.replace(ctx, from, f, check, fault))
+		case f.Epoch == served && epochs.IsForeign(fault):
+			return fault
+		}
+		err := m.replace(ctx, from, f, check, fault)
+		if foreign, _ := errors.AsType[epochs.ForeignError](fault); err != nil && f.Epoch == last && foreign.OtherNetwork {
+			return fault
+		}
+		return err
+	})
+}
+
+func (m *Mender) copyMissing(ctx context.Context, from *donors, first, last uint64) error {
+	firstOpenings := m.Core.FirstOpenings(last)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(fillStreams)
+	for number := first; number <= last && groupCtx.Err() == nil; number++ {
+		group.Go(func() error { return m.copyEpoch(groupCtx, from, number, number >= firstOpenings) })
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// copyEpoch asks only one keeper for openings and proofs. The log need not wait for those, and keepOpenings asks the rest.
+func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, withOpenings bool) error {
+	for _, f := range archive.FilesOf(number) {
+		has, err := m.Archive.Exists(f)
+		switch {
+		case has || err != nil:
+		case !f.Part.Prunable():
+			err = m.fetch(ctx, from, f)
+		case withOpenings:
+			err = diskFailure(m.fetch(ctx, &donors{ids: from.list()[:1]}, f))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+// Package mend keeps a keeper's archive whole, with the other keepers' copies. It fills the archive for a
+// snapshot, fetches the openings that are still within retention, and replaces files that are bad.
+package mend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// What cannot be had is asked for again after a pause that doubles from firstRetry to lastRetry.
+const firstRetry, lastRetry = 100 * time.Millisecond, 10 * time.Second
+
+// Core is the part of the keeper's core that a Mender needs.
+type Core interface {
+	Store() *epochs.Store
+	LastArchived() *pb.Checkpoint
+	FirstOpenings(last uint64) uint64
+}
+
+// Config is what a Mender needs.
+type Config struct {
+	Archive *archive.Archive
+	Core    Core
+	// Others returns all other keepers that may hold a file, and those of them that are heard from.
+	Others func() (all, live []uint64)
+	Source func(keeper uint64) archive.Source
+	// UpToDate reports whether the keeper has caught up with the log.
+	UpToDate func() bool
+	// OnArchive fires when the archive has grown. Refetched is called after openings or proofs have changed.
+	OnArchive *wake.Signal
+	Refetched func()
+	Logger    *slog.Logger
+}
+
+// Mender mends one keeper's archive. It is safe for concurrent use.
+type Mender struct {
+	Config
+	hasOpenings atomic.Bool
+	toRepair    wake.Nudge
+
+	mu sync.Mutex
+	// bad holds what is wrong with each epoch that waits for a repair.
+	bad map[uint64]error
+}
+
+// New returns a Mender that does nothing by itself until Run.
+func New(config Config) *Mender {
+	return &Mender{Config: config, toRepair: make(wake.Nudge, 1), bad: map[uint64]error{}}
+}
+
+// Run works until ctx ends. It fails only if this keeper's disk cannot be written, and the keeper must then halt.
+func (m *Mender) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, loop := range []func(context.Context) error{m.keepOpenings, m.repairBad, m.scan} {
+		group.Go(func() error { return loop(ctx) })
+	}
+	return group.Wait()
+}
+
+func (m *Mender) awaitUpToDate(ctx context.Context) bool {
+	for !m.UpToDate() {
+		if !wake.Sleep(ctx, firstRetry, nil) {
+			return false
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// errNowhere means that every keeper that was asked has said that it lacks a file.
+var errNowhere = errors.New("no other keeper has it")
+
+// donors are the keepers to ask for files, in order. One that fails is asked last from then on.
+type donors struct {
+	mu  sync.Mutex
+	ids []uint64
+}
+
+func (d *donors) list() []uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.ids)
+}
+
+func (d *donors) demote(id uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ids = append(slices.DeleteFunc(d.ids, func(other uint64) bool { return other == id }), id)
+}
+
+// fetch stores the first copy of a file that is whole and passes the checks.
+func (m *Mender) fetch(ctx context.Context, from *donors, f archive.File, checks ...archive.Check) error {
+	var failures []string
+	for _, id := range from.list() {
+		err := m.Archive.Copy(ctx, m.Source(id), f, checks...)
+		switch {
+		case err == nil, errors.Is(err, archive.ErrCannotStore), ctx.Err() != nil:
+			return err
+		case errors.Is(err, fs.ErrNotExist):
+			continue
+		case errors.Is(err, archive.ErrBadCopy):
+			m.Logger.Warn("another keeper has a damaged file", "peer", id, "reason", err)
+		}
+		from.demote(id)
+		failures = append(failures, fmt.Sprintf("keeper %d: %v", id, err))
+	}
+	if len(failures) == 0 {
+		return fmt.Errorf("%s: %w", f.Name(), errNowhere)
+	}
+	return fmt.Errorf("%s cannot be fetched: %q", f.Name(), failures)
+}
+
+// replace fetches a file in place of one that has failed its check. Openings and
+// proofs may be missing, and those of another history are dropped if need be.
+func (m *Mender) replace(ctx context.Context, from *donors, f archive.File, check archive.Check, fault error) error {
+	if _, later := errors.AsType[*disk.VersionError](fault); later {
+		return fault
+	}
+	if isPruned(f, fault) {
+		return nil
+	}
+	err := m.fetch(ctx, from, f, check)
+	if err != nil && f.Part.Prunable() && epochs.IsForeign(fault) {
+		err = m.Archive.Remove(f)
+	}
+	if err != nil {
+		return fmt.Errorf("%s; %w", fault.Error(), err)
+	}
+	m.Logger.Warn("replaced a bad file of the archive", "file", f.Name(), "reason", fault)
+	if f.Part.Prunable() {
+		m.Refetched()
+	}
+	return nil
+}
+
+func isPruned(f archive.File, fault error) bool {
+	return f.Part.Prunable() && errors.Is(fault, fs.ErrNotExist)
+}
+
+// diskFailure returns only the error after which the keeper must halt.
+func diskFailure(err error) error {
+	if errors.Is(err, archive.ErrCannotStore) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package mend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// The whole archive is read after each start, and again scanGap after each scan has ended.
+	scanGap = 24 * time.Hour
+	// A scan rests scanRest times as long as it has worked.
+	scanRest = 19
+)
+
+// Report takes any error, and reports whether it is damage to a file of the archive. That file is then fetched again.
+func (m *Mender) Report(err error) bool {
+	damage, ok := errors.AsType[*disk.CorruptError](err)
+	if !ok {
+		return false
+	}
+	f, ok := archive.ParseName(filepath.Base(damage.Path))
+	if !ok || m.Archive.Path(f) != damage.Path {
+		return false
+	}
+	m.noteBad(f.Epoch, err)
+	return true
+}
+
+func (m *Mender) noteBad(number uint64, fault error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.bad[number] == nil {
+		m.Logger.Error("the archive is damaged", "epoch", number, "reason", fault)
+		m.bad[number] = fault
+		m.toRepair.Send()
+	}
+}
+
+// Damaged returns the epochs that wait for a repair, in order.
+func (m *Mender) Damaged() []uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Sorted(maps.Keys(m.bad))
+}
+
+// Trouble says which file waits for a repair, or returns nil.
+func (m *Mender) Trouble() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.bad) == 0 {
+		return nil
+	}
+	newest := slices.Max(slices.Collect(maps.Keys(m.bad)))
+	return fmt.Errorf("this keeper's archive needs a good copy of a file, from another keeper or a backup: %w", m.bad[newest])
+}
+
+// repairBad repairs the epochs that were found bad, the newest first since each is checked against the next.
+func (m *Mender) repairBad(ctx context.Context) error {
+	pauses := retry.Doubling(firstRetry, lastRetry)
+	for pause := time.Duration(0); wake.Sleep(ctx, pause, m.toRepair); {
+		_, live := m.Others()
+		from := &donors{ids: live}
+		for _, number := range slices.Backward(m.Damaged()) {
+			err := m.examine(number, func(f archive.File, check archive.Check, fault error) error {
+				return m.replace(ctx, from, f, check, fault)
+			})
+			if diskFailure(err) != nil || ctx.Err() != nil {
+				return diskFailure(err)
+			}
+			m.noteRepair(number, err)
+			// Until now there was nothing to check the epoch before against.
+			if err == nil && number > 1 {
+				m.scanEpoch(number - 1)
+			}
+		}
+		pause = pauses.NextBackOff()
+		if m.Trouble() == nil {
+			pause, pauses = scanGap, retry.Doubling(firstRetry, lastRetry)
+		}
+	}
+	return nil
+}
+
+func (m *Mender) noteRepair(number uint64, failure error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.bad[number] = failure
+	if failure == nil {
+		delete(m.bad, number)
+	}
+}
+
+// scan reads every file now and then, so that damage is found while other keepers still have a good copy.
+func (m *Mender) scan(ctx context.Context) error {
+	for m.awaitUpToDate(ctx) {
+		for number := m.Core.LastArchived().GetEpoch() - 1; number > 0 && ctx.Err() == nil; number-- {
+			start := time.Now()
+			m.scanEpoch(number)
+			wake.Sleep(ctx, scanRest*time.Since(start), nil)
+		}
+		wake.Sleep(ctx, scanGap, nil)
+	}
+	return nil
+}
+
+// scanEpoch notes any fault but missing openings or proofs, which are fetched without being bad.
+func (m *Mender) scanEpoch(number uint64) {
+	fault := m.examine(number, func(f archive.File, _ archive.Check, fault error) error {
+		if isPruned(f, fault) {
+			return nil
+		}
+		return fault
+	})
+	if fault != nil {
+		m.noteBad(number, fault)
+	}
+}
+
+// examine reads every byte of an archived epoch, and checks that it leads to the next. It gives each bad file to onFault.
+func (m *Mender) examine(number uint64, onFault func(archive.File, archive.Check, error) error) error {
+	end, err := m.anchor(number)
+	if err != nil {
+		return err
+	}
+	return m.Core.Store().Trace(end, number, func(f archive.File, check archive.Check) error {
+		if f.Epoch > number && f.Part.Prunable() {
+			return nil
+		}
+		var fault error
+		if f.Epoch == number {
+			fault = m.Archive.Verify(f)
+		}
+		if fault == nil {
+			fault = m.Archive.Check(f, check)
+		}
+		if fault == nil {
+			return nil
+		}
+		return onFault(f, check, fault)
+	})
+}
+
+// anchor returns the checkpoint to trace an epoch from: the end of the next one or, while that is bad, its own.
+func (m *Mender) anchor(number uint64) (*pb.Checkpoint, error) {
+	store, top := m.Core.Store(), m.Core.LastArchived()
+	if number+1 >= top.GetEpoch() {
+		return top, nil
+	}
+	end, err := store.End(number + 1)
+	if err == nil {
+		err = store.CheckEnd(end)
+	}
+	if err != nil {
+		m.noteBad(number+1, err)
+	}
+	if m.isBad(number + 1) {
+		return store.End(number)
+	}
+	return end, nil
+}
+
+func (m *Mender) isBad(number uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.bad[number] != nil
+}
