@@ -26,11 +26,11 @@ await run(async () => {
 
   const signal = AbortSignal.timeout(PATIENCE_MS);
   try {
-    const { epoch, roster } = await keepers.call(OperatorService.method.getSettings, {}, { signal });
+    const { epoch, index, roster } = await keepers.call(OperatorService.method.getSettings, {}, { signal });
     keepers.learn(roster);
     // An order names its signer once the operator's first key has been replaced.
     const signer = keepers.successions.at(-1)?.key;
-    const order = create(OrderSchema, { id: values.id, epoch: epoch?.number, transfers, signer });
+    const order = create(OrderSchema, { id: values.id, epoch: epoch?.number, seenIndex: index, transfers, signer });
     order.signature = operator.sign(orderHash(keepers.networkId, order));
     const { repeated } = await keepers.call(NodeService.method.postOrder, { order }, { signal });
     console.log(repeated ? "already credited" : "credited");

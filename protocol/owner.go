@@ -19,9 +19,13 @@ func OwnerOrderHash(network []byte, o *pb.OwnerOrder) []byte {
 	if o.GetConsent() != nil {
 		consent = ConsentHash(network, o.GetConsent())
 	}
-	return canon.New("owner-order").Bytes(network).Bytes(o.GetOwner()).Uint(o.GetNonce()).Uint(o.GetEpoch()).
+	f := canon.New("owner-order").Bytes(network).Bytes(o.GetOwner()).Uint(o.GetNonce()).Uint(o.GetEpoch()).
 		Bytes(o.GetMachine()).Bytes(consent).Text(o.GetName()).Bytes(o.GetNewSigner()).
-		Uint(oneIf(o.Allowance != nil)).Uint(o.GetAllowance()).Sum()
+		Uint(oneIf(o.Allowance != nil)).Uint(o.GetAllowance())
+	if o.GetSeenIndex() > 0 {
+		f = f.Uint(o.GetSeenIndex())
+	}
+	return f.Sum()
 }
 
 // Consent signs c.

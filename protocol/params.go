@@ -32,7 +32,7 @@ const (
 	MaxTransfers = 10_000
 	// MaxNameSize bounds host names and order IDs, in bytes.
 	MaxNameSize = 128
-	// OrderEpochs is how long a signed order stays valid and its ID remembered.
+	// OrderEpochs is how long a signed order stays valid.
 	OrderEpochs = 1440
 	// RecentEpochs is how long after its last accepted claim a host counts as known.
 	RecentEpochs = 4

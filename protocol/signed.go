@@ -83,17 +83,24 @@ func OrderContentHash(o *pb.Order) []byte {
 	if keys := orderedKeysHash(o); keys != nil {
 		f = f.Bytes(keys)
 	}
+	if len(o.GetListHash()) > 0 {
+		f = f.Uint(0).Bytes(o.GetListHash())
+	}
 	return f.Sum()
 }
 
 // OrderHash returns what the operator signs.
 func OrderHash(network []byte, o *pb.Order) []byte {
 	f := canon.New("order").Bytes(network).Text(o.GetId()).Uint(o.GetEpoch()).Bytes(OrderContentHash(o))
-	if len(o.GetReplacesParams()) > 0 || o.GetSkipShort() {
+	rules4 := o.GetSeenIndex() > 0 || o.GetEarnings() || len(o.GetLeaveOut()) > 0
+	if len(o.GetReplacesParams()) > 0 || o.GetSkipShort() || rules4 {
 		f = f.Bytes(o.GetReplacesParams())
 	}
-	if o.GetSkipShort() {
-		f = f.Uint(1)
+	if o.GetSkipShort() || rules4 {
+		f = f.Uint(oneIf(o.GetSkipShort()))
+	}
+	if rules4 {
+		f = list(f.Uint(o.GetSeenIndex()).Uint(oneIf(o.GetEarnings())), o.GetLeaveOut())
 	}
 	return f.Sum()
 }

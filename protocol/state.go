@@ -70,6 +70,17 @@ func CheckpointHash(c *pb.Checkpoint) []byte {
 	if holders := HoldersHash(c); holders != nil {
 		f = f.Bytes(holders)
 	}
+	if len(c.GetCutoffs()) > 0 {
+		f = f.Bytes(cutoffsHash(c.GetCutoffs()))
+	}
+	return f.Sum()
+}
+
+func cutoffsHash(cutoffs []*pb.Cutoff) []byte {
+	f := canon.New("cutoffs").Uint(uint64(len(cutoffs)))
+	for _, c := range cutoffs {
+		f = f.Text(c.GetSubject()).Uint(c.GetEpoch()).Uint(c.GetIndex())
+	}
 	return f.Sum()
 }
 

@@ -25,7 +25,7 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 		Args: cobra.NoArgs,
 	}
 	network := networkFlag(cmd)
-	file := cmd.Flags().String("out", "", "write a new payout `file` for assay debit --csv; one that exists is never changed")
+	file := cmd.Flags().String("out", "", "write a new payout `file` for assay debit --csv, which then takes only earnings; one that exists is never changed")
 	least := cmd.Flags().Uint64("min", 1, "leave out smaller amounts")
 	asJSON := jsonFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("json", "out")
@@ -42,7 +42,7 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 		var rows []weights.Amount
 		for _, a := range accounts {
 			if amount := protocol.Payable(a); amount >= max(*least, 1) {
-				rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: amount})
+				rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: amount, Earnings: true})
 			}
 		}
 		if *asJSON {
@@ -54,7 +54,7 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 		if len(rows) == 0 {
 			return exitError{exitBadAnswer, errors.New("nobody has earnings to be paid, so no file is written")}
 		}
-		if err := disk.WriteNew(*file, amountsFile(rows)); err != nil {
+		if err := disk.WriteNew(*file, weights.FormatAmounts(rows)); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. Accounts in it: %d.\n", *file, len(rows))
@@ -78,13 +78,4 @@ func printAmountsJSON(cmd *cobra.Command, rows []weights.Amount) error {
 		objects[i] = map[string]any{"key": fmt.Sprintf("%x", row.Key), "name": row.Name, "amount": row.Amount}
 	}
 	return printJSON(cmd, objects)
-}
-
-// amountsFile returns the text of a file of amounts. It has no names, since an account that is paid in full can lose its name.
-func amountsFile(rows []weights.Amount) []byte {
-	text := []byte("key,amount\n")
-	for _, row := range rows {
-		text = fmt.Appendf(text, "%x,%d\n", row.Key, row.Amount)
-	}
-	return text
 }

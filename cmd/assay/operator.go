@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -90,8 +91,12 @@ func (f *operating) runWithAnyKey(act operation) func(*cobra.Command, []string) 
 
 // safeToRepeat says so of an order that got no answer. It returns any other error as it is.
 func safeToRepeat(err error) error {
-	if client.Retryable(err) {
-		return fmt.Errorf("%w\nIt may have been carried out all the same. Repeating the very same command is safe", err)
+	const doubt = "It may have been carried out all the same. Repeating the very same command is safe"
+	switch {
+	case client.Retryable(err):
+		return fmt.Errorf("%w\n%s", err, doubt)
+	case errors.Is(err, context.Canceled):
+		return fmt.Errorf("%w\n%s", errInterrupted, doubt)
 	}
 	return err
 }

@@ -3,10 +3,12 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +41,7 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	id := cmd.Flags().String("id", "", "the `ID` that makes the order safe to repeat")
 	file := cmd.Flags().String("csv", "", "a CSV `file` with the columns amount, and name or key or both")
 	name := cmd.Flags().String("name", "", "give this name to a key that has none")
+	earnings := cmd.Flags().Bool("earnings", false, "count the amounts as earnings, which payouts pay")
 	asJSON := jsonFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("id"))
 	cmd.MarkFlagsMutuallyExclusive("csv", "name")
@@ -47,9 +50,11 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 		cmd.Long += `
 
 A row of a file that its free balance does not cover is left out, and the others are
-carried out. The command then exits with 1, unless --receipt says which rows to pay.`
+carried out. The command then exits with 1, unless --receipt says which rows to pay.
+If the receipt exists, just its rows are debited, unless they have been already.`
+		cmd.Flags().Lookup("earnings").Usage = "take only earnings, as a file from assay earnings does in any case"
 		cmd.Flags().StringVar(&f.paymentsKeyFile, "payments-key", "", "sign with the payments key in this `file`")
-		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this new CSV `file`; a repeat gives the same")
+		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`; a repeat gives the same")
 		cmd.MarkFlagsMutuallyExclusive("payments-key", "operator-key")
 	}
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
@@ -57,7 +62,10 @@ carried out. The command then exits with 1, unless --receipt says which rows to 
 		if err != nil {
 			return err
 		}
-		count, err := o.Transfer(cmd.Context(), *id, rows, directionOf(debit, *file))
+		for i := range rows {
+			rows[i].Earnings = rows[i].Earnings || *earnings
+		}
+		count, err := transfer(cmd.Context(), o, *id, rows, directionOf(debit, *file), *receipt)
 		if err != nil {
 			return err
 		}
@@ -69,6 +77,30 @@ carried out. The command then exits with 1, unless --receipt says which rows to 
 		return cmp.Or(err, reportShort(cmd, rows, count, *receipt))
 	})
 	return cmd
+}
+
+// transfer holds an order to its receipt, if that exists.
+func transfer(ctx context.Context, o operator.Operator, id string, rows []weights.Amount, direction operator.Direction, receipt string) (operator.Transferred, error) {
+	text, err := os.ReadFile(receipt)
+	if receipt == "" || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return o.Transfer(ctx, id, rows, direction)
+	}
+	if err != nil {
+		return operator.Transferred{}, err
+	}
+	otherReceipt := fmt.Errorf("the order is not given, as %s exists and %w: give a new file for --receipt", receipt, operator.ErrOtherReceipt)
+	paid, isReceipt := weights.ParseReceipt(text)
+	if !isReceipt {
+		return operator.Transferred{}, otherReceipt
+	}
+	count, err := o.DebitAsBefore(ctx, id, rows, direction, paid)
+	switch {
+	case errors.Is(err, operator.ErrOtherReceipt):
+		return count, otherReceipt
+	case pb.ReasonOf(err) == pb.Reason_REASON_UNFUNDED:
+		return count, fmt.Errorf("%w\nThis network lacks the debit of which %s is the receipt. Credit the rewards that it lacks too, with --earnings, and repeat this", err, receipt)
+	}
+	return count, err
 }
 
 func directionOf(debit bool, file string) operator.Direction {
@@ -85,10 +117,14 @@ func directionOf(debit bool, file string) operator.Direction {
 func reportShort(cmd *cobra.Command, rows []weights.Amount, count operator.Transferred, receipt string) error {
 	for _, number := range count.Short {
 		row := rows[number-1]
-		cmd.PrintErrf("row %d is left out: %s did not have %d free\n", number, accountLabel(&pb.Account{Name: row.Name, Key: row.Key}), row.Amount)
+		lacked := fmt.Sprint(row.Amount, " free")
+		if row.Earnings {
+			lacked += " in earnings"
+		}
+		cmd.PrintErrf("row %d is left out: %s did not have %s\n", number, accountLabel(&pb.Account{Name: row.Name, Key: row.Key}), lacked)
 	}
 	if receipt != "" {
-		return writeReceipt(receipt, amountsFile(count.Carried))
+		return writeReceipt(receipt, weights.FormatAmounts(count.Carried))
 	}
 	if len(count.Short) > 0 {
 		return exitError{exitBadAnswer, fmt.Errorf("%d of %d rows are left out, and stay so under this ID; all others are debited", len(count.Short), len(rows))}

@@ -52,7 +52,7 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule, PaymentsKey: l.paymentsKey,
 		FactCount: l.nextFact(), FactsHash: l.factsHash,
-		Orders: slices.DeleteFunc(l.orders, func(o *pb.PastOrder) bool { return orderExpired(o.GetEpoch(), next) }),
+		Orders: l.lastingOrders(next), Cutoffs: l.lastingCutoffs(next),
 	}
 }
 
@@ -64,7 +64,7 @@ func checkCheckpoint(c *pb.Checkpoint) error {
 	if c.GetVersion() < protocol.Version2 && rules2.HoldsRules2State(c) {
 		return malformed("it has fields that rules 1 do not")
 	}
-	if c.GetVersion() < protocol.Version3 && protocol.HoldersHash(c) != nil {
+	if c.GetVersion() < protocol.Version3 && protocol.HoldersHash(c) != nil || c.GetVersion() < protocol.Version4 && len(c.GetCutoffs()) > 0 {
 		return malformed("it has fields that rules %d do not", c.GetVersion())
 	}
 	if err := protocol.CheckParams(c.GetParams()); err != nil {

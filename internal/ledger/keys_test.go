@@ -74,7 +74,7 @@ func asOrder(order func(k *keyring, by protocol.Signer) *pb.Order) func(*keyring
 	return func(k *keyring, key protocol.Signer) *pb.Command {
 		by := signing(key, k.Network.GetOperatorKey())
 		o := order(k, by)
-		o.Id, o.Epoch = "tried", k.Open().Number()
+		o.Id, o.Epoch, o.SeenIndex = "tried", k.Open().Number(), k.Open().Index()
 		return orderCommand(by.Order(o))
 	}
 }
@@ -105,6 +105,7 @@ func asOwners(order *pb.OwnerOrder) func(*keyring, protocol.Signer) *pb.Command 
 	return func(k *keyring, key protocol.Signer) *pb.Command {
 		o, by := proto.CloneOf(order), signing(key, nil)
 		o.Machine, o.Epoch, o.Nonce = k.machine.Public(), k.Open().Number(), k.AccountOf(by.Public()).GetNonce()+1
+		o.SeenIndex = k.Open().Index()
 		return &pb.Command{Kind: &pb.Command_OwnerOrder{OwnerOrder: by.OwnerOrder(o)}}
 	}
 }
@@ -275,7 +276,7 @@ func TestTheOperatorsKeyIsReplacedOnlyByASoundSuccession(t *testing.T) {
 
 func TestACommandOfOlderRulesCannotNameASigner(t *testing.T) {
 	k := newKeyring(t)
-	for _, cmd := range []*pb.Command{k.machine.ClaimCommand(k.machine.Work(score, score)), transfers(&pb.Transfer{Credit: 1})(k, k.keys["stranger"])} {
+	for _, cmd := range []*pb.Command{k.machine.ClaimCommand(k.machine.Work(score, score)), orderCommand(k.Operator.Order(&pb.Order{Id: "a"}))} {
 		accept(t, ledger.Result{Err: ledger.NewVerifier(k.Network).VerifySigned(protocol.Version3, cmd)})
 		wantRefusal(t, ledger.Result{Err: ledger.NewVerifier(k.Network).VerifySigned(protocol.Version2, cmd)}, pb.Reason_REASON_MALFORMED)
 	}

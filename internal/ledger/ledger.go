@@ -30,7 +30,9 @@ type Ledger struct {
 	oldOrders []CarriedOut
 
 	// orders lists the orders that are remembered, as they were carried out.
-	orders    []*pb.PastOrder
+	orders []*pb.PastOrder
+	// cutoffs lists those that have been set, in order. A subject's last is the one in force.
+	cutoffs   []*pb.Cutoff
 	factsHash []byte
 	// touched lists the claims that commands other than ballots have changed in the entry being applied.
 	touched []uint32
@@ -42,13 +44,18 @@ type Ledger struct {
 type Result struct {
 	// Err is a *pb.Refusal, or nil if the command was accepted.
 	Err error
-	// Changes is false for a refusal or a repeat, which need no log entry.
+	// Changes is false for a refusal or a repeat.
 	Changes bool
+	// Voids is set for the refusal of an order that could be carried out later, unless the log has refused it.
+	Voids bool
 	// Receipt answers a ballot. It is unsigned, and the caller's to keep.
 	Receipt *pb.Receipt
 	// Short lists the transfers that an order left out, when it was carried out.
 	Short []uint32
 }
+
+// NeedsEntry reports whether a previewed result holds only once the command is in the log.
+func (r Result) NeedsEntry() bool { return r.Changes || r.Voids }
 
 // Applied is what one entry did.
 type Applied struct {
@@ -168,12 +175,12 @@ func (l *Ledger) run(entry *Reading) []Result {
 	return results
 }
 
-// change carries out a command that has been checked. It is nil if there is nothing to do.
+// change carries out a command that has been checked. It is nil if there is nothing to do, as after most refusals.
 type change func(*Ledger)
 
 // result returns the answer to any command but a ballot.
 func (s *state) result(cmd *pb.Command, planned change, err error) Result {
-	r := Result{Err: err, Changes: planned != nil}
+	r := Result{Err: err, Changes: planned != nil && err == nil, Voids: planned != nil && err != nil}
 	if o := cmd.GetOrder(); o != nil && err == nil {
 		r.Short = s.ordersByID.get(o.GetId()).GetShort()
 	}

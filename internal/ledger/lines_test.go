@@ -50,7 +50,8 @@ func TestAnUpgradedEpochHasTheLinesOfOrdersFromBeforeTheUpgrade(t *testing.T) {
 	accept(t, order("in", &pb.Transfer{Host: key[:], Name: host.Name, Credit: 5}))
 	accept(t, order("out", &pb.Transfer{Host: key[:], Debit: 2}))
 	*version = protocol.Version
-	accept(t, order("more", &pb.Transfer{Host: key[:], Credit: 1}))
+	n.Log()
+	accept(t, n.Order(&pb.Order{Id: "more", Transfers: []*pb.Transfer{{Host: key[:], Credit: 1}}}))
 
 	var got []string
 	for _, l := range n.Settle().(*ledger.View).Lines(key) {

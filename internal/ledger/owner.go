@@ -11,10 +11,11 @@ import (
 )
 
 // In one epoch an owner may give spareOrders, and ordersAMachine for each of its machines. So it cannot fill the log.
-// Only the spare ones are free.
+// Only the spare ones are free. Refusals are logged too, up to spareRefusals.
 const (
 	spareOrders    = 16
 	ordersAMachine = 4
+	spareRefusals  = 16
 )
 
 func checkOwnerOrderShape(o *pb.OwnerOrder) error {
@@ -53,20 +54,41 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 	owner, machine, hash := s.bank.of(o.GetOwner()), s.bank.of(o.GetMachine()), protocol.OwnerOrderHash(s.network, o)
 	// This comes before the nonce: a reader that finds any effect of the order then finds its hash too.
 	refusal := cmp.Or(s.checkOwnership(o, owner, machine), s.checkMachineName(o, owner, machine), s.checkOwnersFunds(o, owner, machine))
+	dead := s.needLive(o, ownerSubject(o.GetOwner()))
 	switch t := owner.readTies(); {
 	case owner == nil:
-		return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED, "key %x has no account; ask the operator for credit", o.GetOwner())
+		// Any key could fill the log with these, so this one refusal is not final.
+		return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED,
+			"key %x has no account; ask the operator for credit. This order is not void, so anyone who has it can send it then", o.GetOwner())
 	case bytes.Equal(t.lastOrder, hash):
 		return nil, nil
-	case o.GetNonce() != t.nonce+1:
-		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this owner's next order has nonce %d, not %d", t.nonce+1, o.GetNonce())
+	case o.GetNonce() <= t.nonce:
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT,
+			"nonce %d is used, by this order or another, and later ones may have followed; this owner's next order has nonce %d", o.GetNonce(), t.nonce+1)
+	case dead != nil:
+		return nil, whyRefused(dead, refusal)
+	case len(t.owner) > 0:
+		return nil, wrongKey("key %x is a machine's, and so never an owner's", o.GetOwner())
+	case o.GetNonce() > t.nonce+1:
+		refusal = pb.Refuse(pb.Reason_REASON_CONFLICT, "this owner's next order has nonce %d, not %d", t.nonce+1, o.GetNonce())
 	case t.ordersGiven >= spareOrders+ordersAMachine*len(t.machines):
-		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "this owner has given all %d orders that it may in epoch %d", t.ordersGiven, s.number())
+		refusal = pb.Refuse(pb.Reason_REASON_LIMIT, "this owner has given all %d orders that it may in epoch %d", t.ordersGiven, s.number())
 	}
-	if err := cmp.Or(s.needRecent("order", o.GetEpoch()), refusal); err != nil {
-		return nil, err
+	if refusal != nil {
+		return s.refuseForGood(refusal, func(l *Ledger) { l.cutOffOwner(owner) })
 	}
 	return func(l *Ledger) { l.carryOutForOwner(o, hash, owner) }, nil
+}
+
+// cutOffOwner voids all that an owner has signed so far, and after its last spare refusal all that it signs in this epoch.
+func (l *Ledger) cutOffOwner(owner *account) {
+	owner.changeTies(func(t *ties) { t.ordersRefused++ })
+	subject := ownerSubject(owner.key[:])
+	if owner.readTies().ordersRefused < spareRefusals {
+		l.cutOff(subject)
+		return
+	}
+	l.addCutoff(&pb.Cutoff{Subject: subject, Epoch: l.number() + 1})
 }
 
 // needRecent refuses something that was signed in a later epoch, or too long ago.

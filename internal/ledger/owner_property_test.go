@@ -92,7 +92,7 @@ func (m *ownedChaos) payOut() {
 	if m.payments.Key == nil {
 		return
 	}
-	order := &pb.Order{Id: fmt.Sprint("payout ", m.Open().Index()), Epoch: m.Open().Number(), SkipShort: true}
+	order := &pb.Order{Id: fmt.Sprint("payout ", m.Open().Index()), Epoch: m.Open().Number(), SeenIndex: m.Open().Index(), SkipShort: true}
 	for _, key := range [][]byte{oneOf(m.chaos, m.Hosts...).Public(), oneOf(m.chaos, m.owners...).Public()} {
 		order.Transfers = append(order.Transfers, &pb.Transfer{Host: key, Debit: oneOf[uint64](m.chaos, 1, 500, math.MaxUint64)})
 	}

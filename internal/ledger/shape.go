@@ -106,6 +106,12 @@ func checkOrderShape(o *pb.Order) error {
 			return err
 		}
 	}
+	if err := checkLeaveOut(o); err != nil {
+		return err
+	}
+	if n := len(o.GetListHash()); n != 0 && n != sha256.Size {
+		return malformed("a list_hash has %d bytes, not %d", sha256.Size, n)
+	}
 	if key := o.GetPaymentsKey(); len(key) > 0 && len(key) != ed25519.PublicKeySize {
 		return malformed("a payments key has %d bytes, not %d", ed25519.PublicKeySize, len(key))
 	}
@@ -122,6 +128,16 @@ func checkOrderShape(o *pb.Order) error {
 	}
 	if o.GetAtOnce() {
 		return malformed("at_once needs params")
+	}
+	return nil
+}
+
+func checkLeaveOut(o *pb.Order) error {
+	rows := o.GetLeaveOut()
+	for i, row := range rows {
+		if o.GetSkipShort() || int(row) >= len(o.GetTransfers()) || i > 0 && row <= rows[i-1] {
+			return malformed("leave_out lists transfers of the order in rising order, and cannot go with skip_short")
+		}
 	}
 	return nil
 }

@@ -25,6 +25,8 @@ type state struct {
 	totals     totals
 	bank       *bank
 	ordersByID *lookup[string, *pb.PastOrder]
+	// cutoffsBySubject has only added keys, since a cutoff can be replaced.
+	cutoffsBySubject *lookup[string, *pb.Cutoff]
 	// module and nextModule are those that the open and the next epoch's params name, if any.
 	module, nextModule []byte
 	// paymentsKey is empty if there is none.
@@ -82,6 +84,10 @@ func (l *Ledger) load(before *pb.Checkpoint, accounts []*pb.Account, sums *pb.To
 	l.state = state{
 		network: l.network, firstOperator: l.firstOperator, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
 		table: table, bank: newBank(accounts), totals: totalsOf(sums), ordersByID: newLookup[string, *pb.PastOrder](len(orders)),
+	}
+	l.cutoffs, l.cutoffsBySubject = nil, newLookup[string, *pb.Cutoff](0)
+	for _, c := range before.GetCutoffs() {
+		l.addCutoff(c)
 	}
 	l.orders = slices.Clone(orders)
 	for _, o := range orders {

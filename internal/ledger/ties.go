@@ -21,6 +21,8 @@ type ties struct {
 	lastOrder   []byte
 	machines    []*account
 	ordersGiven int
+	// ordersRefused counts those of the open epoch too, also for an account that has not become an owner.
+	ordersRefused int
 }
 
 var noTies = new(ties)

@@ -76,6 +76,8 @@ func (l *Ledger) upgradeToRules3(stamp int64) error {
 // upgradeToRules4 changes nothing that a host acts on, so the epoch goes on as it is.
 func (l *Ledger) upgradeToRules4(stamp int64) {
 	l.summary.Version, l.summary.UpgradedAt = protocol.Version4, stamp
+	// Earlier rules kept no trace of the orders that they refused.
+	l.cutOff(allOrders)
 }
 
 // inheritAccounts takes over claims and goodbyes, and pays what rules 2 had left unpaid.

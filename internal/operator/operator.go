@@ -26,8 +26,9 @@ func (o Operator) settings(ctx context.Context) (*pb.GetSettingsResponse, error)
 }
 
 // give signs an order and has it carried out. One with no ID gets a random one.
+// It is void if another order has set the same thing since now was read.
 func (o Operator) give(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) (*pb.PostOrderResponse, error) {
-	order.Epoch = now.GetEpoch().GetNumber()
+	order.Epoch, order.SeenIndex = now.GetEpoch().GetNumber(), now.GetIndex()
 	if order.GetId() == "" {
 		order.Id = rand.Text()
 	}

@@ -6,15 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
-
-// lookups is how many names are looked up at once.
-const lookups = 256
 
 // Transferred counts the rows of a call to Transfer.
 type Transferred struct {
@@ -39,34 +35,88 @@ const (
 	DebitCovered
 )
 
-// Transfer credits the amounts, or debits them. The same rows under the same ID are carried out once, and
-// the same ones are left out. Each protocol.MaxTransfers of them are one order, which is atomic.
+// A part is the order for up to protocol.MaxTransfers rows.
+type part struct {
+	order *pb.Order
+	// now is the record as the order was made. It has what was carried out under the order's ID, if anything.
+	now *pb.GetSettingsResponse
+}
+
+// Transfer credits the amounts, or debits them. The same rows under the same ID are carried out once, and the same ones
+// are left out. Other rows are refused before any moves. Each protocol.MaxTransfers of them are one order, which is atomic.
 func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount, direction Direction) (Transferred, error) {
-	count := Transferred{Short: []int{}}
+	parts, err := o.makeParts(ctx, id, rows, direction)
+	if err != nil {
+		return Transferred{}, err
+	}
+	return o.giveParts(ctx, parts)
+}
+
+func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amount, direction Direction) (parts []part, _ error) {
 	if err := protocol.CheckName(id); err != nil {
-		return count, fmt.Errorf("the ID: %w", err)
+		return nil, fmt.Errorf("the ID: %w", err)
 	}
-	now, err := o.settings(ctx)
-	if err != nil {
-		return count, err
+	whole := listHash(rows)
+	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
+		order := &pb.Order{
+			Id: partID(id, len(parts)*protocol.MaxTransfers), Transfers: transfersOf(some, direction), ListHash: whole,
+			SkipShort: direction == DebitCovered, Earnings: rows[0].Earnings,
+		}
+		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})
+		if err != nil {
+			return nil, err
+		}
+		if now.GetOrder() == nil {
+			order.Transfers, err = o.withKeys(ctx, order.GetTransfers())
+		} else {
+			err = o.makeRepeat(ctx, order, now)
+		}
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part{order, now})
 	}
-	transfers, err := o.resolve(ctx, rows, direction != Credit)
-	if err != nil {
-		return count, err
-	}
-	for part := range slices.Chunk(transfers, protocol.MaxTransfers) {
-		before := len(count.Carried) + len(count.Short)
-		answer, err := o.give(ctx, now, &pb.Order{Id: partID(id, before), Transfers: part, SkipShort: direction == DebitCovered})
+	return parts, nil
+}
+
+func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, error) {
+	count := Transferred{Short: []int{}}
+	for i, p := range parts {
+		answer, err := o.give(ctx, p.now, p.order)
 		switch {
-		case err != nil && before > 0:
+		case err != nil && i > 0:
 			return count, fmt.Errorf("the first %d rows are carried out, and the same ID will skip them; the next part: %w",
-				before, err)
+				i*protocol.MaxTransfers, err)
 		case err != nil:
 			return count, err
 		}
-		count.add(part, answer)
+		count.add(p.order.GetTransfers(), answer)
 	}
 	return count, nil
+}
+
+func transfersOf(rows []weights.Amount, direction Direction) []*pb.Transfer {
+	transfers := make([]*pb.Transfer, len(rows))
+	for i, row := range rows {
+		transfers[i] = &pb.Transfer{Host: row.Key, Name: row.Name, Debit: row.Amount}
+		if direction == Credit {
+			transfers[i].Credit, transfers[i].Debit = row.Amount, 0
+		}
+	}
+	return transfers
+}
+
+// listHash ties each part to all the rows, as they were given. Rows that do not fill one part need none.
+// The record knows by it what has been paid, so it must never change.
+func listHash(rows []weights.Amount) []byte {
+	if len(rows) < protocol.MaxTransfers {
+		return nil
+	}
+	f := canon.New("transfer-list").Uint(uint64(len(rows)))
+	for _, row := range rows {
+		f = f.Bytes(row.Key).Text(row.Name).Uint(row.Amount)
+	}
+	return f.Sum()
 }
 
 // add counts the rows of the next order.
@@ -96,43 +146,4 @@ func partID(id string, before int) string {
 		return fmt.Sprintf("%x%s", sha256.Sum256([]byte(id)), suffix)
 	}
 	return id + suffix
-}
-
-// resolve finds the key of each host that is given by name alone.
-func (o Operator) resolve(ctx context.Context, rows []weights.Amount, debit bool) ([]*pb.Transfer, error) {
-	transfers := make([]*pb.Transfer, len(rows))
-	var keyless []*pb.Transfer
-	for i, row := range rows {
-		transfers[i] = &pb.Transfer{Host: row.Key, Name: row.Name, Credit: row.Amount}
-		if debit {
-			transfers[i].Credit, transfers[i].Debit = 0, row.Amount
-		}
-		if row.Key == nil {
-			keyless = append(keyless, transfers[i])
-		}
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lookups)
-	for some := range slices.Chunk(keyless, protocol.MaxAccounts) {
-		group.Go(func() error { return o.findKeys(ctx, some) })
-	}
-	return transfers, group.Wait()
-}
-
-func (o Operator) findKeys(ctx context.Context, transfers []*pb.Transfer) error {
-	ask := new(pb.GetAccountsRequest)
-	for _, t := range transfers {
-		ask.Hosts = append(ask.Hosts, protocol.CanonicalHost(t.GetName()))
-	}
-	answer, err := o.Client.GetAccounts(ctx, ask)
-	if err != nil {
-		return err
-	}
-	if len(answer.GetAccounts()) != len(transfers) {
-		return fmt.Errorf("a keeper gave %d accounts for %d names", len(answer.GetAccounts()), len(transfers))
-	}
-	for i, account := range answer.GetAccounts() {
-		transfers[i].Host, transfers[i].Name = account.GetKey(), account.GetName()
-	}
-	return nil
 }

@@ -16,7 +16,7 @@ import (
 type Drafter struct {
 	client *client.Client
 	owner  *pb.Account
-	epoch  uint64
+	now    *pb.GetSettingsResponse
 }
 
 // NewDrafter reads the account of an owner, given by name or by key.
@@ -25,12 +25,15 @@ func NewDrafter(ctx context.Context, c *client.Client, who string) (Drafter, err
 	if err != nil {
 		return Drafter{}, err
 	}
-	open, err := c.GetEpoch(ctx, new(pb.GetEpochRequest))
-	return Drafter{c, account, open.GetEpoch().GetNumber()}, err
+	now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
+	return Drafter{c, account, now}, err
 }
 
 func (d Drafter) about(machine []byte) *pb.OwnerOrder {
-	return &pb.OwnerOrder{Owner: d.owner.GetKey(), Nonce: d.owner.GetNonce() + 1, Epoch: d.epoch, Machine: machine}
+	return &pb.OwnerOrder{
+		Owner: d.owner.GetKey(), Nonce: d.owner.GetNonce() + 1, Machine: machine,
+		Epoch: d.now.GetEpoch().GetNumber(), SeenIndex: d.now.GetIndex(),
+	}
 }
 
 // keyOf is KeyOf, but also takes the name that Adopt was given, without the owner's before it.

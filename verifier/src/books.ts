@@ -12,7 +12,7 @@ import { Timetable } from "./timetable.js";
 const KNOWN_EPOCHS = 4n;
 const MAX_KEEPERS = 64;
 
-/** For how many epochs an order may be carried out after it is signed, and its ID is then kept. */
+/** For how many epochs an order may be carried out after it is signed. Before rules 4 its ID is then kept as long. */
 export const ORDER_EPOCHS = 1440n;
 
 /** Whether a host recently had a claim accepted, or under rules 1 and 2 held weight. */
@@ -38,6 +38,8 @@ export class Books {
   /** By key in hex. */
   readonly accounts: Map<string, pb.Account>;
   readonly orders: Map<string, pb.PastOrder>;
+  /** By subject, in the order in which they were set. */
+  readonly cutoffs: Map<string, pb.Cutoff>;
   /** This epoch's facts so far. */
   readonly facts: pb.Fact[] = [];
   /** The keys that have said goodbye, in hex. */
@@ -72,6 +74,7 @@ export class Books {
     demand(start.version > 1 || !usesVersion2, "it has a field that version 1 lacks");
     demand(start.version < 3 || accounts.every(({ unpaid }) => unpaid === 0n), "it has an unpaid reward");
     demand(start.version >= 3 || holdersHash(start).length === 0, "it has a field of version 3");
+    demand(start.version >= 4 || start.cutoffs.length === 0, "it has a field of version 4");
     demand(roster && isRoster(roster, network.groupKey), "its roster is no group with the network's key");
     demand(
       accounts.every(
@@ -90,6 +93,7 @@ export class Books {
     this.totals = totals ?? create(pb.TotalsSchema);
     this.accounts = new Map(accounts.map((account) => [hex(account.key), account]));
     this.orders = new Map(orders.map((order) => [order.id, order]));
+    this.cutoffs = new Map(start.cutoffs.map((cutoff) => [cutoff.subject, cutoff]));
     this.roster = roster;
     this.holdEpoch = start.holdEpoch;
     this.paymentsKey = start.paymentsKey;
@@ -160,7 +164,8 @@ export class Books {
           a.balance > 0n || a.bond > 0n || a.weight > 0n || isKnown(a, epoch) || a.owner.length > 0 || a.nonce > 0n,
       )
       .sort((a, b) => Buffer.compare(a.key, b.key));
-    const orders = [...this.orders.values()].filter((order) => order.epoch + ORDER_EPOCHS >= epoch);
+    const lasts = (since: { epoch: bigint }) => since.epoch + ORDER_EPOCHS >= epoch;
+    const orders = [...this.orders.values()].filter((order) => this.rules >= 4 || lasts(order));
     const { credited, debited, rewarded, fees, burnt } = this.totals;
     return create(pb.CheckpointSchema, {
       version: this.rules,
@@ -183,6 +188,7 @@ export class Books {
       factCount: this.start.factCount + BigInt(this.facts.length),
       factsHash: this.facts.reduce((chain, fact) => chainFact(this.networkId, chain, fact), this.start.factsHash),
       orders,
+      cutoffs: [...this.cutoffs.values()].filter(lasts),
       previousHash: this.startHash,
       ...(this.rules > 1 && { dueAt: this.timetable.nextDueAt, tableOrigin: this.origin }),
     });

@@ -43,7 +43,17 @@ export function orderContent(o: pb.Order): Bytes {
   const params = o.params ? paramsHash(o.params) : EMPTY;
   const roster = o.roster ? rosterHash(o.roster) : EMPTY;
   const hold = o.holdEpoch === undefined ? 0 : [1, o.holdEpoch];
-  return H("order-content", transfers, params, roster, hold, optional(Number(o.atOnce)), optional(orderKeysHash(o)));
+  const whole = o.listHash.length > 0 ? [0, o.listHash] : [];
+  return H(
+    "order-content",
+    transfers,
+    params,
+    roster,
+    hold,
+    optional(Number(o.atOnce)),
+    optional(orderKeysHash(o)),
+    whole,
+  );
 }
 
 const successorKeys = (r?: pb.Roster) => list(r?.successions ?? [], ({ key }) => key);
@@ -64,7 +74,19 @@ export function consentHash(network: Bytes, c: pb.Consent): Bytes {
 export function ownerOrderHash(network: Bytes, o: pb.OwnerOrder): Bytes {
   const consent = o.consent ? consentHash(network, o.consent) : EMPTY;
   const allowance = [o.allowance === undefined ? 0 : 1, o.allowance ?? 0];
-  return H("owner-order", network, o.owner, o.nonce, o.epoch, o.machine, consent, o.name, o.newSigner, allowance);
+  return H(
+    "owner-order",
+    network,
+    o.owner,
+    o.nonce,
+    o.epoch,
+    o.machine,
+    consent,
+    o.name,
+    o.newSigner,
+    allowance,
+    optional(o.seenIndex),
+  );
 }
 
 export function holdersHash({ roster, paymentsKey, accounts, orders }: pb.Checkpoint): Bytes {
@@ -77,13 +99,14 @@ export function holdersHash({ roster, paymentsKey, accounts, orders }: pb.Checkp
 }
 
 export function orderHash(network: Bytes, o: pb.Order): Bytes {
+  const since4 = optional(o.seenIndex, Number(o.earnings), ...list(o.leaveOut, (place) => place));
   return H(
     "order",
     network,
     o.id,
     o.epoch,
     orderContent(o),
-    optional(o.replacesParams, ...optional(Number(o.skipShort))),
+    optional(o.replacesParams, ...optional(Number(o.skipShort), ...since4)),
   );
 }
 
@@ -121,8 +144,24 @@ export function checkpointHash(c: pb.Checkpoint): Bytes {
     list(c.orders, (o) => [o.id, o.contentHash, o.epoch]),
     c.version < 2
       ? []
-      : [c.version, c.dueAt, ...origin, ...c.accounts.map((a) => a.unpaid), ...optional(holdersHash(c))],
+      : [
+          c.version,
+          c.dueAt,
+          ...origin,
+          ...c.accounts.map((a) => a.unpaid),
+          ...optional(holdersHash(c)),
+          ...optional(cutoffsHash(c)),
+        ],
   );
+}
+
+function cutoffsHash({ cutoffs }: pb.Checkpoint): Bytes {
+  return cutoffs.length > 0
+    ? H(
+        "cutoffs",
+        list(cutoffs, (c) => [c.subject, c.epoch, c.index]),
+      )
+    : EMPTY;
 }
 
 export function claimsHash(claims: readonly pb.Claim[]): Bytes {

@@ -50,6 +50,14 @@ export function checkOrder(
   if (params) checkParams(version, params);
 }
 
+export function checkOrderRows(version: number, order: Order): void {
+  const { transfers, skipShort, seenIndex, earnings, leaveOut, listHash } = order;
+  demand(version >= 4 || !(seenIndex || earnings || leaveOut.length || listHash.length), "it has a field of version 4");
+  const rising = leaveOut.every((place, i) => place > (leaveOut[i - 1] ?? -1) && place < transfers.length);
+  demand(rising && !(skipShort && leaveOut.length > 0), "its leave_out is malformed");
+  demand([0, 32].includes(listHash.length), "its list_hash is malformed");
+}
+
 /** The empty name is that of an unnamed account. */
 export function isName(name: string): boolean {
   return isText(name) && !/^[0-9a-f]{64}$/i.test(name);

@@ -2,20 +2,39 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { isRoster, type Books } from "./books.js";
+import { cutOff, isLive } from "./cutoffs.js";
 import { greatest, hex, same } from "./frame.js";
 import { orderContent, paramsHash } from "./hashes.js";
 import { addsSuccessions, authorOf, replacesOperatorKey } from "./keys.js";
 import { isModuleOf } from "./puzzle.js";
 
-/** Enters a signed order in the books whole, or changes nothing. Returns whether it was carried out. */
+/** Enters a signed order in the books whole, or at most makes it void. Returns whether it was carried out. */
 export function carryOut(books: Books, order: pb.Order): boolean {
   const author = authorOf(books, order);
-  if (!author || !books.isRecent(order.epoch) || books.orders.has(order.id)) return false;
+  if (!author || books.orders.has(order.id)) return false;
+  const [ownSubject, sets] = [`id ${order.id}`, subjectsSetBy(books, order)];
+  if (!isLive(books, order, [ownSubject, `${author} key`, ...sets])) return false;
+  const done = enter(books, order, author === "operator");
+  for (const subject of done ? sets : [ownSubject]) cutOff(books, subject);
+  return done;
+}
+
+function subjectsSetBy(books: Books, { paymentsKey, params, holdEpoch, roster }: pb.Order): string[] {
+  const sets = {
+    "payments key": paymentsKey !== undefined,
+    params: params !== undefined,
+    hold: holdEpoch !== undefined,
+    "operator key": (roster?.successions.length ?? 0) > books.roster.successions.length,
+  };
+  return Object.entries(sets).flatMap(([subject, isSet]) => (isSet ? [subject] : []));
+}
+
+function enter(books: Books, order: pb.Order, mayName: boolean): boolean {
   if (order.roster && !isNextRoster(books, order.roster)) return false;
   if (order.replacesParams.length > 0 && !same(order.replacesParams, paramsHash(books.nextParams))) return false;
   const newPuzzle = order.params?.puzzle === books.nextParams.puzzle ? undefined : order.params?.puzzle;
   if (newPuzzle && !isModuleOf(newPuzzle, order.module)) return false;
-  const tried = tryTransfers(books, order, author === "operator");
+  const tried = tryTransfers(books, order, mayName);
   if (!tried) return false;
   const { changed, short } = tried;
 
@@ -44,7 +63,7 @@ function isNextRoster(books: Books, roster: pb.Roster): boolean {
 }
 
 /** Copies of the accounts as the transfers would leave them, and the places of those left out, unless one is refused. */
-function tryTransfers(books: Books, { transfers, skipShort }: pb.Order, mayName: boolean) {
+function tryTransfers(books: Books, { transfers, skipShort, leaveOut, earnings }: pb.Order, mayName: boolean) {
   const short: number[] = [];
   const changed = new Map<string, pb.Account>();
   const names = new Set([...books.accounts.values()].map((account) => account.name));
@@ -53,13 +72,15 @@ function tryTransfers(books: Books, { transfers, skipShort }: pb.Order, mayName:
     const key = hex(host);
     const account = { ...(changed.get(key) ?? books.accounts.get(key) ?? create(pb.AccountSchema, { key: host })) };
     account.balance += credit - debit;
-    account.earnings = greatest(account.earnings - debit, 0n);
-    if (account.balance < 0n && skipShort) {
+    account.earnings += (earnings ? credit : 0n) - debit;
+    const isShort = account.balance < 0n || (earnings && account.earnings < 0n);
+    account.earnings = greatest(account.earnings, 0n);
+    if ((isShort && skipShort) || leaveOut.includes(place)) {
       short.push(place);
       continue;
     }
     room -= credit;
-    if (room < 0n || account.balance < 0n) return undefined;
+    if (room < 0n || isShort) return undefined;
     if (books.rules > 1) room += debit;
     if (name !== "" && name !== account.name) {
       if (!mayName || account.name !== "" || names.has(name)) return undefined;

@@ -3,6 +3,7 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
 import type { Pool } from "./claims.js";
+import { cutOff, isLive } from "./cutoffs.js";
 import { isUsableKey, signedBy } from "./ed25519.js";
 import { demand } from "./errors.js";
 import { greatest, hex, least, same } from "./frame.js";
@@ -11,6 +12,7 @@ import { isName } from "./limits.js";
 
 const MAX_MACHINES = 4096;
 const SPARE_ORDERS = 16n;
+const MAX_REFUSALS = 16;
 const ORDERS_PER_MACHINE = 4n;
 
 const totalOf = (account: pb.Account) => account.balance + account.bond + account.staked;
@@ -32,6 +34,8 @@ export class Owners {
   /** How many machines each owner has, and its nonce when the epoch opened, by key in hex. */
   private readonly machines = new Map<string, number>();
   private readonly firstNonces = new Map<string, bigint>();
+  /** How many of each owner's orders have set its cutoff in this epoch, by subject. */
+  private readonly refusals = new Map<string, number>();
 
   constructor(
     private readonly books: Books,
@@ -45,15 +49,25 @@ export class Owners {
     }
   }
 
-  /** Enters an order in the books whole, or changes nothing. */
+  /** Enters an order in the books whole, or at most makes it void. */
   carryOut(order: pb.OwnerOrder, inWorkPhase: boolean): void {
     const { books } = this;
-    const owner = books.accounts.get(hex(order.owner));
+    const [owner, subject] = [books.accounts.get(hex(order.owner)), `owner ${hex(order.owner)}`];
+    if (!owner || owner.owner.length > 0 || order.nonce <= owner.nonce || !isLive(books, order, [subject])) return;
+    if (this.enter(order, owner, inWorkPhase)) return;
+    const refusals = (this.refusals.get(subject) ?? 0) + 1;
+    this.refusals.set(subject, refusals);
+    if (refusals < MAX_REFUSALS) cutOff(books, subject);
+    else cutOff(books, subject, books.epoch + 1n, 0n);
+  }
+
+  private enter(order: pb.OwnerOrder, owner: pb.Account, inWorkPhase: boolean): boolean {
+    const { books } = this;
     const machine = books.accounts.get(hex(order.machine)) ?? create(pb.AccountSchema, { key: order.machine });
-    if (!owner || !this.isInTurn(order, owner) || !this.mayCommand(order, owner, machine)) return;
+    if (!this.isInTurn(order, owner) || !this.mayCommand(order, owner, machine)) return false;
     const fee = order.consent || this.ordersGiven(owner) >= SPARE_ORDERS ? books.params.fee : 0n;
     const lack = greatest((order.allowance ?? 0n) - totalOf(machine), 0n);
-    if (!this.mayName(order.name, owner, machine) || owner.balance < fee + lack) return;
+    if (!this.mayName(order.name, owner, machine) || owner.balance < fee + lack) return false;
 
     owner.nonce = order.nonce;
     owner.lastOrder = ownerOrderHash(books.networkId, order);
@@ -74,6 +88,7 @@ export class Owners {
       sweep(books, machine);
     }
     owner.earnings = least(owner.earnings, owner.balance);
+    return true;
   }
 
   private machinesOf(owner: Uint8Array): number {
@@ -84,9 +99,9 @@ export class Owners {
     return owner.nonce - (this.firstNonces.get(hex(owner.key)) ?? 0n);
   }
 
-  private isInTurn({ nonce, epoch }: pb.OwnerOrder, owner: pb.Account): boolean {
+  private isInTurn({ nonce }: pb.OwnerOrder, owner: pb.Account): boolean {
     const allowed = SPARE_ORDERS + ORDERS_PER_MACHINE * BigInt(this.machinesOf(owner.key));
-    return nonce === owner.nonce + 1n && this.books.isRecent(epoch) && this.ordersGiven(owner) < allowed;
+    return nonce === owner.nonce + 1n && this.ordersGiven(owner) < allowed;
   }
 
   private mayCommand({ consent }: pb.OwnerOrder, owner: pb.Account, machine: pb.Account): boolean {

@@ -5,13 +5,14 @@ import { checkBallot } from "./ballots.js";
 import type { Books } from "./books.js";
 import { Pool, type Selection } from "./claims.js";
 import { Court } from "./court.js";
+import { ALL_ORDERS, cutOff } from "./cutoffs.js";
 import { Table } from "./draw.js";
 import { signedBy } from "./ed25519.js";
 import { Discrepancy, demand, within } from "./errors.js";
 import { greatest, hex, same } from "./frame.js";
 import * as hashes from "./hashes.js";
 import { checkSuccessions, mayPost, operatorKey, signingKey } from "./keys.js";
-import { checkOrder, checkOrderKeys, checkVersion } from "./limits.js";
+import { checkOrder, checkOrderKeys, checkOrderRows, checkVersion } from "./limits.js";
 import { checkProof, isWide } from "./openings.js";
 import { carryOut } from "./orders.js";
 import { Owners, checkOwnerOrder } from "./owners.js";
@@ -82,7 +83,7 @@ export class Replay {
     checkVersion(`entry ${index}`, this.version);
     if (this.version >= 2 && books.rules === 1) this.upgradeToRules2(stamp);
     if (this.version >= 3 && books.rules === 2) this.upgradeToRules3(stamp);
-    if (this.version >= 4 && books.rules === 3) this.upgradeToRules4(stamp);
+    if (this.version >= 4 && books.rules === 3) this.upgradeToRules4(index, stamp);
     const since = books.now;
     books.index = index;
     books.now = stamp;
@@ -128,8 +129,9 @@ export class Replay {
     stage.court = inheritVotes(stage.court);
   }
 
-  private upgradeToRules4(stamp: bigint): void {
+  private upgradeToRules4(index: bigint, stamp: bigint): void {
     this.books.rules = 4;
+    cutOff(this.books, ALL_ORDERS, this.books.epoch, index);
     this.summary.upgradedAt = stamp;
   }
 
@@ -293,6 +295,7 @@ export class Replay {
     const { roster } = order;
     this.demandSigned(network.operatorKey, hashes.orderHash(networkId, order), order);
     checkOrderKeys(this.version, order);
+    checkOrderRows(this.version, order);
     checkOrder(this.version, order);
     if (roster && this.version > 1) {
       const hash = hashes.orderedRosterHash(networkId, roster);
@@ -315,6 +318,7 @@ export class Replay {
 
   private ownerOrder(order: pb.OwnerOrder): void {
     demand(this.version >= 3, `version ${this.version} has no owner's order`);
+    demand(this.version >= 4 || order.seenIndex === 0n, "it has a field of version 4");
     checkOwnerOrder(this.books, order);
     this.owners.carryOut(order, this.stage.phase === "work");
   }

@@ -30,12 +30,13 @@ type Service struct {
 	VouchForDisk func(context.Context) error
 }
 
-func (s *Service) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
+func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
 	view, err := s.Health.ConfirmedView(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return &pb.GetSettingsResponse{
+		Index: view.Index(), Order: view.PastOrder(r.GetOrderId()),
 		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
 		PaymentsKey: view.PaymentsKey(),
 	}, nil

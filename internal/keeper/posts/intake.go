@@ -111,7 +111,7 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 	var commands []*pb.Command
 	for _, ticket := range batch {
 		ticket.Item.preview(view)
-		if p := ticket.Item; p.stale || p.result.Err != nil {
+		if p := ticket.Item; p.stale || p.result.Err != nil && !p.result.Voids {
 			finish(ticket)
 			continue
 		}
@@ -127,7 +127,7 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 		case failures[i] != nil:
 			p.result = ledger.Result{Err: failures[i]}
 			finish(ticket)
-		case !p.result.Changes:
+		case !p.result.NeedsEntry():
 			finish(ticket)
 		default:
 			s.submit(p, verified[i], view, func() { finish(ticket) })
@@ -139,7 +139,7 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 // preview turns away what cannot count, before it costs a signature check or a log entry.
 func (p *post) preview(view *ledger.View) {
 	p.result = view.Preview(p.command)
-	p.stale = !p.result.Changes && !p.confirmed && pb.ReasonOf(p.result.Err) != pb.Reason_REASON_MALFORMED
+	p.stale = !p.result.NeedsEntry() && !p.confirmed && pb.ReasonOf(p.result.Err) != pb.Reason_REASON_MALFORMED
 }
 
 // submit proposes a post, and calls finish once it has its result. Its key's quota
@@ -159,7 +159,7 @@ func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.Vie
 	if lastApplied.Load() > previewed.Index() {
 		p.preview(s.Core.View())
 	}
-	if !p.result.Changes {
+	if !p.result.NeedsEntry() {
 		s.underWay.Return(who)
 		finish()
 		return

@@ -185,14 +185,14 @@ func (n *Net) Log(commands ...*pb.Command) []ledger.Result {
 func (n *Net) Post(cmd *pb.Command) ledger.Result {
 	n.tb.Helper()
 	preview := n.Open().Preview(cmd)
-	if preview.Err != nil {
+	if preview.Err != nil && !preview.Voids {
 		return preview
 	}
 	verified, err := ledger.NewVerifier(n.Network).Verify(cmd)
 	if err != nil {
 		return ledger.Result{Err: err}
 	}
-	if !preview.Changes {
+	if !preview.NeedsEntry() {
 		return preview
 	}
 	if o := verified.Command().GetOpening(); o != nil && n.OnEntry != nil {
@@ -215,7 +215,7 @@ func (n *Net) WithProofs(entry *pb.Entry) *pb.Entry {
 // Order signs an order for the open epoch and posts it.
 func (n *Net) Order(o *pb.Order) ledger.Result {
 	n.tb.Helper()
-	o.Epoch = n.Open().Number()
+	o.Epoch, o.SeenIndex = n.Open().Number(), n.Open().Index()
 	return n.Post(&pb.Command{Kind: &pb.Command_Order{Order: n.Operator.Order(o)}})
 }
 

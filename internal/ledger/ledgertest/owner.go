@@ -29,6 +29,7 @@ func (n *Net) AccountOf(key []byte) *pb.Account { return n.Open().Account(hex.En
 // Command signs an order as the owner's next.
 func (o *Owner) Command(order *pb.OwnerOrder) *pb.Command {
 	order.Nonce, order.Epoch = o.net.AccountOf(o.Public()).GetNonce()+1, o.net.Open().Number()
+	order.SeenIndex = o.net.Open().Index()
 	return &pb.Command{Kind: &pb.Command_OwnerOrder{OwnerOrder: o.OwnerOrder(order)}}
 }
 

@@ -1,10 +1,12 @@
 package weights
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 )
 
 // Amount is one row of a file of credits or debits. It has a name, a key or both.
@@ -12,11 +14,19 @@ type Amount struct {
 	Name   string
 	Key    []byte
 	Amount uint64
+	// Earnings is set if the amount is added to the account's earnings, or taken from those alone. All rows of a file agree on it.
+	Earnings bool
 }
+
+// A file's amounts are earnings if it has the column EarningsColumn, with EarningsMark in every row.
+const (
+	EarningsColumn = "only_earnings"
+	EarningsMark   = "yes"
+)
 
 var amountsLayout = layout{
 	kind: "a file of amounts", example: "name,amount",
-	columns: []string{"name", "key", "amount"}, required: [][]string{{"name", "key"}, {"amount"}},
+	columns: []string{"name", "key", "amount", EarningsColumn}, required: [][]string{{"name", "key"}, {"amount"}},
 }
 
 // ReadAmounts returns the rows of a file with the columns amount, and name or
@@ -26,7 +36,11 @@ func ReadAmounts(r io.Reader, debit bool) (rows []Amount, ignored Ignored, err e
 	tally := newTally()
 	ignored, err = scan(r, amountsLayout, func(record record, line int) error {
 		row, err := ParseAmount(record.name, record.key, record.amount)
+		row.Earnings = record.earnings != ""
 		rows = append(rows, row)
+		if row.Earnings != rows[0].Earnings || row.Earnings && record.earnings != EarningsMark {
+			err = cmp.Or(err, fmt.Errorf("%s must be %q in every row, or empty in every row", EarningsColumn, EarningsMark))
+		}
 		tally.add(line, row.Name, row.Key, row.Amount)
 		if err != nil || debit {
 			return err
@@ -46,6 +60,33 @@ func ReadAmountsFile(path string, debit bool) (rows []Amount, ignored Ignored, e
 		return err
 	})
 	return rows, ignored, err
+}
+
+// FormatAmounts returns the text of a file of amounts. It has no names, since an account that is paid in full can lose its name.
+func FormatAmounts(rows []Amount) []byte {
+	header, mark := amountsHeader, ""
+	if len(rows) > 0 && rows[0].Earnings {
+		header, mark = header+","+EarningsColumn, ","+EarningsMark
+	}
+	text := []byte(header + "\n")
+	for _, row := range rows {
+		text = fmt.Appendf(text, "%x,%d%s\n", row.Key, row.Amount, mark)
+	}
+	return text
+}
+
+const amountsHeader = "key,amount"
+
+// ParseReceipt returns the rows from which FormatAmounts made a text, and false if it is no such text. There may be none.
+func ParseReceipt(text []byte) (rows []Amount, ok bool) {
+	for line := range strings.Lines(strings.TrimPrefix(string(text), amountsHeader+"\n")) {
+		var row Amount
+		if _, err := fmt.Sscanf(line, "%x,%d\n", &row.Key, &row.Amount); err != nil {
+			return nil, false
+		}
+		rows = append(rows, row)
+	}
+	return rows, bytes.Equal(FormatAmounts(rows), text)
 }
 
 // ParseAmount reads the cells of one row.

@@ -22,6 +22,8 @@ var spellings = map[string]*regexp.Regexp{
 	"key":     regexp.MustCompile(`^(host)?(ed25519)?(pub|public)?key(ed25519)?(hex|base64)?$`),
 	"balance": regexp.MustCompile(`^(opening|starting|initial)?balance((in)?credits)?$`),
 	"amount":  regexp.MustCompile(`^amount((in)?credits)?$`),
+
+	EarningsColumn: regexp.MustCompile(`^onlyearnings$`),
 }
 
 // punctuation leaves signs such as % and $ in a title, since they change what the column holds.

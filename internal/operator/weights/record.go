@@ -16,7 +16,7 @@ import (
 
 // A record is the text of one row's cells. A missing cell is empty.
 type record struct {
-	name, weight, key, balance, amount string
+	name, weight, key, balance, amount, earnings string
 }
 
 func (r record) parse() (row Row, err error) {

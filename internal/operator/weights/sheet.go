@@ -117,7 +117,10 @@ func (s *sheet) next() (record, int, error) {
 			}
 			return ""
 		}
-		return record{name: cell("name"), weight: cell("weight"), key: cell("key"), balance: cell("balance"), amount: cell("amount")}, line, nil
+		return record{
+			name: cell("name"), weight: cell("weight"), key: cell("key"), balance: cell("balance"),
+			amount: cell("amount"), earnings: cell(EarningsColumn),
+		}, line, nil
 	}
 }
 

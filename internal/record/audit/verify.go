@@ -26,7 +26,7 @@ func (r *replay) verify(run []item) {
 	for i := range run {
 		batch := run[i].GetEntry().GetBatch()
 		for _, command := range batch.GetCommands() {
-			if batch.GetVersion() >= protocol.Version3 && !lacksProof(command.GetOpening()) {
+			if hasTodaysForm(batch.GetVersion(), command) && !lacksProof(command.GetOpening()) {
 				together, places = append(together, command), append(places, &run[i])
 			} else {
 				fail(&run[i], command, r.verifyAlone(batch.GetVersion(), command))
@@ -44,6 +44,12 @@ func (r *replay) verify(run []item) {
 		}
 		fail(places[i], command, err)
 	}
+}
+
+// hasTodaysForm reports whether a batch's version allows a command just what today's does.
+func hasTodaysForm(version uint32, command *pb.Command) bool {
+	byHost := command.GetClaim() != nil || command.GetOpening() != nil || command.GetBallot() != nil
+	return version == protocol.Version || byHost && version >= protocol.HostRules
 }
 
 // lacksProof reports whether an opening of today's rules has a proof that the export leaves out.

@@ -9,7 +9,7 @@ import (
 // largestMessage is what gRPC clients take by default.
 const largestMessage = 4 << 20
 
-// partItems is the most accounts, or past orders, that one message of an export's stream holds.
+// partItems is the most accounts, past orders or cutoffs that one message of an export's stream holds.
 // With the longest names that is about a quarter of largestMessage.
 const partItems = 4096
 
@@ -35,6 +35,12 @@ func SplitExportItem(item *ExportResponse) (messages []*ExportResponse) {
 		rest.ProtoReflect().Set(field, value)
 	}
 	rest.Accounts, rest.Orders = nil, nil
+	if len(rest.GetCutoffs()) > partItems {
+		for cutoffs := range slices.Chunk(rest.GetCutoffs(), partItems) {
+			add(&CheckpointPart{Cutoffs: cutoffs})
+		}
+		rest.Cutoffs = nil
+	}
 	if item.GetBefore() != nil {
 		return append(messages, &ExportResponse{Item: &ExportResponse_Before{Before: rest}})
 	}
@@ -45,6 +51,7 @@ func SplitExportItem(item *ExportResponse) (messages []*ExportResponse) {
 type ExportJoiner struct {
 	accounts []*Account
 	orders   []*PastOrder
+	cutoffs  []*Cutoff
 }
 
 // Add takes the next message, and returns the item that it completes, or nil for a part.
@@ -52,11 +59,13 @@ func (j *ExportJoiner) Add(message *ExportResponse) *ExportResponse {
 	if part := message.GetPart(); part != nil {
 		j.accounts = append(j.accounts, part.GetAccounts()...)
 		j.orders = append(j.orders, part.GetOrders()...)
+		j.cutoffs = append(j.cutoffs, part.GetCutoffs()...)
 		return nil
 	}
 	if checkpoint := message.checkpoint(); checkpoint != nil {
 		checkpoint.Accounts = slices.Concat(j.accounts, checkpoint.GetAccounts())
 		checkpoint.Orders = slices.Concat(j.orders, checkpoint.GetOrders())
+		checkpoint.Cutoffs = slices.Concat(j.cutoffs, checkpoint.GetCutoffs())
 		*j = ExportJoiner{}
 	}
 	return message

@@ -6,6 +6,7 @@ import { EMPTY, greatest, hex, same } from "../../src/frame.js";
 import * as hashes from "../../src/hashes.js";
 import { authorOf, mayPost, operatorKey } from "../../src/keys.js";
 import { newSigner, type Signer } from "./cast.js";
+import { seenIndex } from "./operator.js";
 import { phaseOf } from "./reach.js";
 import type { Kind, Scene } from "./scene.js";
 
@@ -132,7 +133,8 @@ export class Keyring {
     const { roster, id: orderId } = kind.value;
     if (orderId.startsWith("release-")) return this.order(kind.value, undefined, true);
     const successions = dice.oneIn(6) ? [] : books.roster.successions;
-    return this.order({ ...kind.value, skipShort: dice.oneIn(2), roster: roster && this.roster(roster, successions) });
+    const skipShort = dice.oneIn(2) && kind.value.leaveOut.length === 0;
+    return this.order({ ...kind.value, skipShort, roster: roster && this.roster(roster, successions) });
   }
 
   private order(value: pb.Order, by?: Uint8Array, sound = false): Kind {
@@ -154,6 +156,8 @@ export class Keyring {
   private operatorOrder(): Kind {
     const { dice, books, hosts } = this.scene;
     const order = create(pb.OrderSchema, { id: `keys-${books.index}`, epoch: books.epoch, skipShort: dice.oneIn(2) });
+    order.seenIndex = seenIndex(this.scene);
+    order.earnings = this.scene.version >= 4 && dice.oneIn(3);
     const transfer = (host: Signer, fields: Partial<pb.Transfer>) => ({
       ...create(pb.TransferSchema, { host: host.key }),
       ...fields,
@@ -203,6 +207,7 @@ export class Keyring {
       greatest(1n, books.epoch - (dice.oneIn(8) ? dice.pick([-1n, ORDER_EPOCHS, ORDER_EPOCHS + 1n]) : 0n));
     const nonce = (books.accounts.get(hex(owner.key))?.nonce ?? 0n) + (dice.oneIn(10) ? dice.pick([0n, 2n]) : 1n);
     const order = create(pb.OwnerOrderSchema, { owner: owner.key, nonce, epoch: someEpoch(), machine: machine.key });
+    order.seenIndex = seenIndex(this.scene);
     if (adopts) {
       const consent = create(pb.ConsentSchema, { epoch: someEpoch(), host: machine.key, owner: owner.key });
       order.consent = { ...consent, signature: machine.sign(hashes.consentHash(books.networkId, consent)) };
@@ -220,8 +225,9 @@ export class Keyring {
     const [machine] = machinesOf(books);
     if (!machine) return [];
     const { nonce, key } = books.account(machine.owner);
+    const seen = this.scene.version >= 4 ? books.index : 0n;
     return Array.from({ length: BURST }, (_, i) => {
-      const fields = { owner: key, epoch: books.epoch, machine: machine.key, allowance: 0n };
+      const fields = { owner: key, epoch: books.epoch, machine: machine.key, allowance: 0n, seenIndex: seen };
       return this.signOwnerOrder(create(pb.OwnerOrderSchema, { ...fields, nonce: nonce + 1n + BigInt(i) }));
     });
   }

@@ -33,7 +33,18 @@ export function order(scene: Scene): Kind {
     const signature = version === 1 ? EMPTY : operator.sign(orderedRosterHash(books.networkId, roster));
     value.roster = { ...roster, signature };
   }
+  if (version >= 4) {
+    value.earnings = dice.oneIn(3);
+    value.leaveOut = transfers.flatMap((_, place) => (dice.oneIn(5) ? [place] : []));
+    if (dice.oneIn(5)) value.listHash = paramsHash(books.params);
+  }
   return signOrder(scene, value);
+}
+
+/** How far a signer has read the log: mostly to its end, but also less, not at all, or beyond the entry to come. */
+export function seenIndex({ dice, books, version }: Scene): bigint {
+  if (version < 4) return 0n;
+  return dice.oneIn(3) ? greatest(0n, books.index - dice.pick([1n, 2n, 30n, books.index, -1n, -2n])) : books.index;
 }
 
 export function orderAtOnce(scene: Scene): Kind {
@@ -47,9 +58,13 @@ export function orderAtOnce(scene: Scene): Kind {
 
 export function release(scene: Scene): Kind {
   const { index, epoch } = scene.books;
-  return signOrder(scene, create(pb.OrderSchema, { id: `release-${index}`, epoch, holdEpoch: 0n }));
+  // A share rests on this order, so it must follow any other in its entry.
+  const seen = scene.version >= 4 ? index + 1n : 0n;
+  return signOrder(scene, create(pb.OrderSchema, { id: `release-${index}`, epoch, holdEpoch: 0n }), seen);
 }
 
-export function signOrder({ operator, books }: Scene, value: pb.Order): Kind {
+export function signOrder(scene: Scene, unsigned: pb.Order, seen = seenIndex(scene)): Kind {
+  const { operator, books } = scene;
+  const value = { ...unsigned, seenIndex: seen };
   return { case: "order", value: { ...value, signature: operator.sign(orderHash(books.networkId, value)) } };
 }

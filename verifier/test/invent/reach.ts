@@ -65,6 +65,28 @@ const IN_AN_ENTRY: Record<string, (step: Step) => unknown> = {
   "all that may be held": ({ books }) => books.room === 0n,
 };
 
+const isVoidOn = (subject: (order: pb.Order) => string | undefined) => (step: Step) => {
+  const order = leadingOrder(step);
+  const cutoff = order && step.books.cutoffs.get(subject(order) ?? "");
+  return (
+    order &&
+    cutoff &&
+    !order.done &&
+    order.epoch === cutoff.epoch &&
+    order.seenIndex < cutoff.index &&
+    cutoff.index < step.books.index
+  );
+};
+
+const WITH_CUTOFFS: Record<string, (step: Step) => unknown> = {
+  "a refused ID": ({ books }) => [...books.cutoffs.keys()].some((subject) => subject.startsWith("id ")),
+  "a void hold": isVoidOn(({ holdEpoch }) => (holdEpoch === undefined ? undefined : "hold")),
+  "void params": isVoidOn(({ params }) => params && "params"),
+  "an order from before the upgrade": isVoidOn(() => "all"),
+  "a row left out by the order": (step) => leadingOrder(step)?.done && leadingOrder(step)?.leaveOut.length,
+  "a move of earnings": (step) => leadingOrder(step)?.done && leadingOrder(step)?.earnings,
+};
+
 function anyTrial({ replay: { stage } }: Step, test: (trial: Trial) => unknown): boolean {
   return stage.phase === "court" && stage.court instanceof Court && stage.court.trials.some(test);
 }
@@ -171,7 +193,8 @@ const POST_AFTER_EIGHT = "a post that follows eight in other quarters";
 /** What the invented logs of some rules must reach. */
 export function situations(rules: number): string[] {
   // Rules 4 vote and settle as rules 3 do.
-  if (rules === 4) return Object.keys(IN_AN_ENTRY).filter((name) => name !== "a ballot of an older version");
+  if (rules === 4)
+    return Object.keys({ ...IN_AN_ENTRY, ...WITH_CUTOFFS }).filter((name) => name !== "a ballot of an older version");
   return [...Object.keys(IN_AN_ENTRY), ...Object.keys(inASettlement(rules)), NINTH_POST, POST_AFTER_EIGHT];
 }
 
@@ -192,7 +215,7 @@ export class Reach {
     apply();
     if (books.rules !== this.rules) return;
     const step = { books, replay, was, commands: entry.batch?.commands.map(({ kind }) => kind) ?? [] };
-    this.note({ ...IN_AN_ENTRY, ...IN_A_DISPUTE }, step);
+    this.note({ ...IN_AN_ENTRY, ...IN_A_DISPUTE, ...WITH_CUTOFFS }, step);
     if (replay.result) this.note(inASettlement(books.rules), replay.result, books.start);
     if (replay.stage.phase === "work") this.notePosts(step, stakes);
   }

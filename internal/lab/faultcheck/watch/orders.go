@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -124,17 +125,33 @@ func (w *watcher) offer(ctx context.Context, r *pb.PostOrderRequest) {
 }
 
 // sendUntilAnswered sends an order until it is carried out or refused for good. It waits for the operator's next key.
+// One that has become void is dated anew.
 func (w *watcher) sendUntilAnswered(ctx context.Context, by *atomic.Pointer[protocol.Signer], order *pb.Order) error {
 	for {
 		_, err := w.roaming.PostOrder(ctx, signed(by.Load(), order))
 		handingOver := by == &w.operator && pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY
-		if !client.Retryable(err) && !handingOver {
+		void := pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT && strings.Contains(err.Error(), "void")
+		if !client.Retryable(err) && !handingOver && !void {
 			return err
+		}
+		if void {
+			order = w.datedAnew(ctx, order)
 		}
 		if err := client.Pause(ctx, pollPause, nil); err != nil {
 			return err
 		}
 	}
+}
+
+// datedAnew returns a copy of an order that names the end of the log, or the order itself if no keeper says where that is.
+func (w *watcher) datedAnew(ctx context.Context, order *pb.Order) *pb.Order {
+	now, err := w.roaming.GetSettings(ctx, new(pb.GetSettingsRequest))
+	if err != nil {
+		return order
+	}
+	order = proto.CloneOf(order)
+	order.Epoch, order.SeenIndex = now.GetEpoch().GetNumber(), now.GetIndex()
+	return order
 }
 
 // hold lets the open epoch settle and no other begin, and returns the last one settled.

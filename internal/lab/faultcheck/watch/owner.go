@@ -28,6 +28,8 @@ func (w *watcher) own(ctx, playing context.Context) error {
 	if err := w.openAccount(ctx, record.Owner); err != nil {
 		return err
 	}
+	// No order of this owner is refused, so only an upgrade could make one void, and that is past.
+	seenIndex := w.datedAnew(ctx, new(pb.Order)).GetSeenIndex()
 	inForce := make([]protocol.Signer, machines)
 	for nonce := uint64(1); nonce <= machines || client.Pause(playing, ownerPause, nil) == nil; nonce++ {
 		i, name := (nonce-1)%machines, fmt.Sprint(record.Owner, "/machine-", nonce)
@@ -40,7 +42,7 @@ func (w *watcher) own(ctx, playing context.Context) error {
 			inForce[i] = w.signer(name, old.Public())
 			order.NewSigner, order.Allowance = inForce[i].SigningKey(), nil
 		}
-		order.Machine = inForce[i].Public()
+		order.Machine, order.SeenIndex = inForce[i].Public(), seenIndex
 		if err := w.giveAsOwner(ctx, &pb.PostOrderRequest{OwnerOrder: owner.OwnerOrder(order)}); err != nil {
 			break // the judge finds the refusal in the record
 		}

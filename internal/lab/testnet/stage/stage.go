@@ -117,6 +117,11 @@ func (st *Stage) order(ctx context.Context, c *client.Client, order *pb.Order) e
 	if err != nil {
 		return err
 	}
+	now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
+	if err != nil {
+		return err
+	}
+	order.Epoch, order.SeenIndex = max(order.GetEpoch(), now.GetEpoch().GetNumber()), now.GetIndex()
 	if _, err := c.PostOrder(ctx, &pb.PostOrderRequest{Order: operator.Order(order)}); err != nil {
 		return fmt.Errorf("post the order %q: %w", order.GetId(), err)
 	}

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Anyone who has seen a signed order can send it again, at any time. So an order says how far its signer had read
+// the log, and is void if the log has since refused it, or has set what it sets. journal/order-cutoffs.md has the reasons.
+
+// The subjects of cutoffs, beside those of one ID or one owner.
+const (
+	allOrders       = "all"
+	holdSubject     = "hold"
+	paramsSubject   = "params"
+	operatorSubject = "operator key"
+	paymentsSubject = "payments key"
+)
+
+func idSubject(id string) string { return "id " + id }
+
+func ownerSubject(key []byte) string { return fmt.Sprintf("owner %x", key) }
+
+// dated is an order of the operator's or of an owner's.
+type dated interface {
+	GetEpoch() uint64
+	GetSeenIndex() uint64
+}
+
+// subjectsSetBy returns the subjects that an order cuts off when it is carried out.
+func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
+	if o.PaymentsKey != nil {
+		subjects = append(subjects, paymentsSubject)
+	}
+	if o.GetParams() != nil {
+		subjects = append(subjects, paramsSubject)
+	}
+	if o.HoldEpoch != nil {
+		subjects = append(subjects, holdSubject)
+	}
+	if len(o.GetRoster().GetSuccessions()) > len(s.roster.GetSuccessions()) {
+		subjects = append(subjects, operatorSubject)
+	}
+	return subjects
+}
+
+// needLive refuses an order that is dated too early or too late, or that a cutoff on one of the subjects has made void.
+func (s *state) needLive(o dated, subjects ...string) error {
+	if err := s.needRecent("order", o.GetEpoch()); err != nil || s.rules() < protocol.Version4 {
+		return err
+	}
+	if o.GetSeenIndex() > s.index {
+		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "the order's seen_index is %d, and the log has only reached %d", o.GetSeenIndex(), s.index)
+	}
+	for _, subject := range append(subjects, allOrders) {
+		c := s.cutoffsBySubject.get(subject)
+		if cmp.Or(cmp.Compare(o.GetEpoch(), c.GetEpoch()), cmp.Compare(o.GetSeenIndex(), c.GetIndex())) < 0 {
+			return errVoid(o, c)
+		}
+	}
+	return nil
+}
+
+func errVoid(o dated, c *pb.Cutoff) error {
+	cause, remedy := fmt.Sprintf("an order on %q was refused or carried out", c.GetSubject()), "give it again if you still want it"
+	switch {
+	case c.GetIndex() == 0:
+		cause, remedy = "too many of its owner's orders were refused", fmt.Sprintf("give it again in epoch %d", c.GetEpoch())
+	case o.GetSeenIndex() == 0:
+		remedy = "it names no seen_index, so upgrade the program that made it, or give it again in the next epoch"
+	}
+	if c.GetSubject() == allOrders {
+		cause = "the rules were upgraded"
+	}
+	return pb.Refuse(pb.Reason_REASON_CONFLICT, "the order is void for good, as %s after it was made; %s", cause, remedy)
+}
+
+// whyRefused chooses the answer to an order that is not live. A void one is told what else is wrong with it, as its first try was.
+func whyRefused(dead, refusal error) error {
+	if pb.ReasonOf(dead) == pb.Reason_REASON_CONFLICT {
+		return cmp.Or(refusal, dead)
+	}
+	return dead
+}
+
+// refuseForGood is the plan for a live order that cannot be carried out now. The refusal is logged, so that it never can be.
+func (s *state) refuseForGood(refusal error, cutOff change) (change, error) {
+	if s.rules() < protocol.Version4 {
+		return nil, refusal
+	}
+	return cutOff, refusal
+}
+
+// cutOff voids all orders on the subjects that were signed before the entry being applied.
+func (l *Ledger) cutOff(subjects ...string) {
+	if l.rules() < protocol.Version4 {
+		return
+	}
+	for _, subject := range subjects {
+		l.addCutoff(&pb.Cutoff{Subject: subject, Epoch: l.number(), Index: l.index})
+	}
+}
+
+func (l *Ledger) addCutoff(c *pb.Cutoff) {
+	l.cutoffs = append(l.cutoffs, c)
+	l.cutoffsBySubject.add(c.GetSubject(), c)
+}
+
+// lastingCutoffs returns each subject's last cutoff, unless all the orders that it voids are too old for an epoch anyway.
+func (l *Ledger) lastingCutoffs(epoch uint64) []*pb.Cutoff {
+	return slices.DeleteFunc(l.cutoffs, func(c *pb.Cutoff) bool {
+		return c != l.cutoffsBySubject.get(c.GetSubject()) || orderExpired(c.GetEpoch(), epoch)
+	})
+}
+
+// checkPredatesCutoffs refuses a command of rules 1 to 3 with a field of an order that those would not look at.
+func checkPredatesCutoffs(cmd *pb.Command) error {
+	o := cmd.GetOrder()
+	if o.GetSeenIndex()|cmd.GetOwnerOrder().GetSeenIndex() != 0 || o.GetEarnings() || len(o.GetLeaveOut())+len(o.GetListHash()) > 0 {
+		return malformed("rules 1 to 3 have no such order")
+	}
+	return nil
+}

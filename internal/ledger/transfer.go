@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// transfer carries out all transfers but the short ones.
+func (l *Ledger) transfer(o *pb.Order, short []uint32) {
+	l.bank.transferring.Lock()
+	defer l.bank.transferring.Unlock()
+	for i, t := range o.GetTransfers() {
+		if _, leftOut := slices.BinarySearch(short, uint32(i)); leftOut {
+			continue
+		}
+		a := l.bank.open(t.GetHost())
+		a.change(func(h *holding) {
+			h.name = cmp.Or(h.name, t.GetName())
+			h.earnings = earningsAfter(h.earnings, o, t)
+		})
+		l.bookTransfer(a, t, o.GetId())
+		if t.GetName() != "" {
+			l.bank.byName.add(t.GetName(), a)
+		}
+		l.totals.credited += t.GetCredit()
+		l.totals.debited += t.GetDebit()
+	}
+}
+
+// checkTransfers refuses an order if any of its transfers would fail, taken in order. It returns those that are left out.
+func (s *state) checkTransfers(o *pb.Order, mayName bool) (short []uint32, _ error) {
+	drafts, named, room := map[protocol.Key]holding{}, map[string]bool{}, s.totals.room()
+	for i, t := range o.GetTransfers() {
+		key, name := protocol.Key(t.GetHost()), t.GetName()
+		h, drafted := drafts[key]
+		if !drafted {
+			h = s.bank.of(t.GetHost()).read()
+		}
+		free, what := debitable(h, o)
+		covered := t.GetDebit()-min(t.GetDebit(), t.GetCredit()) <= free
+		_, leftOut := slices.BinarySearch(o.GetLeaveOut(), uint32(i))
+		switch renames := name != "" && name != h.name; {
+		case leftOut || o.GetSkipShort() && !covered:
+			short = append(short, uint32(i))
+			continue
+		case renames && h.name == "" && !mayName:
+			return nil, wrongKey("the payments key cannot name an account")
+		case renames && h.name != "":
+			return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x is named %q, not %q", key, h.name, name)
+		case renames && (named[name] || s.bank.byName.get(name) != nil):
+			return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the name %q belongs to another key", name)
+		case t.GetCredit() > room:
+			return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "all accounts together may not hold more than %d", uint64(maxSupply))
+		case !covered:
+			return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED, "key %x has %d %s, so %d cannot be debited", key, free+t.GetCredit(), what, t.GetDebit())
+		case renames:
+			h.name, named[name] = name, true
+		}
+		h.balance, room = h.balance+t.GetCredit()-t.GetDebit(), room-t.GetCredit()+t.GetDebit()
+		h.earnings = earningsAfter(h.earnings, o, t)
+		drafts[key] = h
+	}
+	return short, nil
+}
+
+// earningsAfter returns an account's earnings once one of an order's transfers is carried out.
+func earningsAfter(earnings uint64, o *pb.Order, t *pb.Transfer) uint64 {
+	if o.GetEarnings() {
+		earnings += t.GetCredit()
+	}
+	return earnings - min(earnings, t.GetDebit())
+}
+
+// debitable returns what an order's debits may take of an account, and a word for that.
+func debitable(h holding, o *pb.Order) (amount uint64, what string) {
+	if o.GetEarnings() {
+		return min(h.balance, h.earnings), "of free earnings"
+	}
+	return h.balance, "free"
+}

@@ -1,0 +1,38 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestADebitOfEarningsNeverTakesTheDeposit(t *testing.T) {
+	n := smallNet(t)
+	key := n.NewHost("payee").Public()
+	credit(t, n, key, 1000)
+	accept(t, n.Order(&pb.Order{Id: "lost reward", Earnings: true, Transfers: []*pb.Transfer{{Host: key, Credit: 70}}}))
+	rows := []*pb.Transfer{{Host: key, Debit: 50}, {Host: key, Debit: 50}, {Host: key, Debit: 20}}
+	wantRefusal(t, n.Order(&pb.Order{Id: "payout", Earnings: true, Transfers: rows}), unfunded)
+	equal(t, "short rows", fmt.Sprint(n.Order(&pb.Order{Id: "payout", Earnings: true, SkipShort: true, Transfers: rows}).Short), "[1]")
+	equal(t, "balance", n.AccountOf(key).GetBalance(), 1000)
+	equal(t, "earnings", n.AccountOf(key).GetEarnings(), 0)
+}
+
+func TestAnOrderLeavesOutJustTheRowsThatItLists(t *testing.T) {
+	n := smallNet(t)
+	key := n.NewHost("payee").Public()
+	credit(t, n, key, 100)
+	leavingOut := func(rows ...uint32) *pb.Order {
+		return &pb.Order{Id: "payout", LeaveOut: rows, Transfers: []*pb.Transfer{{Host: key, Debit: 1}, {Host: key, Debit: 10}, {Host: key, Debit: 1000}}}
+	}
+	for _, rows := range [][]uint32{{3}, {1, 1}, {2, 0}} {
+		wantRefusal(t, n.Order(leavingOut(rows...)), pb.Reason_REASON_MALFORMED)
+	}
+	wantRefusal(t, n.Order(leavingOut(0)), unfunded)
+	for range 2 {
+		equal(t, "short rows", fmt.Sprint(n.Order(leavingOut(0, 2)).Short), "[0 2]")
+	}
+	wantRefusal(t, n.Order(leavingOut(2)), conflict)
+	equal(t, "balance", n.AccountOf(key).GetBalance(), 90)
+}

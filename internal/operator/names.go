@@ -1,0 +1,121 @@
+package operator
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// lookups is how many names are looked up at once.
+const lookups = 256
+
+// withKeys returns a copy of some transfers in which each host that is given by name alone has the key that has that name now.
+func (o Operator) withKeys(ctx context.Context, given []*pb.Transfer) ([]*pb.Transfer, error) {
+	transfers := slices.Clone(given)
+	var keyless []*pb.Transfer
+	for i, t := range given {
+		if t.GetHost() == nil {
+			transfers[i] = proto.CloneOf(t)
+			keyless = append(keyless, transfers[i])
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lookups)
+	for some := range slices.Chunk(keyless, protocol.MaxAccounts) {
+		group.Go(func() error { return o.findKeys(ctx, some) })
+	}
+	return transfers, group.Wait()
+}
+
+func (o Operator) findKeys(ctx context.Context, transfers []*pb.Transfer) error {
+	ask := new(pb.GetAccountsRequest)
+	for _, t := range transfers {
+		ask.Hosts = append(ask.Hosts, protocol.CanonicalHost(t.GetName()))
+	}
+	answer, err := o.Client.GetAccounts(ctx, ask)
+	if err != nil {
+		return err
+	}
+	if len(answer.GetAccounts()) != len(transfers) {
+		return fmt.Errorf("a keeper gave %d accounts for %d names", len(answer.GetAccounts()), len(transfers))
+	}
+	for i, account := range answer.GetAccounts() {
+		transfers[i].Host, transfers[i].Name = account.GetKey(), account.GetName()
+		if _, isKey := protocol.ParseKey(ask.GetHosts()[i]); isKey {
+			transfers[i].Name = "" // a name that the account gets later must not make a repeat differ
+		}
+	}
+	return nil
+}
+
+// makeRepeat gives an order the content that was carried out under its ID, or fails if its rows do not stand for that.
+// Accounts may have closed since, and their names have passed to other keys.
+func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, now *pb.GetSettingsResponse) error {
+	past, given := now.GetOrder(), order.GetTransfers()
+	current, unknown := o.withKeys(ctx, given)
+	if unknown != nil && pb.ReasonOf(unknown) != pb.Reason_REASON_NOT_FOUND {
+		return unknown
+	}
+	if unknown == nil && takeIfCarriedOut(order, current, past) {
+		return nil
+	}
+	byName := slices.ContainsFunc(given, func(t *pb.Transfer) bool { return t.GetHost() == nil })
+	if byName && past.GetEpoch() < now.GetEpoch().GetNumber() {
+		first, err := o.carriedOut(ctx, past)
+		if err != nil {
+			return fmt.Errorf("the order %q was carried out in epoch %d, which is needed to tell whom its names stood for: %w", past.GetId(), past.GetEpoch(), err)
+		}
+		if slices.EqualFunc(given, first, standsFor) && takeIfCarriedOut(order, first, past) {
+			return nil
+		}
+	}
+	return cmp.Or(unknown, pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d", past.GetId(), past.GetEpoch()))
+}
+
+// takeIfCarriedOut gives an order the transfers if it then has a past order's content. Before rules 4 no order had a list's hash.
+func takeIfCarriedOut(order *pb.Order, transfers []*pb.Transfer, past *pb.PastOrder) bool {
+	for _, whole := range [][]byte{order.GetListHash(), nil} {
+		if hasContentOf(&pb.Order{Transfers: transfers, ListHash: whole}, past) {
+			order.Transfers, order.ListHash = transfers, whole
+			return true
+		}
+	}
+	return false
+}
+
+func hasContentOf(order *pb.Order, past *pb.PastOrder) bool {
+	return bytes.Equal(protocol.OrderContentHash(order), past.GetContentHash())
+}
+
+// carriedOut returns a past order's transfers from the log of its epoch, or nil if it was another network's.
+func (o Operator) carriedOut(ctx context.Context, past *pb.PastOrder) ([]*pb.Transfer, error) {
+	for item, err := range o.Client.ExportWithoutOpenings(ctx, past.GetEpoch()) {
+		if err != nil {
+			return nil, err
+		}
+		for _, command := range item.GetEntry().GetBatch().GetCommands() {
+			if order := command.GetOrder(); order.GetId() == past.GetId() && hasContentOf(order, past) {
+				return order.GetTransfers(), nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// standsFor reports whether a transfer as it was given, perhaps by name alone, can have become one in an order.
+func standsFor(given, ordered *pb.Transfer) bool {
+	if given.GetHost() != nil {
+		return proto.Equal(given, ordered)
+	}
+	host := protocol.CanonicalHost(given.GetName())
+	sameHost := host == fmt.Sprintf("%x", ordered.GetHost()) || host == ordered.GetName()
+	return sameHost && given.GetCredit() == ordered.GetCredit() && given.GetDebit() == ordered.GetDebit()
+}

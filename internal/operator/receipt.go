@@ -1,0 +1,53 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/operator/weights"
+)
+
+// ErrOtherReceipt means that a receipt is not that of the rows under their ID. Nothing was ordered.
+var ErrOtherReceipt = errors.New("is not its receipt")
+
+// DebitAsBefore is Transfer for a debit that has a receipt already, whose rows may have been paid. If the record lacks the
+// debit, as that of a network founded from an earlier backup does, it takes just those rows, and is refused if one is short.
+func (o Operator) DebitAsBefore(ctx context.Context, id string, rows []weights.Amount, direction Direction, receipt []weights.Amount) (Transferred, error) {
+	parts, err := o.makeParts(ctx, id, rows, direction)
+	if err != nil {
+		return Transferred{}, err
+	}
+	for _, p := range parts {
+		if receipt, err = p.follow(receipt); err != nil {
+			return Transferred{}, err
+		}
+	}
+	// A single debit is never left out.
+	if len(receipt) > 0 || direction != DebitCovered && slices.ContainsFunc(parts, part.leavesOut) {
+		return Transferred{}, ErrOtherReceipt
+	}
+	return o.giveParts(ctx, parts)
+}
+
+func (p part) leavesOut() bool { return len(p.order.GetLeaveOut()) > 0 }
+
+// follow has a part leave out each row that does not come next in a receipt, and returns the rest of the receipt.
+func (p part) follow(receipt []weights.Amount) ([]weights.Amount, error) {
+	past := p.now.GetOrder()
+	p.order.SkipShort = false
+	for i, t := range p.order.GetTransfers() {
+		_, wasShort := slices.BinarySearch(past.GetShort(), uint32(i))
+		comesNext := len(receipt) > 0 && bytes.Equal(receipt[0].Key, t.GetHost()) && receipt[0].Amount == t.GetDebit()
+		switch {
+		case comesNext && !wasShort:
+			receipt = receipt[1:]
+		case past != nil && !wasShort:
+			return nil, ErrOtherReceipt
+		default:
+			p.order.LeaveOut = append(p.order.LeaveOut, uint32(i))
+		}
+	}
+	return receipt, nil
+}

@@ -1,0 +1,22 @@
+// The places in the log that make earlier orders void.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import type { Books } from "./books.js";
+
+export const ALL_ORDERS = "all";
+
+/** Whether an order is recent and, from rules 4 on, follows the cutoffs of all orders and of its own subjects. */
+export function isLive(books: Books, order: Pick<pb.Order, "epoch" | "seenIndex">, subjects: string[]): boolean {
+  if (!books.isRecent(order.epoch)) return false;
+  if (books.rules < 4) return true;
+  const follows = (cutoff?: pb.Cutoff) =>
+    !cutoff || order.epoch > cutoff.epoch || (order.epoch === cutoff.epoch && order.seenIndex >= cutoff.index);
+  return order.seenIndex <= books.index && [ALL_ORDERS, ...subjects].every((s) => follows(books.cutoffs.get(s)));
+}
+
+/** Sets a subject's cutoff, by default at the entry being applied. */
+export function cutOff(books: Books, subject: string, epoch = books.epoch, index = books.index): void {
+  if (books.rules < 4) return;
+  books.cutoffs.delete(subject);
+  books.cutoffs.set(subject, create(pb.CutoffSchema, { subject, epoch, index }));
+}
