@@ -44,9 +44,10 @@ func (t target) keeper() uint64 {
 	return t.id
 }
 
-// secure returns settings that only the target's own certificate satisfies.
-func (t target) secure() *tls.Config {
+// secure returns settings that only the target's own certificate satisfies, and only in the given network.
+func (t target) secure(network []byte) *tls.Config {
 	config := pki.KeeperConfig(t.id, t.key)
+	pki.RequireNetwork(config, network)
 	if t.relay {
 		config = pki.RelayConfig(t.id, t.key)
 	}

@@ -226,7 +226,7 @@ func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []str
 		return takenOver{}
 	}
 	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: dialMetered, TLSClientConfig: l.secure(),
+		Proxy: http.ProxyFromEnvironment, DialContext: dialMetered, TLSClientConfig: l.secure(l.cluster.networkID),
 		Protocols: new(http.Protocols), IdleConnTimeout: idleLimit,
 		TLSNextProto: map[string]func(string, *tls.Conn) http.RoundTripper{frames.Protocol: takeOver},
 		// Answers are mostly hashes, which do not compress.

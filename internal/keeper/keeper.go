@@ -135,6 +135,9 @@ func Open(config Config) (*Keeper, error) {
 		startID: []byte(rand.Text()), metrics: metrics.New(),
 		toPropose: make(wake.Nudge, 1), toArchive: make(wake.Nudge, 1),
 	}
+	if err := identity.NameNetwork(k.signer.Network); err != nil {
+		return nil, err
+	}
 	data, err := setup.OpenData(config.Data, config.Network, k.ID())
 	if err != nil {
 		return nil, explain(err)
