@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -20,6 +21,8 @@ type evidence struct {
 	// ruledFalse is set once two keepers have found wrongSample wrong.
 	ruledFalse  bool
 	wrongSample uint8
+	// givenUp is set once a keeper has said that it cannot decide the claim. It is then never accepted, nor false.
+	givenUp bool
 }
 
 // dispute is a sample that a keeper has found wrong. It stays listed after it has ended.
@@ -39,6 +42,13 @@ func (e *evidence) awaited(keeper uint64) (samples vote.Samples) {
 	return samples
 }
 
+// contested reports whether a keeper has found right a sample that is still disputed.
+func (e *evidence) contested() bool {
+	return !e.disputed.Empty() && slices.ContainsFunc(e.rulings, func(r *pb.Ruling) bool {
+		return r.GetScope() == pb.Scope_SCOPE_UNSPECIFIED && !vote.ParseSamples(r.GetClean()).Within(e.disputed).Empty()
+	})
+}
+
 func (e *evidence) findDispute(sample int) int {
 	return slices.IndexFunc(e.disputes, func(d dispute) bool { return d.sample == sample })
 }
@@ -49,6 +59,9 @@ func (s *state) planRuling(r *pb.Ruling) (change, error) {
 	}
 	if !s.awaitsCover(r.GetClaim()) || !s.isKeeper(r.GetKeeper()) {
 		return nil, nil
+	}
+	if r.GetGivesUp() {
+		return s.planGivingUp(r), nil
 	}
 	known, clean, sample := s.voting.status(r.GetClaim()), vote.ParseSamples(r.GetClean()), int(r.GetSample())
 	awaited := known.awaited(r.GetKeeper())
@@ -75,7 +88,18 @@ func (s *state) planRuling(r *pb.Ruling) (change, error) {
 	}, nil
 }
 
-// awaitsCover reports whether a claim exists, is opened, and is neither accepted nor false.
+// planGivingUp ends a claim that would keep its epoch open. Until the time of abandonment, other keepers may yet decide it.
+func (s *state) planGivingUp(r *pb.Ruling) change {
+	if !s.clock.pastAbandon || s.rules() < protocol.Version4 {
+		return nil
+	}
+	return func(l *Ledger) {
+		l.voting.change(r.GetClaim(), func(to *status) { to.rulings, to.givenUp = append(slices.Clip(to.rulings), r), true })
+		l.touch(r.GetClaim())
+	}
+}
+
+// awaitsCover reports whether a claim exists, is opened, and is not accepted, false or given up.
 func (s *state) awaitsCover(claim uint32) bool {
 	return s.voting != nil && int(claim) < len(s.voting.claims) && s.voting.opened(claim) && !s.voting.status(claim).final()
 }

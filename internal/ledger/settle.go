@@ -63,7 +63,7 @@ func (l *Ledger) settle() (Record, error) {
 type due uint8
 
 const (
-	// nothingDue is for a committee that never sat, or was called too late.
+	// nothingDue is for a committee that never sat, was called too late, or had a claim that was given up.
 	nothingDue due = iota
 	voteDue
 	// honestyDue is for a false claim: no vote is owed, but a valid one may be an offence.
@@ -83,6 +83,9 @@ func (s *state) dues() (dues [2][]due) {
 	lastCall := s.summary.GetDeadline() - s.params().GetValidationMs()/noticeDivisor
 	for index := range uint32(len(s.voting.claims)) {
 		known, kind := s.voting.status(index), voteDue
+		if known.givenUp {
+			continue
+		}
 		if known.ruledFalse {
 			kind = honestyDue
 		}

@@ -90,6 +90,8 @@ func checkRulingShape(r *pb.Ruling) error {
 		return malformed("a ruling has %d bytes of clean samples, and neither a scope nor outputs", vote.SamplesSize)
 	case r.GetSample() >= puzzle.Samples || r.GetWrong() && vote.ParseSamples(r.GetClean()).Has(int(r.GetSample())):
 		return malformed("sample %d cannot be the ruling's wrong one", r.GetSample())
+	case r.GetGivesUp() && (r.GetWrong() || !vote.ParseSamples(r.GetClean()).Empty()):
+		return malformed("a ruling that gives up has no clean or wrong sample")
 	}
 	return nil
 }

@@ -65,7 +65,7 @@ type outlook struct {
 
 func (s *state) outlook(index uint32, was *status) outlook {
 	o := outlook{*was, s.tally(index, protocol.FirstRound), s.uncovered(index, was)}
-	o.accepted = was.accepted || o.uncovered.Empty() && !was.ruledFalse
+	o.accepted = was.accepted || o.uncovered.Empty() && !was.ruledFalse && !was.givenUp
 	return o
 }
 
@@ -136,6 +136,8 @@ func (s *state) judge(index uint32, known *status, t tally) conclusion {
 		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_UNOPENED}
 	case !s.hasCommittee(index):
 		return conclusion{}
+	case known.givenUp:
+		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_DEADLINE}
 	case t.valid >= quorum && known.accepted: // guard: pass-needs-acceptance
 		return conclusion{pb.Outcome_OUTCOME_PASSED, pb.Basis_BASIS_COMMITTEE}
 	case t.invalid >= quorum && known.ruledFalse:
@@ -153,6 +155,8 @@ func (s *state) resolve(index uint32, known *status) conclusion {
 	switch {
 	case known.ruledFalse:
 		return conclusion{pb.Outcome_OUTCOME_REJECTED, pb.Basis_BASIS_RULING}
+	case known.givenUp:
+		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_RULING}
 	case !s.voting.opened(index) && s.clock.pastAbandon:
 		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_UNOPENED}
 	case !known.accepted:

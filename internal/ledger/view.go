@@ -104,6 +104,10 @@ type Cover struct {
 	Valid, Invalid, ToCome int
 	// Called is set once it is before its second committee, and Callable while it can be put there.
 	Called, Callable bool
+	// Contested is set if keepers have contradicted each other on a disputed sample.
+	Contested bool
+	// Overdue is set once the time of abandonment has passed, so that a keeper may give it up.
+	Overdue bool
 }
 
 // Cover returns the cover of a sealed claim, as one keeper needs it. The seed must exist.
@@ -119,7 +123,8 @@ func (v *View) Cover(claim uint32, keeper uint64) Cover {
 	return Cover{
 		OpenedAt: openedAt, Uncovered: v.uncovered(claim, known), Disputed: known.disputed, Awaited: known.awaited(keeper),
 		Valid: t.valid, Invalid: t.invalid, ToCome: t.toCome, Called: known.second != nil,
-		Callable: known.second == nil && v.voting.rounds[1] != nil && !v.votingClosed(protocol.SecondRound),
+		Callable:  known.second == nil && v.voting.rounds[1] != nil && !v.votingClosed(protocol.SecondRound),
+		Contested: known.contested(), Overdue: v.clock.pastAbandon,
 	}
 }
 

@@ -90,7 +90,7 @@ func (v *voting) open(claim uint32, outputs []byte, stamp int64) {
 }
 
 // final reports whether it is known for good whether the claim is accepted.
-func (s *status) final() bool { return s.accepted || s.ruledFalse || s.closed() }
+func (s *status) final() bool { return s.accepted || s.ruledFalse || s.givenUp || s.closed() }
 
 // closed reports whether the claim has all its facts.
 func (s *status) closed() bool {

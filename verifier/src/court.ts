@@ -99,6 +99,7 @@ export class Court {
     for (const index of claims) {
       const trial = this.trials[index];
       if (!trial?.opened || trial.opened.at === books.now || trial.accepted || trial.isFalse || trial.second) continue;
+      if (trial.givenUp) continue;
       const listed = trial.uncovered.filter((sample) => sample >= FIRST_VOTED_SAMPLE && !trial.disputes.has(sample));
       if (listed.length === 0) continue;
       trial.second = new Committee(second.round, second.draw.committee(index), listed);
@@ -123,7 +124,7 @@ export class Court {
   private review(trial: Trial): void {
     if (trial.closed) return;
     const { sealed } = this;
-    const newlyAccepted = !trial.accepted && !trial.isFalse && trial.uncovered.length === 0;
+    const newlyAccepted = !trial.accepted && !trial.isFalse && !trial.givenUp && trial.uncovered.length === 0;
     trial.accepted ||= newlyAccepted;
     trial.verdict ??= sealed.recordFact(trial, this.verdictOn(trial), trial.first);
     if (trial.undecided) trial.resolution = sealed.recordFact(trial, this.resolutionOf(trial), trial.second);
@@ -132,10 +133,11 @@ export class Court {
     }
   }
 
-  private verdictOn({ hasFirstCommittee, first, accepted, isFalse }: Trial): Decision | undefined {
+  private verdictOn({ hasFirstCommittee, first, accepted, isFalse, givenUp }: Trial): Decision | undefined {
     if (!hasFirstCommittee) {
       return this.sealed.deadlines.passed.midpoint ? [Outcome.UNDECIDED, Basis.UNOPENED] : undefined;
     }
+    if (givenUp) return [Outcome.UNDECIDED, Basis.DEADLINE];
     const rest = this.isOver(1) ? 0 : first.silent;
     if (first.valid >= QUORUM && accepted) return [Outcome.PASSED, Basis.COMMITTEE];
     if (first.invalid >= QUORUM && isFalse) return [Outcome.FAILED, Basis.COMMITTEE];
@@ -144,8 +146,9 @@ export class Court {
     return [Outcome.UNDECIDED, this.isOver(1) ? Basis.DEADLINE : Basis.DEADLOCK];
   }
 
-  private resolutionOf({ isFalse, opened, accepted, second }: Trial): Decision | undefined {
+  private resolutionOf({ isFalse, givenUp, opened, accepted, second }: Trial): Decision | undefined {
     if (isFalse) return [Outcome.REJECTED, Basis.RULING];
+    if (givenUp) return [Outcome.ABANDONED, Basis.RULING];
     if (!opened && this.sealed.deadlines.passed.abandonment) return [Outcome.ABANDONED, Basis.UNOPENED];
     if (!accepted) return undefined;
     const helped = second?.listed.some((sample) => second.covers(sample));

@@ -11,17 +11,18 @@ import type { Trial } from "./trial.js";
 const AGREEMENT = 2;
 
 /** Checks the form of a ruling. */
-export function checkRuling({ clean, sample, scope, rightOutput, openedOutput }: Ruling): void {
+export function checkRuling({ clean, sample, scope, rightOutput, openedOutput, wrong, givesUp }: Ruling): void {
   demand(clean.length === SAMPLES_BYTES, `its set of clean samples has ${clean.length} bytes`);
   demand(sample < SAMPLES, `it names sample ${sample}`);
   const old = scope !== Scope.UNSPECIFIED || rightOutput.length + openedOutput.length > 0;
   demand(!old, "it has a field of an older version");
+  demand(!givesUp || (!wrong && decodeSamples(clean).length === 0), "it gives up, but names a sample");
 }
 
 /** Counts a ruling on an opened claim, if it changes anything. */
 export function applyRuling(court: Court, trial: Trial, ruling: Ruling): void {
-  const { books } = court.sealed;
-  if (!books.isKeeper(ruling.keeper) || trial.accepted || trial.isFalse) return;
+  const { books, deadlines } = court.sealed;
+  if (!books.isKeeper(ruling.keeper) || trial.accepted || trial.isFalse || trial.givenUp) return;
 
   const keepers = books.roster.keepers.length;
   const changes = decodeSamples(ruling.clean).map((sample) =>
@@ -31,7 +32,8 @@ export function applyRuling(court: Court, trial: Trial, ruling: Ruling): void {
     trial.coveredByKeepers.delete(ruling.sample);
     changes.push(hear(trial, ruling.sample, ruling.keeper, true, keepers));
   }
-  if (!changes.includes(true)) return;
+  trial.givenUp = ruling.givesUp && books.rules >= 4 && deadlines.passed.abandonment;
+  if (!changes.includes(true) && !trial.givenUp) return;
   trial.rulings.push(ruling);
   court.changed.add(trial);
 }

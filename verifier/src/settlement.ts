@@ -72,7 +72,8 @@ function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct[] {
   const conduct = sealed.table.rows.map((): Conduct => ({ owed: 0, done: 0 }));
   if (inheritedVotes) return conduct;
   const lastOwedCall = sealed.deadlines.deadline - sealed.books.params.validationMs / 4n;
-  for (const { index, first, second, hasFirstCommittee, calledAt, wrongSample } of trials) {
+  for (const { index, first, second, hasFirstCommittee, calledAt, wrongSample, givenUp } of trials) {
+    if (givenUp) continue;
     const committees = [
       { committee: first, owed: hasFirstCommittee },
       { committee: second, owed: calledAt <= lastOwedCall },

@@ -69,6 +69,8 @@ export class Trial extends SealedClaim {
   /** The samples whose dispute has ended as right. */
   readonly ruledRight = new Set<number>();
   wrongSample?: number;
+  /** Whether a keeper has said that it cannot decide it. */
+  givenUp = false;
   accepted = false;
   acceptance?: pb.Fact;
   /** What rules 2 had recorded of its votes, if it was upgraded from them. */

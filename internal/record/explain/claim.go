@@ -166,6 +166,9 @@ func (t *text) rulings(epoch *pb.Epoch, host *pb.HostRecord) {
 		if r.GetWrong() {
 			t.say("Keeper %d found sample %d wrong.", r.GetKeeper(), r.GetSample())
 		}
+		if r.GetGivesUp() {
+			t.say("Keeper %d could not decide the claim, and gave it up.", r.GetKeeper())
+		}
 	}
 	if f := c.GetFinding(); f != nil && f.GetSample() < puzzle.Samples {
 		t.say("So the claim is false: for sample %d, which is unit %d, the host opened %x.", f.GetSample(), picks[f.GetSample()], f.GetOpenedOutput())

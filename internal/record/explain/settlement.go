@@ -49,7 +49,11 @@ func (t *text) fee(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
 		t.say("That is %d more than the usual %d: an unopened claim costs a tenth of what its score would earn.", p.GetFee()-usual, usual)
 	}
 	if Outcome(c) == pb.Outcome_OUTCOME_ABANDONED && p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED {
-		t.say("Its claim was never opened, so the claim earned nothing. That is no offence.")
+		why := "was never opened"
+		if c.GetResolution().GetBasis() == pb.Basis_BASIS_RULING {
+			why = "could not be checked"
+		}
+		t.say("Its claim %s, so the claim earned nothing. That is no offence.", why)
 	}
 }
 

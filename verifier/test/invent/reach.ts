@@ -184,7 +184,10 @@ const UNDER_RULES_3: Situations = {
   "an inherited false claim": anyClaim((c) => c.ruledFalse && !c.finding),
 };
 
-const inASettlement = (rules: number) => (rules === 2 ? UNDER_RULES_2 : UNDER_RULES_3);
+const GIVEN_UP = "a claim that is given up";
+const UNDER_RULES_4: Situations = { [GIVEN_UP]: anyClaim(({ rulings }) => rulings.some(({ givesUp }) => givesUp)) };
+
+const inASettlement = (rules: number) => (rules === 2 ? UNDER_RULES_2 : rules === 3 ? UNDER_RULES_3 : UNDER_RULES_4);
 
 const POSTS_PER_QUARTER = 8;
 const NINTH_POST = "a ninth post in a quarter";
@@ -192,9 +195,9 @@ const POST_AFTER_EIGHT = "a post that follows eight in other quarters";
 
 /** What the invented logs of some rules must reach. */
 export function situations(rules: number): string[] {
-  // Rules 4 vote and settle as rules 3 do.
-  if (rules === 4)
-    return Object.keys({ ...IN_AN_ENTRY, ...WITH_CUTOFFS }).filter((name) => name !== "a ballot of an older version");
+  // Rules 4 vote and settle as rules 3 do, but for giving up.
+  const underRules4 = [...Object.keys({ ...IN_AN_ENTRY, ...WITH_CUTOFFS }), GIVEN_UP];
+  if (rules === 4) return underRules4.filter((name) => name !== "a ballot of an older version");
   return [...Object.keys(IN_AN_ENTRY), ...Object.keys(inASettlement(rules)), NINTH_POST, POST_AFTER_EIGHT];
 }
 

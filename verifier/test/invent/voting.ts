@@ -85,6 +85,9 @@ export function ruling(scene: Scene, court: Court, mayBeFalse = false): Kind | u
   const wrong = samples.filter((sample) => isRight(sample) === (sample === misjudged));
   const clean = encodeSamples(samples.filter((sample) => !wrong.includes(sample)));
   const value = create(pb.RulingSchema, { epoch: books.epoch, claim: trial.index, keeper: someKeeper(scene), clean });
+  if (books.rules >= 4 && dice.oneIn(4)) {
+    return { case: "ruling", value: { ...value, clean: encodeSamples([]), givesUp: true } };
+  }
   if (wrong.length === 0) return { case: "ruling", value };
   return { case: "ruling", value: { ...value, wrong: true, sample: dice.oneIn(4) ? dice.pick(wrong) : at(wrong, 0) } };
 }
