@@ -2,7 +2,10 @@ package host
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 
+	"kestrelgrid.example/assay/internal/consensus/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -23,8 +26,8 @@ const (
 	adviceModule  = "The fault is the module's, and the bond is safe. Tell the market's operator, who can order another puzzle."
 	adviceUpgrade = "Install the release that the market's operator names, and start it on the same folder. " +
 		"Until then the host neither claims nor votes, and its bond is safe."
-	adviceKeepersUpgrade = "Tell the market's operator, or run the keepers' release. " +
-		"This host neither claims nor votes until the operator has upgraded the keepers, and its bond is safe."
+	adviceKeepersUpgrade = "Start the keepers' release on this folder at once, and upgrade only after they have. " +
+		"This release cannot open a claim with them. An unopened claim earns nothing, and under the first release it loses its bond."
 )
 
 var refusalAdvice = map[pb.Reason]string{
@@ -56,12 +59,17 @@ var fateAdvice = map[pb.Fate]string{
 	pb.Fate_FATE_DAMAGED_BRIEF:    adviceRefetch,
 }
 
+// keepersAreOlder reports whether an error shows keepers of an earlier release. Of a failed handshake, the client passes on only the text.
+func keepersAreOlder(err error) bool {
+	return errors.Is(err, errOlderRules) || strings.Contains(fmt.Sprint(err), pki.ErrUnendorsed.Error())
+}
+
 // advise says what the host's operator can do about an error.
 func advise(err error) string {
 	switch {
 	case errors.Is(err, errNewerRules):
 		return adviceUpgrade
-	case errors.Is(err, errOlderRules):
+	case keepersAreOlder(err):
 		return adviceKeepersUpgrade
 	case errors.Is(err, errDamagedEpoch):
 		return adviceVersion

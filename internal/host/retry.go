@@ -36,7 +36,7 @@ func (r *retrier) wait(ctx context.Context, log *slog.Logger, what string, err e
 	switch {
 	case errors.Is(err, errNewerRules):
 		level, message, longest = slog.LevelError, "this host must be upgraded", longestUpgradePause
-	case errors.Is(err, errOlderRules):
+	case keepersAreOlder(err):
 		// It goes on asking often, since it may have a claim to open as soon as they are.
 		level, message = slog.LevelError, "the keepers must be upgraded"
 	}

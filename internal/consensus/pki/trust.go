@@ -20,6 +20,9 @@ import (
 
 var errNoCertificate = errors.New("the other end has no certificate")
 
+// ErrUnendorsed is what a client makes of a keeper of format version 1 or 2.
+var ErrUnendorsed = errors.New("does not prove its key: the keepers must be upgraded, or this is not one of them")
+
 // keyHash names the TLS key in a certificate.
 func keyHash(leaf *x509.Certificate) []byte {
 	return canon.New("tls-key").Bytes(leaf.RawSubjectPublicKeyInfo).Sum()
@@ -75,7 +78,7 @@ func keeperVerifier(keyOf func(id uint64) ed25519.PublicKey) func(tls.Connection
 		case len(key) != ed25519.PublicKeySize:
 			return fmt.Errorf("%s is not expected here", KeeperName(id))
 		case len(chain) == 1: // guard: unendorsed-keeper
-			return fmt.Errorf("%s does not prove its key: the keepers must be upgraded, or this is not one of them", KeeperName(id))
+			return fmt.Errorf("%s %w", KeeperName(id), ErrUnendorsed)
 		case !ed25519.Verify(key, keyHash(chain[0]), chain[1].SubjectKeyId):
 			return fmt.Errorf("the certificate is not endorsed by the key of %s, so it may be of another network", KeeperName(id))
 		}
