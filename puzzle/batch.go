@@ -24,6 +24,21 @@ type Batcher interface {
 	Effort() uint64
 }
 
+// Confirmer is a puzzle whose units run in an engine that may have bugs, and that has other engines to ask.
+type Confirmer interface {
+	Batcher
+	// Confirmed returns the puzzle with each output given by two engines. Where no two agree, it gives an error.
+	Confirmed() Batcher
+}
+
+// Confirmed returns the puzzle by which to compute an output that a bond rests on. A built-in puzzle is its own.
+func Confirmed(p Puzzle) Puzzle {
+	if c, isConfirmer := p.(Confirmer); isConfirmer {
+		return c.Confirmed()
+	}
+	return p
+}
+
 // Effort returns about how many SHA-256 hashes take as long as one unit of p.
 // It is at least 1, and is only for choosing the sizes of batches.
 func Effort(p Puzzle) uint64 {

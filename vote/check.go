@@ -1,6 +1,7 @@
 package vote
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -26,9 +27,10 @@ func NewChecker(network []byte, e *pb.Epoch) (*Checker, error) {
 	return CheckerOf(p, network, e), nil
 }
 
-// CheckerOf returns the checker of a sealed epoch, given the epoch's puzzle.
+// CheckerOf returns the checker of a sealed epoch, given the epoch's puzzle. A valid vote on a wrong
+// sample burns a bond, and so does a ruling, so it has every output of a module [puzzle.Confirmed].
 func CheckerOf(p puzzle.Puzzle, network []byte, e *pb.Epoch) *Checker {
-	return &Checker{network: network, seal: e.GetSeal(), puzzle: p}
+	return &Checker{network: network, seal: e.GetSeal(), puzzle: puzzle.Confirmed(p)} // guard: confirm-samples
 }
 
 // Width returns how many samples cost no more together than one does alone.
@@ -40,6 +42,8 @@ type Check struct {
 	Score   uint64
 	Samples Samples
 	Into    *Outputs
+	// Err is set by Run if this machine has no result for one of the samples. Into is then left as it was.
+	Err error
 }
 
 // scratch is the memory of one Run. For a cheap puzzle, allocating it would cost as much as the samples.
@@ -52,6 +56,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // Run computes the samples of several claims side by side, so that the
 // processor's lanes stay full. If ctx ends, it returns that error and sets no output.
+// Any other error is that of the first check whose Err it has set, and the other checks are done.
 func (c *Checker) Run(ctx context.Context, checks []Check) error {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
@@ -72,14 +77,38 @@ func (c *Checker) Run(ctx context.Context, checks []Check) error {
 	}
 	s.units, s.outputs = units, slices.Grow(s.outputs[:0], len(units))
 	outputs := s.outputs[:len(units)]
-	if err := puzzle.Compute(ctx, c.puzzle, units, outputs); err != nil {
+	if err := c.compute(ctx, checks, units, outputs); err != nil {
 		return err
 	}
+	var firstErr error
 	for i := range checks {
+		firstErr = cmp.Or(firstErr, checks[i].Err)
 		for sample := range checks[i].Samples.Each() {
-			checks[i].Into.Set(sample, outputs[0][:])
+			if checks[i].Err == nil {
+				checks[i].Into.Set(sample, outputs[0][:])
+			}
 			outputs = outputs[1:]
 		}
+	}
+	return firstErr
+}
+
+// compute runs the units of some checks. A module's run one at a time, so that
+// one with no result, or a very slow one, spoils only its own check.
+func (c *Checker) compute(ctx context.Context, checks []Check, units []puzzle.Unit, outputs []puzzle.Output) error {
+	if _, mayHaveNoResult := c.puzzle.(puzzle.Batcher); !mayHaveNoResult {
+		return puzzle.Compute(ctx, c.puzzle, units, outputs)
+	}
+	for i := range checks {
+		check, count := &checks[i], checks[i].Samples.Len()
+		check.Err = nil
+		for n := 0; n < count && check.Err == nil; n++ {
+			check.Err = puzzle.WithinLimit(ctx, func(ctx context.Context) error { return puzzle.Compute(ctx, c.puzzle, units[n:n+1], outputs[n:]) })
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		units, outputs = units[count:], outputs[count:]
 	}
 	return nil
 }

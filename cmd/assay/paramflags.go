@@ -96,7 +96,7 @@ func (c *paramChanges) apply(ctx context.Context, p *pb.Params, source load.Sour
 	if p.GetPuzzle() != was.GetPuzzle() && (!fields.Changed("cost") || !fields.Changed("min-score")) {
 		return nil, errors.New("another puzzle has units of another size: give --cost and --min-score too (for a module, `assay puzzle check` advises both)")
 	}
-	if err := tryModule(ctx, p, module); err != nil {
+	if err := tryModule(ctx, p, module, p.GetPuzzle() != was.GetPuzzle()); err != nil {
 		return nil, fmt.Errorf("--puzzle %s: %w; `assay puzzle check` says more", given, err)
 	}
 	return module, nil

@@ -24,12 +24,15 @@ func chooseModule(ctx context.Context, p *pb.Params, source load.Source) ([]byte
 	return nil, nil
 }
 
-// tryModule refuses settings whose module is not valid, or is no use at their cost.
-func tryModule(ctx context.Context, p *pb.Params, binary []byte) error {
+// tryModule refuses settings whose module is not valid, or is no use at their cost. One that is new to the network must be quick to compile too.
+func tryModule(ctx context.Context, p *pb.Params, binary []byte, isNew bool) error {
 	if !puzzle.IsModule(p.GetPuzzle()) {
 		return nil
 	}
 	if err := protocol.CheckModule(p.GetPuzzle(), binary); err != nil {
+		return err
+	}
+	if err := wasm.Admit(binary); err != nil && isNew {
 		return err
 	}
 	module, err := wasm.Load(ctx, binary)

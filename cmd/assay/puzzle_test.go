@@ -20,7 +20,7 @@ const (
 
 func TestPuzzleCheckPrintsTheSettingsToUse(t *testing.T) {
 	out, err := outputOf(puzzleCheckCommand(), exampleModule, "--cost", "1", "--network-cores", "100")
-	if err != nil || !strings.Contains(out, "--puzzle "+exampleModule+" --cost 1 --min-score 512 --fee 500\n") {
+	if err != nil || !strings.Contains(out, "--puzzle "+exampleModule+" --cost 1 --min-score 8192 --fee 8000\n") {
 		t.Errorf("got %q, %v", out, err)
 	}
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -33,6 +34,8 @@ type begunTask struct {
 	// left is the samples that no step has computed yet.
 	left    vote.Samples
 	outputs vote.Outputs
+	// noResult is why this machine could not compute one of the samples, if it could not.
+	noResult error
 }
 
 // idleWorkers saves the hosts of a swarm from each allocating its own.
@@ -96,7 +99,7 @@ func (r *round) fill(w *worker, size int) bool {
 	return true
 }
 
-// compute runs up to size of the samples that are left, and returns their number.
+// compute runs up to size of the samples that are left, and returns their number. It fails only if ctx ends.
 func (w *worker) compute(ctx context.Context, c checker, size int) (samples int, _ error) {
 	w.checks = w.checks[:0]
 	for i := range w.begun {
@@ -109,7 +112,21 @@ func (w *worker) compute(ctx context.Context, c checker, size int) (samples int,
 		t.left = t.left.Without(now)
 		samples += now.Len()
 	}
-	return samples, c.Run(ctx, w.checks)
+	if err := c.Run(ctx, w.checks); err != nil {
+		w.noteNoResult(err)
+	}
+	return samples, ctx.Err()
+}
+
+// noteNoResult ends the tasks whose checks have failed. An error that names none of them spoils all.
+func (w *worker) noteNoResult(err error) {
+	named := slices.ContainsFunc(w.checks, func(check vote.Check) bool { return check.Err != nil })
+	for _, check := range w.checks {
+		if check.Err != nil || !named {
+			t := &w.begun[slices.IndexFunc(w.begun, func(t begunTask) bool { return t.Host == check.Host })]
+			t.left, t.noResult = vote.Samples{}, cmp.Or(check.Err, err)
+		}
+	}
 }
 
 // firstSamples returns the lowest count samples of a set, or all if it has no more.
@@ -157,6 +174,12 @@ func (r *round) finishStep(w *worker, samples int, took time.Duration) {
 // A tag from a faulty computation is merely invalid, so no check is run twice. On a false claim
 // the vote is the zero tag, and only if the host has itself found the sample wrong.
 func (r *round) cast(t *begunTask, tags []vote.Tag) {
+	if t.noResult != nil {
+		r.finished++
+		r.counters.CheckErrors.Add(1)
+		r.log.Warn("a sample cannot be computed here, so its claim gets no vote", "claim", t.Claim, "why", t.noResult, "advice", adviceModule)
+		return
+	}
 	if f := t.Finding; f != nil && t.given == nil {
 		if bytes.Equal(t.outputs.At(int(f.GetSample())), f.GetOpenedOutput()[:puzzle.ShortSize]) {
 			r.finished++

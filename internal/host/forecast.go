@@ -18,7 +18,7 @@ import (
 type Pace struct {
 	Cores int     `json:"cores"`
 	Units float64 `json:"units_per_second"`
-	// Checks is of one slot each. They never use a runner.
+	// Checks is of one slot each. They never use a runner, and a module's outputs are confirmed for them.
 	Checks float64 `json:"checks_per_second"`
 }
 
@@ -31,6 +31,10 @@ func MeasurePace(ctx context.Context, params *pb.Params, source load.Source, poo
 	w := work{pool: pool, puzzle: p}
 	perSecond := w.measure(ctx, length)
 	pace := Pace{Cores: pool.Cores(), Units: perSecond, Checks: perSecond / vote.Window}
+	if puzzle.IsModule(params.GetPuzzle()) {
+		checks := work{pool: pool, puzzle: puzzle.Confirmed(p)}
+		pace.Checks = checks.measure(ctx, length/2) / vote.Window
+	}
 	if len(faster.Command) == 0 {
 		return pace, ctx.Err()
 	}

@@ -14,6 +14,9 @@ import (
 // See journal/module-metering.md.
 const moduleGarbagePerCore = 4 << 20
 
+const adviceUncompiled = "The outputs are the same and the bond is safe, but the score is far lower. " +
+	"Let this process map executable memory, as MemoryDenyWriteExecute does not."
+
 // loadPuzzle returns the puzzle of some settings, and makes room for its garbage if it is a module.
 func (p *Pool) loadPuzzle(ctx context.Context, params *pb.Params, source load.Source) (puzzle.Puzzle, error) {
 	if puzzle.IsModule(params.GetPuzzle()) {
@@ -27,11 +30,22 @@ func (h *Host) loadPuzzle(ctx context.Context, params *pb.Params) (puzzle.Puzzle
 	for pause := newRetrier(); ctx.Err() == nil; {
 		p, err := h.config.Pool.loadPuzzle(ctx, params, h.config.API.Module)
 		if err == nil {
+			h.warnIfUncompiled(ctx, params.GetPuzzle())
 			return p, nil
 		}
 		pause.wait(ctx, h.log, "load the puzzle", err)
 	}
 	return nil, ctx.Err()
+}
+
+// warnIfUncompiled says why the host's score will be low, if the module that it has loaded runs in an interpreter.
+func (h *Host) warnIfUncompiled(ctx context.Context, kind string) {
+	if !puzzle.IsModule(kind) {
+		return
+	}
+	if module, err := load.Module(ctx, kind, h.config.API.Module); err == nil && module.Uncompiled() != nil {
+		h.log.Warn("the module runs in an interpreter", "why", module.Uncompiled(), "advice", adviceUncompiled)
+	}
 }
 
 // fetchAhead compiles a module in the background, so that the work phase that needs it loses no time.

@@ -30,6 +30,7 @@ func (c *claimant) checkOwn(ctx context.Context, sealed *pb.Epoch, picks *puzzle
 	if err != nil {
 		return err
 	}
+	p = puzzle.Confirmed(p) // guard: confirm-own-samples
 	s := ownSamples{puzzle: p, job: job, picks: picks, opened: opened}
 	// Each core takes whole batches, since part of one costs as much.
 	const batches = puzzle.Samples / puzzle.Lanes

@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -52,17 +51,14 @@ func (k *Keeper) tryModule(ctx context.Context, view *ledger.View) error {
 	if err != nil {
 		return err
 	}
+	if why := module.Uncompiled(); why != nil {
+		k.log.Warn("the module runs in interpreters, which give the same outputs far more slowly", "reason", why)
+	}
 	job := puzzle.NewJob(k.signer.Network, view.Number(), nil, k.signer.Public())
 	score := min(max(table.Total()/uint64(table.Len()), params.GetMinScore()), puzzle.MaxScore)
 	for _, unit := range puzzle.Pick(job[:], k.signer.Public(), score) {
-		result, err := module.Run(ctx, job, unit, params.GetCost())
-		switch {
-		case err != nil:
+		if _, err := module.TryConfirmed(ctx, job, unit, params.GetCost()); err != nil {
 			return err
-		case result.Failure != nil:
-			return fmt.Errorf("unit %d: %w", unit, result.Failure)
-		case puzzle.Failed(result.Output[:]):
-			return fmt.Errorf("unit %d: its output starts with %d zero bytes", unit, puzzle.ShortSize)
 		}
 	}
 	return nil

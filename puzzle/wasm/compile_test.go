@@ -5,10 +5,10 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/puzzle/wasm"
-	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
 )
 
 // hardShapes build modules that are hard on a compiler, of a size that grows with n.
@@ -45,7 +45,54 @@ var hardShapes = map[string]func(n int) []byte{
 	"many functions": func(n int) []byte {
 		return repeated(n, join([]byte{0x20, 0}, bytes.Repeat([]byte{0xba, 0xb1}, 16_000), []byte{0xa7}))
 	},
-	"fills": func(n int) []byte { return running(bytes.Repeat([]byte{0x20, 5, 0x20, 5, 0x20, 5, 0xfc, 11, 0}, n)...) },
+	"remainders": func(n int) []byte {
+		return running(join([]byte{0x20, 5}, bytes.Repeat([]byte{0x20, 5, 0x6f}, n), []byte{0x0f})...)
+	},
+	"few values in nested loops":  func(n int) []byte { return holding(20, n, loopStart, loopEnd, false) },
+	"values in nested loops":      func(n int) []byte { return holding(200, n, loopStart, loopEnd, false) },
+	"many values in nested loops": func(n int) []byte { return holding(1000, n, loopStart, loopEnd, false) },
+	"values set in nested ifs":    func(n int) []byte { return holding(120, n, ifStart, ifEnd, true) },
+	"many set in nested ifs":      func(n int) []byte { return holding(1000, n, ifStart, ifEnd, true) },
+	"fills":                       func(n int) []byte { return running(bytes.Repeat([]byte{0x20, 5, 0x20, 5, 0x20, 5, 0xfc, 11, 0}, n)...) },
+}
+
+var loopStart, loopEnd, ifStart, ifEnd = []byte{0x03, 0x40}, []byte{0x20, 5, 0x0d, 0, 0x0b}, []byte{0x20, 5, 0x04, 0x40}, []byte{0x0b}
+
+// holding is a module that keeps values in locals while it goes through nested blocks. The innermost uses them all, or sets them.
+func holding(values, depth int, start, end []byte, sets bool) []byte {
+	set, use := []byte{}, []byte{0x41, 0, 0x42, 0}
+	for i := range values {
+		set = join(set, []byte{0x20, 5, 0x29, 0}, number(8*i), []byte{0x21}, number(6+i))
+		use = join(use, []byte{0x20}, number(6+i), []byte{0x7c})
+	}
+	use = join(use, []byte{0x37, 0, 0})
+	inside := use
+	if sets {
+		inside = set
+	}
+	code := join(set, bytes.Repeat(start, depth), inside, bytes.Repeat(end, depth), use)
+	return module{locals: join([]byte{1}, number(values), []byte{tI64}), code: code}.binary()
+}
+
+func TestANewModuleThatIsSlowToCompileIsRefusedButAStoredOneLoads(t *testing.T) {
+	branchy := join(bytes.Repeat(loopStart, 12), bytes.Repeat(join(ifStart, ifEnd), 900), bytes.Repeat(loopEnd, 12), []byte{0x41, 0})
+	for want, binary := range map[string][]byte{
+		"merges in one function":   holding(200, 700, loopStart, loopEnd, false),
+		"locals in one function":   holding(4000, 205, ifStart, ifEnd, true),
+		"blocks within each other": holding(1, 1025, ifStart, ifEnd, true),
+		"merges in all functions":  repeated(4, branchy),
+	} {
+		if err := wasm.Admit(binary); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	stored := holding(200, 30, loopStart, loopEnd, false)
+	if _, err := wasm.Load(t.Context(), stored); err != nil || wasm.Admit(stored) == nil {
+		t.Errorf("loading gives %v, and admitting %v", err, wasm.Admit(stored))
+	}
+	if err := wasm.Admit(matmul()); err != nil {
+		t.Error(err)
+	}
 }
 
 // repeated is a module of several functions with the same code.
@@ -65,10 +112,7 @@ func BenchmarkLoadAtTheLimits(b *testing.B) {
 	for _, name := range slices.Sorted(maps.Keys(hardShapes)) {
 		b.Run(name, func(b *testing.B) {
 			shape := hardShapes[name]
-			refused := func(n int) bool {
-				_, err := meter.Parse(shape(n))
-				return err != nil || len(shape(n)) > wasm.MaxSize
-			}
+			refused := func(n int) bool { return wasm.Admit(shape(n)) != nil }
 			bound := 1
 			for !refused(bound) {
 				bound *= 2

@@ -24,7 +24,7 @@ func sized(content []byte) []byte { return join(number(len(content)), content) }
 
 // The ids of sections.
 const (
-	types, imports, functions, tables, memories, globals, exports, elements, codes, data = 1, 2, 3, 4, 5, 6, 7, 9, 10, 11
+	types, imports, functions, tables, memories, globals, exports, elements, codes, data, dataCount = 1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12
 )
 
 // module builds what no assembler would. With no fields it is a valid module whose unit returns 0.
@@ -47,7 +47,7 @@ func (m module) binary() []byte {
 		codes:     join([]byte{1}, sized(join(m.locals, m.code, []byte{0x41, 0, 0x0b}))),
 	}
 	file := []byte("\x00asm\x01\x00\x00\x00")
-	for id := range byte(14) {
+	for _, id := range []byte{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, dataCount, codes, data, 13} {
 		content, replaced := m.sections[id]
 		if !replaced {
 			content = usual[id]
@@ -146,7 +146,7 @@ func TestCustomSectionsAreNotRead(t *testing.T) {
 	}
 }
 
-// FuzzModule checks that any file is refused, or else gives one result in the compiler and the interpreter.
+// FuzzModule checks that any file is refused, or else gives one result in every engine.
 func FuzzModule(f *testing.F) {
 	for _, r := range refusals() {
 		f.Add(r.binary, uint64(0))
@@ -163,20 +163,23 @@ func FuzzModule(f *testing.F) {
 			}
 			return
 		}
+		if err := compiled.Uncompiled(); err != nil {
+			t.Fatal(err)
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		defer cancel()
-		var results [2]wasm.Result
-		for i, m := range []*wasm.Module{compiled, must(wasm.LoadInterpreted(ctx, binary))} {
-			results[i], err = m.Run(ctx, nanJob, index, 2)
-			if errors.Is(err, context.DeadlineExceeded) || i == 1 && err != nil && strings.Contains(err.Error(), "stack overflow") {
+		var results [wasm.Engines]wasm.Result
+		for engine := range results {
+			results[engine], err = compiled.With(engine).Run(ctx, nanJob, index, 2)
+			if errors.Is(err, context.DeadlineExceeded) || engine != wasm.Interpreter && err != nil && strings.Contains(err.Error(), "stack overflow") {
 				return
 			} else if err != nil {
 				t.Fatal(err)
 			}
-		}
-		a, b := results[0], results[1]
-		if a.Output != b.Output || a.Steps != b.Steps || (a.Failure == nil) != (b.Failure == nil) || a.Failure != nil && a.Output != (puzzle.Output{}) {
-			t.Fatalf("compiled it gives %+v, and interpreted %+v", a, b)
+			a, b := results[wasm.Compiler], results[engine]
+			if a.Output != b.Output || a.Steps != b.Steps || (a.Failure == nil) != (b.Failure == nil) || a.Failure != nil && a.Output != (puzzle.Output{}) {
+				t.Fatalf("compiled it gives %+v, and in engine %d %+v", a, engine, b)
+			}
 		}
 	})
 }

@@ -10,6 +10,8 @@
 // everywhere alike, and its output is then zeros. So every unit of every module
 // has exactly one right output, and no clock has a say in it.
 //
+// An optimising compiler has bugs, so an output on which a bond rests must come from two engines: see [Module.Confirm].
+//
 // docs/benchmarks.md is for authors, and docs/protocol-modules.md has the exact rules.
 package wasm
 
@@ -17,10 +19,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tetratelabs/wazero"
-	"github.com/tetratelabs/wazero/api"
 
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
@@ -30,17 +32,18 @@ const (
 	// MaxSize is the size in bytes of the largest module.
 	MaxSize = puzzle.MaxModuleSize
 	// MaxSteps is the most steps that a unit may take. A step is about one instruction.
-	MaxSteps = 1_000_000_000
+	MaxSteps = meter.MaxSteps
 	// MaxMemory is the most bytes of memory that a unit may have.
-	MaxMemory = meter.MaxPages << 16
+	MaxMemory = meter.MaxPages * meter.PageSize
 )
 
 // Module is a benchmark that is ready to run. It is safe for concurrent use,
 // and the garbage collector frees all that it holds.
 type Module struct {
-	hash     [sha256.Size]byte
-	runtime  wazero.Runtime
-	compiled wazero.CompiledModule
+	hash [sha256.Size]byte
+	// engines has the fastest first.
+	engines    []engine
+	uncompiled error
 
 	failures    atomic.Uint64
 	lastFailure atomic.Pointer[error]
@@ -51,62 +54,74 @@ type Module struct {
 // Load checks and compiles a module, and runs none of its code. Whether it is refused
 // depends on its bytes alone, and the error then says what its author must change.
 func Load(ctx context.Context, binary []byte) (*Module, error) {
-	return load(ctx, binary, wazero.NewRuntimeConfig())
-}
-
-// LoadInterpreted is [Load] for a second opinion: the module runs in wazero's
-// interpreter, which shares no generated code with its compiler and is far slower.
-func LoadInterpreted(ctx context.Context, binary []byte) (*Module, error) {
-	return load(ctx, binary, wazero.NewRuntimeConfigInterpreter())
-}
-
-func load(ctx context.Context, binary []byte, config wazero.RuntimeConfig) (*Module, error) {
-	metered, err := checkAndMeter(ctx, binary)
+	parsed, err := parse(binary)
 	if err != nil {
-		return nil, fmt.Errorf("the module is refused: %w", err)
+		return nil, refused(err)
 	}
-	m := &Module{hash: sha256.Sum256(binary), runtime: wazero.NewRuntimeWithConfig(ctx, config)}
-	i64 := []api.ValueType{api.ValueTypeI64}
-	_, err = m.runtime.NewHostModuleBuilder(meter.ImportModule).
-		NewFunctionBuilder().WithGoFunction(api.GoFunc(refuel), i64, i64).Export(meter.ImportRefuel).
-		Instantiate(ctx)
+	if err := validate(ctx, parsed.Plain()); err != nil {
+		return nil, refused(fmt.Errorf("it is not valid WebAssembly: %w", err))
+	}
+	interpreter, err := newInterpreter(parsed)
 	if err != nil {
-		return nil, fmt.Errorf("start the WebAssembly runtime: %w", err)
+		return nil, fmt.Errorf("prepare the module for the interpreter: %w", err)
 	}
-	m.compiled, err = compile(ctx, m.runtime, metered)
-	if err != nil {
-		return nil, fmt.Errorf("compile the module: %w", err)
+	m, metered := &Module{hash: sha256.Sum256(binary)}, parsed.Metered()
+	if compiler, err := newCompiler(ctx, metered); err == nil {
+		m.engines = append(m.engines, engine{"the compiler", compiler})
+	} else {
+		m.uncompiled = fmt.Errorf("the module cannot be compiled here: %w", err)
 	}
+	lastResort := onDemand(func() (runFunc, error) {
+		return newWazero(context.Background(), wazero.NewRuntimeConfigInterpreter(), metered)
+	})
+	m.engines = append(m.engines, engine{"the interpreter", interpreter}, engine{"wazero's interpreter", lastResort})
 	return m, nil
 }
 
-func checkAndMeter(ctx context.Context, binary []byte) ([]byte, error) {
+// Admit refuses a module that no network should take from now on, as it would take too long to compile.
+// [Load] does not refuse that, since a network may store one already.
+func Admit(binary []byte) error {
+	parsed, err := parse(binary)
+	if err == nil {
+		err = parsed.CheckEffort()
+	}
+	if err != nil {
+		return refused(err)
+	}
+	return nil
+}
+
+func parse(binary []byte) (*meter.Module, error) {
 	if len(binary) > MaxSize {
 		return nil, fmt.Errorf("it is too large: the limit is %d bytes", MaxSize)
 	}
-	parsed, err := meter.Parse(binary)
-	if err != nil {
-		return nil, err
-	}
-	// wazero validates only as it compiles, and its interpreter does that fastest.
-	validator := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfigInterpreter())
-	defer validator.Close(ctx)
-	_, err = compile(ctx, validator, parsed.Plain())
-	if err != nil {
-		return nil, fmt.Errorf("it is not valid WebAssembly: %w", err)
-	}
-	return parsed.Metered(), nil
+	return meter.Parse(binary)
 }
 
-// compile turns a panic in wazero into an error, so that no module can stop the process that loads it.
-func compile(ctx context.Context, runtime wazero.Runtime, binary []byte) (_ wazero.CompiledModule, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("the compiler stopped: %v", cause)
+func refused(why error) error { return fmt.Errorf("the module is refused: %w", why) }
+
+// onDemand returns an engine that is made when it first runs a unit.
+func onDemand(prepare func() (runFunc, error)) runFunc {
+	prepare = sync.OnceValues(prepare)
+	return func(ctx context.Context, unit puzzle.Unit, cost uint32) (Result, error) {
+		run, err := prepare()
+		if err != nil {
+			return Result{}, err
 		}
-	}()
-	return runtime.CompileModule(ctx, binary)
+		return run(ctx, unit, cost)
+	}
 }
+
+// recoverInto turns a panic in an engine into an error, so that no module can stop the process that loads it.
+func recoverInto(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("the engine stopped: %v", cause)
+	}
+}
+
+// Uncompiled returns why this machine has no compiled code for the module, or nil if it has.
+// Without it units give the same outputs, and take many times as long.
+func (m *Module) Uncompiled() error { return m.uncompiled }
 
 // Hash returns the SHA-256 of the module's file, by which a network names it.
 func (m *Module) Hash() [sha256.Size]byte { return m.hash }

@@ -4,35 +4,78 @@ package wasm_test
 
 import (
 	"bytes"
-	"encoding/binary"
-	"encoding/hex"
 	"encoding/json"
-	"math"
+	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"runtime"
 	"testing"
 
-	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm"
 	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
 )
 
-// inNode runs each metered module on each job, and prints the outputs.
+// inNode runs each metered module on each of its jobs, and prints what [outcomes] would.
 const inNode = `
-const { modules, jobs } = JSON.parse(require("fs").readFileSync(0));
-console.log(JSON.stringify(modules.map((hex) => {
-  const module = new WebAssembly.Module(Buffer.from(hex, "hex"));
-  const { unit, memory } = new WebAssembly.Instance(module, { assay: { refuel: () => 1000n } }).exports;
+console.log(JSON.stringify(JSON.parse(require("fs").readFileSync(0)).map(({ metered, jobs, stateless }) => {
+  const module = new WebAssembly.Module(Buffer.from(metered, "base64"));
+  let instance;
   return jobs.map((job) => {
+    if (!instance || !stateless) instance = new WebAssembly.Instance(module, { assay: { refuel: () => 0n } });
+    const { unit, memory, fuel } = instance.exports;
+    const plenty = 1n << 40n;
+    fuel.value = plenty;
     try {
       const at = unit(...new BigInt64Array(Uint8Array.from(job).buffer), 0n, 1);
-      return Buffer.from(memory.buffer, at, 16).toString("hex");
+      return Buffer.from(memory.buffer, at, 16).toString("hex") + " in " + (plenty - fuel.value) + " steps";
     } catch (error) {
       if (!(error instanceof WebAssembly.RuntimeError)) throw error;
-      return "00".repeat(16);
+      return "fails";
     }
   });
 })));`
+
+// compareWithNode wants Node's outcomes of every engine. Node runs the metered module, as
+// wazero does, and Assay's interpreter runs the original, so the rewriting is checked too.
+func compareWithNode(t *testing.T, cases []randomCase) {
+	input := []map[string]any{}
+	for _, c := range cases {
+		input = append(input, map[string]any{"metered": must(meter.Parse(c.binary)).Metered(), "jobs": c.jobs, "stateless": c.stateless})
+	}
+	node := exec.CommandContext(t.Context(), "node", "-e", inNode)
+	node.Stdin, node.Stderr = bytes.NewReader(must(json.Marshal(input))), t.Output()
+	var want [][]string
+	must(0, json.Unmarshal(must(node.Output()), &want))
+	for i, c := range cases {
+		compareEngines(t, c, want[i])
+	}
+}
+
+func TestRandomModulesAgreeWithNode(t *testing.T) {
+	const casesARun = 250
+	var cases []randomCase
+	for c := range randomCases() {
+		cases = append(cases, c)
+		if len(cases) == casesARun {
+			compareWithNode(t, cases)
+			cases = nil
+		}
+	}
+	compareWithNode(t, cases)
+}
+
+// TestArm64AgreesWithNode runs the tests that compare engines on the other processor that a release is built for.
+func TestArm64AgreesWithNode(t *testing.T) {
+	if runtime.GOARCH == "arm64" {
+		t.Skip("the other tests run on arm64 already")
+	}
+	test := exec.CommandContext(t.Context(), "go", "test", "-tags=external", "-exec=qemu-aarch64-static", "-timeout=0", ".",
+		"-run=(Modules|Instruction)Agrees?WithNode|Miscompile|TestVectors", fmt.Sprint("-first-seed=", *firstSeed), fmt.Sprint("-modules=", *randomCount))
+	test.Env = append(test.Environ(), "GOARCH=arm64")
+	if output, err := test.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
 
 // access is how a value of one type is loaded and stored.
 type access struct{ load, store []byte }
@@ -71,35 +114,8 @@ func around(t *testing.T, instruction []byte) []byte {
 	return nil
 }
 
-// edgeJobs returns jobs whose lanes are the values at which processors tend to differ, or random.
-func edgeJobs() (jobs []puzzle.Job) {
-	rng := rand.New(rand.NewPCG(1, 2))
-	floats := []float64{0, 0.5, 1, 1.5, 2.5, 0x1p31, 0x1p31 - 1, 0x1p32, 0x1p63, 0x1p64, 1e-45, 5e-324, math.MaxFloat32, math.Inf(1), math.NaN()}
-	lane := func(size int, isFloat bool) uint64 {
-		sign, float := uint64(1)<<(8*size-1), floats[rng.IntN(len(floats))]
-		switch {
-		case rng.IntN(5) == 0:
-			return rng.Uint64()
-		case isFloat && size == 4:
-			return uint64(math.Float32bits(float32(float))) | sign&rng.Uint64()
-		case isFloat && size == 8:
-			return math.Float64bits(float) | sign&rng.Uint64()
-		}
-		return []uint64{0, 1, sign, sign - 1, math.MaxUint64, math.MaxUint64 - sign>>9, uint64(8 * size)}[rng.IntN(7)]
-	}
-	for range 1000 {
-		size, isFloat := 1<<rng.IntN(4), rng.IntN(2) == 0
-		var job []byte
-		for len(job) < len(puzzle.Job{}) {
-			job = append(job, binary.LittleEndian.AppendUint64(nil, lane(size, isFloat))[:size]...)
-		}
-		jobs = append(jobs, puzzle.Job(job))
-	}
-	return jobs
-}
-
 func TestEveryArithmeticInstructionAgreesWithNode(t *testing.T) {
-	var candidates, instructions, modules [][]byte
+	var candidates [][]byte
 	for op := 0x45; op <= 0xc4; op++ {
 		candidates = append(candidates, []byte{byte(op)})
 	}
@@ -113,29 +129,15 @@ func TestEveryArithmeticInstructionAgreesWithNode(t *testing.T) {
 			candidates = append(candidates, join([]byte{0xfd}, number(op)))
 		}
 	}
-	var metered []string
+	var cases []randomCase
+	jobs := edgeJobs(chance{rand.New(rand.NewPCG(1, 2))}, 1000)
 	for _, instruction := range candidates {
 		if binary := around(t, instruction); binary != nil {
-			instructions, modules = append(instructions, instruction), append(modules, binary)
-			metered = append(metered, hex.EncodeToString(must(meter.Parse(binary)).Metered()))
+			cases = append(cases, randomCase{name: fmt.Sprintf("instruction %x", instruction), binary: binary, jobs: jobs, stateless: true})
 		}
 	}
-	if want := 128 + 8 + 212; len(modules) != want {
-		t.Errorf("%d instructions can be used, want %d", len(modules), want)
+	if want := 128 + 8 + 212; len(cases) != want {
+		t.Errorf("%d instructions can be used, want %d", len(cases), want)
 	}
-
-	jobs := edgeJobs()
-	node := exec.CommandContext(t.Context(), "node", "-e", inNode)
-	node.Stdin, node.Stderr = bytes.NewReader(must(json.Marshal(map[string]any{"modules": metered, "jobs": jobs}))), t.Output()
-	var want [][]string
-	must(0, json.Unmarshal(must(node.Output()), &want))
-	for i, binary := range modules {
-		p := load(binary).Puzzle(1)
-		for j, job := range jobs {
-			if got := p.Unit(job, 0); hex.EncodeToString(got[:]) != want[i][j] {
-				t.Errorf("instruction %x gives %x on %x, and %s in Node", instructions[i], got, job, want[i][j])
-				break
-			}
-		}
-	}
+	compareWithNode(t, cases)
 }

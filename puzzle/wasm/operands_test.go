@@ -38,8 +38,8 @@ func TestWazeroReadsEveryOperandAsTheMeterDoes(t *testing.T) {
 				continue
 			}
 			tried++
-			for _, m := range []*wasm.Module{compiled, must(wasm.LoadInterpreted(t.Context(), binary))} {
-				if got := run(m, 0, 1); got.Output[0] != 7 {
+			for engine := range wasm.Engines {
+				if got := run(compiled.With(engine), 0, 1); got.Output[0] != 7 {
 					t.Errorf("%x %x gives %+v", opcode, operand, got)
 				}
 			}

@@ -6,17 +6,33 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 )
 
-// Puzzle returns the module at one cost. It is a [puzzle.Batcher].
-func (m *Module) Puzzle(cost uint32) puzzle.Puzzle { return atCost{m, cost} }
+// ConfirmEffort is about how many times as long as [Module.Run] it takes to [Module.Confirm] a unit.
+const ConfirmEffort = 16
+
+// Puzzle returns the module at one cost. It is a [puzzle.Confirmer].
+func (m *Module) Puzzle(cost uint32) puzzle.Puzzle { return atCost{module: m, cost: cost} }
 
 type atCost struct {
-	module *Module
-	cost   uint32
+	module    *Module
+	cost      uint32
+	confirmed bool
+}
+
+func (p atCost) Confirmed() puzzle.Batcher {
+	p.confirmed = true
+	return p
+}
+
+func (p atCost) run(ctx context.Context, unit puzzle.Unit) (Result, error) {
+	if p.confirmed {
+		return p.module.Confirm(ctx, unit.Job, unit.Index, p.cost)
+	}
+	return p.module.Run(ctx, unit.Job, unit.Index, p.cost)
 }
 
 // Unit panics if this machine cannot run the module. [puzzle.Compute] returns that as an error.
 func (p atCost) Unit(job puzzle.Job, i uint64) puzzle.Output {
-	result, err := p.module.Run(context.Background(), job, i, p.cost)
+	result, err := p.run(context.Background(), puzzle.Unit{Job: job, Index: i})
 	if err != nil {
 		panic(err)
 	}
@@ -25,7 +41,7 @@ func (p atCost) Unit(job puzzle.Job, i uint64) puzzle.Output {
 
 func (p atCost) Compute(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) error {
 	for i, unit := range units {
-		result, err := p.module.Run(ctx, unit.Job, unit.Index, p.cost)
+		result, err := p.run(ctx, unit)
 		if err != nil {
 			return err
 		}
@@ -37,9 +53,12 @@ func (p atCost) Compute(ctx context.Context, units []puzzle.Unit, outputs []puzz
 // Effort goes by the last unit that was run. Before any, it guesses a few milliseconds.
 func (p atCost) Effort() uint64 {
 	const stepsPerHash, hashesPerInstance, guess = 128, 256, 1 << 16
-	steps := p.module.lastSteps.Load()
-	if steps == 0 {
-		return guess
+	effort := uint64(guess)
+	if steps := p.module.lastSteps.Load(); steps > 0 {
+		effort = hashesPerInstance + steps/stepsPerHash
 	}
-	return hashesPerInstance + steps/stepsPerHash
+	if p.confirmed {
+		effort *= ConfirmEffort
+	}
+	return effort
 }

@@ -5,14 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
-	"github.com/tetratelabs/wazero"
-	"github.com/tetratelabs/wazero/api"
-	"github.com/tetratelabs/wazero/experimental"
-
 	"kestrelgrid.example/assay/puzzle"
-	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
 )
 
 // Why a unit fails.
@@ -23,7 +19,7 @@ var (
 	ErrAddress = errors.New("it returned an address outside its memory")
 )
 
-// Result is what came of one unit. All but the wording of Failure is the same on every machine.
+// Result is what came of one unit. All but the wording of Failure, and Outvoted, is the same on every machine.
 type Result struct {
 	Output puzzle.Output
 	// Failure is why the unit failed, or nil. A unit that fails has zeros as its output.
@@ -31,79 +27,82 @@ type Result struct {
 	// Steps and Memory are what the unit used, the latter in bytes.
 	Steps  uint64
 	Memory uint32
+	// Outvoted names an engine that gave another output than the two that confirmed this one. It has a bug.
+	Outvoted string
 }
 
-// instanceConfig leaves instances unnamed, so that many can exist at once. No module can
-// read the source of randomness, but wazero would spend 10 µs on seeding one for each.
-var instanceConfig = wazero.NewModuleConfig().WithName("").WithStartFunctions().WithRandSource(strings.NewReader(""))
+// engine is one way of running a module.
+type engine struct {
+	name string
+	run  runFunc
+}
 
-// Run computes one unit. An error means that ctx ended or that this machine
-// failed, and says nothing about the unit.
+// runFunc computes one unit. An error says nothing about the unit.
+type runFunc func(ctx context.Context, unit puzzle.Unit, cost uint32) (Result, error)
+
+func argumentsOf(unit puzzle.Unit, cost uint32) []uint64 {
+	word := binary.LittleEndian.Uint64
+	return []uint64{word(unit.Job[0:]), word(unit.Job[8:]), word(unit.Job[16:]), word(unit.Job[24:]), unit.Index, uint64(cost)}
+}
+
+// Run computes one unit, in the fastest engine that can. An error means that ctx
+// ended or that this machine failed, and says nothing about the unit.
 func (m *Module) Run(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (Result, error) {
-	instance, err := m.runtime.InstantiateModule(experimental.WithMemoryAllocator(ctx, recycledMemory), m.compiled, instanceConfig)
-	if err != nil {
-		return Result{}, fmt.Errorf("make an instance of the module: %w", err)
-	}
-	defer instance.Close(ctx)
+	return m.ask(ctx, puzzle.Unit{Job: job, Index: index}, cost, 1)
+}
 
-	var fuel tank
-	output, err := call(context.WithValue(ctx, tankKey{}, &fuel), instance, job, index, cost)
-	result := Result{Output: output, Failure: failureOf(instance, err), Memory: instance.Memory().Size()}
-	if err != nil && result.Failure == nil {
-		return Result{}, err
+// Confirm is [Module.Run] for an output on which a bond rests. Two engines must give it, and a third
+// is asked if the first two differ. It takes about [ConfirmEffort] times as long.
+func (m *Module) Confirm(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (Result, error) {
+	return m.ask(ctx, puzzle.Unit{Job: job, Index: index}, cost, 2) // guard: second-opinion
+}
+
+// opinion is what one engine has made of a unit.
+type opinion struct {
+	engine string
+	output puzzle.Output
+}
+
+// ask runs a unit in one engine after another, until enough have given the same output.
+func (m *Module) ask(ctx context.Context, unit puzzle.Unit, cost uint32, enough int) (Result, error) {
+	var opinions []opinion
+	var problems []string
+	for _, e := range m.engines {
+		result, err := e.run(ctx, unit, cost) // guard: engine-result
+		if err != nil && ctx.Err() != nil {
+			return Result{}, err
+		}
+		if err != nil {
+			why, _, _ := strings.Cut(err.Error(), "\n")
+			problems = append(problems, fmt.Sprintf("%s: %s", e.name, why))
+			continue
+		}
+		opinions = append(opinions, opinion{e.name, result.Output})
+		others := slices.DeleteFunc(slices.Clone(opinions), func(o opinion) bool { return o.output == result.Output })
+		if len(opinions)-len(others) < enough {
+			continue
+		}
+		if len(others) > 0 {
+			result.Outvoted = others[0].engine
+		}
+		m.note(unit.Index, cost, result)
+		return result, nil
 	}
-	result.Steps = fuel.used(instance.ExportedGlobal(meter.ExportFuel).Get())
+	for _, o := range opinions {
+		problems = append(problems, fmt.Sprintf("%s gives %x", o.engine, o.output))
+	}
+	return Result{}, fmt.Errorf("unit %d has no result on this machine: %s", unit.Index, strings.Join(problems, "; "))
+}
+
+func (m *Module) note(index uint64, cost uint32, result Result) {
 	m.lastSteps.Store(result.Steps)
 	if result.Failure != nil {
 		failure := failureAt(index, cost, result.Failure)
 		m.lastFailure.Store(&failure)
 		m.failures.Add(1)
 	}
-	return result, nil
 }
 
 func failureAt(index uint64, cost uint32, failure error) error {
 	return fmt.Errorf("unit %d fails at cost %d: %w", index, cost, failure)
-}
-
-// call runs the start function, if there is one, and then the unit.
-func call(ctx context.Context, instance api.Module, job puzzle.Job, index uint64, cost uint32) (puzzle.Output, error) {
-	if start := instance.ExportedFunction(meter.ExportStart); start != nil {
-		if _, err := start.Call(ctx); err != nil {
-			return puzzle.Output{}, err
-		}
-		instance.ExportedGlobal(meter.ExportStack).(api.MutableGlobal).Set(0)
-	}
-	word := binary.LittleEndian.Uint64
-	results, err := instance.ExportedFunction(meter.ExportUnit).
-		Call(ctx, word(job[0:]), word(job[8:]), word(job[16:]), word(job[24:]), index, uint64(cost))
-	if err != nil {
-		return puzzle.Output{}, err
-	}
-	output, inside := instance.Memory().Read(api.DecodeU32(results[0]), puzzle.OutputSize)
-	if !inside {
-		return puzzle.Output{}, ErrAddress
-	}
-	return puzzle.Output(output), nil
-}
-
-// failureOf returns why a unit failed, or nil if the error of its call is not the module's doing.
-func failureOf(instance api.Module, err error) error {
-	// wazero does not export the type of a trap, so tests hold it to this wording. Its interpreter
-	// allows fewer nested calls than a module may make, and that is a limit of this machine.
-	const trapPrefix, overflowPrefix = "wasm error: ", "wasm error: stack overflow"
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, ErrSteps):
-		return ErrSteps
-	case errors.Is(err, ErrAddress):
-		return ErrAddress
-	case !strings.HasPrefix(err.Error(), trapPrefix), strings.HasPrefix(err.Error(), overflowPrefix):
-		return nil
-	case api.DecodeU32(instance.ExportedGlobal(meter.ExportStack).Get()) > meter.MaxStack:
-		return ErrStack
-	default:
-		return fmt.Errorf("%w: %w", ErrTrap, errors.Unwrap(err))
-	}
 }

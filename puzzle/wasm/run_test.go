@@ -80,7 +80,7 @@ func TestTheStackIsCountedExactly(t *testing.T) {
 }
 
 func TestARuntimesOwnLimitIsNoFailureOfTheUnit(t *testing.T) {
-	m := must(wasm.LoadInterpreted(t.Context(), wasmtest.Named("stack")))
+	m := load(wasmtest.Named("stack")).With(wasm.WazeroInterpreter)
 	if got, err := m.Run(t.Context(), puzzle.Job{}, 0, deepest); err == nil {
 		t.Errorf("the interpreter has too little stack, but gave %+v", got)
 	}

@@ -4,27 +4,40 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"kestrelgrid.example/assay/puzzle"
 )
 
-// trialLimit ends a trial of a unit that waits for memory at every step, and so would take minutes to run out of them.
-const trialLimit = 10 * time.Second
-
 // TryUnit is [Module.Run] for whoever is choosing a benchmark. It is an error if
 // the unit fails, or takes far too long on this machine.
 func (m *Module) TryUnit(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (Result, error) {
-	limited, cancel := context.WithTimeout(ctx, trialLimit)
-	defer cancel()
-	result, err := m.Run(limited, job, index, cost)
+	return try(ctx, index, cost, func(ctx context.Context) (Result, error) { return m.Run(ctx, job, index, cost) })
+}
+
+// TryConfirmed is [Module.TryUnit] with [Module.Confirm]. It is an error too if any engine gives another output.
+func (m *Module) TryConfirmed(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (Result, error) {
+	return try(ctx, index, cost, func(ctx context.Context) (Result, error) { return m.Confirm(ctx, job, index, cost) })
+}
+
+func try(ctx context.Context, index uint64, cost uint32, run func(context.Context) (Result, error)) (result Result, _ error) {
+	err := puzzle.WithinLimit(ctx, func(ctx context.Context) (err error) {
+		result, err = run(ctx)
+		return err
+	})
 	switch {
-	case err != nil && ctx.Err() == nil && limited.Err() != nil:
-		return result, fmt.Errorf("unit %d takes over %v at cost %d, and should take about a millisecond", index, trialLimit, cost)
+	case errors.Is(err, puzzle.ErrSlow):
+		return result, fmt.Errorf("unit %d takes over %v at cost %d, and should take about a millisecond", index, puzzle.UnitLimit, cost)
+	case err != nil:
+		return result, err
+	case result.Outvoted != "":
+		return result, fmt.Errorf("%s gets unit %d wrong on this processor, so hosts that have one would lose their claims: build the module with other options",
+			result.Outvoted, index)
 	case result.Failure != nil:
 		return result, failureAt(index, cost, result.Failure)
+	case puzzle.Failed(result.Output[:]):
+		return result, fmt.Errorf("the output of unit %d begins with 4 zero bytes, which mark a unit that failed and earn nothing", index)
 	}
-	return result, err
+	return result, nil
 }
 
 // trialIndexes are the units that Try runs: the first few, and some that differ from them only in a high bit.
@@ -37,14 +50,11 @@ func (m *Module) Try(ctx context.Context, cost uint32) error {
 	job := puzzle.Job(m.hash)
 	seen := map[[puzzle.ShortSize]byte]bool{}
 	isNew := func(job puzzle.Job, index uint64, otherwise string) error {
-		result, err := m.TryUnit(ctx, job, index, cost)
+		result, err := m.TryConfirmed(ctx, job, index, cost)
 		if err != nil {
 			return err
 		}
 		short := [puzzle.ShortSize]byte(result.Output[:])
-		if puzzle.Failed(short[:]) {
-			return fmt.Errorf("the output of unit %d begins with 4 zero bytes, which mark a unit that failed and earn nothing", index)
-		}
 		if seen[short] {
 			return errors.New(otherwise)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"time"
 
 	"kestrelgrid.example/assay/puzzle/wasm"
@@ -59,11 +60,17 @@ func Check(ctx context.Context, binary []byte, options Options) (Report, error) 
 }
 
 func (r *Report) fill(ctx context.Context, binary []byte, options Options) error {
+	if err := wasm.Admit(binary); err != nil {
+		return err
+	}
 	module, err := wasm.Load(ctx, binary)
 	if err != nil {
 		return err
 	}
 	r.Valid = true
+	if why := module.Uncompiled(); why != nil {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("The times are an interpreter's, so do not use these settings: %v.", why))
+	}
 
 	if err := r.measure(ctx, module, options.Cost); err != nil {
 		return err
@@ -82,7 +89,7 @@ func (r *Report) fill(ctx context.Context, binary []byte, options Options) error
 	}
 	r.Sound = true
 
-	if err := r.repeat(ctx, binary, module, results); err != nil {
+	if err := repeat(ctx, module, cost, results); err != nil {
 		return err
 	}
 	r.Repeatable = true

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"runtime"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,35 +47,22 @@ func checkOutputs(results []wasm.Result, cost uint32) error {
 	return nil
 }
 
-// repeat runs some units again in reverse order, and the first in an interpreter too.
-func (r *Report) repeat(ctx context.Context, binary []byte, module *wasm.Module, results []wasm.Result) error {
-	const repeats = 8
-	for index := repeats - 1; index >= 0; index-- {
-		again, err := module.Run(ctx, trialJob, uint64(index), r.Unit.Cost)
-		if err != nil {
+// repeat runs some of the units again, each in two engines.
+func repeat(ctx context.Context, module *wasm.Module, cost uint32, results []wasm.Result) error {
+	const fewest = 8
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, first := range results[:max(len(results)/wasm.ConfirmEffort, fewest)] {
+		group.Go(func() error {
+			again, err := module.TryConfirmed(ctx, trialJob, uint64(index), cost)
+			if err == nil && again != first {
+				return fmt.Errorf("unit %d gave %x in %d steps, and %x in %d when it ran again: this machine or the runtime is faulty",
+					index, first.Output, first.Steps, again.Output, again.Steps)
+			}
 			return err
-		}
-		if again != results[index] {
-			return differs(index, results[index], again, "when it ran again")
-		}
+		})
 	}
-	interpreter, err := wasm.LoadInterpreted(ctx, binary)
-	if err != nil {
-		return err
-	}
-	again, err := interpreter.Run(ctx, trialJob, 0, r.Unit.Cost)
-	if err != nil {
-		why, _, _ := strings.Cut(err.Error(), "\n")
-		r.Warnings = append(r.Warnings, "It was not compared with the interpreter, which could not run it: "+why)
-	} else if again != results[0] {
-		return differs(0, results[0], again, "in the interpreter")
-	}
-	return nil
-}
-
-func differs(index int, first, again wasm.Result, when string) error {
-	return fmt.Errorf("unit %d gave %x in %d steps, and %x in %d %s: this machine or the runtime is faulty",
-		index, first.Output, first.Steps, again.Output, again.Steps, when)
+	return group.Wait()
 }
 
 // Speedup is how one copy of a runner compares with the module on one core.

@@ -83,7 +83,7 @@ func (r *replay) checkRulings(ctx context.Context) error {
 		samples += reruns[i].samples.Len()
 		if samples >= samplesARun || i == len(reruns)-1 {
 			some := reruns[first : i+1]
-			runs.Go(func() error { return r.runReruns(ctx, work, summary.GetSeal(), some) })
+			runs.Go(func() error { return r.runReruns(ctx, puzzle.Confirmed(work), summary.GetSeal(), some) })
 			first, samples = i+1, 0
 		}
 	}

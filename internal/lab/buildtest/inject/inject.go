@@ -12,6 +12,7 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -64,4 +65,15 @@ func Outputs(_ vote.Brief, outputs *vote.Outputs) []byte {
 		return nil
 	}
 	return outputs[:]
+}
+
+// IsKeeper reports whether this process is a keeper.
+func IsKeeper() bool { return slices.Contains(os.Args, "keeper") }
+
+// Miscompiled returns the unit that an engine computes in place of the right one, which is another if it has the bug.
+func Miscompiled(unit puzzle.Unit, hasBug bool) puzzle.Unit {
+	if hasBug {
+		unit.Job[0]++
+	}
+	return unit
 }

@@ -32,9 +32,13 @@ func check(t *testing.T, err error) {
 
 // play runs the network with more groups and faults, on a mutated program.
 func play(t *testing.T, more string, mutations ...buildtest.Mutation) *report.Report {
+	return playScenario(t, network+more, mutations...)
+}
+
+func playScenario(t *testing.T, scenarioText string, mutations ...buildtest.Mutation) *report.Report {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "scenario.toml")
-	check(t, os.WriteFile(path, []byte(network+more), 0o600))
+	check(t, os.WriteFile(path, []byte(scenarioText), 0o600))
 	s, err := scenario.Load(path)
 	check(t, err)
 	binary, err := buildtest.Program(t.TempDir(), mutations...)

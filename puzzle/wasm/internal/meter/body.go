@@ -4,14 +4,19 @@ package meter
 const (
 	// localStack is the size of the stack with this function's frame on it.
 	localStack = iota
-	localLength
+	localI32
+	localOtherI32
+	localI64
+	localOtherI64
 	localF32
 	localF64
 	localVector
+	localOtherVector
 )
 
 var addedLocals = []byte{
-	localStack: typeI32, localLength: typeI32, localF32: typeF32, localF64: typeF64, localVector: typeV128,
+	localStack: typeI32, localI32: typeI32, localOtherI32: typeI32, localI64: typeI64, localOtherI64: typeI64,
+	localF32: typeF32, localF64: typeF64, localVector: typeV128, localOtherVector: typeV128,
 }
 
 // body writes the metered code of one function.
@@ -19,6 +24,8 @@ type body struct {
 	writer
 	fuel, stack uint32
 	firstAdded  uint32
+	// afterLoop is set once a loop has begun, and inRun while the last instruction was not one of control.
+	afterLoop, inRun bool
 }
 
 func (m *Module) meteredBody(f *function) []byte {
@@ -30,9 +37,11 @@ func (m *Module) meteredBody(f *function) []byte {
 	}
 	b.pushFrame(f.frame())
 	b.charge(f.steps[0])
-	loops := f.steps[1:]
+	loops, types := f.steps[1:], m.followTypes(f)
 	for r := (reader{rest: f.code}); r.more(); {
-		switch i := r.instruction(); {
+		i := r.instruction()
+		b.endRun(i)
+		switch {
 		case i.op == opLoop:
 			b.put(i.bytes...)
 			b.charge(loops[0])
@@ -44,12 +53,15 @@ func (m *Module) meteredBody(f *function) []byte {
 			b.publishStack()
 			b.put(i.bytes...)
 		case i.writesInBulk():
+			b.dropIfActive(i, m.data)
 			b.chargeForLength()
 			b.put(i.bytes...)
+		case i.op == opSelect, i.op == opSelectTyped:
+			b.choose(types.selected(), i.bytes)
 		default:
-			b.put(i.bytes...)
-			b.fixNaN(floatShapeOf(i))
+			b.compute(i)
 		}
+		types.pass(i)
 	}
 	return b.writer
 }
@@ -84,10 +96,10 @@ func (b *body) charge(steps uint32) {
 
 // chargeForLength charges for the number of bytes on top of the operand stack, and leaves it there.
 func (b *body) chargeForLength() {
-	b.local(opLocalTee, localLength)
+	b.local(opLocalTee, localI32)
 	b.op(opGlobalGet, b.fuel)
-	b.local(opLocalGet, localLength)
-	b.constant(opI32Const, bytesPerStepShift)
+	b.local(opLocalGet, localI32)
+	b.constant(opI32Const, BytesPerStepShift)
 	b.put(opI32ShrU, opI64ExtendU)
 	b.spend()
 }

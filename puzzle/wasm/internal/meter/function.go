@@ -2,7 +2,7 @@ package meter
 
 // function is one function of a module, with what it costs to run.
 type function struct {
-	signature
+	Type
 	// declarations is the list of its locals, after their number.
 	declarations []byte
 	declared     uint32
@@ -42,7 +42,7 @@ func (m *Module) readCode(r *reader) {
 func (f *function) readLocals(r *reader) {
 	const things = "locals in one function"
 	f.declared = r.count(things, maxLocals)
-	f.variables = uint32(len(f.params))
+	f.variables = uint32(len(f.Params))
 	before := r.rest
 	for range f.declared {
 		f.variables += r.count(things, maxLocals)

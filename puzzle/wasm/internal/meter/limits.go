@@ -8,14 +8,18 @@ package meter
 
 // The limits on a unit. They decide outputs, so they can never change.
 const (
+	// MaxSteps is the most steps.
+	MaxSteps = 1_000_000_000
 	// MaxPages is the most memory, in pages of 64 KiB.
 	MaxPages = 1024
+	// PageSize is the bytes of one page.
+	PageSize = 64 << 10
 	// MaxStack bounds the sum of the sizes of all live frames.
 	MaxStack = 1 << 19
 	// frameBase is added to each frame's size, for what any call keeps on the stack.
 	frameBase = 64
-	// bytesPerStepShift makes a step of each 8 bytes that a bulk instruction writes.
-	bytesPerStepShift = 3
+	// BytesPerStepShift makes a step of each 8 bytes that a bulk instruction writes.
+	BytesPerStepShift = 3
 )
 
 // The limits on a module. They bound the time and memory of compiling it and
@@ -38,6 +42,15 @@ const (
 	maxComplexity = 1 << 25
 	// variableSize is what a local or global adds to that size. It may need merging at every branch.
 	variableSize = 32
+)
+
+// The further limits on a new module. wazero's work on a function grows faster than its complexity.
+const (
+	maxNewLocals = 1024
+	maxNesting   = 1024
+	// The merges of a function are its variables times its branches, each of which counts once more for each loop around it.
+	maxFunctionMerges = 1 << 17
+	maxMerges         = 1 << 18
 )
 
 // The names under which the rewritten module imports and exports.

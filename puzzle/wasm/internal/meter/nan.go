@@ -5,19 +5,18 @@ import "slices"
 // floatShape is a type of floating-point result, and the code that replaces its NaNs.
 type floatShape struct {
 	local uint32
-	// nan pushes the canonical NaN. choose takes the result, that NaN and the
-	// result twice more, and leaves the result where it equals itself and the NaN elsewhere.
-	nan, choose []byte
+	// nan pushes the canonical NaN, and equal compares two values of the shape.
+	nan, equal []byte
 }
 
 var (
 	nan32 = []byte{0, 0, 0xc0, 0x7f}
 	nan64 = []byte{0, 0, 0, 0, 0, 0, 0xf8, 0x7f}
 
-	shapeF32   = floatShape{localF32, append([]byte{opF32Const}, nan32...), []byte{opF32Eq, opSelect}}
-	shapeF64   = floatShape{localF64, append([]byte{opF64Const}, nan64...), []byte{opF64Eq, opSelect}}
-	shapeF32x4 = floatShape{localVector, vectorOf(nan32), []byte{opVector, vectorF32Eq, opVector, vectorBitselect}}
-	shapeF64x2 = floatShape{localVector, vectorOf(nan64), []byte{opVector, vectorF64Eq, opVector, vectorBitselect}}
+	shapeF32   = floatShape{localF32, append([]byte{opF32Const}, nan32...), []byte{opF32Eq}}
+	shapeF64   = floatShape{localF64, append([]byte{opF64Const}, nan64...), []byte{opF64Eq}}
+	shapeF32x4 = floatShape{localVector, vectorOf(nan32), []byte{opVector, vectorF32Eq}}
+	shapeF64x2 = floatShape{localVector, vectorOf(nan64), []byte{opVector, vectorF64Eq}}
 )
 
 func vectorOf(lane []byte) []byte {
@@ -54,5 +53,10 @@ func (b *body) fixNaN(shape *floatShape) {
 	b.put(shape.nan...)
 	b.local(opLocalGet, shape.local)
 	b.local(opLocalGet, shape.local)
-	b.put(shape.choose...)
+	b.put(shape.equal...)
+	if shape.local == localVector {
+		b.selectBits()
+	} else {
+		b.choose(addedLocals[shape.local], nil)
+	}
 }

@@ -41,7 +41,7 @@ const (
 type Module struct {
 	// sections holds the content of each section that the module has, by id.
 	sections  [sectionKinds][]byte
-	types     []signature
+	types     []Type
 	functions []function
 	globals   uint32
 	tableSize uint32
@@ -50,13 +50,14 @@ type Module struct {
 	exports          map[string]export
 	start            uint32
 	elements         []elements
+	data             []Segment
+	// firstValues has a constant for each global.
+	firstValues []instruction
 }
 
-type signature struct{ params, results string }
-
-var unitSignature = signature{
-	params:  string([]byte{typeI64, typeI64, typeI64, typeI64, typeI64, typeI32}),
-	results: string([]byte{typeI32}),
+var unitSignature = Type{
+	Params:  string([]byte{typeI64, typeI64, typeI64, typeI64, typeI64, typeI32}),
+	Results: string([]byte{typeI32}),
 }
 
 type export struct {
@@ -151,7 +152,7 @@ func (m *Module) checkExports() error {
 		return errors.New(`it exports no function named "unit"`)
 	case unit.index >= uint32(len(m.functions)):
 		return errDamaged
-	case m.functions[unit.index].signature != unitSignature:
+	case m.functions[unit.index].Type != unitSignature:
 		return errors.New(`its "unit" must take five i64 and an i32 (the job's four words, the unit's number and the cost), and return an i32`)
 	case m.exports[ExportMemory].kind != kindMemory:
 		return errors.New(`it exports no memory named "memory"`)

@@ -5,8 +5,6 @@ import (
 	"strings"
 )
 
-const pageSize = 64 << 10
-
 // The flags that open the limits of a memory or table.
 const (
 	limitsMin    = 0
@@ -26,7 +24,7 @@ func (m *Module) readTypes(r *reader) {
 		}
 		params := readValueTypes(r, "parameters in one function", maxParams)
 		results := readValueTypes(r, "results in one function", 1)
-		m.types = append(m.types, signature{params, results})
+		m.types = append(m.types, Type{params, results})
 	}
 }
 
@@ -61,7 +59,7 @@ func (m *Module) readFunctions(r *reader) {
 			r.fail(errDamaged)
 			return
 		}
-		m.functions = append(m.functions, function{signature: m.types[index]})
+		m.functions = append(m.functions, function{Type: m.types[index]})
 	}
 }
 
@@ -102,6 +100,7 @@ func (m *Module) readGlobals(r *reader) {
 		if !value.isConstant() || r.byte() != opEnd {
 			r.fail(unsupported("a global whose first value is not one constant"))
 		}
+		m.firstValues = append(m.firstValues, value)
 	}
 }
 
@@ -153,13 +152,14 @@ func (m *Module) readData(r *reader) {
 	for range r.count("data segments", maxSegments) {
 		switch r.uint() {
 		case segmentPassive:
-			r.sized()
+			m.data = append(m.data, Segment{Bytes: r.sized()})
 		case segmentActive:
 			offset := readOffset(r)
 			data := r.sized()
-			if uint64(offset)+uint64(len(data)) > uint64(m.pages)*pageSize {
+			if uint64(offset)+uint64(len(data)) > uint64(m.pages)*PageSize {
 				r.failf("its data segments do not fit its memory")
 			}
+			m.data = append(m.data, Segment{Active: true, Offset: offset, Bytes: data})
 		default:
 			r.fail(unsupported("a data segment that names its memory"))
 		}

@@ -1,0 +1,55 @@
+//go:build external
+
+package planted
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/lab/buildtest"
+)
+
+// The hosts that inflate are the bait: they pad next to nothing, and open whatever their compiler gives.
+const onAModule = `
+seed = 1
+epochs = 1
+keepers = 3
+swarms = 2
+timing = { work = "3s", validation = "6s", escalation = "4s" }
+puzzle = { kind = %q, cost = 1 }
+hosts = { count = 12, weights = "equal", mean_score = 512 }
+group = [{ behaviour = "inflate", count = 2, factor = 1.01 }, { behaviour = "fake", count = 3 }]
+`
+
+func TestABugInOneEngineBurnsNoHonestBondAndPassesNoFake(t *testing.T) {
+	module, err := filepath.Abs("../../../../puzzle/wasm/wasmtest/modules/mix.wasm")
+	check(t, err)
+	for name, c := range map[string]struct {
+		engine, where string
+		// spoilsWork is set if the hosts' own outputs are wrong. Honest ones then open nothing, and the bait is false.
+		spoilsWork bool
+	}{
+		"the hosts' compiler":    {"the compiler", "!inject.IsKeeper()", true},
+		"the keepers' compiler":  {"the compiler", "inject.IsKeeper()", false},
+		"everyone's compiler":    {"the compiler", "true", true},
+		"everyone's interpreter": {"the interpreter", "true", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug := fmt.Sprintf("$e.run($ctx, inject.Miscompiled($unit, $e.name == %q && %s), $cost)", c.engine, c.where)
+			r := playScenario(t, fmt.Sprintf(onAModule, module), buildtest.Rewrite("engine-result", "$e.run($ctx, $unit, $cost)", bug))
+			if len(r.Epochs) != 1 {
+				t.Fatalf("%d epochs ended", len(r.Epochs))
+			}
+			e := r.Epochs[0]
+			honest, caught := e.Honest.Passed+e.Honest.Upheld, e.Fake.Failed+e.Fake.Rejected
+			right := honest == 10 && caught >= 3
+			if c.spoilsWork {
+				right = honest == 0 && caught == 2+3
+			}
+			if e.HonestHostsPunished > 0 || !right {
+				t.Errorf("%d honest hosts were punished, %d honest claims accepted and %d fakes caught", e.HonestHostsPunished, honest, caught)
+			}
+		})
+	}
+}

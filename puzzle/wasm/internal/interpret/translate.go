@@ -1,0 +1,277 @@
+package interpret
+
+import (
+	"encoding/binary"
+
+	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
+)
+
+// Program is a module that is ready to be interpreted. It is safe for concurrent use.
+type Program struct {
+	*meter.Program
+	functions   []function
+	firstValues []value
+}
+
+// function is a translated function. Its frame has its variables, then its constants, then its operand stack.
+type function struct {
+	meter.Function
+	constants []value
+	slots     int
+	code      []instruction
+}
+
+// slot is a value's place in a frame.
+type slot = uint32
+
+type instruction struct {
+	kind kind
+	// size is the bytes of memory that a load or store touches.
+	size            uint8
+	to, left, right slot
+	// number is an offset in memory, a place in the code, an index, a number of steps, or the slot of a select's condition.
+	number    uint32
+	operation operation
+}
+
+type kind uint8
+
+const (
+	kindCompute kind = iota
+	kindLoad
+	kindStore
+	kindJump
+	kindJumpIf
+	kindJumpUnless
+	// kindJumpTable is followed by its entries, of tableEntrySize instructions each.
+	kindJumpTable
+	kindCharge
+	kindSelect
+	kindCall
+	kindCallIndirect
+	kindReturn
+	kindGlobalGet
+	kindGlobalSet
+	kindMemorySize
+	kindMemoryGrow
+	kindDataDrop
+	kindMemoryInit
+	kindMemoryCopy
+	kindMemoryFill
+	kindUnreachable
+)
+
+// The opcodes that are neither constants nor in the tables of operations.
+const (
+	opUnreachable  = 0x00
+	opNop          = 0x01
+	opBlock        = 0x02
+	opLoop         = 0x03
+	opIf           = 0x04
+	opElse         = 0x05
+	opEnd          = 0x0b
+	opBr           = 0x0c
+	opBrIf         = 0x0d
+	opBrTable      = 0x0e
+	opReturn       = 0x0f
+	opCall         = 0x10
+	opCallIndirect = 0x11
+	opDrop         = 0x1a
+	opSelect       = 0x1b
+	opSelectTyped  = 0x1c
+	opLocalGet     = 0x20
+	opLocalSet     = 0x21
+	opLocalTee     = 0x22
+	opGlobalGet    = 0x23
+	opGlobalSet    = 0x24
+	opMemorySize   = 0x3f
+	opMemoryGrow   = 0x40
+	opMemoryInit   = meter.Bulk + 8
+	opDataDrop     = meter.Bulk + 9
+	opMemoryCopy   = meter.Bulk + 10
+	opMemoryFill   = meter.Bulk + 11
+	opShuffle      = meter.Vector + 13
+	opBitselect    = meter.Vector + 82
+)
+
+const (
+	// mostConstants bounds those that a call copies into its frame. The others each take an instruction.
+	mostConstants = 128
+	// aliasDepth is how many operands, from the top of the stack, may still be in the slot of a variable.
+	aliasDepth = 8
+)
+
+// New translates a valid module.
+func New(module *meter.Program) *Program {
+	p := &Program{Program: module}
+	for _, global := range module.Globals {
+		first, _ := constantOf(global)
+		p.firstValues = append(p.firstValues, first)
+	}
+	for _, f := range module.Functions {
+		t := translator{function: function{Function: f}, module: module, pooled: map[value]slot{}}
+		t.translate()
+		p.functions = append(p.functions, t.function)
+	}
+	return p
+}
+
+func constantOf(i meter.Instruction) (value, bool) {
+	bytes, isConstant := i.Constant()
+	return value{binary.LittleEndian.Uint64(bytes[:]), binary.LittleEndian.Uint64(bytes[8:])}, isConstant
+}
+
+// translator turns one function's code into instructions on slots. Reading a variable or a constant
+// takes no instruction: the operand stack notes where the value is, until that slot could change.
+type translator struct {
+	function
+	module *meter.Program
+	pooled map[value]slot
+	// operands says where each value on the operand stack is. Each also has a home, by its depth.
+	operands []slot
+	blocks   []block
+	// loops counts the loops that have begun.
+	loops int
+	// fresh is set while the last instruction has made the top operand, and nothing else leads here.
+	fresh bool
+}
+
+func (t *translator) translate() {
+	for _, i := range t.Code {
+		constant, isConstant := constantOf(i)
+		if _, pooled := t.pooled[constant]; isConstant && !pooled && len(t.constants) < mostConstants {
+			t.pooled[constant] = t.Variables + slot(len(t.constants))
+			t.constants = append(t.constants, constant)
+		}
+	}
+	t.slots = int(t.home(0)) + 1
+	t.blocks = []block{{hasResult: t.Results != ""}}
+	for at := 0; at < len(t.Code); at++ {
+		if goesOn := t.translateOne(t.Code[at]); !goesOn {
+			at += t.skipUnreachable(t.Code[at+1:])
+		}
+	}
+	t.emit(instruction{kind: kindReturn, left: t.home(0)})
+}
+
+// translateOne reports whether the instruction can be followed by the next.
+func (t *translator) translateOne(i meter.Instruction) (goesOn bool) {
+	switch i.Opcode {
+	case opUnreachable, opBr, opBrTable, opReturn:
+		t.leave(i)
+		return false
+	case opBlock, opLoop, opIf:
+		t.begin(i)
+	case opElse:
+		t.beginElse()
+	case opEnd:
+		t.end()
+	case opBrIf:
+		t.branchIf(i.Numbers()[0])
+	case opCall, opCallIndirect:
+		t.call(i)
+	case opNop:
+	case opDrop:
+		t.pop()
+	case opSelect, opSelectTyped:
+		condition, right, left := t.pop(), t.pop(), t.pop()
+		t.produce(instruction{kind: kindSelect, left: left, right: right, number: condition})
+	case opLocalGet:
+		t.push(i.Numbers()[0])
+	case opLocalSet:
+		t.setVariable(i.Numbers()[0])
+	case opLocalTee:
+		t.setVariable(i.Numbers()[0])
+		t.push(i.Numbers()[0])
+	case opGlobalGet, opGlobalSet, opMemorySize, opMemoryGrow, opDataDrop, opMemoryInit, opMemoryCopy, opMemoryFill:
+		t.useState(i)
+	default:
+		t.compute(i)
+	}
+	return true
+}
+
+func (t *translator) useState(i meter.Instruction) {
+	index := i.Numbers()[0]
+	inBulk := func(k kind) {
+		const arguments = 3
+		t.emit(instruction{kind: k, left: t.popInOrder(arguments), number: index})
+	}
+	switch i.Opcode {
+	case opGlobalGet:
+		t.produce(instruction{kind: kindGlobalGet, number: index})
+	case opGlobalSet:
+		t.emit(instruction{kind: kindGlobalSet, left: t.pop(), number: index})
+	case opMemorySize:
+		t.produce(instruction{kind: kindMemorySize})
+	case opMemoryGrow:
+		t.produce(instruction{kind: kindMemoryGrow, left: t.pop()})
+	case opDataDrop:
+		t.emit(instruction{kind: kindDataDrop, number: index})
+	case opMemoryInit:
+		inBulk(kindMemoryInit)
+	case opMemoryCopy:
+		inBulk(kindMemoryCopy)
+	case opMemoryFill:
+		inBulk(kindMemoryFill)
+	}
+}
+
+// compute translates a constant, a load, a store or arithmetic.
+func (t *translator) compute(i meter.Instruction) {
+	if constant, isConstant := constantOf(i); isConstant {
+		t.pushConstant(constant)
+		return
+	}
+	if i.Opcode == opBitselect {
+		t.selectBits()
+		return
+	}
+	d := definitionOf(i)
+	made := instruction{kind: d.kind, size: d.size, operation: d.operation}
+	if d.kind != kindCompute {
+		const offsetAt = 1
+		made.number = i.Numbers()[offsetAt]
+	}
+	if d.takesTwo {
+		made.right = t.pop()
+	}
+	made.left = t.pop()
+	if d.kind == kindStore {
+		t.emit(made)
+	} else {
+		t.produce(made)
+	}
+}
+
+func (t *translator) pushConstant(constant value) {
+	if where, pooled := t.pooled[constant]; pooled {
+		t.push(where)
+		return
+	}
+	t.produce(instruction{operation: func(to, _, _ place) { *as[value](to) = constant }})
+}
+
+// selectBits takes the three operands in two steps, as (ones ^ zeros) & mask ^ zeros.
+func (t *translator) selectBits() {
+	mask, zeros, ones := t.pop(), t.pop(), t.pop()
+	partial := t.home(len(t.operands))
+	t.emit(instruction{operation: xorVectors, to: partial, left: ones, right: zeros})
+	t.emit(instruction{operation: andVectors, to: partial, left: partial, right: mask})
+	t.produce(instruction{operation: xorVectors, left: partial, right: zeros})
+}
+
+func (t *translator) call(i meter.Instruction) {
+	made := instruction{kind: kindCall, number: i.Numbers()[0]}
+	var callee meter.Type
+	if i.Opcode == opCallIndirect {
+		callee, made.kind, made.left = t.module.Types[made.number], kindCallIndirect, t.pop()
+	} else {
+		callee = t.module.Functions[made.number].Type
+	}
+	made.to = t.popInOrder(len(callee.Params))
+	t.emit(made)
+	if callee.Results != "" {
+		t.push(made.to)
+	}
+}
