@@ -1,6 +1,9 @@
 package replica
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Clock reads a keeper's wall clock, in Unix milliseconds, and a monotonic
 // clock, in milliseconds since any fixed moment before the start.
@@ -30,6 +33,9 @@ type peerClock struct {
 	offsetMs int64 // the peer's wall clock less our monotonic one
 	tripMs   int64 // the round trip, twice the most that offsetMs is off
 	readMs   int64 // the earliest that the reading can have been taken
+	// recordOffsetMs is the peer's record time less our monotonic clock, if knowsRecord.
+	knowsRecord    bool
+	recordOffsetMs int64
 }
 
 func (c *peerClock) echo(monoMs int64) int64 {
@@ -51,8 +57,11 @@ func (c *peerClock) take(b beat, monoMs int64) {
 	if age := b.echoMs - c.readMs; !c.read || trip <= c.tripMs+age/ageDivisor || age > keepMs {
 		c.read, c.tripMs, c.readMs = true, trip, monoMs-trip
 		c.offsetMs = b.wallMs + trip/2 - monoMs
+		c.knowsRecord, c.recordOffsetMs = !b.pace.clockless, b.recordMs+trip/2-monoMs
 	}
 }
+
+func (c *peerClock) fresh(monoMs int64) bool { return c.read && monoMs-c.readMs <= freshMs }
 
 // recordTime is the last agreed time, as an offset from the monotonic clock.
 type recordTime struct {
@@ -90,15 +99,35 @@ func (n *Node) readClocks() (nowMs int64, agreed bool) {
 	for _, id := range n.voters() {
 		if c := &n.link(id).clock; id == n.cfg.ID {
 			offsets = append(offsets, wall-mono)
-		} else if c.read && mono-c.readMs <= freshMs {
+		} else if c.fresh(mono) {
 			offsets = append(offsets, c.offsetMs)
 		}
+	}
+	if !n.time.known && len(offsets) >= n.majority() {
+		n.learnTime(offsets, mono)
 	}
 	agreed = n.time.agree(offsets, n.majority())
 	if !n.time.known {
 		return wall, false
 	}
 	return mono + n.time.offsetMs, agreed // guard: agreed-time
+}
+
+// learnTime lets a keeper that has started tell the right clocks from the wrong by the record time of one that
+// knows it. It takes the nearest clock and not that time itself, so that errors do not add up from start to start.
+func (n *Node) learnTime(offsets []int64, monoMs int64) {
+	for _, id := range n.voters() {
+		c := &n.link(id).clock
+		if !c.fresh(monoMs) || !c.knowsRecord {
+			continue
+		}
+		distance := func(offset int64) int64 { return max(offset-c.recordOffsetMs, c.recordOffsetMs-offset) }
+		nearest := slices.MinFunc(offsets, func(a, b int64) int { return cmp.Compare(distance(a), distance(b)) })
+		if distance(nearest) <= MaxClockErrorMs {
+			n.time.known, n.time.offsetMs = true, nearest
+			return
+		}
+	}
 }
 
 // roundTripMs is how long it takes to hear back from a majority, by the readings of their clocks.

@@ -122,7 +122,7 @@ func (n *Node) sendProbes() {
 func (n *Node) sendBeat(to *link) {
 	wall, mono := n.cfg.Clock()
 	n.send(to.id, Message{kind: kindBeat, beat: beat{
-		wallMs: wall, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
+		wallMs: wall, recordMs: mono + n.time.offsetMs, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
 		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to),
 	}})
 }

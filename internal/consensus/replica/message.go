@@ -24,7 +24,7 @@ const (
 const (
 	// headerSize covers the version, kind, standing and both incarnations.
 	headerSize = 3 + 8 + 8
-	beatSize   = 7 * 8
+	beatSize   = 8 * 8
 	// maxUrgentBytes of small proposals in one message may pass bulk data.
 	maxUrgentBytes = 64 << 10
 )
@@ -49,8 +49,9 @@ type Message struct {
 
 // beat is what every keeper regularly tells every other.
 type beat struct {
-	wallMs int64 // the sender's wall clock
-	sentMs int64 // the sender's monotonic clock
+	wallMs   int64 // the sender's wall clock
+	recordMs int64 // its record time, unless its pace is clockless
+	sentMs   int64 // the sender's monotonic clock
 	// echoMs is the sentMs of the receiver's latest beat plus the time for
 	// which the sender has held it, or negative if there was none.
 	echoMs     int64
@@ -67,7 +68,8 @@ func (b beat) appendTo(data []byte) []byte {
 			bits |= 1 << i
 		}
 	}
-	return appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bits, b.pace.applied, uint64(b.pace.lostMs), uint64(b.wantsWhole))
+	return appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bits, b.pace.applied, uint64(b.pace.lostMs),
+		uint64(b.wantsWhole), uint64(b.recordMs))
 }
 
 // flags lists what a beat sends as the bits of one word, lowest first.
@@ -78,7 +80,7 @@ func (b *beat) flags() []*bool {
 func decodeBeat(body []byte) beat {
 	b := beat{
 		wallMs: int64(word(body, 0)), sentMs: int64(word(body, 1)), echoMs: int64(word(body, 2)),
-		pace: pace{applied: word(body, 4), lostMs: int64(word(body, 5))}, wantsWhole: keeperSet(word(body, 6)),
+		pace: pace{applied: word(body, 4), lostMs: int64(word(body, 5))}, wantsWhole: keeperSet(word(body, 6)), recordMs: int64(word(body, 7)),
 	}
 	for i, flag := range b.flags() {
 		*flag = word(body, 3)&(1<<i) != 0

@@ -205,19 +205,13 @@ func most(links []*link, holds func(*link) bool) bool {
 	return 2*count > len(links)
 }
 
-// handOver passes the lead to the keeper that has applied most, of those that do not lag.
+// handOver offers the lead to a keeper that keeps up.
 func (n *Node) handOver() {
-	if n.raft.BasicStatus().LeadTransferee != raft.None {
-		return
-	}
-	var heir *link
+	var heirs []uint64
 	for _, l := range n.workingVoters() {
-		if n.keepsUp(l) && (heir == nil || l.progress.applied > heir.progress.applied) {
-			heir = l
+		if n.keepsUp(l) {
+			heirs = append(heirs, l.id)
 		}
 	}
-	if heir != nil {
-		n.cfg.Logger.Warn("handing over the lead", "to", heir.id)
-		n.raft.TransferLeader(heir.id)
-	}
+	n.passLead(heirs)
 }

@@ -222,18 +222,34 @@ func TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatCannotKnowTheTimeNeitherServesNorLeads(t *testing.T) {
+func TestKeepersThatRestartAmongWrongClocksLearnRecordTime(t *testing.T) {
+	for _, skewMs := range []int64{2000, -2000, 3_600_000} {
+		c := running(t, 5)
+		c.run(time.Second)
+		c.stop(3)
+		c.keepers[4].skewMs, c.keepers[5].skewMs = skewMs, skewMs
+		for _, id := range []uint64{1, 5, 2, 4, 1} {
+			k := c.keepers[id]
+			c.start(id)
+			c.until("the keeper to serve", func() bool { return k.Status().Waiting == "" })
+			if offMs := k.Now() - epochMs - c.nowMs; max(offMs, -offMs) > 5 {
+				t.Errorf("keeper %d serves a time that is off by %d ms", id, offMs)
+			}
+			c.campaign(id)
+			c.expectTrueStamp(id)
+		}
+	}
+}
+
+func TestAKeeperThatCannotKnowTheTimeNeverServesIt(t *testing.T) {
 	c := running(t, 5)
 	c.run(time.Second)
-	c.stop(5)
-	c.keepers[3].skewMs, c.keepers[4].skewMs = 3_600_000, 3_600_000
-	c.start(1)
-	c.until("keeper 1 to catch up", func() bool { return !c.keepers[1].Status().Recovering })
-	if s := c.keepers[1].Status(); !s.Lagging || s.Waiting != lagNoTime {
-		t.Errorf("keeper 1 has %+v", s)
+	// Keeper 5 hears no clock but the leader's and its own.
+	c.keepers[5].skewMs = 3_600_000
+	c.divert = func(m Message) bool { return m.To == 5 && m.From != 1 }
+	c.start(5)
+	c.until("keeper 5 to catch up", func() bool { return !c.keepers[5].Status().Recovering })
+	if s := c.keepers[5].Status(); !s.Lagging || s.Waiting != lagNoTime {
+		t.Errorf("keeper 5 has %+v", s)
 	}
-	if c.campaign(1); !c.leads(1) {
-		t.Fatal("keeper 1 was not elected")
-	}
-	c.expectTrueStamp(2)
 }

@@ -34,7 +34,7 @@ func (w *world) planGrayFault() {
 	})
 }
 
-// cripple gives one keeper a lasting fault. The others must carry on, and it alone must say that something is amiss.
+// cripple gives one keeper a lasting fault. The others must carry on, and it alone must send its hosts away and say why.
 func (w *world) cripple(crippled *process) {
 	w.note("crippled", crippled.id)
 	pick(w, w.slowLink, w.jamLink, w.cutOneWay, w.hangDisk)(grayLength, crippled)
@@ -44,8 +44,10 @@ func (w *world) cripple(crippled *process) {
 			w.fail("progress", "one keeper's fault holds the record in epoch %d", open)
 		}
 		for _, p := range w.running() {
-			if s := p.node.Status(); (s.Waiting != "") != (p == crippled) {
-				w.fail("progress", "keeper %d has the fault, and keeper %d says %q", crippled.id, p.id, s.Waiting)
+			s := p.node.Status()
+			sendsHostsAway := s.Lagging || s.Leader == 0
+			if sendsHostsAway != (p == crippled) || sendsHostsAway != (s.Waiting != "") {
+				w.fail("progress", "keeper %d has the fault, and keeper %d has %+v", crippled.id, p.id, s)
 			}
 		}
 		w.heal()
