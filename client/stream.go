@@ -74,21 +74,32 @@ func (c *Client) ExportWithoutOpenings(ctx context.Context, epoch uint64) iter.S
 
 func (c *Client) export(ctx context.Context, request *pb.ExportRequest) iter.Seq2[*pb.ExportResponse, error] {
 	return func(yield func(*pb.ExportResponse, error) bool) {
+		var joiner pb.ExportJoiner
+		for message, err := range c.ExportMessages(ctx, request) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if item := joiner.Add(message); item != nil && !yield(item, nil) {
+				return
+			}
+		}
+	}
+}
+
+// ExportMessages yields an export as keepers send it, with a large checkpoint in parts. It holds one message at a time.
+func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) iter.Seq2[*pb.ExportResponse, error] {
+	return func(yield func(*pb.ExportResponse, error) bool) {
 		yielded := 0
 		resume := func(e *endpoint) (bool, error) {
 			before, seen := yielded, 0
-			var joiner pb.ExportJoiner
 			err := receive(ctx, c, e, request, recordStreams.Export, func(message *pb.ExportResponse) error {
-				item := joiner.Add(message)
-				if item == nil {
-					return nil
-				}
 				seen++
 				if seen <= before {
 					return nil
 				}
 				yielded++
-				if !yield(item, nil) {
+				if !yield(message, nil) {
 					return errStop
 				}
 				return nil

@@ -59,18 +59,12 @@ func (p plainService) StreamFacts(ctx context.Context, request *pb.StreamFactsRe
 }
 
 func (p plainService) Export(ctx context.Context, request *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
-	export := p.relay.exporter.Export
-	if request.GetWithoutOpenings() {
-		export = p.relay.exporter.ExportWithoutOpenings
-	}
-	for item, err := range export(ctx, request.GetEpoch()) {
+	for message, err := range p.relay.exporter.ExportMessages(ctx, request) {
 		if err != nil {
 			return err
 		}
-		for _, message := range pb.SplitExportItem(item) {
-			if err := stream.Send(message); err != nil {
-				return err
-			}
+		if err := stream.Send(message); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/headroom"
@@ -27,6 +28,8 @@ const (
 	livePart        = 0.7
 	connectionsPart = 0.4
 	leastCallsPart  = 0.1
+	// checkpointsPart bounds the checkpoints that exports hold. It counts as part of the record.
+	checkpointsPart = 0.1
 
 	evictionInterval = 250 * time.Millisecond
 )
@@ -67,6 +70,8 @@ type Server struct {
 	limits  map[string]*Limits
 	memory  *admit.Memory
 	metrics *metrics
+	// checkpoints is the room for exports' checkpoints, in bytes.
+	checkpoints *semaphore.Weighted
 }
 
 // New returns a server with all routes of the API.
@@ -78,6 +83,7 @@ func New(config Config) *Server {
 		config.Guard = func(_ string, call func() error) error { return call() }
 	}
 	s := &Server{config: config, mux: http.NewServeMux(), methods: frames.Methods{}, limits: limitsByPath(), memory: admit.NewMemory(0)}
+	s.checkpoints = semaphore.NewWeighted(s.part(checkpointsPart))
 	s.fitCalls(0)
 	s.metrics = newMetrics(s)
 	s.route()

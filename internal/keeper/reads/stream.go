@@ -123,6 +123,11 @@ func (s *Service) Export(ctx context.Context, r *pb.ExportRequest, stream *conne
 			return err
 		}
 	}
+	release, err := serve.AwaitRoomForCheckpoints(ctx, len(s.Core.View().Before().GetAccounts()))
+	if err != nil {
+		return err
+	}
+	defer release()
 	return s.Core.Export(r.GetEpoch(), !r.GetWithoutOpenings(), func(item *pb.ExportResponse) error {
 		for _, message := range pb.SplitExportItem(item) {
 			if err := stream.Send(message); err != nil {
