@@ -35,6 +35,7 @@ The exit code is 1 if a promise is broken or a process crashes, and 3 if the rec
 	out := cmd.Flags().String("report", "", "write the report to this JSON `file`")
 	dir := cmd.Flags().String("dir", "", "keep keys, data, logs, the history and exports in this new `folder`")
 	profile := cmd.Flags().Bool("pprof", false, "make each keeper and relay, and one swarm, serve Go's profiles, and print the addresses")
+	equalPriority := cmd.Flags().Bool("equal-priority", false, "do not run hosts at nice 10")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])
@@ -44,7 +45,7 @@ The exit code is 1 if a promise is broken or a process crashes, and 3 if the rec
 		if err := checkReportPath(*out, *dir); err != nil {
 			return err
 		}
-		result, err := play(cmd, run.Config{Scenario: s, Dir: *dir, Profile: *profile})
+		result, err := play(cmd, run.Config{Scenario: s, Dir: *dir, Profile: *profile, EqualPriority: *equalPriority})
 		if result == nil {
 			return err
 		}

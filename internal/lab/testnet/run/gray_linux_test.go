@@ -30,12 +30,13 @@ func TestAStuckLeaderAndFailingLogsCostNoHonestClaim(t *testing.T) {
 	}
 }
 
+// The cut comes 100 ms after the seed, with which the windows begin. One before the seed would take no time from them.
 func TestStarvingAndAnOutagePastBothWindowsCostNoHonestClaim(t *testing.T) {
 	t.Parallel()
 	r := mustPlay(t, network+`fault = [
 		{epoch = 1, at = "seal-500ms", action = "starve", target = "follower", rate = 0.017},
 		{epoch = 1, at = "seal-500ms", action = "starve", target = "hosts:50%", rate = 0.03, for = "2s"},
-		{epoch = 1, at = "seal+100ms", action = "isolate", target = "all", for = "17s"},
+		{epoch = 1, at = "deadline-5900ms", action = "isolate", target = "all", for = "17s"},
 	]`)
 	e := r.Epochs[0]
 	if accepted(e) != 30 {

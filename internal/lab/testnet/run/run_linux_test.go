@@ -43,13 +43,14 @@ hosts = {count = 30, weights = "lognormal:1", mean_score = 512}
 `
 
 // runCommand returns `assay run` for a scenario's text, and the folder of the run.
+// At their usual low priority, the hosts would get next to no time beside other tests.
 func runCommand(t *testing.T, text string) (cmd *exec.Cmd, dir string) {
 	t.Helper()
 	file, dir := filepath.Join(t.TempDir(), "scenario.toml"), t.TempDir()
 	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return exec.CommandContext(t.Context(), binary, "run", file, "--dir", dir, "--report", filepath.Join(dir, "report.json")), dir
+	return exec.CommandContext(t.Context(), binary, "run", file, "--equal-priority", "--dir", dir, "--report", filepath.Join(dir, "report.json")), dir
 }
 
 // mustPlay plays a scenario that must keep every promise, and returns its report.
