@@ -189,6 +189,7 @@ func TestAnotherHistorysEpochsAreReplacedOrRefused(t *testing.T) {
 	awaitSameFiles(c, c.Disk(1), c.Disk(2), 4)
 
 	// The scan finds older epochs that were copied in.
+	playArchived(t, c, 5, 1)
 	c.Stop(1)
 	copyEpochs(c.Disk(1), otherHistory, 2, 3)
 	c.Start(1)

@@ -6,15 +6,14 @@ import (
 	"crypto/sha256"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -157,28 +156,15 @@ func TestAProofThatNoKeeperHasKeepsNoneWaiting(t *testing.T) {
 
 func TestARefillTakesOpeningsFromWhoeverKeepsThemLongest(t *testing.T) {
 	t.Parallel()
-	var short atomic.Uint64
-	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
-		if id == short.Load() {
-			config.KeepOpenings = 1
-		}
-	}})
-	short.Store(1)
-	c.Stop(1)
-	c.Start(1)
-	c.Play()
-	c.Play()
-	wantAllProofs(t, c, 2, 3)
-	for _, id := range []uint64{2, 3} {
-		for leader := c.Leader().GetKeeper(); leader != 1; leader = c.Leader().GetKeeper() {
-			c.Stop(leader)
-			c.Leader()
-			c.Start(leader)
-		}
-		c.Stop(id)
-		c.Disk(id).Wipe()
-		c.Start(id)
-		c.Leader()
-	}
-	wantAllProofs(t, c, 2, 3)
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	playArchived(t, c, 2, 1, 2, 3)
+	leader := c.Leader().GetKeeper()
+	// The leader has only the last epoch's, as if it kept one.
+	get(0, archive.View(archiveOf(c.Disk(leader))).Prune(2))
+	empty := leader%3 + 1
+	c.Stop(empty)
+	c.Disk(empty).Wipe()
+	c.Start(empty)
+	c.Leader()
+	wantAllProofs(t, c, empty)
 }
