@@ -207,6 +207,19 @@ func TestAKeeperHaltsIfItsLastEpochIsOfAnotherHistory(t *testing.T) {
 	}
 }
 
+func TestAKeeperHaltsIfItCannotReplaceAnotherHistorysEpoch(t *testing.T) {
+	t.Parallel()
+	c, otherHistory := forked(t, 5)
+	for id := uint64(1); id <= 3; id++ {
+		copyEpochs(c.Disk(id), otherHistory, 2, 3)
+	}
+	c.Stop(1)
+	c.Start(1)
+	if reason := c.Halt(1); !epochs.IsForeign(reason) {
+		t.Errorf("it halted with %v", reason)
+	}
+}
+
 // fullArchive is a data folder whose archive has no room.
 type fullArchive struct{ disk.FS }
 

@@ -63,7 +63,7 @@ func New(config Config) *Mender {
 	return &Mender{Config: config, toRepair: make(wake.Nudge, 1), bad: map[uint64]error{}}
 }
 
-// Run works until ctx ends. It fails only if this keeper's disk cannot be written, and the keeper must then halt.
+// Run works until ctx ends. After an error the keeper must halt.
 func (m *Mender) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, loop := range []func(context.Context) error{m.keepOpenings, m.repairBad, m.scan} {

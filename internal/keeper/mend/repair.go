@@ -1,6 +1,7 @@
 package mend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/retry"
@@ -47,8 +49,8 @@ func (m *Mender) noteBad(number uint64, fault error) {
 	}
 }
 
-// Damaged returns the epochs that wait for a repair, in order.
-func (m *Mender) Damaged() []uint64 {
+// damaged returns the epochs that wait for a repair, in order.
+func (m *Mender) damaged() []uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Sorted(maps.Keys(m.bad))
@@ -71,17 +73,9 @@ func (m *Mender) repairBad(ctx context.Context) error {
 	for pause := time.Duration(0); wake.Sleep(ctx, pause, m.toRepair); {
 		_, live := m.Others()
 		from := &donors{ids: live}
-		for _, number := range slices.Backward(m.Damaged()) {
-			err := m.examine(number, func(f archive.File, check archive.Check, fault error) error {
-				return m.replace(ctx, from, f, check, fault)
-			})
-			if diskFailure(err) != nil || ctx.Err() != nil {
-				return diskFailure(err)
-			}
-			m.noteRepair(number, err)
-			// Until now there was nothing to check the epoch before against.
-			if err == nil && number > 1 {
-				m.scanEpoch(number - 1)
+		for _, number := range slices.Backward(m.damaged()) {
+			if err := m.repair(ctx, from, number); err != nil || ctx.Err() != nil {
+				return err
 			}
 		}
 		pause = pauses.NextBackOff()
@@ -90,6 +84,28 @@ func (m *Mender) repairBad(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// repair tries once to repair an epoch. It fails only if the keeper must halt: because of its
+// disk, or because a file of another history stays, which a look-up cannot tell from a right one.
+func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error {
+	var misleading error
+	err := m.examine(number, func(f archive.File, check archive.Check, fault error) error {
+		err := m.replace(ctx, from, f, check, fault)
+		if foreign, ok := errors.AsType[epochs.ForeignError](fault); ok && !foreign.OtherNetwork && err != nil {
+			misleading = fault
+		}
+		return err
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	m.noteRepair(number, err)
+	// Until now there was nothing to check the epoch before against.
+	if err == nil && number > 1 {
+		m.scanEpoch(number - 1)
+	}
+	return cmp.Or(diskFailure(err), misleading)
 }
 
 func (m *Mender) noteRepair(number uint64, failure error) {
