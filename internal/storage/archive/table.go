@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"syscall"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
@@ -163,6 +164,8 @@ func (t *Table) read(offset uint64, size uint32) ([]byte, error) {
 		return data, nil
 	case errors.Is(err, io.EOF):
 		return nil, t.corrupt("it ends at offset %d", offset+uint64(n))
+	case errors.Is(err, syscall.EIO):
+		return nil, t.corrupt("it cannot be read at offset %d: %v", offset+uint64(n), err)
 	}
 	return nil, err
 }
