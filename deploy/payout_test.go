@@ -49,23 +49,40 @@ func (p payer) crashUntilDone(name string) (crashes int) {
 	return crashes
 }
 
-func TestTheRecipePaysExactlyOnceThroughCrashes(t *testing.T) {
-	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: 20}), t.Context()
+func newPayer(t *testing.T, c *keepertest.Cluster) payer {
 	recipe := regexp.MustCompile("(?s)```sh\n(send\\(\\).*?)```").FindSubmatch(get(os.ReadFile("../docs/deployment.md")))[1]
 	p := payer{c, t, filepath.Dir(build(t)), t.TempDir(), string(recipe)}
-	get(0, c.AsOperator().SetPaymentsKey(ctx, keys.Public(get(keys.Generate(filepath.Join(p.dir, "payments.key"))))))
+	get(keys.Generate(filepath.Join(p.dir, "payments.key")))
+	p.allow()
+	return p
+}
+
+// allow puts the recipe's key in force.
+func (p payer) allow() {
+	get(0, p.AsOperator().SetPaymentsKey(p.t.Context(), keys.Public(get(keys.Load(filepath.Join(p.dir, "payments.key"))))))
+}
+
+// writeOnly leaves a payout as a crash before its debit does.
+func (p payer) writeOnly(name string) {
+	get(0, os.MkdirAll(filepath.Join(p.dir, "payouts"), 0o700))
+	file := filepath.Join(p.dir, "payouts", name+".csv")
+	get(0, exec.Command(filepath.Join(p.bin, "assay"), "earnings", "--network", p.Layout.Network(), "--out", file).Run())
+}
+
+func TestTheRecipePaysExactlyOnceThroughCrashes(t *testing.T) {
+	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: 20}), t.Context()
+	p := newPayer(t, c)
 
 	c.Play()
 	t.Logf("the first payout crashed %d times", p.crashUntilDone("first"))
-	// An empty receipt stops the second after its file. Then a row becomes short, the leader dies, and the receipt is lost once.
+	// The second stops after its file. Then a row becomes short, the leader dies, and the receipt is lost once.
 	c.Play()
-	get(0, os.WriteFile(filepath.Join(p.dir, "second.paid"), nil, 0o600))
-	p.run("second", time.Minute)
+	p.writeOnly("second")
 	short := get(c.Client.GetAccount(ctx, &pb.GetAccountRequest{Host: "host-0"})).GetAccount()
 	get(c.AsOperator().Transfer(ctx, "drain", []weights.Amount{{Key: short.GetKey(), Amount: short.GetBalance()}}, operator.Debit))
 	c.Stop(c.Leader().GetKeeper())
 	for range 2 {
-		get(0, os.Remove(filepath.Join(p.dir, "second.paid")))
+		get(0, os.RemoveAll(filepath.Join(p.dir, "payouts", "second.paid")))
 		t.Logf("the second payout crashed %d times", p.crashUntilDone("second"))
 	}
 

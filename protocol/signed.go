@@ -92,7 +92,8 @@ func OrderContentHash(o *pb.Order) []byte {
 // OrderHash returns what the operator signs.
 func OrderHash(network []byte, o *pb.Order) []byte {
 	f := canon.New("order").Bytes(network).Text(o.GetId()).Uint(o.GetEpoch()).Bytes(OrderContentHash(o))
-	rules4 := o.GetSeenIndex() > 0 || o.GetEarnings() || len(o.GetLeaveOut()) > 0
+	funds := oneIf(o.GetEarnings()) + 2*oneIf(o.GetDeposit())
+	rules4 := o.GetSeenIndex() > 0 || funds > 0 || len(o.GetLeaveOut()) > 0
 	if len(o.GetReplacesParams()) > 0 || o.GetSkipShort() || rules4 {
 		f = f.Bytes(o.GetReplacesParams())
 	}
@@ -100,7 +101,7 @@ func OrderHash(network []byte, o *pb.Order) []byte {
 		f = f.Uint(oneIf(o.GetSkipShort()))
 	}
 	if rules4 {
-		f = list(f.Uint(o.GetSeenIndex()).Uint(oneIf(o.GetEarnings())), o.GetLeaveOut())
+		f = list(f.Uint(o.GetSeenIndex()).Uint(funds), o.GetLeaveOut())
 	}
 	return f.Sum()
 }

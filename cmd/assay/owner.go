@@ -125,6 +125,9 @@ func (f *ownerFlags) giveOrder(cmd *cobra.Command, draft draft) *cobra.Command {
 // sendOwnerOrder also says how the machine stands afterwards.
 func sendOwnerOrder(cmd *cobra.Command, c *client.Client, order *pb.OwnerOrder) error {
 	machine, err := owner.Send(cmd.Context(), c, order)
+	if errors.Is(err, owner.ErrInDoubt) {
+		return exitError{exitUnavailable, err}
+	}
 	if err != nil {
 		return safeToRepeat(err)
 	}

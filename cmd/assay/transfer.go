@@ -45,7 +45,7 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	asJSON := jsonFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("id"))
 	cmd.MarkFlagsMutuallyExclusive("csv", "name")
-	f, receipt := operatorFlags(cmd), new(string)
+	f, receipt, deposit := operatorFlags(cmd), new(string), new(bool)
 	if debit {
 		cmd.Long += `
 
@@ -55,6 +55,9 @@ If the receipt exists, just its rows are debited, unless they have been already.
 		cmd.Flags().Lookup("earnings").Usage = "take only earnings, as a file from assay earnings does in any case"
 		cmd.Flags().StringVar(&f.paymentsKeyFile, "payments-key", "", "sign with the payments key in this `file`")
 		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`; a repeat gives the same")
+		cmd.Flags().BoolVar(deposit, "deposit", false, "leave the earnings, as when a credit is taken back")
+		cmd.MarkFlagsMutuallyExclusive("deposit", "earnings")
+		cmd.MarkFlagsMutuallyExclusive("deposit", "payments-key")
 		cmd.MarkFlagsMutuallyExclusive("payments-key", "operator-key")
 	}
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
@@ -63,7 +66,7 @@ If the receipt exists, just its rows are debited, unless they have been already.
 			return err
 		}
 		for i := range rows {
-			rows[i].Earnings = rows[i].Earnings || *earnings
+			rows[i].Earnings, rows[i].Deposit = rows[i].Earnings || *earnings, *deposit
 		}
 		count, err := transfer(cmd.Context(), o, *id, rows, directionOf(debit, *file), *receipt)
 		if err != nil {

@@ -15,11 +15,10 @@ func lack(machine *pb.Account, allowance uint64) uint64 {
 	return allowance - min(allowance, protocol.Total(machine))
 }
 
-// surplus returns what a machine holds above its allowance, as far as that is free, and the earnings among it.
-func surplus(machine *pb.Account) (amount, earnings uint64) {
+// surplus returns what a machine holds above its allowance, as far as that is free.
+func surplus(machine *pb.Account) uint64 {
 	total := protocol.Total(machine)
-	amount = min(total-min(total, machine.GetAllowance()), machine.GetBalance())
-	return amount, min(amount, machine.GetEarnings())
+	return min(total-min(total, machine.GetAllowance()), machine.GetBalance())
 }
 
 // linesBetween returns the two lines of an amount that goes from one key's account to another's.
@@ -35,12 +34,12 @@ func (l *Ledger) setAllowance(owner, machine *account, allowance uint64) {
 	l.move(owner, out)
 	l.move(machine, in)
 
-	amount, earnings := surplus(now)
+	amount := surplus(now)
 	out, in = linesBetween(pb.LineKind_LINE_KIND_SWEEP, machine.key[:], owner.key[:], amount)
 	machine.change(func(h *holding) { h.earnings = 0 })
 	l.move(machine, out)
 	l.move(owner, in)
-	owner.change(func(h *holding) { h.earnings += earnings })
+	owner.change(func(h *holding) { h.earnings = l.sweptEarnings(h.earnings, now, amount) })
 }
 
 // sweepMachines gives each machine's surplus to its owner. It takes the next checkpoint's accounts, in order of key.
@@ -51,10 +50,11 @@ func (l *Ledger) sweepMachines(accounts []*pb.Account) {
 		}
 		at, _ := slices.BinarySearchFunc(accounts, machine.GetOwner(), storedByKey)
 		owner := accounts[at]
-		amount, earnings := surplus(machine)
+		amount := surplus(machine)
 		out, in := linesBetween(pb.LineKind_LINE_KIND_SWEEP, machine.GetKey(), owner.GetKey(), amount)
 		l.moveAtSettlement(machine, out)
 		l.moveAtSettlement(owner, in) // guard: sweep-in
-		machine.Earnings, owner.Earnings = 0, owner.GetEarnings()+earnings
+		owner.Earnings = l.sweptEarnings(owner.GetEarnings(), machine, amount)
+		machine.Earnings = 0
 	}
 }

@@ -30,7 +30,9 @@ type account struct {
 	claim, position int32
 	// backPay is what an upgrade from rules 2 paid it in this epoch.
 	backPay uint64
-	holding atomic.Pointer[holding]
+	// uncoveredLoss is what its fee and burn exceed its earnings by. The settlement sets it.
+	uncoveredLoss uint64
+	holding       atomic.Pointer[holding]
 }
 
 // holding is the part of an account that commands change. It is replaced whole.
@@ -83,7 +85,7 @@ func (a *account) message(h holding) *pb.Account {
 	return &pb.Account{
 		Key: a.key[:], Name: h.name, Balance: h.balance, Bond: a.bond,
 		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked, Earnings: h.earnings,
-		Owner: t.owner, Signer: t.signer, Allowance: t.allowance, Nonce: t.nonce, LastOrder: t.lastOrder,
+		Owner: t.owner, Signer: t.signer, Allowance: t.allowance, Nonce: t.nonce, LastOrder: t.lastOrder(),
 	}
 }
 

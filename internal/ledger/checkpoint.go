@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,24 +15,23 @@ import (
 )
 
 // Genesis returns the checkpoint that a new network starts from. Of each account it takes
-// all but the locked funds and the weighted epoch, and it locks the bond for the weight as far as the
+// all but the stake and the weighted epoch. If one with weight has no bond yet, it locks that as far as the
 // balance reaches. Reward that rules 2 had left unpaid is added to the balance.
 // If the params name a module, the caller adds it to the checkpoint.
 func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64) (*pb.Checkpoint, error) {
 	c := &pb.Checkpoint{Version: protocol.Version, Epoch: 1, Params: params, Roster: roster, HoldEpoch: holdEpoch, Totals: new(pb.Totals)}
 	for _, from := range accounts {
 		room := maxSupply - c.Totals.Credited
-		if from.GetBalance() > room || from.GetUnpaid() > room-from.GetBalance() {
+		if from.GetBalance() > room || from.GetUnpaid() > room-from.GetBalance() || from.GetBond() > room-from.GetBalance()-from.GetUnpaid() {
 			return nil, malformed("the balances add up to more than %d", uint64(maxSupply))
 		}
 		a := proto.CloneOf(from)
-		a.Balance, a.Bond, a.Staked, a.Unpaid, a.WeightedEpoch = from.GetBalance()+from.GetUnpaid(), 0, 0, 0, 0
+		a.Balance, a.Bond, a.Staked, a.Unpaid, a.WeightedEpoch = from.GetBalance()+from.GetBond()+from.GetUnpaid(), 0, 0, 0, 0
 		c.Totals.Credited += a.Balance
 		if a.Weight > 0 {
-			a.Bond, a.WeightedEpoch = min(a.Balance, protocol.Bond(params, a.Weight)), 1
+			a.Bond, a.WeightedEpoch = min(a.Balance, cmp.Or(from.GetBond(), protocol.Bond(params, a.Weight))), 1
 			a.Balance -= a.Bond
 		}
-		a.Earnings = min(a.Earnings, a.Balance)
 		c.Accounts = append(c.Accounts, a)
 	}
 	slices.SortFunc(c.Accounts, func(a, b *pb.Account) int { return bytes.Compare(a.GetKey(), b.GetKey()) })

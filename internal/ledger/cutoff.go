@@ -120,7 +120,7 @@ func (l *Ledger) lastingCutoffs(epoch uint64) []*pb.Cutoff {
 // checkPredatesCutoffs refuses a command of rules 1 to 3 with a field of an order that those would not look at.
 func checkPredatesCutoffs(cmd *pb.Command) error {
 	o := cmd.GetOrder()
-	if o.GetSeenIndex()|cmd.GetOwnerOrder().GetSeenIndex() != 0 || o.GetEarnings() || len(o.GetLeaveOut())+len(o.GetListHash()) > 0 {
+	if o.GetSeenIndex()|cmd.GetOwnerOrder().GetSeenIndex() != 0 || o.GetEarnings() || o.GetDeposit() || len(o.GetLeaveOut())+len(o.GetListHash()) > 0 {
 		return malformed("rules 1 to 3 have no such order")
 	}
 	return nil

@@ -153,3 +153,17 @@ func TestIDsOutlastOrdersAndCutoffsDoNot(t *testing.T) {
 	accept(t, repeat)
 	equal(t, "a late repeat changes something", repeat.Changes, false)
 }
+
+func TestAnOwnersRepeatIsKnownOrSaidToBeInDoubt(t *testing.T) {
+	n := smallNet(t)
+	owner, machine := n.NewOwner("acme", 9000), n.NewHost("machine")
+	adoption, rival := owner.Command(owner.Adoption(machine, 1)), owner.Command(owner.Adoption(machine, 2))
+	accept(t, n.Post(adoption))
+	accept(t, owner.Give(&pb.OwnerOrder{Machine: machine.Public(), Allowance: new(uint64(3))}))
+	repeat := n.Post(adoption)
+	accept(t, repeat)
+	equal(t, "the repeat changes something", repeat.Changes, false)
+	wantRefusal(t, n.Post(rival), conflict)
+	n.Settle()
+	wantRefusal(t, n.Post(adoption), pb.Reason_REASON_TOO_LATE)
+}

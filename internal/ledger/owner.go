@@ -60,11 +60,8 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 		// Any key could fill the log with these, so this one refusal is not final.
 		return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED,
 			"key %x has no account; ask the operator for credit. This order is not void, so anyone who has it can send it then", o.GetOwner())
-	case bytes.Equal(t.lastOrder, hash):
-		return nil, nil
 	case o.GetNonce() <= t.nonce:
-		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT,
-			"nonce %d is used, by this order or another, and later ones may have followed; this owner's next order has nonce %d", o.GetNonce(), t.nonce+1)
+		return nil, t.checkRepeat(o.GetNonce(), hash)
 	case dead != nil:
 		return nil, whyRefused(dead, refusal)
 	case len(t.owner) > 0:
@@ -78,6 +75,18 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 		return s.refuseForGood(refusal, func(l *Ledger) { l.cutOffOwner(owner) })
 	}
 	return func(l *Ledger) { l.carryOutForOwner(o, hash, owner) }, nil
+}
+
+// checkRepeat refuses an order whose nonce is used, unless it is known to be the one that used it.
+func (t *ties) checkRepeat(nonce uint64, hash []byte) error {
+	switch back := t.nonce - nonce; {
+	case nonce > 0 && back >= uint64(len(t.lastOrders)):
+		return pb.Refuse(pb.Reason_REASON_TOO_LATE,
+			"an order with nonce %d was carried out in an earlier epoch, and later ones since; it may have been this one", nonce)
+	case nonce == 0 || !bytes.Equal(t.lastOrders[len(t.lastOrders)-1-int(back)], hash):
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "this owner's next order has nonce %d, not %d", t.nonce+1, nonce)
+	}
+	return nil
 }
 
 // cutOffOwner voids all that an owner has signed so far, and after its last spare refusal all that it signs in this epoch.
@@ -155,7 +164,10 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 	l.bank.transferring.Lock()
 	defer l.bank.transferring.Unlock()
 	fee := l.ownersFee(o, owner)
-	owner.changeTies(func(t *ties) { t.nonce, t.lastOrder, t.ordersGiven = o.GetNonce(), hash, t.ordersGiven+1 })
+	owner.changeTies(func(t *ties) {
+		t.nonce, t.ordersGiven = o.GetNonce(), t.ordersGiven+1
+		t.lastOrders = append(t.lastOrders, hash)
+	})
 	machine := l.bank.open(o.GetMachine())
 	if o.GetName() != "" {
 		machine.change(func(h *holding) { h.name = o.GetName() })
@@ -173,7 +185,7 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 	if o.Allowance != nil {
 		l.setAllowance(owner, machine, o.GetAllowance())
 	}
-	owner.change(func(h *holding) { h.earnings = min(h.earnings, h.balance) })
+	owner.change(func(h *holding) { l.chargeEarnings(h, fee) })
 }
 
 func adopt(owner, machine *account) {

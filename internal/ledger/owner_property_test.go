@@ -125,7 +125,7 @@ func (m *ownedChaos) checkMoney(e ledger.Record) {
 	for _, a := range e.After().GetAccounts() {
 		held += protocol.Total(a)
 		isMachine := len(a.GetOwner()) > 0
-		if a.GetEarnings() > a.GetBalance() || isMachine && a.GetBalance() > 0 && protocol.Total(a) > a.GetAllowance() {
+		if a.GetNonce() == 0 && a.GetEarnings() > protocol.Total(a) || isMachine && a.GetBalance() > 0 && protocol.Total(a) > a.GetAllowance() {
 			m.t.Fatalf("an account has more earnings or free funds than it may: {%v}", a)
 		}
 		if position, ok := e.Find(a.GetName()); ok && isMachine && e.Host(position).GetPayout().GetBurnt() > 0 {

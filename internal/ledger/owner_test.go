@@ -163,7 +163,7 @@ func TestNoOwnersOrderOrConsentWorksTwiceOrElsewhere(t *testing.T) {
 	accept(t, repeat)
 	equal(t, "a repeat changes something", repeat.Changes, false)
 	f.replaceKey()
-	wantRefusal(t, f.Post(fund), pb.Reason_REASON_CONFLICT)
+	equal(t, "a repeat after a later order changes something", f.Log(fund)[0].Changes, false)
 
 	rival, other := f.NewOwner("rival", ledgertest.Funds), f.Hosts[1]
 	wantRefusal(t, rival.Give(f.owner.Adoption(other, 0)), pb.Reason_REASON_MALFORMED)

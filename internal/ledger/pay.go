@@ -16,8 +16,7 @@ func (l *Ledger) pay(a *account, next *pb.Account, p *pb.Payout) {
 		next.WeightedEpoch = l.number() + 1
 	}
 	next.Weight = p.GetNextWeight()
-	gained := next.GetEarnings() + p.GetReward()
-	next.Earnings = min(gained-min(gained, p.GetFee()+p.GetBurnt()), next.GetBalance())
+	l.settleEarnings(a, next, p)
 	if !stays(p) {
 		next.Allowance = 0
 	}

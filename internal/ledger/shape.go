@@ -111,6 +111,9 @@ func checkOrderShape(o *pb.Order) error {
 	if err := checkLeaveOut(o); err != nil {
 		return err
 	}
+	if o.GetEarnings() && o.GetDeposit() {
+		return malformed("an order cannot have both earnings and deposit")
+	}
 	if n := len(o.GetListHash()); n != 0 && n != sha256.Size {
 		return malformed("a list_hash has %d bytes, not %d", sha256.Size, n)
 	}

@@ -18,11 +18,19 @@ type ties struct {
 
 	// The rest is an owner's. machines is in order of key, and ordersGiven counts those of the open epoch.
 	nonce       uint64
-	lastOrder   []byte
 	machines    []*account
 	ordersGiven int
+	// lastOrders are the hashes of the last order of earlier epochs, if any, and of each since. They are only added to.
+	lastOrders [][]byte
 	// ordersRefused counts those of the open epoch too, also for an account that has not become an owner.
 	ordersRefused int
+}
+
+func (t *ties) lastOrder() []byte {
+	if len(t.lastOrders) == 0 {
+		return nil
+	}
+	return t.lastOrders[len(t.lastOrders)-1]
 }
 
 var noTies = new(ties)
@@ -54,7 +62,7 @@ func (b *bank) loadTies(from []*pb.Account) {
 		}
 		b.all[i].ties.Store(&ties{
 			owner: stored.GetOwner(), signer: stored.GetSigner(), allowance: stored.GetAllowance(),
-			nonce: stored.GetNonce(), lastOrder: stored.GetLastOrder(),
+			nonce: stored.GetNonce(), lastOrders: [][]byte{stored.GetLastOrder()},
 		})
 		if len(stored.GetOwner()) > 0 {
 			machines = append(machines, b.all[i])
@@ -93,28 +101,24 @@ func (v *View) Machines(owner string, from protocol.Key) iter.Seq[*pb.Account] {
 	}
 }
 
-// Earners yields the accounts that ended the last epoch with earnings and still have some, in order of key, from a key on.
+// Earners yields the accounts that have earnings, in order of key, from a key on. It leaves out those opened in this epoch.
 func (v *View) Earners(from protocol.Key) iter.Seq[*pb.Account] {
-	return v.accountsThat(from, func(a *pb.Account) bool { return a.GetEarnings() > 0 })
+	return v.accountsThat(from, func(a *account) bool { return a.read().earnings > 0 })
 }
 
 // Validators yields the accounts that hold weight, in order of key, from a key on.
 func (v *View) Validators(from protocol.Key) iter.Seq[*pb.Account] {
-	return v.accountsThat(from, func(a *pb.Account) bool { return a.GetWeight() > 0 })
+	return v.accountsThat(from, func(a *account) bool { return a.weight > 0 })
 }
 
-// accountsThat yields, as they stand now, the accounts that pass a test both now and in the last checkpoint.
-func (v *View) accountsThat(from protocol.Key, pass func(*pb.Account) bool) iter.Seq[*pb.Account] {
+// accountsThat yields, as they stand now, the last checkpoint's accounts that pass a test.
+func (v *View) accountsThat(from protocol.Key, pass func(*account) bool) iter.Seq[*pb.Account] {
 	stored := v.before.GetAccounts()
 	first, _ := slices.BinarySearchFunc(stored, from[:], storedByKey)
 	return func(yield func(*pb.Account) bool) {
 		for _, then := range stored[first:] {
-			if !pass(then) {
-				continue
-			}
 			a := v.bank.of(then.GetKey())
-			now := a.message(a.read())
-			if pass(now) && !yield(now) {
+			if pass(a) && !yield(a.message(a.read())) {
 				return
 			}
 		}

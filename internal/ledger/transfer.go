@@ -65,19 +65,3 @@ func (s *state) checkTransfers(o *pb.Order, mayName bool) (short []uint32, _ err
 	}
 	return short, nil
 }
-
-// earningsAfter returns an account's earnings once one of an order's transfers is carried out.
-func earningsAfter(earnings uint64, o *pb.Order, t *pb.Transfer) uint64 {
-	if o.GetEarnings() {
-		earnings += t.GetCredit()
-	}
-	return earnings - min(earnings, t.GetDebit())
-}
-
-// debitable returns what an order's debits may take of an account, and a word for that.
-func debitable(h holding, o *pb.Order) (amount uint64, what string) {
-	if o.GetEarnings() {
-		return min(h.balance, h.earnings), "of free earnings"
-	}
-	return h.balance, "free"
-}

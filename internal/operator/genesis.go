@@ -51,7 +51,7 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 	return s
 }
 
-// Succeeding starts from another network's checkpoint: its funds, owners, weights and
+// Succeeding starts from another network's checkpoint: its funds, bonds, owners, weights and
 // settings, and the IDs of its orders, so that none is carried out twice.
 // What rules 2 had left unpaid is paid, as in an upgrade.
 func Succeeding(last *pb.Checkpoint) *Start {
@@ -62,7 +62,7 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	}
 	for _, a := range last.GetAccounts() {
 		a = proto.CloneOf(a)
-		a.Balance, a.Bond, a.Unpaid = a.GetBalance()+a.GetBond()+a.GetUnpaid(), 0, 0
+		a.Balance, a.Unpaid = a.GetBalance()+a.GetUnpaid(), 0
 		s.Accounts = append(s.Accounts, a)
 	}
 	for _, o := range last.GetOrders() {

@@ -60,7 +60,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
 		order := &pb.Order{
 			Id: partID(id, len(parts)*protocol.MaxTransfers), Transfers: transfersOf(some, direction), ListHash: whole,
-			SkipShort: direction == DebitCovered, Earnings: rows[0].Earnings,
+			SkipShort: direction == DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
 		}
 		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -89,9 +90,20 @@ func (d Drafter) ReplaceKey(ctx context.Context, machine string, next NewKey) (*
 	return order, nil
 }
 
+// ErrInDoubt means that an order came too long after its nonce was used to be recognised.
+var ErrInDoubt = errors.New("it may have been carried out, and cannot be any more: see `assay owner show` for what stands")
+
 // Send has a signed order carried out, and returns the machine's account afterwards.
 func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Account, error) {
-	if _, err := c.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: order}); err != nil {
+	_, err := c.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: order})
+	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE {
+		// Only one whose nonce is still free is known not to have been carried out.
+		owner, unread := Account(ctx, c, hex.EncodeToString(order.GetOwner()))
+		if unread != nil || owner.GetNonce() >= order.GetNonce() {
+			return nil, fmt.Errorf("%w\n%w", err, ErrInDoubt)
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	return Account(ctx, c, hex.EncodeToString(order.GetMachine()))

@@ -99,7 +99,11 @@ export function holdersHash({ roster, paymentsKey, accounts, orders }: pb.Checkp
 }
 
 export function orderHash(network: Bytes, o: pb.Order): Bytes {
-  const since4 = optional(o.seenIndex, Number(o.earnings), ...list(o.leaveOut, (place) => place));
+  const since4 = optional(
+    o.seenIndex,
+    Number(o.earnings) + 2 * Number(o.deposit),
+    ...list(o.leaveOut, (place) => place),
+  );
   return H(
     "order",
     network,

@@ -51,10 +51,14 @@ export function checkOrder(
 }
 
 export function checkOrderRows(version: number, order: Order): void {
-  const { transfers, skipShort, seenIndex, earnings, leaveOut, listHash } = order;
-  demand(version >= 4 || !(seenIndex || earnings || leaveOut.length || listHash.length), "it has a field of version 4");
+  const { transfers, skipShort, seenIndex, earnings, deposit, leaveOut, listHash } = order;
+  demand(
+    version >= 4 || !(seenIndex || earnings || deposit || leaveOut.length || listHash.length),
+    "it has a field of version 4",
+  );
   const rising = leaveOut.every((place, i) => place > (leaveOut[i - 1] ?? -1) && place < transfers.length);
   demand(rising && !(skipShort && leaveOut.length > 0), "its leave_out is malformed");
+  demand(!(earnings && deposit), "it has both earnings and deposit");
   demand([0, 32].includes(listHash.length), "its list_hash is malformed");
 }
 

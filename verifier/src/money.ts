@@ -1,5 +1,5 @@
 // The formulas for pace, pay and the next weight.
-import { greatest, least } from "./frame.js";
+import { MAX_INT64, greatest, least } from "./frame.js";
 
 /** Checking earns one of this many parts of the pay, and a weight moves one such part of the way to its pace. */
 const PARTS = 5n;
@@ -17,4 +17,9 @@ export function reward(rate: bigint, pace: bigint, weight: bigint, slotsDone: bi
   const forAllSlots = rate * least(weight, pace);
   const forChecking = slotsOwed === 0n ? forAllSlots : (forAllSlots * slotsDone) / slotsOwed;
   return ((PARTS - 1n) * rate * pace + forChecking) / PARTS;
+}
+
+/** Keeps earnings between 0 and the most that may be held. */
+export function inRange(earnings: bigint): bigint {
+  return least(greatest(earnings, 0n), MAX_INT64);
 }

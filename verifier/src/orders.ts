@@ -3,9 +3,10 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { isRoster, type Books } from "./books.js";
 import { cutOff, isLive } from "./cutoffs.js";
-import { greatest, hex, same } from "./frame.js";
+import { hex, least, same } from "./frame.js";
 import { orderContent, paramsHash } from "./hashes.js";
 import { addsSuccessions, authorOf, replacesOperatorKey } from "./keys.js";
+import { inRange } from "./money.js";
 import { isModuleOf } from "./puzzle.js";
 
 /** Enters a signed order in the books whole, or at most makes it void. Returns whether it was carried out. */
@@ -63,7 +64,7 @@ function isNextRoster(books: Books, roster: pb.Roster): boolean {
 }
 
 /** Copies of the accounts as the transfers would leave them, and the places of those left out, unless one is refused. */
-function tryTransfers(books: Books, { transfers, skipShort, leaveOut, earnings }: pb.Order, mayName: boolean) {
+function tryTransfers(books: Books, { transfers, skipShort, leaveOut, earnings, deposit }: pb.Order, mayName: boolean) {
   const short: number[] = [];
   const changed = new Map<string, pb.Account>();
   const names = new Set([...books.accounts.values()].map((account) => account.name));
@@ -72,9 +73,10 @@ function tryTransfers(books: Books, { transfers, skipShort, leaveOut, earnings }
     const key = hex(host);
     const account = { ...(changed.get(key) ?? books.accounts.get(key) ?? create(pb.AccountSchema, { key: host })) };
     account.balance += credit - debit;
-    account.earnings += (earnings ? credit : 0n) - debit;
-    const isShort = account.balance < 0n || (earnings && account.earnings < 0n);
-    account.earnings = greatest(account.earnings, 0n);
+    const freeEarnings = least(account.earnings, account.balance - credit + debit);
+    if (!deposit) account.earnings += (earnings ? credit : 0n) - debit;
+    const isShort = account.balance < (deposit ? freeEarnings : 0n) || (earnings && account.earnings < 0n);
+    account.earnings = inRange(account.earnings);
     if ((isShort && skipShort) || leaveOut.includes(place)) {
       short.push(place);
       continue;

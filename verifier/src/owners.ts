@@ -9,6 +9,7 @@ import { demand } from "./errors.js";
 import { greatest, hex, least, same } from "./frame.js";
 import { consentHash, ownerOrderHash } from "./hashes.js";
 import { isName } from "./limits.js";
+import { inRange } from "./money.js";
 
 const MAX_MACHINES = 4096;
 const SPARE_ORDERS = 16n;
@@ -87,7 +88,7 @@ export class Owners {
       machine.allowance = order.allowance;
       sweep(books, machine);
     }
-    owner.earnings = least(owner.earnings, owner.balance);
+    owner.earnings = books.rules < 4 ? least(owner.earnings, owner.balance) : inRange(owner.earnings - fee);
     return true;
   }
 
@@ -130,6 +131,7 @@ function sweep(books: Books, machine: pb.Account): void {
   const surplus = greatest(least(totalOf(machine) - machine.allowance, machine.balance), 0n);
   machine.balance -= surplus;
   owner.balance += surplus;
-  owner.earnings += least(surplus, machine.earnings);
+  if (books.rules < 4) owner.earnings += least(surplus, machine.earnings);
+  else owner.earnings = inRange(owner.earnings + machine.earnings);
   machine.earnings = 0n;
 }

@@ -5,7 +5,7 @@ import type { Books } from "./books.js";
 import { bondOf, unopenedFee } from "./claims.js";
 import type { Court } from "./court.js";
 import { at, greatest, hex, least } from "./frame.js";
-import { paceOf, reward } from "./money.js";
+import { inRange, paceOf, reward } from "./money.js";
 import { sweepAll } from "./owners.js";
 import { VALID, type Member, type Settlement } from "./sealed.js";
 import type { Trial } from "./trial.js";
@@ -56,7 +56,9 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     const due = reward(params.rewardPerUnit, payout.pace, payout.weight, payout.slotsDone, payout.slotsOwed);
     payout.reward = books.reward(account, due);
     const gained = account.earnings + payout.reward - payout.fee - payout.burnt;
-    account.earnings = least(greatest(gained, 0n), account.balance);
+    if (books.rules < 4) account.earnings = least(greatest(gained, 0n), account.balance);
+    // A machine's may be below 0 until its sweep, which passes them on.
+    else account.earnings = account.owner.length > 0 ? gained : inRange(gained);
     if (!party.stays) account.allowance = 0n;
     payout.balance = account.balance;
     payout.bond = account.bond;

@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -39,6 +40,8 @@ type Options struct {
 	Keepers int
 	// Hosts hold equal weight; 4 by default. Newcomers are funded and hold none.
 	Hosts, Newcomers int
+	// From is the last checkpoint of a cluster with the same hosts, if this one is founded from its backup.
+	From *pb.Checkpoint
 	// Configure may change a keeper's settings each time it starts.
 	Configure func(id uint64, config *keeper.Config)
 	// Opened sees each keeper before it runs.
@@ -117,7 +120,14 @@ func (c *Cluster) genesis(roster *pb.Roster) (*pb.Checkpoint, error) {
 			accounts[i].Weight = Score
 		}
 	}
-	return ledger.Genesis(params, roster, accounts, 0)
+	if c.options.From == nil {
+		return ledger.Genesis(params, roster, accounts, 0)
+	}
+	genesis, err := operator.Succeeding(c.options.From).Genesis(roster, c.t.TempDir())
+	if err == nil {
+		genesis.HoldEpoch = 0
+	}
+	return genesis, err
 }
 
 func (c *Cluster) must(err error) {

@@ -16,6 +16,8 @@ type Amount struct {
 	Amount uint64
 	// Earnings is set if the amount is added to the account's earnings, or taken from those alone. All rows of a file agree on it.
 	Earnings bool
+	// Deposit is set, in all rows or none, if a debit leaves the earnings alone.
+	Deposit bool
 }
 
 // A file's amounts are earnings if it has the column EarningsColumn, with EarningsMark in every row.

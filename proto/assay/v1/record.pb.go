@@ -1287,7 +1287,7 @@ type Account struct {
 	Staked uint64 `protobuf:"varint,7,opt,name=staked,proto3" json:"staked,omitempty"`
 	// Only under rules 2: reward that was earned and not yet paid.
 	Unpaid uint64 `protobuf:"varint,8,opt,name=unpaid,proto3" json:"unpaid,omitempty"`
-	// Rewards, less fees and burns, that have not been debited. They are part of the balance, and hosts do not stake them unasked.
+	// Rewards, less fees and burns, that have not been debited. They can be paid as far as the balance reaches, and hosts do not stake them unasked.
 	Earnings uint64 `protobuf:"varint,9,opt,name=earnings,proto3" json:"earnings,omitempty"`
 	// Of a machine: its owner's key, the key that signs for it if that is no longer `key`, and the most that it keeps at a settlement.
 	Owner     []byte `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -2957,7 +2957,9 @@ type Order struct {
 	// Leaves out just these transfers, counted from 0 and in rising order. It cannot go with skip_short.
 	LeaveOut []uint32 `protobuf:"varint,65,rep,packed,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
 	// If the transfers are a part of a longer list, any 32 bytes that stand for the whole list.
-	ListHash      []byte `protobuf:"bytes,66,opt,name=list_hash,json=listHash,proto3" json:"list_hash,omitempty"`
+	ListHash []byte `protobuf:"bytes,66,opt,name=list_hash,json=listHash,proto3" json:"list_hash,omitempty"`
+	// A debit leaves the earnings, and takes only the rest of the free balance. It cannot go with `earnings`.
+	Deposit       bool `protobuf:"varint,67,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3109,6 +3111,13 @@ func (x *Order) GetListHash() []byte {
 		return x.ListHash
 	}
 	return nil
+}
+
+func (x *Order) GetDeposit() bool {
+	if x != nil {
+		return x.Deposit
+	}
+	return false
 }
 
 // A host's signed word that an owner may adopt it, for good.
@@ -5182,7 +5191,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xc3\x04\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xdd\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -5203,7 +5212,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"seen_index\x18? \x01(\x04R\tseenIndex\x12\x1a\n" +
 	"\bearnings\x18@ \x01(\bR\bearnings\x12\x1b\n" +
 	"\tleave_out\x18A \x03(\rR\bleaveOut\x12\x1b\n" +
-	"\tlist_hash\x18B \x01(\fR\blistHashB\r\n" +
+	"\tlist_hash\x18B \x01(\fR\blistHash\x12\x18\n" +
+	"\adeposit\x18C \x01(\bR\adepositB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_key\"g\n" +
 	"\aConsent\x12\x14\n" +

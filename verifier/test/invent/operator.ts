@@ -35,6 +35,7 @@ export function order(scene: Scene): Kind {
   }
   if (version >= 4) {
     value.earnings = dice.oneIn(3);
+    value.deposit = !value.earnings && dice.oneIn(3);
     value.leaveOut = transfers.flatMap((_, place) => (dice.oneIn(5) ? [place] : []));
     if (dice.oneIn(5)) value.listHash = paramsHash(books.params);
   }
