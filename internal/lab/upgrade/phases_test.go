@@ -112,12 +112,16 @@ func settleAlone(t *testing.T, format uint32, fixture string) (n *network, numbe
 	s := unpackPhase(t, format, fixture)
 	n = startKeepers(t, s.layout, s.atMs)
 	number = n.awaitUpgrade().GetNumber()
+	n.settleWithoutHosts(number)
+	cleanAudit(t, n.saveExports(number, true), audit.Options{Network: n.Network})
+	return n, number
+}
+
+func (n *network) settleWithoutHosts(number uint64) {
 	n.await("the epoch settles", func(s *pb.GetStatusResponse) bool {
 		n.wallMs.Store(max(n.wallMs.Load(), s.GetAppliedAt()+stepMs/2))
 		return s.GetEpoch().GetNumber() > number
 	})
-	cleanAudit(t, n.saveExports(number, true), audit.Options{Network: n.Network})
-	return n, number
 }
 
 func TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds(t *testing.T) {

@@ -1,0 +1,17 @@
+# Bug 16a: the very same command could not be repeated once a name had changed
+
+**Found by** a model's independent tests of the rules and money, and of clients' histories.
+
+**How it showed.** A debit by name emptied an account, which closed. The repeat said `host "leaver" has no account`, and gave no receipt for
+any row. A credit to a key in base64 became "a different order" once the account had a name.
+
+**Cause.** Each run looked names up afresh, before it looked at the ID, and put today's names into the order's content.
+
+**Fix.** The command first asks what was carried out under the ID (`GetSettings` with `order_id`). If today's names do not give that content,
+it reads the order from its epoch's export and checks its rows against it. Statements would have been lighter, but know only a name's *last*
+holder. A row given by key gets no name.
+
+**Tests.** `TestARepeatByNameGivesTheFirstReceiptWhateverBecameOfTheName` and `TestARepeatByKeyOutlastsTheNamingOfTheAccount` in `cmd/assay`.
+
+**Cost.** One more call for each further 10,000 rows, and one export in the rare case. A refounded network has no old exports, so there such a
+repeat is still refused. Files from `assay earnings` have keys, and never need one.
