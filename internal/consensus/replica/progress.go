@@ -165,11 +165,10 @@ func (n *Node) findLag() string {
 	return ""
 }
 
-// lacksTime reports whether this keeper has caught up and has only its own clock to go by, while another knows record time.
+// lacksTime reports whether this keeper has caught up and has only its own clock to go by.
 func (n *Node) lacksTime() bool {
 	n.readClocks() // it may learn the time
-	knowsTime := func(l *link) bool { return !l.progress.clockless }
-	return !n.time.known && n.self.standing == current && slices.ContainsFunc(n.workingVoters(), knowsTime)
+	return !n.time.known && n.self.standing == current
 }
 
 // lag says why this keeper lags, if it does. It must not give a host a wrong time even once, so that part does not wait for a tick.

@@ -253,3 +253,11 @@ func TestAKeeperThatCannotKnowTheTimeNeverServesIt(t *testing.T) {
 		t.Errorf("keeper 5 has %+v", s)
 	}
 }
+
+func TestKeepersThatAllLackTheTimeServeNone(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.keepers[2].skewMs = 3_600_000
+	if c.settle(); !slices.Equal(c.lagging(), c.ids) {
+		t.Errorf("only keepers %v lag", c.lagging())
+	}
+}

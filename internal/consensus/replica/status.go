@@ -68,8 +68,6 @@ func (n *Node) waitingToServe() string {
 	switch {
 	case n.reach.trouble != "":
 		return n.reach.trouble
-	case !n.time.known:
-		return lagNoTime
 	case n.pause.reason != "" && n.ticks-n.pause.runTick >= stalledTicks:
 		return n.pause.reason
 	case n.link(n.leader).progress.fruitless:

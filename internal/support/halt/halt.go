@@ -29,6 +29,10 @@ func Wait(parent, ctx context.Context, group *errgroup.Group) error {
 	case err := <-ended:
 		return err
 	case <-time.After(patience):
-		return fmt.Errorf("%w; %w", context.Cause(ctx), ErrHung)
 	}
+	failure := context.Cause(ctx)
+	if errors.Is(failure, ErrHung) {
+		return failure
+	}
+	return fmt.Errorf("%w; %w", failure, ErrHung)
 }
