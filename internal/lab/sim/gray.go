@@ -24,8 +24,8 @@ func (w *world) planGrayFault() {
 			w.planGrayFault()
 			return
 		}
-		if p := w.victim(); len(w.founders) >= 3 && w.chance(0.6) {
-			w.cripple(p)
+		if p := w.victim(); len(w.founders) >= 3 && w.chance(0.7) {
+			pick(w, w.cripple, w.cripple, w.cripple, w.strandCopy)(p)
 			return
 		}
 		length := w.between(2*phase, 4*phase)
@@ -49,6 +49,23 @@ func (w *world) cripple(crippled *process) {
 			if sendsHostsAway != (p == crippled) || sendsHostsAway != (s.Waiting != "") {
 				w.fail("progress", "keeper %d has the fault, and keeper %d has %+v", crippled.id, p.id, s)
 			}
+		}
+		w.heal()
+	})
+}
+
+// strandCopy lets a large proposal reach only the leader. An election would also mend that, but none may be needed.
+func (w *world) strandCopy(proposer *process) {
+	w.note("stranded copy", proposer.id)
+	before := proposer.node.Status()
+	for _, k := range w.keepers {
+		w.net.cut[proposer.id][k.id] = k.id != before.Leader
+	}
+	proposer.do(proposer.proposeLarge)
+	w.net.cut = links[bool]{}
+	w.after(2*phase, func() {
+		if after := proposer.node.Status(); after.Term != before.Term || after.Waiting != "" {
+			w.fail("progress", "after a lost copy, %+v became %+v", before, after)
 		}
 		w.heal()
 	})
