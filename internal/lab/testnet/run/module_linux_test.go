@@ -27,6 +27,7 @@ func modulePaths(t *testing.T, text string) string {
 	).Replace(text)
 }
 
+// These networks run a module whose units take microseconds, so that passing every claim needs no fast or idle machine.
 const smallNetwork = `
 keepers = 3
 swarms = 2
@@ -38,10 +39,10 @@ func TestANetworkFoundedOnAModuleSettlesWithRunnersAndCheatsAndIsRestored(t *tes
 	t.Parallel()
 	cmd, dir := runCommand(t, modulePaths(t, smallNetwork+`
 relays = 1
-puzzle = {kind = MATMUL, cost = 1}
+puzzle = {kind = MIX, cost = 1}
 group = [
-  {behaviour = "runner", count = 1, serves = MATMUL},
   {behaviour = "runner", count = 1, serves = MIX},
+  {behaviour = "runner", count = 1, serves = MATMUL},
   {behaviour = "inflate", count = 1, factor = 2.0},
   {behaviour = "fake", count = 2},
 ]`))
@@ -64,8 +65,8 @@ group = [
 	runIn(t, dir, "keeper backup backup --data keeper-1/data --network network.json")
 	runIn(t, dir, "init --from-backup backup --dir same --cost 2 --deal 127.0.0.1:7400")
 	runIn(t, dir, "init --from-backup backup --dir other --puzzle argon2id --cost 8 --min-score 256 --deal 127.0.0.1:7400")
-	matmul, _ := os.ReadFile("../../../../examples/matmul/matmul.wasm")
-	for name, want := range map[string][]byte{"same": matmul, "other": nil} {
+	module, _ := os.ReadFile("../../../../puzzle/wasm/wasmtest/modules/mix.wasm")
+	for name, want := range map[string][]byte{"same": module, "other": nil} {
 		layout := setup.Layout(filepath.Join(dir, name))
 		network, err := client.ReadNetwork(layout.Network())
 		if err != nil {
@@ -93,7 +94,7 @@ func TestANetworkChangesToAModuleAndGetsOverABrokenOne(t *testing.T) {
 epochs = 3
 puzzle = {cost = 1}
 group = [{behaviour = "fake", count = 2, zeros = true, score = 100_000}]
-change = [{epoch = 2, kind = TRAPS, cost = 1}, {epoch = 3, kind = MATMUL, cost = 1}]
+change = [{epoch = 2, kind = TRAPS, cost = 1}, {epoch = 3, kind = MIX, cost = 1}]
 `))
 	broken, repaired := r.Epochs[1], r.Epochs[2]
 	if broken.Honest.Claims != 0 || broken.Fake.Abandoned != 2 || broken.TableRule != "stands" {
