@@ -24,5 +24,8 @@ Holding such orders only against earlier epochs would have broken nothing, and l
 and showed what users would have met after any retry: "void" in place of "has 100 free". A void order is now told what else is wrong with it.
 The seeded history then showed that such an answer sets no new cutoff, so it says nothing of a try that was signed *later*.
 
+**The verifiers disagreed once.** On an invented network that was upgraded in mid-epoch, the second verifier counted an owner's refusals
+under rules 3 toward its 16. The page and the keepers count only those that set a cutoff. The same model wrote both sides of these rules.
+
 **Cost.** A refusal that could pass later takes a log entry and a signature check. Each cutoff is in every checkpoint for 1,440 epochs,
 and unlike accounts is stored whole with each epoch. An owner is limited to 16 such refusals in an epoch. The payments key is not.

@@ -55,7 +55,7 @@ export class Owners {
     const { books } = this;
     const [owner, subject] = [books.accounts.get(hex(order.owner)), `owner ${hex(order.owner)}`];
     if (!owner || owner.owner.length > 0 || order.nonce <= owner.nonce || !isLive(books, order, [subject])) return;
-    if (this.enter(order, owner, inWorkPhase)) return;
+    if (this.enter(order, owner, inWorkPhase) || books.rules < 4) return;
     const refusals = (this.refusals.get(subject) ?? 0) + 1;
     this.refusals.set(subject, refusals);
     if (refusals < MAX_REFUSALS) cutOff(books, subject);
