@@ -1,0 +1,124 @@
+package main
+
+import (
+	"encoding/base64"
+	"encoding/csv"
+	"encoding/hex"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// tryOn runs a command on a cluster, whether it succeeds or not.
+func tryOn(c *keepertest.Cluster, cmd *cobra.Command, args ...string) (string, error) {
+	cmd.SilenceUsage = true
+	return outputOf(cmd, append(args, "--network", c.Layout.Network())...)
+}
+
+// ownerOn founds the owner acme, and returns a function that runs its commands.
+func ownerOn(t *testing.T, c *keepertest.Cluster) func(args ...string) (string, error) {
+	t.Helper()
+	keyFile := filepath.Join(t.TempDir(), "owner.key")
+	key := expectOn(t, c, ownerCommand(), 0, "", "init", "--owner-key", keyFile)
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "acme", "--name", "acme", strings.TrimSpace(key), "100000")
+	return func(args ...string) (string, error) {
+		return tryOn(c, ownerCommand(), append(args, "--owner-key", keyFile)...)
+	}
+}
+
+// consentOf returns the consent of the host in a folder to be adopted by acme.
+func consentOf(t *testing.T, c *keepertest.Cluster, dir string) string {
+	t.Helper()
+	return strings.TrimSpace(expectOn(t, c, hostCommand(), 0, "consent:", "consent", "acme", "--dir", dir))
+}
+
+func TestKnownIssueNameSpellsKey(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	name, before := base64.StdEncoding.EncodeToString(c.Hosts[0].Public()), balanceOf(t, c, "host-0")
+	_, err := tryOn(c, creditCommand(), "--id", "a", "--name", name, hex.EncodeToString(c.NewHost("new").Public()), "9000")
+	if err == nil {
+		_, err = tryOn(c, debitCommand(), "--id", "b", name, "5000")
+	}
+	lost := before - balanceOf(t, c, "host-0")
+	knownbug.Want(t, lost == 0, "a debit of the newcomer by its name took %d from host-0 (%v)", lost, err)
+}
+
+func TestKnownIssueShortNameFundsOtherMachine(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	asOwner := ownerOn(t, c)
+	named, key := initHost(t)
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "--name", "rack-1", hex.EncodeToString(key), "1")
+	_, err := asOwner("add", consentOf(t, c, named), "7000")
+	noError(t, err)
+	fresh, _ := initHost(t)
+	_, err = asOwner("add", "--name", "rack-1", consentOf(t, c, fresh), "7000")
+	noError(t, err)
+	_, err = asOwner("fund", "rack-1", "0")
+	left := balanceOf(t, c, "acme/rack-1")
+	knownbug.Want(t, left == 7000, "emptying rack-1 left acme/rack-1 with %d of 7000 (%v)", left, err)
+}
+
+func TestKnownIssueEscapedNameReadsBackAsOther(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Hosts = append(c.Hosts, c.NewHost("formula"))
+	openAccount(t, c, "formula", "=1+1", "1000000")
+	other := openAccount(t, c, "other", "'=1+1", "1")
+	c.Play()
+	rows, err := csv.NewReader(strings.NewReader(expectOn(t, c, resultsCommand(), 0, "", "--host", "=1+1", "--csv"))).ReadAll()
+	noError(t, err)
+	if len(rows) < 2 {
+		t.Fatalf("the results are %q", rows)
+	}
+	cell := func(title string) string { return rows[1][slices.Index(rows[0], title)] }
+	sheet := fileHolding(t, fmt.Sprintf("host,name,amount\n%s,%s,500\n", cell("host"), cell("name")))
+	_, err = tryOn(c, creditCommand(), "--id", "a", "--csv", sheet)
+	gained := balanceOf(t, c, other) - 1
+	knownbug.Want(t, gained == 0, "the row of =1+1 credited %d to the host named '=1+1 (%v)", gained, err)
+}
+
+func TestKnownIssueFundingAdviceForMachine(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	asOwner := ownerOn(t, c)
+	dir, _ := initHost(t)
+	_, err := asOwner("add", "--name", "1", consentOf(t, c, dir), "1")
+	noError(t, err)
+	said := expectOn(t, c, hostCommand(), 0, "Funds", "test", "--dir", dir, "--for", "10ms")
+	knownbug.Want(t, !strings.Contains(said, "operator to credit"), "a credit is swept to the owner, but a machine is told:\n%s", said)
+}
+
+func TestKnownIssueStatementMissesLaterRows(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	sheet := fileHolding(t, "name,amount\n"+strings.Repeat("host-0,1\n", protocol.MaxTransfers)+"host-1,777\n")
+	expectOn(t, c, debitCommand(), 0, "10001 debited now", "--id", "payout-17", "--csv", sheet)
+	expectOn(t, c, statementCommand(), 0, "-777", "host-1")
+	said := expectOn(t, c, statementCommand(), 0, "", "host-1", "--order", "payout-17")
+	knownbug.Want(t, strings.Contains(said, "-777"), "of the debit in row 10001, the statement says %q", said)
+}
+
+func TestKnownIssueNewNameDeniesOldClaim(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	h := c.NewHost("unnamed")
+	key := hex.EncodeToString(h.Public())
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", key, "1000000")
+	h.Name = key
+	c.Hosts = append(c.Hosts, h)
+	c.Play()
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "b", "--name", "rack-1", key, "1")
+	expectOn(t, c, explainCommand(), 0, "passed", "--epoch", "1", "--host", key)
+	said, err := tryOn(c, explainCommand(), "--epoch", "1", "--host", "rack-1")
+	knownbug.Want(t, strings.Contains(said, "passed"), "of a claim that passed, explain says %q (%v)", said, err)
+}

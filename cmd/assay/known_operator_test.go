@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/knownbug"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestKnownIssueBondRiseLocksOutUnwarned(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Play()
+	// A host that goes on claiming needs two bonds: one behind its weight, and one for the claim.
+	bond := balanceOf(t, c, "host-0") / 10 * 6
+	_, err := tryOn(c, paramsCommand(), "--bond-fixed", fmt.Sprint(bond))
+	knownbug.Want(t, err != nil, "a bond that every host can pay once, but not twice, needs no --force (%v)", err)
+}
+
+func TestKnownIssueInitFundsTooLittle(t *testing.T) {
+	t.Parallel()
+	genesis, err := foundWith(t, "--hosts", fileHolding(t, "name,weight\na,50\nb,30\nc,20\n"))
+	noError(t, err)
+	p := genesis.GetParams()
+	// After epoch 1 the weights are in units of score.
+	held, needed := protocol.Total(genesis.GetAccounts()[0]), protocol.Bond(p, p.GetMinScore())+protocol.Stake(p, p.GetMinScore())
+	knownbug.Want(t, held >= needed, "a host is given %d, and needs %d for the least claim in epoch 2", held, needed)
+}
+
+func TestKnownIssueSubtotalBecomesHost(t *testing.T) {
+	t.Parallel()
+	genesis, err := foundWith(t, "--hosts", fileHolding(t, "name,weight\na,100\nb,250\nc,70\nNorth hall,420\nd,30\ne,45\n"))
+	knownbug.Want(t, len(genesis.GetAccounts()) != 6, "five hosts and a subtotal gave %d accounts (%v)", len(genesis.GetAccounts()), err)
+}
+
+func TestKnownIssueLaterHoldStartsEpoch(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	expectOn(t, c, holdCommand(), 0, "Epoch 2 will not begin")
+	said, err := tryOn(c, holdCommand(), "--epoch", "48")
+	held := c.Epoch().GetHoldEpoch()
+	knownbug.Want(t, held == 2, "with no release, the hold moved from epoch 2 to %d: %q (%v)", held, said, err)
+}
+
+func TestKnownIssueManyKeyReplacements(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	for range protocol.MaxSuccessions {
+		expectOn(t, c, keysCommand(), 0, "is now", "replace")
+	}
+	_, renewal := tryOn(c, keepersCommand(), "renew")
+	knownbug.Want(t, renewal == nil, "after the most replacements allowed, a renewal gives: %v", renewal)
+	// Only its size matters here, so the vouch is not signed.
+	_, vouch := c.Client.At(1).Vouch(t.Context(), &pb.VouchRequest{Successions: c.Status(1).GetRoster().GetSuccessions()})
+	knownbug.Want(t, !strings.Contains(fmt.Sprint(vouch), "too large"), "and a vouch: %v", vouch)
+}
+
+// awaitVouching stops all keepers, starts some of them again, and waits until the first of those asks for a vouch.
+func awaitVouching(c *keepertest.Cluster, ids ...uint64) {
+	for _, k := range c.Network.GetKeepers() {
+		c.Stop(k.GetId())
+	}
+	for _, id := range ids {
+		c.Start(id)
+	}
+	c.Until("they hear each other, and wait", func() bool {
+		return !slices.ContainsFunc(ids, func(id uint64) bool {
+			s := c.Status(id)
+			return len(s.GetLive()) < len(ids) || !strings.Contains(s.GetWaiting(), "not heard from")
+		})
+	})
+}
+
+func TestKnownIssueIdleDiskLooksOld(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	expectOn(t, c, holdCommand(), 0, "Epoch 2 will not begin")
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts...)
+	c.Vote(e, c.Hosts...)
+	c.RunTo(2, pb.Phase_PHASE_WAITING)
+	c.Until("keeper 1 has the epoch", func() bool { return c.Status(1).GetEpoch().GetNumber() == 2 })
+	c.Advance(10 * time.Minute)
+	// From here on the clock stands still, so all three keepers stop at the same moment.
+	c.Stop(1)
+	openAccount(t, c, "new", "new", "1")
+	awaitVouching(c, 1, 2)
+	_, err := tryOn(c, vouchCommand(), "--keeper", "1")
+	knownbug.Want(t, err == nil, "a vouch for a sound disk gives: %v", err)
+}
+
+func TestKnownIssueReplacedKeyVouches(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 5, Configure: withOwnNetworkFiles()})
+	oldKey, oldFile := filepath.Join(t.TempDir(), "old.key"), fileHolding(t, textOf(t, c.Layout.Network()))
+	noError(t, keys.Save(oldKey, c.Operator.Key))
+	c.Stop(5)
+	expectOn(t, c, keysCommand(), 0, "is now", "replace")
+	awaitVouching(c, 3, 4, 5)
+	said, err := outputOf(vouchCommand(), "--keeper", "5", "--force", "--operator-key", oldKey, "--network", oldFile)
+	knownbug.Want(t, err != nil, "beside two keepers that know the new key, the old key's vouch gives %q (%v)", said, err)
+}
+
+func TestKnownIssueDealtKeeperCannotRenew(t *testing.T) {
+	t.Parallel()
+	layout, address := setup.Layout(t.TempDir()), reservedAddress(t)
+	_, err := outputOf(initCommand(), "--dir", string(layout), "--hosts", fileHolding(t, "name,weight\na,1000\n"), "--deal", address)
+	noError(t, err)
+	noError(t, os.Remove(layout.Keys(1).Path("tls.crt")))
+	// A keeper that is let through waits for the operator, until the context ends.
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	cmd := keeperInitCommand()
+	cmd.SetContext(ctx)
+	cmd.SilenceUsage = true
+	invitation, err := outputOf(cmd, "--dir", filepath.Dir(layout.Data(1)), address)
+	if invitation == "" && !strings.Contains(fmt.Sprint(err), "is not empty") {
+		t.Fatal(err)
+	}
+	knownbug.Want(t, invitation != "", "the repair of a lost certificate gives: %v", err)
+}

@@ -1,0 +1,60 @@
+package host
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/knownbug"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestKnownIssueHeavyHostsVotesRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const claims, opened = 300, 30
+		r := newRecord(t, append([]uint64{claims * testScore}, equalWeights(claims)...)...)
+		r.claimAll(1)
+		var reachable atomic.Bool
+		h := r.start(0, Plan{}, (&tap{before: func(request proto.Message) error {
+			if _, isBallot := request.(*pb.PostBallotRequest); isBallot && !reachable.Load() {
+				return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the relay is down")
+			}
+			return nil
+		}}).install)
+		e := r.until(sealed)
+		r.write(func() {
+			for _, claimant := range r.net.Hosts[1 : 1+opened] {
+				claimant.Open()
+			}
+		})
+		r.sleepUntil(e.GetMidpoint() + 1000)
+		reachable.Store(true)
+		p := r.net.Hosts[0].In(r.settle()).GetPayout()
+		knownbug.Want(t, p.GetSlotsDone() == p.GetSlotsOwed(), "back 1 s after the midpoint, it did %d of %d slots, with %d ballots refused as junk",
+			p.GetSlotsDone(), p.GetSlotsOwed(), strings.Count(h.log.String(), "too many of this validator's votes"))
+	})
+}
+
+func TestKnownIssueRestartSafeTooEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore, 0, 0, 0)
+		r.claimAll(1)
+		h := r.start(0, honest)
+		e := r.until(sealed)
+		// The last newcomer opens in the pause that follows the others' briefs.
+		for i, early := range []int64{1500, 1000, 200} {
+			r.sleepUntil(e.GetMidpoint() - early)
+			r.mustApply(r.net.Hosts[1+i].Open)
+		}
+		for h.Status().RestartCost != "" {
+			time.Sleep(10 * time.Millisecond)
+		}
+		h.stop()
+		p := r.net.Hosts[0].In(r.settle()).GetPayout()
+		knownbug.Want(t, p.GetSlotsDone() == p.GetSlotsOwed(), "stopped once a restart was safe, it did %d of %d slots", p.GetSlotsDone(), p.GetSlotsOwed())
+	})
+}

@@ -1,0 +1,73 @@
+package audit
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+// faults reports whether the audit finds anything wrong with one export.
+func faults(t *testing.T, w *world, f *file) bool {
+	report, err := auditBytes(t, Options{Network: w.Network}, ledger.CombineBLS, f.bytes())
+	return err != nil || report.Discrepancy != nil
+}
+
+func TestKnownIssueFalseBriefBurnsBond(t *testing.T) {
+	w := newWorld(t, ledger.CombineBLS)
+	fake, validator := w.Hosts[faker], w.Hosts[1]
+	must(0, w.Post(fake.ClaimCommand(bytes.Repeat(fake.Work(score, 1)[:puzzle.OutputSize], score))).Err)
+	w.Seal()
+	must(0, fake.Open().Err)
+	// Briefed with a score of 1, an honest validator computes unit 0 for every sample: just what the fake opened.
+	_, unitZero := w.Open().Opened(0)
+	var votes []vote.Vote
+	for _, place := range validator.Places(protocol.FirstRound) {
+		votes = append(votes, validator.VoteOn(protocol.FirstRound, place, unitZero))
+	}
+	ballot, brief := validator.BallotOf(protocol.FirstRound, votes...), w.Open().Brief(0, protocol.FirstRound)
+	brief.Score = 1
+	ballot.BriefsHash = w.Round(protocol.FirstRound).BriefsHash(ballot.GetVotes(), func(uint32) vote.Brief { return brief })
+	// The keeper that gave the brief proposes the ballot, which any other would refuse.
+	w.Log(validator.BallotCommand(ballot))
+	e := w.Settle()
+	f := fileOf(w.Network, slices.DeleteFunc(w.entries, func(entry *pb.Entry) bool { return entry.GetIndex() > e.After().GetIndex() }), e)
+	burnt := validator.In(e).GetPayout().GetBurnt()
+	knownbug.Want(t, burnt == 0, "one keeper's false brief burnt %d of an honest validator", burnt)
+	seen := faults(t, w, f)
+	knownbug.Want(t, seen, "the audit reports it: %t", seen)
+}
+
+func TestKnownIssueForgedKeysPassAudit(t *testing.T) {
+	w, both := forged(t, func(w *world, f *file) {
+		forger := protocol.Signer{Network: w.Operator.Network, Key: ledgertest.Key("forger")}
+		f.before.Roster.Successions = []*pb.Succession{{Key: forger.Public()}}
+		f.drop(func(c *pb.Command) bool { return c.GetShare() == nil })
+		credit := &pb.Order{Id: "forged", Epoch: 2, Transfers: []*pb.Transfer{{Host: forger.Public(), Credit: ledgertest.Funds}}}
+		forger.For = w.Network.GetOperatorKey()
+		f.entries[0].Batch.Commands = append(f.entries[0].Batch.Commands, &pb.Command{Kind: &pb.Command_Order{Order: forger.Order(credit)}})
+	})
+	if len(both[1].after.GetAccounts()) == len(both[1].before.GetAccounts()) {
+		t.Fatal("the forged credit was not carried out")
+	}
+	seen := faults(t, w, both[1])
+	knownbug.Want(t, seen, "the audit reports a credit by an operator's key that nobody appointed: %t", seen)
+}
+
+func TestKnownIssueDamagedReceiptStopsAudit(t *testing.T) {
+	w := newWorld(t, ledger.CombineBLS)
+	data := w.play().bytes()
+	damaged := proto.CloneOf(w.receipts["host-1"])
+	damaged.Epoch ^= 2
+	_, err := auditBytes(t, Options{Receipts: []*pb.Receipt{w.receipts["host-2"], damaged}}, ledger.CombineBLS, data)
+	knownbug.Want(t, err == nil, "one flipped bit in one of two receipts gives: %v", err)
+}
