@@ -26,6 +26,7 @@ func TestKnownIssueHeavyHostsVotesRefused(t *testing.T) {
 			return nil
 		}}).install)
 		e := r.until(sealed)
+		r.sleepUntil(e.GetMidpoint() - 1000)
 		r.write(func() {
 			for _, claimant := range r.net.Hosts[1 : 1+opened] {
 				claimant.Open()
@@ -34,7 +35,8 @@ func TestKnownIssueHeavyHostsVotesRefused(t *testing.T) {
 		r.sleepUntil(e.GetMidpoint() + 1000)
 		reachable.Store(true)
 		p := r.net.Hosts[0].In(r.settle()).GetPayout()
-		knownbug.Want(t, p.GetSlotsDone() == p.GetSlotsOwed(), "back 1 s after the midpoint, it did %d of %d slots, with %d ballots refused as junk",
+		// The order in which the ballots arrive decides which are refused.
+		knownbug.WantByChance(t, p.GetSlotsDone() == p.GetSlotsOwed(), "back 1 s after the midpoint, it did %d of %d slots, with %d ballots refused as junk",
 			p.GetSlotsDone(), p.GetSlotsOwed(), strings.Count(h.log.String(), "too many of this validator's votes"))
 	})
 }
