@@ -37,6 +37,9 @@ keys never leave this machine, and those that the folder already has are kept.`,
 			return err
 		}
 		home.Public, home.Data = setup.Layout(home.Dir), cmp.Or(home.Data, filepath.Join(home.Dir, "data"))
+		if err := home.CheckKeys(); err != nil {
+			return err
+		}
 		listener, err := net.Listen("tcp", cmp.Or(home.Listen, at.API))
 		if err != nil {
 			return err

@@ -1,6 +1,10 @@
 package enrol
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 
 	"kestrelgrid.example/assay/internal/setup"
@@ -21,6 +25,19 @@ type Home struct {
 
 // Keys returns the key folder.
 func (h Home) Keys() keys.Folder { return keys.Folder(filepath.Join(h.Dir, "keys")) }
+
+// CheckKeys refuses keys that have served a network whose file is gone. In a new
+// network, the old one's clients would take this keeper for theirs.
+func (h Home) CheckKeys() error {
+	if _, err := os.Stat(h.Public.Network()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	served, err := h.Keys().HasServed()
+	if served {
+		return fmt.Errorf("the keys in %s have served a network, and a new keeper needs new ones: move that folder aside", h.Keys())
+	}
+	return err
+}
 
 // ConfigFile returns the path of the file for `assay keeper --config`.
 func (h Home) ConfigFile() string { return filepath.Join(h.Dir, "keeper.toml") }
