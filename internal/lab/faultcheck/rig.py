@@ -140,6 +140,7 @@ class Rig:
             home = folder / f"keeper-{k}"
             run("mv", home / "data", disk.data)
             arguments: Command = ["keeper", "--config", home / "keeper.toml", "--data", disk.data]
+            arguments += [*self.own_network(home), "--genesis", folder / "genesis.bin"]
             self.keepers[k] = Node(folder, f"keeper-{k}", k, "assay", arguments)
             run("sync", "-f", disk.data)
         self.relays: list[Node] = []
@@ -149,14 +150,21 @@ class Rig:
             self.hosts.append(Node(folder, f"crowd-{part}", HOST_MACHINES[part % 2], "crowd", arguments))
         for i, (name, score) in enumerate(scores.items()):
             if name.startswith(("real-", "leaver-")):
-                arguments = ["host", *self.network, "--dir", folder / "hosts" / name, "--cores", "1"]
+                home = folder / "hosts" / name
+                arguments = ["host", *self.own_network(home), "--dir", home, "--cores", "1"]
                 arguments += ["--max-score", str(score)]
                 self.hosts.append(Node(folder, name, HOST_MACHINES[i % 2], "assay", arguments))
+
+    def own_network(self, home: Path) -> Command:
+        """Gives a node its own copy of the network file, so that it learns nothing from the operator's."""
+        run("cp", self.folder / "network.json", home)
+        return ["--network", home / "network.json"]
 
     def add_relays(self) -> None:
         run(self.build / "assay", "relays", "add", *self.network, *[f"{address(m)}:7400" for m in RELAYS])
         for number, machine in enumerate(RELAYS, 1):
-            arguments: Command = ["relay", *self.network, "--keys", self.folder / f"relay-{number}", "--memory", "2GiB"]
+            home = self.folder / f"relay-{number}"
+            arguments: Command = ["relay", *self.own_network(home), "--keys", home, "--memory", "2GiB"]
             self.relays.append(Node(self.folder, f"relay-{number}", machine, "assay", arguments))
             self.relays[-1].start(self.build)
 

@@ -4,7 +4,9 @@ package stage
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strconv"
 
 	"kestrelgrid.example/assay/client"
@@ -55,8 +57,34 @@ func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses, relays
 		return nil, err
 	}
 	folder := scenario.Folder(dir)
-	return &Stage{folder, dealt.Layout, s, dealt.Network}, folder.Save(s)
+	st := &Stage{folder, dealt.Layout, s, dealt.Network}
+	return st, errors.Join(st.handOutFiles(), folder.Save(s))
 }
+
+// handOutFiles gives each keeper and relay, and the clients, a network file in a folder of its own, as on separate machines.
+// With a shared one, a node would seem to learn what only the operator has written.
+func (st *Stage) handOutFiles() error {
+	homes := []setup.Layout{st.clientsHome()}
+	for _, k := range st.Network.GetKeepers() {
+		homes = append(homes, st.keeperHome(k.GetId()))
+	}
+	for _, relay := range st.Network.GetRelays().GetRelays() {
+		homes = append(homes, st.relayHome(relay.GetId()))
+	}
+	for _, home := range homes {
+		if err := os.MkdirAll(string(home), 0o700); err != nil {
+			return err
+		}
+		if err := setup.WriteNetwork(home.Network(), st.Network, st.Network.GetKeepers()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (st *Stage) keeperHome(id uint64) setup.Layout { return setup.Layout(st.Layout.Keeper(id)) }
+func (st *Stage) relayHome(id uint64) setup.Layout  { return setup.Layout(st.Layout.Relay(id)) }
+func (st *Stage) clientsHome() setup.Layout         { return setup.Layout(st.Folder.Join("clients")) }
 
 // Open returns the stage in a folder that Prepare wrote.
 func Open(dir string) (*Stage, error) {
@@ -72,7 +100,10 @@ func Open(dir string) (*Stage, error) {
 // KeeperArgs returns the arguments that start or restart a keeper. It keeps
 // the openings of all the scenario's epochs, so that each can be exported.
 func (st *Stage) KeeperArgs(id uint64) []string {
-	args := []string{"keeper", "--network", st.Layout.Network(), "--keys", string(st.Layout.Keys(id)), "--data", st.Layout.Data(id)}
+	args := []string{
+		"keeper", "--network", st.keeperHome(id).Network(), "--genesis", st.Layout.Genesis(),
+		"--keys", string(st.Layout.Keys(id)), "--data", st.Layout.Data(id),
+	}
 	if epochs := st.Scenario.Epochs; epochs > keeper.DefaultKeepOpenings {
 		args = append(args, "--keep-openings", strconv.FormatUint(epochs, 10))
 	}
@@ -81,7 +112,7 @@ func (st *Stage) KeeperArgs(id uint64) []string {
 
 // RelayArgs returns the arguments that start or restart a relay.
 func (st *Stage) RelayArgs(id uint64) []string {
-	return []string{"relay", "--network", st.Layout.Network(), "--keys", string(st.Layout.Relay(id))}
+	return []string{"relay", "--network", st.relayHome(id).Network(), "--keys", string(st.Layout.Relay(id))}
 }
 
 // SwarmArgs returns the arguments that start or restart a host process.
@@ -93,7 +124,7 @@ func (st *Stage) SwarmArgs(process int) []string {
 func (st *Stage) ObserverArgs() []string { return st.clientArgs("observe") }
 
 func (st *Stage) clientArgs(command string) []string {
-	return []string{command, "--scenario", st.Folder.Scenario(), "--network", st.Layout.Network(), "--history", st.Folder.History()}
+	return []string{command, "--scenario", st.Folder.Scenario(), "--network", st.clientsHome().Network(), "--history", st.Folder.History()}
 }
 
 // Release lets epoch 1 begin, and holds the one after the scenario's last. It is safe to repeat.
