@@ -1,8 +1,9 @@
 // Prints facts as JSON Lines, read from the raw frames of a Connect stream.
 import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { fromJsonString, toJsonString } from "@bufbuild/protobuf";
-import { RecordService, StreamFactsResponseSchema } from "../verifier/gen/assay/v1/api_pb.js";
+import { RecordService, StreamFactsResponseSchema, type GetStatusResponse } from "../verifier/gen/assay/v1/api_pb.js";
 import { FactSchema, Outcome } from "../verifier/gen/assay/v1/record_pb.js";
 import { readNetwork } from "../verifier/src/export.js";
 import { u32 } from "../verifier/src/frame.js";
@@ -15,6 +16,7 @@ const MESSAGE = 0x00;
 const END_OF_STREAM = 0x02;
 /** A stream sends nothing between facts, so only a new one shows that its keeper is still there. */
 const SILENCE_MS = 60_000;
+const ROSTER_EVERY_MS = 1_000;
 
 function frame(json: object): Buffer {
   const payload = Buffer.from(JSON.stringify(json));
@@ -35,6 +37,18 @@ async function* framesOf(body: AsyncIterable<Buffer>): AsyncGenerator<{ flags: n
   }
 }
 
+/** A stream does not say when keepers are replaced, so the roster is asked for beside it. */
+async function followRoster(keepers: Keepers, signal: AbortSignal): Promise<never> {
+  for (;;) {
+    const check = ({ roster, ready }: GetStatusResponse): void => {
+      keepers.learn(roster);
+      if (!ready) throw new Error("it is not ready, so another may have a later roster");
+    };
+    await keepers.call(RecordService.method.getStatus, {}, { signal, check });
+    await sleep(ROSTER_EVERY_MS, undefined, { signal });
+  }
+}
+
 await run(async () => {
   const { values } = parseArgs({
     options: { ...networkOption, cursor: { type: "string", default: "0" }, "last-epoch": { type: "string" } },
@@ -43,7 +57,7 @@ await run(async () => {
   const lastEpoch = values["last-epoch"] === undefined ? Infinity : parseCount("--last-epoch", values["last-epoch"]);
   const keepers = new Keepers(await readNetwork(values.network));
 
-  await keepers.failOver(undefined, async (keeper) => {
+  const printing = keepers.failOver(undefined, async (keeper) => {
     const method = RecordService.method.streamFacts;
     const request = frame({ cursor: String(cursor) });
     const response = await keepers.post(keeper, method, "application/connect+json", request, SILENCE_MS);
@@ -58,4 +72,6 @@ await run(async () => {
     }
     throw new Error("the stream broke off");
   });
+  const stop = new AbortController();
+  await Promise.race([printing, followRoster(keepers, stop.signal)]).finally(() => stop.abort());
 });

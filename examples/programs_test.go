@@ -46,6 +46,7 @@ func TestTheExamplesTakePartWhileKeepersAreReplaced(t *testing.T) {
 	m := newMarket(t)
 	m.creditOnce()
 	facts := m.start(m.example("facts", "--last-epoch", "1"))
+	laterFacts := m.start(m.example("facts", "--last-epoch", "3"))
 	example := m.start(m.example("host", "--dir", m.dir, "--max-score", fmt.Sprint(score), "--last-epoch", "2"))
 
 	m.awaitClaims(1, goHosts+1)
@@ -72,6 +73,7 @@ func TestTheExamplesTakePartWhileKeepersAreReplaced(t *testing.T) {
 		return get(m.Client.Watch(t.Context(), watch)).GetStanding().GetLeaving()
 	})
 	m.RunTo(4, pb.Phase_PHASE_WORK)
+	laterFacts()
 	want := fmt.Sprintln("left with a balance of", m.checkPay())
 	if output := example(); !strings.HasSuffix(output, want) {
 		t.Errorf("the host printed %q, want it to end with %q", output, want)
