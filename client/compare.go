@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/retry"
 )
 
@@ -154,6 +155,6 @@ func (e *endpoint) probeUntilAnswered(ctx context.Context, answered chan<- *endp
 		if first {
 			down <- struct{}{}
 		}
-		sleep(ctx, retry.Jitter(e.cluster.slowdown()*redialEvery))
+		sleep(ctx, retry.Jitter(e.cluster.slowdown()*dial.RedialEvery))
 	}
 }

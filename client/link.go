@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	tcp "kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/wire/frames"
 )
 
@@ -28,6 +31,8 @@ var (
 	framesOrHTTP = append([]string{frames.Protocol}, onlyHTTP...)
 )
 
+type dialFunc = tcp.Func
+
 // link is the way to one endpoint. It has one connection, which speaks frames if the endpoint can.
 // It adds connections of HTTP only for calls that frames do not carry, or when one runs out of streams.
 // It dials when a call needs it, and hangs up when it has no user left.
@@ -37,6 +42,8 @@ type link struct {
 	// heardAt is when the last byte arrived, counted from born.
 	born    time.Time
 	heardAt atomic.Int64
+	// hasStranger is set if the last dial found a server with another key at a relay's address.
+	hasStranger atomic.Bool
 
 	mu          sync.Mutex
 	users       int
@@ -188,6 +195,7 @@ func (l *link) connect(ctx context.Context, dial *pendingDial, protocols []strin
 	defer close(dial.done)
 	defer dial.cancel()
 	framed, connection, err := l.handshake(ctx, dial, protocols)
+	l.hasStranger.Store(errors.Is(err, pki.ErrOtherRelay))
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -214,7 +222,7 @@ func (l *link) connect(ctx context.Context, dial *pendingDial, protocols []strin
 // handshake returns a new connection, of frames or of HTTP. The HTTP transport makes both, since it knows proxies.
 func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []string) (framed *frames.Client, _ *http.ClientConn, _ error) {
 	dialMetered := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dialPromptly(ctx, l.cluster.dial, l.cluster.slowdown(), network, address)
+		conn, err := tcp.Promptly(ctx, l.cluster.dial, l.cluster.slowdown(), network, address)
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,8 +10,11 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// maxAnswerBytes bounds what Get reads.
-const maxAnswerBytes = 64 << 10
+// maxAnswerBytes bounds what Get reads. The largest answer is a list of relays.
+const maxAnswerBytes = 1 << 20
+
+// ErrUnknownPath is the answer of a keeper whose release does not serve a path.
+var ErrUnknownPath = errors.New("the keeper does not serve this path")
 
 // Get reads one small message from a keeper's Handler, through a Transport's Client.
 func Get(ctx context.Context, client *http.Client, id uint64, path string, into proto.Message) error {
@@ -26,6 +30,9 @@ func Get(ctx context.Context, client *http.Client, id uint64, path string, into 
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 	if err != nil {
 		return err
+	}
+	if response.StatusCode == http.StatusNotFound {
+		return ErrUnknownPath
 	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s: %.200q", response.Status, body)

@@ -19,9 +19,11 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/support/dial"
 )
 
 // Limits on one message. A bulk message may hold a snapshot.
@@ -68,6 +70,8 @@ type Config struct {
 	DeliverProofs func(from uint64, message []byte)
 	// Handler serves the requests of members' Clients. It may be nil.
 	Handler http.Handler
+	// Dial opens TCP connections; a net.Dialer does if it is nil.
+	Dial dial.Func
 	// Logger hears when a peer is gained, lost or refused. It may be nil.
 	Logger *slog.Logger
 }
@@ -87,6 +91,8 @@ type Transport struct {
 type member struct {
 	id      uint64
 	address string
+	// foundAt is the IP address and port at which a lane last connected.
+	foundAt atomic.Pointer[string]
 	ctx     context.Context
 	cancel  context.CancelFunc
 	lanes   map[laneKind]*queue
@@ -99,6 +105,9 @@ func New(config Config) *Transport {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Handler == nil {
 		config.Handler = http.NotFoundHandler()
+	}
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
 	}
 	t := &Transport{config: config, members: map[uint64]*member{}}
 	t.client = &http.Client{Transport: &http.Transport{
@@ -183,12 +192,43 @@ func (t *Transport) member(id uint64) *member {
 	return t.members[id]
 }
 
-func (t *Transport) dial(ctx context.Context, m *member, protocol string) (*tls.Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: t.config.Identity.PeerClientConfig(m.id, t.config.KeyOf(m.id))}
-	dialer.Config.NextProtos = []string{protocol}
-	conn, err := dialer.DialContext(ctx, "tcp", m.address)
+// dialLane gives the name server all the time that it needs, and notes where the keeper was found.
+func (t *Transport) dialLane(m *member, protocol string) (*tls.Conn, error) {
+	conn, err := dial.Patiently(m.ctx, t.config.Dial, m.address)
 	if err != nil {
-		return nil, fmt.Errorf("reach %s at %s: %w", pki.KeeperName(m.id), m.address, err)
+		return nil, m.unreachable(err)
 	}
-	return conn.(*tls.Conn), nil
+	secured, err := t.secure(m.ctx, m, conn, protocol)
+	if err == nil {
+		m.foundAt.Store(new(conn.RemoteAddr().String()))
+	}
+	return secured, err
+}
+
+// dial goes to where a lane has found the keeper, so it needs no name server, and soon gives up on a keeper that is gone.
+func (t *Transport) dial(ctx context.Context, m *member, protocol string) (*tls.Conn, error) {
+	limited, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := t.config.Dial(limited, "tcp", *cmp.Or(m.foundAt.Load(), &m.address))
+	if err != nil {
+		return nil, m.unreachable(err)
+	}
+	return t.secure(ctx, m, conn, protocol)
+}
+
+func (t *Transport) secure(ctx context.Context, m *member, conn net.Conn, protocol string) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	config := t.config.Identity.PeerClientConfig(m.id, t.config.KeyOf(m.id))
+	config.NextProtos = []string{protocol}
+	secured := tls.Client(conn, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, m.unreachable(err)
+	}
+	return secured, nil
+}
+
+func (m *member) unreachable(reason error) error {
+	return fmt.Errorf("reach %s at %s: %w", pki.KeeperName(m.id), m.address, reason)
 }

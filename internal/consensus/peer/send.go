@@ -44,7 +44,7 @@ func (t *Transport) runLane(m *member, q *queue) {
 // connect waits for the first pulse, because in TLS 1.3 a client learns only
 // after its handshake that the server has refused its certificate.
 func (t *Transport) connect(m *member, kind laneKind) (*tls.Conn, error) {
-	conn, err := t.dial(m.ctx, m, kind.protocol)
+	conn, err := t.dialLane(m, kind.protocol)
 	if err != nil {
 		return nil, err
 	}

@@ -48,6 +48,9 @@ func KeeperConfig(id uint64, key ed25519.PublicKey) *tls.Config {
 	}))
 }
 
+// ErrOtherRelay means that something answers at a relay's address, but with another key.
+var ErrOtherRelay = errors.New("the certificate is not for the key that the operator lists")
+
 // RelayConfig is for a client that connects only to the relay with the given hash of its TLS key, at whatever address.
 func RelayConfig(id uint64, tlsKeyHash []byte) *tls.Config {
 	return clientConfig(func(state tls.ConnectionState) error {
@@ -55,7 +58,7 @@ func RelayConfig(id uint64, tlsKeyHash []byte) *tls.Config {
 			return errNoCertificate
 		}
 		if !bytes.Equal(keyHash(state.PeerCertificates[0]), tlsKeyHash) {
-			return fmt.Errorf("the certificate is not for the key that the operator lists for %s", RelayName(id))
+			return fmt.Errorf("%w for %s", ErrOtherRelay, RelayName(id))
 		}
 		return nil
 	})

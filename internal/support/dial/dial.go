@@ -1,4 +1,5 @@
-package client
+// Package dial opens TCP connections so that neither a slow name server nor an outage costs more time than it must.
+package dial
 
 import (
 	"context"
@@ -8,10 +9,14 @@ import (
 	"kestrelgrid.example/assay/internal/support/retry"
 )
 
-// redialEvery is how often a dial that gets no reply is tried afresh.
-const redialEvery = 3 * time.Second
+// RedialEvery is how often a dial that gets no reply is tried afresh.
+const RedialEvery = 3 * time.Second
 
-type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+// Limit leaves time for a second name server, and for a name's second address.
+const Limit = 30 * time.Second
+
+// Func opens one connection.
+type Func = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // keepAlive finds a lost connection in 6 s, times the slowdown, while it has nothing to send, as during a long poll.
 // The keeper's kernel answers, so a busy keeper passes.
@@ -19,9 +24,9 @@ func keepAlive(slowdown time.Duration) net.KeepAliveConfig {
 	return net.KeepAliveConfig{Enable: true, Idle: slowdown * 3 * time.Second, Interval: slowdown * time.Second, Count: 3}
 }
 
-// dialPromptly gives one dial all the time that ctx has, as a slow name server may need.
+// Promptly gives one dial all the time that ctx has, as a slow name server may need.
 // TCP repeats a lost greeting ever more rarely, so brief dials run beside it, and find the end of an outage sooner.
-func dialPromptly(ctx context.Context, dial dialFunc, slowdown time.Duration, network, address string) (net.Conn, error) {
+func Promptly(ctx context.Context, dial Func, slowdown time.Duration, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	won := make(chan net.Conn)
@@ -43,7 +48,7 @@ func dialPromptly(ctx context.Context, dial dialFunc, slowdown time.Duration, ne
 			failed <- err
 		}
 	}()
-	redial := time.NewTimer(retry.Jitter(slowdown * redialEvery))
+	redial := time.NewTimer(retry.Jitter(slowdown * RedialEvery))
 	defer redial.Stop()
 	for {
 		select {
@@ -57,12 +62,19 @@ func dialPromptly(ctx context.Context, dial dialFunc, slowdown time.Duration, ne
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-redial.C:
-			redial.Reset(slowdown * redialEvery)
+			redial.Reset(slowdown * RedialEvery)
 			go func() {
-				brief, cancel := context.WithTimeout(ctx, redialEvery)
+				brief, cancel := context.WithTimeout(ctx, RedialEvery)
 				defer cancel()
 				_ = offer(brief) // the first dial says why all have failed
 			}()
 		}
 	}
+}
+
+// Patiently is Promptly for a server, which gives a dial Limit.
+func Patiently(ctx context.Context, dial Func, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, Limit)
+	defer cancel()
+	return Promptly(ctx, dial, 1, "tcp", address)
 }
