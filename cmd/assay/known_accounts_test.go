@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -121,4 +122,31 @@ func TestKnownIssueNewNameDeniesOldClaim(t *testing.T) {
 	expectOn(t, c, explainCommand(), 0, "passed", "--epoch", "1", "--host", key)
 	said, err := tryOn(c, explainCommand(), "--epoch", "1", "--host", "rack-1")
 	knownbug.Want(t, strings.Contains(said, "passed"), "of a claim that passed, explain says %q (%v)", said, err)
+}
+
+func TestKnownIssueCutOffKeeperGivesFormerStatement(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	former := openAccount(t, c, "former", "lab", "777")
+	c.Play()
+	c.Until("keeper 3 has the epoch", func() bool {
+		return c.Status(3).GetEpoch().GetPhase() == pb.Phase_PHASE_WORK && c.Status(3).GetEpoch().GetNumber() == 2
+	})
+	c.Stop(3)
+	expectOn(t, c, debitCommand(), 0, "1 debited", "--id", "close", "lab", "777")
+	c.Play()
+	openAccount(t, c, "present", "lab", "1")
+	c.Stop(1)
+	c.Stop(2)
+	c.Start(3)
+	firstEpochOf := func(host string) (*pb.ListStatementResponse, error) {
+		return c.Client.At(3).ListStatement(t.Context(), &pb.ListStatementRequest{Host: host, FirstEpoch: 1, LastEpoch: 1})
+	}
+	c.Until("it answers for a key", func() bool {
+		answer, _ := firstEpochOf(former)
+		return len(answer.GetLines()) > 0
+	})
+	answer, err := firstEpochOf("lab")
+	// A keeper that is slow to answer gives no statement at all.
+	knownbug.WantByChance(t, len(answer.GetLines()) == 0, "the name's key had no account in epoch 1, and its statement is %v (%v)", answer.GetLines(), err)
 }

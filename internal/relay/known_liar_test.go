@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 
@@ -36,4 +37,23 @@ func TestKnownIssueLyingRelayKeepsItsHosts(t *testing.T) {
 	}
 	// A slow answer can also move the host to the honest relay.
 	knownbug.WantByChance(t, forged.Load() < enough, "the host took forged briefs from the same relay %d times", forged.Load())
+}
+
+// Export ends, as if it were whole, after its first item.
+func (l *liar) Export(_ context.Context, _ *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
+	return stream.Send(&pb.ExportResponse{Item: &pb.ExportResponse_Network{Network: new(pb.Network)}})
+}
+
+func TestKnownIssueRelayCutsExportShort(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{}, 2)
+	n.Play()
+	_, line := n.startLiar(lie{})
+	var last *pb.ExportResponse
+	var failure error
+	for item, err := range line.Export(t.Context(), 1) {
+		last, failure = item, err
+	}
+	// A slow answer can move the client to the honest relay first.
+	knownbug.WantByChance(t, failure != nil || last.GetAfter() != nil, "the export ends at {%v} with the error %v", last, failure)
 }
