@@ -121,12 +121,17 @@ func TestKnownIssueDealtKeeperCannotRenew(t *testing.T) {
 	// A keeper that is let through waits for the operator, until the context ends.
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	cmd := keeperInitCommand()
-	cmd.SetContext(ctx)
-	cmd.SilenceUsage = true
-	invitation, err := outputOf(cmd, "--dir", filepath.Dir(layout.Data(1)), address)
-	if invitation == "" && !strings.Contains(fmt.Sprint(err), "is not empty") {
-		t.Fatal(err)
+	folder := filepath.Dir(layout.Data(1))
+	repair := func() (invitation string, _ error) {
+		cmd := keeperInitCommand()
+		cmd.SetContext(ctx)
+		cmd.SilenceUsage = true
+		return outputOf(cmd, "--dir", folder, address)
 	}
+	invitation, err := repair()
 	knownbug.Want(t, invitation != "", "the repair of a lost certificate gives: %v", err)
+	noError(t, os.WriteFile(setup.Layout(folder).Network(), []byte(textOf(t, layout.Network())), 0o600))
+	if invitation, err := repair(); invitation == "" {
+		t.Errorf("even with the network file in its folder, it gives: %v", err)
+	}
 }
