@@ -97,8 +97,10 @@ func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error 
 		}
 		return err
 	})
-	if ctx.Err() != nil {
-		return nil
+	select {
+	case <-ctx.Done():
+		return nil // a fetch that a stop has cut short shows nothing
+	default:
 	}
 	m.noteRepair(number, err)
 	// Until now there was nothing to check the epoch before against.

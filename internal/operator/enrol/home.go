@@ -34,7 +34,8 @@ func (h Home) CheckKeys() error {
 	}
 	served, err := h.Keys().HasServed()
 	if served {
-		return fmt.Errorf("the keys in %s have served a network, and a new keeper needs new ones: move that folder aside", h.Keys())
+		return fmt.Errorf("the keys in %s have served a network: to stay its keeper, copy its network file to %s; "+
+			"for a new keeper, use an empty folder", h.Keys(), h.Public.Network())
 	}
 	return err
 }
