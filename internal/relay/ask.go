@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,13 +24,20 @@ const (
 	longestPause = 500 * time.Millisecond
 )
 
+// everyList is the generation of the relays that a caller knows if it cannot be told of any.
+const everyList = math.MaxUint64
+
 // Ask passes a question to a keeper, and adds any roster or list of relays that the client lacks.
+// A later list goes out even with no answer, since the client may have no other way to hear of it.
 func (r *Relay) Ask(ctx context.Context, request *pb.AskRequest) (*pb.AskResponse, error) {
-	reply, err := r.ask(ctx, request.GetQuestion())
-	if err != nil {
-		return nil, err
-	}
+	reply, err := r.ask(ctx, request.GetQuestion(), request.GetKnownRelays())
 	now := r.state.Load()
+	if err != nil {
+		if r.health() == nil && request.GetQuestion() != nil || now.relays.GetGeneration() <= request.GetKnownRelays() {
+			return nil, err
+		}
+		reply = new(pb.AskResponse)
+	}
 	if now.roster.GetGeneration() > request.GetKnownGeneration() {
 		reply.Roster = now.roster
 	}
@@ -40,7 +48,7 @@ func (r *Relay) Ask(ctx context.Context, request *pb.AskRequest) (*pb.AskRespons
 }
 
 // ask tries keepers until one answers. It waits out their overload itself, so the client uploads nothing twice.
-func (r *Relay) ask(ctx context.Context, q *pb.Question) (*pb.AskResponse, error) {
+func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*pb.AskResponse, error) {
 	kind, err := envelope.KindOf(q)
 	if err != nil {
 		return nil, err
@@ -48,7 +56,7 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question) (*pb.AskResponse, error
 	if kind == envelope.Opening && q.GetKeeper() == 0 {
 		return nil, envelope.ErrUnsealed
 	}
-	if err := r.hold(ctx, q); err != nil {
+	if err := r.hold(ctx, q, knownRelays); err != nil {
 		return nil, err
 	}
 	if err := serve.HoldAnswer(ctx, briefsSize(q)); err != nil {
@@ -92,18 +100,21 @@ func briefsSize(q *pb.Question) int {
 }
 
 // hold does a long poll's waiting, so that keepers hear of it only when there is news or its time is over.
-func (r *Relay) hold(ctx context.Context, q *pb.Question) (err error) {
+func (r *Relay) hold(ctx context.Context, q *pb.Question, knownRelays uint64) (err error) {
 	// A request that cannot be decoded waits for nothing, and a keeper refuses it.
 	switch q.GetProcedure() {
 	case api.NodeServiceWatchProcedure:
 		watch := new(pb.WatchRequest)
 		_ = proto.Unmarshal(q.GetRequest(), watch)
-		revised := func(s *state) bool { return watch.GetAfterRevision() == 0 || s.announced > watch.GetAfterRevision() }
+		revised := func(s *state) bool {
+			return watch.GetAfterRevision() == 0 || s.announced > watch.GetAfterRevision() || s.hasNewRelays(knownRelays)
+		}
 		_, err = r.await(ctx, &r.revised, serve.WaitOf(watch.GetWaitMs()), 0, revised)
 	case api.RecordServiceStreamFactsProcedure:
 		facts := new(pb.StreamFactsRequest)
 		_ = proto.Unmarshal(q.GetRequest(), facts)
-		_, err = r.await(ctx, &r.facts, envelope.FactsWait, 0, func(s *state) bool { return s.facts != facts.GetCursor() })
+		grown := func(s *state) bool { return s.facts != facts.GetCursor() || s.hasNewRelays(knownRelays) }
+		_, err = r.await(ctx, &r.facts, envelope.FactsWait, 0, grown)
 	default:
 		err = r.health()
 	}

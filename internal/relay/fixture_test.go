@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/relay"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -61,14 +62,20 @@ func (n *network) file() *pb.Network {
 func listen() net.Listener { return get(net.Listen("tcp", "127.0.0.1:0")) }
 
 // addRelay lists a relay, and returns its ID once it serves.
-func (n *network) addRelay() uint64 {
-	listener := listen()
+func (n *network) addRelay() uint64 { return n.addRelayAt(listen(), relay.Config{}) }
+
+func (n *network) removeRelay(id uint64) {
+	n.list = get(setup.RemoveRelays(n.Operator, n.list, []uint64{id}))
+	get(n.AsOperator().OfferRelays(n.t.Context(), n.list))
+}
+
+func (n *network) addRelayAt(listener net.Listener, config relay.Config) uint64 {
 	n.list = get(n.Layout.AddRelays(n.Operator, n.Authority, n.list, []string{listener.Addr().String()}))
 	get(n.AsOperator().OfferRelays(n.t.Context(), n.list))
 	id := n.list.GetGeneration()
-	r := get(relay.Open(relay.Config{
-		Network: n.file(), Keys: n.Layout.Relay(id), Memory: serve.MinMemory, Logger: slog.New(slog.NewTextHandler(n.t.Output(), nil)),
-	}))
+	config.Network, config.Keys, config.Memory = n.file(), n.Layout.Relay(id), serve.MinMemory
+	config.Logger = slog.New(slog.NewTextHandler(n.t.Output(), nil))
+	r := get(relay.Open(config))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() { ended <- r.Run(ctx, listener) }()

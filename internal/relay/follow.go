@@ -28,10 +28,39 @@ func (r *Relay) follow(ctx context.Context) {
 		}
 		r.metrics.feedBreaks.Inc()
 		r.log.Debug("the feed broke off", "keeper", u.id, "reason", err)
-		if time.Since(r.state.Load().fedAt) > holdLimit || connect.CodeOf(err) == connect.CodeUnauthenticated {
+		unlisted := connect.CodeOf(err) == connect.CodeUnauthenticated
+		if unlisted {
+			r.fetchRelays(ctx, u)
+		}
+		if time.Since(r.state.Load().fedAt) > holdLimit || unlisted {
 			r.stopServing(err)
 		}
 		_ = retry.Wait(ctx, firstPause, nil) // the loop notices the end of ctx
+	}
+}
+
+// fetchRelays takes a keeper's list of relays. A relay that has been removed gets no feed, and must still tell its hosts where to go.
+func (r *Relay) fetchRelays(ctx context.Context, u *uplink) {
+	ctx, cancel := context.WithTimeout(ctx, holdLimit)
+	defer cancel()
+	answer, err := u.quick.OfferRelays(ctx, new(pb.OfferRelaysRequest))
+	if err != nil {
+		return // the next refusal asks again
+	}
+	next := *r.state.Load()
+	next.takeRelays(answer.GetRelays())
+	r.state.Store(&next)
+}
+
+// reportRosters tells OnRoster of each later roster. That may write to a disk, for which the feed must not wait.
+func (r *Relay) reportRosters(ctx context.Context) {
+	for {
+		select {
+		case <-r.toReport:
+			r.config.OnRoster(r.state.Load().roster)
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -82,9 +111,7 @@ func (r *Relay) publish(ctx context.Context, next *state) {
 	if next.roster != before.roster && next.roster.GetGeneration() > max(r.config.Network.GetGeneration(), 1) {
 		r.connectTo(ctx, client.WithRoster(r.config.Network, next.roster).GetKeepers())
 		r.exporter.Learn(next.roster)
-		if r.config.OnRoster != nil {
-			r.config.OnRoster(next.roster)
-		}
+		r.toReport.Send()
 	}
 	if before.trouble != "" {
 		r.log.Info("serving")
@@ -92,13 +119,13 @@ func (r *Relay) publish(ctx context.Context, next *state) {
 	if before.fedAt.IsZero() {
 		close(r.serving)
 	}
-	if next.announced != before.announced {
+	if next.announced != before.announced || next.relays != before.relays {
 		r.revised.Fire()
 	}
 	if next.announced != before.announced || !bytes.Equal(next.marks, before.marks) {
 		r.marked.Fire()
 	}
-	if next.facts != before.facts {
+	if next.facts != before.facts || next.relays != before.relays {
 		r.facts.Fire()
 	}
 }

@@ -23,7 +23,7 @@ func (r *Relay) callPlainly(ctx context.Context, procedure string, request, resp
 	if err != nil {
 		return err
 	}
-	reply, err := r.ask(ctx, question)
+	reply, err := r.ask(ctx, question, everyList)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/envelope"
@@ -42,7 +43,9 @@ type Config struct {
 	// Memory is the limit of the whole process in bytes; headroom.DefaultLimit if 0.
 	Memory int64
 	Logger *slog.Logger
-	// OnRoster, if set, is told of each later roster.
+	// Dial opens the TCP connections to keepers; a net.Dialer does if it is nil.
+	Dial dial.Func
+	// OnRoster, if set, is told of later rosters, one call at a time. The relay goes on while it blocks.
 	OnRoster func(*pb.Roster)
 }
 
@@ -62,7 +65,8 @@ type Relay struct {
 	state                  atomic.Pointer[state]
 	revised, marked, facts wake.Signal
 	// serving is closed once the relay is first ready.
-	serving chan struct{}
+	serving  chan struct{}
+	toReport wake.Nudge
 
 	bursts  headroom.Bursts
 	metrics *metrics
@@ -79,9 +83,12 @@ func Open(config Config) (*Relay, error) {
 	if !bytes.Equal(protocol.FindRelay(config.Network.GetRelays(), identity.ID()).GetTlsKeyHash(), identity.KeyHash()) {
 		return nil, fmt.Errorf("the network file does not list relay %d with these keys; copy the file that `assay relays add` wrote", identity.ID())
 	}
-	r := &Relay{config: config, identity: identity, serving: make(chan struct{})}
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
+	}
+	r := &Relay{config: config, identity: identity, serving: make(chan struct{}), toReport: make(wake.Nudge, 1)}
 	r.log = cmp.Or(config.Logger, slog.Default()).With("relay", identity.ID())
-	if r.exporter, err = client.New(config.Network, client.Options{Direct: true}); err != nil {
+	if r.exporter, err = client.New(config.Network, client.Options{Direct: true, Dial: config.Dial}); err != nil {
 		return nil, err
 	}
 	r.keepers.Store(new([]*uplink))
@@ -117,6 +124,9 @@ func (r *Relay) Run(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	r.connectTo(ctx, r.config.Network.GetKeepers())
 	r.running.Go(func() { r.follow(ctx) })
+	if r.config.OnRoster != nil {
+		go r.reportRosters(ctx) // Run does not wait for it, since its disk may hang
+	}
 	return r.server.Run(ctx, listener)
 }
 

@@ -16,7 +16,6 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/flood"
-	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -146,10 +145,6 @@ func TestRunningHostsFollowTheOperatorsList(t *testing.T) {
 			return err == nil && host.dialled.Load() == address
 		})
 	}
-	remove := func(id uint64) {
-		n.list = get(setup.RemoveRelays(n.Operator, n.list, []uint64{id}))
-		get(n.AsOperator().OfferRelays(t.Context(), n.list))
-	}
 	first := n.addRelay()
 	awaitHome(n.address(first))
 
@@ -161,7 +156,7 @@ func TestRunningHostsFollowTheOperatorsList(t *testing.T) {
 		return len(host.Relays().GetRelays()) == 2
 	})
 	removed := n.address(first)
-	remove(first)
+	n.removeRelay(first)
 	awaitHome(n.address(second))
 	n.Until("the removed relay is not ready", func() bool {
 		status, body := n.fetch(removed, "/readyz")
@@ -169,7 +164,7 @@ func TestRunningHostsFollowTheOperatorsList(t *testing.T) {
 	})
 
 	host.Client = host.Share(client.Options{Patience: time.Millisecond})
-	remove(second)
+	n.removeRelay(second)
 	awaitHome(keeper)
 }
 

@@ -20,12 +20,17 @@ var errDamagedFeed = errors.New("the claims in the feed do not fit its table or 
 // Hosts can do nothing until it exists, and to wake them twice would delay that.
 const signingWait = time.Second
 
+// relaysNews is how long a new list of relays ends the polls of clients that lack it.
+const relaysNews = 2 * time.Second
+
 // state is the relay's copy of the open epoch. It is immutable.
 type state struct {
 	epoch  *pb.Epoch
 	roster *pb.Roster
-	relays *pb.RelayList
 	facts  uint64
+	// relaysAt is when the list of relays last changed.
+	relays   *pb.RelayList
+	relaysAt time.Time
 	// announced is the revision that wakes watchers, and revisedAt when the epoch's own last rose.
 	announced uint64
 	revisedAt time.Time
@@ -48,9 +53,7 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	if protocol.LaterRoster(message.GetRoster(), s.roster) {
 		next.roster = message.GetRoster()
 	}
-	if message.GetRelays().GetGeneration() > s.relays.GetGeneration() {
-		next.relays = message.GetRelays()
-	}
+	next.takeRelays(message.GetRelays())
 	next.announce(s)
 	if !bytes.Equal(message.GetTableId(), s.tableID) {
 		next.tableID, next.table = message.GetTableId(), nil
@@ -74,6 +77,17 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	}
 	next.marks, err = next.marks.With(message.GetMarks())
 	return &next, err
+}
+
+func (s *state) takeRelays(list *pb.RelayList) {
+	if list.GetGeneration() > s.relays.GetGeneration() {
+		s.relays, s.relaysAt = list, time.Now()
+	}
+}
+
+// hasNewRelays reports whether the list has just changed, and a client lacks it. One that never takes it is soon held again.
+func (s *state) hasNewRelays(known uint64) bool {
+	return s.relays.GetGeneration() > known && time.Since(s.relaysAt) < relaysNews
 }
 
 func (s *state) addClaims(message *pb.FollowResponse) error {

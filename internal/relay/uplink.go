@@ -16,6 +16,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -83,7 +84,7 @@ func (r *Relay) connectTo(ctx context.Context, keepers []*pb.Keeper) {
 }
 
 func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
-	quick, bulk := newHTTPClient(keeper), newHTTPClient(keeper)
+	quick, bulk := r.newHTTPClient(keeper), r.newHTTPClient(keeper)
 	url, plain := "https://"+keeper.GetAddress(), connect.WithAcceptCompression("gzip", nil, nil)
 	u := &uplink{
 		id: keeper.GetId(), record: api.NewRecordServiceClient(quick, url, plain),
@@ -107,11 +108,20 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 	return u
 }
 
-func newHTTPClient(keeper *pb.Keeper) *http.Client {
+// newHTTPClient returns a client whose dials outlast the calls that begin them, so a later probe finds the connection.
+func (r *Relay) newHTTPClient(keeper *pb.Keeper) *http.Client {
+	var failing atomic.Bool
+	dialKeeper := func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := dial.Patiently(ctx, r.config.Dial, address)
+		if wasFailing := failing.Swap(err != nil); err != nil && !wasFailing && !errors.Is(err, context.Canceled) {
+			r.log.Warn("cannot reach a keeper", "keeper", keeper.GetId(), "reason", err)
+		}
+		return conn, err
+	}
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig: pki.KeeperConfig(keeper.GetId(), keeper.GetKey()), TLSHandshakeTimeout: dialLimit,
 		ForceAttemptHTTP2: true, MaxConnsPerHost: 1, DisableCompression: true,
-		DialContext: (&net.Dialer{Timeout: silenceLimit}).DialContext,
+		DialContext: dialKeeper,
 		HTTP2:       &http.HTTP2Config{SendPingTimeout: dialLimit, PingTimeout: dialLimit},
 	}}
 }
