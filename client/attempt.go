@@ -59,6 +59,7 @@ func (c *Client) begin(ctx context.Context, e *endpoint, request proto.Message, 
 	e.use()
 	a := &attempt{client: c, endpoint: e, request: request, start: time.Now(), wait: wait, stream: stream}
 	a.ctx, a.cancel = context.WithCancelCause(context.WithValue(e.bind(ctx), boundAttempt{}, a))
+	c.cluster.catchUp(e)
 	if e.relay {
 		a.patience = c.signed.patienceFor(request)
 	}
@@ -98,6 +99,7 @@ func (a *attempt) monitor() error {
 	e, ctx, due := a.endpoint, a.ctx, a.start.Add(a.wait)
 	e.use()
 	defer e.release()
+	defer e.cluster.seekIfSilent(e).Stop()
 	if !a.stream {
 		// Two patiences leave time for two comparisons with other relays.
 		var cancel context.CancelFunc
@@ -106,6 +108,7 @@ func (a *attempt) monitor() error {
 	}
 	gaps, wasUnready, tested := retry.Doubling(lateAfter, longestProbeGap), false, false
 	for ctx.Err() == nil {
+		e.cluster.catchUp(e) // a stream may be its client's only call
 		awaitOwnBacklog(ctx, time.Now())
 		// On a slow link a probe would wait behind other answers, so any byte is a sign of life.
 		quiet := e.quietFor()

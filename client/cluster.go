@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -21,20 +22,24 @@ type cluster struct {
 	dial      dialFunc
 	// direct is set if the keepers are called even where there are relays.
 	direct bool
-	// soughtAt is when a keeper was last asked for the list of relays.
-	soughtAt atomic.Pointer[time.Time]
+	seeker seeker
+	// watchedAt is when a Watch was last begun.
+	watchedAt atomic.Pointer[time.Time]
 
 	// successions is the longest chain of the operator's keys that it has been shown.
 	successions atomic.Pointer[[]*pb.Succession]
 
 	members  atomic.Pointer[members]
 	changing sync.Mutex
+	onChange wake.Signal
 }
 
 // members is one generation of the roster, and one of the list of relays. It is immutable.
 type members struct {
 	roster *pb.Roster
 	relays *pb.RelayList
+	// signedRoster is the roster as the operator signed it, or nil if it is the network file's.
+	signedRoster *pb.Roster
 	// direct are the keepers' endpoints. Calls are routed among endpoints: the relays', or else the same.
 	direct, endpoints []*endpoint
 }
@@ -44,6 +49,7 @@ func newCluster(network *pb.Network, options Options) *cluster {
 	if c.dial == nil {
 		c.dial = new(net.Dialer).DialContext
 	}
+	c.watchedAt.Store(new(time.Now()))
 	c.successions.Store(new(protocol.Longest(network.GetSuccessions(), network.GetRelays().GetSuccessions())))
 	roster := &pb.Roster{Generation: max(network.GetGeneration(), 1), Keepers: network.GetKeepers(), Successions: network.GetSuccessions()}
 	c.members.Store(c.membersOf(roster, network.GetRelays(), new(members)))
@@ -57,7 +63,11 @@ func (c *cluster) learn(roster *pb.Roster) {
 		return
 	}
 	later := &pb.Roster{Generation: roster.GetGeneration(), Keepers: WithRoster(c.network, roster).GetKeepers(), Successions: roster.GetSuccessions()}
-	c.follow(func(old *members) *members { return c.membersOf(later, old.relays, old) })
+	c.follow(func(old *members) *members {
+		next := c.membersOf(later, old.relays, old)
+		next.signedRoster = roster
+		return next
+	})
 }
 
 // knownGeneration returns that of the client's roster, or 0 if a replaced key signed that: a thief may have made it up.
@@ -79,6 +89,7 @@ func (c *cluster) follow(change func(old *members) *members) {
 		return
 	}
 	c.members.Store(next)
+	c.onChange.Fire()
 	staying := next.all()
 	for _, e := range old.all() {
 		if !slices.Contains(staying, e) {
@@ -89,7 +100,7 @@ func (c *cluster) follow(change func(old *members) *members) {
 
 // membersOf keeps the endpoints that stay.
 func (c *cluster) membersOf(roster *pb.Roster, relays *pb.RelayList, old *members) *members {
-	next, existing := &members{roster: roster, relays: relays}, old.all()
+	next, existing := &members{roster: roster, relays: relays, signedRoster: old.signedRoster}, old.all()
 	keepOrMake := func(t target) *endpoint {
 		same := func(e *endpoint) bool {
 			return e.id == t.id && e.relay == t.relay && e.address == t.address && bytes.Equal(e.key, t.key)

@@ -27,6 +27,8 @@ type target struct {
 	address string
 	// key is a keeper's key in the roster, or the hash of a relay's TLS key.
 	key []byte
+	// stranger is set if any server will do. Nothing is taken from it but what the operator has signed.
+	stranger bool
 }
 
 func (t target) name() string {
@@ -50,6 +52,9 @@ func (t target) secure(network []byte) *tls.Config {
 	pki.RequireNetwork(config, network)
 	if t.relay {
 		config = pki.RelayConfig(t.id, t.key)
+	}
+	if t.stranger {
+		config.VerifyConnection = nil
 	}
 	// All that a client sends is public or sealed already, so a post-quantum exchange would protect nothing.
 	config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
@@ -106,6 +111,7 @@ func (e *endpoint) probe(ctx context.Context) (ready bool, err error) {
 	if isRefusal(err) {
 		return pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED, nil
 	}
+	e.cluster.learn(status.GetRoster())
 	return Serves(status), err
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -44,6 +45,8 @@ func newFailures(patience time.Duration) *failures {
 	}
 }
 
+func (f *failures) over() bool { return time.Now().After(f.giveUpAt) }
+
 // pause waits before the next try. Once pauses have grown as long as a stay, none is cut shorter
 // by its jitter, or the client would sit out two of them with a keeper that cannot serve.
 func (f *failures) pause(ctx context.Context, refusal error) error {
@@ -62,29 +65,34 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 	for {
 		e := c.next()
 		if e == nil {
-			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the network has no keeper %d", c.only)
+			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the network has no keeper %d", cmp.Or(c.only, c.named))
 		}
-		wasConnected := e.connected()
+		wasConnected, relays, start := e.connected(), c.Relays(), time.Now()
 		progress, err := try(e)
+		c.cluster.noteOutcome(e, err)
 		if err == nil {
 			c.route.noteAnswer(e)
 		}
-		if !Retryable(err) || c.only != 0 && !c.patient || errors.Is(err, errKeeperGone) {
+		if !Retryable(err) || c.asksOnce(e) || errors.Is(err, errKeeperGone) {
 			return err
 		}
-		if failed == nil || progress {
+		if failed == nil || progress || c.Relays() != relays {
 			failed = newFailures(c.options.Patience)
 		}
 		atOnce := c.only == 0 && c.reroute(e, wasConnected, err, failed)
-		if atOnce && failed.unpaused < len(c.cluster.members.Load().endpoints) {
+		// Every endpoint gets a try, however short the patience, unless they hang.
+		hangs := time.Since(start) >= attemptLimit/2 && failed.over()
+		if atOnce && !hangs && failed.unpaused < len(c.cluster.members.Load().endpoints) {
 			failed.unpaused++
 			continue
 		}
-		if time.Now().After(failed.giveUpAt) {
-			if e.relay && pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE {
-				go c.cluster.seekRelays()
+		if failed.over() {
+			unserved := e.relay && pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE
+			if !unserved || !c.cluster.foundOtherRelays(ctx, relays) {
+				return err
 			}
-			return err
+			failed = nil
+			continue
 		}
 		failed.unpaused = 0
 		if err := failed.pause(ctx, err); err != nil {
@@ -93,12 +101,21 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 	}
 }
 
+// asksOnce reports whether a call ends with its first try at an endpoint.
+func (c *Client) asksOnce(e *endpoint) bool {
+	return c.only != 0 && !c.patient || c.named != 0 && !e.relay
+}
+
 // next returns the endpoint for a call's next try, or nil if the one keeper that may be asked is unknown.
 func (c *Client) next() *endpoint {
 	if c.only == 0 {
-		return c.route.current()
+		// If the last relay has gone, only the keeper that a call names may answer it.
+		if home := c.route.current(); home.relay || c.named == 0 {
+			return home
+		}
 	}
-	e := c.cluster.members.Load().find(c.only)
+	keeper := cmp.Or(c.only, c.named)
+	e := c.cluster.members.Load().find(keeper)
 	if e != nil {
 		e.kept.Do(e.use)
 	}

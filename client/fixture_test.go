@@ -30,6 +30,7 @@ import (
 type mock struct {
 	assayv1connect.UnimplementedNodeServiceHandler
 	assayv1connect.UnimplementedRecordServiceHandler
+	assayv1connect.UnimplementedUplinkServiceHandler
 	id          uint64
 	signer      protocol.Signer
 	server      *http.Server
@@ -42,10 +43,11 @@ type mock struct {
 	// pruned keepers hold no openings, and padding is the size of each item of an export.
 	pruned  bool
 	padding int
-	// onClaim, onReceipt and roster are set before the first call.
+	// onClaim, onReceipt, roster and relays are set before the first call.
 	onClaim   func(context.Context) error
 	onReceipt func(*pb.Receipt)
 	roster    *pb.Roster
+	relays    *pb.RelayList
 	// onWatch gives a relay's answer to Watch.
 	onWatch        func(context.Context) *pb.WatchResponse
 	claims, probes atomic.Int32
@@ -106,6 +108,7 @@ func (m *mock) serve(t testing.TB, certificate tls.Certificate) {
 	mux.Handle(assayv1connect.NewNodeServiceHandler(m))
 	mux.Handle(assayv1connect.NewRecordServiceHandler(m))
 	mux.Handle(assayv1connect.NewRelayServiceHandler(m))
+	mux.Handle(assayv1connect.NewUplinkServiceHandler(m))
 	m.certificate = certificate
 	m.server = &http.Server{
 		TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}},
@@ -208,7 +211,11 @@ func (m *mock) Watch(ctx context.Context, _ *pb.WatchRequest) (*pb.WatchResponse
 	if m.holdsWatch.Load() {
 		<-ctx.Done()
 	}
-	return new(pb.WatchResponse), nil
+	return &pb.WatchResponse{Relays: m.relays}, nil
+}
+
+func (m *mock) OfferRelays(context.Context, *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
+	return &pb.OfferRelaysResponse{Relays: m.relays}, nil
 }
 
 // Ask takes any question but Watch for a claim.

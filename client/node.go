@@ -17,13 +17,13 @@ import (
 
 // Watch waits for the open epoch to change. The client follows any roster or list of relays in the answer.
 func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	c.cluster.watchedAt.Store(new(time.Now()))
 	return call(ctx, c, r, r.GetWaitMs(), func(ctx context.Context, e *endpoint) (*pb.WatchResponse, error) {
 		request := proto.CloneOf(r)
 		request.KnownGeneration = min(r.GetKnownGeneration(), c.cluster.knownGeneration())
 		request.KnownRelays = c.Relays().GetGeneration()
 		response, err := e.unary().Watch(ctx, request)
-		c.cluster.learn(response.GetRoster())
-		c.cluster.learnRelays(response.GetRelays())
+		c.cluster.followAll(&pb.Followed{Roster: response.GetRoster(), Relays: response.GetRelays()})
 		return response, err
 	})
 }

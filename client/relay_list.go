@@ -2,16 +2,11 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
-	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
 )
-
-// seekEvery is how often, at most, a client that no relay serves asks a keeper whether the relays have changed.
-const seekEvery = 30 * time.Second
 
 func relayTarget(relay *pb.Relay) target {
 	return target{id: relay.GetId(), relay: true, address: relay.GetAddress(), key: relay.GetTlsKeyHash()}
@@ -74,19 +69,4 @@ func (c *cluster) learnRelays(list *pb.RelayList) {
 	if byLatestKey && later && protocol.CheckRelays(c.network, list) == nil {
 		c.follow(func(old *members) *members { return c.membersOf(old.roster, list, old) })
 	}
-}
-
-// seekRelays asks a keeper for the list, in case all relays that the client knows are gone. Keepers' ports may well be closed to it.
-func (c *cluster) seekRelays() {
-	last, now := c.soughtAt.Load(), time.Now()
-	if last != nil && now.Sub(*last) < seekEvery || !c.soughtAt.CompareAndSwap(last, &now) {
-		return
-	}
-	keepers := c.members.Load().direct
-	e := keepers[rand.N(len(keepers))]
-	e.use()
-	defer e.release()
-	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
-	defer cancel()
-	_, _ = c.offerRelays(e.bind(ctx), new(pb.OfferRelaysRequest)) // the next call that fails asks again
 }

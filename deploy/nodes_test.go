@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/host/monitor"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/relay"
 	"kestrelgrid.example/assay/internal/serve"
 )
@@ -107,8 +108,8 @@ func (n *network) logger() *slog.Logger { return slog.New(slog.NewTextHandler(n.
 func (n *network) addRelay() *node {
 	listener, file := get(net.Listen("tcp", "127.0.0.1:0")), proto.CloneOf(n.Network)
 	address := listener.Addr().String()
-	file.Relays = get(n.Layout.AddRelays(n.Operator, n.Authority, nil, []string{address}))
-	get(n.AsOperator().OfferRelays(n.t.Context(), file.GetRelays()))
+	change := operator.RelayChange{Add: []string{address}, Authority: n.Authority, Layout: n.Layout}
+	file.Relays = get(n.AsOperator().ChangeRelays(n.t.Context(), change))
 	r := get(relay.Open(relay.Config{Network: file, Keys: n.Layout.Relay(1), Memory: serve.MinMemory, Logger: n.logger()}))
 	added := n.add(secureNode("assay-relay", address, n.Authority.CertPEM), func(ctx context.Context) error { return r.Run(ctx, listener) })
 	n.Until("the relay is ready", func() bool {

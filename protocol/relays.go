@@ -32,6 +32,26 @@ func RelaysHash(network []byte, list *pb.RelayList) []byte {
 	return f.Sum()
 }
 
+// ReservationHash returns what the operator signs to reserve the generations of the list of relays up to a given one.
+func ReservationHash(network []byte, generation uint64) []byte {
+	return canon.New("reserve-relays").Bytes(network).Uint(generation).Sum()
+}
+
+// CheckReservation refuses a reservation that the last key of a chain has not signed, or that is beyond its generations.
+func CheckReservation(network *pb.Network, chain []*pb.Succession, generation uint64, signature []byte) error {
+	if err := checkRelayGeneration(generation, chain); err != nil {
+		return err
+	}
+	return CheckOperator(network, chain, ReservationHash(NetworkID(network), generation), signature)
+}
+
+func checkRelayGeneration(generation uint64, chain []*pb.Succession) error {
+	if generation/generationsAKey != uint64(len(chain)) {
+		return malformed("generation %d of the relays is not one that a key with %d successions signs", generation, len(chain))
+	}
+	return nil
+}
+
 // Relays signs a list of relays as the operator.
 func (s Signer) Relays(list *pb.RelayList) *pb.RelayList {
 	list.Successions = s.Successions
@@ -44,9 +64,8 @@ func CheckRelays(network *pb.Network, list *pb.RelayList) error {
 	if len(list.GetRelays()) > MaxRelays {
 		return malformed("a network has at most %d relays, not %d", MaxRelays, len(list.GetRelays()))
 	}
-	successions := uint64(len(list.GetSuccessions()))
-	if list.GetGeneration()/generationsAKey != successions {
-		return malformed("generation %d of the relays is not one that a key with %d successions signs", list.GetGeneration(), successions)
+	if err := checkRelayGeneration(list.GetGeneration(), list.GetSuccessions()); err != nil {
+		return err
 	}
 	var last uint64
 	for _, relay := range list.GetRelays() {

@@ -6,11 +6,11 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // authorityFlag gives a command and its subcommands the --ca-key flag.
@@ -44,13 +44,16 @@ and Prometheus need the new ca.pem. If it is cut short, repeat it.`,
 
 // replaceAuthority needs nothing of the authority before, so a repeat does not depend on how far the last run came.
 func (f *operating) replaceAuthority(cmd *cobra.Command, o operator.Operator, _ []string) error {
-	layout, network := f.network.beside(), proto.CloneOf(o.Client.Network())
+	layout, network := f.network.beside(), o.Client.Network()
 	authority, err := layout.ReplaceAuthority(f.authorityKeyPath(), network.GetName())
 	if err != nil {
 		return err
 	}
-	network.CaPem = string(authority.CertPEM)
-	if err := f.network.write(network); err != nil {
+	err = f.network.edit(network, func(now *pb.Network) *pb.Network {
+		now.CaPem = string(authority.CertPEM)
+		return now
+	})
+	if err != nil {
 		return err
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "The authority is replaced. Back up %s, and publish %s and %s.\n", f.authorityKeyPath(), layout.Authority(), f.network.path)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,11 +12,13 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/config"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // networkFile is the value of a command's --network flag.
@@ -53,19 +56,23 @@ func (n *networkFile) readWithGenesis(path string) (*pb.Network, *pb.Checkpoint,
 
 // update makes the file list a roster's keepers.
 func (n *networkFile) update(network *pb.Network, roster *pb.Roster) error {
-	defer n.lock()()
-	next := client.WithRoster(network, roster)
-	// The relays and the authority may have changed since the file was read.
-	if now, err := n.read(); err == nil {
+	return n.edit(network, func(now *pb.Network) *pb.Network {
+		// The relays and the authority may have changed since the file was read.
+		next := client.WithRoster(network, roster)
 		next.Relays, next.CaPem = now.GetRelays(), now.GetCaPem()
-	}
-	return setup.WriteNetwork(n.path, next, next.GetKeepers())
+		return next
+	})
 }
 
-// write replaces the file.
-func (n *networkFile) write(network *pb.Network) error {
+// edit changes what the file has now, so that no other writer's change is undone. If it cannot be read, network stands for it.
+func (n *networkFile) edit(network *pb.Network, change func(now *pb.Network) *pb.Network) error {
 	defer n.lock()()
-	return setup.WriteNetwork(n.path, network, network.GetKeepers())
+	now, err := n.read()
+	if err != nil || !bytes.Equal(protocol.NetworkID(now), protocol.NetworkID(network)) {
+		now = proto.CloneOf(network)
+	}
+	next := change(now)
+	return setup.WriteNetwork(n.path, next, next.GetKeepers())
 }
 
 // lock makes the file's writers take turns, since keepers, relays and the operator may share it. The folder is

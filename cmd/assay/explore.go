@@ -32,6 +32,7 @@ until Ctrl-C. It needs only the network file, and can change nothing.`,
 			return fmt.Errorf("--listen: %w", err)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "The explorer is at http://%s/\n", listener.Addr())
+		go c.KeepUp(cmd.Context())
 		return explorer.Serve(cmd.Context(), listener, c)
 	}
 	return cmd

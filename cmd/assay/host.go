@@ -131,10 +131,14 @@ func (f *hostFlags) open() (*machine, error) {
 		return nil, err
 	}
 	signer := protocol.Signer{Network: protocol.NetworkID(c.Network()), Key: key, For: first}
-	return &machine{
+	m := &machine{
 		flags: f, signer: signer, dir: dir, client: c,
 		pool: host.NewPool(f.cores), runner: runner.Config{Command: command, Copies: f.runnerCopies},
-	}, nil
+	}
+	if err := m.resumeFollowing(); err != nil {
+		slog.Warn("cannot read the stored keepers and relays, so the network file's are used", "reason", err)
+	}
+	return m, nil
 }
 
 // watch returns where the key stands, once the record is past a revision or a while has passed.
@@ -187,6 +191,10 @@ func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) err
 	public := hex.EncodeToString(m.signer.Public())
 	log.Info("started", "key", public, "network", network.GetName(), "cores", m.pool.Cores(), "version", version.String())
 	group.Go(func() error { return h.Run(ctx) })
+	group.Go(func() error {
+		m.keepFollowed(ctx, log)
+		return nil
+	})
 	watcher.Progress(ctx, m.client, public, log)
 	return group.Wait()
 }

@@ -28,13 +28,12 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 	if err != nil {
 		return err
 	}
-	// Once the key is replaced, the client takes no list of relays that the old one signed, so the file gets the latest now.
-	// No list is offered: a thief may have given the keepers conflicting ones, and that must not stop the replacement.
-	relays, err := o.OfferRelays(cmd.Context(), nil)
+	// The replacement needs a majority of keepers and a file that can be written, so both are tried first.
+	relays, err := o.LatestRelays(cmd.Context())
 	if err != nil {
 		return err
 	}
-	if err := f.storeRelays(cmd.Context(), o, relays); err != nil {
+	if err := f.storeRelays(o, relays); err != nil {
 		return err
 	}
 	// A key that is not in force gets no next one beside it, which would look like an unfinished replacement.
@@ -52,10 +51,7 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 		return fmt.Errorf("%w\nKeep %s, since it may be in force", err, file.NextPath())
 	}
 	// Even an empty list is signed, since it displaces any that a thief has given to a keeper or a host.
-	relays, err = setup.RemoveRelays(o.Signer, relays, nil)
-	if err == nil {
-		err = f.publishRelays(cmd.Context(), o, relays)
-	}
+	_, err = f.changeRelays(cmd.Context(), o, operator.RelayChange{})
 	if err == nil {
 		err = file.Promote()
 	}

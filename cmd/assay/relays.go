@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 type relaysFlags struct{ *operating }
@@ -50,17 +51,17 @@ func (f *relaysFlags) add(cmd *cobra.Command, o operator.Operator, addresses []s
 	if err != nil {
 		return err
 	}
-	list, err := f.changeRelays(cmd.Context(), o, func(old *pb.RelayList) (*pb.RelayList, error) {
-		return layout.AddRelays(o.Signer, authority, old, addresses)
-	})
+	list, err := f.changeRelays(cmd.Context(), o, operator.RelayChange{Add: addresses, Authority: authority, Layout: layout})
 	if err != nil {
 		return err
 	}
-	for _, relay := range list.GetRelays() {
-		if slices.Contains(addresses, relay.GetAddress()) {
-			fmt.Fprintf(cmd.OutOrStdout(), "Relay %d is listed at %s. Copy %s and %s there, and run `assay relay`.\n",
-				relay.GetId(), relay.GetAddress(), layout.Relay(relay.GetId()), f.network.path)
+	for _, address := range addresses {
+		relay := setup.RelayAt(list, address)
+		next := fmt.Sprintf("Copy %s and %s there, and run `assay relay`.", layout.Relay(relay.GetId()), f.network.path)
+		if !layout.HasRelay(relay.GetId()) {
+			next = "Its key folder is not here; if that is lost, remove the relay and add it again."
 		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Relay %d is listed at %s. %s\n", relay.GetId(), relay.GetAddress(), next)
 	}
 	return nil
 }
@@ -74,7 +75,7 @@ func (f *relaysFlags) remove(cmd *cobra.Command, o operator.Operator, args []str
 		}
 		ids[i] = id
 	}
-	list, err := f.changeRelays(cmd.Context(), o, func(old *pb.RelayList) (*pb.RelayList, error) { return setup.RemoveRelays(o.Signer, old, ids) })
+	list, err := f.changeRelays(cmd.Context(), o, operator.RelayChange{Remove: ids})
 	if err != nil {
 		return err
 	}
@@ -82,41 +83,38 @@ func (f *relaysFlags) remove(cmd *cobra.Command, o operator.Operator, args []str
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), "No relay is left, so hosts must be able to reach the keepers.")
 		return err
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Relays left: %d.\n", len(list.GetRelays()))
+	var left []uint64
+	for _, relay := range list.GetRelays() {
+		left = append(left, relay.GetId())
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Relays left: %d, with the IDs %v.\n", len(left), left)
 	return err
 }
 
-// changeRelays makes and publishes the list that follows from the latest one.
-func (f *operating) changeRelays(ctx context.Context, o operator.Operator, next func(*pb.RelayList) (*pb.RelayList, error)) (*pb.RelayList, error) {
-	latest, err := o.OfferRelays(ctx, o.Client.Relays())
+// changeRelays gives the file a list only once the keepers have agreed on it.
+func (f *operating) changeRelays(ctx context.Context, o operator.Operator, change operator.RelayChange) (*pb.RelayList, error) {
+	list, err := o.ChangeRelays(ctx, change)
 	if err != nil {
 		return nil, err
 	}
-	list, err := next(latest)
-	if err != nil {
-		return nil, err
+	if err := f.storeRelays(o, list); err != nil {
+		return nil, fmt.Errorf("the keepers have the new list of relays; repeat the command to write it to the network file: %w", err)
 	}
-	return list, f.publishRelays(ctx, o, list)
+	return list, nil
 }
 
-// publishRelays gives the file a list before the keepers, so that a command that is cut short leaves one which the next hands out.
-func (f *operating) publishRelays(ctx context.Context, o operator.Operator, list *pb.RelayList) error {
-	if err := f.storeRelays(ctx, o, list); err != nil {
-		return err
-	}
-	_, err := o.OfferRelays(ctx, list)
-	return err
-}
-
-// storeRelays writes the network file with a list of relays, and with the roster in force.
-func (f *operating) storeRelays(ctx context.Context, o operator.Operator, list *pb.RelayList) error {
-	settings, err := o.Client.GetSettings(ctx, new(pb.GetSettingsRequest))
-	if err != nil {
-		return err
-	}
-	network := client.WithRoster(o.Client.Network(), settings.GetRoster())
-	network.Relays = list
-	return f.network.write(network)
+// storeRelays gives the network file a list of relays and the client's roster, each unless another command has given it a later one.
+func (f *operating) storeRelays(o operator.Operator, list *pb.RelayList) error {
+	followed, _ := o.Client.Followed()
+	return f.network.edit(o.Client.Network(), func(file *pb.Network) *pb.Network {
+		if protocol.LaterRoster(followed.GetRoster(), &pb.Roster{Generation: file.GetGeneration(), Successions: file.GetSuccessions()}) {
+			file = client.WithRoster(file, followed.GetRoster())
+		}
+		if list.GetGeneration() >= file.GetRelays().GetGeneration() {
+			file.Relays = list
+		}
+		return file
+	})
 }
 
 func (f *relaysFlags) list(cmd *cobra.Command, _ []string) error {
@@ -125,10 +123,7 @@ func (f *relaysFlags) list(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	defer c.Close()
-	// Any answer brings the latest list. Without one, the file's is shown.
-	asking, cancel := context.WithTimeout(cmd.Context(), statusTimeout)
-	defer cancel()
-	_, _ = c.Watch(asking, new(pb.WatchRequest))
+	learnRelays(cmd.Context(), c)
 	relays := c.Relays().GetRelays()
 	if len(relays) == 0 {
 		_, err := fmt.Fprintln(cmd.OutOrStdout(), "The network has no relays, so hosts call the keepers.")
@@ -148,6 +143,25 @@ func (f *relaysFlags) list(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	return exitError{exitUnavailable, errors.New("no relay serves")}
+}
+
+// learnRelays asks the relays and the keepers at once, since either may be gone. Any answer brings the client the latest list.
+func learnRelays(ctx context.Context, c *client.Client) {
+	ctx, answered := context.WithTimeout(ctx, statusTimeout)
+	defer answered()
+	clients := []*client.Client{c}
+	for _, keeper := range c.Keepers() {
+		clients = append(clients, c.At(keeper.GetId()))
+	}
+	var asking sync.WaitGroup
+	for _, asked := range clients {
+		asking.Go(func() {
+			if _, err := asked.Watch(ctx, new(pb.WatchRequest)); err == nil {
+				answered()
+			}
+		})
+	}
+	asking.Wait()
 }
 
 func probeRelays(ctx context.Context, c *client.Client, relays []*pb.Relay) ([]*pb.GetStatusResponse, []error) {

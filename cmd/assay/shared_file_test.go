@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -18,9 +17,8 @@ func TestKeepersThatShareTheNetworkFileKeepALaterListOfRelays(t *testing.T) {
 		for range 3 {
 			writers.Go(func() error { return file.update(c.Network, c.Genesis.GetRoster()) })
 		}
-		later := proto.CloneOf(c.Network)
-		later.Relays = c.Operator.Relays(&pb.RelayList{Generation: generation})
-		writers.Go(func() error { return file.write(later) })
+		later := c.Operator.Relays(&pb.RelayList{Generation: generation})
+		writers.Go(func() error { return (&operating{network: file}).storeRelays(c.AsOperator(), later) })
 		noError(t, writers.Wait())
 
 		stored, err := file.read()

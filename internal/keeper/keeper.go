@@ -31,6 +31,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/posts"
 	"kestrelgrid.example/assay/internal/keeper/prover"
 	"kestrelgrid.example/assay/internal/keeper/statements"
+	"kestrelgrid.example/assay/internal/keeper/uplink"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup"
@@ -112,6 +113,7 @@ type Keeper struct {
 	members *members.Group
 	prover  *prover.Prover
 	intake  *posts.Intake
+	uplink  *uplink.Service
 	server  *serve.Server
 
 	toPropose, toArchive wake.Nudge
@@ -239,7 +241,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	k.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.watchModule, k.archiveSettled, k.proofs.Run, k.gatherProofs, k.prover.Run,
-		k.statements.Run, k.intake.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
+		k.statements.Run, k.intake.Run, k.uplink.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

@@ -52,7 +52,8 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		Core: k.core, Latest: k.latest, Health: k.health, Statements: k.statements,
 		Readers: admit.NewGate(max(runtime.GOMAXPROCS(0)/2, leastReaders)),
 	}
-	if err := k.openPeers(reader); err != nil {
+	peerMux := http.NewServeMux()
+	if err := k.openPeers(reader, peerMux); err != nil {
 		return err
 	}
 	k.intake = posts.New(posts.Config{
@@ -69,12 +70,13 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		Identity: k.identity, Keys: k.config.Keys, Shares: k.shares,
 		Health: k.health, Latest: k.latest, StartID: k.startID, VouchForDisk: k.replica.Vouch,
 	}}
-	relayed := uplink.New(uplink.Config{
+	k.uplink = uplink.New(uplink.Config{
 		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Relays: relays, Data: k.config.Data,
-		Latest: k.latest, Health: k.health, Now: k.replica.Now, Logger: k.log,
+		Latest: k.latest, Health: k.health, Peers: k.peers.Client(), Now: k.replica.Now, Logger: k.log,
 		Posts: k.intake, Polls: poller, Record: record, Proofs: proofs, Operator: operator, NextFacts: reader.NextFacts,
 	})
-	poller.RelaysAfter = relayed.RelaysAfter
+	poller.RelaysAfter, k.health.CheckRelays = k.uplink.RelaysAfter, k.uplink.CheckCurrent
+	peerMux.HandleFunc("GET "+uplink.PeerPath, k.uplink.ServePeer)
 
 	k.metrics.Observe(&metrics.Sources{
 		Core: k.core, Latest: k.latest, Health: k.health, Posts: k.intake, Members: k.members, Proofs: k.proofs, Identity: k.identity, Logger: k.log,
@@ -85,17 +87,16 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		OpenEpoch: k.latest.OpenEpoch, Health: k.health.Check, Guard: k.health.Guard,
 		Metrics: k.metrics.Prefixed, Gatherer: k.metrics.Registry, Logger: k.log,
 	})
-	relayed.Register(k.server)
+	k.uplink.Register(k.server)
 	return nil
 }
 
 // openPeers makes the parts that talk to other keepers.
-func (k *Keeper) openPeers(reader *reads.Service) error {
+func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	dir, err := k.config.Data.Sub("proofs")
 	if err != nil {
 		return err
 	}
-	mux := http.NewServeMux()
 	mux.Handle("/", k.archive.Handler())
 	k.peers = peer.New(peer.Config{
 		Identity: k.identity.Identity, Deliver: k.replica.Deliver, Arriving: k.replica.Arriving,

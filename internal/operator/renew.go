@@ -35,9 +35,7 @@ func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64
 
 // RenewRelays is Renew for the relays.
 func (o Operator) RenewRelays(ctx context.Context, authority *pki.Authority) ([]uint64, error) {
-	// Each keeper that answers brings the client its list of relays, so this needs no quorum either.
-	_, _ = o.OfferRelays(ctx, nil)
-	return setup.AskEachRelay(o.Client.Relays().GetRelays(), func(relay *pb.Relay) (uint64, error) {
+	return setup.AskEachRelay(o.knownRelays(ctx), func(relay *pb.Relay) (uint64, error) {
 		old, err := o.Client.GetRelayCertificate(ctx, relay, new(pb.GetCertificateRequest))
 		if err != nil {
 			return 0, err

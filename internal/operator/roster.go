@@ -48,6 +48,9 @@ func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.
 		if keepers, err = newcomer.seat(roster, keepers, lastID(change.Genesis, roster)+1); err != nil {
 			return nil, 0, err
 		}
+		if err := setup.CheckAddresses([]*pb.Keeper{newcomer.entry}, o.knownRelays(ctx)...); err != nil {
+			return nil, 0, err
+		}
 	}
 	if !slices.Equal(setup.IDs(keepers), setup.IDs(roster.GetKeepers())) {
 		if roster, err = o.reshare(ctx, roster, keepers); err != nil {

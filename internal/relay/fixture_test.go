@@ -16,9 +16,9 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/relay"
 	"kestrelgrid.example/assay/internal/serve"
-	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -64,14 +64,15 @@ func listen() net.Listener { return get(net.Listen("tcp", "127.0.0.1:0")) }
 // addRelay lists a relay, and returns its ID once it serves.
 func (n *network) addRelay() uint64 { return n.addRelayAt(listen(), relay.Config{}) }
 
-func (n *network) removeRelay(id uint64) {
-	n.list = get(setup.RemoveRelays(n.Operator, n.list, []uint64{id}))
-	get(n.AsOperator().OfferRelays(n.t.Context(), n.list))
+func (n *network) changeRelays(change operator.RelayChange) {
+	change.Authority, change.Layout = n.Authority, n.Layout
+	n.list = get(n.AsOperator().ChangeRelays(n.t.Context(), change))
 }
 
+func (n *network) removeRelay(id uint64) { n.changeRelays(operator.RelayChange{Remove: []uint64{id}}) }
+
 func (n *network) addRelayAt(listener net.Listener, config relay.Config) uint64 {
-	n.list = get(n.Layout.AddRelays(n.Operator, n.Authority, n.list, []string{listener.Addr().String()}))
-	get(n.AsOperator().OfferRelays(n.t.Context(), n.list))
+	n.changeRelays(operator.RelayChange{Add: []string{listener.Addr().String()}})
 	id := n.list.GetGeneration()
 	config.Network, config.Keys, config.Memory = n.file(), n.Layout.Relay(id), serve.MinMemory
 	config.Logger = slog.New(slog.NewTextHandler(n.t.Output(), nil))

@@ -50,7 +50,7 @@ func TestRelaysAndHostsFollowANewOperatorsKeyFromTheFirstFile(t *testing.T) {
 
 	n.Operator = get(old.HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), n.Network, nil))).Signer
 	forged := old.Signer.Relays(&pb.RelayList{Generation: 99})
-	if _, err := old.OfferRelays(ctx, forged); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
+	if _, err := old.Client.OfferRelays(ctx, &pb.OfferRelaysRequest{Relays: forged}); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
 		t.Errorf("the old key's list gives %v", err)
 	}
 	n.addRelay()

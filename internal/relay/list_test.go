@@ -15,6 +15,9 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+// hasty returns a client whose calls give up at their first failure.
+func (l *line) hasty() *client.Client { return l.Share(client.Options{Patience: time.Nanosecond}) }
+
 // awaitService waits until a client's call succeeds.
 func (n *network) awaitService(c *client.Client) {
 	n.t.Helper()
@@ -61,6 +64,50 @@ func TestANewListOfRelaysEndsThePollsOfHostsThatLackIt(t *testing.T) {
 	}
 }
 
+func TestAHostFindsTheRelayThatTookItsOwnRelaysAddress(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{}, 0)
+	listener := listen()
+	port := get(listener.(*net.TCPListener).File()) // it holds the address while no relay runs
+	defer port.Close()
+	first := n.addRelayAt(listener, relay.Config{})
+	host := n.connect(n.file(), n.address(first), false)
+	n.stops[first]()
+	n.removeRelay(first)
+	n.addRelayAt(get(net.FileListener(port)), relay.Config{})
+	n.awaitService(host.hasty())
+}
+
+func TestAFileWhoseRelaysAreGoneWorksWhileOneOfItsKeepersIsUp(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{Keepers: 3}, 1)
+	old := n.file()
+	n.addRelay()
+	n.stops[1]()
+	n.removeRelay(1)
+	n.Stop(1)
+	n.Leader()
+	c := get(client.New(old, client.Options{}))
+	defer c.Close()
+	if _, err := c.GetEpoch(t.Context(), new(pb.GetEpochRequest)); err != nil {
+		t.Errorf("the first call gives %v", err)
+	}
+}
+
+func TestACallForOneKeeperGoesToNoOtherOnceTheLastRelayIsRemoved(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{Keepers: 3}, 1)
+	l := n.connect(n.file(), n.address(1), true)
+	via := []*client.Client{l.Via(1), l.Via(2), l.Via(3)}
+	n.removeRelay(1)
+	l.Follow(&pb.Followed{Relays: n.list})
+	for i, c := range via {
+		if got := get(c.GetStatus(t.Context(), new(pb.GetStatusRequest))).GetKeeper(); got != uint64(i+1) {
+			t.Errorf("keeper %d answered for keeper %d", got, i+1)
+		}
+	}
+}
+
 func TestARelayGoesOnWhileItCannotStoreARoster(t *testing.T) {
 	t.Parallel()
 	n, storing := newNetwork(t, keepertest.Options{Keepers: 3}, 0), make(chan struct{}, 1)
@@ -87,4 +134,16 @@ func TestARelayReachesKeepersThroughASlowNameServer(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}})
 	n.awaitService(n.connect(n.file(), n.address(id), false).Client)
+}
+
+func TestAnIdleClientThatKeepsUpOutlivesItsRelay(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{}, 1)
+	idle := n.connect(n.file(), n.address(1), false)
+	go idle.KeepUp(t.Context())
+	n.addRelay()
+	n.Until("it has the list", func() bool { return len(idle.Relays().GetRelays()) == 2 })
+	n.stops[1]()
+	n.removeRelay(1)
+	n.awaitService(idle.Client)
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"strconv"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -30,7 +31,7 @@ func splitAddress(address string) (host string, port uint64, err error) {
 	if err == nil {
 		port, err = strconv.ParseUint(text, 10, 16)
 	}
-	if err != nil || port == 0 || !pki.IsHost(host) || net.ParseIP(host).IsUnspecified() {
+	if err != nil || port == 0 || !pki.IsHost(host) || net.ParseIP(host).IsUnspecified() || net.ParseIP(host).IsMulticast() {
 		return "", 0, fmt.Errorf("%.100q is not a HOST:PORT that others can reach, with a port from 1 to %d", address, math.MaxUint16)
 	}
 	return host, port, nil
@@ -45,16 +46,36 @@ func (a Addresses) Hosts() ([]string, error) {
 	return []string{host}, err
 }
 
-// CheckAddresses refuses keepers that would share a port.
-func CheckAddresses(keepers []*pb.Keeper) error {
+// CheckAddresses refuses keepers that would share a port, with each other or with one of the given relays.
+func CheckAddresses(keepers []*pb.Keeper, relays ...*pb.Relay) error {
 	holder := map[string]uint64{}
 	for _, k := range keepers {
 		for _, address := range []string{k.GetAddress(), k.GetPeerAddress()} {
-			if other, taken := holder[address]; taken {
+			if other, taken := holder[portOf(address)]; taken {
 				return fmt.Errorf("keepers %d and %d would both use %s; each has one port for the API and one for its peers", other, k.GetId(), address)
 			}
-			holder[address] = k.GetId()
+			holder[portOf(address)] = k.GetId()
+		}
+	}
+	for _, relay := range relays {
+		if keeper, taken := holder[portOf(relay.GetAddress())]; taken {
+			return fmt.Errorf("keeper %d and a relay would both use %s; a relay needs a port of its own", keeper, relay.GetAddress())
 		}
 	}
 	return nil
+}
+
+// portOf returns the same text for all spellings of an address.
+func portOf(address string) string {
+	host, port, err := splitAddress(address)
+	if err != nil {
+		return address
+	}
+	host = strings.TrimSuffix(strings.ToLower(host), ".")
+	if ip := net.ParseIP(host); ip != nil {
+		host = ip.String()
+	} else if host == "localhost" {
+		host = "127.0.0.1"
+	}
+	return fmt.Sprint(host, " ", port)
 }

@@ -53,7 +53,7 @@ func Deal(dir string, plan Plan) (*Dealt, error) {
 		entry.Id, entry.Address, entry.PeerAddress = uint64(i+1), at.API, at.Peer
 		roster.Keepers, tlsKeys[i] = append(roster.Keepers, entry), tlsKey
 	}
-	if err := CheckAddresses(roster.GetKeepers()); err != nil {
+	if err := CheckRelayAddresses(plan.Relays, roster.GetKeepers()); err != nil {
 		return nil, err
 	}
 	group, shares, err := beacon.Deal(IDs(roster.GetKeepers()), rand.Reader)

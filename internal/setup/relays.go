@@ -2,9 +2,8 @@ package setup
 
 import (
 	"fmt"
-	"net"
+	"os"
 	"slices"
-	"strconv"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/setup/keys"
@@ -15,17 +14,17 @@ import (
 // Relay returns a relay's key folder.
 func (l Layout) Relay(id uint64) keys.Folder { return keys.Folder(l.path(pki.RelayName(id))) }
 
+// HasRelay reports whether something has the name of a relay's key folder.
+func (l Layout) HasRelay(id uint64) bool {
+	_, err := os.Lstat(string(l.Relay(id)))
+	return err == nil
+}
+
 // AddRelays writes the key folders of new relays, and returns the signed list that follows from a given one.
 // A relay's ID is the generation that it adds, so no ID is ever used twice. An address that is listed keeps its relay.
 func (l Layout) AddRelays(operator protocol.Signer, authority *pki.Authority, list *pb.RelayList, addresses []string) (*pb.RelayList, error) {
-	if err := checkRelayAddresses(addresses); err != nil {
-		return nil, err
-	}
 	next := &pb.RelayList{Generation: list.GetGeneration(), Relays: slices.Clone(list.GetRelays())}
-	for _, address := range addresses {
-		if slices.ContainsFunc(next.GetRelays(), func(r *pb.Relay) bool { return r.GetAddress() == address }) {
-			continue
-		}
+	for _, address := range UnlistedAddresses(list, addresses) {
 		if len(next.GetRelays()) == protocol.MaxRelays {
 			return nil, fmt.Errorf("a network has at most %d relays", protocol.MaxRelays)
 		}
@@ -48,28 +47,36 @@ func (l Layout) AddRelays(operator protocol.Signer, authority *pki.Authority, li
 	return operator.Relays(next), nil
 }
 
-func checkRelayAddresses(addresses []string) error {
-	for _, address := range addresses {
-		host, port, _ := net.SplitHostPort(address) // a mistake leaves both empty
-		number, err := strconv.ParseUint(port, 10, 16)
-		if err != nil || number == 0 || !pki.IsHost(host) {
-			return fmt.Errorf("%q is not HOST:PORT with a port from 1 to 65535", address)
+// CheckRelayAddresses refuses addresses at which no relay can serve.
+func CheckRelayAddresses(addresses []string, keepers []*pb.Keeper) error {
+	relays := make([]*pb.Relay, len(addresses))
+	for i, address := range addresses {
+		if _, _, err := splitAddress(address); err != nil {
+			return err
+		}
+		relays[i] = &pb.Relay{Address: address}
+	}
+	return CheckAddresses(keepers, relays...)
+}
+
+// RelayAt returns the listed relay that has an address, or nil.
+func RelayAt(list *pb.RelayList, address string) *pb.Relay {
+	for _, relay := range list.GetRelays() {
+		if portOf(relay.GetAddress()) == portOf(address) {
+			return relay
 		}
 	}
 	return nil
 }
 
-// RemoveRelays returns the signed list that follows from a given one without some relays.
-func RemoveRelays(operator protocol.Signer, list *pb.RelayList, ids []uint64) (*pb.RelayList, error) {
-	for _, id := range ids {
-		if protocol.FindRelay(list, id) == nil {
-			return nil, fmt.Errorf("no relay %d is listed", id)
+// UnlistedAddresses returns, once each, the addresses at which no relay is listed.
+func UnlistedAddresses(list *pb.RelayList, addresses []string) (unlisted []string) {
+	seen := map[string]bool{}
+	for _, address := range addresses {
+		if RelayAt(list, address) == nil && !seen[portOf(address)] {
+			unlisted = append(unlisted, address)
 		}
+		seen[portOf(address)] = true
 	}
-	generation, err := operator.NextRelayGeneration(list)
-	if err != nil {
-		return nil, err
-	}
-	staying := slices.DeleteFunc(slices.Clone(list.GetRelays()), func(r *pb.Relay) bool { return slices.Contains(ids, r.GetId()) })
-	return operator.Relays(&pb.RelayList{Generation: generation, Relays: staying}), nil
+	return unlisted
 }

@@ -47,6 +47,8 @@ var ErrFetchingProofs = errors.New("this keeper serves, and is fetching the proo
 type Monitor struct {
 	// Storage may be set before the monitor runs.
 	Storage Storage
+	// CheckRelays may be set then too. It says why the keeper's list of relays may not be the latest.
+	CheckRelays func() error
 
 	replica Replica
 	core    Ledger
@@ -84,6 +86,11 @@ func (m *Monitor) Check() error {
 	// The keeper has a leader, and still the record makes no progress.
 	if waiting := m.replica.Status().Waiting; waiting != "" {
 		return errors.New(waiting)
+	}
+	if m.CheckRelays != nil {
+		if err := m.CheckRelays(); err != nil {
+			return err
+		}
 	}
 	if m.Storage != nil && m.Storage.LacksProofs() {
 		return ErrFetchingProofs

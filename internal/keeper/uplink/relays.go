@@ -1,5 +1,3 @@
-// Package uplink serves relays: the operator's list of them, the feed of the open
-// epoch that they follow, and the batches of questions that they pass on.
 package uplink
 
 import (
@@ -7,104 +5,95 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io/fs"
-	"log/slog"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/keeper/health"
-	"kestrelgrid.example/assay/internal/keeper/latest"
-	"kestrelgrid.example/assay/internal/keeper/polls"
-	"kestrelgrid.example/assay/internal/keeper/posts"
 	"kestrelgrid.example/assay/internal/serve"
-	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
-	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// relaysFile holds the latest list of relays. Losing it loses nothing, since every relay brings the list.
-const relaysFile = "relays.bin"
+const (
+	// relaysFile holds the latest list of relays. The other keepers bring it again if it is lost.
+	relaysFile = "relays.bin"
+	// reservationFile holds the operator's latest request to reserve generations.
+	reservationFile = "relays-reserved.bin"
+)
 
-// Config is what a Service needs.
-type Config struct {
-	ID      uint64
-	Network *pb.Network
-	Signer  protocol.Signer
-	// Relays is the list of the network file, and Data the folder that keeps a later one.
-	Relays *pb.RelayList
-	Data   disk.FS
-	Latest *latest.Record
-	Health *health.Monitor
-	// Now returns record time.
-	Now    func() int64
-	Logger *slog.Logger
-
-	// These answer the questions that relays pass on.
-	Posts     *posts.Intake
-	Polls     *polls.Service
-	Record    api.RecordServiceHandler
-	Proofs    api.ProofServiceHandler
-	Operator  api.OperatorServiceHandler
-	NextFacts func(context.Context, *pb.StreamFactsRequest) (*pb.StreamFactsResponse, error)
+// load takes up the stored list, if it is later than the network file's, and the stored reservation.
+func (s *Service) load() {
+	list, reservation := new(pb.RelayList), new(pb.OfferRelaysRequest)
+	err := s.read(relaysFile, list)
+	if err == nil {
+		err = protocol.CheckRelays(s.Network, list)
+	}
+	if err == nil {
+		s.stored = list.GetGeneration()
+		s.advance(list)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		s.Logger.Warn("cannot read the stored list of relays; the other keepers will bring it again", "reason", err)
+	}
+	if err := s.read(reservationFile, reservation); err == nil {
+		s.reserved = reservation.GetReserve()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		s.Logger.Warn("cannot read which generations of the relays are reserved", "reason", err)
+	}
 }
 
-// Service is the UplinkService and the RelayService.
-type Service struct {
-	Config
-	list atomic.Pointer[pb.RelayList]
-	// storing orders changes of the list.
-	storing sync.Mutex
-	unseal  func([]byte) ([]byte, error)
-	lookUps map[string]lookUpFunc
-	marks   marksCache
-}
-
-// New returns a service that starts from the later of the given list of relays and the stored one.
-func New(config Config) *Service {
-	s := &Service{Config: config, unseal: envelope.Unsealer(config.Signer.Network, keys.CeremonyIdentity(config.Signer.Key))}
-	s.lookUps = s.lookUpsByProcedure()
-	s.list.Store(config.Relays)
-	stored, err := s.storedRelays()
+func (s *Service) read(name string, into proto.Message) error {
+	data, err := disk.ReadFile(s.Data, name)
 	if err != nil {
-		s.Logger.Warn("cannot read the stored list of relays; a relay or the operator will bring it again", "reason", err)
+		return err
 	}
-	if stored.GetGeneration() > config.Relays.GetGeneration() {
-		s.list.Store(stored)
-	}
-	return s
+	return proto.Unmarshal(data, into)
 }
 
-// Register adds the service's routes to a server.
-func (s *Service) Register(server *serve.Server) {
-	options := server.Options(serve.RelayLimits())
-	server.Handle(api.NewUplinkServiceHandler(s, options))
-	server.Handle(api.NewRelayServiceHandler(s, options))
-	server.HandleFramed(api.RelayServiceName, s)
+func (s *Service) write(name string, message proto.Message) error {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(s.Data, name, data)
 }
 
-func (s *Service) storedRelays() (*pb.RelayList, error) {
-	data, err := disk.ReadFile(s.Data, relaysFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	list := new(pb.RelayList)
-	if err := errors.Join(err, proto.Unmarshal(data, list), protocol.CheckRelays(s.Network, list)); err != nil {
+// OfferRelays answers with a list and a reservation of one moment, both on disk. Operator.ChangeRelays depends on that.
+func (s *Service) OfferRelays(ctx context.Context, r *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
+	if err := s.adopt(ctx, r.GetRelays()); err != nil {
 		return nil, err
 	}
-	return list, nil
+	if err := s.checkReservation(ctx, r); err != nil {
+		return nil, err
+	}
+	stale := s.awaitCurrent(ctx) != nil
+	s.storing.Lock()
+	defer s.storing.Unlock()
+	answer := &pb.OfferRelaysResponse{Relays: s.list.Load(), Reserved: s.reserved, Stale: stale}
+	if err := s.storeLocked(answer.GetRelays()); err != nil {
+		return nil, err
+	}
+	if r.GetReserve() > s.reserved {
+		if err := s.write(reservationFile, &pb.OfferRelaysRequest{Reserve: r.GetReserve()}); err != nil {
+			return nil, err
+		}
+		s.reserved = r.GetReserve()
+	}
+	return answer, nil
 }
 
-func (s *Service) OfferRelays(ctx context.Context, r *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
-	err := s.adopt(ctx, r.GetRelays())
-	return &pb.OfferRelaysResponse{Relays: s.list.Load()}, err
+func (s *Service) checkReservation(ctx context.Context, r *pb.OfferRelaysRequest) error {
+	if r.GetReserve() == 0 {
+		return nil
+	}
+	view, err := s.Health.ConfirmedView(ctx)
+	if err != nil {
+		return err
+	}
+	return protocol.CheckReservation(s.Network, view.Roster().GetSuccessions(), r.GetReserve(), r.GetSignature())
 }
 
-// adopt stores a list and follows it, if it is later than this keeper's.
+// adopt follows a list that the operator or a relay brings, if it is later than this keeper's.
 func (s *Service) adopt(ctx context.Context, list *pb.RelayList) error {
 	if list.GetGeneration() <= s.list.Load().GetGeneration() {
 		return nil
@@ -112,20 +101,37 @@ func (s *Service) adopt(ctx context.Context, list *pb.RelayList) error {
 	if err := s.checkRelays(ctx, list); err != nil {
 		return err
 	}
-	data, err := proto.Marshal(list)
-	if err != nil {
-		return err
+	return s.follow(list)
+}
+
+// follow puts a checked list in force before it stores it, so that no fault of the disk keeps a removed relay in service.
+func (s *Service) follow(list *pb.RelayList) error {
+	if s.advance(list) {
+		s.Logger.Info("changed the relays", "generation", list.GetGeneration(), "relays", len(list.GetRelays()))
 	}
 	s.storing.Lock()
 	defer s.storing.Unlock()
-	if list.GetGeneration() <= s.list.Load().GetGeneration() {
+	return s.storeLocked(list)
+}
+
+// advance reports whether a list was later than this keeper's, which it then is.
+func (s *Service) advance(list *pb.RelayList) bool {
+	for held := s.list.Load(); list.GetGeneration() > held.GetGeneration(); held = s.list.Load() {
+		if s.list.CompareAndSwap(held, list) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Service) storeLocked(list *pb.RelayList) error {
+	if list.GetGeneration() <= s.stored {
 		return nil
 	}
-	if err := disk.WriteFile(s.Data, relaysFile, data); err != nil {
+	if err := s.write(relaysFile, list); err != nil {
 		return err
 	}
-	s.list.Store(list)
-	s.Logger.Info("changed the relays", "generation", list.GetGeneration(), "relays", len(list.GetRelays()))
+	s.stored = list.GetGeneration()
 	return nil
 }
 
@@ -154,8 +160,11 @@ func (s *Service) RelaysAfter(generation uint64) *pb.RelayList {
 	return nil
 }
 
-// recognize refuses a call unless it has the token of a listed relay.
+// recognize refuses a call unless it has the token of a relay in the latest list.
 func (s *Service) recognize(ctx context.Context, token []byte) error {
+	if err := s.awaitCurrent(ctx); err != nil {
+		return err
+	}
 	hash := sha256.Sum256(token)
 	if !slices.ContainsFunc(s.list.Load().GetRelays(), func(r *pb.Relay) bool { return slices.Equal(r.GetTokenHash(), hash[:]) }) {
 		return pb.Refuse(pb.Reason_REASON_BAD_SIGNATURE, "the operator does not list this relay")

@@ -291,7 +291,8 @@ type AskResponse struct {
 	Path     []byte `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	// In place of an answer: the keeper that the question names cannot be reached.
 	KeeperGone bool `protobuf:"varint,5,opt,name=keeper_gone,json=keeperGone,proto3" json:"keeper_gone,omitempty"`
-	// Present if they are later than the client's. The operator has signed both.
+	// Present if they are later than the client's. The operator has signed both. A relay with a
+	// later list of relays sends them with no answer if it is out of service, or the request has no question.
 	Roster        *Roster    `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	Relays        *RelayList `protobuf:"bytes,7,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -759,7 +760,11 @@ func (x *MarkChanges) GetValues() []byte {
 type OfferRelaysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// May be absent, to read the keeper's.
-	Relays        *RelayList `protobuf:"bytes,1,opt,name=relays,proto3" json:"relays,omitempty"`
+	Relays *RelayList `protobuf:"bytes,1,opt,name=relays,proto3" json:"relays,omitempty"`
+	// If set, the operator reserves the generations up to this one for the list that it is about to sign.
+	Reserve uint64 `protobuf:"varint,2,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	// The operator's signature over that, by the key in force.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,9 +806,27 @@ func (x *OfferRelaysRequest) GetRelays() *RelayList {
 	return nil
 }
 
+func (x *OfferRelaysRequest) GetReserve() uint64 {
+	if x != nil {
+		return x.Reserve
+	}
+	return 0
+}
+
+func (x *OfferRelaysRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type OfferRelaysResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Relays        *RelayList             `protobuf:"bytes,1,opt,name=relays,proto3" json:"relays,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Relays *RelayList             `protobuf:"bytes,1,opt,name=relays,proto3" json:"relays,omitempty"`
+	// The highest generation that was reserved before this call.
+	Reserved uint64 `protobuf:"varint,2,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	// Set if the keeper has yet to hear a majority of keepers, which may have a later list.
+	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +868,73 @@ func (x *OfferRelaysResponse) GetRelays() *RelayList {
 	return nil
 }
 
+func (x *OfferRelaysResponse) GetReserved() uint64 {
+	if x != nil {
+		return x.Reserved
+	}
+	return 0
+}
+
+func (x *OfferRelaysResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+// What a client has learnt since its network file was written. The operator has signed each part.
+type Followed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roster        *Roster                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	Relays        *RelayList             `protobuf:"bytes,2,opt,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Followed) Reset() {
+	*x = Followed{}
+	mi := &file_assay_v1_relay_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Followed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Followed) ProtoMessage() {}
+
+func (x *Followed) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_relay_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Followed.ProtoReflect.Descriptor instead.
+func (*Followed) Descriptor() ([]byte, []int) {
+	return file_assay_v1_relay_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Followed) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Followed) GetRelays() *RelayList {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
 type ForwardResponse_Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An index into ForwardRequest.questions.
@@ -858,7 +948,7 @@ type ForwardResponse_Item struct {
 
 func (x *ForwardResponse_Item) Reset() {
 	*x = ForwardResponse_Item{}
-	mi := &file_assay_v1_relay_proto_msgTypes[12]
+	mi := &file_assay_v1_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +960,7 @@ func (x *ForwardResponse_Item) String() string {
 func (*ForwardResponse_Item) ProtoMessage() {}
 
 func (x *ForwardResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_relay_proto_msgTypes[12]
+	mi := &file_assay_v1_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,11 +1063,18 @@ const file_assay_v1_relay_proto_rawDesc = "" +
 	"\x05marks\x18\a \x01(\v2\x15.assay.v1.MarkChangesR\x05marks\"9\n" +
 	"\vMarkChanges\x12\x12\n" +
 	"\x04gaps\x18\x01 \x03(\rR\x04gaps\x12\x16\n" +
-	"\x06values\x18\x02 \x01(\fR\x06values\"A\n" +
+	"\x06values\x18\x02 \x01(\fR\x06values\"y\n" +
 	"\x12OfferRelaysRequest\x12+\n" +
-	"\x06relays\x18\x01 \x01(\v2\x13.assay.v1.RelayListR\x06relays\"B\n" +
+	"\x06relays\x18\x01 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x18\n" +
+	"\areserve\x18\x02 \x01(\x04R\areserve\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"t\n" +
 	"\x13OfferRelaysResponse\x12+\n" +
-	"\x06relays\x18\x01 \x01(\v2\x13.assay.v1.RelayListR\x06relays2B\n" +
+	"\x06relays\x18\x01 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x1a\n" +
+	"\breserved\x18\x02 \x01(\x04R\breserved\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"a\n" +
+	"\bFollowed\x12(\n" +
+	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12+\n" +
+	"\x06relays\x18\x02 \x01(\v2\x13.assay.v1.RelayListR\x06relays2B\n" +
 	"\fRelayService\x122\n" +
 	"\x03Ask\x12\x14.assay.v1.AskRequest\x1a\x15.assay.v1.AskResponse2\xdc\x01\n" +
 	"\rUplinkService\x12@\n" +
@@ -997,7 +1094,7 @@ func file_assay_v1_relay_proto_rawDescGZIP() []byte {
 	return file_assay_v1_relay_proto_rawDescData
 }
 
-var file_assay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_assay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_assay_v1_relay_proto_goTypes = []any{
 	(*Question)(nil),             // 0: assay.v1.Question
 	(*Answer)(nil),               // 1: assay.v1.Answer
@@ -1011,41 +1108,44 @@ var file_assay_v1_relay_proto_goTypes = []any{
 	(*MarkChanges)(nil),          // 9: assay.v1.MarkChanges
 	(*OfferRelaysRequest)(nil),   // 10: assay.v1.OfferRelaysRequest
 	(*OfferRelaysResponse)(nil),  // 11: assay.v1.OfferRelaysResponse
-	(*ForwardResponse_Item)(nil), // 12: assay.v1.ForwardResponse.Item
-	(*Roster)(nil),               // 13: assay.v1.Roster
-	(*RelayList)(nil),            // 14: assay.v1.RelayList
-	(*Epoch)(nil),                // 15: assay.v1.Epoch
+	(*Followed)(nil),             // 12: assay.v1.Followed
+	(*ForwardResponse_Item)(nil), // 13: assay.v1.ForwardResponse.Item
+	(*Roster)(nil),               // 14: assay.v1.Roster
+	(*RelayList)(nil),            // 15: assay.v1.RelayList
+	(*Epoch)(nil),                // 16: assay.v1.Epoch
 }
 var file_assay_v1_relay_proto_depIdxs = []int32{
 	0,  // 0: assay.v1.AskRequest.question:type_name -> assay.v1.Question
 	1,  // 1: assay.v1.AskResponse.answer:type_name -> assay.v1.Answer
 	2,  // 2: assay.v1.AskResponse.attestation:type_name -> assay.v1.Attestation
-	13, // 3: assay.v1.AskResponse.roster:type_name -> assay.v1.Roster
-	14, // 4: assay.v1.AskResponse.relays:type_name -> assay.v1.RelayList
+	14, // 3: assay.v1.AskResponse.roster:type_name -> assay.v1.Roster
+	15, // 4: assay.v1.AskResponse.relays:type_name -> assay.v1.RelayList
 	0,  // 5: assay.v1.ForwardRequest.questions:type_name -> assay.v1.Question
-	12, // 6: assay.v1.ForwardResponse.items:type_name -> assay.v1.ForwardResponse.Item
+	13, // 6: assay.v1.ForwardResponse.items:type_name -> assay.v1.ForwardResponse.Item
 	2,  // 7: assay.v1.ForwardResponse.attestation:type_name -> assay.v1.Attestation
-	14, // 8: assay.v1.FollowRequest.relays:type_name -> assay.v1.RelayList
-	15, // 9: assay.v1.FollowResponse.epoch:type_name -> assay.v1.Epoch
-	13, // 10: assay.v1.FollowResponse.roster:type_name -> assay.v1.Roster
-	14, // 11: assay.v1.FollowResponse.relays:type_name -> assay.v1.RelayList
+	15, // 8: assay.v1.FollowRequest.relays:type_name -> assay.v1.RelayList
+	16, // 9: assay.v1.FollowResponse.epoch:type_name -> assay.v1.Epoch
+	14, // 10: assay.v1.FollowResponse.roster:type_name -> assay.v1.Roster
+	15, // 11: assay.v1.FollowResponse.relays:type_name -> assay.v1.RelayList
 	9,  // 12: assay.v1.FollowResponse.marks:type_name -> assay.v1.MarkChanges
-	14, // 13: assay.v1.OfferRelaysRequest.relays:type_name -> assay.v1.RelayList
-	14, // 14: assay.v1.OfferRelaysResponse.relays:type_name -> assay.v1.RelayList
-	1,  // 15: assay.v1.ForwardResponse.Item.answer:type_name -> assay.v1.Answer
-	3,  // 16: assay.v1.RelayService.Ask:input_type -> assay.v1.AskRequest
-	5,  // 17: assay.v1.UplinkService.Forward:input_type -> assay.v1.ForwardRequest
-	7,  // 18: assay.v1.UplinkService.Follow:input_type -> assay.v1.FollowRequest
-	10, // 19: assay.v1.UplinkService.OfferRelays:input_type -> assay.v1.OfferRelaysRequest
-	4,  // 20: assay.v1.RelayService.Ask:output_type -> assay.v1.AskResponse
-	6,  // 21: assay.v1.UplinkService.Forward:output_type -> assay.v1.ForwardResponse
-	8,  // 22: assay.v1.UplinkService.Follow:output_type -> assay.v1.FollowResponse
-	11, // 23: assay.v1.UplinkService.OfferRelays:output_type -> assay.v1.OfferRelaysResponse
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 13: assay.v1.OfferRelaysRequest.relays:type_name -> assay.v1.RelayList
+	15, // 14: assay.v1.OfferRelaysResponse.relays:type_name -> assay.v1.RelayList
+	14, // 15: assay.v1.Followed.roster:type_name -> assay.v1.Roster
+	15, // 16: assay.v1.Followed.relays:type_name -> assay.v1.RelayList
+	1,  // 17: assay.v1.ForwardResponse.Item.answer:type_name -> assay.v1.Answer
+	3,  // 18: assay.v1.RelayService.Ask:input_type -> assay.v1.AskRequest
+	5,  // 19: assay.v1.UplinkService.Forward:input_type -> assay.v1.ForwardRequest
+	7,  // 20: assay.v1.UplinkService.Follow:input_type -> assay.v1.FollowRequest
+	10, // 21: assay.v1.UplinkService.OfferRelays:input_type -> assay.v1.OfferRelaysRequest
+	4,  // 22: assay.v1.RelayService.Ask:output_type -> assay.v1.AskResponse
+	6,  // 23: assay.v1.UplinkService.Forward:output_type -> assay.v1.ForwardResponse
+	8,  // 24: assay.v1.UplinkService.Follow:output_type -> assay.v1.FollowResponse
+	11, // 25: assay.v1.UplinkService.OfferRelays:output_type -> assay.v1.OfferRelaysResponse
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_relay_proto_init() }
@@ -1060,7 +1160,7 @@ func file_assay_v1_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_relay_proto_rawDesc), len(file_assay_v1_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -130,7 +130,7 @@ type UplinkServiceClient interface {
 	Forward(context.Context, *v1.ForwardRequest) (*connect.ServerStreamForClient[v1.ForwardResponse], error)
 	// Keeps a relay's copy of the open epoch fresh. It is never silent for long.
 	Follow(context.Context, *v1.FollowRequest) (*connect.ServerStreamForClient[v1.FollowResponse], error)
-	// Stores a list of relays if it is later than the keeper's, and returns the one that the keeper now has.
+	// Reserves generations, stores a list of relays if it is later than the keeper's, and returns the one that the keeper now has.
 	OfferRelays(context.Context, *v1.OfferRelaysRequest) (*v1.OfferRelaysResponse, error)
 }
 
@@ -198,7 +198,7 @@ type UplinkServiceHandler interface {
 	Forward(context.Context, *v1.ForwardRequest, *connect.ServerStream[v1.ForwardResponse]) error
 	// Keeps a relay's copy of the open epoch fresh. It is never silent for long.
 	Follow(context.Context, *v1.FollowRequest, *connect.ServerStream[v1.FollowResponse]) error
-	// Stores a list of relays if it is later than the keeper's, and returns the one that the keeper now has.
+	// Reserves generations, stores a list of relays if it is later than the keeper's, and returns the one that the keeper now has.
 	OfferRelays(context.Context, *v1.OfferRelaysRequest) (*v1.OfferRelaysResponse, error)
 }
 

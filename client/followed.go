@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"math"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// catchUpEvery is how long a client that calls the keepers goes without a Watch, which brings their roster and relays.
+const catchUpEvery = 30 * time.Second
+
+// Followed returns the signed roster and list of relays that the client follows, and a channel that is closed when either changes.
+// A program that stores them, and gives them to [Client.Follow] at its next start, needs no new network file.
+func (c *Client) Followed() (*pb.Followed, <-chan struct{}) {
+	changed := c.cluster.onChange.Wait()
+	now := c.cluster.members.Load()
+	return &pb.Followed{Roster: now.signedRoster, Relays: now.relays}, changed
+}
+
+// Follow takes up a roster and a list of relays, each if it is later than the client's and the operator has signed it.
+func (c *Client) Follow(followed *pb.Followed) { c.cluster.followAll(followed) }
+
+// KeepUp holds a poll open until ctx ends, so that a program which may be idle for long still hears of each roster and list of relays.
+func (c *Client) KeepUp(ctx context.Context) {
+	const wait = 25 * time.Second
+	request := &pb.WatchRequest{WaitMs: wait.Milliseconds(), KnownGeneration: math.MaxUint64}
+	for ctx.Err() == nil {
+		watched, err := c.Watch(ctx, request)
+		request.AfterRevision = watched.GetEpoch().GetRevision()
+		if request.GetAfterRevision() == 0 {
+			_ = Pause(ctx, longestPause, err) // the loop notices the end of ctx
+		}
+	}
+}
+
+// followAll takes first what the earlier key has signed, since nothing of that key's is taken once a later one is known.
+func (c *cluster) followAll(followed *pb.Followed) {
+	if len(followed.GetRelays().GetSuccessions()) <= len(followed.GetRoster().GetSuccessions()) {
+		c.learnRelays(followed.GetRelays())
+	}
+	c.learn(followed.GetRoster())
+	c.learnRelays(followed.GetRelays())
+}
+
+// catchUp asks a keeper for any later roster or list of relays, if no Watch has done so lately.
+// A relay adds them to every answer, and a keeper only to that of Watch.
+func (c *cluster) catchUp(e *endpoint) {
+	last := c.watchedAt.Load()
+	if e.relay || c.direct || time.Since(*last) < catchUpEvery || !c.watchedAt.CompareAndSwap(last, new(time.Now())) {
+		return
+	}
+	e.use()
+	go func() {
+		defer e.release()
+		ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
+		defer cancel()
+		request := &pb.WatchRequest{KnownGeneration: c.knownGeneration(), KnownRelays: c.members.Load().relays.GetGeneration()}
+		if watched, err := callPlainly.Watch(e.bind(ctx), request); err == nil {
+			c.followAll(&pb.Followed{Roster: watched.GetRoster(), Relays: watched.GetRelays()})
+		}
+	}()
+}

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// A client that no relay has served for seekAfter seeks a later list, at most once in seekEvery and for at most seekLimit.
+	seekAfter, seekEvery, seekLimit = 10 * time.Second, 30 * time.Second, 15 * time.Second
+	// seekStagger is how long one server may take before the next is asked too.
+	seekStagger = 500 * time.Millisecond
+	// seekWait is how long a call that is about to give up waits for the search.
+	seekWait = 2 * time.Second
+)
+
+// seeker is the search for a later list of relays, in case all that the client knows are gone.
+type seeker struct {
+	// unservedAt is when a relay first failed after the last answer, or nil.
+	unservedAt atomic.Pointer[time.Time]
+
+	mu       sync.Mutex
+	soughtAt time.Time
+	// done is closed when the last search has ended.
+	done chan struct{}
+}
+
+// noteOutcome starts a search once relays have failed for long enough, however short each call's deadline is.
+func (c *cluster) noteOutcome(e *endpoint, err error) {
+	since, reason := c.seeker.unservedAt.Load(), pb.ReasonOf(err)
+	silent := errors.Is(err, context.DeadlineExceeded) && !e.connected()
+	switch {
+	case !e.relay || !silent && reason != pb.Reason_REASON_UNAVAILABLE || errors.Is(err, errKeeperGone):
+		if since != nil {
+			c.seeker.unservedAt.Store(nil)
+		}
+	case since == nil:
+		c.seeker.unservedAt.Store(new(time.Now()))
+	case time.Since(*since) >= seekAfter:
+		c.seek()
+	}
+}
+
+// seekIfSilent starts a search if nothing comes from a relay that is late, unless it is stopped first.
+func (c *cluster) seekIfSilent(e *endpoint) *time.Timer {
+	return time.AfterFunc(seekAfter, func() {
+		if e.relay && e.quietFor() >= seekAfter {
+			c.seek()
+		}
+	})
+}
+
+// foundOtherRelays gives a search a little time, and reports whether the client has left the list of a given relay.
+func (c *cluster) foundOtherRelays(ctx context.Context, tried *pb.RelayList) bool {
+	wake.Sleep(ctx, seekWait, c.seek())
+	return c.members.Load().relays != tried
+}
+
+// seek starts a search unless there has just been one, and returns a channel that is closed when the latest has ended.
+func (c *cluster) seek() <-chan struct{} {
+	s := &c.seeker
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.done == nil || time.Since(s.soughtAt) >= seekEvery {
+		done := make(chan struct{})
+		s.soughtAt, s.done = time.Now(), done
+		go func() {
+			defer close(done)
+			c.search()
+		}()
+	}
+	return s.done
+}
+
+// search asks one server after another, until a keeper has given the latest list or anybody a later one.
+func (c *cluster) search() {
+	before := c.members.Load()
+	ctx, found := context.WithTimeout(context.Background(), seekLimit)
+	defer found()
+	var asking sync.WaitGroup
+	for _, t := range before.sourcesOfRelays() {
+		failed := make(chan struct{})
+		asking.Go(func() {
+			if latest := c.askForRelays(ctx, t); latest || c.members.Load().relays != before.relays {
+				found()
+			}
+			close(failed)
+		})
+		if !wake.Sleep(ctx, seekStagger, failed) || ctx.Err() != nil {
+			break
+		}
+	}
+	asking.Wait()
+	// Calls that hang at a relay which is no longer listed can now go elsewhere.
+	staying := c.members.Load().endpoints
+	for _, e := range before.endpoints {
+		if e.relay && !slices.Contains(staying, e) {
+			e.hangUp()
+		}
+	}
+}
+
+// sourcesOfRelays returns the keepers, whose ports may well be closed, and then any stranger at the
+// address of a relay. That may be a relay which was listed there later, and the list that it gives is signed.
+func (m *members) sourcesOfRelays() (sources []target) {
+	for _, i := range rand.Perm(len(m.direct)) {
+		sources = append(sources, m.direct[i].target)
+	}
+	for _, e := range m.endpoints {
+		if e.hasStranger.Load() {
+			sources = append(sources, target{id: e.id, relay: true, address: e.address, stranger: true})
+		}
+	}
+	return sources
+}
+
+// askForRelays follows a server's list of relays, and reports whether that is known to be the latest.
+func (c *cluster) askForRelays(ctx context.Context, t target) (latest bool) {
+	e := c.newEndpoint(t)
+	defer e.hangUp()
+	if !t.relay {
+		answer, err := c.offerRelays(e.bind(ctx), new(pb.OfferRelaysRequest))
+		return err == nil && !answer.GetStale()
+	}
+	request := &pb.AskRequest{KnownGeneration: c.knownGeneration(), KnownRelays: c.members.Load().relays.GetGeneration()}
+	if reply, err := sendQuestion(e.bind(ctx), request); err == nil {
+		c.followAll(&pb.Followed{Roster: reply.GetRoster(), Relays: reply.GetRelays()})
+	}
+	return false
+}
