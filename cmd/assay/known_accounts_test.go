@@ -150,3 +150,41 @@ func TestKnownIssueCutOffKeeperGivesFormerStatement(t *testing.T) {
 	// A keeper that is slow to answer gives no statement at all.
 	knownbug.WantByChance(t, len(answer.GetLines()) == 0, "the name's key had no account in epoch 1, and its statement is %v (%v)", answer.GetLines(), err)
 }
+
+func TestKnownIssueHostInitNamesStrayKey(t *testing.T) {
+	t.Parallel()
+	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
+	// This folder's key is to sign for host-0, so a credit to it opens another account.
+	expectOn(t, c, hostCommand(), 0, "", "init", "--for", "host-0", "--dir", dir)
+	var said strings.Builder
+	cmd := hostCommand()
+	cmd.SetOut(&said)
+	cmd.SetErr(&said)
+	cmd.SetArgs([]string{"init", "--dir", dir})
+	err := cmd.Execute()
+	misleads := strings.Contains(said.String(), "to credit") && !strings.Contains(said.String(), hex.EncodeToString(c.Hosts[0].Public()))
+	knownbug.Want(t, !misleads, "in the folder of a replacement key, it says %q (%v)", &said, err)
+}
+
+func TestKnownIssueReusedNameJoinsHistories(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	former, founders := c.NewHost("lab"), c.Hosts
+	formerKey := openAccount(t, c, "lab", "lab", "1000000")
+	c.Hosts = append(slices.Clone(founders), former)
+	c.Play()
+	c.Hosts = founders
+	_, err := c.Client.PostGoodbye(t.Context(), &pb.PostGoodbyeRequest{Goodbye: former.Goodbye(&pb.Goodbye{Epoch: 2})})
+	noError(t, err)
+	c.Play()
+	expectOn(t, c, debitCommand(), 0, "1 debited", "--id", "close", "lab", fmt.Sprint(balanceOf(t, c, "lab")))
+	c.Until("the account is closed", func() bool {
+		c.Play()
+		_, err := c.Client.GetAccount(t.Context(), &pb.GetAccountRequest{Host: formerKey})
+		return pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
+	})
+	openAccount(t, c, "present", "lab", "1")
+	said, err := tryOn(c, resultsCommand(), "--host", "lab", "--csv")
+	rows := strings.Count(said, formerKey)
+	knownbug.Want(t, rows == 0, "the results of the name's new key have %d rows of its former one (%v)", rows, err)
+}

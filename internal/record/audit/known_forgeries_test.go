@@ -71,3 +71,17 @@ func TestKnownIssueDamagedReceiptStopsAudit(t *testing.T) {
 	_, err := auditBytes(t, Options{Receipts: []*pb.Receipt{w.receipts["host-2"], damaged}}, ledger.CombineBLS, data)
 	knownbug.Want(t, err == nil, "one flipped bit in one of two receipts gives: %v", err)
 }
+
+// The second verifier runs every ruling, and so refuses this export.
+func TestKnownIssueLateFalseRulingPassesAudit(t *testing.T) {
+	w, both := forged(t, func(_ *world, f *file) {
+		late := &pb.Ruling{Epoch: 2, Claim: f.host(1).GetClaim().GetIndex(), Keeper: 1, Clean: vote.Samples{}.Append(nil), Wrong: true, Sample: 3}
+		last := f.entries[len(f.entries)-2].GetBatch()
+		last.Commands = append(last.Commands, &pb.Command{Kind: &pb.Command_Ruling{Ruling: late}})
+	})
+	if both[1].host(1).GetPayout().GetReward() == 0 {
+		t.Fatal("the ruling counted")
+	}
+	seen := faults(t, w, both[1])
+	knownbug.Want(t, seen, "the audit reports a false ruling on a claim that was final: %t", seen)
+}
