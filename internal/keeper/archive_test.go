@@ -144,6 +144,8 @@ func TestAnotherNetworksEpochsAreNeverServed(t *testing.T) {
 	playArchived(t, other, 1, 1)
 	copyEpochs(c.Disk(1), other.Disk(1), 1, 1)
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(verdictOf(t, c, 1, 1)))
+	// No look-up can serve it, so the repair that this one has set off must not halt the keeper.
+	c.Play()
 	c.Stop(1)
 	if _, err := keeper.Open(c.Config(1)); !epochs.IsForeign(err) {
 		t.Errorf("a start gives %v", err)

@@ -92,7 +92,7 @@ func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error 
 	var misleading error
 	err := m.examine(number, func(f archive.File, check archive.Check, fault error) error {
 		err := m.replace(ctx, from, f, check, fault)
-		if foreign, ok := errors.AsType[epochs.ForeignError](fault); ok && !foreign.OtherNetwork && err != nil {
+		if epochs.IsForeign(fault) && err != nil && !m.isOfAnotherNetwork(number) {
 			misleading = fault
 		}
 		return err
@@ -108,6 +108,12 @@ func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error 
 		m.scanEpoch(number - 1)
 	}
 	return cmp.Or(diskFailure(err), misleading)
+}
+
+// isOfAnotherNetwork reports whether look-ups refuse an epoch. Only its index tells another network from another history.
+func (m *Mender) isOfAnotherNetwork(number uint64) bool {
+	_, err := m.Core.Store().Epoch(number)
+	return epochs.IsForeign(err)
 }
 
 func (m *Mender) noteRepair(number uint64, failure error) {
