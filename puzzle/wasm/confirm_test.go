@@ -105,3 +105,10 @@ func TestMemoryInitOfAnActiveSegmentTraps(t *testing.T) {
 		}
 	}
 }
+
+func TestAUnitThatGoesTooDeepIsConfirmedWithoutTheCompiler(t *testing.T) {
+	m := load(deepFrames()).Spoilt(wasm.Compiler, func(*puzzle.Output) { t.Error("the compiler filled its stack") })
+	if got, err := m.Confirm(t.Context(), puzzle.Job{}, 0, 1); err != nil || !errors.Is(got.Failure, wasm.ErrStack) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -67,14 +67,14 @@ func Load(ctx context.Context, binary []byte) (*Module, error) {
 	}
 	m, metered := &Module{hash: sha256.Sum256(binary)}, parsed.Metered()
 	if compiler, err := newCompiler(ctx, metered); err == nil {
-		m.engines = append(m.engines, engine{"the compiler", compiler})
+		m.engines = append(m.engines, engine{compilerName, compiler})
 	} else {
 		m.uncompiled = fmt.Errorf("the module cannot be compiled here: %w", err)
 	}
 	lastResort := onDemand(func() (runFunc, error) {
 		return newWazero(context.Background(), wazero.NewRuntimeConfigInterpreter(), metered)
 	})
-	m.engines = append(m.engines, engine{"the interpreter", interpreter}, engine{"wazero's interpreter", lastResort})
+	m.engines = append(m.engines, engine{interpreterName, interpreter}, engine{lastResortName, lastResort})
 	return m, nil
 }
 

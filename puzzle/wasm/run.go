@@ -37,6 +37,22 @@ type engine struct {
 	run  runFunc
 }
 
+// The names of the engines.
+const (
+	compilerName    = "the compiler"
+	interpreterName = "the interpreter"
+	lastResortName  = "wazero's interpreter"
+)
+
+// startingWith returns some engines with one of them moved to the front, if it is there.
+func startingWith(name string, engines []engine) []engine {
+	i := slices.IndexFunc(engines, func(e engine) bool { return e.name == name })
+	if i < 0 {
+		return engines
+	}
+	return slices.Concat(engines[i:i+1], engines[:i], engines[i+1:])
+}
+
 // runFunc computes one unit. An error says nothing about the unit.
 type runFunc func(ctx context.Context, unit puzzle.Unit, cost uint32) (Result, error)
 
@@ -48,13 +64,14 @@ func argumentsOf(unit puzzle.Unit, cost uint32) []uint64 {
 // Run computes one unit, in the fastest engine that can. An error means that ctx
 // ended or that this machine failed, and says nothing about the unit.
 func (m *Module) Run(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (Result, error) {
-	return m.ask(ctx, puzzle.Unit{Job: job, Index: index}, cost, 1)
+	return m.ask(ctx, m.engines, puzzle.Unit{Job: job, Index: index}, cost, 1)
 }
 
 // Confirm is [Module.Run] for an output on which a bond rests. Two engines must give it, and a third
 // is asked if the first two differ. It takes about [ConfirmEffort] times as long.
 func (m *Module) Confirm(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (Result, error) {
-	return m.ask(ctx, puzzle.Unit{Job: job, Index: index}, cost, 2) // guard: second-opinion
+	engines := startingWith(interpreterName, m.engines)
+	return m.ask(ctx, engines, puzzle.Unit{Job: job, Index: index}, cost, 2) // guard: second-opinion
 }
 
 // opinion is what one engine has made of a unit.
@@ -64,10 +81,12 @@ type opinion struct {
 }
 
 // ask runs a unit in one engine after another, until enough have given the same output.
-func (m *Module) ask(ctx context.Context, unit puzzle.Unit, cost uint32, enough int) (Result, error) {
+func (m *Module) ask(ctx context.Context, engines []engine, unit puzzle.Unit, cost uint32, enough int) (Result, error) {
 	var opinions []opinion
 	var problems []string
-	for _, e := range m.engines {
+	for len(engines) > 0 {
+		e := engines[0]
+		engines = engines[1:]
 		result, err := e.run(ctx, unit, cost) // guard: engine-result
 		if err != nil && ctx.Err() != nil {
 			return Result{}, err
@@ -76,6 +95,10 @@ func (m *Module) ask(ctx context.Context, unit puzzle.Unit, cost uint32, enough 
 			why, _, _ := strings.Cut(err.Error(), "\n")
 			problems = append(problems, fmt.Sprintf("%s: %s", e.name, why))
 			continue
+		}
+		if errors.Is(result.Failure, ErrStack) {
+			// Compiled code may fill 50 MB of stack on such a unit, and then have no result.
+			engines = startingWith(lastResortName, engines)
 		}
 		opinions = append(opinions, opinion{e.name, result.Output})
 		others := slices.DeleteFunc(slices.Clone(opinions), func(o opinion) bool { return o.output == result.Output })

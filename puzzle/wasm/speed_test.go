@@ -35,6 +35,14 @@ func BenchmarkExample(b *testing.B) {
 			}
 		})
 	})
+	b.Run("confirmed", func(b *testing.B) {
+		confirmed := puzzle.Confirmed(p)
+		b.RunParallel(func(units *testing.PB) {
+			for units.Next() {
+				confirmed.Unit(puzzle.Job{}, 0)
+			}
+		})
+	})
 	for _, flag := range []string{"-march=native", "-msse4.1"} {
 		program := filepath.Join(b.TempDir(), "matmul")
 		if exec.Command("clang", "-O3", flag, "-o", program, example+"matmul.c", example+"runner.c").Run() != nil {
