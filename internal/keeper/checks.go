@@ -56,7 +56,10 @@ func (k *Keeper) runJob(ctx context.Context, job *checks.Job) {
 	})
 	defer watch.Stop()
 	start := time.Now()
-	rulings := job.Run(ctx, func() time.Duration { return time.Since(start) })
+	rulings, err := job.Run(ctx, func() time.Duration { return time.Since(start) })
+	if err != nil && ctx.Err() == nil {
+		k.log.Error("a sample cannot be computed here; if that lasts and no other keeper decides its claim, that is given up", "reason", err)
+	}
 	k.metrics.Reruns.Add(float64(rulings))
 	k.toPropose.Send()
 }

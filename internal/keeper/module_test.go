@@ -48,14 +48,16 @@ func TestAKeeperWithAnEmptyDiskGetsTheModuleFromTheOthers(t *testing.T) {
 	}
 }
 
-func TestKeepersLogNoModuleThatIsNotValid(t *testing.T) {
+func TestKeepersLogNoModuleThatIsNotValidOrIsSlowToCompile(t *testing.T) {
 	t.Parallel()
-	c, module := keepertest.New(t, keepertest.Options{}), wasmtest.ImportsFiles()
-	params := c.Epoch().GetParams()
-	params.Puzzle = puzzle.ModuleKind(module)
-	order := c.Operator.Order(&pb.Order{Id: "files", Epoch: 1, Params: params, Module: module})
-	wantReason(t, pb.Reason_REASON_MALFORMED, failure(c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: order})))
-	wantReason(t, pb.Reason_REASON_NOT_FOUND, failure(c.Client.Module(t.Context(), params.GetPuzzle())))
+	c := keepertest.New(t, keepertest.Options{})
+	for id, module := range map[string][]byte{"files": wasmtest.ImportsFiles(), "nested": wasmtest.DeeplyNested()} {
+		params := c.Epoch().GetParams()
+		params.Puzzle = puzzle.ModuleKind(module)
+		order := c.Operator.Order(&pb.Order{Id: id, Epoch: 1, Params: params, Module: module})
+		wantReason(t, pb.Reason_REASON_MALFORMED, failure(c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: order})))
+		wantReason(t, pb.Reason_REASON_NOT_FOUND, failure(c.Client.Module(t.Context(), params.GetPuzzle())))
+	}
 }
 
 func TestAKeeperReportsAModuleThatFailsUntilItIsReplaced(t *testing.T) {

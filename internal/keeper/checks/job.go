@@ -43,7 +43,8 @@ func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
 		if head.kind == takenOver && e.underWay >= p.config.Workers {
 			break
 		}
-		head.samples = head.samples.Within(view.Cover(head.claim, p.config.Keeper).Uncovered)
+		c, cover := &e.claims[head.claim], view.Cover(head.claim, p.config.Keeper)
+		head.samples = c.worthRunning(head.samples.Within(cover.Uncovered), cover, now)
 		taken := *head
 		taken.samples = lowest(head.samples, room)
 		head.samples = head.samples.Without(taken.samples)
@@ -51,7 +52,9 @@ func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
 			e.queue = e.queue[1:]
 		}
 		if !taken.samples.Empty() {
-			c := &e.claims[taken.claim]
+			if cover.Contested {
+				c.reran = c.reran.Union(taken.samples)
+			}
 			e.spent += taken.samples.Without(vote.Spot()).Len()
 			c.running, room, tasks = c.running.Union(taken.samples), room-taken.samples.Len(), append(tasks, taken)
 		}
@@ -95,8 +98,9 @@ func (j *Job) Needed() bool {
 }
 
 // Run computes the samples, under no lock, and submits a ruling for each claim. It returns how many.
-// If ctx ends first it returns 0, and the samples are due again. Clock gives monotonic time.
-func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int) {
+// If ctx ends first it returns that error, and the samples are due again. Any other error is why some
+// claim's samples have no result here: after a second try, those are left to others. Clock gives monotonic time.
+func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int, _ error) {
 	checks, right, samples := make([]vote.Check, len(j.tasks)), make([]vote.Outputs, len(j.tasks)), 0
 	for i, t := range j.tasks {
 		brief, _ := j.view.Opened(t.claim)
@@ -104,19 +108,37 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int)
 		samples += t.samples.Len()
 	}
 	start := clock()
-	if err := j.epoch.checker.Run(ctx, checks); err != nil {
+	err := j.epoch.checker.Run(ctx, checks)
+	if ended := ctx.Err(); ended != nil {
 		for _, t := range j.tasks {
 			j.finish(t)
 		}
-		return 0
+		return 0, ended
 	}
-	j.noteTime(clock()-start, samples)
+	if err == nil {
+		j.noteTime(clock()-start, samples)
+	}
 	for i, t := range j.tasks {
+		if checks[i].Err != nil {
+			j.noteNoResult(t)
+			j.finish(t)
+			continue
+		}
 		_, opened := j.view.Opened(t.claim)
 		ruling := vote.Rule(&pb.Ruling{Epoch: j.view.Number(), Claim: t.claim, Keeper: j.planner.config.Keeper}, t.samples, &right[i], opened)
 		j.planner.config.Submit(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}, func() { j.finish(t) })
+		rulings++
 	}
-	return len(j.tasks)
+	return rulings, err
+}
+
+// noteNoResult leaves samples due after their first failure, which may have come from a busy moment.
+func (j *Job) noteNoResult(t task) {
+	j.planner.mu.Lock()
+	defer j.planner.mu.Unlock()
+	c := &j.epoch.claims[t.claim]
+	c.noResult = c.noResult.Union(t.samples.Within(c.failed))
+	c.failed = c.failed.Union(t.samples)
 }
 
 func (j *Job) noteTime(took time.Duration, samples int) {

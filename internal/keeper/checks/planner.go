@@ -1,5 +1,5 @@
-// Package checks decides which samples a keeper runs, and when it calls second
-// committees. None of this is a rule of the record: any clean ruling counts.
+// Package checks decides which samples a keeper runs, when it calls second committees,
+// and when it gives a claim up. None of this is a rule of the record: any clean ruling counts.
 // It has no clock or goroutine. journal/keeper-checks.md has the reasons.
 package checks
 
@@ -23,9 +23,6 @@ const (
 	leastGapAClaim, mostGapAClaim = time.Microsecond, 10 * time.Microsecond
 	// Only one survey in this many takes in the claims for which another keeper is ranked first.
 	surveysARound = 8
-	// A keeper that cannot compile the module rules on nothing, and tries again after this. It goes on
-	// keeping the log, so that the operator can order another puzzle.
-	loadRetry = time.Second
 	// One part in slackParts of the time since the seed is a delay that no verdict notices.
 	slackParts = 128
 )
@@ -72,7 +69,9 @@ type epoch struct {
 	seedSeen, lastAsked time.Duration
 	// listened is a clock that stands still while the keeper is behind. Silences are measured by it.
 	listened time.Duration
-	claims   []claim
+	// lastProgress is what that clock showed when some claim's cover last changed.
+	lastProgress time.Duration
+	claims       []claim
 	// pending lists the claims that were not final at the last survey.
 	pending []uint32
 	// queue holds what that survey found to do, most urgent first.
@@ -114,6 +113,17 @@ type claim struct {
 	// reach holds the samples that its second committee is expected to cover. It counts only once called is set.
 	called bool
 	reach  vote.Samples
+	// uncovered is how many samples were uncovered when it was last looked at.
+	uncovered uint8
+	// failed holds the samples that this keeper could not compute, and noResult those that it could not twice.
+	failed, noResult vote.Samples
+	// stuck is set while it could be given up, which it has been since the listening clock showed stuckSince.
+	// givingUp is set while the ruling that does so is under way.
+	stuck, givingUp bool
+	stuckSince      time.Duration
+	// reran holds the contested samples that it has run lately. They are due again at rerunAt.
+	reran   vote.Samples
+	rerunAt time.Duration
 }
 
 // Next returns the most urgent job that is this keeper's to do now. If there is none, it says
@@ -130,9 +140,6 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 		p.epoch = p.newEpoch(view, now.Now)
 	}
 	e := p.epoch
-	if e == nil {
-		return nil, loadRetry
-	}
 	if !now.Behind {
 		e.listened += now.Now - e.lastAsked
 	}
@@ -149,12 +156,11 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 	return p.takeJob(view, now.Now), e.nextSurvey - now.Now
 }
 
-// newEpoch returns nil if the epoch's module cannot be compiled. The keeper's own trial of the module reports that.
 func (p *Planner) newEpoch(view *ledger.View, now time.Duration) *epoch {
 	params := view.Summary().GetParams()
 	work, err := load.Puzzle(context.Background(), params, load.From(view.Module(params.GetPuzzle())))
 	if err != nil {
-		return nil
+		work = unloadable{why: err}
 	}
 	checker := vote.CheckerOf(work, p.config.Network, view.Summary())
 	seal := view.Summary().GetSeal()

@@ -231,7 +231,7 @@ func TestSamplesAreDueAgainIfTheirJobEndsOrTheirRulingIsLost(t *testing.T) {
 	job, _ := w.next(k)
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	if !job.Needed() || job.Run(ended, func() time.Duration { return 0 }) != 0 {
+	if rulings, _ := job.Run(ended, func() time.Duration { return 0 }); !job.Needed() || rulings != 0 {
 		t.Fatal("the job is not needed, or rules although it was cancelled")
 	}
 	w.edit = func(*pb.Command) bool {

@@ -61,6 +61,7 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 		}
 		cover := view.Cover(index, p.config.Keeper)
 		if cover.Final {
+			e.lastProgress = e.listened
 			return true
 		}
 		rank := p.rank(view, now.Live, index, cover)
@@ -71,6 +72,7 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 		if cover.OpenedAt != 0 {
 			e.idleAt = 0
 			p.follow(view, now, index, cover, rank)
+			p.giveUpIfStuck(view, index, cover)
 		}
 		return false
 	})
@@ -103,6 +105,7 @@ func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover ledg
 		c.dueSince = now.Now
 	}
 	c.due = !samples.Empty()
+	samples = c.worthRunning(samples, cover, now.Now)
 	t := task{claim: index, kind: newcomer, callable: cover.Callable && cover.Disputed.Empty(), samples: samples.Without(c.running)}
 	if t.samples.Empty() {
 		return
@@ -132,10 +135,13 @@ func (e *epoch) enqueue(t task) {
 	}
 }
 
-// note records a claim's opening and new votes.
+// note records a claim's opening, new votes and new cover.
 func (e *epoch) note(c *claim, cover ledger.Cover, now time.Duration) {
 	if !c.opened {
 		c.opened, c.openedSeen, c.silentSince = true, now, e.listened
+	}
+	if uncovered := uint8(cover.Uncovered.Len()); uncovered != c.uncovered {
+		c.uncovered, e.lastProgress = uncovered, e.listened
 	}
 	if votes := uint8(cover.Valid + cover.Invalid); votes > c.votes {
 		if c.votes == 0 {

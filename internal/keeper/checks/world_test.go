@@ -67,6 +67,10 @@ func newWorld(t *testing.T, keepers int, weights []uint64, fakes int) *world {
 		claims = append(claims, h.ClaimCommand(h.Work(score, done)))
 	}
 	n.Log(claims...)
+	return worldAfterSeal(t, n)
+}
+
+func worldAfterSeal(t *testing.T, n *ledgertest.Net) *world {
 	n.Seal()
 	w := &world{Net: n, t: t, seedAt: n.Now, sampleTime: 10 * time.Microsecond, logDelay: 5 * ms, events: map[time.Duration][]func(){}}
 	for _, listed := range n.Open().Roster().GetKeepers() {
@@ -155,7 +159,7 @@ func (w *world) work(k *keeper) {
 	w.jobs = append(w.jobs, samples)
 	k.freeAt = w.now + w.sampleTime*time.Duration((samples+width-1)/width*width)
 	times := []time.Duration{w.now, k.freeAt}
-	job.Run(w.t.Context(), func() (now time.Duration) {
+	_, _ = job.Run(w.t.Context(), func() (now time.Duration) {
 		now, times = times[0], times[1:]
 		return now
 	})

@@ -121,7 +121,7 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 	for i, ticket := range worthy {
 		p := ticket.Item
 		if failures[i] == nil && p.result.Changes {
-			failures[i] = checkModule(p.command.GetOrder())
+			failures[i] = checkModule(view, p.command.GetOrder())
 		}
 		switch {
 		case failures[i] != nil:

@@ -192,7 +192,7 @@ func (p *process) check(now core.Moment) {
 	p.later(p.w.between(0, p.w.jobTime), func() {
 		// The job reads the clock before its work and after, with no virtual time in between.
 		readings := []time.Duration{start, p.w.now}
-		job.Run(context.Background(), func() time.Duration {
+		_, _ = job.Run(context.Background(), func() time.Duration {
 			reading := readings[0]
 			readings = readings[len(readings)-1:]
 			return reading

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"embed"
 	"encoding/binary"
+	"strings"
 
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
@@ -43,6 +44,16 @@ func Grows() []byte { return Named("grows") }
 
 // ImportsFiles returns a module that is refused because it asks for files.
 func ImportsFiles() []byte { return Named("files") }
+
+// DeeplyNested returns a valid module that a network may have stored, but takes no more: its blocks nest too deeply.
+func DeeplyNested() []byte {
+	const depth = 1025
+	const start = "\x00asm\x01\x00\x00\x00\x01\x0b\x01\x60\x06\x7e\x7e\x7e\x7e\x7e\x7f\x01\x7f\x03\x02\x01\x00\x05\x03\x01\x00\x01" +
+		"\x07\x11\x02\x04unit\x00\x00\x06memory\x02\x00\x0a"
+	sized := func(content string) string { return string(binary.AppendUvarint(nil, uint64(len(content)))) + content }
+	body := "\x00" + strings.Repeat("\x02\x40", depth) + strings.Repeat("\x0b", depth) + "\x41\x00\x0b"
+	return []byte(start + sized("\x01"+sized(body)))
+}
 
 // Largest returns [Mix] at the largest size that is allowed.
 func Largest() []byte { return padded(wasm.MaxSize) }

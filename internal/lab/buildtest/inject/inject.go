@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -69,6 +70,11 @@ func Outputs(_ vote.Brief, outputs *vote.Outputs) []byte {
 
 // IsKeeper reports whether this process is a keeper.
 func IsKeeper() bool { return slices.Contains(os.Args, "keeper") }
+
+// IsFirstKeeper reports whether this process is keeper 1 of a test network.
+func IsFirstKeeper() bool {
+	return IsKeeper() && strings.Contains(strings.Join(os.Args, " "), "keeper-1")
+}
 
 // Miscompiled returns the unit that an engine computes in place of the right one, which is another if it has the bug.
 func Miscompiled(unit puzzle.Unit, hasBug bool) puzzle.Unit {

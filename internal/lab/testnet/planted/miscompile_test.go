@@ -8,13 +8,14 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/buildtest"
+	"kestrelgrid.example/assay/internal/lab/testnet/report"
 )
 
 // The hosts that inflate are the bait: they pad next to nothing, and open whatever their compiler gives.
 const onAModule = `
 seed = 1
 epochs = 1
-keepers = 3
+keepers = %d
 swarms = 2
 timing = { work = "3s", validation = "6s", escalation = "4s" }
 puzzle = { kind = %q, cost = 1 }
@@ -22,9 +23,28 @@ hosts = { count = 12, weights = "equal", mean_score = 512 }
 group = [{ behaviour = "inflate", count = 2, factor = 1.01 }, { behaviour = "fake", count = 3 }]
 `
 
-func TestABugInOneEngineBurnsNoHonestBondAndPassesNoFake(t *testing.T) {
+// playWithBug plays one epoch, in which an engine gives wrong outputs wherever a condition holds.
+func playWithBug(t *testing.T, keepers int, condition string) *report.Report {
 	module, err := filepath.Abs("../../../../puzzle/wasm/wasmtest/modules/mix.wasm")
 	check(t, err)
+	bug := buildtest.Rewrite("engine-result", "$e.run($ctx, $unit, $cost)", "$e.run($ctx, inject.Miscompiled($unit, "+condition+"), $cost)")
+	r := playScenario(t, fmt.Sprintf(onAModule, keepers, module), bug)
+	if len(r.Epochs) != 1 {
+		t.Fatalf("%d epochs ended", len(r.Epochs))
+	}
+	return r
+}
+
+func TestAnEpochEndsThoughTheOnlyTwoKeepersDisagree(t *testing.T) {
+	r := playWithBug(t, 2, "inject.IsFirstKeeper()")
+	e := r.Epochs[0]
+	// The faulty keeper comes first for about half of the honest claims, and disputes those.
+	if caught := e.Fake.Failed + e.Fake.Rejected; e.Honest.Abandoned == 0 || caught < 3 || len(r.Violations) > 0 {
+		t.Errorf("%d honest claims were given up, and %d fakes caught; violations %v", e.Honest.Abandoned, caught, r.Violations)
+	}
+}
+
+func TestABugInOneEngineBurnsNoHonestBondAndPassesNoFake(t *testing.T) {
 	for name, c := range map[string]struct {
 		engine, where string
 		// spoilsWork is set if the hosts' own outputs are wrong. Honest ones then open nothing, and the bait is false.
@@ -36,12 +56,7 @@ func TestABugInOneEngineBurnsNoHonestBondAndPassesNoFake(t *testing.T) {
 		"everyone's interpreter": {"the interpreter", "true", false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := fmt.Sprintf("$e.run($ctx, inject.Miscompiled($unit, $e.name == %q && %s), $cost)", c.engine, c.where)
-			r := playScenario(t, fmt.Sprintf(onAModule, module), buildtest.Rewrite("engine-result", "$e.run($ctx, $unit, $cost)", bug))
-			if len(r.Epochs) != 1 {
-				t.Fatalf("%d epochs ended", len(r.Epochs))
-			}
-			e := r.Epochs[0]
+			e := playWithBug(t, 3, fmt.Sprintf("$e.name == %q && %s", c.engine, c.where)).Epochs[0]
 			honest, caught := e.Honest.Passed+e.Honest.Upheld, e.Fake.Failed+e.Fake.Rejected
 			right := honest == 10 && caught >= 3
 			if c.spoilsWork {

@@ -2,6 +2,7 @@ package promise
 
 import (
 	"fmt"
+	"slices"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -70,6 +71,8 @@ func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool
 		return "over two thirds valid", false
 	case protocol.Accepted(outcome) && c.GetRuledFalse():
 		return "not to be ruled false", false
+	case protocol.Accepted(outcome) && h.givenUp():
+		return "not to be given up", false
 	case protocol.Accepted(outcome):
 		sample, found := h.uncoveredAt(fact.GetStamp())
 		return fmt.Sprintf("every sample covered, and sample %d is not", sample), !found
@@ -81,9 +84,14 @@ func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool
 	case outcome == pb.Outcome_OUTCOME_REJECTED:
 		return "a ruling that it is false", c.GetRuledFalse()
 	case outcome == pb.Outcome_OUTCOME_ABANDONED:
-		return "to be unopened", c.GetOpenedAt() == 0
+		return "to be unopened or given up", c.GetOpenedAt() == 0 || h.givenUp()
 	}
 	return "", true
+}
+
+// givenUp reports whether a keeper has said that it cannot decide the claim.
+func (h *hearing) givenUp() bool {
+	return slices.ContainsFunc(h.claim.GetRulings(), (*pb.Ruling).GetGivesUp)
 }
 
 // tally counts slots.
