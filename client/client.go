@@ -118,7 +118,8 @@ func (c *cluster) client(options Options) *Client {
 }
 
 // At returns a client that shares c's connections and makes each call once,
-// to the given keeper alone, and never through a relay.
+// to the given keeper alone, and never through a relay. A keeper that is being
+// replaced can be named once a status or the settings have shown it.
 func (c *Client) At(keeper uint64) *Client {
 	return &Client{cluster: c.cluster, options: c.options, route: c.route, signed: c.signed, only: keeper}
 }
@@ -142,4 +143,5 @@ func (c *Client) Close() {
 	for _, e := range c.cluster.members.Load().all() {
 		e.closeIfIdle()
 	}
+	c.cluster.leaving.members().closeAllBut(new(members))
 }

@@ -32,6 +32,7 @@ type cluster struct {
 	members  atomic.Pointer[members]
 	changing sync.Mutex
 	onChange wake.Signal
+	leaving  leavers
 }
 
 // members is one generation of the roster, and one of the list of relays. It is immutable.
@@ -90,8 +91,13 @@ func (c *cluster) follow(change func(old *members) *members) {
 	}
 	c.members.Store(next)
 	c.onChange.Fire()
+	old.closeAllBut(next)
+}
+
+// closeAllBut drops the idle connections of the endpoints that the next members lack.
+func (m *members) closeAllBut(next *members) {
 	staying := next.all()
-	for _, e := range old.all() {
+	for _, e := range m.all() {
 		if !slices.Contains(staying, e) {
 			e.closeIfIdle()
 		}

@@ -115,7 +115,7 @@ func (c *Client) next() *endpoint {
 		}
 	}
 	keeper := cmp.Or(c.only, c.named)
-	e := c.cluster.members.Load().find(keeper)
+	e := cmp.Or(c.cluster.members.Load().find(keeper), c.cluster.leaving.members().find(c.only))
 	if e != nil {
 		e.kept.Do(e.use)
 	}

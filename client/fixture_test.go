@@ -69,7 +69,7 @@ var operatorKey = ed25519.NewKeyFromSeed([]byte("the operator of the mock networ
 // signedRoster returns a roster as the operator orders it.
 func signedRoster(network *pb.Network, generation uint64, keepers ...*pb.Keeper) *pb.Roster {
 	operator := protocol.Signer{Network: protocol.NetworkID(network), Key: operatorKey}
-	return operator.Order(&pb.Order{Roster: &pb.Roster{Generation: generation, Keepers: keepers}}).GetRoster()
+	return operator.Order(&pb.Order{Roster: &pb.Roster{Generation: generation, Keepers: keepers, Commits: [][]byte{{1}}}}).GetRoster()
 }
 
 // startMocks returns a network of n mock keepers.

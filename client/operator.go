@@ -7,6 +7,7 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // operatorLookUps is the part of the operator's service that a relay passes on.
@@ -34,7 +35,9 @@ func callOperator[Q, R proto.Message](ctx context.Context, c *Client, request Q,
 func (c *Client) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetSettingsResponse, error) {
 		response, err := e.operator().GetSettings(ctx, r)
-		c.cluster.learn(response.GetRoster())
+		ordered := protocol.OrderedRoster(response.GetRoster(), response.GetNextRoster())
+		c.cluster.learn(ordered)
+		c.cluster.noteLeaving(protocol.KeepersNotIn(response.GetRoster().GetKeepers(), ordered.GetKeepers()))
 		return response, err
 	})
 }

@@ -196,7 +196,7 @@ func TestARosterOfALaterKeyOutranksAnyOfAnEarlierOne(t *testing.T) {
 	network := &pb.Network{OperatorKey: old.Public()}
 	old.Network = protocol.NetworkID(network)
 	c := newCluster(network, Options{}).client(Options{})
-	c.Learn(old.Order(&pb.Order{Roster: &pb.Roster{Generation: math.MaxUint64, Keepers: keeperAt("thief:1")}}).GetRoster())
+	c.Learn(old.Order(&pb.Order{Roster: &pb.Roster{Generation: math.MaxUint64, Keepers: keeperAt("thief:1"), Commits: [][]byte{{1}}}}).GetRoster())
 	c.Learn(old.HandOver(&pb.Roster{Generation: 2, Keepers: keeperAt("real:1")}, next))
 	if address := c.cluster.members.Load().find(2).address; address != "real:1" {
 		t.Errorf("it calls %s", address)

@@ -9,29 +9,14 @@ import (
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Survey asks every keeper for its status at once, giving each the timeout to
-// answer, and asks again if one of them knows a newer roster.
+// answer, and asks again if one of them knows a newer roster. It then asks those that are leaving.
 func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkStatus {
 	keepers := c.Keepers()
-	status := &pb.NetworkStatus{Name: c.Network().GetName()}
-	limited, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var asking sync.WaitGroup
-	for _, k := range keepers {
-		report := &pb.NetworkStatus_Report{Keeper: k.GetId(), Address: k.GetAddress()}
-		status.Keepers = append(status.Keepers, report)
-		asking.Go(func() {
-			var err error
-			if report.Status, err = c.Via(k.GetId()).GetStatus(limited, new(pb.GetStatusRequest)); errors.Is(err, context.DeadlineExceeded) {
-				report.Error = fmt.Sprintf("keeper %d at %s gave no answer in %v", k.GetId(), k.GetAddress(), timeout)
-			} else if err != nil {
-				report.Error = err.Error()
-			}
-		})
-	}
-	asking.Wait()
+	status := &pb.NetworkStatus{Name: c.Network().GetName(), Keepers: report(ctx, keepers, timeout, c.Via)}
 	if !slices.EqualFunc(keepers, c.Keepers(), func(a, b *pb.Keeper) bool { return a.GetId() == b.GetId() && a.GetAddress() == b.GetAddress() }) {
 		return c.Survey(ctx, timeout)
 	}
@@ -43,7 +28,31 @@ func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkS
 		}
 	}
 	status.Epoch, status.Now = furthest.GetEpoch(), furthest.GetNow()
+	if leaving := protocol.KeepersNotIn(furthest.GetLeaving(), keepers); len(leaving) > 0 {
+		status.Leaving = report(ctx, leaving, timeout, c.At)
+	}
 	return status
+}
+
+// report asks some keepers for their statuses at once.
+func report(ctx context.Context, keepers []*pb.Keeper, timeout time.Duration, reach func(keeper uint64) *Client) (reports []*pb.NetworkStatus_Report) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, k := range keepers {
+		r := &pb.NetworkStatus_Report{Keeper: k.GetId(), Address: k.GetAddress()}
+		reports = append(reports, r)
+		asking.Go(func() {
+			var err error
+			if r.Status, err = reach(k.GetId()).GetStatus(ctx, new(pb.GetStatusRequest)); errors.Is(err, context.DeadlineExceeded) {
+				r.Error = fmt.Sprintf("keeper %d at %s gave no answer in %v", k.GetId(), k.GetAddress(), timeout)
+			} else if err != nil {
+				r.Error = err.Error()
+			}
+		})
+	}
+	asking.Wait()
+	return reports
 }
 
 // Serves reports whether a keeper or relay takes calls, by its own status. A keeper does so before it is ready.

@@ -179,7 +179,10 @@ func (s Signer) Goodbye(g *pb.Goodbye) *pb.Goodbye {
 func (s Signer) Order(o *pb.Order) *pb.Order {
 	if roster := o.GetRoster(); roster != nil && len(roster.GetSuccessions()) <= len(s.Successions) {
 		roster.Successions = s.Successions
-		roster.Signature = s.Sign(OrderedRosterHash(s.Network, roster))
+		// Clients would follow a signed proposal, which may never be ordered.
+		if len(roster.GetCommits()) > 0 {
+			roster.Signature = s.Sign(OrderedRosterHash(s.Network, roster))
+		}
 	}
 	o.Signer = s.laterKey()
 	o.Signature = s.Sign(OrderHash(s.Network, o))

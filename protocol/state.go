@@ -73,6 +73,9 @@ func CheckpointHash(c *pb.Checkpoint) []byte {
 	if len(c.GetCutoffs()) > 0 {
 		f = f.Bytes(cutoffsHash(c.GetCutoffs()))
 	}
+	if next := c.GetNextRoster(); next != nil {
+		f = f.Bytes(RosterHash(next))
+	}
 	return f.Sum()
 }
 

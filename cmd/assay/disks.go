@@ -29,7 +29,7 @@ func compareDisks(a, b *pb.GetStatusResponse) int {
 
 // disksOf returns the statuses of the keepers that answered and have a log.
 func disksOf(status *pb.NetworkStatus) (disks []*pb.GetStatusResponse) {
-	for _, report := range status.GetKeepers() {
+	for _, report := range reportsOf(status) {
 		if report.GetStatus().GetDiskIndex() > 0 {
 			disks = append(disks, report.GetStatus())
 		}
@@ -62,7 +62,7 @@ func diskNotes(status *pb.NetworkStatus) (notes []string) {
 			notes = append(notes, "Warning: "+lag+": do not vouch for it.")
 		}
 	}
-	if len(disks) >= protocol.Majority(len(status.GetKeepers())) && len(disks) < len(status.GetKeepers()) {
+	if voters := len(disks[0].GetMembers()); len(disks) >= protocol.Majority(voters) && len(disks) < voters {
 		notes = append(notes, "Bring another keeper back if you can. If none can return, read `assay vouch --help`: "+
 			"disks that agree can all be old copies.")
 	}

@@ -22,7 +22,6 @@ import (
 	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/listen"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 type keeperFlags struct {
@@ -89,7 +88,7 @@ func (f *keeperFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return badIfDamaged(err)
 	}
-	listed := protocol.FindKeeper(config.Network.GetKeepers(), k.ID())
+	listed := k.Listing()
 	api, err := net.Listen("tcp", cmp.Or(f.listen, listed.GetAddress()))
 	if err != nil {
 		return errors.Join(err, k.Close())

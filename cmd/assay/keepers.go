@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/setup"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 type keepersFlags struct {
@@ -36,7 +37,7 @@ the same group key anew and updates the network file. It is safe to repeat.`,
 	sub("add INVITATION", "Add a keeper, or give a present one its files again", 1, func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		return f.change(cmd, o, nil, &args[0])
 	})
-	sub("remove ID", "Remove a keeper, which need not be running", 1, func(cmd *cobra.Command, o operator.Operator, args []string) error {
+	sub("remove ID", "Remove a keeper, which need not be running, or undo the change that waits for it", 1, func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		return f.change(cmd, o, &args[0], nil)
 	})
 	sub("replace ID INVITATION", "Put a new keeper in the place of one, which need not be running", 2, func(cmd *cobra.Command, o operator.Operator, args []string) error {
@@ -70,6 +71,7 @@ func (f *keepersFlags) change(cmd *cobra.Command, o operator.Operator, leave, jo
 	if err != nil {
 		return err
 	}
+	change.Publish = func(roster *pb.Roster) error { return f.network.update(o.Client.Network(), roster) }
 	roster, joined, err := o.ChangeKeepers(cmd.Context(), change)
 	if err != nil {
 		return err
@@ -77,12 +79,12 @@ func (f *keepersFlags) change(cmd *cobra.Command, o operator.Operator, leave, jo
 	out := cmd.OutOrStdout()
 	fmt.Fprintf(out, "The keepers are now %v.\n", setup.IDs(roster.GetKeepers()))
 	if joined != 0 {
-		fmt.Fprintf(out, "Start keeper %d on its machine.\n", joined)
+		fmt.Fprintf(out, "Start keeper %[1]d on its machine. A change waits for its new keeper, and until then `assay keepers remove %[1]d` undoes it.\n", joined)
 	}
 	if change.Leave != 0 {
 		fmt.Fprintf(out, "If keeper %d still runs, stop it once `assay status --wait 10m` succeeds.\n", change.Leave)
 	}
-	return f.network.update(o.Client.Network(), roster)
+	return nil
 }
 
 func (f *keepersFlags) renew(cmd *cobra.Command, o operator.Operator, _ []string) error {

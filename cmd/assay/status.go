@@ -95,10 +95,15 @@ func allWell(status *pb.NetworkStatus) bool {
 	for _, report := range status.GetKeepers() {
 		ids = append(ids, report.GetKeeper())
 	}
-	return !slices.ContainsFunc(status.GetKeepers(), func(report *pb.NetworkStatus_Report) bool {
+	return len(status.GetLeaving()) == 0 && !slices.ContainsFunc(status.GetKeepers(), func(report *pb.NetworkStatus_Report) bool {
 		s := report.GetStatus()
 		return !s.GetReady() || s.GetWaiting() != "" || !s.GetHoldsShare() || !slices.Equal(s.GetMembers(), ids)
 	})
+}
+
+// reportsOf returns the reports of all keepers that count, with those that are leaving last.
+func reportsOf(status *pb.NetworkStatus) []*pb.NetworkStatus_Report {
+	return slices.Concat(status.GetKeepers(), status.GetLeaving())
 }
 
 func printStatus(w io.Writer, status *pb.NetworkStatus) error {
@@ -109,7 +114,10 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 	}
 	fmt.Fprintln(table, "\nKEEPER\tADDRESS\tSTATE\tTERM\tAPPLIED\tHEARS\tDISK REACHES\tVERSION")
 	var notes []string
-	for _, report := range status.GetKeepers() {
+	for _, report := range status.GetLeaving() {
+		notes = append(notes, fmt.Sprintf("Keeper %d is leaving, and still counts.", report.GetKeeper()))
+	}
+	for _, report := range reportsOf(status) {
 		if s := report.GetStatus(); s == nil {
 			fmt.Fprintf(table, "%d\t%s\tunreachable\t-\t-\t-\t-\t-\n", report.GetKeeper(), report.GetAddress())
 			notes = append(notes, report.GetError())

@@ -43,6 +43,8 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 			return errors.New("keeper IDs start at 1")
 		}
 		c := o.Client
+		// The survey also finds a keeper that the network file does not list yet, or no longer.
+		survey := c.Survey(cmd.Context(), statusTimeout)
 		// After a power cut every host is dialling the few keepers that are up, so a handshake can be slow.
 		target := c.PatientlyAt(id)
 		status, err := target.GetStatus(cmd.Context(), new(pb.GetStatusRequest))
@@ -53,7 +55,7 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Keeper %d has caught up, and needs no vouching.\n", id)
 			return err
 		}
-		disks := append(disksOf(c.Survey(cmd.Context(), statusTimeout)), status)
+		disks := append(disksOf(survey), status)
 		if gap, lag := diskLag(status, disks); gap > soundLag && status.GetDiskIndex() > 0 && !*force {
 			return fmt.Errorf("%s. If it did stop then, add --force", lag)
 		}

@@ -3,7 +3,6 @@
 package keeper
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -90,6 +89,7 @@ type Config struct {
 type Keeper struct {
 	config   Config
 	identity *keys.Identity
+	listing  *pb.Keeper
 	signer   protocol.Signer
 	log      *slog.Logger
 	startID  []byte
@@ -123,7 +123,7 @@ type Keeper struct {
 
 // Open checks a keeper's keys and opens its data. The caller must then call Run or Close.
 func Open(config Config) (*Keeper, error) {
-	identity, err := loadIdentity(config)
+	identity, listing, err := loadIdentity(config)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +132,7 @@ func Open(config Config) (*Keeper, error) {
 	config.Network = proto.CloneOf(config.Network)
 	config.Network.Relays = nil
 	k := &Keeper{
-		config: config, identity: identity, log: cmp.Or(config.Logger, slog.Default()).With("keeper", identity.ID()),
+		config: config, identity: identity, listing: listing, log: cmp.Or(config.Logger, slog.Default()).With("keeper", identity.ID()),
 		signer:  protocol.Signer{Network: protocol.NetworkID(config.Network), Key: identity.Signing},
 		startID: []byte(rand.Text()), metrics: metrics.New(),
 		toPropose: make(wake.Nudge, 1), toArchive: make(wake.Nudge, 1),
@@ -155,18 +155,15 @@ func Open(config Config) (*Keeper, error) {
 	return k, nil
 }
 
-// loadIdentity refuses keys that are not those of one keeper of the network.
-func loadIdentity(config Config) (*keys.Identity, error) {
+// loadIdentity refuses keys that are not those of one keeper of the network. It also returns that keeper's entry.
+func loadIdentity(config Config) (*keys.Identity, *pb.Keeper, error) {
 	identity, err := config.Keys.Identity()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	listed := protocol.FindKeeper(config.Network.GetKeepers(), identity.ID())
-	if listed == nil {
-		return nil, fmt.Errorf("the network file has no keeper %d", identity.ID())
-	}
-	if !bytes.Equal(listed.GetKey(), keys.Public(identity.Signing)) {
-		return nil, fmt.Errorf("%s is not the key that the network file gives keeper %d", config.Keys.Path(keys.SigningFile), identity.ID())
+	listing, err := members.FindListing(identity, config.Keys, config.Network, config.Genesis.GetRoster())
+	if err != nil {
+		return nil, nil, err
 	}
 	// A keeper that joined later, or has shared the key anew, has no share of the first roster.
 	share, err := config.Keys.ShareOrRemake(identity, config.Genesis.GetRoster())
@@ -174,9 +171,9 @@ func loadIdentity(config Config) (*keys.Identity, error) {
 		err = fmt.Errorf("%s holds the seed share of keeper %d, not of keeper %d", config.Keys, share.Index, identity.ID())
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, nil, err
 	}
-	return identity, nil
+	return identity, listing, nil
 }
 
 // openRecord makes the parts that keep the record.
@@ -192,6 +189,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
 		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: checkWorkers(), FirstNonce: mathrand.Uint64(),
+		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) },
 	})
 	if err != nil {
 		return err
@@ -202,7 +200,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	}
 	k.latest = latest.New(k.ID(), k.core)
 	k.replica, err = k.config.newReplica(replica.Config{
-		ID: k.ID(), Members: setup.IDs(k.config.Network.GetKeepers()), Log: data.Log, Machine: machine{k},
+		ID: k.ID(), Members: members.Named(k.ID(), k.config.Network, k.config.Keys), Log: data.Log, Machine: machine{k},
 		Send:      func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
 		ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
 	})
@@ -213,6 +211,9 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 
 // ID returns the keeper's ID.
 func (k *Keeper) ID() uint64 { return k.identity.ID() }
+
+// Listing returns the keeper's own entry in the roster, which has its addresses.
+func (k *Keeper) Listing() *pb.Keeper { return k.listing }
 
 // networkID is how URLs and the status name the network.
 func (k *Keeper) networkID() string { return hex.EncodeToString(k.signer.Network) }

@@ -43,14 +43,14 @@ func TestKeeperIsReplacedMidEpochAndOldSharesAreDestroyed(t *testing.T) {
 	c.Play()
 	e := c.Seal(c.Hosts...)
 	c.Change(1, 4)
-	c.Until("the keeper that left has no share", func() bool { return secretsOf(c, 1) == nil })
-	c.Stop(1)
 	// The new keeper has not started, and the epoch does not wait for it.
 	c.Open(e, c.Hosts...)
 	c.Vote(e, c.Hosts...)
 	c.RunTo(3, pb.Phase_PHASE_WORK)
 	c.Start(4)
 	awaitMembers(c, []uint64{2, 3, 4}, 2, 3, 4)
+	c.Until("the keeper that left has no share", func() bool { return secretsOf(c, 1) == nil })
+	c.Stop(1)
 	for id := uint64(2); id <= 4; id++ {
 		if got := secretsOf(c, id); !slices.Equal(got, []string{"handover 2", "share 2"}) {
 			t.Errorf("keeper %d holds %v", id, got)
@@ -64,19 +64,32 @@ func TestKeeperIsReplacedMidEpochAndOldSharesAreDestroyed(t *testing.T) {
 	}
 }
 
-func TestKeeperThatWasDownFindsALeaderItNeverKnewAndGetsItsShare(t *testing.T) {
-	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+// replaceLeaderWhileOneIsDown returns a cluster whose keeper 1 is down, and whose leader has been replaced by keeper 6.
+func replaceLeaderWhileOneIsDown(t *testing.T) (c *keepertest.Cluster, members []uint64) {
+	c = keepertest.New(t, keepertest.Options{Keepers: 5})
 	c.Stop(1)
-	// A leader that leaves hands over to the keeper with the highest ID.
 	leader := c.Leader().GetKeeper()
 	c.Change(leader, 6)
 	c.Start(6)
-	members := slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6}, func(id uint64) bool { return id == leader })
+	members = slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6}, func(id uint64) bool { return id == leader })
 	awaitMembers(c, members, members[1:]...)
 	c.Stop(leader)
-	if now := c.Leader().GetKeeper(); now != 6 {
-		t.Fatalf("keeper %d leads, so keeper 1 would know the leader", now)
+	return c, members
+}
+
+func TestKeeperThatWasDownFindsALeaderItNeverKnewAndGetsItsShare(t *testing.T) {
+	t.Parallel()
+	// A leader that leaves hands over to the highest ID, unless that lacks an entry just then. The set-up is then made again.
+	const setUps = 20
+	c, members := replaceLeaderWhileOneIsDown(t)
+	for try := 1; c.Leader().GetKeeper() != 6; try++ {
+		if try == setUps {
+			t.Fatal("keeper 6 never leads, so keeper 1 would know the leader")
+		}
+		for _, id := range members[1:] {
+			c.Stop(id)
+		}
+		c, members = replaceLeaderWhileOneIsDown(t)
 	}
 	c.Start(1)
 	awaitMembers(c, members, 1)

@@ -68,7 +68,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 			Successions: func() []*pb.Succession { return k.latest.State().Roster.GetSuccessions() },
 		},
 		Identity: k.identity, Keys: k.config.Keys, Shares: k.shares,
-		Health: k.health, Latest: k.latest, StartID: k.startID, VouchForDisk: k.replica.Vouch,
+		Health: k.health, Latest: k.latest, StartID: k.startID, VouchForDisk: k.replica.Vouch, PostOrder: k.intake.PostOrder,
 	}}
 	k.uplink = uplink.New(uplink.Config{
 		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Relays: relays, Data: k.config.Data,
@@ -105,7 +105,7 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	})
 	k.members = members.New(members.Config{
 		ID: k.ID(), Network: k.config.Network, FirstRoster: k.config.Genesis.GetRoster(), Dial: k.config.Dial, OnRoster: k.config.OnRoster,
-		Replica: k.replica, Peers: k.peers, Proofs: k.proofs, Shares: k.shares, Latest: k.latest, Health: k.health, Logger: k.log,
+		Export: k.core.Export, Replica: k.replica, Peers: k.peers, Proofs: k.proofs, Shares: k.shares, Latest: k.latest, Health: k.health, Logger: k.log,
 	}, mux)
 	k.prover, err = prover.New(prover.Config{
 		Network: k.config.Network, ID: k.ID(), Key: k.identity.Signing, SignShare: k.shares.Sign,
@@ -131,7 +131,7 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: waiting,
 		Ready: trouble == nil, FetchingProofs: errors.Is(trouble, health.ErrFetchingProofs),
 		Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
-		Epoch: last.Epoch, Roster: last.Roster, AppliedAt: last.Stamp, Now: moment.Record,
+		Epoch: last.Epoch, Roster: last.Ordered(), Leaving: k.members.Leaving(), AppliedAt: last.Stamp, Now: moment.Record,
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
 		StartId: k.startID, NetworkId: k.networkID(), Version: version.String(),
 	}, nil

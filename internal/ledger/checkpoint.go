@@ -51,7 +51,7 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.
 		Version: l.rules(), Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule, PaymentsKey: l.paymentsKey,
-		FactCount: l.nextFact(), FactsHash: l.factsHash,
+		FactCount: l.nextFact(), FactsHash: l.factsHash, NextRoster: l.nextRoster,
 		Orders: l.lastingOrders(next), Cutoffs: l.lastingCutoffs(next),
 	}
 }
@@ -76,6 +76,9 @@ func checkCheckpoint(c *pb.Checkpoint) error {
 		}
 	}
 	if err := protocol.CheckKeepers(c.GetRoster().GetKeepers()); err != nil {
+		return err
+	}
+	if err := checkNextRoster(c); err != nil {
 		return err
 	}
 	if err := checkAccounts(c.GetAccounts()); err != nil {

@@ -219,12 +219,16 @@ func playHonestly(t *testing.T, n *ledgertest.Net, hosts []*ledgertest.Host) {
 	n.RuleOn(vote.Spot())
 }
 
-// changeRoster orders a roster of those of keepers 1 to 5 that stay.
+// changeRoster orders a roster of those of keepers 1 to 5 that stay, and has any new one join.
 func changeRoster(n *ledgertest.Net, stays func(*pb.Keeper) bool) ledger.Result {
 	r := ledgertest.Roster(n.Open().Roster().GetGeneration()+1, 5)
 	r.Keepers = slices.DeleteFunc(r.Keepers, func(k *pb.Keeper) bool { return !stays(k) })
 	r.Commits = r.Commits[:protocol.Majority(len(r.Keepers))]
-	return n.Order(&pb.Order{Id: fmt.Sprint("roster-", r.GetGeneration()), Roster: r})
+	ordered := n.Order(&pb.Order{Id: fmt.Sprint("roster-", r.GetGeneration()), Roster: r})
+	if newcomers := protocol.KeepersNotIn(r.GetKeepers(), n.Open().Roster().GetKeepers()); len(newcomers) > 0 {
+		join(n, newcomers[0].GetId(), r.GetGeneration())
+	}
+	return ordered
 }
 
 func accept(t testing.TB, r ledger.Result) {

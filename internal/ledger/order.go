@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"kestrelgrid.example/assay/beacon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -93,36 +92,6 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 		l.applyAtOnce(o.GetParams())
 	}
 	if o.GetRoster() != nil {
-		l.setRoster(o.GetRoster())
+		l.orderRoster(o.GetRoster())
 	}
-}
-
-func (l *Ledger) setRoster(next *pb.Roster) {
-	sameKeepers := next.GetGeneration() == l.roster.GetGeneration()
-	l.roster = next
-	if sameKeepers {
-		return // only the operator's key is replaced
-	}
-	// Shares of two generations do not combine, so any signing starts again.
-	l.signing = signing{}
-	l.restartDisputes()
-	l.revise()
-}
-
-// checkRoster refuses new keepers whose shares would not make the same seeds.
-func (s *state) checkRoster(r *pb.Roster) error {
-	switch majority := protocol.Majority(len(r.GetKeepers())); {
-	case r == nil:
-	case !protocol.Extends(r.GetSuccessions(), s.roster.GetSuccessions()):
-		return wrongKey("the roster is signed by a key that is no longer the operator's")
-	case len(r.GetSuccessions()) > len(s.roster.GetSuccessions()):
-		return s.checkSuccession(r)
-	case r.GetGeneration() != s.roster.GetGeneration()+1:
-		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the next roster is generation %d, not %d", s.roster.GetGeneration()+1, r.GetGeneration())
-	case len(r.GetCommits()) != majority:
-		return malformed("the seed shares of %d keepers need a threshold of %d, not %d", len(r.GetKeepers()), majority, len(r.GetCommits()))
-	case !bytes.Equal(beacon.Group{Commits: r.GetCommits()}.Key(), beacon.Group{Commits: s.roster.GetCommits()}.Key()):
-		return malformed("the roster's shares are of another group key")
-	}
-	return nil
 }

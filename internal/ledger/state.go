@@ -21,6 +21,7 @@ type state struct {
 	upgrading bool
 
 	roster     *pb.Roster
+	nextRoster *pb.Roster
 	nextParams *pb.Params
 	totals     totals
 	bank       *bank
@@ -60,6 +61,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.index, l.now, l.factsHash = from.GetIndex(), from.GetStamp(), from.GetFactsHash()
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
+	l.nextRoster = from.GetNextRoster()
 	l.summary = &pb.Epoch{
 		Number: from.GetEpoch(), Rules: protocol.Version3, FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
 		DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),

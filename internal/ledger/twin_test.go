@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -20,14 +21,14 @@ import (
 // twin is the protocol page's rules for votes, rulings, calls and verdicts, with no shortcut. It takes one vote
 // at a time on one core, and reviews every claim after every entry. It takes times and openings from the ledger.
 type twin struct {
-	t      *testing.T
-	seal   *pb.Seal
-	rounds [2]*vote.Round
-	table  *committee.Table
-	roster *pb.Roster
-	claims []*twinClaim
-	logged map[string]bool
-	facts  []twinFact
+	t            *testing.T
+	seal         *pb.Seal
+	rounds       [2]*vote.Round
+	table        *committee.Table
+	roster, next *pb.Roster
+	claims       []*twinClaim
+	logged       map[string]bool
+	facts        []twinFact
 
 	now                       int64
 	pastMidpoint, pastAbandon bool
@@ -96,8 +97,10 @@ func (w *twin) follow(before *pb.Epoch, entry *pb.Entry, results []ledger.Result
 		case cmd.GetOpening() != nil && changes:
 			position, _ := after.Find(hex.EncodeToString(cmd.GetOpening().GetHost()))
 			w.open(w.claims[after.Host(position).GetClaim().GetIndex()], cmd.GetOpening().GetOutputs())
-		case cmd.GetOrder().GetRoster().GetGeneration() > w.roster.GetGeneration() && changes:
-			w.roster = cmd.GetOrder().GetRoster()
+		case changes && len(protocol.KeepersNotIn(cmd.GetOrder().GetRoster().GetKeepers(), w.roster.GetKeepers())) > 0:
+			w.next = cmd.GetOrder().GetRoster()
+		case changes && (cmd.GetJoin() != nil || cmd.GetOrder().GetRoster().GetGeneration() > w.roster.GetGeneration()):
+			w.roster = cmp.Or(cmd.GetOrder().GetRoster(), w.next)
 			for _, c := range w.claims {
 				clear(c.words[:])
 			}

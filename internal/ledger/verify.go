@@ -96,7 +96,7 @@ func (v Verifier) VerifySigned(version uint32, cmd *pb.Command) (err error) {
 	if version < protocol.Version4 {
 		err = cmp.Or(err, checkPredatesCutoffs(cmd))
 	}
-	if err != nil {
+	if err := cmp.Or(err, checkPredatesJoins(version, cmd)); err != nil {
 		return err
 	}
 	if message, ok := v.signed(cmd); ok {
@@ -162,6 +162,9 @@ func (v Verifier) verifyOrder(o *pb.Order) error {
 	}
 	if o.GetRoster() == nil {
 		return nil
+	}
+	if protocol.IsProposal(o.GetRoster()) {
+		return protocol.CheckSuccessions(v.network, o.GetRoster().GetSuccessions())
 	}
 	return protocol.CheckRoster(v.network, o.GetRoster())
 }

@@ -2,17 +2,14 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -25,39 +22,38 @@ type Change struct {
 	Join      *enrol.Invitation
 	Authority *pki.Authority
 	Genesis   *pb.Checkpoint
+	// Publish, if set, is given the roster once it is ordered.
+	Publish func(*pb.Roster) error
 }
 
-// ChangeKeepers reshares the group key and orders the new roster, which it
-// returns with the ID of the keeper that joined. It is safe to repeat: a
-// keeper that is in the roster already just gets its files again.
+// ChangeKeepers reshares the group key and orders the new roster, which it returns with the ID
+// of the keeper that joined. A roster with a new keeper comes into force once that has caught up,
+// and to remove it before then undoes the change. It is safe to repeat: a keeper that is in the
+// roster already just gets its files again.
 func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.Roster, joined uint64, err error) {
 	now, err := o.settings(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
-	roster = now.GetRoster()
-	if change.Leave > lastID(change.Genesis, roster) {
-		return nil, 0, fmt.Errorf("there is no keeper %d: the roster has %v", change.Leave, setup.IDs(roster.GetKeepers()))
+	roster = protocol.OrderedRoster(now.GetRoster(), now.GetNextRoster())
+	keepers, newcomer, err := change.plan(ctx, now)
+	if err != nil {
+		return nil, 0, err
 	}
-	keepers := slices.DeleteFunc(slices.Clone(roster.GetKeepers()), func(k *pb.Keeper) bool { return k.GetId() == change.Leave })
-	var newcomer *candidate
-	if change.Join != nil {
-		if newcomer, err = meet(ctx, *change.Join); err != nil {
-			return nil, 0, err
-		}
-		if keepers, err = newcomer.seat(roster, keepers, lastID(change.Genesis, roster)+1); err != nil {
-			return nil, 0, err
-		}
+	if newcomer != nil {
 		if err := setup.CheckAddresses([]*pb.Keeper{newcomer.entry}, o.knownRelays(ctx)...); err != nil {
 			return nil, 0, err
 		}
 	}
 	if !slices.Equal(setup.IDs(keepers), setup.IDs(roster.GetKeepers())) {
-		if roster, err = o.reshare(ctx, roster, keepers); err != nil {
+		if roster, err = o.orderKeepers(ctx, now, keepers); err != nil {
 			return nil, 0, err
 		}
-		if _, err := o.give(ctx, now, &pb.Order{Roster: roster}); err != nil {
-			return nil, 0, err
+	}
+	// This comes before the newcomer's files, which end its invitation, so that a failure can be repeated.
+	if change.Publish != nil {
+		if err := change.Publish(roster); err != nil {
+			return nil, 0, fmt.Errorf("the change is ordered and not finished, so repeat this command: %w", err)
 		}
 	}
 	if newcomer == nil {
@@ -73,15 +69,55 @@ func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.
 	return roster, newcomer.entry.GetId(), nil
 }
 
+// plan returns the keepers that a change leads to, and the one that joins, if any.
+func (c Change) plan(ctx context.Context, now *pb.GetSettingsResponse) (keepers []*pb.Keeper, newcomer *candidate, err error) {
+	inForce, ordered := now.GetRoster().GetKeepers(), protocol.OrderedRoster(now.GetRoster(), now.GetNextRoster()).GetKeepers()
+	last := lastID(c.Genesis, now)
+	if c.Leave > last {
+		return nil, nil, fmt.Errorf("there is no keeper %d: the roster has %v", c.Leave, setup.IDs(ordered))
+	}
+	keepers = protocol.KeepersNotIn(ordered, []*pb.Keeper{{Id: c.Leave}})
+	if c.Join != nil {
+		if newcomer, err = meet(ctx, *c.Join); err != nil {
+			return nil, nil, explainUsed(err, ordered, c.Join.Address)
+		}
+		if keepers, err = newcomer.seat(ordered, keepers, last+1); err != nil {
+			return nil, nil, err
+		}
+	}
+	awaited := protocol.KeepersNotIn(ordered, inForce)
+	leavesNobody := c.Join != nil || protocol.FindKeeper(inForce, c.Leave) == nil
+	switch {
+	case len(awaited) == 0, leavesNobody && slices.Equal(setup.IDs(keepers), setup.IDs(ordered)):
+	case c.Leave != awaited[0].GetId():
+		return nil, nil, pb.Refuse(pb.Reason_REASON_CONFLICT,
+			"the last change still waits for keeper %[1]d: start it and run `assay status --wait 10m`, or undo that change with `assay keepers remove %[1]d`", awaited[0].GetId())
+	case c.Join == nil:
+		keepers = inForce
+	}
+	return keepers, newcomer, nil
+}
+
+// explainUsed adds to the failure to reach an invitation that it may have done its work.
+func explainUsed(err error, keepers []*pb.Keeper, address string) error {
+	for _, k := range keepers {
+		if k.GetAddress() == address {
+			return fmt.Errorf("%w\nKeeper %d has that address. If this invitation set it up, the change is made, and nothing needs repeating", err, k.GetId())
+		}
+	}
+	return err
+}
+
 // lastID is no less than any ID used so far, since each generation adds at
 // most one keeper. A removed keeper's certificate must never fit a new one.
-func lastID(genesis *pb.Checkpoint, roster *pb.Roster) uint64 {
+func lastID(genesis *pb.Checkpoint, now *pb.GetSettingsResponse) uint64 {
 	first := uint64(len(genesis.GetRoster().GetKeepers()))
-	return max(first+roster.GetGeneration()-setup.FirstGeneration, slices.Max(setup.IDs(roster.GetKeepers())))
+	changes := protocol.NextGeneration(now.GetRoster(), now.GetNextRoster()) - setup.FirstGeneration - 1
+	return max(first+changes, slices.Max(setup.IDs(slices.Concat(now.GetRoster().GetKeepers(), now.GetNextRoster().GetKeepers()))))
 }
 
 // seat gives the candidate its ID, and returns the keepers that stay with it among them.
-func (c *candidate) seat(roster *pb.Roster, staying []*pb.Keeper, freeID uint64) ([]*pb.Keeper, error) {
+func (c *candidate) seat(ordered, staying []*pb.Keeper, freeID uint64) ([]*pb.Keeper, error) {
 	if id := enrol.IDOf(staying, c.entry); id != 0 {
 		listed := protocol.FindKeeper(staying, id)
 		if listed.GetAddress() != c.entry.GetAddress() || listed.GetPeerAddress() != c.entry.GetPeerAddress() {
@@ -90,59 +126,9 @@ func (c *candidate) seat(roster *pb.Roster, staying []*pb.Keeper, freeID uint64)
 		c.entry = listed
 		return staying, nil
 	}
-	if c.entry.GetId() != 0 || enrol.IDOf(roster.GetKeepers(), c.entry) != 0 {
+	if c.entry.GetId() != 0 || enrol.IDOf(ordered, c.entry) != 0 {
 		return nil, fmt.Errorf("the keeper at %s has a former keeper's keys: run `assay keeper init` in an empty folder", c.address)
 	}
 	c.entry.Id = freeID
 	return append(staying, c.entry), nil
-}
-
-// reshare returns the next roster once enough of its keepers have confirmed
-// their shares to sign without the others. Until it is ordered, nothing changes.
-func (o Operator) reshare(ctx context.Context, current *pb.Roster, keepers []*pb.Keeper) (*pb.Roster, error) {
-	if err := errors.Join(protocol.CheckKeepers(keepers), setup.CheckAddresses(keepers)); err != nil {
-		return nil, err
-	}
-	staying := slices.DeleteFunc(slices.Clone(keepers), func(k *pb.Keeper) bool { return protocol.FindKeeper(current.GetKeepers(), k.GetId()) == nil })
-	need := protocol.Majority(len(keepers))
-	if len(staying) < need {
-		// A lone keeper has no other way to get company. Seeds then wait for the second.
-		if len(staying) < len(current.GetKeepers()) {
-			return nil, errors.New("the keepers that stay would be no majority without the new one: add it first, then remove the old one")
-		}
-		need = len(staying)
-	}
-	next := &pb.Roster{Generation: current.GetGeneration() + 1, Keepers: keepers, Successions: o.Signer.Successions}
-	deals, failures := setup.AskEach(current.GetKeepers(), func(k *pb.Keeper) ([]byte, error) {
-		answer, err := o.Client.At(k.GetId()).Reshare(ctx, &pb.ReshareRequest{Roster: next, Signature: o.sign(protocol.ProposalHash(o.Signer.Network, next))})
-		if err == nil {
-			_, err = keys.Ceremony(next, current.GetCommits()).Check(answer.GetDeal())
-		}
-		return answer.GetDeal(), err
-	})
-	if threshold := len(current.GetCommits()); len(deals) >= threshold {
-		deals = deals[:threshold]
-	} else {
-		return nil, tooFew("deal their shares", len(deals), threshold, failures)
-	}
-	handover, err := keys.NewHandover(next, current.GetCommits(), deals)
-	if err != nil {
-		return nil, err
-	}
-	next = handover.GetRoster()
-	confirmed, failures := setup.AskEach(staying, func(k *pb.Keeper) (uint64, error) {
-		answer, err := o.Client.At(k.GetId()).Prepare(ctx, &pb.PrepareRequest{Handover: handover, Signature: o.sign(protocol.ProposalHash(o.Signer.Network, next))})
-		if err == nil {
-			err = beacon.Group{Commits: next.GetCommits()}.CheckConfirmation(k.GetId(), answer.GetConfirmation())
-		}
-		return k.GetId(), err
-	})
-	if len(confirmed) < need {
-		return nil, tooFew("stay and confirm their new shares", len(confirmed), need, failures)
-	}
-	return next, nil
-}
-
-func tooFew(what string, have, need int, failures error) error {
-	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "nothing was changed: %d keepers must %s, and %d did\n%v", need, what, have, failures)
 }

@@ -59,7 +59,7 @@ func TestRelaysAndHostsFollowANewOperatorsKeyFromTheFirstFile(t *testing.T) {
 			get(l.Watch(ctx, new(pb.WatchRequest)))
 			return len(l.Relays().GetRelays()) == 2 && len(l.Keepers()) == 2
 		})
-		l.Learn(old.Signer.Order(&pb.Order{Roster: &pb.Roster{Generation: 99, Keepers: n.Network.GetKeepers()}}).GetRoster())
+		l.Learn(old.Signer.Order(&pb.Order{Roster: &pb.Roster{Generation: 99, Keepers: n.Network.GetKeepers(), Commits: [][]byte{{1}}}}).GetRoster())
 		if len(l.Keepers()) != 2 {
 			t.Errorf("%s follows a roster that the old key signed", name)
 		}

@@ -55,6 +55,8 @@ export class Books {
   nextModule: Uint8Array;
   origin: pb.TableOrigin;
   roster: pb.Roster;
+  /** The one that waits for a join. A cancelled one has no keepers. */
+  nextRoster: pb.Roster | undefined;
   holdEpoch: bigint;
   /** Empty if there is none. */
   paymentsKey: Uint8Array;
@@ -94,7 +96,14 @@ export class Books {
     this.accounts = new Map(accounts.map((account) => [hex(account.key), account]));
     this.orders = new Map(orders.map((order) => [order.id, order]));
     this.cutoffs = new Map(start.cutoffs.map((cutoff) => [cutoff.subject, cutoff]));
+    const next = start.nextRoster;
+    demand(!next || (start.version >= 4 && next.generation > roster.generation), "it cannot have that next roster");
+    demand(
+      !next?.keepers.length || isRoster(next, network.groupKey),
+      "its next roster is no group with the network's key",
+    );
     this.roster = roster;
+    this.nextRoster = next;
     this.holdEpoch = start.holdEpoch;
     this.paymentsKey = start.paymentsKey;
     this.index = start.index;
@@ -175,6 +184,7 @@ export class Books {
       params: this.nextParams,
       module: this.nextModule,
       roster: this.roster,
+      ...(this.nextRoster && { nextRoster: this.nextRoster }),
       holdEpoch: this.holdEpoch,
       paymentsKey: this.paymentsKey,
       accounts,

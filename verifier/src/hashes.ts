@@ -156,6 +156,7 @@ export function checkpointHash(c: pb.Checkpoint): Bytes {
           ...optional(holdersHash(c)),
           ...optional(cutoffsHash(c)),
         ],
+    optional(c.nextRoster ? rosterHash(c.nextRoster) : EMPTY),
   );
 }
 

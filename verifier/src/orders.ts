@@ -1,13 +1,14 @@
 // The operator's orders.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
-import { isRoster, type Books } from "./books.js";
+import type { Books } from "./books.js";
 import { cutOff, isLive } from "./cutoffs.js";
 import { hex, least, same } from "./frame.js";
 import { orderContent, paramsHash } from "./hashes.js";
-import { addsSuccessions, authorOf, replacesOperatorKey } from "./keys.js";
+import { authorOf } from "./keys.js";
 import { inRange } from "./money.js";
 import { isModuleOf } from "./puzzle.js";
+import { enterRoster, fitsRoster } from "./rosters.js";
 
 /** Enters a signed order in the books whole, or at most makes it void. Returns whether it was carried out. */
 export function carryOut(books: Books, order: pb.Order): boolean {
@@ -31,7 +32,7 @@ function subjectsSetBy(books: Books, { paymentsKey, params, holdEpoch, roster }:
 }
 
 function enter(books: Books, order: pb.Order, mayName: boolean): boolean {
-  if (order.roster && !isNextRoster(books, order.roster)) return false;
+  if (order.roster && !fitsRoster(books, order.roster)) return false;
   if (order.replacesParams.length > 0 && !same(order.replacesParams, paramsHash(books.nextParams))) return false;
   const newPuzzle = order.params?.puzzle === books.nextParams.puzzle ? undefined : order.params?.puzzle;
   if (newPuzzle && !isModuleOf(newPuzzle, order.module)) return false;
@@ -46,21 +47,12 @@ function enter(books: Books, order: pb.Order, mayName: boolean): boolean {
   }
   if (newPuzzle) books.nextModule = order.module;
   books.nextParams = order.params ?? books.nextParams;
-  books.roster = order.roster ?? books.roster;
+  if (order.roster) enterRoster(books, order.roster);
   books.holdEpoch = order.holdEpoch ?? books.holdEpoch;
   books.paymentsKey = order.paymentsKey ?? books.paymentsKey;
   const past = { id: order.id, short, contentHash: orderContent(order), epoch: books.epoch };
   books.orders.set(order.id, create(pb.PastOrderSchema, past));
   return true;
-}
-
-function isNextRoster(books: Books, roster: pb.Roster): boolean {
-  if (replacesOperatorKey(books, roster)) return true;
-  return (
-    addsSuccessions(books, roster, 0) &&
-    roster.generation === books.roster.generation + 1n &&
-    isRoster(roster, books.network.groupKey)
-  );
 }
 
 /** Copies of the accounts as the transfers would leave them, and the places of those left out, unless one is refused. */

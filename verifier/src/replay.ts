@@ -16,6 +16,7 @@ import { checkOrder, checkOrderKeys, checkOrderRows, checkVersion } from "./limi
 import { checkProof, isWide } from "./openings.js";
 import { carryOut } from "./orders.js";
 import { Owners, checkOwnerOrder } from "./owners.js";
+import { isProposal, join } from "./rosters.js";
 import { checkBallot as checkOldBallot } from "./rules2/ballots.js";
 import { Court as OldCourt } from "./rules2/court.js";
 import { checkRuling } from "./rulings.js";
@@ -207,6 +208,8 @@ export class Replay {
         return this.ruling(kind.value);
       case "call":
         return this.call(kind.value);
+      case "join":
+        return this.join(kind.value);
       case "share":
         return this.share(kind.value);
       case "order":
@@ -301,19 +304,33 @@ export class Replay {
       const hash = hashes.orderedRosterHash(networkId, roster);
       within("its roster", () => {
         checkSuccessions(books, roster);
-        this.demandSignature(operatorKey(network, roster), hash, roster.signature);
+        if (this.version < 4 || !isProposal(roster))
+          this.demandSignature(operatorKey(network, roster), hash, roster.signature);
       });
     }
-    const newKeepers = roster && roster.generation !== books.roster.generation;
+    const { generation } = books.roster;
     const carriedOut = !this.outdated && carryOut(books, order);
     if (!carriedOut) return;
     if (order.atOnce) this.applyAtOnce(books.nextParams);
-    if (newKeepers) this.shares.clear();
-    if (newKeepers && this.stage.phase === "court") this.stage.court.changeKeepers();
+    this.noteKeepersSince(generation);
     if (this.stage.phase !== "waiting" || books.onHold) return;
     // Only a hold keeps an epoch waiting past its time, so this order has ended one.
     if (timetable.dueAt < books.now) timetable.dueAt = 0n;
     this.beginIfDue();
+  }
+
+  private join(command: pb.Join): void {
+    demand(this.version >= 4, `version ${this.version} has no join`);
+    const { generation } = this.books.roster;
+    join(this.books, command);
+    this.noteKeepersSince(generation);
+  }
+
+  /** Drops what the keepers of a generation had begun, if they have been replaced. */
+  private noteKeepersSince(generation: bigint): void {
+    if (this.books.roster.generation === generation) return;
+    this.shares.clear();
+    if (this.stage.phase === "court") this.stage.court.changeKeepers();
   }
 
   private ownerOrder(order: pb.OwnerOrder): void {

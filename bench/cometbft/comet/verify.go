@@ -133,6 +133,8 @@ func authorOf(command *pb.Command) (keeper uint64, named bool) {
 		return kind.Ruling.GetKeeper(), true
 	case *pb.Command_Call:
 		return kind.Call.GetKeeper(), true
+	case *pb.Command_Join:
+		return kind.Join.GetKeeper(), true
 	case *pb.Command_Share:
 		return kind.Share.GetKeeper(), true
 	}

@@ -369,7 +369,9 @@ func TestRunnerReplacesTheLeaderWithANewKeeper(t *testing.T) {
 			}
 		}
 		cancel()
-		<-changed
+		if err := <-changed; err != nil && !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
 		f.stop(leader)
 		f.stop(stays)
 		f.commit(9, "after")

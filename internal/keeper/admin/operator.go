@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 
@@ -11,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -28,6 +30,8 @@ type Service struct {
 	StartID []byte
 	// VouchForDisk lets the replica trust its disk.
 	VouchForDisk func(context.Context) error
+	// PostOrder returns nil once an order has been carried out, now or earlier.
+	PostOrder func(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error)
 }
 
 func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
@@ -38,16 +42,13 @@ func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*p
 	return &pb.GetSettingsResponse{
 		Index: view.Index(), Order: view.PastOrder(r.GetOrderId()),
 		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
-		PaymentsKey: view.PaymentsKey(),
+		PaymentsKey: view.PaymentsKey(), NextRoster: view.NextRoster(),
 	}, nil
 }
 
 // checkProposal returns the roster in force, if the operator has proposed next to follow it.
 func (s *Service) checkProposal(ctx context.Context, next *pb.Roster, signature []byte) (*pb.Roster, error) {
 	if err := s.CheckOperator(next.GetSuccessions(), protocol.ProposalHash(protocol.NetworkID(s.Network), next), signature); err != nil {
-		return nil, err
-	}
-	if err := protocol.CheckKeepers(next.GetKeepers()); err != nil {
 		return nil, err
 	}
 	settings, err := s.GetSettings(ctx, nil)
@@ -58,15 +59,28 @@ func (s *Service) checkProposal(ctx context.Context, next *pb.Roster, signature 
 	if !protocol.Extends(next.GetSuccessions(), settings.GetRoster().GetSuccessions()) {
 		return nil, pb.Refuse(pb.Reason_REASON_WRONG_KEY, "the proposal is signed by a key that is no longer the operator's")
 	}
-	if want := settings.GetRoster().GetGeneration() + 1; next.GetGeneration() != want {
+	if want := protocol.NextGeneration(settings.GetRoster(), settings.GetNextRoster()); next.GetGeneration() != want {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the next roster is generation %d, not %d", want, next.GetGeneration())
 	}
-	return settings.GetRoster(), nil
+	return settings.GetRoster(), protocol.CheckChange(settings.GetRoster().GetKeepers(), next.GetKeepers())
+}
+
+// record returns nil once the record names those to whom this keeper is to deal.
+func (s *Service) record(ctx context.Context, r *pb.ReshareRequest) error {
+	proposed := r.GetProposal().GetRoster()
+	if !protocol.IsProposal(proposed) || !bytes.Equal(protocol.RosterHash(proposed), protocol.RosterHash(r.GetRoster())) {
+		return pb.Refuse(pb.Reason_REASON_MALFORMED, "shares are dealt only with an order that proposes the same roster")
+	}
+	_, err := s.PostOrder(ctx, &pb.PostOrderRequest{Order: r.GetProposal()})
+	return err
 }
 
 func (s *Service) Reshare(ctx context.Context, r *pb.ReshareRequest) (*pb.ReshareResponse, error) {
 	current, err := s.checkProposal(ctx, r.GetRoster(), r.GetSignature())
 	if err != nil {
+		return nil, err
+	}
+	if err := s.record(ctx, r); err != nil {
 		return nil, err
 	}
 	share, err := s.Shares.For(current)
@@ -77,6 +91,8 @@ func (s *Service) Reshare(ctx context.Context, r *pb.ReshareRequest) (*pb.Reshar
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
 	}
+	s.Logger.Warn("dealt its seed share, as the operator proposed",
+		"order", r.GetProposal().GetId(), "generation", r.GetRoster().GetGeneration(), "keepers", setup.IDs(r.GetRoster().GetKeepers()))
 	return &pb.ReshareResponse{Deal: deal}, nil
 }
 

@@ -38,6 +38,8 @@ type Config struct {
 	Combine      ledger.Combine
 	// Sign returns this keeper's partial signature under a roster.
 	Sign func(roster *pb.Roster, message []byte) ([]byte, error)
+	// Prepared reports whether this keeper can sign for a roster that waits for it.
+	Prepared func(next *pb.Roster) bool
 	// FirstNonce must be drawn at random at every start, so that a batch from
 	// before a restart is not taken for a new one.
 	FirstNonce uint64
@@ -71,10 +73,12 @@ type Core struct {
 	publishing sync.Mutex
 	broken     atomic.Bool
 
-	outbox    outbox
-	planner   *checks.Planner
-	ticker    ticker
-	sharing   sharing
+	outbox  outbox
+	planner *checks.Planner
+	ticker  ticker
+	sharing sharing
+	// joining is set while this keeper's Join is under way.
+	joining   atomic.Bool
 	refill    refill
 	gathering gathering
 }

@@ -34,6 +34,7 @@ func (c *Core) Step(now Moment, propose func(data []byte) error) (pause time.Dur
 	if now.Ready() {
 		tickPause, tickErr := c.tick(now, c.View(), propose)
 		pause, err = min(pause, tickPause), errors.Join(tickErr, c.queueShare(now))
+		c.queueJoin(now)
 	}
 	flushPause, flushErr := c.outbox.flush(now, slack(now, c.View()), propose)
 	return min(pause, flushPause), errors.Join(err, flushErr)

@@ -4,6 +4,7 @@ package latest
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,15 +17,21 @@ import (
 
 // State is the record in brief. It never changes.
 type State struct {
-	Epoch  *pb.Epoch
-	Roster *pb.Roster
+	Epoch *pb.Epoch
+	// Roster is in force, and Next is as ledger.View.NextRoster gives it.
+	Roster, Next *pb.Roster
+	// Seen holds the keepers of these, and of all before them since the keeper started.
+	Seen []*pb.Keeper
 	// Facts is the number of all facts.
 	Facts uint64
-	// Listed is set if the keeper is in the roster, and Removed if it was only in an earlier one.
+	// Listed is set if the keeper is in either roster, and Removed if it was only in an earlier one.
 	Listed, Removed bool
 	// Stamp is that of the last entry, or 0 at a checkpoint.
 	Stamp int64
 }
+
+// Ordered returns the roster that clients follow.
+func (s *State) Ordered() *pb.Roster { return protocol.OrderedRoster(s.Roster, s.Next) }
 
 // Core is the part of a keeper's core that a Record reads.
 type Core interface {
@@ -67,8 +74,13 @@ func (r *Record) Archived() uint64 { return r.archived.Load() }
 // NoteEntry reads the core after an entry or a checkpoint, and wakes those whom the change concerns.
 func (r *Record) NoteEntry(stamp int64) {
 	view, was := r.core.View(), cmp.Or(r.State(), new(State))
-	now := &State{Epoch: view.Summary(), Roster: view.Roster(), Facts: r.core.Position().Facts, Stamp: stamp}
-	now.Listed = protocol.FindKeeper(now.Roster.GetKeepers(), r.keeper) != nil
+	now := &State{Epoch: view.Summary(), Roster: view.Roster(), Next: view.NextRoster(), Facts: r.core.Position().Facts, Stamp: stamp}
+	now.Seen, now.Listed = was.Seen, was.Listed
+	if now.Roster != was.Roster || now.Next != was.Next {
+		listed := slices.Concat(now.Roster.GetKeepers(), protocol.KeepersNotIn(now.Next.GetKeepers(), now.Roster.GetKeepers()))
+		now.Seen = slices.Concat(listed, protocol.KeepersNotIn(was.Seen, listed))
+		now.Listed = protocol.FindKeeper(listed, r.keeper) != nil
+	}
 	now.Removed = !now.Listed && (was.Listed || was.Removed)
 	r.state.Store(now)
 

@@ -33,6 +33,7 @@ type Replica interface {
 	Status() replica.Status
 	Barrier(ctx context.Context) error
 	ChangeMembers(ctx context.Context, wanted replica.Members) error
+	Vouch(ctx context.Context) error
 }
 
 // Config is what a Group needs.
@@ -45,6 +46,8 @@ type Config struct {
 	Dial map[uint64]string
 	// OnRoster, if set, is told of each later roster that this keeper is in, again until it returns nil.
 	OnRoster func(*pb.Roster) error
+	// Export reads an archived epoch.
+	Export func(number uint64, withOpenings bool, send func(*pb.ExportResponse) error) error
 
 	Replica Replica
 	Peers   *peer.Transport
@@ -60,6 +63,8 @@ type Group struct {
 	Config
 	// adopted is the roster that the key folder and the network file are in step with.
 	adopted atomic.Pointer[pb.Roster]
+	// prepared is the last waiting roster for which the key folder has a handover that gives a share.
+	prepared atomic.Pointer[pb.Roster]
 
 	// mu guards the address book, which is the rest.
 	mu sync.Mutex
@@ -79,13 +84,16 @@ func New(config Config, peerMux *http.ServeMux) *Group {
 	g.learn(config.FirstRoster.GetKeepers())
 	peerMux.HandleFunc("GET "+handoverPath, g.serveHandover)
 	peerMux.HandleFunc("GET "+contactsPath, g.serveContacts)
+	peerMux.HandleFunc("GET "+awaitsVotePath, g.serveAwaitsVote)
 	return g
 }
 
 // Run follows the roster until ctx ends.
 func (g *Group) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){g.followAddresses, g.askForContacts, g.followRoster, g.followShares} {
+	for _, loop := range []func(context.Context){
+		g.followAddresses, g.askForContacts, g.findFormerKeepers, g.trustLoneDisk, g.followRoster, g.followShares, g.prepareShares,
+	} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
@@ -111,9 +119,9 @@ func (g *Group) followAddresses(ctx context.Context) {
 func (g *Group) UpdateAddresses() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	roster, status := g.Latest.State().Roster, g.Replica.Status()
-	g.learn(roster.GetKeepers())
-	ids := slices.Concat(setup.IDs(roster.GetKeepers()), status.Members, status.Joining, g.heard)
+	last, status := g.Latest.State(), g.Replica.Status()
+	g.learn(last.Seen)
+	ids := slices.Concat(setup.IDs(last.Roster.GetKeepers()), setup.IDs(last.Next.GetKeepers()), status.Members, status.Joining, g.heard)
 	if status.Recovering {
 		ids = append(ids, setup.IDs(g.Network.GetKeepers())...)
 	}
@@ -135,7 +143,7 @@ func (g *Group) UpdateAddresses() {
 func (g *Group) KeyOf(id uint64) ed25519.PublicKey {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return cmp.Or(protocol.FindKeeper(g.Latest.State().Roster.GetKeepers(), id), g.known[id]).GetKey()
+	return cmp.Or(protocol.FindKeeper(g.Latest.State().Seen, id), g.known[id]).GetKey()
 }
 
 // contacts returns the keepers that this one talks to.

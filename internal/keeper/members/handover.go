@@ -3,7 +3,9 @@ package members
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
@@ -61,10 +63,37 @@ func (g *Group) adopt(ctx context.Context, roster *pb.Roster) error {
 		return err
 	}
 	g.Logger.Info("took up a roster", "generation", roster.GetGeneration(), "member", member)
+	// The file may be one in which the operator has put the next roster already.
 	if member && g.OnRoster != nil {
-		return g.OnRoster(roster)
+		return g.OnRoster(g.Latest.State().Ordered())
 	}
 	return nil
+}
+
+// Prepared reports whether this keeper can sign for a waiting roster as soon as it is in force.
+func (g *Group) Prepared(next *pb.Roster) bool {
+	return g.prepared.Load().GetGeneration() == next.GetGeneration()
+}
+
+// prepareShares gets the handover of a waiting roster that lists this keeper.
+func (g *Group) prepareShares(ctx context.Context) {
+	for wait := rosterInterval; wake.Sleep(ctx, wait, nil); {
+		wait = rosterInterval
+		next := g.Latest.State().Next
+		if protocol.FindKeeper(next.GetKeepers(), g.ID) == nil || g.Prepared(next) || !g.Health.UpToDate() {
+			continue
+		}
+		_, err := g.Shares.Keys.OpenHandover(g.Shares.Identity, next)
+		if err != nil {
+			err = g.fetchHandover(ctx, next)
+		}
+		if err != nil {
+			g.Logger.Warn("cannot prepare for the next roster", "generation", next.GetGeneration(), "reason", err)
+			wait = askInterval
+			continue
+		}
+		g.prepared.Store(next)
+	}
 }
 
 // obtainShare turns to the other keepers if this one is new, was down, or has damaged files.
@@ -82,7 +111,7 @@ func (g *Group) obtainShare(ctx context.Context, roster *pb.Roster) error {
 
 // fetchHandover stores the handover of a roster, from any other keeper whose copy gives this one a share.
 func (g *Group) fetchHandover(ctx context.Context, roster *pb.Roster) error {
-	handovers, failures := askPeers[pb.Handover](ctx, g, roster.GetKeepers(), handoverPath)
+	handovers, failures := askPeers[pb.Handover](ctx, g, roster.GetKeepers(), fmt.Sprint(handoverPath, "?generation=", roster.GetGeneration()))
 	for _, handover := range handovers {
 		_, err := g.Shares.Identity.OpenFor(roster, handover)
 		if err == nil {
@@ -94,7 +123,12 @@ func (g *Group) fetchHandover(ctx context.Context, roster *pb.Roster) error {
 	return errors.Join(missing, failures)
 }
 
-func (g *Group) serveHandover(w http.ResponseWriter, _ *http.Request) {
-	handover, err := g.Shares.Keys.Handover(g.Latest.State().Roster)
+func (g *Group) serveHandover(w http.ResponseWriter, r *http.Request) {
+	last := g.Latest.State()
+	roster := last.Roster
+	if r.FormValue("generation") == strconv.FormatUint(last.Next.GetGeneration(), 10) {
+		roster = last.Next
+	}
+	handover, err := g.Shares.Keys.Handover(roster)
 	peer.Answer(w, handover, err)
 }

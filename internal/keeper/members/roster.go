@@ -31,7 +31,7 @@ func Wanted(inForce, next *pb.Roster) replica.Members {
 func (g *Group) followRoster(ctx context.Context) {
 	var handedOverTo uint64
 	for wake.Sleep(ctx, rosterInterval, nil) {
-		if status, last := g.Replica.Status(), g.Latest.State(); status.Leader != g.ID || Wanted(last.Roster, nil).ReachedIn(status) {
+		if status, last := g.Replica.Status(), g.Latest.State(); status.Leader != g.ID || Wanted(last.Roster, last.Next).ReachedIn(status) {
 			continue
 		}
 		// The quorum read keeps a leader that lags from undoing a change.
@@ -40,7 +40,7 @@ func (g *Group) followRoster(ctx context.Context) {
 			continue
 		}
 		last := g.Latest.State()
-		wanted := Wanted(last.Roster, nil)
+		wanted := Wanted(last.Roster, last.Next)
 		if generation := last.Roster.GetGeneration(); generation != handedOverTo && !slices.Equal(wanted.Voters, g.Replica.Status().Members) {
 			if !g.handOver(ctx, last.Roster) {
 				continue

@@ -69,8 +69,8 @@ func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespo
 // Watched returns the part of an answer to Watch that depends on who asks.
 func (s *Service) Watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchResponse {
 	answer := &pb.WatchResponse{Standing: view.Standing(r.GetHost()), Relays: s.RelaysAfter(r.GetKnownRelays())}
-	if view.Roster().GetGeneration() != r.GetKnownGeneration() {
-		answer.Roster = view.Roster()
+	if roster := view.OrderedRoster(); roster.GetGeneration() != r.GetKnownGeneration() {
+		answer.Roster = roster
 	}
 	if next := view.NextParams().GetPuzzle(); next != view.Summary().GetParams().GetPuzzle() {
 		answer.NextPuzzle = next

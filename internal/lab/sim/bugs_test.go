@@ -45,6 +45,7 @@ var bugs = map[string][]bt.Mutation{
 	"leave a file of proofs unnamed":         {bt.Rewrite("sync-proof-folder", "return $a, $sync", "return $a, nil")},
 	"never refill a lost disk's proofs":      {bt.Never("start-refill")},
 	"end a refill before the log is applied": {bt.Never("refill-after-log")},
+	"count on a keeper that never started":   {bt.Never("await-newcomer")},
 	"drop keepers with no handover":          {bt.Always("handover-done")},
 }
 

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // damage is what has happened to a disk since its keeper last caught up.
@@ -103,7 +104,7 @@ func (p *process) open() error {
 	}
 	p.core, err = core.New(core.Config{
 		ID: p.id, Network: w.network, Genesis: w.genesis, Archive: p.archive, KeepOpenings: w.keepOpenings, Proofs: p.proofs,
-		Combine: ledgertest.Combine, Sign: sign, FirstNonce: w.rand.Uint64(),
+		Combine: ledgertest.Combine, Sign: sign, Prepared: func(*pb.Roster) bool { return true }, FirstNonce: w.rand.Uint64(),
 	})
 	if err != nil {
 		return err

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -24,6 +26,8 @@ type operator struct {
 	// order is the change of roster, while it and the log's members are under way.
 	order   *ledger.Verified
 	changed bool
+	// undo is the order that follows it, if the new keepers never start.
+	undo *ledger.Verified
 
 	calmAt time.Duration
 	// goal is the epoch that every member must archive in the calm.
@@ -45,28 +49,38 @@ func (w *world) changeKeepers() {
 	if o.changed || len(w.founders) == 1 {
 		return
 	}
-	var members []uint64
+	var ids []uint64
 	for _, i := range w.rand.Perm(maxKeepers)[:pick(w, 3, 4, 5, 5)] {
-		members = append(members, uint64(i+1))
+		ids = append(ids, uint64(i+1))
 	}
-	slices.Sort(members)
-	if w.count((*keeper).lostData) > (len(members)-1)/2 {
+	slices.Sort(ids)
+	if w.count((*keeper).lostData) > (len(ids)-1)/2 {
 		return
 	}
-	signer := protocol.Signer{Network: w.id, Key: o.key}
-	order, err := w.verifier.Verify(&pb.Command{Kind: &pb.Command_Order{
-		Order: signer.Order(&pb.Order{Id: "keepers", Epoch: 1, Roster: newRoster(2, members)}),
-	}})
-	if err != nil {
-		w.fail("progress", "the change of keepers was refused: %v", err)
+	o.order, o.changed = w.orderRoster(2, ids), true
+	isNew := func(id uint64) bool { return !slices.Contains(w.founders, id) }
+	if slices.ContainsFunc(ids, isNew) && w.chance(0.25) {
+		w.note("new keepers never start", ids)
+		o.undo = w.orderRoster(3, w.founders)
 		return
 	}
-	w.note("change keepers", members)
-	o.members, o.smallest, o.order, o.changed = members, min(o.smallest, len(members)), &order, true
-	for _, id := range members {
+	w.note("change keepers", ids)
+	o.members, o.smallest = ids, min(o.smallest, len(ids))
+	for _, id := range ids {
 		w.keepers[id-1].inUse = true
 		w.after(w.span(), w.keepers[id-1].start)
 	}
+}
+
+func (w *world) orderRoster(generation uint64, ids []uint64) *ledger.Verified {
+	signer := protocol.Signer{Network: w.id, Key: w.operator.key}
+	order, err := w.verifier.Verify(&pb.Command{Kind: &pb.Command_Order{Order: signer.Order(&pb.Order{
+		Id: fmt.Sprint("keepers-", generation), Epoch: 1, Roster: newRoster(generation, ids),
+	})}})
+	if err != nil {
+		w.fail("progress", "the change of keepers was refused: %v", err)
+	}
+	return &order
 }
 
 func (w *world) operate() {
@@ -110,7 +124,11 @@ func (w *world) advanceChange(p *process) {
 	if o.order == nil {
 		return
 	}
-	if p.core.View().Roster().GetGeneration() == 1 {
+	switch view := p.core.View(); {
+	case view.NextRoster() != nil:
+		w.awaitNewcomers(p)
+		return
+	case view.Roster().GetGeneration() == 1:
 		p.post(*o.order, func(ledger.Result) {})
 		return
 	}
@@ -131,6 +149,31 @@ func (w *world) advanceChange(p *process) {
 			k.stop(false, 0)
 		}
 	}
+}
+
+// awaitNewcomers has the keepers that a roster waits for filled. If they never start, the record must
+// bear all faults and settle without them, and only then is the change undone.
+func (w *world) awaitNewcomers(p *process) {
+	o := &w.operator
+	if o.undo != nil && w.calm && !slices.ContainsFunc(o.members, w.behind) {
+		w.note("undo the change")
+		p.post(*o.undo, func(ledger.Result) {})
+		return
+	}
+	number, err := p.node.Read()
+	if err != nil {
+		return
+	}
+	p.reads = append(p.reads, pendingRead{number, func() {
+		view := p.core.View()
+		if view.NextRoster() == nil {
+			return
+		}
+		w.note("await newcomers")
+		if _, err := p.node.ChangeMembers(members.Wanted(view.Roster(), view.NextRoster())); err != nil {
+			w.fail("progress", "keeper %d refused to fill the new keepers: %v", p.id, err)
+		}
+	}})
 }
 
 // vouchIfAsked does what the status says. With every keeper back on a disk of

@@ -34,7 +34,7 @@ func (r *replay) apply(entry *ledger.Reading) error {
 		if b := command.GetBallot(); b != nil && len(r.logged) > 0 {
 			ballots[i] = protocol.BallotHash(r.id, b)
 		}
-		if command.GetRuling() == nil && command.GetShare() == nil && command.GetCall() == nil {
+		if command.GetRuling() == nil && command.GetShare() == nil && command.GetCall() == nil && command.GetJoin() == nil {
 			r.tally.Signatures++
 		}
 	}
@@ -65,7 +65,9 @@ func (r *replay) apply(entry *ledger.Reading) error {
 
 // note keeps what later checks need of a command that counted.
 func (r *replay) note(entry uint64, command *pb.Command) {
-	r.keepers = append(r.keepers, command.GetOrder().GetRoster().GetKeepers()...)
+	if roster := command.GetOrder().GetRoster(); !protocol.IsProposal(roster) {
+		r.keepers = append(r.keepers, roster.GetKeepers()...)
+	}
 	if r.standIns != nil {
 		return
 	}

@@ -57,7 +57,7 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 		Options: options, combine: combine, export: x, id: protocol.NetworkID(options.Network), tally: Epoch{Number: x.epoch, File: x.name},
 		challenges: map[string]bool{}, logged: map[string]*pb.Receipt{}, openings: map[string]*opened{},
 		verifier: ledger.NewVerifier(options.Network),
-		keepers:  slices.Concat(options.Network.GetKeepers(), before.GetRoster().GetKeepers()),
+		keepers:  slices.Concat(options.Network.GetKeepers(), before.GetRoster().GetKeepers(), before.GetNextRoster().GetKeepers()),
 	}
 	for _, receipt := range options.Receipts {
 		r.logged[string(receipt.GetBallotHash())] = nil

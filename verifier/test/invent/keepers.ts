@@ -1,4 +1,4 @@
-// Random shares.
+// Random shares and joins.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { shareMessage } from "../../src/hashes.js";
@@ -17,4 +17,11 @@ export function share(scene: Scene, purpose: pb.Purpose, stateHash: Uint8Array):
     ? dice.pick([group.partial(keeper, message, 1n), sound.subarray(1), sound.map(() => 0xff)])
     : sound;
   return { case: "share", value };
+}
+
+/** Mostly a join for the next roster, by any of its keepers. */
+export function join({ dice, books }: Scene): Kind {
+  const { generation, keepers } = books.nextRoster?.keepers.length ? books.nextRoster : books.roster;
+  const value = { keeper: dice.pick(keepers).id, generation: dice.oneIn(6) ? generation + 1n : generation };
+  return { case: "join", value: create(pb.JoinSchema, value) };
 }

@@ -149,6 +149,7 @@ export class Keyring {
   private roster(keepers: pb.Roster, successions: pb.Succession[]): pb.Roster {
     const { network, networkId } = this.scene.books;
     const roster = { ...keepers, successions };
+    if (roster.commits.length === 0) return roster;
     const signature = this.secret(operatorKey(network, roster)).sign(hashes.orderedRosterHash(networkId, roster));
     return { ...roster, signature };
   }

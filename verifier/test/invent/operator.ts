@@ -4,6 +4,7 @@ import * as pb from "../../gen/assay/v1/record_pb.js";
 import { ORDER_EPOCHS } from "../../src/books.js";
 import { EMPTY, greatest } from "../../src/frame.js";
 import { orderHash, orderedRosterHash, paramsHash } from "../../src/hashes.js";
+import { nextGeneration } from "../../src/rosters.js";
 import { newSigner } from "./cast.js";
 import type { Kind, Scene } from "./scene.js";
 import { inventParams } from "./start.js";
@@ -29,9 +30,9 @@ export function order(scene: Scene): Kind {
     if (dice.oneIn(2)) value.replacesParams = paramsHash(dice.pick([books.params, books.nextParams, value.params]));
   }
   if (dice.oneIn(5)) {
-    const { roster } = scene.group(books.roster.generation + 1n);
+    const { roster } = scene.group(nextGeneration(books));
     const signature = version === 1 ? EMPTY : operator.sign(orderedRosterHash(books.networkId, roster));
-    value.roster = { ...roster, signature };
+    value.roster = version >= 4 && dice.oneIn(4) ? { ...roster, commits: [] } : { ...roster, signature };
   }
   if (version >= 4) {
     value.earnings = dice.oneIn(3);

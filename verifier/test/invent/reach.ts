@@ -87,6 +87,14 @@ const WITH_CUTOFFS: Record<string, (step: Step) => unknown> = {
   "a move of earnings": (step) => leadingOrder(step)?.done && leadingOrder(step)?.earnings,
 };
 
+const IN_A_CHANGE_OF_KEEPERS: Record<string, (step: Step) => unknown> = {
+  "a proposal": (step) => leadingOrder(step)?.done && leadingOrder(step)?.roster?.commits.length === 0,
+  "a roster that waits across a checkpoint": ({ books }) => books.start.nextRoster?.keepers.length,
+  "a join that counts": ({ commands, books }) =>
+    commands.some(({ case: kind, value }) => kind === "join" && value.generation === books.roster.generation),
+  "a join that does not": ({ commands, books }) => books.nextRoster && commands.some((c) => c.case === "join"),
+};
+
 function anyTrial({ replay: { stage } }: Step, test: (trial: Trial) => unknown): boolean {
   return stage.phase === "court" && stage.court instanceof Court && stage.court.trials.some(test);
 }
@@ -196,7 +204,7 @@ const POST_AFTER_EIGHT = "a post that follows eight in other quarters";
 /** What the invented logs of some rules must reach. */
 export function situations(rules: number): string[] {
   // Rules 4 vote and settle as rules 3 do, but for giving up.
-  const underRules4 = [...Object.keys({ ...IN_AN_ENTRY, ...WITH_CUTOFFS }), GIVEN_UP];
+  const underRules4 = [...Object.keys({ ...IN_AN_ENTRY, ...WITH_CUTOFFS, ...IN_A_CHANGE_OF_KEEPERS }), GIVEN_UP];
   if (rules === 4) return underRules4.filter((name) => name !== "a ballot of an older version");
   return [...Object.keys(IN_AN_ENTRY), ...Object.keys(inASettlement(rules)), NINTH_POST, POST_AFTER_EIGHT];
 }
@@ -218,7 +226,7 @@ export class Reach {
     apply();
     if (books.rules !== this.rules) return;
     const step = { books, replay, was, commands: entry.batch?.commands.map(({ kind }) => kind) ?? [] };
-    this.note({ ...IN_AN_ENTRY, ...IN_A_DISPUTE, ...WITH_CUTOFFS }, step);
+    this.note({ ...IN_AN_ENTRY, ...IN_A_DISPUTE, ...WITH_CUTOFFS, ...IN_A_CHANGE_OF_KEEPERS }, step);
     if (replay.result) this.note(inASettlement(books.rules), replay.result, books.start);
     if (replay.stage.phase === "work") this.notePosts(step, stakes);
   }

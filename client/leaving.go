@@ -1,0 +1,28 @@
+package client
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// leavers holds the keepers that the client's roster has dropped, but that still count during a change.
+// No call is routed to them, and their signatures are not taken. Only [Client.At] reaches them.
+type leavers struct{ atomic.Pointer[members] }
+
+// noteLeaving takes a keeper's word for which keepers still count, unless it names none.
+func (c *cluster) noteLeaving(keepers []*pb.Keeper) {
+	if protocol.CheckKeepers(keepers) != nil {
+		return
+	}
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	old := c.leaving.members()
+	next := c.membersOf(&pb.Roster{Keepers: WithRoster(c.network, &pb.Roster{Keepers: keepers}).GetKeepers()}, nil, old)
+	c.leaving.Store(next)
+	old.closeAllBut(next)
+}
+
+func (l *leavers) members() *members { return cmp.Or(l.Load(), new(members)) }

@@ -1,0 +1,46 @@
+// Changes of keepers.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import { isRoster, type Books } from "./books.js";
+import { addsSuccessions, replacesOperatorKey } from "./keys.js";
+
+export function isProposal({ commits, signature }: pb.Roster): boolean {
+  return commits.length === 0 && signature.length === 0;
+}
+
+export function nextGeneration({ roster, nextRoster }: Books): bigint {
+  return (nextRoster ?? roster).generation + 1n;
+}
+
+/** Whether an order may have a roster. */
+export function fitsRoster(books: Books, roster: pb.Roster): boolean {
+  if (replacesOperatorKey(books, roster)) return true;
+  return (
+    addsSuccessions(books, roster, 0) &&
+    roster.generation === nextGeneration(books) &&
+    ((books.rules >= 4 && isProposal(roster)) || isRoster(roster, books.network.groupKey))
+  );
+}
+
+/** Enters the roster of an order that is carried out. */
+export function enterRoster(books: Books, roster: pb.Roster): void {
+  if (isProposal(roster)) return;
+  if (roster.generation === books.roster.generation) {
+    books.roster = roster;
+    books.nextRoster &&= create(pb.RosterSchema, { generation: books.nextRoster.generation });
+  } else if (books.rules >= 4 && roster.keepers.some(({ id }) => !books.isKeeper(id))) {
+    books.nextRoster = roster;
+  } else {
+    books.roster = roster;
+    books.nextRoster = undefined;
+  }
+}
+
+/** Puts the next roster in force if the join counts. */
+export function join(books: Books, { keeper, generation }: pb.Join): void {
+  const next = books.nextRoster;
+  if (next?.generation !== generation || books.isKeeper(keeper) || !next.keepers.some(({ id }) => id === keeper))
+    return;
+  books.roster = { ...next, successions: books.roster.successions };
+  books.nextRoster = undefined;
+}
