@@ -45,6 +45,9 @@ type member struct {
 	applyMs   func(Entry) int64
 	unapplied []Batch
 	busyMs    int64
+	// writeMs is how long a write takes. The one under way ends at writtenMs.
+	writeMs, writtenMs int64
+	queued, writing    []Write
 }
 
 type flight struct {
@@ -184,6 +187,19 @@ func (k *member) apply() (applied bool) {
 	return applied
 }
 
+// writeSlowly queues the latest writes, and finishes those that are under way if their time has come.
+func (k *member) writeSlowly(nowMs int64) {
+	k.queued = append(k.queued, k.out.Writes...)
+	if len(k.writing) > 0 && nowMs >= k.writtenMs {
+		must(0, Persist(k.cfg.Log, k.writing))
+		k.Written(k.writing)
+		k.writing = nil
+	}
+	if len(k.writing) == 0 {
+		k.writing, k.queued, k.writtenMs = k.queued, nil, nowMs+k.writeMs
+	}
+}
+
 func (c *cluster) work(id uint64, k *member) {
 	if len(k.unapplied) > 0 {
 		k.busyMs++
@@ -195,7 +211,9 @@ func (c *cluster) work(id uint64, k *member) {
 				c.flying = append(c.flying, flight{m, c.nowMs + c.delayMs})
 			}
 		}
-		if len(k.out.Writes) > 0 && !k.stalled {
+		if k.writeMs > 0 {
+			k.writeSlowly(c.nowMs)
+		} else if len(k.out.Writes) > 0 && !k.stalled {
 			must(0, Persist(k.cfg.Log, k.out.Writes))
 			k.Written(k.out.Writes)
 		}

@@ -14,8 +14,9 @@ const (
 	hurryTicks = 2
 	// leaseTicks after hearing from a leader, a keeper helps nobody depose it.
 	leaseTicks = electionTicks - hurryTicks
-	// maxBackoff caps the factor by which failed elections stretch the wait.
-	maxBackoff = 4
+	// The first linearBackoffs failed elections each add electionTicks to the wait. Each further one
+	// doubles it, up to doubledBackoffs times, so that it outlasts a vote on the slowest disk that may lead.
+	linearBackoffs, doubledBackoffs = 3, 4
 	// A keeper that has seen a long silence end waits up to maxSlackTicks
 	// longer, and one tick less again every fadeTicks. A silence of more than
 	// outageTicks was a fault and not load, and teaches nothing.
@@ -95,8 +96,9 @@ func (n *Node) quorumLive() bool {
 }
 
 func (n *Node) patience() int64 {
-	failed := int64(min(n.hard.GetTerm()-n.election.ledTerm, maxBackoff-1))
-	ticks := electionTicks*(1+failed) + n.election.jitter
+	failed := int64(min(n.hard.GetTerm()-n.election.ledTerm, linearBackoffs+doubledBackoffs))
+	linear := min(failed, linearBackoffs)
+	ticks := electionTicks*(1+linear)<<(failed-linear) + n.election.jitter
 	if n.standsLast() {
 		ticks += laggingPatienceTicks
 	}
@@ -142,6 +144,7 @@ func (n *Node) changeRole(role raft.StateType, leader uint64) {
 		n.election.idle = 0
 		n.openPoll()
 	case raft.StateLeader:
+		n.tenure.noteElection(n.hard.GetTerm() - n.election.ledTerm)
 		n.election.hearLeader(n.hard.GetTerm())
 		n.election.ledSince = n.ticks
 		for _, l := range n.links {

@@ -61,6 +61,28 @@ func TestALeaderWhoseDiskHangsResignsAndLaterHalts(t *testing.T) {
 	}
 }
 
+func TestAnElectionEndsThoughEveryWriteTakesSeconds(t *testing.T) {
+	for _, writeMs := range []int64{3200, 4500} {
+		c := running(t, 3)
+		c.stop(c.keepers[1].Leader())
+		for _, k := range c.keepers {
+			k.writeMs = writeMs
+		}
+		for start := c.nowMs; !slices.ContainsFunc(c.ids, c.leads); c.run(100 * time.Millisecond) {
+			if c.nowMs-start > 120_000 {
+				t.Fatalf("with writes of %d ms there is no leader after two minutes", writeMs)
+			}
+		}
+		leader := c.ids[slices.IndexFunc(c.ids, c.leads)]
+		for range 30 {
+			c.propose(leader, "x")
+			if c.run(time.Second); !c.leads(leader) {
+				t.Fatalf("with writes of %d ms the leader resigns, though no other could do better", writeMs)
+			}
+		}
+	}
+}
+
 // BenchmarkOutage reports how long, in virtual time, five keepers take to
 // commit again after a fault.
 func BenchmarkOutage(b *testing.B) {

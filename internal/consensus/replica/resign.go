@@ -26,6 +26,15 @@ type tenure struct {
 	fruitfulTick int64 // when it was last able to stamp, or did not lead
 	doublings    int
 	resignedTick int64
+	// hardWon is how often its limit is doubled because its election took long.
+	hardWon int
+}
+
+// noteElection takes the number of terms that it took to win. Many mean slow
+// disks or links at a majority, and that the next election would be as slow.
+func (t *tenure) noteElection(terms uint64) {
+	const ordinary = 2 // one may end in a split vote
+	t.hardWon = int(min(max(terms, ordinary)-ordinary, maxDoublings))
 }
 
 func (n *Node) tickTenure() {
@@ -75,7 +84,7 @@ func (n *Node) checkLeadership() {
 	blocked := n.electionWouldUnblock()
 	// It cannot hand over, since its heir would first need all of its entries.
 	cutOff := n.progress.lag == lagCutOff
-	fruitless := n.fruitlessFor(fruitlessTicks<<n.tenure.doublings) && slices.ContainsFunc(n.workingVoters(), couldLead) // guard: fruitless-leader
+	fruitless := n.fruitlessFor(fruitlessTicks<<max(n.tenure.doublings, n.tenure.hardWon)) && slices.ContainsFunc(n.workingVoters(), couldLead) // guard: fruitless-leader
 	if followed && !stalled && !blocked && !cutOff && !fruitless {
 		return
 	}
