@@ -6,7 +6,8 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 )
 
-// ConfirmEffort is about how many times as long as [Module.Run] it takes to [Module.Confirm] a unit.
+// ConfirmEffort is roughly how many times as long as [Module.Run] it takes to [Module.Confirm] a unit.
+// It is for sizing batches. The true figure depends on the module and the machine.
 const ConfirmEffort = 16
 
 // Puzzle returns the module at one cost. It is a [puzzle.Confirmer].

@@ -15,9 +15,9 @@ import (
 const (
 	// keeperCores is their cores for samples.
 	keeperCores = 35
-	// slowestUnit is the longest unit with which they settle settledClaims within the default period.
+	// slowestUnit is the longest sample with which they settle settledClaims within the default period.
 	slowestUnit   = 1600 * time.Microsecond
-	settledClaims = 200_000 / wasm.ConfirmEffort
+	settledClaims = 200_000
 )
 
 // Settings are what a network should be given with the module.
@@ -33,15 +33,15 @@ type Settings struct {
 // advise sets the minimum score against dust. Half the network can split its work into claims
 // of that score and open them late, which leaves keepers half a window to run all their samples:
 //
-//	(cores × speedup × window / unit / 2) / minimum × Samples × ConfirmEffort × unit  ≤  keeperCores × window / 2
+//	(cores × speedup × window / unit / 2) / minimum × Samples × sample  ≤  keeperCores × window / 2
 //
-// The times of a unit and of a window cancel out.
-func advise(unit Timing, runner *Speedup, options Options) *Settings {
+// The window cancels out.
+func advise(unit Timing, sampleSeconds float64, runner *Speedup, options Options) *Settings {
 	cores := float64(options.NetworkCores)
 	if runner != nil {
 		cores *= max(runner.Factor, 1)
 	}
-	least := uint64(min(max(math.Ceil(cores*puzzle.Samples*wasm.ConfirmEffort/keeperCores), puzzle.Samples), puzzle.MaxScore))
+	least := uint64(min(max(math.Ceil(cores*puzzle.Samples*sampleSeconds/unit.Seconds/keeperCores), puzzle.Samples), puzzle.MaxScore))
 	params := protocol.DefaultParams()
 	params.MinScore = 1 << bits.Len64(least-1)
 	return &Settings{
@@ -54,7 +54,7 @@ func (r *Report) warn(results []wasm.Result) {
 	warn := func(format string, args ...any) { r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...)) }
 	if r.Unit.Seconds > slowestUnit.Seconds() {
 		warn("A unit takes over %v. With half the weight silent, five 8-core keepers then settle only %.0f claims within the default period.",
-			slowestUnit, settledClaims*slowestUnit.Seconds()/r.Unit.Seconds)
+			slowestUnit, settledClaims*slowestUnit.Seconds()/r.SampleSeconds)
 	}
 	if power, known := growthPower(r.Growth); known && math.Abs(power-1) > 0.5 {
 		warn("Steps grow as the cost to the power %.1f. A change of cost scales weights as if they grew in proportion, so they will take some epochs to follow.", power)

@@ -38,6 +38,8 @@ type Report struct {
 	// Unit is one unit at the cost that was tried, and Growth has some other costs too.
 	Unit   Timing   `json:"unit,omitzero"`
 	Growth []Timing `json:"growth,omitempty"`
+	// SampleSeconds is what that unit takes as a sample, which two engines must confirm.
+	SampleSeconds float64 `json:"sample_seconds,omitempty"`
 	// Tried is how many units were run at that cost.
 	Tried  int       `json:"units_tried,omitempty"`
 	Runner *Speedup  `json:"runner,omitempty"`
@@ -100,7 +102,7 @@ func (r *Report) fill(ctx context.Context, binary []byte, options Options) error
 			return err
 		}
 	}
-	r.Advice = advise(r.Unit, r.Runner, options)
+	r.Advice = advise(r.Unit, r.SampleSeconds, r.Runner, options)
 	r.warn(results)
 	return nil
 }

@@ -64,9 +64,10 @@ func TestAdviceFollowsTheNetworksSize(t *testing.T) {
 	unit := Timing{Cost: 7, Seconds: 0.001}
 	small := Options{Work: time.Minute, NetworkCores: 100}
 	for want, got := range map[Settings]*Settings{
-		{Cost: 7, MinScore: 1 << 20, Fee: 16_000, CoreScore: 600_000}: advise(unit, nil, usual),
-		{Cost: 7, MinScore: 1 << 23, Fee: 16_000, CoreScore: 600_000}: advise(unit, &Speedup{Factor: 8}, usual),
-		{Cost: 7, MinScore: 8192, Fee: 8000, CoreScore: 60_000}:       advise(unit, nil, small),
+		{Cost: 7, MinScore: 1 << 20, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.016, nil, usual),
+		{Cost: 7, MinScore: 1 << 22, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.064, nil, usual),
+		{Cost: 7, MinScore: 1 << 23, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.016, &Speedup{Factor: 8}, usual),
+		{Cost: 7, MinScore: 8192, Fee: 8000, CoreScore: 60_000}:       advise(unit, 0.016, nil, small),
 	} {
 		if *got != want {
 			t.Errorf("got %+v, want %+v", *got, want)
@@ -76,8 +77,8 @@ func TestAdviceFollowsTheNetworksSize(t *testing.T) {
 
 func TestWarningsComeOnlyWhenDue(t *testing.T) {
 	warnings := func(seconds float64, doubledSteps, otherSteps uint64) string {
-		r := Report{Unit: Timing{Cost: 10, Seconds: seconds, Steps: 100}}
-		r.Growth, r.Advice = []Timing{r.Unit, {Cost: 20, Steps: doubledSteps}}, advise(r.Unit, nil, Options{Work: usual.Work, NetworkCores: usual.NetworkCores / wasm.ConfirmEffort})
+		r := Report{Unit: Timing{Cost: 10, Seconds: seconds, Steps: 100}, SampleSeconds: seconds * wasm.ConfirmEffort}
+		r.Growth, r.Advice = []Timing{r.Unit, {Cost: 20, Steps: doubledSteps}}, advise(r.Unit, r.SampleSeconds, nil, Options{Work: usual.Work, NetworkCores: usual.NetworkCores / wasm.ConfirmEffort})
 		r.warn([]wasm.Result{{Steps: otherSteps}})
 		return fmt.Sprint(r.Warnings)
 	}

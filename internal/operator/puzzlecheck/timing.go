@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
 
@@ -24,7 +25,7 @@ type Timing struct {
 
 // measure times a unit at a cost, or at the one that it chooses if that is 0, and at some costs around it.
 func (r *Report) measure(ctx context.Context, module *wasm.Module, cost uint32) (err error) {
-	at := func(cost uint32) (Timing, error) { return timeUnit(ctx, module, cost) }
+	at := func(cost uint32) (Timing, error) { return timeUnit(ctx, module.TryUnit, cost) }
 	if cost == 0 {
 		r.Unit, err = chooseCost(at)
 	} else {
@@ -33,6 +34,11 @@ func (r *Report) measure(ctx context.Context, module *wasm.Module, cost uint32) 
 	if err != nil {
 		return err
 	}
+	sample, err := timeUnit(ctx, module.TryConfirmed, r.Unit.Cost)
+	if err != nil {
+		return err
+	}
+	r.SampleSeconds = sample.Seconds
 	chosen := uint64(r.Unit.Cost)
 	for _, other := range slices.Compact([]uint64{max(chosen/4, 1), max(chosen/2, 1), chosen, min(2*chosen, math.MaxUint32)}) {
 		if other == chosen {
@@ -44,14 +50,17 @@ func (r *Report) measure(ctx context.Context, module *wasm.Module, cost uint32) 
 	return nil
 }
 
+// tryFunc runs one unit, in one engine or in two.
+type tryFunc func(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (wasm.Result, error)
+
 // timeUnit returns the least of several times, as other programs can only add to them.
-func timeUnit(ctx context.Context, module *wasm.Module, cost uint32) (Timing, error) {
+func timeUnit(ctx context.Context, try tryFunc, cost uint32) (Timing, error) {
 	const runs, enough = 20, 100 * time.Millisecond
 	timing := Timing{Cost: cost, Seconds: math.Inf(1)}
 	began := time.Now()
 	for run := 0; run < runs && time.Since(began) < enough; run++ {
 		start := time.Now()
-		result, err := module.TryUnit(ctx, trialJob, 0, cost)
+		result, err := try(ctx, trialJob, 0, cost)
 		if err != nil {
 			return Timing{}, err
 		}
