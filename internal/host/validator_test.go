@@ -426,3 +426,24 @@ func TestUnopenedClaimOfANewcomerHoldsUpNoOtherVote(t *testing.T) {
 		}
 	})
 }
+
+func TestASampleWithNoResultCostsOnlyTheVoteOnItsClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hosts = 12
+		r := newRecord(t, equalWeights(hosts)...)
+		r.startFrom(1, honest)
+		var steps atomic.Int32
+		firstFails := afterStep(func(_ context.Context, checks []vote.Check) error {
+			if steps.Add(1) > 1 {
+				return nil
+			}
+			checks[0].Err = puzzle.ErrSlow
+			return checks[0].Err
+		})
+		h := r.start(0, honest, oneCore, firstFails)
+		r.settle()
+		if c := h.Counters(); c.Checks.Load() != hosts || c.CheckErrors.Load() != 1 || c.Ballots.Load() == 0 {
+			t.Errorf("%d checks, %d errors and %d ballots:\n%s", c.Checks.Load(), c.CheckErrors.Load(), c.Ballots.Load(), &h.log)
+		}
+	})
+}
