@@ -17,3 +17,5 @@ limit had doubled, and each election took a dozen seconds. A leader whose electi
 **Test.** `TestAnElectionEndsThoughEveryWriteTakesSeconds` in `internal/consensus/replica` fails without either part.
 
 **Cost.** After many failed elections, a keeper waits up to 32 s before it stands. With such disks the first leader still resigns once, and the record stands still for that election.
+
+The finder's case then passed with one slow disk and with all three: 2 terms in the minute, and 8 and 7 orders. That is half of what 12f23fd carried out, which is the price of the second sync.

@@ -9,6 +9,22 @@ import (
 	"time"
 )
 
+func TestADebtMadeWhileStrangersWereManyIsPaidAtTheFullShareOnceTheyStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMemory(capacity)
+		m.cores = 1
+		for i := range 500 {
+			m.Connect(fmt.Sprint(i), nil).Charge(20 * time.Millisecond)
+		}
+		operator, before := m.Connect("operator", nil), time.Now()
+		operator.Charge(time.Second)
+		// Strangers owe 11 s of work, at two cores. Its own second of it then takes one more.
+		if err := operator.Wait(t.Context()); err != nil || time.Since(before) > 7*time.Second {
+			t.Errorf("it waited %v (%v)", time.Since(before), err)
+		}
+	})
+}
+
 func TestManyAddressesTogetherGetTheStrangersShareAndDelayNoModestOne(t *testing.T) {
 	for _, addresses := range []int{2, 8, 64, 1000} {
 		synctest.Test(t, func(t *testing.T) {

@@ -11,6 +11,8 @@ const (
 	burstTime = 500 * time.Millisecond
 	// wakeWork is charged to each waiter that goes on, so that they do not all go at once.
 	wakeWork = 50 * time.Microsecond
+	// shareGap is how often a waiter looks whether its share has changed.
+	shareGap = 100 * time.Millisecond
 )
 
 // throttle keeps a client's work to a number of cores. Work is charged when it is
@@ -20,16 +22,23 @@ type throttle struct {
 	turn chan struct{}
 
 	mu sync.Mutex
-	// paidUntil is when the work so far will be paid for.
+	// paidUntil is when the work so far will be paid for, with so many cores.
 	paidUntil time.Time
+	cores     float64
 }
 
 func newThrottle() *throttle { return &throttle{turn: make(chan struct{}, 1)} }
 
+// charge adds work. All that is still owed is paid with the given cores from now on.
 func (t *throttle) charge(work time.Duration, cores float64) {
-	earliest := time.Now().Add(-burstTime)
+	now := time.Now()
+	earliest := now.Add(-burstTime)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if debt := t.paidUntil.Sub(now); debt > 0 && cores != t.cores {
+		t.paidUntil = now.Add(time.Duration(float64(debt) * t.cores / cores))
+	}
+	t.cores = cores
 	if t.paidUntil.Before(earliest) {
 		t.paidUntil = earliest
 	}
@@ -55,7 +64,8 @@ func (t *throttle) wait(ctx context.Context, charge func(time.Duration)) error {
 	}
 	for debt := t.debt(); debt > 0; debt = t.debt() {
 		select {
-		case <-time.After(debt):
+		case <-time.After(min(debt, shareGap)):
+			charge(0)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
