@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	schedules = flag.Uint64("schedules", 150, "how many schedules TestSchedules runs")
+	schedules = flag.Uint64("schedules", 180, "how many schedules TestSchedules runs")
 	firstSeed = flag.Uint64("first", 0, "the seed of the first schedule")
 	stopAfter = flag.Int("violations", 10, "stop after this many schedules have failed")
 	replay    = flag.Int64("replay", -1, "trace this seed's schedule, and run no other")
