@@ -53,6 +53,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Pay](pay.md) | Under rules 2, a score was paid as the weight that it brought did its duties. |
 | [Period and grace](period-and-grace.md) | Epochs begin on a fixed grid, and hosts get time to come back after an outage. |
 | [Versioned rules](versioned-rules.md) | One ledger ran rules 1 and 2, and upgraded in the middle of an epoch. |
+| [Version 4](version-4.md) | It changes nothing for hosts, so they need no upgrade. |
+| [Cutoffs](order-cutoffs.md) | How a signed order stops being good, with no counter to keep. |
 
 ## The replicated log
 
@@ -163,3 +165,82 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The second fault check](fault-check-2.md) | Rules 2 and the upgrade, before a judge that shares no logic with Assay. |
 | [The third fault check](fault-check-3.md) | Rules 3 and relays under faults and power cuts. It found a read that showed half an order. |
 | [The fourth fault check](fault-check-4.md) | Statements, payouts, owners, replaced keys and modules. It found that a replaced operator's key could still vouch. |
+
+## Bugs
+
+Each has who found it, how it showed, its cause, the fix, its test and its cost. Numbers are those of the list that independent tests made
+at 12f23fd, and a letter tells the causes of one entry apart. Those with no number were found later. [The README](../README.md#known-issues) has the open ones.
+
+| bug | page |
+| --- | --- |
+| 2a | [`assay keys replace` deleted the only copy of the operator's key](bug-02a-next-key-deleted.md) |
+| 2b | [A linked or mounted key file kept the old key](bug-02b-linked-key-file.md) |
+| 3a | [A backup exited with 0 while it copied nothing more](bug-03a-backup-stops-at-a-gap.md) |
+| 3b | [A backup joined two histories, and could then found nothing](bug-03b-backup-joins-two-histories.md) |
+| 3c | [An earlier release backed up an upgraded keeper without its proofs](bug-03c-old-release-backs-up-no-proofs.md) |
+| 3d | [A first backup that failed blocked its folder](bug-03d-failed-first-backup.md) |
+| 4a | [A keeper served another network's epochs as its own](bug-04a-another-networks-epochs.md) |
+| 4b | [A refounded network answered the old one's clients](bug-04b-old-clients-of-a-new-network.md) |
+| 5 | [A host that was upgraded before its keepers lost its bond](bug-05-host-upgraded-first.md) |
+| 6 | [A crash while a share was saved later zeroed that share](bug-06-share-zeroed-after-a-crash.md) |
+| 7a | [A keeper was ready before it had its proofs](bug-07a-ready-before-its-proofs.md) |
+| 7b | [A refill dropped proofs that were within retention](bug-07b-refill-drops-kept-proofs.md) |
+| 7c | [One lost proof failed `status --wait` for 48 epochs](bug-07c-lost-proof-blocks-status.md) |
+| 7d | [A change of keepers could leave a proof behind](bug-07d-proofs-in-a-change-of-keepers.md) |
+| 8a | [The log did not notice that its newest segment was gone](bug-08a-missing-newest-segment.md) |
+| 8b | [Damage within the last sync was cut off as a torn tail](bug-08b-damage-in-the-last-sync.md) |
+| 10a | [A bad archive file halted its keeper at every read, and nothing looked for one](bug-10a-bad-archive-files.md) |
+| 10b | [A refill never ended if the leader lacked a file, or the keeper's own disk was full](bug-10b-refill-has-one-source.md) |
+| 10c | [A bad sector in `openings/` halted the keeper at every start](bug-10c-bad-sector-in-openings.md) |
+| 12a | [A power cut left the network file unreadable](bug-12a-public-files-private.md) |
+| 12b | [A repeated command printed a key that was not durable](bug-12b-printed-key-not-durable.md) |
+| 13a | [A debit that was reported as refused was carried out later](bug-13a-refused-order-carried-out.md) |
+| 13b | [An owner's order that was carried out was reported as refused](bug-13b-carried-out-order-reported-refused.md) |
+| 14 | [An old order undid a later one](bug-14-old-order-undoes-a-later-one.md) |
+| 15a | [A payout that was overtaken paid the same earnings again, out of deposits](bug-15a-payout-takes-deposits.md) |
+| 15b | [After a refounding, a payout was paid twice, or took rows that were never paid](bug-15b-payout-across-a-refounding.md) |
+| 15c | [An order repeated after 1,440 epochs was carried out again](bug-15c-late-repeat.md) |
+| 16a | [The very same command could not be repeated once a name had changed](bug-16a-repeat-by-name.md) |
+| 16b | [A file that had grown was carried out under its old ID](bug-16b-grown-file.md) |
+| 17 | [Earnings that were never paid dropped out of `assay earnings`](bug-17-earnings-forgotten.md) |
+| 24 | [During a change of keepers, one crash abandoned every honest claim](bug-24-a-change-cost-a-fault.md) |
+| 25a | [A restart during a change forgot the leaving keeper](bug-25a-restart-forgot-the-leaving-keeper.md) |
+| 25b | [A leaving keeper could not be vouched for](bug-25b-no-vouch-for-a-leaving-keeper.md) |
+| 25c | [A lone keeper that restarted after `keepers add` never led again](bug-25c-lone-keeper-restart.md) |
+| 26a | [Removing the leader while one disk hung stopped nearly all posts](bug-26a-heir-of-a-removed-leader.md) |
+| 26a | [A leader with a slow or small-packet link kept the lead, and the record stopped](bug-26a-leader-with-a-bad-link.md) |
+| 26b | [One follower's slow paths held up the whole log](bug-26b-slow-copies.md) |
+| 26b | [One unreachable keeper blocked every change of keepers](bug-26b-who-changes-the-keepers.md) |
+| 26c | [A follower that received nothing kept the leader from discarding its log](bug-26c-deaf-follower-pins-the-log.md) |
+| 27a | [Record time ran while no keeper could serve](bug-27a-posts-hid-a-hang.md) |
+| 27b | [A keeper that could take no post said that it was ready](bug-27b-ready-but-cut-off.md) |
+| 27c | [A keeper that answered only probes held its clients for 30 s](bug-27c-stalled-keeper-held-clients.md) |
+| 27d | [Overloaded keepers abandon honest claims (open)](bug-27d-overload.md) |
+| 28a | [Keepers never passed the list of relays to each other](bug-28a-keepers-lack-the-list-of-relays.md) |
+| 28b | [Changes of the relays that overlapped, failed or used an old file](bug-28b-changes-of-relays-overlap.md) |
+| 28c | [`relays add` took addresses at which no relay can serve](bug-28c-relay-at-a-keepers-address.md) |
+| 32 | [A keeper whose disk hung never exited](bug-32-hung-disk-never-exits.md) |
+| 33 | [`keepers replace` could not always be repeated](bug-33-repeating-a-change.md) |
+| 35 | [Relays and keepers gave up on a slow name server](bug-35-relays-and-keepers-dial-too-briefly.md) |
+| 37 | [The operator's key got the whole group key, off the record](bug-37-group-key-off-the-record.md) |
+| 38a | [One address stopped the record with frames that are no call](bug-38a-frames-that-are-no-call.md) |
+| 38b | [Eight addresses took all of a keeper's cores](bug-38b-strangers-together.md) |
+| 39a | [Bodies that nothing read took a keeper past its memory limit](bug-39a-unread-bodies.md) |
+| 39b | [Cancelled calls through a relay took a keeper past its memory limit](bug-39b-relayed-briefs.md) |
+| 39c | [A batch of empty questions grew sixtyfold before its token was checked](bug-39c-empty-questions.md) |
+| 40a | [`explain` and the explorer crashed on an upgraded epoch](bug-40a-upgraded-second-committee.md) |
+| 40b | [One reader's request could end a process](bug-40b-panic-ends-the-process.md) |
+| 45a | [A host that restarted forgot the relays and the keepers](bug-45a-restarted-host-forgets-the-relays.md) |
+| 45b | [Replacing a relay cut its hosts off](bug-45b-replaced-relay-strands-its-hosts.md) |
+| 45c | [An old file failed though its keepers were up, and hung relays held calls for minutes](bug-45c-old-file-and-hung-relays.md) |
+| 46 | [Subscribers never followed a change of keepers](bug-46-subscribers-never-follow-the-keepers.md) |
+| 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
+| 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
+|  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
+|  | [A keeper that did not know record time served its own clock, or led and stamped nothing](bug-new-keeper-without-record-time.md) |
+|  | [One large order shut the operator out of a keeper](bug-new-one-order-shuts-the-operator-out.md) |
+|  | [A refounding locked out a host that was being paid, and took its earnings](bug-new-refounding-raises-bonds.md) |
+|  | [A relay whose disk hung froze, and said that it was ready](bug-new-relay-with-a-hung-disk.md) |
+|  | [With slow disks, no election ever ended](bug-new-slow-disks-elect-for-ever.md) |
+|  | [Undoing a transfer wiped the host's unpaid earnings](bug-new-undoing-a-transfer-wipes-earnings.md) |
+|  | [`assay watch` accused an honest keeper when the last relay was removed](bug-new-watch-accuses-an-honest-keeper.md) |
