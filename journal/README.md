@@ -207,11 +207,11 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 25a | [A restart during a change forgot the leaving keeper](bug-25a-restart-forgot-the-leaving-keeper.md) |
 | 25b | [A leaving keeper could not be vouched for](bug-25b-no-vouch-for-a-leaving-keeper.md) |
 | 25c | [A lone keeper that restarted after `keepers add` never led again](bug-25c-lone-keeper-restart.md) |
-| 26a | [Removing the leader while one disk hung stopped nearly all posts](bug-26a-heir-of-a-removed-leader.md) |
 | 26a | [A leader with a slow or small-packet link kept the lead, and the record stopped](bug-26a-leader-with-a-bad-link.md) |
 | 26b | [One follower's slow paths held up the whole log](bug-26b-slow-copies.md) |
-| 26b | [One unreachable keeper blocked every change of keepers](bug-26b-who-changes-the-keepers.md) |
 | 26c | [A follower that received nothing kept the leader from discarding its log](bug-26c-deaf-follower-pins-the-log.md) |
+| 26d | [Removing the leader while one disk hung stopped nearly all posts](bug-26d-heir-of-a-removed-leader.md) |
+| 26e | [One unreachable keeper blocked every change of keepers](bug-26e-who-changes-the-keepers.md) |
 | 27a | [Record time ran while no keeper could serve](bug-27a-posts-hid-a-hang.md) |
 | 27b | [A keeper that could take no post said that it was ready](bug-27b-ready-but-cut-off.md) |
 | 27c | [A keeper that answered only probes held its clients for 30 s](bug-27c-stalled-keeper-held-clients.md) |
