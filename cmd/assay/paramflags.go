@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -60,10 +61,13 @@ func paramsAsFlags(p *pb.Params) *pflag.FlagSet {
 }
 
 // paramChanges are the settings that a command line gives.
-type paramChanges struct{ flags *pflag.FlagSet }
+type paramChanges struct {
+	flags  *pflag.FlagSet
+	stderr func() io.Writer
+}
 
 func paramFlags(cmd *cobra.Command, shown *pb.Params) *paramChanges {
-	c := &paramChanges{paramsAsFlags(shown)}
+	c := &paramChanges{paramsAsFlags(shown), cmd.ErrOrStderr}
 	cmd.Flags().AddFlagSet(c.flags)
 	return c
 }
@@ -96,7 +100,7 @@ func (c *paramChanges) apply(ctx context.Context, p *pb.Params, source load.Sour
 	if p.GetPuzzle() != was.GetPuzzle() && (!fields.Changed("cost") || !fields.Changed("min-score")) {
 		return nil, errors.New("another puzzle has units of another size: give --cost and --min-score too (for a module, `assay puzzle check` advises both)")
 	}
-	if err := tryModule(ctx, p, module, p.GetPuzzle() != was.GetPuzzle()); err != nil {
+	if err := tryModule(ctx, c.stderr(), p, module, p.GetPuzzle() != was.GetPuzzle()); err != nil {
 		return nil, fmt.Errorf("--puzzle %s: %w; `assay puzzle check` says more", given, err)
 	}
 	return module, nil

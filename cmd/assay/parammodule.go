@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"io"
 
+	"kestrelgrid.example/assay/internal/operator/puzzlecheck"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -25,7 +28,7 @@ func chooseModule(ctx context.Context, p *pb.Params, source load.Source) ([]byte
 }
 
 // tryModule refuses settings whose module is not valid, or is no use at their cost. One that is new to the network must be quick to compile too.
-func tryModule(ctx context.Context, p *pb.Params, binary []byte, isNew bool) error {
+func tryModule(ctx context.Context, stderr io.Writer, p *pb.Params, binary []byte, isNew bool) error {
 	if !puzzle.IsModule(p.GetPuzzle()) {
 		return nil
 	}
@@ -39,5 +42,12 @@ func tryModule(ctx context.Context, p *pb.Params, binary []byte, isNew bool) err
 	if err != nil {
 		return err
 	}
-	return module.Try(ctx, p.GetCost())
+	if err := module.Try(ctx, p.GetCost()); err != nil {
+		return err
+	}
+	warning, err := puzzlecheck.WindowWarning(ctx, module, p)
+	if warning != "" {
+		fmt.Fprintln(stderr, "Warning:", warning)
+	}
+	return err
 }

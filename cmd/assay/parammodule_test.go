@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -108,6 +109,24 @@ func TestExplainSaysWhetherTheModuleIsWhyAClaimWasAbandoned(t *testing.T) {
 		c.RunTo(epoch+1, pb.Phase_PHASE_WORK)
 		for _, text := range []string{"abandoned", want} {
 			expectOn(t, c, explainCommand(), 0, text, "--epoch", fmt.Sprint(epoch), "--host", "host-0")
+		}
+	}
+}
+
+func TestInitWarnsOfAWindowTooShortForAModulesChecks(t *testing.T) {
+	t.Parallel()
+	hosts := fileHolding(t, "name,weight\na,1000\n")
+	for window, want := range map[string]bool{"1s": true, "12h": false} {
+		var stderr strings.Builder
+		cmd := initCommand()
+		cmd.SetOut(io.Discard)
+		cmd.SetErr(&stderr)
+		cmd.SetArgs([]string{
+			"--puzzle", exampleModule, "--cost", "4", "--min-score", "256", "--validation", window,
+			"--hosts", hosts, "--dir", t.TempDir(), "--deal", "127.0.0.1:7400",
+		})
+		if err := cmd.Execute(); err != nil || strings.Contains(stderr.String(), "lengthen --validation") != want {
+			t.Errorf("with a window of %s it says %q, and gives %v", window, &stderr, err)
 		}
 	}
 }

@@ -1,14 +1,18 @@
 package puzzlecheck
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/bits"
 	"time"
 
+	"kestrelgrid.example/assay/committee"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm"
+	"kestrelgrid.example/assay/vote"
 )
 
 // The sizing of docs/security.md, for five keepers of 8 cores.
@@ -70,6 +74,20 @@ func (r *Report) warn(results []wasm.Result) {
 		warn("A host with no runner needs %d cores to reach the minimum score. If the network is smaller than assumed, give --network-cores.",
 			r.Advice.MinScore/max(r.Advice.CoreScore, 1)+1)
 	}
+}
+
+// WindowWarning says so if one core like this machine's could not do an average host's checks in half the validation window.
+func WindowWarning(ctx context.Context, module *wasm.Module, p *pb.Params) (string, error) {
+	sample, err := timeUnit(ctx, module.TryConfirmed, p.GetCost())
+	if err != nil {
+		return "", err
+	}
+	needed := time.Duration(sample.Seconds * committee.Slots * vote.Window * float64(time.Second))
+	if window := time.Duration(p.GetValidationMs()) * time.Millisecond; needed <= window/2 {
+		return "", nil
+	}
+	return fmt.Sprintf("A sample takes %.1f ms to check here, so an average host's checks take one core %v, which is over half the validation window. "+
+		"Hosts that are late lose pay: lower --cost or lengthen --validation.", 1000*sample.Seconds, needed.Round(time.Second)), nil
 }
 
 // growthPower returns the power of the cost by which steps grow between the two highest costs.
