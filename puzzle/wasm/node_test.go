@@ -52,6 +52,7 @@ func compareWithNode(t *testing.T, cases []randomCase) {
 }
 
 func TestRandomModulesAgreeWithNode(t *testing.T) {
+	t.Parallel()
 	const casesARun = 250
 	var cases []randomCase
 	for c := range randomCases() {
@@ -115,6 +116,7 @@ func around(t *testing.T, instruction []byte) []byte {
 }
 
 func TestEveryArithmeticInstructionAgreesWithNode(t *testing.T) {
+	t.Parallel()
 	var candidates [][]byte
 	for op := 0x45; op <= 0xc4; op++ {
 		candidates = append(candidates, []byte{byte(op)})

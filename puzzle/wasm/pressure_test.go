@@ -127,18 +127,18 @@ func everyOperator() map[byte][]operator {
 
 // Without the meter's detours, this finds most of the instructions that they go round.
 func TestNoOperatorIsMiscompiled(t *testing.T) {
+	t.Parallel()
 	for name, build := range map[string]func(*setting) []byte{"arm": (*setting).inSecondArm, "dead": (*setting).amongDeadValues} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for result, list := range everyOperator() {
-				for place, o := range list {
-					for layout := range *layouts {
+		for layout := range *layouts {
+			t.Run(fmt.Sprint(name, " in layout ", layout), func(t *testing.T) {
+				t.Parallel()
+				for result, list := range everyOperator() {
+					for place, o := range list {
 						s := newSetting(chance{rand.New(rand.NewPCG(uint64(layout), uint64(place)))}, o, result)
-						name := fmt.Sprintf("instruction %x in layout %d", o.code, layout)
-						compareEngines(t, randomCase{name: name, binary: build(s), jobs: make([]puzzle.Job, 1)}, nil)
+						compareEngines(t, randomCase{name: fmt.Sprintf("instruction %x", o.code), binary: build(s), jobs: make([]puzzle.Job, 1)}, nil)
 					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
