@@ -16,14 +16,14 @@ for ever. A validator's worker ended. The rules had no ending for an opened clai
 - A keeper does so after a sample has failed twice, once the claim has been stuck, and no claim's cover has changed, for 10 s.
 
 **Tests.** `TestAClaimThatKeepersCannotDecideIsGivenUpAndHoldsUpNoOther`, `TestAnEpochEndsOnAModuleThatNoKeeperCanLoad`, `TestAKeeperThatWasTooSlowOnceGivesUpNoHonestClaim`,
-`TestASampleWithNoResultCostsOnlyTheVoteOnItsClaim`, `TestAUnitThatOverflowsTheCompilersStackFailsByTheRules` and `TestAUnitThatGoesTooDeepIsConfirmedWithoutTheCompiler`.
+`TestASampleWithNoResultCostsOnlyTheVoteOnItsClaim`, `TestAUnitThatOverflowsTheCompilersStackFailsByTheRules` and `TestAnEngineThatCannotGoDeepEnoughIsNotAskedAgain`.
 
 **What failed.**
 
 - The first version never tried a sample again. One busy moment on a lone keeper gave up an honest claim.
 - The finder's script passed once in a run in which the honest host owed no votes, and then failed twice with 0 of 129 cast. Each deep unit took the compiler 60 to 230 ms to fill its
   stack, against 1 to 5 ms in an interpreter, and one fake used up the validator's window. A sample now goes to the interpreter first, and one that goes too deep there is
-  confirmed by the other interpreter.
+  confirmed by the engine that confirmed the last such unit. Always asking wazero's interpreter broke the script's control: with small frames it is the one that fails slowly.
 - The test network's own checker of the promises knew nothing of giving up, and reported P3 and P8 as broken. The test that showed this passed, as it did not look at them. It does now.
 
 **Cost.** A new field and rule. One dishonest keeper can give up any claim that is still open at the time of abandonment. A fake whose samples take over 10 s keeps its bond,

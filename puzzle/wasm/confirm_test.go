@@ -106,9 +106,17 @@ func TestMemoryInitOfAnActiveSegmentTraps(t *testing.T) {
 	}
 }
 
-func TestAUnitThatGoesTooDeepIsConfirmedWithoutTheCompiler(t *testing.T) {
-	m := load(deepFrames()).Spoilt(wasm.Compiler, func(*puzzle.Output) { t.Error("the compiler filled its stack") })
-	if got, err := m.Confirm(t.Context(), puzzle.Job{}, 0, 1); err != nil || !errors.Is(got.Failure, wasm.ErrStack) {
-		t.Errorf("got %+v, %v", got, err)
+func TestAnEngineThatCannotGoDeepEnoughIsNotAskedAgain(t *testing.T) {
+	for engine, binary := range map[int][]byte{wasm.Compiler: deepFrames(), wasm.WazeroInterpreter: wasmtest.Named("stack")} {
+		asked := 0
+		m := load(binary).Spoilt(engine, func(*puzzle.Output) { asked++ })
+		for range 3 {
+			if got, err := m.Confirm(t.Context(), puzzle.Job{}, 0, deepest+1); err != nil || !errors.Is(got.Failure, wasm.ErrStack) {
+				t.Errorf("got %+v, %v", got, err)
+			}
+		}
+		if asked > 1 {
+			t.Errorf("engine %d was asked %d times", engine, asked)
+		}
 	}
 }

@@ -49,6 +49,9 @@ type Module struct {
 	lastFailure atomic.Pointer[error]
 	// lastSteps is the steps of the unit that ended last.
 	lastSteps atomic.Uint64
+	// goesDeep names the engine that last confirmed a unit whose calls went too deep. The other would slowly
+	// fill a stack of its own and have no result: the compiler with large frames, or wazero's interpreter with small ones.
+	goesDeep atomic.Pointer[string]
 }
 
 // Load checks and compiles a module, and runs none of its code. Whether it is refused

@@ -96,14 +96,17 @@ func (m *Module) ask(ctx context.Context, engines []engine, unit puzzle.Unit, co
 			problems = append(problems, fmt.Sprintf("%s: %s", e.name, why))
 			continue
 		}
-		if errors.Is(result.Failure, ErrStack) {
-			// Compiled code may fill 50 MB of stack on such a unit, and then have no result.
-			engines = startingWith(lastResortName, engines)
+		tooDeep := errors.Is(result.Failure, ErrStack)
+		if name := m.goesDeep.Load(); tooDeep && name != nil {
+			engines = startingWith(*name, engines)
 		}
 		opinions = append(opinions, opinion{e.name, result.Output})
 		others := slices.DeleteFunc(slices.Clone(opinions), func(o opinion) bool { return o.output == result.Output })
 		if len(opinions)-len(others) < enough {
 			continue
+		}
+		if tooDeep && enough > 1 {
+			m.goesDeep.Store(new(e.name))
 		}
 		if len(others) > 0 {
 			result.Outvoted = others[0].engine
