@@ -20,3 +20,8 @@ So the procedure changed, and a refusal enforces its order.
 **Tests.** `TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt` in `cmd/assay`, and the test of the page's script in `deploy`.
 
 **Cost.** Each payout repeats every receipt in its folder: two calls for each 10,000 rows, and no log entry.
+
+**What the fix's own test found.** A model's independent test of the new procedure paid twice in two ways, both by following the page. It let a payout's
+files go once a backup was "newer", though a backup has nothing of the open epoch. And it replayed the lost events by kind, adoptions first, though earnings
+depend on their order: a receipt was then short, and the error advised a further credit. The page now replays them in their first order, and the error asks
+for no more than the lost results show. That order is the operator's to keep: no program checks it.

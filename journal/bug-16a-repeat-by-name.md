@@ -15,3 +15,7 @@ holder. A row given by key gets no name.
 
 **Cost.** One more call for each further 10,000 rows, and one export in the rare case. A refounded network has no old exports, so there such a
 repeat is still refused. Files from `assay earnings` have keys, and never need one.
+
+**Two bugs of the fix,** found by a model's independent test of it. A row that an earlier release had given by key carried the account's name, so until its epoch
+settled the repeat was "a different order"; both forms are now tried. And `credit --earnings` under a plain credit's ID said that it was done; `deposit`,
+and `earnings` on a credit, are now part of the content. `TestARepeatByKeyIsKnownIfAnEarlierReleaseAddedTheName` and `TestARepeatThatMovesOtherFundsIsRefused` show them.

@@ -86,6 +86,11 @@ func OrderContentHash(o *pb.Order) []byte {
 	if len(o.GetListHash()) > 0 {
 		f = f.Uint(0).Bytes(o.GetListHash())
 	}
+	// A debit of earnings does just what a plain one would, so a payout from before rules 4 can be repeated as one.
+	credits := slices.ContainsFunc(o.GetTransfers(), func(t *pb.Transfer) bool { return t.GetCredit() > 0 })
+	if o.GetDeposit() || o.GetEarnings() && credits {
+		f = f.Uint(2).Uint(oneIf(o.GetDeposit()))
+	}
 	return f.Sum()
 }
 

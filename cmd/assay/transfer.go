@@ -101,7 +101,8 @@ func transfer(ctx context.Context, o operator.Operator, id string, rows []weight
 	case errors.Is(err, operator.ErrOtherReceipt):
 		return count, otherReceipt
 	case pb.ReasonOf(err) == pb.Reason_REASON_UNFUNDED:
-		return count, fmt.Errorf("%w\nThis network lacks the debit of which %s is the receipt. Credit the rewards that it lacks too, with --earnings, and repeat this", err, receipt)
+		return count, fmt.Errorf("%w\nThis network lacks the debit of which %s is the receipt. First make good the lost rewards and orders before it, "+
+			"in their first order. Credit no more than the lost results show, or it is paid twice", err, receipt)
 	}
 	return count, err
 }

@@ -94,6 +94,29 @@ func TestARepeatByKeyOutlastsTheNamingOfTheAccount(t *testing.T) {
 	expectOn(t, c, creditCommand(), 0, "1 already", credit...)
 }
 
+func TestARepeatThatMovesOtherFundsIsRefused(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	expectOn(t, c, creditCommand(), 0, "1 credited now", "--id", "plain", "host-0", "5")
+	expectOn(t, c, creditCommand(), exitBadInput, "a different order", "--id", "plain", "--earnings", "host-0", "5")
+	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "undo", "host-0", "5")
+	expectOn(t, c, debitCommand(), exitBadInput, "a different order", "--id", "undo", "--deposit", "host-0", "5")
+	for _, says := range []string{"1 credited now", "1 already"} {
+		expectOn(t, c, creditCommand(), 0, says, "--id", "earned", "--earnings", "host-0", "5")
+	}
+}
+
+func TestARepeatByKeyIsKnownIfAnEarlierReleaseAddedTheName(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	key := c.Hosts[0].Public()
+	first := c.Operator.Order(&pb.Order{Id: "invoice", Epoch: 1, Transfers: []*pb.Transfer{{Host: key, Name: "host-0", Credit: 500}}})
+	if _, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: first}); err != nil {
+		t.Fatal(err)
+	}
+	expectOn(t, c, creditCommand(), 0, "1 already", "--id", "invoice", base64.StdEncoding.EncodeToString(key), "500")
+}
+
 func TestAFileThatHasGrownOrShrunkIsRefusedBeforeAnyRowMoves(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
@@ -136,7 +159,7 @@ func TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt(t *testing.T) {
 		return []string{"--id", "week-1", "--csv", file, "--receipt", fileHolding(t, "key,amount\n"+row+"\n")}
 	}
 	expectOn(t, c, debitCommand(), exitBadInput, "is not its receipt", withReceipt(paid+",71")...)
-	expectOn(t, c, debitCommand(), exitBadInput, "Credit the rewards", withReceipt(paid+",70")...)
+	expectOn(t, c, debitCommand(), exitBadInput, "in their first order", withReceipt(paid+",70")...)
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "lost reward", "--earnings", paid, "70")
 	expectOn(t, c, debitCommand(), 0, "1 debited now", withReceipt(paid+",70")...)
 	expectOn(t, c, debitCommand(), 0, "1 already", withReceipt(paid+",70")...)

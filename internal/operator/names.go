@@ -19,6 +19,24 @@ const lookups = 256
 
 // withKeys returns a copy of some transfers in which each host that is given by name alone has the key that has that name now.
 func (o Operator) withKeys(ctx context.Context, given []*pb.Transfer) ([]*pb.Transfer, error) {
+	transfers, err := o.withAccounts(ctx, given)
+	return withoutAddedNames(given, transfers), err
+}
+
+// withoutAddedNames takes the name from each row that was given by key, or one that its account gets later would make a repeat differ.
+func withoutAddedNames(given, found []*pb.Transfer) []*pb.Transfer {
+	transfers := slices.Clone(found)
+	for i, t := range given {
+		if _, isKey := protocol.ParseKey(protocol.CanonicalHost(t.GetName())); isKey && t.GetHost() == nil {
+			transfers[i] = proto.CloneOf(found[i])
+			transfers[i].Name = ""
+		}
+	}
+	return transfers
+}
+
+// withAccounts returns a copy of some transfers in which each that has no key has the key and name of its account.
+func (o Operator) withAccounts(ctx context.Context, given []*pb.Transfer) ([]*pb.Transfer, error) {
 	transfers := slices.Clone(given)
 	var keyless []*pb.Transfer
 	for i, t := range given {
@@ -49,9 +67,6 @@ func (o Operator) findKeys(ctx context.Context, transfers []*pb.Transfer) error 
 	}
 	for i, account := range answer.GetAccounts() {
 		transfers[i].Host, transfers[i].Name = account.GetKey(), account.GetName()
-		if _, isKey := protocol.ParseKey(ask.GetHosts()[i]); isKey {
-			transfers[i].Name = "" // a name that the account gets later must not make a repeat differ
-		}
 	}
 	return nil
 }
@@ -60,11 +75,12 @@ func (o Operator) findKeys(ctx context.Context, transfers []*pb.Transfer) error 
 // Accounts may have closed since, and their names have passed to other keys.
 func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, now *pb.GetSettingsResponse) error {
 	past, given := now.GetOrder(), order.GetTransfers()
-	current, unknown := o.withKeys(ctx, given)
+	current, unknown := o.withAccounts(ctx, given)
 	if unknown != nil && pb.ReasonOf(unknown) != pb.Reason_REASON_NOT_FOUND {
 		return unknown
 	}
-	if unknown == nil && takeIfCarriedOut(order, current, past) {
+	// Earlier releases left the added names in.
+	if unknown == nil && (takeIfCarriedOut(order, withoutAddedNames(given, current), past) || takeIfCarriedOut(order, current, past)) {
 		return nil
 	}
 	byName := slices.ContainsFunc(given, func(t *pb.Transfer) bool { return t.GetHost() == nil })
@@ -83,7 +99,7 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, now *pb.GetSe
 // takeIfCarriedOut gives an order the transfers if it then has a past order's content. Before rules 4 no order had a list's hash.
 func takeIfCarriedOut(order *pb.Order, transfers []*pb.Transfer, past *pb.PastOrder) bool {
 	for _, whole := range [][]byte{order.GetListHash(), nil} {
-		if hasContentOf(&pb.Order{Transfers: transfers, ListHash: whole}, past) {
+		if hasContentOf(&pb.Order{Transfers: transfers, ListHash: whole, Earnings: order.GetEarnings(), Deposit: order.GetDeposit()}, past) {
 			order.Transfers, order.ListHash = transfers, whole
 			return true
 		}

@@ -44,6 +44,8 @@ export function orderContent(o: pb.Order): Bytes {
   const roster = o.roster ? rosterHash(o.roster) : EMPTY;
   const hold = o.holdEpoch === undefined ? 0 : [1, o.holdEpoch];
   const whole = o.listHash.length > 0 ? [0, o.listHash] : [];
+  const funds =
+    o.deposit || (o.earnings && o.transfers.some(({ credit }) => credit > 0n)) ? [2, Number(o.deposit)] : [];
   return H(
     "order-content",
     transfers,
@@ -53,6 +55,7 @@ export function orderContent(o: pb.Order): Bytes {
     optional(Number(o.atOnce)),
     optional(orderKeysHash(o)),
     whole,
+    funds,
   );
 }
 
