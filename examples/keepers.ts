@@ -17,6 +17,8 @@ import { Refused, refusedBy, type WireError } from "./refusal.js";
 
 /** The version of the rules that these programs follow. */
 export const RULES = 3;
+/** What a host tells the keepers if it gives a module's outputs as the specification does. */
+export const MODULE_RULES = 4;
 /** How long a keeper has to answer, on top of any time that the request lets it wait. */
 const ANSWER_MS = 5_000;
 const FIRST_PAUSE_MS = 40;

@@ -6,7 +6,7 @@ import { EpochSchema, Purpose, ShareSchema, type Seal } from "../verifier/gen/as
 import { blsSignedBy } from "../verifier/src/bls.js";
 import { same } from "../verifier/src/frame.js";
 import { paramsHash, sealId, shareMessage, snapshotHash } from "../verifier/src/hashes.js";
-import { RULES, type Keepers } from "./keepers.js";
+import { MODULE_RULES, RULES, type Keepers } from "./keepers.js";
 
 const SHORTEST_POLL_MS = 1_000;
 const LONGEST_POLL_MS = 25_000;
@@ -48,7 +48,7 @@ export class Watcher {
     const waitMs = BigInt(this.pollMs());
     const { epoch, standing, roster, now } = await keepers.call(
       NodeService.method.watch,
-      { afterRevision: this.epoch.revision, waitMs, host, knownGeneration: keepers.generation, rules: RULES },
+      { afterRevision: this.epoch.revision, waitMs, host, knownGeneration: keepers.generation, rules: MODULE_RULES },
       { waitMs, check: (answer) => this.check(answer) },
     );
     keepers.learn(roster);

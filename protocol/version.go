@@ -19,6 +19,9 @@ const (
 	Version = Version4
 	// HostRules is the last version that changed what a host must do. Hosts and keepers work together if theirs are equal.
 	HostRules = Version3
+	// ModuleRules is the first version whose programs give a module's right outputs. Earlier ones could be wrong
+	// alike on every machine, so under a module neither kind may judge the other.
+	ModuleRules = Version4
 )
 
 // ErrOutdatedHost is a keeper's answer to a host that follows older rules.

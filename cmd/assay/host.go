@@ -146,7 +146,7 @@ func (f *hostFlags) open() (*machine, error) {
 func (m *machine) watch(ctx context.Context, afterRevision uint64) (*pb.WatchResponse, error) {
 	const wait = 10 * time.Second
 	now, err := m.client.Watch(ctx, &pb.WatchRequest{
-		AfterRevision: afterRevision, WaitMs: wait.Milliseconds(), Host: m.signer.Public(), Rules: protocol.HostRules,
+		AfterRevision: afterRevision, WaitMs: wait.Milliseconds(), Host: m.signer.Public(), Rules: protocol.Version,
 	})
 	if err != nil {
 		return nil, err

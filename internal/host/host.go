@@ -20,6 +20,7 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // stopPatience is how long a host that is stopping waits for its disk.
@@ -107,7 +108,7 @@ func (h *Host) stop() {
 func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) error {
 	response, err := h.config.API.Watch(ctx, &pb.WatchRequest{
 		AfterRevision: afterRevision, WaitMs: waitMs, KnownGeneration: h.view.Load().generation,
-		Host: h.signer.Public(), Rules: protocol.HostRules,
+		Host: h.signer.Public(), Rules: protocol.Version,
 	})
 	if pb.ReasonOf(err) == pb.Reason_REASON_OUTDATED {
 		err = fmt.Errorf("%w: %w", errNewerRules, err)
@@ -156,6 +157,8 @@ func CheckRules(e *pb.Epoch) error {
 		return fmt.Errorf("%w: it follows rules %d, and the network rules %d", errNewerRules, protocol.HostRules, rules)
 	case rules < protocol.HostRules:
 		return fmt.Errorf("%w: they follow rules %d, and this host rules %d", errOlderRules, rules, protocol.HostRules)
+	case puzzle.IsModule(e.GetParams().GetPuzzle()) && protocol.RulesOf(e) < protocol.ModuleRules:
+		return fmt.Errorf("%w: they follow rules %d, and a module needs rules %d", errOlderRules, protocol.RulesOf(e), protocol.ModuleRules)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,8 +10,10 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
+	"kestrelgrid.example/assay/vote"
 )
 
 func moduleRecord(t *testing.T, module []byte, hosts int) *record {
@@ -150,4 +153,24 @@ func TestARunnerThatMakesUpFailedUnitsIsBlamedInPlaceOfTheModule(t *testing.T) {
 		h.log.want(t, "the runner is no longer used")
 		r.wantPaid(r.settle(), 0, testScore)
 	})
+}
+
+func TestAHostWorksOnNoModuleUnderKeepersOfAnEarlierRelease(t *testing.T) {
+	for kind, want := range map[string]error{"sha256-chain": nil, puzzle.ModuleKind(wasmtest.Mix()): errOlderRules} {
+		if err := CheckRules(&pb.Epoch{Rules: protocol.Version3, Params: &pb.Params{Puzzle: kind}}); !errors.Is(err, want) {
+			t.Errorf("under %s it gives %v, want %v", kind, err, want)
+		}
+	}
+}
+
+func TestACheckEndsAtASampleThatFailed(t *testing.T) {
+	for first, wantLeft := range map[puzzle.Output]int{{}: 0, {1}: 1} {
+		claim := &task{}
+		claim.Samples = vote.Spot()
+		w := worker{begun: []begunTask{{task: claim, left: vote.Only(1)}}}
+		w.begun[0].outputs.Set(0, first[:])
+		if w.stopAtFailedUnit(); w.begun[0].left.Len() != wantLeft {
+			t.Errorf("after the output %x, %d samples are left", first, w.begun[0].left.Len())
+		}
+	}
 }

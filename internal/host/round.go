@@ -90,7 +90,7 @@ func (r *round) draw() []duty {
 		return nil // the round has ended
 	}
 	r.checker = r.host.config.newChecker(p, r.host.config.Network, r.sealed)
-	r.stepSamples = int(min(batchUnits(puzzle.Effort(p)), maxStepSamples))
+	r.stepSamples = int(min(batchUnits(puzzle.Effort(puzzle.Confirmed(p))), maxStepSamples))
 	places := r.rules.Places(committee.Seat{Offset: r.seat.GetOffset(), Weight: r.seat.GetWeight()}, nil)
 	duties := make([]duty, 0, min(len(places), int(r.sealed.GetSeal().GetClaims())))
 	for first, end := 0, 1; end <= len(places); end++ {

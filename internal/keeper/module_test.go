@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 )
@@ -79,4 +80,13 @@ func TestAKeeperReportsAModuleThatFailsUntilItIsReplaced(t *testing.T) {
 	if verdict := awaitVerdict(t, c, 1, 2); verdict.GetOutcome() != pb.Outcome_OUTCOME_PASSED {
 		t.Errorf("under the new module the verdict is %v", verdict)
 	}
+}
+
+func TestAHostOfAnEarlierReleaseIsToldToUpgradeOnlyUnderAModule(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	old := &pb.WatchRequest{Host: c.Hosts[0].Public(), Rules: protocol.Version3}
+	get(c.Client.Watch(t.Context(), old))
+	c.UseModule(wasmtest.Mix())
+	wantReason(t, pb.Reason_REASON_OUTDATED, failure(c.Client.Watch(t.Context(), old)))
 }

@@ -54,7 +54,7 @@ func (h *Host) Ballot(e *pb.Epoch, spared ...uint32) *pb.PostBallotRequest {
 	leader := c.Client.At(c.Leader().GetKeeper())
 	progress, err := leader.GetProgress(ctx, &pb.GetProgressRequest{Epoch: e.GetNumber()})
 	c.must(err)
-	watched, err := leader.Watch(ctx, &pb.WatchRequest{Rules: protocol.HostRules, Host: h.Public()})
+	watched, err := leader.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: h.Public()})
 	c.must(err)
 	seat, round := watched.GetStanding().GetSeat(), vote.NewRound(e, protocol.FirstRound)
 	if seat == nil {

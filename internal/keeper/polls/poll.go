@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 const (
@@ -50,6 +51,15 @@ func CheckWatch(r *pb.WatchRequest) error {
 	return nil
 }
 
+// CheckModuleHost refuses a host whose program may not give the right outputs of the open epoch's module.
+func CheckModuleHost(view *ledger.View, r *pb.WatchRequest) error {
+	if len(r.GetHost()) > 0 && r.GetRules() < protocol.ModuleRules && puzzle.IsModule(view.Summary().GetParams().GetPuzzle()) {
+		return pb.Refuse(pb.Reason_REASON_OUTDATED,
+			"this network's module needs a host of rules %d: upgrade assay, and start it again on the same folder", protocol.ModuleRules)
+	}
+	return nil
+}
+
 func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	if err := CheckWatch(r); err != nil {
 		return nil, err
@@ -59,6 +69,9 @@ func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespo
 	}
 	view, err := s.Health.ViewInService()
 	if err != nil {
+		return nil, err
+	}
+	if err := CheckModuleHost(view, r); err != nil {
 		return nil, err
 	}
 	answer := s.Watched(view, r)
