@@ -34,4 +34,4 @@ The engines also agreed with each other on 100 layouts of each operator on amd64
 - Another reduced module looked like a bug of `i8x16.popcnt`. A test of its setting, code after a loop among dead values, failed for 44 instructions on amd64. By wazero's source, it takes a loop's values for alive in all later blocks. One empty block mended all 44, where a detour for each would not have ended.
 
 **Cost.** No output or step count of the rules changes. Outputs change only where the compiler was wrong, so an audit of an old epoch that rested on one now reports it.
-The detours' cost in speed was not measured. Each scalar float result now passes through an integer register.
+Each scalar float result now passes through an integer register. A model's independent test of this fix found a plain C module of floats 2.8 times as slow as before.
