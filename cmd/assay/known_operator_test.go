@@ -97,7 +97,7 @@ func TestKnownIssueIdleDiskLooksOld(t *testing.T) {
 	openAccount(t, c, "new", "new", "1")
 	awaitVouching(c, 1, 2)
 	_, err := tryOn(c, vouchCommand(), "--keeper", "1")
-	knownbug.Want(t, err == nil, "a vouch for a sound disk gives: %v", err)
+	knownbug.WantByChance(t, err == nil, "a vouch for a sound disk gives: %v", err)
 }
 
 func TestKnownIssueReplacedKeyVouches(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // follow keeps the state fresh from one keeper after another. Relays start at different ones.
@@ -108,7 +109,8 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 // publish makes a state the relay's, and wakes those whom its changes concern.
 func (r *Relay) publish(ctx context.Context, next *state) {
 	before := r.state.Swap(next)
-	if next.roster != before.roster && next.roster.GetGeneration() > max(r.config.Network.GetGeneration(), 1) {
+	inFile := &pb.Roster{Generation: max(r.config.Network.GetGeneration(), 1), Successions: r.config.Network.GetSuccessions()}
+	if next.roster != before.roster && protocol.LaterRoster(next.roster, inFile) {
 		r.connectTo(ctx, client.WithRoster(r.config.Network, next.roster).GetKeepers())
 		r.exporter.Learn(next.roster)
 		r.toReport.Send()

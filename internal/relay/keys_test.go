@@ -65,3 +65,17 @@ func TestRelaysAndHostsFollowANewOperatorsKeyFromTheFirstFile(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayGoesBackToTheKeepersInForceWhenANewKeyCancelsAChange(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNetwork(t, keepertest.Options{Keepers: 3}, 1), t.Context()
+	firstFile := n.file()
+	reachesThird := func() bool {
+		_, err := n.connect(firstFile, n.address(1), false).Via(3).GetEpoch(ctx, new(pb.GetEpochRequest))
+		return err == nil
+	}
+	n.Change(3, 4)
+	n.Until("the relay follows the change", func() bool { return !reachesThird() })
+	get(n.AsOperator().HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), n.Network, nil)))
+	n.Until("it calls keeper 3 again", reachesThird)
+}
