@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // inTurn makes a command that replaces the secret at a path wait for others that do, before it reads any file.
@@ -46,9 +47,17 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 	if err != nil {
 		return err
 	}
+	before, err := o.Client.GetSettings(cmd.Context(), new(pb.GetSettingsRequest))
+	if err != nil {
+		return err
+	}
 	o, err = o.HandOver(cmd.Context(), setup.OperatorSigner(key, o.Client.Network(), nil))
 	if err != nil {
 		return fmt.Errorf("%w\nKeep %s, since it may be in force", err, file.NextPath())
+	}
+	if waiting := before.GetNextRoster().GetKeepers(); len(waiting) > 0 {
+		cmd.PrintErrf("This cancels the change to keepers %v, unless its new keeper has just caught up. Stop no keeper until `assay status` shows it as removed.\n",
+			setup.IDs(waiting))
 	}
 	// Even an empty list is signed, since it displaces any that a thief has given to a keeper or a host.
 	_, err = f.changeRelays(cmd.Context(), o, operator.RelayChange{})

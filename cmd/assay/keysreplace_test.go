@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -35,6 +36,21 @@ func TestAReplacementRepeatedOnAnotherNetworkKeepsTheKeyInForce(t *testing.T) {
 	expectOn(t, other, keysCommand(), exitBadInput, "may be in force", "replace", "--operator-key", path)
 	expectOn(t, c, keysCommand(), 0, fmt.Sprintf("is now %x", keys.Public(next)), "replace")
 	expectKeyInForce(t, c, path)
+}
+
+func TestAReplacementSaysThatItCancelsAChangeOfKeepers(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Change(3, 4)
+	var said strings.Builder
+	cmd := keysCommand()
+	cmd.SetOut(&said)
+	cmd.SetErr(&said)
+	cmd.SetArgs([]string{"replace", "--network", c.Layout.Network()})
+	noError(t, cmd.ExecuteContext(t.Context()))
+	if !strings.Contains(said.String(), "cancels the change to keepers [1 2 4]") {
+		t.Errorf("it says %q", &said)
+	}
 }
 
 func TestOverlappingReplacementsTakeTurns(t *testing.T) {

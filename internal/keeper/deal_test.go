@@ -46,12 +46,12 @@ func TestNoShareIsDealtOffTheRecordOrToAMajorityOfStrangers(t *testing.T) {
 		"a changed identity": dealRequest(t, c, "impostor", present[0], impostor, first),
 	} {
 		t.Run(name, func(t *testing.T) {
-			wantReason(t, pb.Reason_REASON_MALFORMED, failure(c.Client.At(1).Reshare(t.Context(), request)))
+			wantReason(t, pb.Reason_REASON_MALFORMED, failure(c.Client.PatientlyAt(1).Reshare(t.Context(), request)))
 		})
 	}
 	// The ID of an order that is on the record does not cover other keepers.
-	get(c.Client.At(1).Reshare(t.Context(), dealRequest(t, c, "used", present[0], present[1], first)))
-	wantReason(t, pb.Reason_REASON_CONFLICT, failure(c.Client.At(1).Reshare(t.Context(), dealRequest(t, c, "used", present[0], present[1], second))))
+	get(c.Client.PatientlyAt(1).Reshare(t.Context(), dealRequest(t, c, "used", present[0], present[1], first)))
+	wantReason(t, pb.Reason_REASON_CONFLICT, failure(c.Client.PatientlyAt(1).Reshare(t.Context(), dealRequest(t, c, "used", present[0], present[1], second))))
 }
 
 func TestManyProposalsThatEachAddAKeeperAreRecordedAndMakeNoSignature(t *testing.T) {
@@ -64,7 +64,7 @@ func TestManyProposalsThatEachAddAKeeperAreRecordedAndMakeNoSignature(t *testing
 		request := dealRequest(t, c, fmt.Sprint("try-", id), append(slices.Clone(inForce.GetKeepers()[:2]), entry)...)
 		var deals [][]byte
 		for keeper := uint64(1); keeper <= 3; keeper++ {
-			deals = append(deals, get(c.Client.At(keeper).Reshare(t.Context(), request)).GetDeal())
+			deals = append(deals, get(c.Client.PatientlyAt(keeper).Reshare(t.Context(), request)).GetDeal())
 		}
 		group, share, err := keys.Ceremony(request.GetRoster(), inForce.GetCommits()).Finish(id, identity, deals)
 		groups, partials[id] = append(groups, group), get(share, err).Sign(message)

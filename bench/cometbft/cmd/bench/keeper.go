@@ -24,9 +24,9 @@ import (
 
 // keeperFlags are those that a run gives `assay keeper`, and two of the peer's own.
 type keeperFlags struct {
-	network, keys, data string
-	keepOpenings        uint64
-	dial                map[string]string
+	network, genesis, keys, data string
+	keepOpenings                 uint64
+	dial                         map[string]string
 
 	// CometBFT takes the keepers' peer addresses, so that a scenario's faults on
 	// links reach it. Keepers store openings' proofs and co-sign facts over these side addresses instead.
@@ -42,6 +42,7 @@ func keeperCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.network, "network", "", "the network `file`")
+	flags.StringVar(&f.genesis, "genesis", "", "the genesis `file`")
 	flags.StringVar(&f.keys, "keys", "", "the key `folder`")
 	flags.StringVar(&f.data, "data", "", "the data `folder`")
 	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many `epochs` keep their openings")
@@ -79,7 +80,7 @@ func (f *keeperFlags) config() (config keeper.Config, err error) {
 	if config.Network, err = client.ReadNetwork(f.network); err != nil {
 		return config, err
 	}
-	if config.Genesis, err = setup.LoadGenesis(setup.Layout(filepath.Dir(f.network)).Genesis(), config.Network); err != nil {
+	if config.Genesis, err = setup.LoadGenesis(f.genesis, config.Network); err != nil {
 		return config, err
 	}
 	identity, err := config.Keys.Identity()
