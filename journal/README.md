@@ -173,6 +173,9 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 
 | bug | page |
 | --- | --- |
+| 1a | [The WebAssembly compiler gave wrong outputs, and honest bonds burnt](bug-01a-the-compiler-gave-wrong-outputs.md) |
+| 1b | [A bond burnt on one engine's word](bug-01b-one-engines-word.md) |
+| 1c | [A hardened host ran another engine without a word, and lost its bond](bug-01c-a-silent-change-of-engine.md) |
 | 2a | [`assay keys replace` deleted the only copy of the operator's key](bug-02a-next-key-deleted.md) |
 | 2b | [A linked or mounted key file kept the old key](bug-02b-linked-key-file.md) |
 | 3a | [A backup exited with 0 while it copied nothing more](bug-03a-backup-stops-at-a-gap.md) |
@@ -219,6 +222,9 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 28a | [Keepers never passed the list of relays to each other](bug-28a-keepers-lack-the-list-of-relays.md) |
 | 28b | [Changes of the relays that overlapped, failed or used an old file](bug-28b-changes-of-relays-overlap.md) |
 | 28c | [`relays add` took addresses at which no relay can serve](bug-28c-relay-at-a-keepers-address.md) |
+| 29a | [A sample with no result, or a very slow one, kept an epoch open for good](bug-29a-a-sample-with-no-result.md) |
+| 29b | [Two keepers that disagreed never settled the epoch](bug-29b-two-keepers-that-disagree.md) |
+| 29c | [A module of 8 KB took a minute to compile](bug-29c-a-small-module-compiled-for-a-minute.md) |
 | 32 | [A keeper whose disk hung never exited](bug-32-hung-disk-never-exits.md) |
 | 33 | [`keepers replace` could not always be repeated](bug-33-repeating-a-change.md) |
 | 35 | [Relays and keepers gave up on a slow name server](bug-35-relays-and-keepers-dial-too-briefly.md) |
@@ -236,11 +242,15 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 46 | [Subscribers never followed a change of keepers](bug-46-subscribers-never-follow-the-keepers.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
+|  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [A keeper that did not know record time served its own clock, or led and stamped nothing](bug-new-keeper-without-record-time.md) |
 |  | [One large order shut the operator out of a keeper](bug-new-one-order-shuts-the-operator-out.md) |
+|  | [A keeper that had lost its archive said that it was ready](bug-new-ready-without-its-archive.md) |
 |  | [A refounding locked out a host that was being paid, and took its earnings](bug-new-refounding-raises-bonds.md) |
+|  | [A relay kept a roster that had been cancelled](bug-new-relay-keeps-a-cancelled-roster.md) |
 |  | [A relay whose disk hung froze, and said that it was ready](bug-new-relay-with-a-hung-disk.md) |
 |  | [With slow disks, no election ever ended](bug-new-slow-disks-elect-for-ever.md) |
 |  | [Undoing a transfer wiped the host's unpaid earnings](bug-new-undoing-a-transfer-wipes-earnings.md) |
+|  | [The upgrade burnt every honest bond on a module that the last release had miscompiled](bug-new-upgrade-burnt-bonds-on-a-module.md) |
 |  | [`assay watch` accused an honest keeper when the last relay was removed](bug-new-watch-accuses-an-honest-keeper.md) |

@@ -35,6 +35,8 @@ func (k *Keeper) others() (all, live []uint64) {
 // storage is the keeper's files as its health sees them.
 type storage struct{ *Keeper }
 
-func (s storage) LacksProofs() bool { return !s.mender.HasOpenings() || s.core.RefillingProofs() }
+func (s storage) LacksProofs() bool {
+	return !s.mender.HasEpochs() || !s.mender.HasOpenings() || s.core.RefillingProofs()
+}
 
 func (s storage) Report(err error) bool { return s.mender.Report(err) }

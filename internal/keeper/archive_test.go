@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
@@ -119,6 +120,39 @@ func TestEveryBadFileIsFoundUnaskedAndReplaced(t *testing.T) {
 	}
 }
 
+func TestAKeeperThatLacksAnEpochIsNotReadyWhileAnotherMayHaveIt(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+	playArchived(t, c, 2, 1, 2, 3, 4, 5)
+	want := contentOf(c.Disk(5), firstIndex)
+	restartWithout := func(keepers uint64) {
+		c.Stop(1)
+		for id := range keepers {
+			_ = archiveOf(c.Disk(id + 1)).Remove(firstIndex.Name()) // some lack it already
+		}
+		c.Start(1)
+	}
+
+	// The last copy is on a keeper that is down.
+	c.Stop(5)
+	restartWithout(4)
+	c.Until("it serves", func() bool { s := c.Status(1); return s.GetReady() || s.GetFetchingProofs() })
+	for range 100 {
+		if time.Sleep(20 * time.Millisecond); c.Status(1).GetReady() {
+			t.Fatal("it is ready without epoch 1")
+		}
+	}
+	c.Start(5)
+	c.Until("it is ready", func() bool { return c.Status(1).GetReady() })
+	if !bytes.Equal(contentOf(c.Disk(1), firstIndex), want) {
+		t.Error("it is ready, and has not fetched epoch 1")
+	}
+
+	// An epoch that no keeper has is not waited for.
+	restartWithout(5)
+	c.Until("it is ready again", func() bool { return c.Status(1).GetReady() })
+}
+
 func TestALoneKeeperNamesItsDamagedFileAndGoesOn(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
@@ -127,7 +161,7 @@ func TestALoneKeeperNamesItsDamagedFileAndGoesOn(t *testing.T) {
 	damage(c.Disk(1), firstIndex)
 	damage(c.Disk(1), archive.File{Epoch: 1, Part: archive.Record})
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(verdictOf(t, c, 1, 1)))
-	if waiting := c.Status(1).GetWaiting(); !strings.Contains(waiting, "0000000001.") {
+	if waiting := c.Status(1).GetWaiting(); !strings.Contains(waiting, "0000000001.index is damaged") && !strings.Contains(waiting, "0000000001.record is damaged") {
 		t.Errorf("it says %q", waiting)
 	}
 	c.Play()

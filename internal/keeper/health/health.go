@@ -34,7 +34,7 @@ type Ledger interface {
 
 // Storage is what a keeper knows of its own files.
 type Storage interface {
-	// LacksProofs reports whether it has yet to fetch proofs that it may have lost before it started.
+	// LacksProofs reports whether it has yet to fetch proofs, or whole epochs, that it may have lost before it started.
 	LacksProofs() bool
 	// Report reports whether an error is damage that will be repaired.
 	Report(error) bool

@@ -56,11 +56,14 @@ type Mender struct {
 	mu sync.Mutex
 	// bad holds what is wrong with each epoch that waits for a repair.
 	bad map[uint64]error
+	// awaited has the epochs that were missing at the start and may yet be fetched. It is nil until
+	// the archive has been listed. lost has those that cannot be.
+	awaited, lost map[uint64]bool
 }
 
 // New returns a Mender that does nothing by itself until Run.
 func New(config Config) *Mender {
-	return &Mender{Config: config, toRepair: make(wake.Nudge, 1), bad: map[uint64]error{}}
+	return &Mender{Config: config, toRepair: make(wake.Nudge, 1), bad: map[uint64]error{}, lost: map[uint64]bool{}}
 }
 
 // Run works until ctx ends. After an error the keeper must halt.

@@ -71,12 +71,13 @@ func (m *Mender) Trouble() error {
 func (m *Mender) repairBad(ctx context.Context) error {
 	pauses := retry.Doubling(firstRetry, lastRetry)
 	for pause := time.Duration(0); wake.Sleep(ctx, pause, m.toRepair); {
-		_, live := m.Others()
+		all, live := m.Others()
 		from := &donors{ids: live}
 		for _, number := range slices.Backward(m.damaged()) {
 			if err := m.repair(ctx, from, number); err != nil || ctx.Err() != nil {
 				return err
 			}
+			m.noteAttempt(number, len(live) == len(all))
 		}
 		pause = pauses.NextBackOff()
 		if m.Trouble() == nil {
@@ -127,6 +128,12 @@ func (m *Mender) noteRepair(number uint64, failure error) {
 
 // scan reads every file now and then, so that damage is found while other keepers still have a good copy.
 func (m *Mender) scan(ctx context.Context) error {
+	if !m.awaitUpToDate(ctx) {
+		return nil
+	}
+	if err := m.noteMissing(); err != nil {
+		return err
+	}
 	for m.awaitUpToDate(ctx) {
 		for number := m.Core.LastArchived().GetEpoch() - 1; number > 0 && ctx.Err() == nil; number-- {
 			start := time.Now()

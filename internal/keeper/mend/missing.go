@@ -1,0 +1,61 @@
+package mend
+
+import (
+	"errors"
+	"fmt"
+
+	"kestrelgrid.example/assay/internal/storage/archive"
+)
+
+// HasEpochs reports whether the keeper has every settled epoch that it lacked at its start, apart from those that no keeper has.
+func (m *Mender) HasEpochs() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.awaited != nil && len(m.awaited) == 0
+}
+
+// noteMissing lists the archive, and has each epoch repaired that lacks its index or record. The scan would take too long to reach them.
+func (m *Mender) noteMissing() error {
+	last := m.Core.LastArchived().GetEpoch() - 1
+	files, err := m.Archive.Files()
+	if err != nil {
+		return fmt.Errorf("list the archive: %w", err)
+	}
+	stored, awaited := map[archive.File]bool{}, map[uint64]bool{}
+	for _, f := range files {
+		stored[f] = true
+	}
+	faults := map[uint64]error{}
+	for number := last; number > 0; number-- {
+		for _, f := range archive.FilesOf(number) {
+			if !f.Part.Prunable() && !stored[f] {
+				awaited[number], faults[number] = true, fmt.Errorf("%s is missing", m.Archive.Path(f))
+			}
+		}
+	}
+	m.mu.Lock()
+	m.awaited = awaited
+	m.mu.Unlock()
+	// Each epoch is checked against the next, so the newest comes first.
+	for number := last; number > 0; number-- {
+		if faults[number] != nil {
+			m.noteBad(number, faults[number])
+		}
+	}
+	return nil
+}
+
+// noteAttempt ends the wait for an epoch if a repair has brought it, or has shown that it cannot
+// be had: every other keeper was asked, and all lack it, or lack the next one to check it against.
+func (m *Mender) noteAttempt(number uint64, askedAll bool) {
+	has, _ := m.Archive.Has(number) // after a failed look it is still awaited
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.awaited[number] {
+		return
+	}
+	m.lost[number] = !has && askedAll && (errors.Is(m.bad[number], errNowhere) || m.lost[number+1])
+	if has || m.lost[number] {
+		delete(m.awaited, number)
+	}
+}
