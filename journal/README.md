@@ -55,6 +55,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Versioned rules](versioned-rules.md) | One ledger ran rules 1 and 2, and upgraded in the middle of an epoch. |
 | [Version 4](version-4.md) | It changes nothing for hosts, so they need no upgrade. |
 | [Cutoffs](order-cutoffs.md) | How a signed order stops being good, with no counter to keep. |
+| [What its fixes cost](cost-of-version-4.md) | Verdicts come as fast as before, and receipts somewhat later. |
 
 ## The replicated log
 

@@ -22,4 +22,4 @@ virtual time. It fails without the fix.
 calls share that quarter too.
 
 **What is left.** Handshakes have their own bound, half of the cores. Each known key still has an eighth. With 64 addresses flooding,
-hosts were paid in full, but the run's own export was refused until the flood stopped: the shared pool had no 16 MiB left.
+every honest claim passed, but the run's own export was refused until the flood stopped: the shared pool had no 16 MiB left.
