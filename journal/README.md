@@ -185,6 +185,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 3d | [A first backup that failed blocked its folder](bug-03d-failed-first-backup.md) |
 | 4a | [A keeper served another network's epochs as its own](bug-04a-another-networks-epochs.md) |
 | 4b | [A refounded network answered the old one's clients](bug-04b-old-clients-of-a-new-network.md) |
+| 4c | [Another history's older epochs were served until the scan reached them](bug-04c-older-epochs-of-another-history.md) |
 | 5 | [A host that was upgraded before its keepers lost its bond](bug-05-host-upgraded-first.md) |
 | 6 | [A crash while a share was saved later zeroed that share](bug-06-share-zeroed-after-a-crash.md) |
 | 7a | [A keeper was ready before it had its proofs](bug-07a-ready-before-its-proofs.md) |
@@ -196,6 +197,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 10a | [A bad archive file halted its keeper at every read, and nothing looked for one](bug-10a-bad-archive-files.md) |
 | 10b | [A refill never ended if the leader lacked a file, or the keeper's own disk was full](bug-10b-refill-has-one-source.md) |
 | 10c | [A bad sector in `openings/` halted the keeper at every start](bug-10c-bad-sector-in-openings.md) |
+| 10d | [A missing `.proofs` file was never fetched again](bug-10d-missing-proofs-file.md) |
 | 12a | [A power cut left the network file unreadable](bug-12a-public-files-private.md) |
 | 12b | [A repeated command printed a key that was not durable](bug-12b-printed-key-not-durable.md) |
 | 13a | [A debit that was reported as refused was carried out later](bug-13a-refused-order-carried-out.md) |

@@ -23,7 +23,7 @@
 
 **Cost.** A refill hashes every fact once, on one core, and reads the proofs twice. A look-up hashes one seal.
 
-**What is left.** Files of another history of the same network, copied by hand into the middle of an archive, are served until [the scan](bug-10a-bad-archive-files.md) reaches them. It then replaces them, or halts the keeper. `TestKnownIssueAnotherHistorysEpochIsServedUntilTheScan` shows that. No cheap link joins one index to the next, so closing it means a scan of all facts before a keeper serves. Openings of rules 1 and 2 are checked only by their number.
+**What is left.** This fix left another history's older epochs to the scan, which is [bug 4c](bug-04c-older-epochs-of-another-history.md). Openings of rules 1 and 2 are checked only by their number.
 
 **A bug in the fix.** The first full run of the checks failed `TestAnotherNetworksEpochsAreNeverServed`: its lone keeper had halted. The
 look-up had set off a repair, which took the other network's *record* for one of another history, since only the index names the network.

@@ -284,3 +284,24 @@ func TestADiskThatFillsInARefillHaltsTheKeeper(t *testing.T) {
 		t.Errorf("it halted with %v", reason)
 	}
 }
+
+func TestAMissingProofsFileIsGatheredAgain(t *testing.T) {
+	t.Parallel()
+	c, proofs := keepertest.New(t, keepertest.Options{Keepers: 3}), archive.File{Epoch: 1, Part: archive.Proofs}
+	playArchived(t, c, 2, 1, 2, 3)
+	remove(c.Disk(1), proofs)
+	c.Play()
+	awaitSameFiles(c, c.Disk(1), c.Disk(2), 1)
+}
+
+func TestAnotherHistorysOlderEpochsAreNeverServed(t *testing.T) {
+	t.Parallel()
+	c, otherHistory := forked(t, 5)
+	want := get(verdictOf(t, c, 2, 2))
+	copyEpochs(c.Disk(1), otherHistory, 2, 3)
+	if got, err := verdictOf(t, c, 1, 2); err == nil {
+		wantEqual(t, got, want)
+	}
+	awaitSameFiles(c, c.Disk(1), c.Disk(2), 5)
+	wantEqual(t, get(verdictOf(t, c, 1, 2)), want)
+}

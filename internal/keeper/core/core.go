@@ -102,11 +102,12 @@ func New(config Config) (*Core, error) { // guard: new-core
 		outbox: outbox{keeper: config.ID, nonce: config.FirstNonce},
 	}
 	// A folder that was filled from another network's backup has its epochs from the first on.
-	if _, err := c.store.Epoch(1); epochs.IsForeign(err) {
+	if err := c.store.OfAnotherNetwork(1); err != nil {
 		return nil, err
 	}
 	c.planner = c.newPlanner()
 	c.state.Store(&state{view: first.View()})
+	c.store.LeadTo(c.LastArchived)
 	return c, nil
 }
 

@@ -113,7 +113,7 @@ func (c *Core) GatherProofs() (pending int, err error) {
 	return len(left), nil
 }
 
-// findPending starts to gather the epochs that were archived since the last call.
+// findPending starts to gather the epochs that lack their proofs. Each new epoch has it look at all again, since a file may have gone.
 func (c *Core) findPending() error {
 	g, last := &c.gathering, c.Position().Archived
 	if g.again.Swap(false) {
@@ -126,7 +126,7 @@ func (c *Core) findPending() error {
 	first := c.FirstOpenings(last)
 	c.config.Proofs.Forget(0, min(first, last)-1)
 	g.pending = slices.DeleteFunc(g.pending, func(number uint64) bool { return number < first })
-	for number := max(first, g.examined.Load()+1); number <= last; number++ {
+	for number := first; number <= last; number++ {
 		if slices.Contains(g.pending, number) {
 			continue
 		}

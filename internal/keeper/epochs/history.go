@@ -46,9 +46,7 @@ func (e stored) ofAnotherHistory(part archive.Part) error {
 type Ensure func(archive.File, archive.Check) error
 
 // endsAt reports whether the summary is that of the epoch which led to a checkpoint.
-func (e stored) endsAt(after *pb.Checkpoint) bool {
-	return bytes.Equal(e.summary.GetSeal().GetCheckpointHash(), after.GetPreviousHash()) && e.summary.GetSettledAt() == after.GetStamp()
-}
+func (e stored) endsAt(after *pb.Checkpoint) bool { return e.mark() == markBefore(after) }
 
 // sameEnd compares two checkpoints, either of which may be an ending's and so lack rows.
 func sameEnd(a, b *pb.Checkpoint) bool {
@@ -58,11 +56,10 @@ func sameEnd(a, b *pb.Checkpoint) bool {
 
 // CheckEnd refuses the stored epoch before a checkpoint unless it is the one that led there. It reads only the file's summary and ending.
 func (s *Store) CheckEnd(after *pb.Checkpoint) error {
-	epoch, err := s.Epoch(after.GetEpoch() - 1)
+	e, err := s.summarized(after.GetEpoch() - 1)
 	if err != nil {
 		return err
 	}
-	e := epoch.(stored)
 	if !e.endsAt(after) {
 		return e.ofAnotherHistory(archive.Index)
 	}

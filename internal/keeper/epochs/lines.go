@@ -31,6 +31,9 @@ func (s *Store) ReadBooks(number uint64, openOld func() (*archive.Table, error),
 		if err != nil {
 			return err
 		}
+		if err := i.checkLineage(); err != nil {
+			return err
+		}
 		if layout >= layoutWithLines {
 			return use(Books{i, i.table})
 		}

@@ -50,7 +50,7 @@ func (s *Store) LacksProofs(number uint64) (bool, error) {
 	if kept, err := s.archive.Exists(archive.File{Epoch: number, Part: archive.Openings}); !kept || err != nil {
 		return false, err
 	}
-	epoch, err := s.Epoch(number)
+	epoch, err := s.summarized(number)
 	return err == nil && protocol.RulesOf(epoch.Summary()) >= protocol.Version3, err
 }
 

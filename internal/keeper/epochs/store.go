@@ -23,6 +23,7 @@ import (
 type Store struct {
 	archive *archive.Archive
 	network []byte
+	lineage *lineage
 
 	// The table read last is kept, since look-ups of committees come in runs.
 	// Holding the lock while reading another bounds the memory that they use.
@@ -41,6 +42,23 @@ func NewStore(a *archive.Archive, network []byte) *Store { return &Store{archive
 
 // Epoch reads an epoch that has been stored.
 func (s *Store) Epoch(number uint64) (Epoch, error) {
+	e, err := s.summarized(number)
+	if err != nil {
+		return nil, err
+	}
+	return e, e.checkLineage()
+}
+
+// OfAnotherNetwork returns the ForeignError of an epoch whose index is another network's, or else nil.
+func (s *Store) OfAnotherNetwork(number uint64) error {
+	if _, err := s.summarized(number); IsForeign(err) {
+		return err
+	}
+	return nil
+}
+
+// summarized reads an epoch of this network, whatever its history.
+func (s *Store) summarized(number uint64) (stored, error) {
 	e := stored{store: s, number: number, summary: new(pb.Epoch)}
 	return e, e.read(func(i index) error {
 		_, err := i.readSummary()

@@ -32,6 +32,7 @@ const (
 	sectionLines     = 'l' // host key and place: a booked Line without its epoch and host
 	sectionLineNames = 'm' // a name that only lines have: HostRecord with only the key
 	sectionNames     = 'n' // host name: HostRecord with only the key
+	sectionPrevious  = 'p' // from rules 4 on, one row: the Checkpoint before, with only its stamp and previous hash
 	sectionSeats     = 's' // host key: Account with only the name and weight
 )
 
@@ -143,6 +144,9 @@ func (w *writer) index(epoch ledger.Record) {
 		w.putLines(view.Booked(), view.Name)
 	}
 	w.putNames(sectionNames, names)
+	if before := epoch.Before(); protocol.RulesOf(summary) >= protocol.Version4 {
+		w.put([]byte{sectionPrevious}, &pb.Checkpoint{Stamp: before.GetStamp(), PreviousHash: before.GetPreviousHash()})
+	}
 	table := epoch.Table()
 	for i := range table.Len() {
 		row := table.Row(i)

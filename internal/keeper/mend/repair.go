@@ -27,16 +27,34 @@ const (
 
 // Report takes any error, and reports whether it is damage to a file of the archive. That file is then fetched again.
 func (m *Mender) Report(err error) bool {
+	number := m.epochAtFault(err)
+	if number > 0 {
+		m.noteBad(number, err)
+	}
+	return number > 0
+}
+
+// epochAtFault returns the epoch of the archive's file that an error calls damaged, or 0.
+func (m *Mender) epochAtFault(err error) uint64 {
 	damage, ok := errors.AsType[*disk.CorruptError](err)
 	if !ok {
-		return false
+		return 0
 	}
 	f, ok := archive.ParseName(filepath.Base(damage.Path))
 	if !ok || m.Archive.Path(f) != damage.Path {
-		return false
+		return 0
 	}
-	m.noteBad(f.Epoch, err)
-	return true
+	return f.Epoch
+}
+
+// refusal returns why look-ups refuse an epoch, if its own files are the cause. A later epoch that is the cause is reported.
+func (m *Mender) refusal(number uint64) error {
+	_, err := m.Core.Store().Epoch(number)
+	if m.epochAtFault(err) == number {
+		return err
+	}
+	m.Report(err)
+	return nil
 }
 
 func (m *Mender) noteBad(number uint64, fault error) {
@@ -88,12 +106,12 @@ func (m *Mender) repairBad(ctx context.Context) error {
 }
 
 // repair tries once to repair an epoch. It fails only if the keeper must halt: because of its
-// disk, or because a file of another history stays, which a look-up cannot tell from a right one.
+// disk, or because a file of another history stays. Either it or the log may be the true one.
 func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error {
 	var misleading error
 	err := m.examine(number, func(f archive.File, check archive.Check, fault error) error {
 		err := m.replace(ctx, from, f, check, fault)
-		if epochs.IsForeign(fault) && err != nil && !m.isOfAnotherNetwork(number) {
+		if epochs.IsForeign(fault) && err != nil && m.Core.Store().OfAnotherNetwork(number) == nil {
 			misleading = fault
 		}
 		return err
@@ -109,12 +127,6 @@ func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error 
 		m.scanEpoch(number - 1)
 	}
 	return cmp.Or(diskFailure(err), misleading)
-}
-
-// isOfAnotherNetwork reports whether look-ups refuse an epoch. Only its index tells another network from another history.
-func (m *Mender) isOfAnotherNetwork(number uint64) bool {
-	_, err := m.Core.Store().Epoch(number)
-	return epochs.IsForeign(err)
 }
 
 func (m *Mender) noteRepair(number uint64, failure error) {
@@ -164,7 +176,7 @@ func (m *Mender) examine(number uint64, onFault func(archive.File, archive.Check
 	if err != nil {
 		return err
 	}
-	return m.Core.Store().Trace(end, number, func(f archive.File, check archive.Check) error {
+	err = m.Core.Store().Trace(end, number, func(f archive.File, check archive.Check) error {
 		if f.Epoch > number && f.Part.Prunable() {
 			return nil
 		}
@@ -180,6 +192,10 @@ func (m *Mender) examine(number uint64, onFault func(archive.File, archive.Check
 		}
 		return onFault(f, check, fault)
 	})
+	if err != nil {
+		return err
+	}
+	return m.refusal(number)
 }
 
 // anchor returns the checkpoint to trace an epoch from: the end of the next one or, while that is bad, its own.
@@ -190,7 +206,7 @@ func (m *Mender) anchor(number uint64) (*pb.Checkpoint, error) {
 	}
 	end, err := store.End(number + 1)
 	if err == nil {
-		err = store.CheckEnd(end)
+		err = cmp.Or(store.CheckEnd(end), m.refusal(number+1))
 	}
 	if err != nil {
 		m.noteBad(number+1, err)
