@@ -209,6 +209,9 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 16a | [The very same command could not be repeated once a name had changed](bug-16a-repeat-by-name.md) |
 | 16b | [A file that had grown was carried out under its old ID](bug-16b-grown-file.md) |
 | 17 | [Earnings that were never paid dropped out of `assay earnings`](bug-17-earnings-forgotten.md) |
+| 20a | [Too long a period outlasted its correction](bug-20a-long-period.md) |
+| 21a | [A second committee's published deadline never came, or was cut](bug-21a-second-deadline.md) |
+| 21b | [Up to 12 s of outage in a validation window excused no duty](bug-21b-short-outages-excuse-nothing.md) |
 | 24 | [During a change of keepers, one crash abandoned every honest claim](bug-24-a-change-cost-a-fault.md) |
 | 25a | [A restart during a change forgot the leaving keeper](bug-25a-restart-forgot-the-leaving-keeper.md) |
 | 25b | [A leaving keeper could not be vouched for](bug-25b-no-vouch-for-a-leaving-keeper.md) |
@@ -243,11 +246,13 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 45b | [Replacing a relay cut its hosts off](bug-45b-replaced-relay-strands-its-hosts.md) |
 | 45c | [An old file failed though its keepers were up, and hung relays held calls for minutes](bug-45c-old-file-and-hung-relays.md) |
 | 46 | [Subscribers never followed a change of keepers](bug-46-subscribers-never-follow-the-keepers.md) |
+| 55a | [A claim that was sent again after a raise was refused](bug-55a-claim-repeated-after-a-raise.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [A keeper that did not know record time served its own clock, or led and stamped nothing](bug-new-keeper-without-record-time.md) |
+| new | [A later hold started a held epoch](bug-new-later-hold.md) |
 |  | [One large order shut the operator out of a keeper](bug-new-one-order-shuts-the-operator-out.md) |
 |  | [A keeper that had lost its archive said that it was ready](bug-new-ready-without-its-archive.md) |
 |  | [A refounding locked out a host that was being paid, and took its earnings](bug-new-refounding-raises-bonds.md) |

@@ -44,15 +44,6 @@ func TestKnownIssueSubtotalBecomesHost(t *testing.T) {
 	knownbug.Want(t, len(genesis.GetAccounts()) != 6, "five hosts and a subtotal gave %d accounts (%v)", len(genesis.GetAccounts()), err)
 }
 
-func TestKnownIssueLaterHoldStartsEpoch(t *testing.T) {
-	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{})
-	expectOn(t, c, holdCommand(), 0, "Epoch 2 will not begin")
-	said, err := tryOn(c, holdCommand(), "--epoch", "48")
-	held := c.Epoch().GetHoldEpoch()
-	knownbug.Want(t, held == 2, "with no release, the hold moved from epoch 2 to %d: %q (%v)", held, said, err)
-}
-
 func TestKnownIssueManyKeyReplacements(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})

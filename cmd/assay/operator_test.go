@@ -135,6 +135,17 @@ func TestCreditNamesWhatItIgnoresInASheet(t *testing.T) {
 	}
 }
 
+func TestALaterHoldLetsNoHeldEpochBegin(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	expectOn(t, c, holdCommand(), 0, "Epoch 9 will not begin", "--epoch", "9")
+	expectOn(t, c, holdCommand(), 0, "Epoch 2 will not begin")
+	expectOn(t, c, holdCommand(), exitBadInput, "epoch 2 is held already", "--epoch", "48")
+	expectOn(t, c, holdCommand(), 0, "Epoch 2 will not begin", "--epoch", "2")
+	expectOn(t, c, releaseCommand(), 0, "No epoch is held")
+	expectOn(t, c, holdCommand(), 0, "Epoch 48 will not begin", "--epoch", "48")
+}
+
 func TestChangesOfParamsAddUpAndWaitForTheNextEpoch(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})

@@ -42,8 +42,9 @@ type holding struct {
 	earnings        uint64
 	leaving         bool
 	// score is 0 if it has no claim.
-	score uint64
-	root  [32]byte
+	score  uint64
+	root   [32]byte
+	raised *raisedClaim
 	// posts counts how often the claim was posted in postsQuarter of the work phase.
 	posts, postsQuarter int32
 	// lines are those booked in this epoch. They are only added to.
@@ -70,7 +71,7 @@ func (h *holding) stake(amount uint64) { h.balance, h.staked = h.balance+h.stake
 // refund takes the claim off the record, and frees its stake.
 func (h *holding) refund() {
 	h.stake(0)
-	h.score, h.root, h.posts = 0, [32]byte{}, 0
+	h.score, h.root, h.raised, h.posts = 0, [32]byte{}, nil, 0
 }
 
 func (h *holding) claims(score uint64, root []byte) bool {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -27,6 +28,7 @@ func (s *state) planCall(call *pb.Call) (change, error) {
 			if listed := l.listable(claim); !listed.Empty() {
 				l.voting.change(claim, func(to *status) { to.second = &secondCommittee{calledAt: l.now, listed: listed} })
 				l.counts().Called++
+				l.clock.firstCallAt = cmp.Or(l.clock.firstCallAt, l.now)
 				l.touch(claim)
 			}
 		}

@@ -37,7 +37,12 @@ func TestAClaimCanOnlyBeRaisedAndOnlyAFewTimes(t *testing.T) {
 		accept(t, h.Claim(score+i, 0))
 		equal(t, "a repeat changes the claim", h.Claim(score+i, 0).Changes, false)
 	}
-	wantRefusal(t, h.Claim(score, 0), pb.Reason_REASON_CONFLICT)
+	for i := range uint64(protocol.MaxRaises) {
+		again := h.Claim(score+i, 0)
+		accept(t, again)
+		equal(t, "a repeat after a raise changes the claim", again.Changes, false)
+	}
+	wantRefusal(t, h.Claim(score, score), pb.Reason_REASON_CONFLICT)
 	wantRefusal(t, h.Claim(2*score, 0), pb.Reason_REASON_LIMIT)
 	equal(t, "staked", tr.Open().Account(h.Name).GetStaked(), protocol.Stake(ledgertest.Params(), score+protocol.MaxRaises-1))
 }

@@ -18,6 +18,8 @@ type clock struct {
 	// announced is Counts.Called when hosts were last woken for it, at announcedAt.
 	announced   uint32
 	announcedAt int64
+	// firstCallAt is 0 until a claim is called.
+	firstCallAt int64
 }
 
 // The fractions of a phase that the rules use.
@@ -31,7 +33,7 @@ const (
 	longestGraceMs = 30_000
 	// A work phase starts again after losing this part of its time, and gets as much after any outage.
 	workLossDivisor = 4
-	// Duties are excused once the validation window has lost this part of its time.
+	// Under rules 3, duties were excused only once the validation window had lost this part of its time.
 	excuseDivisor = 50
 )
 
@@ -51,7 +53,7 @@ func (v *View) NextTick() (stamp int64, wanted bool) {
 	}
 	// A phase that waits for shares needs ticks too. The next begins a round trip before the leader knows of it.
 	stamp = v.now + TickMs(v.params())
-	for _, due := range []int64{v.summary.GetSealAt(), v.summary.GetMidpoint() + 1, v.summary.GetDeadline() + 1, v.clock.abandonAt, v.clock.graceUntil} {
+	for _, due := range []int64{v.summary.GetSealAt(), v.summary.GetMidpoint() + 1, v.summary.GetDeadline() + 1, v.summary.GetSecondDeadline() + 1, v.clock.abandonAt, v.clock.graceUntil} {
 		if due > v.now {
 			stamp = min(stamp, due)
 		}
@@ -104,9 +106,10 @@ func (l *Ledger) noteOutage(from, to int64) {
 		}
 	case pb.Phase_PHASE_VALIDATION:
 		l.clock.lostMs += min(to, e.GetDeadline()) - from
-		e.DutiesExcused = e.GetDutiesExcused() || l.clock.lostMs > l.windows.validationMs/excuseDivisor
+		e.DutiesExcused = e.GetDutiesExcused() || l.rules() >= protocol.Version4 || l.clock.lostMs > l.windows.validationMs/excuseDivisor
 	case pb.Phase_PHASE_ESCALATION:
 		l.clock.abandonAt += to - from
+		e.DutiesExcused = e.GetDutiesExcused() || l.awaitsSecondRound()
 	}
 }
 

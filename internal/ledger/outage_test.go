@@ -115,12 +115,11 @@ func TestAnOutageBeforeTheSeedLeavesTheWindowWhole(t *testing.T) {
 	equal(t, "window", tr.epoch().Summary().GetDeadline()-tr.Now, ledgertest.Params().GetValidationMs())
 }
 
-func TestDutiesAreExcusedOnceOverAFiftiethOfTheWindowIsLost(t *testing.T) {
-	const validationMs = 600_000
-	for lostMs, owed := range map[int64]uint64{validationMs / 50: 1, validationMs/50 + 1: 0} {
-		tr := newTrial(t, ledgertest.Config{Tune: func(p *pb.Params) { p.ValidationMs = validationMs }}).seal(score).openWith()
+func TestTheShortestOutageInValidationExcusesDuties(t *testing.T) {
+	for gapMs, owed := range map[int64]uint64{5000: 1, 5001: 0} {
+		tr := newTrial(t, ledgertest.Config{Tune: func(p *pb.Params) { p.ValidationMs = 600_000 }}).seal(score).openWith()
 		tr.cast(tr.validators[:1], first, tr.right())
-		tr.outage(lostMs)
+		tr.outage(gapMs)
 		tr.Settle()
 		tr.wantSlots(1, 1, tr.validators[0])
 		tr.wantSlots(owed, 0, tr.validators[1:]...)

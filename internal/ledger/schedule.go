@@ -50,7 +50,7 @@ func (l *Ledger) applyAtOnce(p *pb.Params) {
 		l.shortenWindows(windowsOf(p))
 		return
 	}
-	if proto.Equal(p, l.params()) {
+	if proto.Equal(p, l.params()) && !l.waitsTooLong() {
 		return
 	}
 	l.setParams(p)
@@ -63,8 +63,18 @@ func (l *Ledger) applyAtOnce(p *pb.Params) {
 	l.revise()
 }
 
+// waitsTooLong reports whether the open epoch is further off than its own period allows, as the last one's was longer.
+func (s *state) waitsTooLong() bool {
+	return s.rules() >= protocol.Version4 && s.phase() == pb.Phase_PHASE_WAITING && s.summary.GetDueAt() > s.before.GetStamp()+s.windows.periodMs
+}
+
 // shortenWindows ends each of a sealed epoch's windows no later than if it began now with the new length.
 func (l *Ledger) shortenWindows(to windows) {
+	// Validators plan by the sealed settings, so a deadline counts as moved even if it is not published yet.
+	cut := to.escalationMs < l.windows.escalationMs || l.phase() == pb.Phase_PHASE_SEALED && to.validationMs < l.windows.validationMs
+	if cut && l.rules() >= protocol.Version4 {
+		l.summary.DutiesExcused = true
+	}
 	l.windows = windows{min(l.windows.validationMs, to.validationMs), min(l.windows.escalationMs, to.escalationMs), to.periodMs}
 	switch e, deadline := l.summary, l.now+l.windows.validationMs; l.phase() {
 	case pb.Phase_PHASE_VALIDATION:

@@ -126,3 +126,14 @@ func TestOrderingTheSettingsInForceAtOnceChangesNothing(t *testing.T) {
 	equal(t, "midpoint and deadline", [2]int64{after.GetMidpoint(), after.GetDeadline()}, [2]int64{before.GetMidpoint(), before.GetDeadline()})
 	equal(t, "duties are excused", after.GetDutiesExcused(), false)
 }
+
+func TestAnOrderAtOnceEndsTheWaitThatALongerPeriodLeftBehind(t *testing.T) {
+	const day = 24 * 60 * 60 * 1000
+	for periodMs, want := range map[int64]pb.Phase{day: pb.Phase_PHASE_CHALLENGE, 3 * window: pb.Phase_PHASE_WAITING} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}, Tune: func(p *pb.Params) { p.PeriodMs = periodMs }})
+		accept(t, n.Order(&pb.Order{Id: "correct", Params: ledgertest.Params()}))
+		n.RunWhile(func() bool { return n.Open().Number() == 1 })
+		accept(t, n.Order(&pb.Order{Id: "correct at once", Params: ledgertest.Params(), AtOnce: true}))
+		equal(t, "the phase", n.Open().Phase(), want)
+	}
+}

@@ -17,7 +17,24 @@ const (
 )
 
 func (s *state) readyToSettle() bool {
-	return s.phase() == pb.Phase_PHASE_ESCALATION && s.allClosed() && s.now >= s.clock.graceUntil // guard: all-closed
+	return s.phase() == pb.Phase_PHASE_ESCALATION && s.allClosed() && s.hostsHadTheirTime() // guard: all-closed
+}
+
+func (s *state) hostsHadTheirTime() bool {
+	return s.now >= s.clock.graceUntil && !s.awaitsSecondRound()
+}
+
+// lastOwedCall returns the last stamp at which a call makes slots owed. The notice
+// is that of the sealed settings, so no later order makes a slot owed after the fact.
+func (s *state) lastOwedCall() int64 {
+	return s.summary.GetDeadline() - s.params().GetValidationMs()/noticeDivisor
+}
+
+// awaitsSecondRound reports whether validators may owe second-round votes, and still have time for them.
+func (s *state) awaitsSecondRound() bool {
+	first := s.clock.firstCallAt
+	return s.rules() >= protocol.Version4 && first != 0 && first <= s.lastOwedCall() &&
+		!s.clock.pastSecondDeadline && !s.summary.GetDutiesExcused()
 }
 
 // settle pays and punishes, fixes the next weight table, and opens the next epoch. It returns the settled one.
@@ -79,8 +96,7 @@ func (s *state) dues() (dues [2][]due) {
 	if s.counts().GetCalled() > 0 {
 		dues[1] = make([]due, len(s.voting.claims))
 	}
-	// The notice is that of the sealed settings, so no later order makes a slot owed after the fact.
-	lastCall := s.summary.GetDeadline() - s.params().GetValidationMs()/noticeDivisor
+	lastCall := s.lastOwedCall()
 	for index := range uint32(len(s.voting.claims)) {
 		known, kind := s.voting.status(index), voteDue
 		if known.givenUp {

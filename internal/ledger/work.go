@@ -42,7 +42,7 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 		h.posts, h.postsQuarter = 0, quarter
 	}
 	switch funds := h.balance + h.staked; {
-	case h.claims(posted.GetScore(), posted.GetRoot()):
+	case h.claims(posted.GetScore(), posted.GetRoot()), h.raised.has(posted):
 		return nil, nil
 	case posted.GetScore() <= h.score:
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", h.score)
@@ -57,10 +57,24 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 		}
 		a.change(func(to *holding) {
 			to.stake(stake)
+			if to.score > 0 {
+				to.raised = &raisedClaim{to.score, [8]byte(to.root[:]), to.raised}
+			}
 			to.score, to.root = posted.GetScore(), [32]byte(posted.GetRoot())
 			to.posts, to.postsQuarter = h.posts+1, h.postsQuarter
 		})
 	}, nil
+}
+
+// raisedClaim is a post that a higher one has replaced. It is kept only so that a repeat is not taken for a conflict.
+type raisedClaim struct {
+	score     uint64
+	rootStart [8]byte
+	before    *raisedClaim
+}
+
+func (r *raisedClaim) has(c *pb.Claim) bool {
+	return r != nil && (r.score == c.GetScore() && bytes.HasPrefix(c.GetRoot(), r.rootStart[:]) || r.before.has(c))
 }
 
 // needWork refuses a claim that is not for the work phase now running.

@@ -47,6 +47,12 @@ func (o Operator) Hold(ctx context.Context, epoch uint64) (uint64, error) {
 	} else if epoch < firstNotBegun(now.GetEpoch()) {
 		return 0, fmt.Errorf("epoch %d has begun; the first that can be held is %d", epoch, firstNotBegun(now.GetEpoch()))
 	}
+	// The order is void if another hold is logged first, so this check cannot be overtaken.
+	// Epoch 1 is held by the genesis, and a later hold is the way to try a new network for some epochs.
+	if held := now.GetEpoch().GetHoldEpoch(); held > 1 && epoch > max(held, firstNotBegun(now.GetEpoch())) {
+		return 0, fmt.Errorf("epoch %d is held already, and a hold on epoch %d would let it begin; if you mean that, run `assay release` first",
+			max(held, firstNotBegun(now.GetEpoch())), epoch)
+	}
 	if _, err := o.give(ctx, now, &pb.Order{HoldEpoch: &epoch}); err != nil {
 		return 0, err
 	}

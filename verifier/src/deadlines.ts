@@ -11,6 +11,7 @@ export class Deadlines {
   passed = { midpoint: false, deadline: false, secondDeadline: false, abandonment: false };
   private abandonAt = 0n;
   private lost = 0n;
+  private firstCalledAt?: bigint;
 
   constructor(
     private readonly books: Books,
@@ -23,7 +24,21 @@ export class Deadlines {
 
   /** Whether only open claims can still keep the epoch from settling. */
   get allowSettlement(): boolean {
-    return this.passed.deadline && this.books.now >= this.books.timetable.graceEnd;
+    return this.passed.deadline && this.books.now >= this.books.timetable.graceEnd && !this.secondRoundIsAwaited;
+  }
+
+  /** The slots of a second committee that is called after this stamp are not owed. */
+  get lastOwedCall(): bigint {
+    return this.deadline - this.books.params.validationMs / 4n;
+  }
+
+  private get secondRoundIsAwaited(): boolean {
+    if (this.books.rules < 4 || this.dutiesExcused || this.passed.secondDeadline) return false;
+    return this.firstCalledAt !== undefined && this.firstCalledAt <= this.lastOwedCall;
+  }
+
+  noteCall(): void {
+    this.firstCalledAt ??= this.books.now;
   }
 
   /** Whether a round's deadline has passed. */
@@ -36,9 +51,10 @@ export class Deadlines {
     const { now, timetable } = this.books;
     if (this.passed.deadline) {
       this.abandonAt += now - since;
+      this.dutiesExcused ||= this.secondRoundIsAwaited;
     } else {
       this.lost += least(now, this.deadline) - since;
-      this.dutiesExcused ||= this.lost > timetable.validationMs / 50n;
+      this.dutiesExcused ||= this.books.rules >= 4 || this.lost > timetable.validationMs / 50n;
     }
   }
 

@@ -264,7 +264,9 @@ export class Replay {
   private call(call: pb.Call): void {
     demand(this.version >= 3, `version ${this.version} has no call`);
     const court = this.courtOf(call.epoch);
-    if (court instanceof Court) court.call(call);
+    if (!(court instanceof Court)) return;
+    court.call(call);
+    if (call.claims.some((index) => court.trials[index]?.second)) court.sealed.deadlines.noteCall();
   }
 
   private goodbye(goodbye: pb.Goodbye): void {
@@ -343,11 +345,18 @@ export class Replay {
   private applyAtOnce(params: pb.Params): void {
     const { books, stage } = this;
     if (stage.phase === "sealed" || stage.phase === "court") {
+      const { validationMs, escalationMs } = books.timetable;
+      const cuts =
+        params.escalationMs < escalationMs || (stage.phase === "sealed" && params.validationMs < validationMs);
+      const excusable = stage.phase === "sealed" ? this.summary : stage.court.sealed.deadlines;
+      excusable.dutiesExcused ||= books.rules >= 4 && cuts;
       books.timetable.shorten(params);
       if (stage.phase === "court") stage.court.hasten();
       return;
     }
-    if (books.rules >= 3 && same(hashes.paramsHash(params), hashes.paramsHash(books.params))) return;
+    const overlong =
+      books.rules >= 4 && stage.phase === "waiting" && books.timetable.isOverAPeriodAfter(books.start.stamp);
+    if (books.rules >= 3 && !overlong && same(hashes.paramsHash(params), hashes.paramsHash(books.params))) return;
     books.params = params;
     books.module = books.nextModule;
     books.timetable.adopt(params);

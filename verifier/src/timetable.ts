@@ -27,6 +27,10 @@ export class Timetable {
     return this.dueAt + this.periodMs;
   }
 
+  isOverAPeriodAfter(stamp: bigint): boolean {
+    return this.dueAt > stamp + this.periodMs;
+  }
+
   /** Runs wholly by these params. */
   adopt(params: Params): void {
     const tick = least(params.workMs, least(params.validationMs, params.escalationMs)) / TICKS_PER_WINDOW;

@@ -120,6 +120,7 @@ rm -r net/keeper-4
 await '.number == "2"'
 stop erin
 start_host erin
+"$assay" release >/dev/null
 "$assay" hold --epoch 3 >/dev/null
 await '.phase == "PHASE_WORK"'
 "$assay" credit --id invoice-1 alice 5000 >/dev/null
