@@ -1,6 +1,6 @@
 # A later hold started a held epoch
 
-**Found by** a model's review of the operator's commands.
+**Found by** a model, while it wrote tests for the known issues.
 
 **How it showed.** `assay hold` said that epoch 2 would not begin before `assay release`. `assay hold --epoch 48` then began it.
 

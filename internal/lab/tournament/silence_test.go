@@ -32,7 +32,7 @@ func newQuiet(t *testing.T, hosts int, silent float64, calls bool) *quiet {
 	return &quiet{Net: n, t: t, voters: n.Hosts[int(silent*float64(hosts)):], calls: calls}
 }
 
-// playEpoch fails the test unless every claim is accepted, and the epoch settles at its deadline.
+// playEpoch fails the test unless every claim is accepted, and the epoch settles at its last deadline.
 func (q *quiet) playEpoch() ledger.Record {
 	score := ledgertest.Params().GetMinScore()
 	var claims []uint32
@@ -53,7 +53,11 @@ func (q *quiet) playEpoch() ledger.Record {
 	}
 	e := q.Settle()
 	s := e.Summary()
-	if c := s.GetCounts(); int(c.GetPassed()+c.GetUpheld()) != len(q.Hosts) || s.GetSettledAt() != s.GetDeadline()+1 {
+	deadline := s.GetDeadline()
+	if s.GetCounts().GetCalled() > 0 {
+		deadline = s.GetSecondDeadline()
+	}
+	if c := s.GetCounts(); int(c.GetPassed()+c.GetUpheld()) != len(q.Hosts) || s.GetSettledAt() != deadline+1 {
 		q.t.Fatalf("of %d honest claims: {%v}", len(q.Hosts), s)
 	}
 	return e
