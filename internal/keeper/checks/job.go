@@ -116,7 +116,7 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 		return 0, ended
 	}
 	if err == nil {
-		j.noteTime(clock()-start, samples)
+		j.noteTime(clock()-start, samples) // guard: time-samples
 	}
 	for i, t := range j.tasks {
 		if checks[i].Err != nil {

@@ -83,3 +83,6 @@ func Miscompiled(unit puzzle.Unit, hasBug bool) puzzle.Unit {
 	}
 	return unit
 }
+
+// Dawdle takes as long as some samples would on a keeper that is short of cores.
+func Dawdle(samples int) { time.Sleep(time.Duration(samples) * 10 * time.Millisecond) }
