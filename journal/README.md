@@ -198,6 +198,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 10b | [A refill never ended if the leader lacked a file, or the keeper's own disk was full](bug-10b-refill-has-one-source.md) |
 | 10c | [A bad sector in `openings/` halted the keeper at every start](bug-10c-bad-sector-in-openings.md) |
 | 10d | [A missing `.proofs` file was never fetched again](bug-10d-missing-proofs-file.md) |
+| 11 | [One keeper could burn honest bonds with a false brief](bug-11-a-false-brief.md) |
 | 12a | [A power cut left the network file unreadable](bug-12a-public-files-private.md) |
 | 12b | [A repeated command printed a key that was not durable](bug-12b-printed-key-not-durable.md) |
 | 13a | [A debit that was reported as refused was carried out later](bug-13a-refused-order-carried-out.md) |

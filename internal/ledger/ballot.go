@@ -15,6 +15,9 @@ import (
 // notes in an epoch. Past it, a ballot in which nothing counts is not logged.
 const maxRefusedVotes = 64
 
+// ErrOtherBriefs refuses a ballot whose validator was told of other claims than the record has.
+var ErrOtherBriefs = pb.Refuse(pb.Reason_REASON_DRIFTED, "the ballot rests on briefs that are not the record's; fetch them again")
+
 // voter is what the record notes of a validator's ballots.
 type voter struct {
 	refused atomic.Pointer[[]*pb.RefusedVote]
@@ -49,6 +52,8 @@ type ballot struct {
 	fates []pb.Fate
 	// marks has an item for each vote too, which is unmarked until its tag has been checked.
 	marks []mark
+	// rightBriefs is set once its briefs are known to be the record's for good.
+	rightBriefs bool
 }
 
 func (b *ballot) place(i int) committee.Place { return b.round.PlaceAt(b.votes, i) }
@@ -113,6 +118,8 @@ func (s *state) readBallotToCount(posted *pb.Ballot) (*ballot, error) {
 	for ; next <= claimRanges; next++ {
 		b.starts[next] = uint16(len(b.fates))
 	}
+	// A brief of the second round changes with a call, which may be yet to come.
+	b.rightBriefs = b.round.Number == protocol.FirstRound && s.restsOnRecord(b)
 	return b, nil
 }
 
@@ -184,10 +191,15 @@ func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 		if b == nil || l.rekeyed && b.account.checkSigner(b.GetSigner()) != nil {
 			b, result.Err = l.readBallotToCount(r.GetBatch().GetCommands()[i].GetBallot())
 		}
-		if b != nil {
-			result.Receipt = l.firstReceipt(b)
+		if b == nil {
+			continue
 		}
-		if b != nil && result.Receipt == nil {
+		switch result.Receipt = l.firstReceipt(b); {
+		case result.Receipt != nil:
+		// A false brief can make an honest validator compute just what a fake has opened.
+		case l.rules() >= protocol.Version4 && !b.rightBriefs && !l.restsOnRecord(b):
+			result.Err = ErrOtherBriefs
+		default:
 			ballots, from = append(ballots, b), append(from, i)
 		}
 	}
@@ -248,8 +260,7 @@ func (l *Ledger) logBallot(b *ballot) Result {
 	return Result{Changes: true, Receipt: receipt}
 }
 
-// previewBallot also refuses two kinds of ballot that the log would take: those
-// that rest on other briefs than the record's, and those that only fill it.
+// previewBallot also refuses ballots that the log would take, but that only fill it.
 func (v *View) previewBallot(posted *pb.Ballot) Result {
 	b, err := v.readBallot(posted)
 	if err != nil {
@@ -279,18 +290,18 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 	case limited && counted < len(b.fates):
 		return Result{Err: pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", v.number())}
 	case !v.restsOnRecord(b):
-		return Result{Err: pb.Refuse(pb.Reason_REASON_DRIFTED, "the ballot rests on briefs that are not the record's; fetch them again")}
+		return Result{Err: ErrOtherBriefs}
 	}
 	return Result{Changes: true}
 }
 
-func (v *View) restsOnRecord(b *ballot) bool {
-	v.snapshot.fetchClaims(b)
+func (s *state) restsOnRecord(b *ballot) bool {
+	s.snapshot.fetchClaims(b)
 	want := b.round.BriefsHash(b.GetVotes(), func(claim uint32) vote.Brief {
-		if int(claim) >= len(v.snapshot.claims) {
+		if int(claim) >= len(s.snapshot.claims) {
 			return vote.Brief{Claim: claim}
 		}
-		return v.Brief(claim, b.round.Number)
+		return s.snapshot.brief(claim, s.voting.listed(claim, b.round.Number))
 	})
 	return bytes.Equal(want, b.GetBriefsHash())
 }

@@ -194,6 +194,7 @@ func TestADamagedBriefChangesNoTallyAndCostsNothing(t *testing.T) {
 	damaged := tr.ballot(v, first, guessed)
 	damaged.BriefsHash[31]++
 	wantRefusal(t, v.Cast(damaged), pb.Reason_REASON_DRIFTED)
+	wantRefusal(t, tr.Log(v.BallotCommand(damaged))[0], pb.Reason_REASON_DRIFTED)
 	wantFates(t, v.Cast(tr.ballot(v, first, nil)), pb.Fate_FATE_DAMAGED_BRIEF)
 	tr.cast(tr.validators[:1], first, tr.right())
 	tr.Settle()

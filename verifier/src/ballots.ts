@@ -3,8 +3,9 @@ import { Fate, type Ballot } from "../gen/assay/v1/record_pb.js";
 import type { Court } from "./court.js";
 import { demand } from "./errors.js";
 import { HASH_BYTES, at, same } from "./frame.js";
+import * as hashes from "./hashes.js";
 import { MAX_VOTES } from "./limits.js";
-import { VOTE_BYTES, ZERO_TAG, placesIn, type Vote } from "./round.js";
+import { VOTE_BYTES, ZERO_TAG, placesIn, type Round, type Vote } from "./round.js";
 import { UNMARKED } from "./trial.js";
 
 /** Checks the form of a ballot. */
@@ -26,6 +27,13 @@ export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array): void
   const votes = round
     .decodeVotes(ballot.votes)
     .map((vote) => ({ ...vote, fate: fateOf(court, round.number, row, vote) }));
+  const claims = [...new Set(votes.map(({ claim }) => claim))];
+  if (!same(ballot.briefsHash, briefsHashOf(court, round, claims))) {
+    const calls = new Set(round.number === 1 ? [] : claims.map((claim) => court.trials[claim]?.calledIn ?? 0n));
+    const overtaken = [...calls].some((index) => same(ballot.briefsHash, briefsHashOf(court, round, claims, index)));
+    demand(overtaken, "it rests on briefs that the record never had");
+    if (court.sealed.books.rules >= 4) return;
+  }
   const taken = court.sealed.takeBallot(hash, row, round.number, votes);
   if (!taken) return;
 
@@ -40,6 +48,17 @@ export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array): void
       trial.early.push([vote, key]);
     }
   }
+}
+
+/** The hash of some claims' briefs as the record has them, or as it had them before an entry. */
+export function briefsHashOf(court: Court, round: Round, claims: number[], before?: bigint): Uint8Array {
+  const briefs = claims.map((claim) => {
+    const trial = court.trials[claim];
+    const { host, score } = trial?.claim ?? { host: new Uint8Array(HASH_BYTES), score: 0n };
+    const called = trial?.second && (before === undefined || trial.calledIn < before) ? trial.second : undefined;
+    return round.encodeBrief({ claim, host, score, listed: called?.listed ?? [] });
+  });
+  return hashes.briefsHash(briefs);
 }
 
 function fateOf(court: Court, round: number, row: number, { claim, slot, tag }: Vote): Fate {

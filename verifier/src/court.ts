@@ -104,6 +104,7 @@ export class Court {
       if (listed.length === 0) continue;
       trial.second = new Committee(second.round, second.draw.committee(index), listed);
       trial.calledAt = books.now;
+      trial.calledIn = books.index;
     }
   }
 

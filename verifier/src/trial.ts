@@ -61,6 +61,8 @@ export class Trial extends SealedClaim {
   hasFirstCommittee = false;
   second?: Committee;
   calledAt = 0n;
+  /** The index of the entry that called it. */
+  calledIn = 0n;
   /** The votes that came before the opening, each with its validator's key for tags. */
   readonly early: [Vote, Uint8Array][] = [];
   readonly coveredByKeepers = new Set<number>();

@@ -176,6 +176,8 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
     ballot(({ votes }) => ({ votes: Buffer.concat([votes.subarray(0, VOTE_BYTES), votes]) })),
   ],
   [3, "a ballot with no hash of its briefs", NAMED, ballot(() => ({ briefsHash: EMPTY }))],
+  [3, "a ballot on a false brief", NAMED, ballot(() => ({ briefsHash: IDENTITY }))],
+  [4, "a ballot on a false brief", NAMED, ballot(() => ({ briefsHash: IDENTITY }))],
   [3, "a ballot for a third round", NAMED, ballot(() => ({ round: 3 }))],
   [3, "an opening again", PASSED_OVER, opening(() => ({}))],
   [3, "an opening with no digest", NAMED, opening(({ root }) => ({ proof: root, proofDigest: EMPTY }))],

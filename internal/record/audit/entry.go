@@ -48,8 +48,9 @@ func (r *replay) apply(entry *ledger.Reading) error {
 	if challenge := epoch.Summary().GetChallenge(); challenge != nil {
 		r.challenges[string(challenge)] = true
 	}
+	r.briefs.noteCalls(epoch, entry.Entry)
 	for i, result := range applied.Results {
-		if err := r.checkPlace(commands[i], result); err != nil {
+		if err := r.checkPlace(epoch, commands[i], result); err != nil {
 			return discrepancy("entry %d: %s: %v%s", entry.GetIndex(), describe(commands[i]), err, r.whyUnsigned())
 		}
 		if _, wanted := r.logged[string(ballots[i])]; wanted && result.Receipt.GetIndex() != 0 {
@@ -82,9 +83,14 @@ func (r *replay) note(entry uint64, command *pb.Command) {
 // checkPlace refuses a host's command that was signed for another history. A
 // keeper logs only what its rules would accept, so all that can befall an
 // opening or a ballot on its way is to come too late, after an upgrade or a change of its key, or past a limit.
-func (r *replay) checkPlace(command *pb.Command, result ledger.Result) error {
+func (r *replay) checkPlace(epoch ledger.Record, command *pb.Command, result ledger.Result) error {
 	if c := command.GetClaim(); c != nil && c.GetEpoch() >= r.export.epoch && !r.challenges[string(c.GetChallenge())] {
 		return errors.New("it is for a challenge that the log has not made")
+	}
+	// Only rules 3 count a ballot with no look at its briefs.
+	unlooked := result.Err == nil && command.GetBallot() != nil && protocol.RulesOf(epoch.Summary()) == protocol.Version3
+	if unlooked || errors.Is(result.Err, ledger.ErrOtherBriefs) {
+		return r.briefs.check(epoch, command.GetBallot())
 	}
 	if result.Err == nil || command.GetOpening() == nil && command.GetBallot() == nil {
 		return nil

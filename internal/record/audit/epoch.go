@@ -40,6 +40,7 @@ type replay struct {
 	// openings, by host, and rulings are those that counted.
 	openings map[string]*opened
 	rulings  []ruling
+	briefs   briefs
 	// standIns is nil unless the openings lack their outputs, as pruned ones of rules 1 and 2 do.
 	standIns standIns
 }
@@ -57,6 +58,7 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 		Options: options, combine: combine, export: x, id: protocol.NetworkID(options.Network), tally: Epoch{Number: x.epoch, File: x.name},
 		challenges: map[string]bool{}, logged: map[string]*pb.Receipt{}, openings: map[string]*opened{},
 		verifier: ledger.NewVerifier(options.Network),
+		briefs:   briefs{calledIn: map[uint32]uint64{}},
 		keepers:  slices.Concat(options.Network.GetKeepers(), before.GetRoster().GetKeepers(), before.GetNextRoster().GetKeepers()),
 	}
 	for _, receipt := range options.Receipts {

@@ -107,7 +107,11 @@ func (w *world) play() *file {
 	w.RuleOn(vote.Spot())
 	w.Call(w.Hosts[slow].In(w.Open()).GetClaim().GetIndex())
 	w.Vote(w.Hosts, protocol.SecondRound, w.Honest)
-	e := w.Settle()
+	return w.fileOf(w.Settle())
+}
+
+// fileOf exports a settled epoch.
+func (w *world) fileOf(e ledger.Record) *file {
 	inEpoch := slices.DeleteFunc(slices.Clone(w.entries), func(entry *pb.Entry) bool {
 		return entry.GetIndex() <= e.Before().GetIndex() || entry.GetIndex() > e.After().GetIndex()
 	})

@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"bytes"
-	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -12,7 +10,6 @@ import (
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -20,31 +17,6 @@ import (
 func faults(t *testing.T, w *world, f *file) bool {
 	report, err := auditBytes(t, Options{Network: w.Network}, ledger.CombineBLS, f.bytes())
 	return err != nil || report.Discrepancy != nil
-}
-
-func TestKnownIssueFalseBriefBurnsBond(t *testing.T) {
-	w := newWorld(t, ledger.CombineBLS)
-	fake, validator := w.Hosts[faker], w.Hosts[1]
-	must(0, w.Post(fake.ClaimCommand(bytes.Repeat(fake.Work(score, 1)[:puzzle.OutputSize], score))).Err)
-	w.Seal()
-	must(0, fake.Open().Err)
-	// Briefed with a score of 1, an honest validator computes unit 0 for every sample: just what the fake opened.
-	_, unitZero := w.Open().Opened(0)
-	var votes []vote.Vote
-	for _, place := range validator.Places(protocol.FirstRound) {
-		votes = append(votes, validator.VoteOn(protocol.FirstRound, place, unitZero))
-	}
-	ballot, brief := validator.BallotOf(protocol.FirstRound, votes...), w.Open().Brief(0, protocol.FirstRound)
-	brief.Score = 1
-	ballot.BriefsHash = w.Round(protocol.FirstRound).BriefsHash(ballot.GetVotes(), func(uint32) vote.Brief { return brief })
-	// The keeper that gave the brief proposes the ballot, which any other would refuse.
-	w.Log(validator.BallotCommand(ballot))
-	e := w.Settle()
-	f := fileOf(w.Network, slices.DeleteFunc(w.entries, func(entry *pb.Entry) bool { return entry.GetIndex() > e.After().GetIndex() }), e)
-	burnt := validator.In(e).GetPayout().GetBurnt()
-	knownbug.Want(t, burnt == 0, "one keeper's false brief burnt %d of an honest validator", burnt)
-	seen := faults(t, w, f)
-	knownbug.Want(t, seen, "the audit reports it: %t", seen)
 }
 
 func TestKnownIssueForgedKeysPassAudit(t *testing.T) {

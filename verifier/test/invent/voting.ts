@@ -1,6 +1,7 @@
 // Random ballots, rulings and calls under today's rules.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
+import { briefsHashOf } from "../../src/ballots.js";
 import type { Court } from "../../src/court.js";
 import { at, same } from "../../src/frame.js";
 import { ballotHash } from "../../src/hashes.js";
@@ -57,9 +58,11 @@ export function ballot(scene: Scene, court: Court): Extract<Kind, { case: "ballo
   const sorted = [...votes].sort(([a], [b]) => a - b).map(([, vote]) => vote);
   const value = create(pb.BallotSchema, { epoch: books.epoch, round: round.number, sealId: seal.id, validator: key });
   value.seat = create(pb.SeatSchema, { offset, weight });
-  value.votes = round.encodeVotes(sorted.slice(0, MAX_VOTES));
-  // The log does not look at it.
-  value.briefsHash = dice.bytes();
+  const cast = sorted.slice(0, MAX_VOTES);
+  value.votes = round.encodeVotes(cast);
+  // Now and then it was made some entries ago, and a call may have overtaken it.
+  const madeBefore = books.index + 1n - BigInt(Math.max(0, at(dice.bytes(), 0) - 224));
+  value.briefsHash = briefsHashOf(court, round, [...new Set(cast.map(({ claim }) => claim))], madeBefore);
   value.signature = scene.signer(key).sign(ballotHash(books.networkId, value));
   return { case: "ballot", value };
 }
