@@ -234,6 +234,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 29c | [A module of 8 KB took a minute to compile](bug-29c-a-small-module-compiled-for-a-minute.md) |
 | 32 | [A keeper whose disk hung never exited](bug-32-hung-disk-never-exits.md) |
 | 33 | [`keepers replace` could not always be repeated](bug-33-repeating-a-change.md) |
+| 34a | [Clocks that were put right stopped the record](bug-34a-corrected-clocks-stop-the-record.md) |
+| 34b | [A suspended machine could stamp an old time](bug-34b-suspended-machine.md) |
 | 35 | [Relays and keepers gave up on a slow name server](bug-35-relays-and-keepers-dial-too-briefly.md) |
 | 37 | [The operator's key got the whole group key, off the record](bug-37-group-key-off-the-record.md) |
 | 38a | [One address stopped the record with frames that are no call](bug-38a-frames-that-are-no-call.md) |

@@ -1,6 +1,6 @@
 # Record time
 
-> **Later:** The median is now over all voters, and the 500 ms are beyond one round trip. See the last two sections.
+> **Later:** The median is now over all voters, and the 500 ms are beyond one round trip. See the last two sections. Time no longer [stands still](bug-34a-corrected-clocks-stop-the-record.md) after clocks are put right, and counts [a suspension](bug-34b-suspended-machine.md).
 
 ## The problem
 

@@ -6,7 +6,7 @@ import (
 )
 
 // Clock reads a keeper's wall clock, in Unix milliseconds, and a monotonic
-// clock, in milliseconds since any fixed moment before the start.
+// clock, in milliseconds since any fixed moment before the start. That must count the time for which the machine is suspended.
 type Clock func() (wallMs, monoMs int64)
 
 // MaxClockErrorMs bounds how far a stamp is from the right clocks. A reading
@@ -110,7 +110,8 @@ func (n *Node) readClocks() (nowMs int64, agreed bool) {
 	if !n.time.known {
 		return wall, false
 	}
-	return mono + n.time.offsetMs, agreed // guard: agreed-time
+	clocksMs := mono + n.time.offsetMs // guard: agreed-time
+	return n.runOn(clocksMs, mono, agreed), agreed
 }
 
 // learnTime lets a keeper that has started tell the right clocks from the wrong by the record time of one that

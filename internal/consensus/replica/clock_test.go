@@ -76,7 +76,7 @@ func TestThreeKeepersOfFiveThatStartWithTwoWrongClocksWaitForTheRest(t *testing.
 
 func TestStampsNeverGoBackAcrossLeadersAndRestarts(t *testing.T) {
 	c := running(t, 3)
-	first := c.commit(1)
+	last := c.commit(1)
 	c.run(time.Second)
 	c.keepers[2].Compact(c.keepers[2].journal.snapshot())
 	c.run(time.Second)
@@ -84,31 +84,16 @@ func TestStampsNeverGoBackAcrossLeadersAndRestarts(t *testing.T) {
 		k.skewMs = -60_000
 	}
 	for _, leader := range c.ids {
+		stoppedMs := c.nowMs
 		c.start(c.ids...)
 		c.settle()
 		c.campaign(leader)
-		if stamp := c.commit(leader).Stamp; stamp != first.Stamp {
-			t.Errorf("under keeper %d time moved by %d ms", leader, stamp-first.Stamp)
+		next := c.commit(leader)
+		// The clocks cannot tell how long the keepers were down, and still the rules must see an outage.
+		if moved := next.Stamp - last.Stamp; moved < pausedStampGapMs || moved > pausedStampGapMs+c.nowMs-stoppedMs {
+			t.Errorf("under keeper %d time moved by %d ms", leader, moved)
 		}
-	}
-}
-
-func TestStatusSaysThatTimeStandsStillAfterClocksAreSetBack(t *testing.T) {
-	c := running(t, 3)
-	c.commit(1)
-	setClocks := func(skewMs int64) string {
-		for _, k := range c.keepers {
-			k.skewMs = skewMs
-		}
-		c.run(5 * time.Second)
-		c.commit(1)
-		return c.keepers[2].Status().Waiting
-	}
-	if waiting := setClocks(-60_000); !strings.Contains(waiting, "time stands still") {
-		t.Errorf("the status says %q", waiting)
-	}
-	if waiting := setClocks(0); waiting != "" {
-		t.Errorf("with right clocks, the status says %q", waiting)
+		last = next
 	}
 }
 

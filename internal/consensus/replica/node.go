@@ -101,6 +101,7 @@ type Node struct {
 	reads     reads
 	snapshots snapshots
 	time      recordTime
+	lead      lead
 }
 
 // NewNode starts a node on a log, which is empty if the keeper is new or has
@@ -159,7 +160,7 @@ func (n *Node) load() error {
 	n.resetMembers(snapshot)
 	n.out.Batches = append(n.out.Batches, Batch{snapshot: snapshot})
 	n.disk, err = readDiskEnd(log, snapshot)
-	n.stamp = n.disk.Stamp
+	n.stamp, n.lead.loadedStamp = n.disk.Stamp, n.disk.Stamp
 	return err
 }
 

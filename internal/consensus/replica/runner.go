@@ -16,6 +16,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/internal/support/halt"
+	"kestrelgrid.example/assay/internal/support/uptime"
 	"kestrelgrid.example/assay/internal/support/wake"
 )
 
@@ -53,7 +54,7 @@ type Config struct {
 // wait for it, which leaves out Barrier and ChangeMembers.
 type Runner struct {
 	cfg   Config
-	start time.Time
+	clock *uptime.Clock
 
 	mu       sync.Mutex // guards the node and the rounds
 	node     *Node
@@ -91,7 +92,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 		cfg.Clock = time.Now
 	}
 	r := &Runner{
-		cfg: cfg, start: time.Now(), halt: make(chan error, 1), finished: make(chan struct{}),
+		cfg: cfg, clock: uptime.Start(), halt: make(chan error, 1), finished: make(chan struct{}),
 		proposals: newQueue[*pb.Entry](), reads: newQueue[*round](),
 		writes: newQueue[Write](), batches: newQueue[Batch](), transfers: newQueue[*Transfer](),
 	}
@@ -107,7 +108,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 	return r, nil
 }
 
-func (r *Runner) monoMs() int64 { return time.Since(r.start).Milliseconds() }
+func (r *Runner) monoMs() int64 { return r.clock.Elapsed().Milliseconds() }
 
 // Run keeps the log until ctx ends, and then returns nil. If the keeper must
 // halt, as after a failed fsync, a full disk or damage, it returns the reason.

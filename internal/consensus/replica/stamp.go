@@ -134,6 +134,7 @@ func (n *Node) stampHeld() {
 		if !agreed {
 			return
 		}
+		now += n.unmeasuredOutageMs()
 		b := in.nextBacklog()
 		next := b.held[0]
 		b.held[0] = held{}

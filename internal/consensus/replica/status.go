@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -46,7 +45,7 @@ func (n *Node) waiting(s Status) string {
 	case n.lagMs() > stalledMs:
 		return "the leader's entries are not reaching a majority of disks"
 	case n.leader != raft.None && !s.Recovering:
-		return cmp.Or(n.waitingToServe(), n.waitingForClocks())
+		return n.waitingToServe()
 	case n.leader != raft.None && n.snapshots.failure != nil:
 		return fmt.Sprintf("this keeper cannot copy the history that it lacks: %v", n.snapshots.failure)
 	case n.leader != raft.None:
@@ -72,15 +71,6 @@ func (n *Node) waitingToServe() string {
 		return n.pause.reason
 	case n.link(n.leader).progress.fruitless:
 		return fmt.Sprintf("the leader, keeper %d, commits nothing", n.leader)
-	}
-	return ""
-}
-
-// waitingForClocks explains a record whose phases do not end. Stamps never go
-// back, so time stands still after a majority of clocks has been set back.
-func (n *Node) waitingForClocks() string {
-	if now, agreed := n.readClocks(); agreed && n.stamp-now > stalledMs {
-		return fmt.Sprintf("record time stands still until the keepers' clocks reach its last stamp, which is %d s ahead of them", (n.stamp-now)/1000)
 	}
 	return ""
 }

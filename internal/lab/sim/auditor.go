@@ -161,7 +161,7 @@ func (a *auditor) extend(e replica.Entry) {
 func (a *auditor) checkStamp(e *pb.Entry) {
 	const slack = replica.MaxClockErrorMs + clockSlackMs
 	proposed := a.proposedMs[batchName{e.GetBatch().GetKeeper(), e.GetBatch().GetNonce()}]
-	if e.GetStamp() < proposed-slack || e.GetStamp() > a.w.trueMs()+slack {
+	if e.GetStamp() < proposed-slack || e.GetStamp() > a.w.trueMs()+a.w.leadMs+slack {
 		a.w.fail("time", "entry %d was proposed at %d ms and is stamped %d ms", e.GetIndex(), proposed-startMs, e.GetStamp()-startMs)
 	}
 }

@@ -22,6 +22,7 @@ var bugs = map[string][]bt.Mutation{
 	"end a read before it is applied":      {bt.Rewrite("read-applied", "$any && $applied", "$any")},
 	"stamp by the leader's clock":          {bt.Rewrite("agreed-time", "$a + $b", "${own-clock} + 0*($0)")},
 	"take stale clock readings":            {bt.Rewrite("reading-age", "max($a, 0)", "0 * $0")},
+	"wait for clocks that were put back":   {bt.Rewrite("run-on", "$a > $b", "false")},
 	"let stamps go back":                   {bt.Rewrite("stamps-rise", "max($now, $last)", "$now")},
 	"stamp while nothing commits":          {bt.Rewrite("commits-keep-up", "$keepsUp && $waiting", "$waiting")},
 	"stamp while no keeper can serve":      {bt.Never("pause-stamps")},

@@ -25,6 +25,9 @@ func (w *world) planFaults() {
 		}
 	}
 	faults = append(faults, pick(w, w.crash, w.partition, w.rollBackOneOfMajority))
+	if w.chance(0.1) {
+		faults = append(faults, w.runAhead)
+	}
 	w.every(2*time.Second, func() { w.backUp(w.keepers...) })
 	// A storm keeps restarting the work phase, so most begin in a later one.
 	w.after(w.between(0, 5*phase/2), func() {
@@ -307,6 +310,15 @@ func (w *world) clockFault() func() {
 			k.skewMs = pick[int64](w, 0, 2_000, -2_000, 90_000, -90_000)
 			w.note("skew", k.id, k.skewMs)
 		}
+	}
+}
+
+// runAhead moves all clocks further ahead than the calm lasts, once in a schedule, and soon puts them right.
+func (w *world) runAhead() {
+	if w.leadMs == 0 {
+		w.note("all clocks ahead")
+		w.fastMs, w.leadMs = time.Hour.Milliseconds(), time.Hour.Milliseconds()
+		w.after(w.span(), func() { w.fastMs = 0 })
 	}
 }
 

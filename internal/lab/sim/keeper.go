@@ -47,6 +47,9 @@ type keeper struct {
 
 const usualSync = 4 * time.Millisecond
 
+// startGapMs is the gap that a keeper may leave after a start, while record time is ahead of the clocks.
+const startGapMs = 10_000
+
 func (w *world) newKeeper(id uint64) (*keeper, error) {
 	k := &keeper{w: w, id: id, disk: memdisk.New(), inUse: slices.Contains(w.founders, id), syncMax: usualSync}
 	k.skewMs = w.rand.Int64N(2*clockSlackMs) - clockSlackMs
@@ -78,6 +81,9 @@ func (k *keeper) start() {
 		return
 	}
 	k.w.note("start", k.id)
+	if k.w.leadMs > 0 {
+		k.w.leadMs += startGapMs
+	}
 	p := &process{keeper: k, started: k.w.now}
 	k.process = p
 	if err := p.open(); err != nil {
@@ -113,7 +119,7 @@ func (p *process) open() error {
 	slices.Sort(members)
 	config := replica.NodeConfig{
 		ID: p.id, Members: slices.Compact(members), Log: p.log, ProofsStalled: p.proofs.Stalled, Logger: p.logger(),
-		Clock: func() (int64, int64) { return w.trueMs() + p.skewMs, (w.now - p.started).Milliseconds() },
+		Clock: func() (int64, int64) { return w.trueMs() + w.fastMs + p.skewMs, (w.now - p.started).Milliseconds() },
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	p.node, err = replica.NewNode(config)

@@ -75,6 +75,8 @@ type world struct {
 	auditor  auditor
 	operator operator
 	calm     bool
+	// fastMs is how far all clocks are ahead, and leadMs how far record time may be.
+	fastMs, leadMs int64
 	// onElection, if set, strikes the next leader before it has sent anything.
 	onElection func(*keeper)
 }

@@ -81,7 +81,7 @@ func TestSchedules(t *testing.T) {
 	}
 	// A simulation in which these never happen would pass for the wrong reason.
 	for _, kind := range []string{
-		"rollback", "wipe", "halt", "skew", "burst", "snapshot transfer", "keepers changed", "await newcomers", "undo the change", "quorum read",
+		"rollback", "wipe", "halt", "skew", "all clocks ahead", "burst", "snapshot transfer", "keepers changed", "await newcomers", "undo the change", "quorum read",
 		"vote acknowledged", "proof exported", "second committee", "proofs handed over",
 		"crippled", "slow link", "jammed link", "hung disk", "all stop applying", "all stop storing proofs",
 		"FATE_LATE", "OUTCOME_PASSED", "OUTCOME_FAILED", "OUTCOME_UNDECIDED",
