@@ -213,6 +213,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 20a | [Too long a period outlasted its correction](bug-20a-long-period.md) |
 | 21a | [A second committee's published deadline never came, or was cut](bug-21a-second-deadline.md) |
 | 21b | [Up to 12 s of outage in a validation window excused no duty](bug-21b-short-outages-excuse-nothing.md) |
+| 21, modules | [Honest hosts paid for a broken module](bug-21-broken-module.md) |
 | 24 | [During a change of keepers, one crash abandoned every honest claim](bug-24-a-change-cost-a-fault.md) |
 | 25a | [A restart during a change forgot the leaving keeper](bug-25a-restart-forgot-the-leaving-keeper.md) |
 | 25b | [A leaving keeper could not be vouched for](bug-25b-no-vouch-for-a-leaving-keeper.md) |

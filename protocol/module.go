@@ -32,16 +32,39 @@ func CheckModule(kind string, module []byte) error {
 	return nil
 }
 
-// CheckSamples refuses an opening's outputs if one is that of a unit on which the epoch's module
-// failed. If those counted, a module that always fails would let anyone claim any score.
-func CheckSamples(e *pb.Epoch, outputs []byte) error {
+// MostFailedSamples returns how many of an opening's samples may be of units on which the module failed.
+func MostFailedSamples(e *pb.Epoch) int {
+	if RulesOf(e) < Version4 {
+		return 0
+	}
+	return puzzle.Samples / 2
+}
+
+// FailedSamples counts an opening's outputs that are those of a unit on which the epoch's module failed.
+func FailedSamples(e *pb.Epoch, outputs []byte) (failed int) {
 	if !puzzle.IsModule(e.GetParams().GetPuzzle()) {
-		return nil
+		return 0
 	}
 	for output := range slices.Chunk(outputs, Layout(e).OutputSize()) {
 		if puzzle.Failed(output) { // guard: failed-sample
-			return malformed("the module failed on a sampled unit, so the claim cannot be opened")
+			failed++
 		}
+	}
+	return failed
+}
+
+// CheckSamples refuses an opening's outputs if too many have failed. Anyone can state those with no work.
+func CheckSamples(e *pb.Epoch, outputs []byte) error {
+	if failed := FailedSamples(e, outputs); failed > MostFailedSamples(e) {
+		return malformed("the module failed on %d of the sampled units, so the claim cannot be opened", failed)
 	}
 	return nil
 }
+
+// Spoilt reports whether a claim was abandoned only because the module failed on some of its samples.
+func Spoilt(c *pb.ClaimRecord) bool {
+	return c.GetResolution().GetBasis() == pb.Basis_BASIS_FAILED_UNIT
+}
+
+// SpoiltPace returns what a spoilt claim's score counts as in the next weight. It can keep a weight, and raises none.
+func SpoiltPace(e *pb.Epoch, score, weight uint64) uint64 { return min(Pace(e, score), weight) }

@@ -65,9 +65,6 @@ func (r *round) checkAll(core *lease) {
 		if err != nil {
 			return
 		}
-		if puzzle.IsModule(r.sealed.GetParams().GetPuzzle()) {
-			w.stopAtFailedUnit()
-		}
 		r.finishStep(w, samples, time.Since(start))
 	}
 }
@@ -119,17 +116,6 @@ func (w *worker) compute(ctx context.Context, c checker, size int) (samples int,
 		w.noteNoResult(err)
 	}
 	return samples, ctx.Err()
-}
-
-// stopAtFailedUnit skips the rest of a claim one of whose samples has failed. No opening may hold such an
-// output, so the claim is false or stays unopened, and its other samples could each be as slow to fail.
-func (w *worker) stopAtFailedUnit() {
-	last := &w.begun[len(w.begun)-1]
-	for sample := range last.Samples.Without(last.left).Each() {
-		if puzzle.Failed(last.outputs.At(sample)) {
-			last.left = vote.Samples{}
-		}
-	}
 }
 
 // noteNoResult ends the tasks whose checks have failed. An error that names none of them spoils all.

@@ -7,16 +7,17 @@ import (
 )
 
 const (
-	// unopenedLoss is the part of its reward that a claim costs if it cannot be opened.
-	unopenedLoss = 0.1
-	// A score stops paying when the module has failed on about one in this many of its units.
-	unitsPerFailure = 54
+	// weightWorth is the part of a score's reward that keeping its weight adds to later pay.
+	weightWorth = 0.2
+	// No score is claimed if the module has failed on over one in this many of its units.
+	// At that share, one claim in a billion has too many failed samples to be opened.
+	unitsPerFailure = 4
 	// Work stops once the failures exceed that share by this many.
 	hopelessFailures = 64
 )
 
-// failures counts the units of a host's work on which the module failed. No claim can be opened if one of
-// its samples is such a unit, so a higher score may be worth less. journal/broken-modules.md has the sums.
+// failures counts the units of a host's work on which the module failed. A claim earns nothing if one of
+// its samples is such a unit, so a higher score may be worth less. journal/bug-21-broken-module.md has the sums.
 type failures struct {
 	// Of the first seen units, failed have failed.
 	seen, failed uint64
@@ -40,9 +41,12 @@ func (f *failures) count(outputs []byte) {
 
 // worth returns how many units' reward a claim to all the units seen earns on average.
 func (f *failures) worth() float64 {
+	if f.failed > f.seen/unitsPerFailure {
+		return 0
+	}
 	units := float64(f.seen)
-	opens := math.Pow(1-float64(f.failed)/units, puzzle.Samples)
-	return units * (opens - (1-opens)*unopenedLoss)
+	paid := math.Pow(1-float64(f.failed)/units, puzzle.Samples)
+	return units * (paid + weightWorth)
 }
 
 // hopeless reports whether more work is unlikely to raise the claimable score.

@@ -13,7 +13,6 @@ import (
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
-	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 )
 
 // settledScore returns host 0's sealed score in the open epoch, once that has settled.
@@ -154,19 +153,5 @@ func TestKnownIssueLowFundsAlertResets(t *testing.T) {
 		time.Sleep(time.Minute)
 		s := h.Status()
 		knownbug.Want(t, s.ShortOfFunds, "between epochs, a host with no account is short of funds: %t", s.ShortOfFunds)
-	})
-}
-
-func TestKnownIssueBrokenModuleCostsFee(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := moduleRecord(t, wasmtest.TrapsOn(testScore/4), 20)
-		r.startFrom(0, honest)
-		e, charged := r.settle(), 0
-		for _, h := range r.net.Hosts {
-			if own := h.In(e); own.GetClaim().GetOpenedAt() == 0 && own.GetPayout().GetFee() > 0 {
-				charged++
-			}
-		}
-		knownbug.Want(t, charged == 0, "%d honest hosts paid for a claim that the module kept them from opening", charged)
 	})
 }

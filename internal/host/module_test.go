@@ -13,7 +13,6 @@ import (
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
-	"kestrelgrid.example/assay/vote"
 )
 
 func moduleRecord(t *testing.T, module []byte, hosts int) *record {
@@ -79,7 +78,7 @@ func TestHostStakesNothingOnAModuleThatAlwaysFails(t *testing.T) {
 	})
 }
 
-func TestHostWorksPastAFailedUnitAndKeepsItsBondIfThatIsSampled(t *testing.T) {
+func TestHostWorksPastAFailedUnitAndLosesOnlyItsRewardIfThatIsSampled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const failing = 0
 		r := moduleRecord(t, wasmtest.TrapsOn(failing), 16)
@@ -93,8 +92,10 @@ func TestHostWorksPastAFailedUnitAndKeepsItsBondIfThatIsSampled(t *testing.T) {
 			}
 			h.log.want(t, "the module failed on a sampled unit")
 			own := r.net.Hosts[i].In(e)
-			if p := own.GetPayout(); own.GetClaim().GetScore() != testScore || p.GetBurnt() > 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
-				t.Errorf("host %d should have claimed, voted and kept its bond: %v", i, p)
+			p := own.GetPayout()
+			if own.GetClaim().GetScore() != testScore || p.GetBurnt()+p.GetFee()+p.GetReward() > 0 ||
+				p.GetSlotsDone() != p.GetSlotsOwed() || p.GetNextWeight() != p.GetWeight() {
+				t.Errorf("host %d should have claimed and voted, and kept its funds and its weight: %v", i, p)
 			}
 		}
 		if counts := e.Summary().GetCounts(); counts.GetAbandoned() == 0 || counts.GetPassed() == 0 {
@@ -115,7 +116,8 @@ func TestHostClaimsTheScoreThatEarnsMostDespiteFailures(t *testing.T) {
 		"one of the last":    {func(unit int) bool { return unit == units-10 }, units - 10, false},
 		"all past some unit": {func(unit int) bool { return unit >= 4096 }, 4096, true},
 		"one in 100, from 0": {func(unit int) bool { return unit%100 == 0 }, units, false},
-		"one in 50, from 0":  {func(unit int) bool { return unit%50 == 0 }, 0, false},
+		"one in 50, from 0":  {func(unit int) bool { return unit%50 == 0 }, units, false},
+		"one in 3, from 0":   {func(unit int) bool { return unit%3 == 0 }, 0, true},
 		"every unit":         {func(int) bool { return true }, 0, true},
 	} {
 		var f failures
@@ -159,18 +161,6 @@ func TestAHostWorksOnNoModuleUnderKeepersOfAnEarlierRelease(t *testing.T) {
 	for kind, want := range map[string]error{"sha256-chain": nil, puzzle.ModuleKind(wasmtest.Mix()): errOlderRules} {
 		if err := CheckRules(&pb.Epoch{Rules: protocol.Version3, Params: &pb.Params{Puzzle: kind}}); !errors.Is(err, want) {
 			t.Errorf("under %s it gives %v, want %v", kind, err, want)
-		}
-	}
-}
-
-func TestACheckEndsAtASampleThatFailed(t *testing.T) {
-	for first, wantLeft := range map[puzzle.Output]int{{}: 0, {1}: 1} {
-		claim := &task{}
-		claim.Samples = vote.Spot()
-		w := worker{begun: []begunTask{{task: claim, left: vote.Only(1)}}}
-		w.begun[0].outputs.Set(0, first[:])
-		if w.stopAtFailedUnit(); w.begun[0].left.Len() != wantLeft {
-			t.Errorf("after the output %x, %d samples are left", first, w.begun[0].left.Len())
 		}
 	}
 }

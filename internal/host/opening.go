@@ -48,7 +48,7 @@ func (c *claimant) open() {
 
 var (
 	errResealed     = errors.New("the epoch has another seal")
-	errFailedSample = errors.New("the module failed on a sampled unit")
+	errFailedSample = errors.New("the module failed on over half of the sampled units")
 )
 
 // openUnder opens the claim under a view's seal, unless that has been done.
@@ -131,6 +131,9 @@ func (c *claimant) prepareOpening(v *view) (*pb.Opening, error) {
 	}
 	if protocol.CheckSamples(v.epoch, outputs) != nil {
 		return nil, errFailedSample
+	}
+	if failed := protocol.FailedSamples(v.epoch, outputs); failed > 0 {
+		c.log.Warn("the claim will earn nothing, as the module failed on a sampled unit", "failed", failed, "advice", adviceModule)
 	}
 	return signer.Opening(&pb.Opening{
 		Epoch: v.epoch.GetNumber(), SealId: sealID, Score: tree.Score(), Root: tree.Root(),

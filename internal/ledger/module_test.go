@@ -12,6 +12,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 	"kestrelgrid.example/assay/vote"
 )
@@ -103,27 +104,72 @@ func TestNobodyGainsFromAModuleThatAlwaysFails(t *testing.T) {
 	}
 }
 
-func TestAFailedUnitStopsOnlyTheClaimsThatSampleIt(t *testing.T) {
-	const failing = 7
-	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, 32), Module: wasmtest.TrapsOn(failing)})
+func TestAFailedUnitCostsTheClaimsThatSampleItOnlyTheirReward(t *testing.T) {
+	const failing, units = 7, 256
+	weights := slices.Repeat([]uint64{units / 2, units, 2 * units}, 12)
+	n := ledgertest.New(t, ledgertest.Config{Weights: weights, Module: wasmtest.TrapsOn(failing)})
 	for _, h := range n.Hosts {
-		accept(t, h.Claim(256, 256))
+		accept(t, h.Claim(units, units))
 	}
 	n.Seal()
-	var opened uint32
 	for _, h := range n.Hosts {
-		picks := puzzle.Pick(n.Open().Summary().GetSeal().GetId(), h.Public(), 256)
-		refused := h.Open().Err != nil
-		equal(t, "refused", refused, slices.Contains(picks[:], failing))
-		if !refused {
-			opened++
-		}
+		accept(t, h.Open())
 	}
 	n.RuleOn(vote.Spot())
 	n.Vote(n.Hosts, protocol.FirstRound, n.Honest)
 	settled := n.Settle()
-	counts := settled.Summary().GetCounts()
-	if counts.GetPassed() != opened || opened == 0 || counts.GetAbandoned() == 0 || settled.After().GetTotals().GetBurnt() > 0 {
-		t.Errorf("of %d opened claims all should pass, with some abandoned and nothing burnt: %v", opened, counts)
+	var kept, fell int
+	for _, h := range n.Hosts {
+		picks := puzzle.Pick(settled.Summary().GetSeal().GetId(), h.Public(), units)
+		c, p := h.In(settled).GetClaim(), h.In(settled).GetPayout()
+		equal(t, "spoilt", protocol.Spoilt(c), slices.Contains(picks[:], failing))
+		equal(t, "slots done", p.GetSlotsDone(), p.GetSlotsOwed())
+		if !protocol.Spoilt(c) {
+			equal(t, "the verdict", c.GetVerdict().GetOutcome(), pb.Outcome_OUTCOME_PASSED)
+			continue
+		}
+		equal(t, "the resolution", c.GetResolution().GetOutcome(), pb.Outcome_OUTCOME_ABANDONED)
+		equal(t, "its pace, reward, fee and burn", p.GetPace()+p.GetReward()+p.GetFee()+p.GetBurnt(), 0)
+		if p.GetWeight() <= units {
+			kept++
+			equal(t, "a weight that the work bears out", p.GetNextWeight(), p.GetWeight())
+		} else {
+			fell++
+			equal(t, "a weight above the work", p.GetNextWeight(), (4*p.GetWeight()+units)/5)
+		}
+	}
+	if kept == 0 || fell == 0 || settled.Summary().GetCounts().GetPassed() == 0 {
+		t.Errorf("the epoch does not show every case: %d, %d and %v", kept, fell, settled.Summary().GetCounts())
+	}
+}
+
+func TestZerosForUnitsThatDoNotFailAreAFalseClaim(t *testing.T) {
+	n := moduleNet(t, wasmtest.Mix())
+	cheat := n.Hosts[0]
+	job := puzzle.NewJob(cheat.Network, 1, n.Open().Summary().GetChallenge(), cheat.Public())
+	module, err := wasm.Load(t.Context(), wasmtest.Mix())
+	if err != nil {
+		t.Fatal(err)
+	}
+	outputs := make([]byte, score*puzzle.OutputSize)
+	if err := puzzle.Work(t.Context(), module.Puzzle(ledgertest.Params().GetCost()), job, 0, outputs[:len(outputs)*3/4]); err != nil {
+		t.Fatal(err)
+	}
+	accept(t, n.Post(cheat.ClaimCommand(outputs)))
+	n.Seal()
+	accept(t, cheat.Open())
+	p := cheat.In(n.Settle()).GetPayout()
+	equal(t, "the offence", p.GetOffence(), pb.Offence_OFFENCE_BAD_CLAIM)
+	equal(t, "the fee", p.GetFee(), ledgertest.Params().GetFee())
+}
+
+func TestHowManyFailedSamplesAnOpeningMayHave(t *testing.T) {
+	for rules, most := range map[uint32]int{protocol.Version3: 0, protocol.Version4: 64} {
+		e := &pb.Epoch{Rules: rules, Params: &pb.Params{Puzzle: puzzle.ModuleKind(nil)}}
+		for _, failed := range []int{most, most + 1} {
+			outputs := bytes.Repeat([]byte{1}, puzzle.Samples*puzzle.ShortSize)
+			clear(outputs[:failed*puzzle.ShortSize])
+			equal(t, "refused", protocol.CheckSamples(e, outputs) != nil, failed > most)
+		}
 	}
 }

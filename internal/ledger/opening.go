@@ -55,6 +55,9 @@ func (s *state) planOpening(o *pb.Opening, a *account) (_ change, err error) {
 
 func (l *Ledger) open(index uint32, outputs []byte) {
 	l.voting.open(index, outputs, l.now)
+	if protocol.FailedSamples(l.summary, outputs) > 0 {
+		l.voting.change(index, func(to *status) { to.hasFailedSample = true })
+	}
 	l.counts().Opened++
 	if l.hasCommittee(index) {
 		l.counts().Slots += committee.Slots

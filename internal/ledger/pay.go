@@ -54,6 +54,8 @@ func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
 // feeOf returns a sealed claim's fee, given what was staked for it beside its bond.
 func (s *state) feeOf(claim uint32, staked uint64) uint64 {
 	switch {
+	case s.voting.status(claim).spoilt:
+		return 0
 	case s.voting.opened(claim):
 		return s.params().GetFee()
 	case s.summary.GetWideOpenings():

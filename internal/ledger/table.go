@@ -45,10 +45,14 @@ func (l *Ledger) weigh() *pb.TableOrigin {
 		if onlyStood {
 			carried = 0
 		}
-		switch next := protocol.NextWeight(carried, p.GetPace()); {
+		pace := p.GetPace()
+		if a := l.snapshot.members[i].account; a.claim != absent && l.voting.status(uint32(a.claim)).spoilt {
+			pace = protocol.SpoiltPace(e, a.read().score, p.GetWeight())
+		}
+		switch next := protocol.NextWeight(carried, pace); {
 		case rule == pb.TableRule_TABLE_RULE_STANDS:
 			p.NextWeight = carried
-		case p.GetPace() > 0 || next >= floor:
+		case pace > 0 || next >= floor:
 			p.NextWeight = max(next, 1)
 		}
 		empty = empty && p.GetNextWeight() == 0

@@ -65,7 +65,9 @@ type outlook struct {
 
 func (s *state) outlook(index uint32, was *status) outlook {
 	o := outlook{*was, s.tally(index, protocol.FirstRound), s.uncovered(index, was)}
-	o.accepted = was.accepted || o.uncovered.Empty() && !was.ruledFalse && !was.givenUp
+	sound := o.uncovered.Empty() && !was.ruledFalse && !was.givenUp
+	o.accepted = was.accepted || sound && !was.hasFailedSample
+	o.spoilt = was.spoilt || sound && was.hasFailedSample
 	return o
 }
 
@@ -138,6 +140,8 @@ func (s *state) judge(index uint32, known *status, t tally) conclusion {
 		return conclusion{}
 	case known.givenUp:
 		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_DEADLINE}
+	case known.spoilt:
+		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_FAILED_UNIT}
 	case t.valid >= quorum && known.accepted: // guard: pass-needs-acceptance
 		return conclusion{pb.Outcome_OUTCOME_PASSED, pb.Basis_BASIS_COMMITTEE}
 	case t.invalid >= quorum && known.ruledFalse:
@@ -157,6 +161,8 @@ func (s *state) resolve(index uint32, known *status) conclusion {
 		return conclusion{pb.Outcome_OUTCOME_REJECTED, pb.Basis_BASIS_RULING}
 	case known.givenUp:
 		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_RULING}
+	case known.spoilt:
+		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_FAILED_UNIT}
 	case !s.voting.opened(index) && s.clock.pastAbandon:
 		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_UNOPENED}
 	case !known.accepted:

@@ -41,6 +41,8 @@ type status struct {
 	acceptance, verdict, resolution *pb.Fact
 	// accepted is set once every sample is covered, whichever fact said so.
 	accepted bool
+	// A claim with a sample on which the module failed is spoilt when another would be accepted.
+	hasFailedSample, spoilt bool
 	evidence
 	// second is nil until the claim is called.
 	second *secondCommittee

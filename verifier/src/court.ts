@@ -13,6 +13,7 @@ import { settle } from "./settlement.js";
 import { Committee, Trial } from "./trial.js";
 
 const QUORUM = quorum(FIRST_SLOTS);
+const MOST_FAILED = 64;
 
 /** Runs the validation and escalation phases. */
 export class Court {
@@ -62,10 +63,11 @@ export class Court {
   open(opening: Opening): void {
     const { books, deadlines } = this.sealed;
     const trial = at(this.trials, this.sealed.claimOf(opening));
-    const failed = ALL_SAMPLES.find((sample) => hasFailed(books.params, shortOutput(opening.outputs, sample)));
-    demand(failed === undefined, `sample ${failed} is a unit on which the module failed`);
+    const failed = ALL_SAMPLES.filter((sample) => hasFailed(books.params, shortOutput(opening.outputs, sample))).length;
+    demand(failed <= (books.rules >= 4 ? MOST_FAILED : 0), `the module failed on ${failed} of its samples`);
     if (trial.opened || trial.closed) return;
     trial.opened = { ...opening, at: books.now };
+    trial.hasFailedSample = failed > 0;
     this.changed.add(trial);
     if (deadlines.passed.midpoint) return;
     trial.hasFirstCommittee = true;
@@ -125,7 +127,9 @@ export class Court {
   private review(trial: Trial): void {
     if (trial.closed) return;
     const { sealed } = this;
-    const newlyAccepted = !trial.accepted && !trial.isFalse && !trial.givenUp && trial.uncovered.length === 0;
+    const newlyCovered = !trial.accepted && !trial.isFalse && !trial.givenUp && trial.uncovered.length === 0;
+    const newlyAccepted = newlyCovered && !trial.hasFailedSample;
+    trial.spoilt = newlyCovered && trial.hasFailedSample;
     trial.accepted ||= newlyAccepted;
     trial.verdict ??= sealed.recordFact(trial, this.verdictOn(trial), trial.first);
     if (trial.undecided) trial.resolution = sealed.recordFact(trial, this.resolutionOf(trial), trial.second);
@@ -134,11 +138,12 @@ export class Court {
     }
   }
 
-  private verdictOn({ hasFirstCommittee, first, accepted, isFalse, givenUp }: Trial): Decision | undefined {
+  private verdictOn({ hasFirstCommittee, first, accepted, isFalse, givenUp, spoilt }: Trial): Decision | undefined {
     if (!hasFirstCommittee) {
       return this.sealed.deadlines.passed.midpoint ? [Outcome.UNDECIDED, Basis.UNOPENED] : undefined;
     }
     if (givenUp) return [Outcome.UNDECIDED, Basis.DEADLINE];
+    if (spoilt) return [Outcome.UNDECIDED, Basis.FAILED_UNIT];
     const rest = this.isOver(1) ? 0 : first.silent;
     if (first.valid >= QUORUM && accepted) return [Outcome.PASSED, Basis.COMMITTEE];
     if (first.invalid >= QUORUM && isFalse) return [Outcome.FAILED, Basis.COMMITTEE];
@@ -147,9 +152,10 @@ export class Court {
     return [Outcome.UNDECIDED, this.isOver(1) ? Basis.DEADLINE : Basis.DEADLOCK];
   }
 
-  private resolutionOf({ isFalse, givenUp, opened, accepted, second }: Trial): Decision | undefined {
+  private resolutionOf({ isFalse, givenUp, spoilt, opened, accepted, second }: Trial): Decision | undefined {
     if (isFalse) return [Outcome.REJECTED, Basis.RULING];
     if (givenUp) return [Outcome.ABANDONED, Basis.RULING];
+    if (spoilt) return [Outcome.ABANDONED, Basis.FAILED_UNIT];
     if (!opened && this.sealed.deadlines.passed.abandonment) return [Outcome.ABANDONED, Basis.UNOPENED];
     if (!accepted) return undefined;
     const helped = second?.listed.some((sample) => second.covers(sample));

@@ -44,7 +44,7 @@ export function isModuleOf(puzzle: string, module: Uint8Array): boolean {
   return module.length <= MAX_MODULE_BYTES && puzzle === `wasm:${hex(sha256(module))}`;
 }
 
-/** Whether an output is that of a unit on which a module failed. No opening may have one. */
+/** Whether an output is that of a unit on which a module failed. */
 export function hasFailed({ puzzle }: Puzzle, output: Uint8Array): boolean {
   return namesModule(puzzle) && output.subarray(0, SHORT_BYTES).every((byte) => byte === 0);
 }

@@ -22,7 +22,7 @@ export function checkRuling({ clean, sample, scope, rightOutput, openedOutput, w
 /** Counts a ruling on an opened claim, if it changes anything. */
 export function applyRuling(court: Court, trial: Trial, ruling: Ruling): void {
   const { books, deadlines } = court.sealed;
-  if (!books.isKeeper(ruling.keeper) || trial.accepted || trial.isFalse || trial.givenUp) return;
+  if (!books.isKeeper(ruling.keeper) || trial.accepted || trial.spoilt || trial.isFalse || trial.givenUp) return;
 
   const keepers = books.roster.keepers.length;
   const changes = decodeSamples(ruling.clean).map((sample) =>

@@ -43,9 +43,17 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     });
     const innocent = payout.offence === Offence.UNSPECIFIED;
     if (innocent && trial?.accepted) payout.pace = paceOf(trial.claim.score, params.workMs, workedMs);
-    if (trial?.opened) payout.fee = params.fee;
+    const spoiltPace = trial?.spoilt ? paceOf(trial.claim.score, params.workMs, workedMs) : 0n;
+    if (trial?.opened) payout.fee = trial.spoilt ? 0n : params.fee;
     else if (trial && !wideOpenings) payout.fee = unopenedFee(params, trial.claim.score);
-    return { ...member, trial, payout, tableWeight: member.account.weight, stays: innocent && !payout.left };
+    return {
+      ...member,
+      trial,
+      payout,
+      spoiltPace,
+      tableWeight: member.account.weight,
+      stays: innocent && !payout.left,
+    };
   });
 
   const table = weigh(books, parties);

@@ -73,6 +73,9 @@ export class Trial extends SealedClaim {
   wrongSample?: number;
   /** Whether a keeper has said that it cannot decide it. */
   givenUp = false;
+  /** Whether its opening has a sample on which the module failed. It is then spoilt, and never accepted. */
+  hasFailedSample = false;
+  spoilt = false;
   accepted = false;
   acceptance?: pb.Fact;
   /** What rules 2 had recorded of its votes, if it was upgraded from them. */

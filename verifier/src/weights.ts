@@ -18,6 +18,8 @@ export interface Standing {
   tableWeight: bigint;
   /** It has no offence and does not leave. */
   stays: boolean;
+  /** The pace of its claim's score if that is spoilt, and otherwise 0. */
+  spoiltPace: bigint;
   payout: Payout;
 }
 
@@ -28,10 +30,11 @@ export function weigh({ params, origin }: Books, all: readonly Standing[]): Omit
   const blends = rule !== TableRule.STANDS;
   const cap = least(MAX_SCORE, MAX_BLENDED_TOTAL / BigInt(all.length));
   const dust = rule === TableRule.BLEND ? params.minScore / DUST_PARTS : 0n;
-  for (const { tableWeight, stays, payout } of all) {
+  for (const { tableWeight, stays, spoiltPace, payout } of all) {
     payout.weight = blends && tableWeight > 0n ? greatest(least(convert(tableWeight), cap), 1n) : tableWeight;
     const kept = origin.carriedEpochs > 0 ? 0n : payout.weight;
-    if (stays) payout.nextWeight = blends ? blend(dust, kept, payout.pace) : kept;
+    const pace = greatest(payout.pace, least(spoiltPace, payout.weight));
+    if (stays) payout.nextWeight = blends ? blend(dust, kept, pace) : kept;
   }
 
   const empty = all.every(({ payout }) => payout.nextWeight === 0n);

@@ -49,6 +49,8 @@ test("both verifiers agree with a network that runs modules, and neither takes a
   assert.equal(status, 0, stdout + stderr);
   const { epochs } = JSON.parse(stdout) as { epochs: { outcomes: Record<string, number> }[] };
   const outcomes = epochs.map(({ outcomes: { passed, abandoned } }) => [passed, abandoned]);
+  const [passed = 0, spoilt = 0] = outcomes.pop() ?? [];
+  assert.ok(passed + spoilt >= 7 && spoilt > 1, `${passed} claims passed under the last module, and ${spoilt} did not`);
   assert.deepEqual(outcomes, [
     [7, 1],
     [0, 1],

@@ -34,6 +34,8 @@ func Fact(f *pb.Fact) string {
 		return fmt.Sprintf("passed. %s, and keepers had no objection.", tally)
 	case f.GetOutcome() == pb.Outcome_OUTCOME_FAILED:
 		return fmt.Sprintf("failed. %s, and keepers confirmed a wrong sample.", tally)
+	case basis == pb.Basis_BASIS_FAILED_UNIT:
+		return outcome + ". Every sample was right, but the module had failed on at least one. That is for the operator to mend."
 	case f.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED && basis == pb.Basis_BASIS_RULING:
 		return "abandoned. The time for escalation ran out, and a keeper could not decide it."
 	case f.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED:

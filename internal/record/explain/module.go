@@ -25,15 +25,24 @@ func moduleFailure(ctx context.Context, api API, epoch *pb.Epoch, host *pb.HostR
 		return nil, err
 	}
 	job := puzzle.NewJob(protocol.NetworkID(api.Network()), epoch.GetNumber(), epoch.GetChallenge(), host.GetKey())
+	var outputs []byte
+	var example string
 	for sample, unit := range puzzle.Pick(epoch.GetSeal().GetId(), host.GetKey(), c.GetScore()) {
 		result, err := module.Run(ctx, job, unit, params.GetCost())
 		if err != nil {
 			return nil, err
 		}
-		if puzzle.Failed(result.Output[:]) {
-			const reason = "The epoch's module fails on sample %d, which is unit %d, so no honest host could open this claim. That is for the operator to mend."
-			return []string{fmt.Sprintf(reason, sample, unit)}, nil
+		outputs = append(outputs, result.Output[:protocol.Layout(epoch).OutputSize()]...)
+		if example == "" && puzzle.Failed(result.Output[:]) {
+			example = fmt.Sprintf("sample %d, which is unit %d", sample, unit)
 		}
+	}
+	switch failed := protocol.FailedSamples(epoch, outputs); {
+	case failed > protocol.MostFailedSamples(epoch):
+		const reason = "The epoch's module fails on %s, and on %d in all, so no honest host could open this claim. That is for the operator to mend."
+		return []string{fmt.Sprintf(reason, example, failed)}, nil
+	case failed > 0:
+		return []string{fmt.Sprintf("The epoch's module fails on %d of its samples. That is too few to be why it has no opening.", failed)}, nil
 	}
 	return []string{"The epoch's module fails on none of its samples, so that is not why it has no opening."}, nil
 }

@@ -42,6 +42,10 @@ func (t *text) fee(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
 	if c == nil {
 		return
 	}
+	if protocol.Spoilt(c) {
+		t.say("The module failed on a sample of its claim, so the claim earned nothing and cost no fee. That is no offence.")
+		return
+	}
 	t.say("It paid the claim's fee of %d.", p.GetFee())
 	if usual := epoch.GetParams().GetFee(); p.GetFee() < usual {
 		t.say("The usual %d was waived, since an upgrade may have kept it from opening.", usual)
@@ -139,8 +143,13 @@ func (t *text) nextWeight(epoch *pb.Epoch, host *pb.HostRecord) {
 		carried = 0
 		t.say("That weight stood only because the table would have been empty, so it carries nothing over.")
 	}
-	next := protocol.NextWeight(carried, p.GetPace())
-	t.say("A weight moves a fifth of the way to the pace: (4 × %d + %d) / 5 = %d, rounded down.", carried, p.GetPace(), next)
+	pace := p.GetPace()
+	if protocol.Spoilt(host.GetClaim()) {
+		pace = protocol.SpoiltPace(epoch, host.GetClaim().GetScore(), p.GetWeight())
+		t.say("Its work was checked, so up to its weight it counts here as a pace of %d.", pace)
+	}
+	next := protocol.NextWeight(carried, pace)
+	t.say("A weight moves a fifth of the way to the pace: (4 × %d + %d) / 5 = %d, rounded down.", carried, pace, next)
 	switch {
 	case next == p.GetNextWeight():
 	case p.GetNextWeight() == 0:

@@ -288,6 +288,8 @@ const (
 	Basis_BASIS_RERUN    Basis = 6
 	Basis_BASIS_UNOPENED Basis = 7
 	Basis_BASIS_COVERED  Basis = 8
+	// Every sample was right, but the module had failed on one.
+	Basis_BASIS_FAILED_UNIT Basis = 9
 )
 
 // Enum value maps for Basis.
@@ -302,6 +304,7 @@ var (
 		6: "BASIS_RERUN",
 		7: "BASIS_UNOPENED",
 		8: "BASIS_COVERED",
+		9: "BASIS_FAILED_UNIT",
 	}
 	Basis_value = map[string]int32{
 		"BASIS_UNSPECIFIED":      0,
@@ -313,6 +316,7 @@ var (
 		"BASIS_RERUN":            6,
 		"BASIS_UNOPENED":         7,
 		"BASIS_COVERED":          8,
+		"BASIS_FAILED_UNIT":      9,
 	}
 )
 
@@ -5444,7 +5448,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x10OUTCOME_REJECTED\x10\x05\x12\x15\n" +
 	"\x11OUTCOME_ABANDONED\x10\x06\x12\x13\n" +
 	"\x0fOUTCOME_SETTLED\x10\a\x12\x14\n" +
-	"\x10OUTCOME_ACCEPTED\x10\b*\xc1\x01\n" +
+	"\x10OUTCOME_ACCEPTED\x10\b*\xd8\x01\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBASIS_COMMITTEE\x10\x01\x12\x12\n" +
@@ -5454,7 +5458,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x16BASIS_SECOND_COMMITTEE\x10\x05\x12\x0f\n" +
 	"\vBASIS_RERUN\x10\x06\x12\x12\n" +
 	"\x0eBASIS_UNOPENED\x10\a\x12\x11\n" +
-	"\rBASIS_COVERED\x10\b*\x8c\x01\n" +
+	"\rBASIS_COVERED\x10\b\x12\x15\n" +
+	"\x11BASIS_FAILED_UNIT\x10\t*\x8c\x01\n" +
 	"\aOffence\x12\x17\n" +
 	"\x13OFFENCE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OFFENCE_BAD_CLAIM\x10\x01\x12\x13\n" +

@@ -19,6 +19,24 @@ func accepted(claim *pb.ClaimRecord) bool {
 	return finalOutcome(claim) == pb.Outcome_OUTCOME_PASSED || finalOutcome(claim) == pb.Outcome_OUTCOME_UPHELD
 }
 
+func (e *epoch) failedSamples(claim *pb.ClaimRecord) (failed int) {
+	for _, output := range e.claims[claim.GetIndex()].right {
+		if e.trapsOn != nil && output == [shortSize]byte{} {
+			failed++
+		}
+	}
+	return failed
+}
+
+// spoilt reports whether a claim was abandoned with a true opening, in which the module failed on up to half of the samples.
+func (e *epoch) spoilt(claim *pb.ClaimRecord) bool {
+	if claim.GetOpenedAt() == 0 || finalOutcome(claim) != pb.Outcome_OUTCOME_ABANDONED {
+		return false
+	}
+	c, failed := e.claims[claim.GetIndex()], e.failedSamples(claim)
+	return !c.untrue() && failed > 0 && 2*failed <= len(c.right)
+}
+
 // judgeOutcomes holds each claim's outcome against its votes and its host's role, and prints the epoch's line.
 func (j *judge) judgeOutcomes(e *epoch) {
 	j.judgeFacts(e)
@@ -68,9 +86,9 @@ func (j *judge) judgeClaim(e *epoch, h *pb.HostRecord) {
 	}
 	j.expect("P9", outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_UNDECIDED, "%s is open", who)
 	deserves := c.opening != nil && !record.RoleOf(h.GetName()).Pads()
-	j.expect("P8", accepted(claim) == deserves && (c.opening == nil || c.untrue() != deserves),
+	j.expect("P8", (accepted(claim) || e.spoilt(claim)) == deserves && (c.opening == nil || c.untrue() != deserves),
 		"%s, opened at %d, is %v", who, claim.GetOpenedAt(), outcome)
-	if e.trapsOn != nil && slices.Contains(c.right[:], [shortSize]byte{}) {
+	if e.failedSamples(claim) > 0 {
 		j.expect("broken", !accepted(claim) && (h.GetPayout().GetBurnt() == 0 || c.untrue() || !record.RoleOf(h.GetName()).VotesTruly()),
 			"%s has a failed sample, is %v and cost %d", who, outcome, h.GetPayout().GetBurnt())
 	}

@@ -44,10 +44,14 @@ func (e *epoch) duties() map[string]*duty {
 	}
 	for key, d := range duties {
 		if claim := e.hosts[key].GetClaim(); accepted(claim) && d.offence == pb.Offence_OFFENCE_UNSPECIFIED {
-			d.pace = max(claim.GetScore()*uint64(e.GetParams().GetWorkMs())/uint64(e.GetSealAt()-e.GetWorkAt()), 1)
+			d.pace = e.pace(claim)
 		}
 	}
 	return duties
+}
+
+func (e *epoch) pace(claim *pb.ClaimRecord) uint64 {
+	return max(claim.GetScore()*uint64(e.GetParams().GetWorkMs())/uint64(e.GetSealAt()-e.GetWorkAt()), 1)
 }
 
 // conversion returns what turns a weight of the table into the epoch's units, and the least next weight that a key
@@ -93,8 +97,12 @@ func (j *judge) judgePay(e *epoch) {
 		j.expect("pay", paid == want, "epoch %d: %s has owed, done, pace, reward, fee and offence %v, not %v",
 			e.GetNumber(), h.GetName(), paid, want)
 
-		next := max((4*weight+d.pace)/5, min(d.pace, 1))
-		if d.offence != pb.Offence_OFFENCE_UNSPECIFIED || got.GetLeft() || d.pace == 0 && next < floor {
+		pace := d.pace
+		if e.spoilt(h.GetClaim()) {
+			pace = min(e.pace(h.GetClaim()), weight)
+		}
+		next := max((4*weight+pace)/5, min(pace, 1))
+		if d.offence != pb.Offence_OFFENCE_UNSPECIFIED || got.GetLeft() || pace == 0 && next < floor {
 			next = 0
 		}
 		// With no pace at all the table stands.
@@ -108,6 +116,8 @@ func (j *judge) judgePay(e *epoch) {
 func (e *epoch) fee(claim *pb.ClaimRecord) uint64 {
 	params := e.GetParams()
 	switch {
+	case e.spoilt(claim):
+		return 0
 	case claim.GetOpenedAt() != 0:
 		return params.GetFee()
 	case claim == nil || e.GetWideOpenings():

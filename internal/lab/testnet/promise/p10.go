@@ -47,7 +47,7 @@ func checkPayout(rec *record, role *history.Role, h *pb.HostRecord, before uint6
 	result.Checked++
 	p, name := h.GetPayout(), role.GetName()
 	var fee uint64
-	if c, params := h.GetClaim(), rec.summary.GetParams(); c != nil {
+	if c, params := h.GetClaim(), rec.summary.GetParams(); c != nil && !spoilt(c) {
 		fee = params.GetFee()
 		if c.GetOpenedAt() == 0 {
 			const tenth = 10

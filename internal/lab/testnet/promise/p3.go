@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // twoThirdsRule has nothing to check but that the epochs were seen. The rest is in checkFactsEarned.
@@ -67,6 +68,10 @@ func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool
 	c, outcome := h.claim, fact.GetOutcome()
 	overTwoThirds := func(slots int) bool { return 3*slots > 2*committee.Slots }
 	switch {
+	case fact.GetBasis() == pb.Basis_BASIS_FAILED_UNIT:
+		_, bare := h.uncoveredAt(fact.GetStamp())
+		return "a module, every sample covered and no acceptance",
+			puzzle.IsModule(h.summary.GetParams().GetPuzzle()) && !bare && !c.GetRuledFalse() && !protocol.Accepted(outcome)
 	case outcome == pb.Outcome_OUTCOME_PASSED && !overTwoThirds(told.valid):
 		return "over two thirds valid", false
 	case protocol.Accepted(outcome) && c.GetRuledFalse():

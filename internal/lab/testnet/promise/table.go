@@ -28,6 +28,9 @@ func checkNextTable(r *run, rec *record, result *Result) {
 			continue
 		}
 		weight, pace, next := payout.GetWeight(), rec.pace(h), payout.GetNextWeight()
+		if spoilt(h.GetClaim()) {
+			pace = min(rec.paceOf(h.GetClaim()), weight)
+		}
 		due := rec.nextWeight(weight, pace)
 		switch scaled := scale * float64(h.GetSeat().GetWeight()); {
 		case payout.GetLeft() && role.BehaviourIn(rec.Number) != scenario.Leave:
@@ -114,7 +117,15 @@ func (rec *record) pace(h *pb.HostRecord) uint64 {
 	if !history.Accepted(h.GetClaim()) || h.GetPayout().GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
 		return 0
 	}
+	return rec.paceOf(h.GetClaim())
+}
+
+func spoilt(c *pb.ClaimRecord) bool {
+	return c.GetResolution().GetBasis() == pb.Basis_BASIS_FAILED_UNIT
+}
+
+func (rec *record) paceOf(c *pb.ClaimRecord) uint64 {
 	usualMs := rec.summary.GetParams().GetWorkMs()
 	workedMs := max(rec.summary.GetSealAt()-rec.summary.GetWorkAt(), usualMs)
-	return max(h.GetClaim().GetScore()*uint64(usualMs)/uint64(workedMs), 1)
+	return max(c.GetScore()*uint64(usualMs)/uint64(workedMs), 1)
 }
