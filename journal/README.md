@@ -266,3 +266,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Undoing a transfer wiped the host's unpaid earnings](bug-new-undoing-a-transfer-wipes-earnings.md) |
 |  | [The upgrade burnt every honest bond on a module that the last release had miscompiled](bug-new-upgrade-burnt-bonds-on-a-module.md) |
 |  | [`assay watch` accused an honest keeper when the last relay was removed](bug-new-watch-accuses-an-honest-keeper.md) |
+|  | [An order could change several keepers at once](bug-new-an-order-changed-many-keepers.md) |

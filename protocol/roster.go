@@ -34,7 +34,7 @@ func KeepersNotIn(keepers, others []*pb.Keeper) []*pb.Keeper {
 	return slices.DeleteFunc(slices.Clone(keepers), func(k *pb.Keeper) bool { return FindKeeper(others, k.GetId()) != nil })
 }
 
-// CheckChange refuses a change of keepers for which no keeper deals its share.
+// CheckChange refuses a change of keepers that cannot be ordered, and for which no keeper deals its share.
 // A newcomer then gets one share of two or more, however many changes are proposed.
 func CheckChange(from, to []*pb.Keeper) error {
 	if err := CheckKeepers(to); err != nil {

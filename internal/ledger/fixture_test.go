@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -219,14 +220,25 @@ func playHonestly(t *testing.T, n *ledgertest.Net, hosts []*ledgertest.Host) {
 	n.RuleOn(vote.Spot())
 }
 
-// changeRoster orders a roster of those of keepers 1 to 5 that stay, and has any new one join.
-func changeRoster(n *ledgertest.Net, stays func(*pb.Keeper) bool) ledger.Result {
-	r := ledgertest.Roster(n.Open().Roster().GetGeneration()+1, 5)
-	r.Keepers = slices.DeleteFunc(r.Keepers, func(k *pb.Keeper) bool { return !stays(k) })
-	r.Commits = r.Commits[:protocol.Majority(len(r.Keepers))]
-	ordered := n.Order(&pb.Order{Id: fmt.Sprint("roster-", r.GetGeneration()), Roster: r})
-	if newcomers := protocol.KeepersNotIn(r.GetKeepers(), n.Open().Roster().GetKeepers()); len(newcomers) > 0 {
-		join(n, newcomers[0].GetId(), r.GetGeneration())
+// changeRoster leaves those of keepers 1 to 5 that stay. They join one at a time, and then the others leave.
+func changeRoster(n *ledgertest.Net, stays func(*pb.Keeper) bool) (ordered ledger.Result) {
+	all := ledgertest.Roster(1, 5)
+	wanted := slices.DeleteFunc(all.GetKeepers(), func(k *pb.Keeper) bool { return !stays(k) })
+	for done := false; !done && ordered.Err == nil; {
+		keepers, generation := slices.Clone(n.Open().Roster().GetKeepers()), n.Open().Roster().GetGeneration()+1
+		joining, leaving := protocol.KeepersNotIn(wanted, keepers), protocol.KeepersNotIn(keepers, wanted)
+		if len(joining) > 0 {
+			keepers = append(keepers, joining[0])
+			slices.SortFunc(keepers, func(a, b *pb.Keeper) int { return cmp.Compare(a.GetId(), b.GetId()) })
+		} else if len(leaving) > 0 {
+			keepers = protocol.KeepersNotIn(keepers, leaving[:1])
+		}
+		r := &pb.Roster{Generation: generation, Keepers: keepers, Commits: all.GetCommits()[:protocol.Majority(len(keepers))]}
+		ordered = n.Order(&pb.Order{Id: fmt.Sprint("roster-", generation), Roster: r})
+		if len(joining) > 0 {
+			join(n, joining[0].GetId(), generation)
+		}
+		done = len(joining)+len(leaving) <= 1
 	}
 	return ordered
 }

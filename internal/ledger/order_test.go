@@ -109,7 +109,7 @@ func TestAKeyThatCanSignNothingCannotBeFunded(t *testing.T) {
 
 func TestARosterNeedsASignatureOfItsOwn(t *testing.T) {
 	n := smallNet(t)
-	order := n.Operator.Order(&pb.Order{Id: "roster", Epoch: 1, Roster: ledgertest.Roster(2, 3)})
+	order := n.Operator.Order(&pb.Order{Id: "roster", Epoch: 1, Roster: ledgertest.Roster(2, 4)})
 	order.Roster.Signature[0]++
 	wantRefusal(t, n.Post(&pb.Command{Kind: &pb.Command_Order{Order: order}}), pb.Reason_REASON_BAD_SIGNATURE)
 	accept(t, n.Order(order))
@@ -126,12 +126,12 @@ func TestANewRosterStartsTheSigningAgain(t *testing.T) {
 	}
 	n.Log(share(1))
 	stale := share(2)
-	wantRefusal(t, n.Order(&pb.Order{Id: "a", Roster: ledgertest.Roster(3, 3)}), pb.Reason_REASON_CONFLICT)
-	accept(t, n.Order(&pb.Order{Id: "a", Roster: ledgertest.Roster(2, 3)}))
-	n.Log(stale, share(3))
-	equal(t, "phase with one new share", n.Open().Phase(), pb.Phase_PHASE_SEALED)
+	wantRefusal(t, n.Order(&pb.Order{Id: "a", Roster: ledgertest.Roster(3, 4)}), pb.Reason_REASON_CONFLICT)
+	accept(t, n.Order(&pb.Order{Id: "a", Roster: ledgertest.Roster(2, 4)}))
+	n.Log(stale, share(3), share(4))
+	equal(t, "phase with two new shares", n.Open().Phase(), pb.Phase_PHASE_SEALED)
 	n.Log(share(1))
-	equal(t, "phase with two of three", n.Open().Phase(), pb.Phase_PHASE_VALIDATION)
+	equal(t, "phase with three of four", n.Open().Phase(), pb.Phase_PHASE_VALIDATION)
 }
 
 func TestAnOrderThatHoldsTheWaitingEpochAndActsAtOnceDoesNotBeginIt(t *testing.T) {

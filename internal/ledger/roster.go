@@ -32,7 +32,7 @@ func (s *state) isNewcomer(keeper uint64) bool {
 	return protocol.FindKeeper(s.nextRoster.GetKeepers(), keeper) != nil && !s.isKeeper(keeper)
 }
 
-// checkRoster refuses new keepers whose shares would not make the same seeds.
+// checkRoster refuses new keepers whose shares would not make the same seeds, and a change of more keepers than one join speaks for.
 func (s *state) checkRoster(r *pb.Roster) error {
 	switch generation := protocol.NextGeneration(s.roster, s.nextRoster); {
 	case r == nil:
@@ -42,9 +42,10 @@ func (s *state) checkRoster(r *pb.Roster) error {
 		return s.checkSuccession(r)
 	case r.GetGeneration() != generation:
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the next roster is generation %d, not %d", generation, r.GetGeneration())
-	case protocol.IsProposal(r) && s.rules() >= protocol.Version4:
-	default:
+	case s.rules() < protocol.Version4:
 		return checkShares(r, s.roster)
+	case !protocol.IsProposal(r):
+		return cmp.Or(checkShares(r, s.roster), protocol.CheckChange(s.roster.GetKeepers(), r.GetKeepers()))
 	}
 	return nil
 }

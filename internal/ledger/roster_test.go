@@ -75,6 +75,26 @@ func TestAWaitingRosterIsUndoneByALaterOneOrANewOperatorsKey(t *testing.T) {
 	}
 }
 
+func TestAnOrderedRosterChangesOneKeeperAtATime(t *testing.T) {
+	moved := ledgertest.Roster(2, 3)
+	moved.Keepers[0].Key, moved.Keepers[0].PeerAddress = ledgertest.Roster(2, 4).GetKeepers()[3].GetKey(), "elsewhere"
+	for name, r := range map[string]*pb.Roster{"two join": ledgertest.Roster(2, 5), "two leave": ledgertest.Roster(2, 1), "one has other keys": moved} {
+		t.Run(name, func(t *testing.T) {
+			n := ledgertest.New(t, ledgertest.Config{Keepers: 3, Weights: []uint64{1000}})
+			wantRefusal(t, n.Order(&pb.Order{Id: "change", Roster: r}), pb.Reason_REASON_MALFORMED)
+		})
+	}
+}
+
+func TestAChangeIsRefusedIfAJoinHasMadeItOneOfTwoKeepers(t *testing.T) {
+	n := awaitingKeeper(t)
+	// Keeper 5 is to replace keeper 3 of the first roster.
+	other := ledgertest.Roster(3, 5)
+	other.Keepers, other.Commits = slices.Delete(other.GetKeepers(), 2, 4), other.GetCommits()[1:]
+	equal(t, "the join counts", join(n, 4, 2), true)
+	wantRefusal(t, n.Order(&pb.Order{Id: "other", Roster: other}), pb.Reason_REASON_MALFORMED)
+}
+
 func TestAProposalIsOnTheRecordAndChangesNothing(t *testing.T) {
 	n := awaitingKeeper(t)
 	inForce, next := n.Open().Roster(), n.Open().NextRoster()

@@ -1,5 +1,5 @@
 // Changes of keepers.
-import { create } from "@bufbuild/protobuf";
+import { create, equals } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { isRoster, type Books } from "./books.js";
 import { addsSuccessions, replacesOperatorKey } from "./keys.js";
@@ -18,7 +18,18 @@ export function fitsRoster(books: Books, roster: pb.Roster): boolean {
   return (
     addsSuccessions(books, roster, 0) &&
     roster.generation === nextGeneration(books) &&
-    ((books.rules >= 4 && isProposal(roster)) || isRoster(roster, books.network.groupKey))
+    ((books.rules >= 4 && isProposal(roster)) ||
+      (isRoster(roster, books.network.groupKey) && (books.rules < 4 || isSmallChange(books.roster, roster))))
+  );
+}
+
+function isSmallChange(from: pb.Roster, to: pb.Roster): boolean {
+  const staying = to.keepers.filter(({ id }) => from.keepers.some((old) => old.id === id));
+  const leaving = from.keepers.length - staying.length;
+  return (
+    staying.every((keeper) => from.keepers.some((old) => equals(pb.KeeperSchema, old, keeper))) &&
+    to.keepers.length - staying.length <= 1 &&
+    (leaving === 0 || (leaving === 1 && 2 * staying.length > to.keepers.length))
   );
 }
 

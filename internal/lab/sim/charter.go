@@ -77,8 +77,9 @@ func (w *world) found() (err error) {
 
 func newRoster(generation uint64, ids []uint64) *pb.Roster {
 	roster := ledgertest.Roster(generation, len(ids))
+	all := ledgertest.Roster(generation, maxKeepers).GetKeepers()
 	for i, id := range ids {
-		roster.Keepers[i].Id = id
+		roster.Keepers[i] = all[id-1]
 	}
 	return roster
 }

@@ -7,9 +7,12 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -23,8 +26,9 @@ type operator struct {
 	// members are the keepers that it wants, and smallest the fewest there ever are.
 	members  []uint64
 	smallest int
-	// order is the change of roster, while it and the log's members are under way.
+	// order is the step towards them that is under way, and step its roster.
 	order   *ledger.Verified
+	step    *pb.Roster
 	changed bool
 	// undo is the order that follows it, if the new keepers never start.
 	undo *ledger.Verified
@@ -57,11 +61,12 @@ func (w *world) changeKeepers() {
 	if w.count((*keeper).lostData) > (len(ids)-1)/2 {
 		return
 	}
-	o.order, o.changed = w.orderRoster(2, ids), true
+	o.changed = true
+	w.orderStep(newRoster(1, w.founders), ids)
 	isNew := func(id uint64) bool { return !slices.Contains(w.founders, id) }
 	if slices.ContainsFunc(ids, isNew) && w.chance(0.25) {
 		w.note("new keepers never start", ids)
-		o.undo = w.orderRoster(3, w.founders)
+		o.undo = w.orderRoster(newRoster(3, w.founders))
 		return
 	}
 	w.note("change keepers", ids)
@@ -72,10 +77,24 @@ func (w *world) changeKeepers() {
 	}
 }
 
-func (w *world) orderRoster(generation uint64, ids []uint64) *ledger.Verified {
+// orderStep orders a roster that is nearer to the wanted keepers, by at most one that joins and one that leaves.
+func (w *world) orderStep(from *pb.Roster, wanted []uint64) {
+	ids := setup.IDs(from.GetKeepers())
+	if i := slices.IndexFunc(ids, func(id uint64) bool { return !slices.Contains(wanted, id) }); i >= 0 {
+		ids = slices.Delete(ids, i, i+1)
+	}
+	if i := slices.IndexFunc(wanted, func(id uint64) bool { return !slices.Contains(ids, id) }); i >= 0 {
+		ids = append(ids, wanted[i])
+	}
+	slices.Sort(ids)
+	w.operator.step = newRoster(from.GetGeneration()+1, ids)
+	w.operator.order = w.orderRoster(w.operator.step)
+}
+
+func (w *world) orderRoster(roster *pb.Roster) *ledger.Verified {
 	signer := protocol.Signer{Network: w.id, Key: w.operator.key}
 	order, err := w.verifier.Verify(&pb.Command{Kind: &pb.Command_Order{Order: signer.Order(&pb.Order{
-		Id: fmt.Sprint("keepers-", generation), Epoch: 1, Roster: newRoster(generation, ids),
+		Id: fmt.Sprint("keepers-", roster.GetGeneration()), Epoch: 1, Roster: proto.CloneOf(roster),
 	})}})
 	if err != nil {
 		w.fail("progress", "the change of keepers was refused: %v", err)
@@ -117,8 +136,7 @@ func (w *world) behind(id uint64) bool {
 }
 
 // advanceChange takes a change of keepers one step on, as a leader does: it changes the roster, hands the proofs over, and
-// moves the log's members. It then switches off some of the keepers that left. The
-// rest keep running, and must do no harm.
+// moves the log's members.
 func (w *world) advanceChange(p *process) {
 	o := &w.operator
 	if o.order == nil {
@@ -128,23 +146,47 @@ func (w *world) advanceChange(p *process) {
 	case view.NextRoster() != nil:
 		w.awaitNewcomers(p)
 		return
-	case view.Roster().GetGeneration() == 1:
+	case view.Roster().GetGeneration() < o.step.GetGeneration():
 		p.post(*o.order, func(ledger.Result) {})
 		return
+	}
+	if p.handover == handedOver && p.handedOverTo != p.core.View().Roster().GetGeneration() {
+		p.handover = notHandedOver
 	}
 	if p.handover != handedOver {
 		p.handOver()
 		return
 	}
-	if reached, err := p.node.ChangeMembers(replica.Members{Voters: o.members}); err != nil {
+	voters := setup.IDs(p.core.View().Roster().GetKeepers())
+	if reached, err := p.node.ChangeMembers(replica.Members{Voters: voters}); err != nil {
 		w.fail("progress", "keeper %d refused the change of keepers: %v", p.id, err)
 	} else if !reached {
 		return
 	}
+	if !slices.Equal(voters, o.members) {
+		w.note("next step of the change")
+		w.orderStep(o.step, o.members)
+		return
+	}
 	w.note("keepers changed")
 	o.order = nil
+	w.switchOffLeavers()
+}
+
+// switchOffLeavers waits, as `assay status --wait` does, until every member knows that they have left.
+// It then switches off some. The rest keep running, and must do no harm.
+func (w *world) switchOffLeavers() {
+	members := w.operator.members
+	if slices.ContainsFunc(members, func(id uint64) bool {
+		p := w.keepers[id-1].process
+		return p == nil || !slices.Equal(p.node.Status().Members, members)
+	}) {
+		w.after(pollInterval, w.switchOffLeavers)
+		return
+	}
 	for _, k := range w.keepers {
-		if !slices.Contains(o.members, k.id) && w.chance(0.5) {
+		if k.inUse && !slices.Contains(members, k.id) && w.chance(0.5) {
+			w.note("switch off", k.id)
 			k.inUse = false
 			k.stop(false, 0)
 		}

@@ -34,7 +34,9 @@ type process struct {
 	reads                                                  []pendingRead
 
 	handover handoverState
-	applied  uint64 // the last entry or snapshot that the core was given
+	// handedOverTo is the generation of the roster for which the last handover began.
+	handedOverTo uint64
+	applied      uint64 // the last entry or snapshot that the core was given
 }
 
 type pendingRead struct {

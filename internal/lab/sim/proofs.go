@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -96,7 +97,7 @@ func (p *process) handOver() {
 		if p.handover != notHandedOver {
 			return
 		}
-		p.handover = handingOver
+		p.handover, p.handedOverTo = handingOver, p.core.View().Roster().GetGeneration()
 		p.proofs.HandOver(func(err error) {
 			p.handover = notHandedOver
 			if err == nil {
@@ -155,7 +156,7 @@ func (a *auditor) checkRefilled(p *process) {
 
 // checkHandedOver checks that a majority of the new keepers has every proof that was logged before a handover began.
 func (a *auditor) checkHandedOver(p *process, began time.Duration) {
-	members := a.w.operator.members
+	members := setup.IDs(p.core.View().Roster().GetKeepers())
 	for _, proof := range a.proofs {
 		copies := a.w.count(func(k *keeper) bool {
 			return slices.Contains(members, k.id) && (k.everDamaged || k.mentions(proof.digest))
