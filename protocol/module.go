@@ -66,5 +66,5 @@ func Spoilt(c *pb.ClaimRecord) bool {
 	return c.GetResolution().GetBasis() == pb.Basis_BASIS_FAILED_UNIT
 }
 
-// SpoiltPace returns what a spoilt claim's score counts as in the next weight. It can keep a weight, and raises none.
-func SpoiltPace(e *pb.Epoch, score, weight uint64) uint64 { return min(Pace(e, score), weight) }
+// SpoiltPace returns what a spoilt claim's pace counts as in the next weight. It can keep a weight, and raises none.
+func SpoiltPace(pace, weight uint64) uint64 { return min(pace, weight) }

@@ -13,6 +13,8 @@ const (
 	parts = 5
 	// An unopened claim costs at least this part of what its score would earn.
 	unopenedFeeDivisor = 10
+	// A capped pace is above its key's weight by at most this part.
+	cappedGainDivisor = 10
 )
 
 // Bond returns the bond of a score or a weight.
@@ -29,10 +31,24 @@ func UnopenedFee(p *pb.Params, score uint64) uint64 {
 // Stake returns the free balance that a claim locks until settlement: its bond, and the highest fee that it can cost.
 func Stake(p *pb.Params, score uint64) uint64 { return UnopenedFee(p, score) + Bond(p, score) }
 
-// Pace returns what a score comes to in a work phase of the usual length. Outages can make one longer.
-func Pace(e *pb.Epoch, score uint64) uint64 {
-	workedMs := uint64(e.GetSealAt() - e.GetWorkAt())
+// Pace returns what a score comes to in a work phase of the usual length. Outages can make
+// one longer, and the added time counts against a claim only as far as the claim has used it.
+func Pace(e *pb.Epoch, score uint64, unusedOvertimeMs int64) uint64 {
+	workedMs := uint64(e.GetSealAt() - e.GetWorkAt() - unusedOvertimeMs)
 	return max(MulDiv(score, uint64(e.GetParams().GetWorkMs()), workedMs), min(score, 1))
+}
+
+// ClaimPace returns the pace of a sealed claim, if it is accepted.
+func ClaimPace(e *pb.Epoch, c *pb.ClaimRecord) uint64 {
+	return Pace(e, c.GetScore(), c.GetUnusedOvertimeMs())
+}
+
+// CountedPace returns what a pace counts for in a key's next weight.
+func CountedPace(e *pb.Epoch, pace, weight uint64) uint64 {
+	if e.GetPacesCapped() {
+		return min(pace, weight+weight/cappedGainDivisor)
+	}
+	return pace
 }
 
 // NextWeight returns (4 * weight + pace) / 5, for numbers up to puzzle.MaxScore.

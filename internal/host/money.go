@@ -36,6 +36,8 @@ func leastClaim(p *pb.Params, maxLoss uint64) uint64 {
 // the first rewards lack of the fee while that weight grows.
 func fundsNeeded(p *pb.Params, account *pb.Account, score uint64) uint64 {
 	needed := protocol.Stake(p, score) + max(protocol.Bond(p, score), account.GetBond())
+	// A weight may not grow in the epoch that scales the table.
+	needed += shortfall(p, reward(p, score, account.GetWeight()))
 	for weight := min(account.GetWeight(), score); ; weight = protocol.NextWeight(weight, score) {
 		needed += shortfall(p, reward(p, score, weight))
 		if protocol.NextWeight(weight, score) == weight {

@@ -45,6 +45,8 @@ type holding struct {
 	score  uint64
 	root   [32]byte
 	raised *raisedClaim
+	// claimedAt is when the score was logged.
+	claimedAt int64
 	// posts counts how often the claim was posted in postsQuarter of the work phase.
 	posts, postsQuarter int32
 	// lines are those booked in this epoch. They are only added to.

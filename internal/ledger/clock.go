@@ -13,6 +13,9 @@ type clock struct {
 	// The seal, the abandonment of claims and the settlement wait for it.
 	graceUntil int64
 	abandonAt  int64
+	// backlogUntil is how long late openings make abandonment wait. They are worth more if the epoch is congested.
+	backlogUntil int64
+	congested    bool
 	// Each is set once its moment has been dealt with.
 	pastMidpoint, pastSecondDeadline, pastAbandon bool
 	// announced is Counts.Called when hosts were last woken for it, at announcedAt.
@@ -53,7 +56,8 @@ func (v *View) NextTick() (stamp int64, wanted bool) {
 	}
 	// A phase that waits for shares needs ticks too. The next begins a round trip before the leader knows of it.
 	stamp = v.now + TickMs(v.params())
-	for _, due := range []int64{v.summary.GetSealAt(), v.summary.GetMidpoint() + 1, v.summary.GetDeadline() + 1, v.summary.GetSecondDeadline() + 1, v.clock.abandonAt, v.clock.graceUntil} {
+	e, c := v.summary, &v.clock
+	for _, due := range []int64{e.GetSealAt(), e.GetMidpoint() + 1, e.GetDeadline() + 1, e.GetSecondDeadline() + 1, c.abandonAt, c.graceUntil, c.backlogUntil} {
 		if due > v.now {
 			stamp = min(stamp, due)
 		}
@@ -124,6 +128,9 @@ func (l *Ledger) advanceValidation() {
 	default:
 		return
 	}
+	if !l.clock.pastMidpoint {
+		l.noteCongestion()
+	}
 	// The early votes that are left are void.
 	l.clock.pastMidpoint = true
 	l.voting.early.drop()
@@ -133,7 +140,7 @@ func (l *Ledger) advanceValidation() {
 func (l *Ledger) advanceEscalation() {
 	c := &l.clock
 	c.pastSecondDeadline = l.now > l.summary.GetSecondDeadline()
-	if !c.pastAbandon && l.now >= max(c.abandonAt, c.graceUntil) {
+	if !c.pastAbandon && l.now >= max(c.abandonAt, c.graceUntil, c.backlogUntil) {
 		c.pastAbandon = true
 		l.reviewAll()
 	}

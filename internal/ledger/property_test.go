@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"runtime"
@@ -60,7 +61,7 @@ func (c *chaos) checkHost(e ledger.Record, i int) {
 	missing := c.cheated[string(claim.GetRoot())]
 	var pace, fee uint64
 	if isAccepted && p.GetOffence() == noOffence {
-		pace = score * uint64(s.GetParams().GetWorkMs()) / uint64(s.GetSealAt()-s.GetWorkAt())
+		pace = score * uint64(s.GetParams().GetWorkMs()) / uint64(max(c.loggedAt(s, record)-s.GetWorkAt(), s.GetParams().GetWorkMs()))
 	}
 	if claim != nil {
 		fee = s.GetParams().GetFee()
@@ -91,13 +92,30 @@ func (c *chaos) checkHost(e ledger.Record, i int) {
 	}
 }
 
+// loggedAt returns the stamp of the entry that first took a host's sealed claim.
+func (c *chaos) loggedAt(s *pb.Epoch, host *pb.HostRecord) int64 {
+	for _, entry := range c.entries {
+		for _, cmd := range entry.GetBatch().GetCommands() {
+			claim := cmd.GetClaim()
+			if bytes.Equal(claim.GetChallenge(), s.GetChallenge()) && bytes.Equal(claim.GetHost(), host.GetKey()) && bytes.Equal(claim.GetRoot(), host.GetClaim().GetRoot()) {
+				return entry.GetStamp()
+			}
+		}
+	}
+	return 0
+}
+
 // weighedRightly restates the rules for the next weight.
 func weighedRightly(s *pb.Epoch, p *pb.Payout, pace uint64) bool {
 	carried, next := p.GetWeight(), p.GetNextWeight()
 	if s.GetCarriedEpochs() > 0 {
 		carried = 0
 	}
-	switch blend := (4*carried + pace) / 5; {
+	counted := pace
+	if s.GetPacesCapped() {
+		counted = min(pace, 11*carried/10)
+	}
+	switch blend := (4*carried + counted) / 5; {
 	case p.GetLeft() || p.GetOffence() != noOffence:
 		return next == 0 || s.GetTableRule() == stands && next == p.GetWeight()
 	case s.GetTableRule() == stands:

@@ -131,7 +131,7 @@ func (v *View) claimRecord(index uint32, h *holding) *pb.ClaimRecord {
 	// The status comes first, so that the votes are no older than the facts that rest on them.
 	known := v.voting.status(index)
 	record := &pb.ClaimRecord{
-		Index: index, Score: h.score, Root: h.root[:], Bond: protocol.Bond(v.params(), h.score),
+		Index: index, Score: h.score, Root: h.root[:], Bond: protocol.Bond(v.params(), h.score), UnusedOvertimeMs: v.unusedOvertime(h),
 		OpenedAt: v.voting.claims[index].openedAt.Load(), Rulings: known.rulings, RuledFalse: known.ruledFalse,
 		Acceptance: v.published(known.acceptance), Verdict: v.published(known.verdict), Resolution: v.published(known.resolution),
 		Finding: v.finding(index, known), // guard: claim-record

@@ -135,7 +135,7 @@ func (s *state) assess(a *account, dues [2][]due, places *[]committee.Place) *pb
 	case known.ruledFalse: // guard: bad-claim
 		p.Offence = pb.Offence_OFFENCE_BAD_CLAIM
 	case known.accepted: // guard: accepted-claim
-		p.Pace = protocol.Pace(s.summary, h.score)
+		p.Pace = s.paceOf(&h)
 	}
 	return p
 }

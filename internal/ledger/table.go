@@ -20,10 +20,11 @@ func stays(p *pb.Payout) bool {
 
 // weigh gives each member its weight in this epoch's units and its next weight. It returns the next table's origin.
 func (l *Ledger) weigh() *pb.TableOrigin {
-	e, was := l.summary, l.before.GetTableOrigin().GetParams()
+	e, was := l.summary, l.tableUnits()
 	for _, p := range l.payouts {
 		e.TotalPace += p.GetPace()
 	}
+	e.PacesCapped = l.rules() >= protocol.Version4 && was.GetPuzzle() != l.params().GetPuzzle() && l.tableCarriesOn()
 	origin := &pb.TableOrigin{Params: l.params()}
 	convert, rule := l.conversion(was)
 	if rule == pb.TableRule_TABLE_RULE_STANDS {
@@ -47,9 +48,9 @@ func (l *Ledger) weigh() *pb.TableOrigin {
 		}
 		pace := p.GetPace()
 		if a := l.snapshot.members[i].account; a.claim != absent && l.voting.status(uint32(a.claim)).spoilt {
-			pace = protocol.SpoiltPace(e, a.read().score, p.GetWeight())
+			pace = protocol.SpoiltPace(l.paceOf(a.holding.Load()), p.GetWeight())
 		}
-		switch next := protocol.NextWeight(carried, pace); {
+		switch next := protocol.NextWeight(carried, protocol.CountedPace(e, pace, p.GetWeight())); {
 		case rule == pb.TableRule_TABLE_RULE_STANDS:
 			p.NextWeight = carried
 		case pace > 0 || next >= floor:
@@ -65,6 +66,27 @@ func (l *Ledger) weigh() *pb.TableOrigin {
 		}
 	}
 	return origin
+}
+
+// tableUnits returns the settings under which the table's weights were measured, or nil if that is not known.
+func (s *state) tableUnits() *pb.Params {
+	// Rules 1 kept no origin, but their weights were scores once any claim had been paid.
+	if s.rules() >= protocol.Version4 && s.before.GetVersion() == protocol.Version1 && s.before.GetTotals().GetRewarded() > 0 {
+		return s.before.GetParams()
+	}
+	return s.before.GetTableOrigin().GetParams()
+}
+
+// tableCarriesOn reports whether the keys that have weight can make up the next table and give it a scale, with no newcomer.
+func (s *state) tableCarriesOn() bool {
+	var staying uint64
+	scored := false
+	for i, p := range s.payouts {
+		if weight := s.snapshot.members[i].weight; weight > 0 && stays(p) {
+			staying, scored = staying+weight, scored || p.GetPace() > 0
+		}
+	}
+	return scored && staying > s.table.Total()/2 && s.summary.GetCarriedEpochs() == 0
 }
 
 // conversion returns the function that turns a weight into this epoch's units, given the settings that it is in.
@@ -83,17 +105,18 @@ func (s *state) conversion(was *pb.Params) (convert func(weight uint64) uint64, 
 	case s.summary.GetTotalPace() == 0:
 		return func(weight uint64) uint64 { return weight }, pb.TableRule_TABLE_RULE_STANDS
 	}
-	var paced uint64
+	var pace, paced uint64
 	for i, p := range s.payouts {
-		if p.GetPace() > 0 {
-			paced += s.snapshot.members[i].weight
+		// A newcomer whose pace counts in full must raise the scale, or a cartel would move its work to new keys.
+		if weight := s.snapshot.members[i].weight; p.GetPace() > 0 && (weight > 0 || !s.summary.GetPacesCapped()) {
+			pace, paced = pace+p.GetPace(), paced+weight
 		}
 	}
 	paced = max(paced, s.table.Total()/leastShareDivisor, 1)
 	// A cartel that alone gets through could otherwise claim so little that rounding takes the others' weights.
 	leastTotal := now.GetMinScore() * uint64(s.table.Len())
 	return func(weight uint64) uint64 {
-		byPace := protocol.MulDiv(weight, s.summary.GetTotalPace(), paced)
+		byPace := protocol.MulDiv(weight, pace, paced)
 		return bounded(weight, max(byPace, protocol.MulDiv(weight, leastTotal, s.table.Total())))
 	}, pb.TableRule_TABLE_RULE_BLEND_SHARES
 }

@@ -8,6 +8,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 const (
@@ -144,8 +145,62 @@ func TestALengthenedWorkPhaseAddsNoWeightAndNoPay(t *testing.T) {
 	m := steadyMarket(t, 1)
 	m.RunTo(m.Open().Summary().GetSealAt() - 1000)
 	m.Now += 6000
+	m.Log()
+	m.RunTo(m.Open().Summary().GetSealAt() - 2000)
+	m.Now = m.Open().Summary().GetSealAt() - 2
 	p := m.Hosts[0].In(m.playScores(map[*ledgertest.Host]uint64{m.Hosts[0]: score*4/3 + 1})).GetPayout()
 	equal(t, "next weight and reward after 80 s of work in place of 60", [2]uint64{p.GetNextWeight(), p.GetReward()}, [2]uint64{score, full})
+}
+
+func TestAnOutageCostsAClaimThatWasInByTheUsualTimeNothing(t *testing.T) {
+	m := steadyMarket(t, 2)
+	early, late := m.Hosts[0], m.Hosts[1]
+	accept(t, early.Claim(score, score))
+	m.RunTo(m.Open().Summary().GetSealAt() - 2000)
+	m.Now += 8000
+	accept(t, late.Claim(11*score/10+1, 11*score/10+1))
+	m.Seal()
+	for _, h := range m.founders() {
+		accept(t, h.Open())
+	}
+	m.RuleOn(vote.Spot())
+	m.Vote(m.Hosts, first, m.Honest)
+	e := m.Settle()
+	for _, h := range m.founders() {
+		p := h.In(e).GetPayout()
+		equal(t, h.Name+"'s next weight and reward", [2]uint64{p.GetNextWeight(), p.GetReward()}, [2]uint64{score, full})
+	}
+}
+
+func TestANewcomerInEpoch1InflatesNoWeight(t *testing.T) {
+	m := newMarket(t, 3, score)
+	for _, newcomers := range []uint64{1, score / 5} {
+		s := m.play(m.Hosts).Summary()
+		equal(t, "weight that is not backed", s.GetStayingWeight()-s.GetBackedWeight(), 0)
+		equal(t, "a founder's weight", m.weight(m.Hosts[0]), score)
+		if got := m.weight(m.newcomer()); got != newcomers && got != newcomers+1 {
+			t.Errorf("the newcomer's weight is %d, not %d", got, newcomers)
+		}
+	}
+}
+
+func TestNewcomersCountAtOnceIfTheFoundersLeaveInEpoch1(t *testing.T) {
+	m := newMarket(t, 3, score)
+	for _, h := range m.Hosts[:2] {
+		accept(t, h.Leave())
+	}
+	m.play(m.Hosts)
+	equal(t, "the newcomer's weight", m.weight(m.newcomer()), score/5)
+}
+
+// The flood lets through only the host that is slow for its weight, which lowers the scale.
+func TestAFloodGainsLittleFromFirstWeightsThatAreOutOfProportion(t *testing.T) {
+	m := &market{ledgertest.New(t, ledgertest.Config{Weights: []uint64{499, 400, 101}}), t}
+	cartel, slow := m.Hosts[0], m.Hosts[1]
+	m.playScores(map[*ledgertest.Host]uint64{cartel: 20 * score, slow: score})
+	if share := m.share(cartel); share > 0.56 {
+		t.Errorf("49.9%% of the weight became %.3f", share)
+	}
 }
 
 func TestAGoodbyeFreesTheBondsAndIsNoAbsence(t *testing.T) {

@@ -60,10 +60,22 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 			if to.score > 0 {
 				to.raised = &raisedClaim{to.score, [8]byte(to.root[:]), to.raised}
 			}
-			to.score, to.root = posted.GetScore(), [32]byte(posted.GetRoot())
+			to.score, to.root, to.claimedAt = posted.GetScore(), [32]byte(posted.GetRoot()), l.now
 			to.posts, to.postsQuarter = h.posts+1, h.postsQuarter
 		})
 	}, nil
+}
+
+// unusedOvertime returns how much of the time that outages added to the work phase was left when a sealed claim was logged.
+func (s *state) unusedOvertime(h *holding) int64 {
+	if s.rules() < protocol.Version4 || s.summary.GetWideOpenings() {
+		return 0
+	}
+	return s.summary.GetSealAt() - max(h.claimedAt, s.summary.GetWorkAt()+s.params().GetWorkMs())
+}
+
+func (s *state) paceOf(h *holding) uint64 {
+	return protocol.Pace(s.summary, h.score, s.unusedOvertime(h))
 }
 
 // raisedClaim is a post that a higher one has replaced. It is kept only so that a repeat is not taken for a conflict.

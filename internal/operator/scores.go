@@ -48,7 +48,7 @@ func (o Operator) measure(ctx context.Context, open *pb.Epoch, accounts []*pb.Ac
 				continue
 			}
 			delete(unscored, key)
-			m.byKey[key] = speed{protocol.Pace(e, claim.GetScore()), e.GetParams()}
+			m.byKey[key] = speed{protocol.ClaimPace(e, claim), e.GetParams()}
 			if m.newest == nil {
 				m.newest = e.GetParams()
 			}

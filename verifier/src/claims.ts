@@ -24,6 +24,8 @@ export function stakeOf(rules: number, params: pb.Params, score: bigint): bigint
 /** The sealed list, and how it came about. */
 export interface Selection {
   claims: pb.Claim[];
+  /** For each claim, how long after the start of the work phase it was logged. */
+  loggedAfterMs: bigint[];
   known: number;
   displaced: number;
   /** The name and earnings of each account at that moment, by key in hex. */
@@ -32,7 +34,7 @@ export interface Selection {
 
 /** The claims of one attempt, with their stakes locked. */
 export class Pool {
-  private readonly posted = new Map<string, { claim: pb.Claim; quarter: bigint; posts: number }>();
+  private readonly posted = new Map<string, { claim: pb.Claim; afterMs: bigint; quarter: bigint; posts: number }>();
 
   constructor(private readonly books: Books) {}
 
@@ -53,7 +55,7 @@ export class Pool {
     if (account.balance + account.staked < stake) return;
     account.balance += account.staked - stake;
     account.staked = stake;
-    this.posted.set(key, { claim, quarter, posts: posts + 1 });
+    this.posted.set(key, { claim, afterMs: now - workAt, quarter, posts: posts + 1 });
   }
 
   forgetPostCounts(): void {
@@ -67,10 +69,10 @@ export class Pool {
   /** Chooses and orders the sealed claims, and refunds the rest. */
   select(): Selection {
     const { maxClaims } = this.books.params;
-    const all = [...this.posted.values()].map(({ claim }) => {
+    const all = [...this.posted.values()].map(({ claim, afterMs }) => {
       const account = this.books.account(claim.host);
       const lot = H("lot", claim.challenge, claim.host);
-      return { claim, lot, weight: account.weight, known: isKnown(account, this.books.epoch) };
+      return { claim, afterMs, lot, weight: account.weight, known: isKnown(account, this.books.epoch) };
     });
     all.sort((a, b) => Number(b.claim.score - a.claim.score) || Buffer.compare(a.lot, b.lot));
     // The sort is stable, so equal weights stay in order of score and lot.
@@ -81,6 +83,7 @@ export class Pool {
     ranked.sort((a, b) => Number(b.known) - Number(a.known) || Buffer.compare(a.claim.host, b.claim.host));
     return {
       claims: ranked.map((c) => c.claim),
+      loggedAfterMs: ranked.map((c) => c.afterMs),
       known: ranked.filter((c) => c.known).length,
       displaced: displaced.length,
       accounts: new Map([...this.books.accounts].map(([key, { name, earnings }]) => [key, { name, earnings }])),

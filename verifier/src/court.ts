@@ -44,6 +44,12 @@ export class Court {
     return this.sealed.deadlines.allowSettlement && this.trials.every((trial) => trial.closed);
   }
 
+  private get isCongested(): boolean {
+    const { books, table } = this.sealed;
+    const unopened = this.trials.filter(({ opened }) => !opened);
+    return 3n * unopened.reduce((sum, { claim }) => sum + books.account(claim.host).weight, 0n) > 2n * table.total;
+  }
+
   /** Whether a round's voting is closed. */
   isOver(round: number): boolean {
     return this.inheritedVotes || this.sealed.deadlines.isOver(round);
@@ -52,6 +58,7 @@ export class Court {
   /** Does all that has come due. */
   advance(): void {
     const { midpoint, deadline, abandonment } = this.sealed.deadlines.advance();
+    if (midpoint && this.sealed.books.rules >= 4 && this.isCongested) this.sealed.deadlines.noteCongestion();
     if (midpoint || deadline || abandonment) for (const trial of this.trials) this.review(trial);
   }
 
@@ -69,6 +76,7 @@ export class Court {
     trial.opened = { ...opening, at: books.now };
     trial.hasFailedSample = failed > 0;
     this.changed.add(trial);
+    if (deadlines.passed.midpoint && books.rules >= 4) deadlines.noteLateOpening(this.trials.length);
     if (deadlines.passed.midpoint) return;
     trial.hasFirstCommittee = true;
     for (const [vote, key] of trial.early.splice(0)) trial.first.mark(vote, key, opening.outputs);
@@ -107,6 +115,7 @@ export class Court {
       trial.second = new Committee(second.round, second.draw.committee(index), listed);
       trial.calledAt = books.now;
       trial.calledIn = books.index;
+      this.sealed.deadlines.noteCall();
     }
   }
 

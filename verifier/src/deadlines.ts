@@ -1,6 +1,9 @@
 // The times of a sealed epoch, which all versions of the rules share.
 import type { Books } from "./books.js";
-import { least } from "./frame.js";
+import { greatest, least } from "./frame.js";
+
+const LATE_OPENING_MS = 10n;
+const MAX_BACKLOG_MS = 30_000n;
 
 export class Deadlines {
   readonly seedAt: bigint;
@@ -12,6 +15,8 @@ export class Deadlines {
   private abandonAt = 0n;
   private lost = 0n;
   private firstCalledAt?: bigint;
+  private backlogEnd = 0n;
+  private congested = false;
 
   constructor(
     private readonly books: Books,
@@ -39,6 +44,17 @@ export class Deadlines {
 
   noteCall(): void {
     this.firstCalledAt ??= this.books.now;
+  }
+
+  noteCongestion(): void {
+    this.congested = this.dutiesExcused = true;
+  }
+
+  /** Lengthens the backlog for one of so many claims, which was opened after the midpoint. */
+  noteLateOpening(claims: number): void {
+    const { now, timetable } = this.books;
+    const share = this.congested ? (2n * (timetable.validationMs + timetable.escalationMs)) / BigInt(claims) : 0n;
+    this.backlogEnd = least(greatest(this.backlogEnd, now) + greatest(share, LATE_OPENING_MS), now + MAX_BACKLOG_MS);
   }
 
   /** Whether a round's deadline has passed. */
@@ -82,7 +98,8 @@ export class Deadlines {
       midpoint: now > this.midpoint,
       deadline,
       secondDeadline: deadline && now > this.secondDeadline,
-      abandonment: was.abandonment || (deadline && now >= this.abandonAt && now >= timetable.graceEnd),
+      abandonment:
+        was.abandonment || (deadline && now >= this.abandonAt && now >= greatest(timetable.graceEnd, this.backlogEnd)),
     };
     return {
       midpoint: this.passed.midpoint && !was.midpoint,

@@ -264,9 +264,7 @@ export class Replay {
   private call(call: pb.Call): void {
     demand(this.version >= 3, `version ${this.version} has no call`);
     const court = this.courtOf(call.epoch);
-    if (!(court instanceof Court)) return;
-    court.call(call);
-    if (call.claims.some((index) => court.trials[index]?.second)) court.sealed.deadlines.noteCall();
+    if (court instanceof Court) court.call(call);
   }
 
   private goodbye(goodbye: pb.Goodbye): void {

@@ -29,6 +29,10 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
   const { books, deadlines } = sealed;
   const { params } = books;
   const conduct = conductByRow(court);
+  const unusedOvertime = ({ index }: Trial) =>
+    books.rules < 4 || wideOpenings
+      ? 0n
+      : workedMs - greatest(at(sealed.selection.loggedAfterMs, index), params.workMs);
   const parties = sealed.members.map((member): Party => {
     const key = hex(member.account.key);
     const trial = trials[member.claim ?? -1];
@@ -42,8 +46,9 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
       backPay: books.backPay.get(key),
     });
     const innocent = payout.offence === Offence.UNSPECIFIED;
-    if (innocent && trial?.accepted) payout.pace = paceOf(trial.claim.score, params.workMs, workedMs);
-    const spoiltPace = trial?.spoilt ? paceOf(trial.claim.score, params.workMs, workedMs) : 0n;
+    const pace = trial ? paceOf(trial.claim.score, params.workMs, workedMs - unusedOvertime(trial)) : 0n;
+    if (innocent && trial?.accepted) payout.pace = pace;
+    const spoiltPace = trial?.spoilt ? pace : 0n;
     if (trial?.opened) payout.fee = trial.spoilt ? 0n : params.fee;
     else if (trial && !wideOpenings) payout.fee = unopenedFee(params, trial.claim.score);
     return {
@@ -74,14 +79,14 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     if (payout.pace > 0n) account.weightedEpoch = books.epoch + 1n;
   }
   sweepAll(books);
-  const records = trials.map((trial) => trial.record(params));
+  const records = trials.map((trial) => ({ ...trial.record(params), unusedOvertimeMs: unusedOvertime(trial) }));
   return { ...table, hosts: sealed.recordSettlement(parties, records) };
 }
 
 function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct[] {
   const conduct = sealed.table.rows.map((): Conduct => ({ owed: 0, done: 0 }));
   if (inheritedVotes) return conduct;
-  const lastOwedCall = sealed.deadlines.deadline - sealed.books.params.validationMs / 4n;
+  const { lastOwedCall } = sealed.deadlines;
   for (const { index, first, second, hasFirstCommittee, calledAt, wrongSample, givenUp } of trials) {
     if (givenUp) continue;
     const committees = [

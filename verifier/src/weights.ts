@@ -24,9 +24,14 @@ export interface Standing {
 }
 
 /** Fills in `weight` and `nextWeight` of every payout. */
-export function weigh({ params, origin }: Books, all: readonly Standing[]): Omit<Settlement, "hosts"> {
+export function weigh(books: Books, all: readonly Standing[]): Omit<Settlement, "hosts"> {
+  const { params, origin, start, rules } = books;
+  const scoredUnderRules1 = rules >= 4 && start.version === 1 && (start.totals?.rewarded ?? 0n) > 0n;
   const totalPace = sum(all, ({ payout }) => payout.pace);
-  const [rule, convert] = conversion(params, origin.params, all, totalPace);
+  const was = scoredUnderRules1 ? start.params : origin.params;
+  const pacesCapped = rules >= 4 && was?.puzzle !== params.puzzle && origin.carriedEpochs === 0 && needsNoNewcomer(all);
+  const scalingPace = sum(all, ({ tableWeight, payout }) => (pacesCapped && tableWeight === 0n ? 0n : payout.pace));
+  const [rule, convert] = conversion(params, was, all, scalingPace);
   const blends = rule !== TableRule.STANDS;
   const cap = least(MAX_SCORE, MAX_BLENDED_TOTAL / BigInt(all.length));
   const dust = rule === TableRule.BLEND ? params.minScore / DUST_PARTS : 0n;
@@ -34,7 +39,8 @@ export function weigh({ params, origin }: Books, all: readonly Standing[]): Omit
     payout.weight = blends && tableWeight > 0n ? greatest(least(convert(tableWeight), cap), 1n) : tableWeight;
     const kept = origin.carriedEpochs > 0 ? 0n : payout.weight;
     const pace = greatest(payout.pace, least(spoiltPace, payout.weight));
-    if (stays) payout.nextWeight = blends ? blend(dust, kept, pace) : kept;
+    const counted = pacesCapped ? least(pace, payout.weight + payout.weight / 10n) : pace;
+    if (stays) payout.nextWeight = blends ? blend(dust, nextWeight(kept, counted), pace) : kept;
   }
 
   const empty = all.every(({ payout }) => payout.nextWeight === 0n);
@@ -42,7 +48,7 @@ export function weigh({ params, origin }: Books, all: readonly Standing[]): Omit
   const staying = all.filter(({ stays }) => stays);
   return {
     origin: create(TableOriginSchema, {
-      params: blends ? params : origin.params,
+      params: blends ? params : was,
       carriedEpochs: empty ? origin.carriedEpochs + 1 : 0,
     }),
     summary: {
@@ -50,8 +56,15 @@ export function weigh({ params, origin }: Books, all: readonly Standing[]): Omit
       stayingWeight: sum(staying, ({ payout }) => payout.weight),
       backedWeight: sum(staying, ({ payout }) => least(payout.weight, payout.pace)),
       totalPace,
+      pacesCapped,
     },
   };
+}
+
+function needsNoNewcomer(all: readonly Standing[]): boolean {
+  const staying = all.filter(({ stays, tableWeight }) => stays && tableWeight > 0n);
+  const weightOf = (some: readonly Standing[]) => sum(some, ({ tableWeight }) => tableWeight);
+  return staying.some(({ payout }) => payout.pace > 0n) && 2n * weightOf(staying) > weightOf(all);
 }
 
 /** How the table's weights become weights in this epoch's units. */
@@ -73,8 +86,7 @@ function conversion(
   return [TableRule.BLEND_SHARES, (weight) => greatest((weight * totalPace) / worth, (weight * leastTotal) / total)];
 }
 
-function blend(dust: bigint, weight: bigint, pace: bigint): bigint {
-  const next = nextWeight(weight, pace);
+function blend(dust: bigint, next: bigint, pace: bigint): bigint {
   if (pace > 0n) return greatest(next, 1n);
   return next < dust ? 0n : next;
 }

@@ -54,9 +54,7 @@ func TestNoSingleFloodLiftsHalfAbove56PercentOrOnePercentAboveTwo(t *testing.T) 
 	}
 }
 
-// Overtime lowers the pace of a host that is kept from raising, and in epoch 1 nothing shows that it is too low.
-// docs/security.md lists that risk. Those who score still share out no more than a fifth of the table.
-func TestOutagesAndAFloodInEpoch1MoveTheTableAFifthOfTheWayAtMost(t *testing.T) {
+func TestOutagesAddNothingToAFloodInEpoch1(t *testing.T) {
 	t.Parallel()
 	tried := []int{1, 4, 29}
 	rows := table(t, "| outages | peak weight % from 1% | from 49.9% |", len(tried))
@@ -68,7 +66,7 @@ func TestOutagesAndAFloodInEpoch1MoveTheTableAFifthOfTheWayAtMost(t *testing.T) 
 				setting := tournament.Setting{Hosts: sized(16, 400), Share: share, Epochs: 1, Steady: true}
 				peak = max(peak, tournament.Play(t, s, setting).PeakShare)
 			}
-			if peak > share+(1-share)/5 {
+			if peak > mostAfterOneFlood[share] {
 				t.Errorf("with %d outages, %v of the weight became %v", outages, share, peak)
 			}
 			rows[i] += fmt.Sprintf(" %.2f |", 100*peak)

@@ -91,6 +91,7 @@ func TestNothingIsOwedLater(t *testing.T) {
 			t.Run(fmt.Sprint("goodbye ", leaves, " after ", worked), func(t *testing.T) {
 				m := newMarket(t, 3, 1, nil)
 				others, host, params := m.Hosts[:3], m.Hosts[3], ledgertest.Params()
+				m.epoch(others)
 				due, weight := uint64(ledgertest.Funds), uint64(0)
 				for epoch := 1; epoch <= worked; epoch++ {
 					var leaving []*ledgertest.Host

@@ -191,7 +191,7 @@ func (n *network) expectAllAccepted(number uint64) {
 		if isAccepted(claim) {
 			accepted, fee = accepted+1, e.GetParams().GetFee()
 		}
-		pace, weight := claim.GetScore()*usualMs/workedMs, h.GetSeat().GetWeight()
+		pace, weight := claim.GetScore()*usualMs/(workedMs-uint64(claim.GetUnusedOvertimeMs())), h.GetSeat().GetWeight()
 		if e.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND_SHARES {
 			weight = p.GetWeight()
 		}

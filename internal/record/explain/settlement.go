@@ -121,7 +121,7 @@ func (t *text) workShortfall(rate, pace, weight uint64) {
 
 func (t *text) excuse(epoch *pb.Epoch) {
 	if epoch.GetDutiesExcused() {
-		t.say("The duties that it did not do were excused, since an outage, an upgrade or the operator cut into the window.")
+		t.say("The duties that it did not do were excused, since an outage, an overload, an upgrade or the operator cut into the window.")
 	}
 }
 
@@ -145,8 +145,12 @@ func (t *text) nextWeight(epoch *pb.Epoch, host *pb.HostRecord) {
 	}
 	pace := p.GetPace()
 	if protocol.Spoilt(host.GetClaim()) {
-		pace = protocol.SpoiltPace(epoch, host.GetClaim().GetScore(), p.GetWeight())
+		pace = protocol.SpoiltPace(protocol.ClaimPace(epoch, host.GetClaim()), p.GetWeight())
 		t.say("Its work was checked, so up to its weight it counts here as a pace of %d.", pace)
+	}
+	if counted := protocol.CountedPace(epoch, pace, p.GetWeight()); counted != pace {
+		pace = counted
+		t.say("In the epoch that scales the weights, a pace counts for at most a tenth more than the weight: here for %d.", pace)
 	}
 	next := protocol.NextWeight(carried, pace)
 	t.say("A weight moves a fifth of the way to the pace: (4 × %d + %d) / 5 = %d, rounded down.", carried, pace, next)

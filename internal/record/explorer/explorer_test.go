@@ -177,12 +177,13 @@ func TestLongListsArePagedWithoutLossOrRepeat(t *testing.T) {
 func TestANameThatIsMarkupStaysText(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
+	s.Play()
 	key := s.addHost(markup).Public()
 	s.Play()
 	s.Play()
 	for _, path := range []string{
-		"/epochs/2/hosts", "/epochs/2/hosts/host-0", fmt.Sprintf("/epochs/2/hosts/%x", key), fmt.Sprintf("/hosts/%x", key),
-		"/search?q=" + url.QueryEscape(markup), "/epochs/2/hosts?q=" + url.QueryEscape(markup),
+		"/epochs/3/hosts", "/epochs/3/hosts/host-0", fmt.Sprintf("/epochs/3/hosts/%x", key), fmt.Sprintf("/hosts/%x", key),
+		"/search?q=" + url.QueryEscape(markup), "/epochs/3/hosts?q=" + url.QueryEscape(markup),
 	} {
 		if page := s.expect(path, http.StatusOK, markup); strings.Contains(page, "<img src=x") || strings.Contains(page, "<script>") {
 			t.Errorf("%s has the name as markup", path)

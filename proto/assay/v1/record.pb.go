@@ -4121,6 +4121,8 @@ type ClaimRecord struct {
 	// The samples for which it was called, in the form of Ruling.clean.
 	Listed  []byte   `protobuf:"bytes,16,opt,name=listed,proto3" json:"listed,omitempty"`
 	Finding *Finding `protobuf:"bytes,17,opt,name=finding,proto3" json:"finding,omitempty"`
+	// If outages lengthened the work phase, how much of the added time was left when the claim was logged.
+	UnusedOvertimeMs int64 `protobuf:"varint,18,opt,name=unused_overtime_ms,json=unusedOvertimeMs,proto3" json:"unused_overtime_ms,omitempty"`
 	// Only for votes cast under rules 2: the hash of its brief, by which they can be recounted once the opening is pruned.
 	BriefHash []byte `protobuf:"bytes,14,opt,name=brief_hash,json=briefHash,proto3" json:"brief_hash,omitempty"`
 	// In its place under rules 1: the first 4 bytes of that hash.
@@ -4262,6 +4264,13 @@ func (x *ClaimRecord) GetFinding() *Finding {
 		return x.Finding
 	}
 	return nil
+}
+
+func (x *ClaimRecord) GetUnusedOvertimeMs() int64 {
+	if x != nil {
+		return x.UnusedOvertimeMs
+	}
+	return 0
 }
 
 func (x *ClaimRecord) GetBriefHash() []byte {
@@ -4644,7 +4653,7 @@ type Epoch struct {
 	Counts         *Counts `protobuf:"bytes,16,opt,name=counts,proto3" json:"counts,omitempty"`
 	// The seq of its first fact.
 	FirstFact uint64 `protobuf:"varint,17,opt,name=first_fact,json=firstFact,proto3" json:"first_fact,omitempty"`
-	// An outage in the validation window excuses every duty.
+	// No vote is owed, as an outage, an overload or an order cut into the time to vote.
 	DutiesExcused bool   `protobuf:"varint,18,opt,name=duties_excused,json=dutiesExcused,proto3" json:"duties_excused,omitempty"`
 	HoldEpoch     uint64 `protobuf:"varint,19,opt,name=hold_epoch,json=holdEpoch,proto3" json:"hold_epoch,omitempty"`
 	// The version of the rules that hosts must follow in it. Absent for rules 1, and so are the fields below.
@@ -4667,7 +4676,9 @@ type Epoch struct {
 	// Its voting began before such an upgrade. No later vote counts, and keepers cover every sample.
 	InheritedVotes bool `protobuf:"varint,29,opt,name=inherited_votes,json=inheritedVotes,proto3" json:"inherited_votes,omitempty"`
 	// The version of the rules that it runs and settles under, if that is later than `rules`.
-	Version       uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
+	// Set at a settlement that scaled weights, if a pace counted for at most a tenth more than its key's weight.
+	PacesCapped   bool `protobuf:"varint,31,opt,name=paces_capped,json=pacesCapped,proto3" json:"paces_capped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4910,6 +4921,13 @@ func (x *Epoch) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Epoch) GetPacesCapped() bool {
+	if x != nil {
+		return x.PacesCapped
+	}
+	return false
 }
 
 // The detail of every API error.
@@ -5315,7 +5333,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04left\x18\r \x01(\bR\x04left\x12\x12\n" +
 	"\x04pace\x18\x0e \x01(\x04R\x04pace\x12\x16\n" +
 	"\x06weight\x18\x0f \x01(\x04R\x06weight\x12\x19\n" +
-	"\bback_pay\x18\x10 \x01(\x04R\abackPay\"\xb0\x04\n" +
+	"\bback_pay\x18\x10 \x01(\x04R\abackPay\"\xde\x04\n" +
 	"\vClaimRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -5338,7 +5356,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"acceptance\x18\x0f \x01(\v2\x0e.assay.v1.FactR\n" +
 	"acceptance\x12\x16\n" +
 	"\x06listed\x18\x10 \x01(\fR\x06listed\x12+\n" +
-	"\afinding\x18\x11 \x01(\v2\x11.assay.v1.FindingR\afinding\x12\x1d\n" +
+	"\afinding\x18\x11 \x01(\v2\x11.assay.v1.FindingR\afinding\x12,\n" +
+	"\x12unused_overtime_ms\x18\x12 \x01(\x03R\x10unusedOvertimeMs\x12\x1d\n" +
 	"\n" +
 	"brief_hash\x18\x0e \x01(\fR\tbriefHash\x12\x14\n" +
 	"\x05check\x18\r \x01(\aR\x05check\"]\n" +
@@ -5376,7 +5395,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0ekeeper_samples\x18\r \x01(\x04R\rkeeperSamples\x12\x1c\n" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
 	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
-	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xdb\a\n" +
+	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xfe\a\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -5414,7 +5433,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"total_pace\x18\x1b \x01(\x04R\ttotalPace\x12#\n" +
 	"\rwide_openings\x18\x1c \x01(\bR\fwideOpenings\x12'\n" +
 	"\x0finherited_votes\x18\x1d \x01(\bR\x0einheritedVotes\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\rR\aversion\"s\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\x12!\n" +
+	"\fpaces_capped\x18\x1f \x01(\bR\vpacesCapped\"s\n" +
 	"\aRefusal\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.assay.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

@@ -192,8 +192,17 @@ const UNDER_RULES_3: Situations = {
   "an inherited false claim": anyClaim((c) => c.ruledFalse && !c.finding),
 };
 
-const GIVEN_UP = "a claim that is given up";
-const UNDER_RULES_4: Situations = { [GIVEN_UP]: anyClaim(({ rulings }) => rulings.some(({ givesUp }) => givesUp)) };
+const UNDER_RULES_4: Situations = {
+  "a claim that is given up": anyClaim(({ rulings }) => rulings.some(({ givesUp }) => givesUp)),
+  "a wait for the second deadline": anyClaim(
+    (c, e) => c.calledAt && !e.dutiesExcused && e.settledAt > e.secondDeadline,
+  ),
+  "overtime that a claim did not use": anyHost(({ claim, payout }) => claim?.unusedOvertimeMs && payout?.pace),
+  "an opening past the second deadline": anyClaim((c, e) => c.openedAt > e.secondDeadline),
+  "a capped pace": ({ epoch, hosts }) =>
+    epoch.pacesCapped && hosts.some(({ payout: p }) => p && p.pace > 2n * p.weight),
+  "shares with no cap": ({ epoch }) => epoch.tableRule === pb.TableRule.BLEND_SHARES && !epoch.pacesCapped,
+};
 
 const inASettlement = (rules: number) => (rules === 2 ? UNDER_RULES_2 : rules === 3 ? UNDER_RULES_3 : UNDER_RULES_4);
 
@@ -203,8 +212,8 @@ const POST_AFTER_EIGHT = "a post that follows eight in other quarters";
 
 /** What the invented logs of some rules must reach. */
 export function situations(rules: number): string[] {
-  // Rules 4 vote and settle as rules 3 do, but for giving up.
-  const underRules4 = [...Object.keys({ ...IN_AN_ENTRY, ...WITH_CUTOFFS, ...IN_A_CHANGE_OF_KEEPERS }), GIVEN_UP];
+  // Rules 4 otherwise vote and settle as rules 3 do.
+  const underRules4 = Object.keys({ ...IN_AN_ENTRY, ...WITH_CUTOFFS, ...IN_A_CHANGE_OF_KEEPERS, ...UNDER_RULES_4 });
   if (rules === 4) return underRules4.filter((name) => name !== "a ballot of an older version");
   return [...Object.keys(IN_AN_ENTRY), ...Object.keys(inASettlement(rules)), NINTH_POST, POST_AFTER_EIGHT];
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -51,22 +52,59 @@ func (e *epoch) duties() map[string]*duty {
 }
 
 func (e *epoch) pace(claim *pb.ClaimRecord) uint64 {
-	return max(claim.GetScore()*uint64(e.GetParams().GetWorkMs())/uint64(e.GetSealAt()-e.GetWorkAt()), 1)
+	usualMs, workedUntil := e.GetParams().GetWorkMs(), e.GetSealAt()
+	if e.GetVersion() >= 4 && !e.GetWideOpenings() && workedUntil > e.GetWorkAt()+usualMs {
+		workedUntil = max(e.loggedAt(claim), e.GetWorkAt()+usualMs)
+	}
+	return max(claim.GetScore()*uint64(usualMs)/uint64(workedUntil-e.GetWorkAt()), 1)
+}
+
+// loggedAt returns the stamp of the first entry that has a sealed claim, under a key that was not replaced.
+func (e *epoch) loggedAt(sealed *pb.ClaimRecord) int64 {
+	for _, entry := range e.entries {
+		for _, command := range entry.GetBatch().GetCommands() {
+			if c := command.GetClaim(); bytes.Equal(c.GetRoot(), sealed.GetRoot()) && !e.takenBack[string(c.GetSignature())] {
+				return entry.GetStamp()
+			}
+		}
+	}
+	return 0
+}
+
+// units returns the settings in which the table's weights were measured.
+func (e *epoch) units() *pb.Params {
+	if e.GetVersion() >= 4 && e.before.GetVersion() == 1 && e.before.GetTotals().GetRewarded() > 0 {
+		return e.before.GetParams()
+	}
+	return e.before.GetTableOrigin().GetParams()
+}
+
+// capsPaces reports whether the settlement scales the weights by the keys that have weight alone.
+func (e *epoch) capsPaces(duties map[string]*duty) bool {
+	var staying, pace uint64
+	for key, d := range duties {
+		h := e.hosts[key]
+		if w := h.GetSeat().GetWeight(); w > 0 && d.offence == pb.Offence_OFFENCE_UNSPECIFIED && !h.GetPayout().GetLeft() {
+			staying, pace = staying+w, pace+d.pace
+		}
+	}
+	return e.GetVersion() >= 4 && e.units().GetPuzzle() != e.GetParams().GetPuzzle() && e.GetCarriedEpochs() == 0 &&
+		pace > 0 && 2*staying > e.GetSeal().GetTotalWeight()
 }
 
 // conversion returns what turns a weight of the table into the epoch's units, and the least next weight that a key
 // with no pace keeps. A run changes no setting but the puzzle, and its sums are far from overflow.
-func (e *epoch) conversion(duties map[string]*duty) (convert func(uint64) uint64, floor uint64) {
+func (e *epoch) conversion(duties map[string]*duty, capped bool) (convert func(uint64) uint64, floor uint64) {
 	least := e.GetParams().GetMinScore()
-	if e.before.GetTableOrigin().GetParams().GetPuzzle() == e.GetParams().GetPuzzle() {
+	if e.units().GetPuzzle() == e.GetParams().GetPuzzle() {
 		return func(w uint64) uint64 { return w }, max(least/16, 1)
 	}
 	var pace, scored, total, rows uint64
 	for key, d := range duties {
 		w := e.hosts[key].GetSeat().GetWeight()
-		pace, total, rows = pace+d.pace, total+w, rows+min(w, 1)
-		if d.pace > 0 {
-			scored += w
+		total, rows = total+w, rows+min(w, 1)
+		if d.pace > 0 && (w > 0 || !capped) {
+			pace, scored = pace+d.pace, scored+w
 		}
 	}
 	return func(w uint64) uint64 { return max(w*pace/max(scored, total/128, 1), w*least*rows/total, min(w, 1)) }, 1
@@ -78,7 +116,8 @@ func (j *judge) judgePay(e *epoch) {
 		return
 	}
 	duties, rate := e.duties(), e.GetParams().GetRewardPerUnit()
-	convert, floor := e.conversion(duties)
+	capped := e.capsPaces(duties)
+	convert, floor := e.conversion(duties, capped)
 	table := map[string]uint64{}
 	for _, a := range e.after.GetAccounts() {
 		table[string(a.GetKey())] = a.GetWeight()
@@ -101,7 +140,11 @@ func (j *judge) judgePay(e *epoch) {
 		if e.spoilt(h.GetClaim()) {
 			pace = min(e.pace(h.GetClaim()), weight)
 		}
-		next := max((4*weight+pace)/5, min(pace, 1))
+		counted := pace
+		if capped {
+			counted = min(pace, 11*weight/10)
+		}
+		next := max((4*weight+counted)/5, min(pace, 1))
 		if d.offence != pb.Offence_OFFENCE_UNSPECIFIED || got.GetLeft() || pace == 0 && next < floor {
 			next = 0
 		}

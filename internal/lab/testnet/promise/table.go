@@ -6,6 +6,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -22,6 +23,9 @@ func checkNextTable(r *run, rec *record, result *Result) {
 		return
 	}
 	scale, known := r.scaleOf(rec)
+	if capped := rec.summary.GetPacesCapped(); capped != rec.capsPaces() {
+		result.broken(rec.Number, "paces_capped is %v", capped)
+	}
 	for key, h := range rec.hosts {
 		role, payout := r.roles[key], h.GetPayout()
 		if role == nil || role.Cheats(rec.Number) {
@@ -51,6 +55,9 @@ func (rec *record) nextWeight(weight, pace uint64) uint64 {
 		weight = 0 // the table stood only because it would have been empty
 	}
 	next := (4*weight + pace) / 5
+	if rec.summary.GetPacesCapped() {
+		next = (4*weight + min(pace, 11*weight/10)) / 5
+	}
 	least := max(rec.summary.GetParams().GetMinScore()/dustDivisor, 1)
 	if rec.summary.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND_SHARES {
 		least = 1
@@ -96,12 +103,24 @@ func (r *run) scaleOf(rec *record) (scale float64, known bool) {
 	return float64(then.GetCost()) / float64(now.GetCost()) * float64(now.GetWorkMs()) / float64(then.GetWorkMs()), true
 }
 
-// firstScale returns all pace over the weight of the hosts that scored, or
+// capsPaces reports whether the epoch scales the weights, and the hosts that stay can make up the table with no newcomer.
+func (rec *record) capsPaces() bool {
+	var staying, pace uint64
+	for _, h := range rec.hosts {
+		if p := h.GetPayout(); h.GetSeat() != nil && !p.GetLeft() && p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED {
+			staying, pace = staying+h.GetSeat().GetWeight(), pace+rec.pace(h)
+		}
+	}
+	return rec.summary.GetVersion() >= protocol.Version4 && rec.summary.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND_SHARES &&
+		rec.summary.GetCarriedEpochs() == 0 && pace > 0 && 2*staying > rec.table.Total()
+}
+
+// firstScale returns the pace over the weight of the hosts that scored, or
 // what makes the mean weight the least score if that is more.
 func (rec *record) firstScale() float64 {
 	var pace, scored uint64
 	for _, h := range rec.hosts {
-		if own := rec.pace(h); own > 0 {
+		if own := rec.pace(h); own > 0 && (h.GetSeat() != nil || !rec.summary.GetPacesCapped()) {
 			pace, scored = pace+own, scored+h.GetSeat().GetWeight()
 		}
 	}
@@ -126,6 +145,6 @@ func spoilt(c *pb.ClaimRecord) bool {
 
 func (rec *record) paceOf(c *pb.ClaimRecord) uint64 {
 	usualMs := rec.summary.GetParams().GetWorkMs()
-	workedMs := max(rec.summary.GetSealAt()-rec.summary.GetWorkAt(), usualMs)
+	workedMs := max(rec.summary.GetSealAt()-rec.summary.GetWorkAt()-c.GetUnusedOvertimeMs(), usualMs)
 	return max(c.GetScore()*uint64(usualMs)/uint64(workedMs), 1)
 }

@@ -6,12 +6,11 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/setup/keys"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-func TestKnownIssueUpgradeRescalesAbsentWeights(t *testing.T) {
+func TestAnUpgradeFromRules1TakesAFifthOfAnAbsentHostsWeight(t *testing.T) {
 	t.Parallel()
 	s := unpackPhase(t, protocol.Version1, "waiting")
 	n := startKeepers(t, s.layout, s.atMs)
@@ -37,6 +36,7 @@ func TestKnownIssueUpgradeRescalesAbsentWeights(t *testing.T) {
 	})
 	n.settleWithoutHosts(openEpoch)
 	absent := get(n.client.GetHost(n.ctx, &pb.GetHostRequest{Epoch: openEpoch, Host: "bob"})).GetHost().GetPayout()
-	knownbug.Want(t, absent.GetNextWeight() == protocol.NextWeight(before, 0),
-		"an absent host should lose a fifth of its weight, and goes from %d to %d", before, absent.GetNextWeight())
+	if absent.GetNextWeight() != protocol.NextWeight(before, 0) {
+		t.Errorf("an absent host goes from %d to %d", before, absent.GetNextWeight())
+	}
 }

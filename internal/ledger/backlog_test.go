@@ -1,0 +1,78 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// sealedQueue returns a network of equal hosts whose claims are sealed, and their openings.
+func sealedQueue(t *testing.T, hosts int) (*ledgertest.Net, []*pb.Command) {
+	t.Helper()
+	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, hosts)})
+	for _, h := range n.Hosts {
+		accept(t, h.Claim(score, score))
+	}
+	n.Seal()
+	var queue []*pb.Command
+	for _, h := range n.Hosts {
+		queue = append(queue, h.OpeningCommand())
+	}
+	return n, queue
+}
+
+// takeEachSecond logs some openings each second, which leaves no gap in the log. It returns how many counted.
+func takeEachSecond(n *ledgertest.Net, queue []*pb.Command, aSecond int) (taken int) {
+	for some := range slices.Chunk(queue, aSecond) {
+		n.RunTo(n.Now + 1000)
+		for _, result := range n.Log(some...) {
+			if result.Err == nil {
+				taken++
+			}
+		}
+	}
+	return taken
+}
+
+func TestKeepersThatAreTooSlowForMostOfTheWeightCostNoHostAnything(t *testing.T) {
+	n, queue := sealedQueue(t, 120)
+	equal(t, "openings taken", takeEachSecond(n, queue, 1), len(queue))
+	e := n.Settle()
+	for _, h := range n.Hosts {
+		equal(t, h.Name+"'s reward", h.In(e).GetPayout().GetReward(), full)
+	}
+}
+
+func TestNoClaimIsAbandonedWhileKeepersTakeOverAHundredOpeningsASecond(t *testing.T) {
+	n, queue := sealedQueue(t, 1000)
+	n.Log(queue[:400]...)
+	n.RunTo(n.Open().Summary().GetDeadline() + window/2 - 3000)
+	equal(t, "openings taken", takeEachSecond(n, queue[400:], 101), 600)
+}
+
+func TestHalfTheWeightGainsNoTimeAndNoPayByOpeningSlowly(t *testing.T) {
+	n, queue := sealedQueue(t, 240)
+	n.Log(queue[:120]...)
+	takeEachSecond(n, queue[120:], 1)
+	s := recordOf(n, 1).Summary()
+	if s.GetCounts().GetAbandoned() == 0 || s.GetDutiesExcused() || s.GetSettledAt() > s.GetSecondDeadline()+1000 {
+		t.Errorf("the epoch is {%v}", s)
+	}
+}
+
+// Here something else has kept all hosts away until the midpoint, and a cartel then opens each claim as late as it may.
+func TestACongestedEpochEndsHoweverItsClaimsAreOpened(t *testing.T) {
+	n, queue := sealedQueue(t, 12)
+	abandonAt := n.Open().Summary().GetDeadline() + window/2
+	n.RunTo(abandonAt - 1000)
+	for _, opening := range queue[1:] {
+		accept(t, n.Post(opening))
+		n.RunTo(n.Now + 19_000)
+	}
+	s := n.Settle().Summary()
+	if late := s.GetSettledAt() - abandonAt; s.GetCounts().GetAbandoned() != 1 || late > 4*window {
+		t.Errorf("it settled %d ms late: {%v}", late, s)
+	}
+}
