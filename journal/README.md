@@ -214,6 +214,10 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 21a | [A second committee's published deadline never came, or was cut](bug-21a-second-deadline.md) |
 | 21b | [Up to 12 s of outage in a validation window excused no duty](bug-21b-short-outages-excuse-nothing.md) |
 | 21, modules | [Honest hosts paid for a broken module](bug-21-broken-module.md) |
+| 21c | [An outage lowered the pay of a claim that was already on the record](bug-21c-capped-pace.md) |
+| 23a | [An upgrade from version 1 rescaled all weights by the few hosts that were on time](bug-23a-upgrade-rescales-weights.md) |
+| 23b | [One newcomer in epoch 1 raised the flood alert for 8 epochs](bug-23b-newcomers-inflate-weights.md) |
+| 23c | [One flood with outages in epoch 1 passed the promised 56%](bug-23c-flood-with-outages.md) |
 | 24 | [During a change of keepers, one crash abandoned every honest claim](bug-24-a-change-cost-a-fault.md) |
 | 25a | [A restart during a change forgot the leaving keeper](bug-25a-restart-forgot-the-leaving-keeper.md) |
 | 25b | [A leaving keeper could not be vouched for](bug-25b-no-vouch-for-a-leaving-keeper.md) |
@@ -226,7 +230,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 27a | [Record time ran while no keeper could serve](bug-27a-posts-hid-a-hang.md) |
 | 27b | [A keeper that could take no post said that it was ready](bug-27b-ready-but-cut-off.md) |
 | 27c | [A keeper that answered only probes held its clients for 30 s](bug-27c-stalled-keeper-held-clients.md) |
-| 27d | [Overloaded keepers abandon honest claims (open)](bug-27d-overload.md) |
+| 27d | [Overloaded keepers abandoned honest claims](bug-27d-overload.md) |
 | 28a | [Keepers never passed the list of relays to each other](bug-28a-keepers-lack-the-list-of-relays.md) |
 | 28b | [Changes of the relays that overlapped, failed or used an old file](bug-28b-changes-of-relays-overlap.md) |
 | 28c | [`relays add` took addresses at which no relay can serve](bug-28c-relay-at-a-keepers-address.md) |

@@ -1,8 +1,8 @@
-# Bug 27d: overloaded keepers abandon honest claims (open)
+# Bug 27d: overloaded keepers abandoned honest claims
 
 **Found by** our own runs ([overload.md](overload.md), [lagging.md](lagging.md#an-overload-of-all-keepers)).
 
-**How it shows.** 60,000 hosts, five keepers and seven relays share four threads, with 72 s to validate and 20 s to escalate. Keepers take some hundreds of openings a second to the end, and the rest are abandoned and charged. No bond burns.
+**How it showed.** 60,000 hosts, five keepers and seven relays share four threads, with 72 s to validate and 20 s to escalate. Keepers take some hundreds of openings a second to the end, and the rest are abandoned and charged. No bond burns.
 
 | build | undecided at the midpoint | abandoned | the machine's load |
 | --- | --- | --- | --- |
@@ -19,8 +19,19 @@ Each is one run, on threads that other work also used, so the difference says no
 | --- | --- |
 | Pause the record while known hosts' posts queue | A pause takes no posts, and the grace after it is as long as the pause, so it halves a rate that is already too low. The queue also holds posts whose signatures are unchecked. Anyone could fill it, have duties excused, and be paid for no votes. |
 | Let each opening of a known claim put abandonment off a little | It needs no keeper's word. But to cover this run, all openings together must be worth more than a period. A cartel with half the weight could then make every epoch late at no cost, by opening slowly. |
+| Wait while a majority of keepers log that openings are queued | An attacker can make its own opening wait behind its own junk, so the word proves little. It also misses a backlog at the relays. |
 
-**What is left to try.** Both together, as a rule: abandonment waits only while known claims are being opened *and* a majority of keepers log that verified openings are waiting, and it excuses no duty.
-A cartel would then have to fill the keepers with valid openings, of which each claim has one. It needs a new command in the log, and both verifiers.
+**Fix.** The second of these, with two prices. An opening after the midpoint is worth 8 ms, and credit is never banked for over 30 s ahead. So abandonment waits while over 125 come a second,
+wherever the queue is. Our wrong guess had been that the openings must pay for the whole delay at one price, in small networks too.
 
-**Test.** `TestKnownIssueOverloadedKeepersAbandonHonestClaims` in `internal/ledger`, which is expected to fail.
+A slower rate needs other evidence, and the attacker's bound gives it: a cartel has at most half the weight. If over two thirds are unopened at the midpoint, honest hosts are among them.
+The epoch is then congested: duties are excused, and all openings together are worth twice the validation and escalation windows. With equal windows the two fit together, since a steady rate
+that opens a third by the midpoint opens all by the time of abandonment.
+
+**Tests.** The four of `internal/ledger/backlog_test.go`. The first is the test that used to be expected to fail, with the same log.
+
+**Cost.** A cartel can put off abandonment by 8 ms for each claim that it has. We began with 10, at which the dust of half a default network made the next epoch 24 s late. After a real outage or flood it can delay one epoch by up to 40 minutes.
+It earns nothing by that. A flood that congests an epoch has its duties excused, as an outage does.
+
+**What remains.** Keepers that fall under 125 openings a second only after a third of the weight is in still abandon the rest: `TestKnownIssueKeepersThatSlowDownAbandonTheRest`.
+Votes that an overload delays cost their pay unless the epoch is congested, and a claim that is not taken before the seal is lost.

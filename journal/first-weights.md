@@ -1,5 +1,7 @@
 # The first weights
 
+> **Later:** Rules 4 [have the cap](bug-23b-newcomers-inflate-weights.md) that this page left out.
+
 **Decision.** Weights from the genesis, or from another puzzle, are scaled once: by all pace over the weight of the keys that scored. The mean weight is never scaled below the minimum score, and that settlement drops nobody for a small weight. Hosts post their first claim after 30% of the work phase.
 
 Each design that lost is a patch under `experiments/rules/`, played by `experiments/rules/play PATCH`. Figures are a cartel's share of the weight after one flooded epoch 1, among 400 machines of steady speed. The aim is at most 56% from 49.9%, and 2% from 1%.

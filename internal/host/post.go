@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -17,7 +18,9 @@ type posts struct {
 	postedAt int64
 	// accepted is the tree of the last post that the record took.
 	accepted *puzzle.Tree
-	times    postTimes
+	// acceptedPace is what that post's score comes to in the usual time.
+	acceptedPace uint64
+	times        postTimes
 	// sent is the highest score that this process can account for.
 	sent uint64
 	// inherited is set while a post of an earlier process may still reach the record.
@@ -27,7 +30,7 @@ type posts struct {
 // post is one try at putting a score on the record.
 type post struct {
 	// funds is what the host had when it began.
-	score, funds uint64
+	score, pace, funds uint64
 	// early is set if all hosts post at this moment.
 	early bool
 
@@ -48,7 +51,7 @@ func (c *claimant) nextPost(v *view) (at int64, early bool) {
 
 // wantsPost reports whether to post a score now. It is final if no more work will raise it.
 func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
-	if c.posting != nil || score < c.least || score <= c.score.Load() {
+	if c.posting != nil || score < c.least || score <= c.score.Load() || c.lowersPace(v, score) {
 		return false
 	}
 	// A refused post is not repeated, except that time lifts a limit.
@@ -59,12 +62,25 @@ func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
 	return final || due
 }
 
+// paceNow returns the pace of a score that is logged now.
+func paceNow(v *view, score uint64) uint64 {
+	e := v.epoch
+	usualSealAt := e.GetWorkAt() + e.GetParams().GetWorkMs()
+	return protocol.Pace(e, score, e.GetSealAt()-max(v.clock.now(), usualSealAt))
+}
+
+// lowersPace reports whether a raise would cost pay, as the host has not worked through all the time that outages added.
+func (c *claimant) lowersPace(v *view, score uint64) bool {
+	const noiseDivisor = 100
+	return paceNow(v, score) < c.acceptedPace-c.acceptedPace/noiseDivisor
+}
+
 // begin claims a score in the background, so that a slow keeper costs no work.
 // It does not wait for the outputs to be saved: they can be computed again, and
 // an unopened claim loses only its fee.
 func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool) {
 	c.save()
-	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early}
+	p := post{score: score, pace: paceNow(v, score), funds: funds(v.standing.GetAccount()), early: early}
 	outputs := c.work.outputs[:score*puzzle.OutputSize]
 	result := make(chan post, 1)
 	c.posting, c.sent = result, max(c.sent, score)
@@ -94,7 +110,7 @@ func (c *claimant) finish(p post) {
 	switch reason := pb.ReasonOf(p.error); {
 	case p.error == nil:
 		c.times.note(p.sending, p.early)
-		c.accepted, c.inherited = p.tree, false
+		c.accepted, c.acceptedPace, c.inherited = p.tree, p.pace, false
 		c.score.Store(max(c.score.Load(), p.score))
 		c.log.Info("claimed", "score", p.score)
 	case reason == pb.Reason_REASON_CONFLICT:

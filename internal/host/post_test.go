@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -68,6 +69,31 @@ func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHostMakesNoRaiseThatWouldLowerItsPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := timedRecord(t)
+		usual := uint64(unitsPerMs * r.until(working).GetParams().GetWorkMs())
+		// The machine stands still for as long as the record, as when both are suspended.
+		plan, steady := steadyPlan(), steadyPlan().Work
+		var suspend sync.Once
+		plan.Work = func(p puzzle.Puzzle) puzzle.Puzzle {
+			p = steady(p)
+			return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
+				if i == usual {
+					suspend.Do(func() { time.Sleep(12 * time.Second) })
+				}
+				return p.Unit(job, i)
+			})
+		}
+		r.start(0, plan, oneCore)
+		r.sleepUntil(r.until(working).GetSealAt() - 20)
+		r.outage(12 * time.Second)
+		if pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace(); pace < 98*usual/100 {
+			t.Errorf("its pace is %d, and %d in a calm epoch", pace, usual)
+		}
+	})
 }
 
 // distant holds each claim on its way to the record.

@@ -5,8 +5,9 @@ import "kestrelgrid.example/assay/protocol"
 // Overloaded keepers leave no gap in the log. What shows is that openings go on coming late.
 // Each buys the rest a little time, so a cartel that opens slowly can delay an epoch only so far.
 const (
-	// leastOpeningWorthMs covers keepers that take at least 100 openings a second.
-	leastOpeningWorthMs = 10
+	// leastOpeningWorthMs covers keepers that take at least 125 openings a second. With more, the dust
+	// that half of a default network can claim would make the next epoch late.
+	leastOpeningWorthMs = 8
 	// In a congested epoch, all openings together are worth this many validation and escalation windows.
 	congestedWindows = 2
 )

@@ -45,11 +45,11 @@ func TestKeepersThatAreTooSlowForMostOfTheWeightCostNoHostAnything(t *testing.T)
 	}
 }
 
-func TestNoClaimIsAbandonedWhileKeepersTakeOverAHundredOpeningsASecond(t *testing.T) {
+func TestNoClaimIsAbandonedWhileKeepersTakeOver125OpeningsASecond(t *testing.T) {
 	n, queue := sealedQueue(t, 1000)
 	n.Log(queue[:400]...)
 	n.RunTo(n.Open().Summary().GetDeadline() + window/2 - 3000)
-	equal(t, "openings taken", takeEachSecond(n, queue[400:], 101), 600)
+	equal(t, "openings taken", takeEachSecond(n, queue[400:], 126), 600)
 }
 
 func TestHalfTheWeightGainsNoTimeAndNoPayByOpeningSlowly(t *testing.T) {

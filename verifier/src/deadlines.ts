@@ -2,7 +2,7 @@
 import type { Books } from "./books.js";
 import { greatest, least } from "./frame.js";
 
-const LATE_OPENING_MS = 10n;
+const LATE_OPENING_MS = 8n;
 const MAX_BACKLOG_MS = 30_000n;
 
 export class Deadlines {
