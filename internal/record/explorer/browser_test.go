@@ -159,6 +159,7 @@ func TestBrowserFollowsAnEpochThroughAnOutage(t *testing.T) {
 func TestBrowserShowsANameThatIsMarkupAsText(t *testing.T) {
 	t.Parallel()
 	b := openTab(t, newSite(t, keepertest.Options{}))
+	b.Play()
 	b.addHost(markup)
 	b.Play()
 	inert := func() { b.t.Helper(); b.counts("main img, main script, [onerror]", 0) }
@@ -177,7 +178,7 @@ func TestBrowserShowsANameThatIsMarkupAsText(t *testing.T) {
 	b.save("history")
 
 	b.do(chromedp.Focus("#epochs a"), chromedp.KeyEvent(kb.Enter))
-	b.shows(".story", "claimed a score of 256 in epoch 2")
+	b.shows(".story", "claimed a score of 256 in epoch 3")
 	b.counts(".slots .waiting", 128)
 	b.do(chromedp.Focus("summary"), chromedp.KeyEvent(kb.Enter))
 	b.Vote(e, b.Hosts...)
