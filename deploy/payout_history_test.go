@@ -78,7 +78,7 @@ func (p payer) finish(name string) {
 
 func (p payer) adopt() {
 	ctx, acme := p.t.Context(), p.NewHost(ownersName)
-	consent := p.Hosts[0].Consent(&pb.Consent{Epoch: p.Epoch().GetNumber(), Owner: acme.Public()})
+	consent := p.Operator.Approve(p.Hosts[0].Consent(&pb.Consent{Epoch: p.Epoch().GetNumber(), Owner: acme.Public()}))
 	order := get(get(owner.NewDrafter(ctx, p.Client, ownersName)).Adopt(ctx, consent, "", ledgertest.Funds/2))
 	get(owner.Send(ctx, p.Client, acme.OwnerOrder(order)))
 }

@@ -14,7 +14,9 @@ The upgrade voids all earlier orders, since the exports of rules 3 are full of r
 **Tests.** `cutoff_test.go` and `TestDelayedAndReplayedOrdersCountOnceOrNeverAndUndoNothing` in `internal/ledger`, which fail with the comparison
 of dates taken out, and `TestADebitThatKeepersRefusedIsNotCarriedOutWhenItsBytesComeAgain` in `cmd/assay`. Both verifiers agree on invented logs with stale dates.
 
-**Left open.** The refusal of an owner that has no account cannot be logged, or any key could fill the log. It says that it is not final.
-Giving every new account a cutoff would close that, at one row for each account opened. `TestKnownIssueRefusedOrderOfAnOwnerWithNoAccount` shows it.
+**An owner with no account** was left out at first. Its refusal cannot be logged, or any key could fill the log. So the credit that opens the account sets the cutoff.
+One for each account would put a day's new accounts in every checkpoint, so keys with one first byte share it, and only an owner's first order is held against it.
+The price: that order is void by 1 chance in 256 for each account opened between its draft and its sending, and one with no `seen_index` must wait for the epoch
+after the credit. An order with a later nonce, or dated ahead, gets `TOO_EARLY`. `TestAnOrderThatWasRefusedForWantOfAnAccountStaysRefused` shows it.
 
 **Cost.** Version 4, and a log entry for each such refusal. An order signed before the upgrade must be made again.

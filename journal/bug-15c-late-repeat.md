@@ -11,7 +11,9 @@ old ID would take a third of the room, but needs a second list in the checkpoint
 
 **Test.** `TestIDsOutlastOrdersAndCutoffsDoNot` in `internal/ledger`.
 
-**Left open.** An ID that rules 3 had forgotten before the upgrade stays forgotten: `TestKnownIssueIDsThatRules3Forgot`.
+**IDs that rules 3 had forgotten** by the upgrade are still in the archive: one checkpoint in each 1,440 epochs has them all. [`assay recall`](bug-17b-earnings-from-before-the-upgrade.md)
+puts them back. Until it has run, `credit` and `debit` search those checkpoints themselves, and refuse such an ID. `TestNoOrderOfRules3IsCarriedOutAgainAfterARecall` in
+`internal/operator` shows it. A program that posts its own orders is safe only after the recall.
 
 **Cost.** Checkpoints grow by about 50 bytes and the ID for each order, and a few bytes for each short row: some 25 MB a year at 1,000 orders a day.
 The archive stores only the new ones with most epochs, but every export has them all.

@@ -13,8 +13,6 @@ An account whose first earnings come in the open epoch is listed at once, unless
 
 **Tests.** `TestEarningsOutlastAnAdoptionAndAnyFunding` and `TestEarningsThatABondLockedComeBack` in `internal/ledger`.
 
-**Left open.** What earlier rules forgot, and all rewards from before rules 3. No checkpoint has those sums, so no rule can bring them back.
-Listing them from the statements would only make rows that a payout finds short. The operator can restore them, with a credit with `--earnings`
-and an equal debit with `--deposit`. `TestKnownIssueEarningsFromBeforeRules3` shows it.
+What earlier rules had already forgotten is [a bug of its own](bug-17b-earnings-from-before-the-upgrade.md).
 
 **Cost.** An account's `earnings` may now exceed its `balance`. Listing earners reads every account.

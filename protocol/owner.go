@@ -13,11 +13,19 @@ func ConsentHash(network []byte, c *pb.Consent) []byte {
 	return canon.New("consent").Bytes(network).Uint(c.GetEpoch()).Bytes(c.GetHost()).Bytes(c.GetOwner()).Sum()
 }
 
+// ApprovalHash returns what the operator signs to let a consent count for a host that has an account.
+func ApprovalHash(network []byte, c *pb.Consent) []byte {
+	return canon.New("approval").Bytes(ConsentHash(network, c)).Bytes(c.GetApprover()).Sum()
+}
+
 // OwnerOrderHash returns what an owner signs.
 func OwnerOrderHash(network []byte, o *pb.OwnerOrder) []byte {
 	var consent []byte
-	if o.GetConsent() != nil {
-		consent = ConsentHash(network, o.GetConsent())
+	switch c := o.GetConsent(); {
+	case len(c.GetApprover()) > 0:
+		consent = ApprovalHash(network, c)
+	case c != nil:
+		consent = ConsentHash(network, c)
 	}
 	f := canon.New("owner-order").Bytes(network).Bytes(o.GetOwner()).Uint(o.GetNonce()).Uint(o.GetEpoch()).
 		Bytes(o.GetMachine()).Bytes(consent).Text(o.GetName()).Bytes(o.GetNewSigner()).
@@ -32,6 +40,13 @@ func OwnerOrderHash(network []byte, o *pb.OwnerOrder) []byte {
 func (s Signer) Consent(c *pb.Consent) *pb.Consent {
 	c.Host = s.Public()
 	c.Signature = s.Sign(ConsentHash(s.Network, c))
+	return c
+}
+
+// Approve adds the operator's approval to c.
+func (s Signer) Approve(c *pb.Consent) *pb.Consent {
+	c.Approver = s.SigningKey()
+	c.Approval = s.Sign(ApprovalHash(s.Network, c))
 	return c
 }
 

@@ -91,6 +91,21 @@ func OrderContentHash(o *pb.Order) []byte {
 	if o.GetDeposit() || o.GetEarnings() && credits {
 		f = f.Uint(2).Uint(oneIf(o.GetDeposit()))
 	}
+	if o.GetRecall() != nil {
+		f = f.Uint(3).Bytes(recallHash(o.GetRecall()))
+	}
+	return f.Sum()
+}
+
+func recallHash(r *pb.Recall) []byte {
+	f := canon.New("recall").Uint(uint64(len(r.GetEarnings())))
+	for _, e := range r.GetEarnings() {
+		f = f.Bytes(e.GetHost()).Uint(e.GetAmount())
+	}
+	f = f.Uint(uint64(len(r.GetOrders())))
+	for _, o := range r.GetOrders() {
+		f = list(f.Text(o.GetId()).Bytes(o.GetContentHash()).Uint(o.GetEpoch()), o.GetShort())
+	}
 	return f.Sum()
 }
 

@@ -45,11 +45,12 @@ func (m *market) ownerCommands() {
 	network := m.heaviest.Network
 	owner, allowance := protocol.Signer{Network: network, Key: keyFor(ownerName)}, uint64(1)
 	m.says("1 credited now", "credit", "--id", ownerName, "--name", ownerName, fmt.Sprintf("%x", owner.Public()), fmt.Sprint(funds))
+	seen := must(m.client.GetSettings(ctx, new(pb.GetSettingsRequest))).GetIndex()
 	m.times("PostOrder, an owner adopts a machine", machines, func(i int) {
 		name := fmt.Sprint(ownerName, "/", i)
 		machine := protocol.Signer{Network: network, Key: keyFor(name)}
 		must(m.client.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: owner.OwnerOrder(&pb.OwnerOrder{
-			Nonce: uint64(i + 1), Epoch: 2, Machine: machine.Public(), Name: name, Allowance: &allowance,
+			Nonce: uint64(i + 1), Epoch: 2, SeenIndex: seen, Machine: machine.Public(), Name: name, Allowance: &allowance,
 			Consent: machine.Consent(&pb.Consent{Epoch: 2, Owner: owner.Public()}),
 		})}))
 	})

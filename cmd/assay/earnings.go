@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/storage/disk"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -35,9 +35,16 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 			return err
 		}
 		defer c.Close()
-		accounts, err := c.Accounts(cmd.Context(), &pb.ListAccountsRequest{WithEarnings: true})
+		accounts, recallIsDue, err := operator.Earners(cmd.Context(), c)
 		if err != nil {
 			return err
+		}
+		if recallIsDue {
+			const advice = "some earnings are from before the upgrade, and can be debited once the operator has run `assay recall`"
+			if *file != "" {
+				return exitError{exitBadAnswer, errors.New("no file is written, as " + advice)}
+			}
+			cmd.PrintErrln(advice)
 		}
 		var rows []weights.Amount
 		for _, a := range accounts {

@@ -17,7 +17,8 @@ func hostConsentCommand(f *hostFlags) *cobra.Command {
 		Short: "Print this host's consent to be adopted, for 'assay owner add'",
 		Long: `Print this host's consent to be adopted by OWNER, a name or a public key.
 
-Adoption is for good. The owner then has the host's funds and earnings, and can replace its key.`,
+Adoption is for good. The owner then has the host's funds and earnings, and can replace its key.
+If the host has an account, the market's operator must first approve the consent.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			m, err := f.open()
@@ -41,7 +42,8 @@ Adoption is for good. The owner then has the host's funds and earnings, and can 
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), text)
-			cmd.PrintErrf("For %d epochs, the line above lets key %x adopt this host for good. Give it to `assay owner add`.\n",
+			cmd.PrintErrf("For %d epochs, the line above lets key %x adopt this host for good. Give it to `assay owner add`.\n"+
+				"If the host has an account, have the market's operator run `assay approve` on it first.\n",
 				protocol.OrderEpochs, adopter.GetKey())
 			return nil
 		},

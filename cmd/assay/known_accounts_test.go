@@ -59,7 +59,7 @@ func TestKnownIssueShortNameFundsOtherMachine(t *testing.T) {
 	asOwner := ownerOn(t, c)
 	named, key := initHost(t)
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "--name", "rack-1", hex.EncodeToString(key), "1")
-	_, err := asOwner("add", consentOf(t, c, named), "7000")
+	_, err := asOwner("add", expectOn(t, c, approveCommand(), 0, "", "rack-1", "acme", consentOf(t, c, named)), "7000")
 	noError(t, err)
 	fresh, _ := initHost(t)
 	_, err = asOwner("add", "--name", "rack-1", consentOf(t, c, fresh), "7000")

@@ -44,7 +44,8 @@ func ownerCommand() *cobra.Command {
 		Use: "add CONSENT ALLOWANCE", Short: "Adopt a machine for good, and fund it",
 		Long: `CONSENT is what "assay host consent" prints on the machine. ALLOWANCE is what the machine
 may hold, and so the most that a thief can burn. "assay host test" says how much it needs.
-Adopting costs the fee of one claim.`,
+Adopting costs the fee of one claim. For a host that has an account, give the consent
+as the market's operator returns it from "assay approve".`,
 	}
 	name := add.Flags().String("name", "", "name a machine that has no name; the owner's name and a slash go before it")
 	f.giveOrder(add, func(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 )
 
@@ -79,4 +81,25 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 	c.Play()
 	asHost("new", 0, "its owner has its funds", "leave")
 	expectOn(t, c, earningsCommand(), 0, `"name": "host-0"`, "--json")
+}
+
+func TestAHostWithFundsIsAdoptedOnlyWithTheOperatorsApproval(t *testing.T) {
+	t.Parallel()
+	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
+	ownerKey := []string{"--owner-key", filepath.Join(dir, "owner.key")}
+	word := func(cmd *cobra.Command, args ...string) string {
+		return strings.TrimSpace(expectOn(t, c, cmd, 0, "", args...))
+	}
+	word(creditCommand(), "--id", "a", "--name", "acme", word(ownerCommand(), append(ownerKey, "init")...), "100000")
+	word(creditCommand(), "--id", "b", "--name", "alpha", word(hostCommand(), "init", "--dir", dir), "5000")
+	consent := word(hostCommand(), "consent", "--dir", dir, "acme")
+	expectOn(t, c, ownerCommand(), exitBadInput, "assay approve", append(ownerKey, "add", consent, "0")...)
+	expectBalance(t, c, "alpha", 5000)
+	expectOn(t, c, approveCommand(), exitBadInput, "the consent is that of", "host-0", "acme", consent)
+	expectOn(t, c, approveCommand(), exitBadInput, "the consent is that of", "alpha", "host-0", consent)
+	approved := word(approveCommand(), "alpha", "acme", consent)
+	for range 2 {
+		expectOn(t, c, ownerCommand(), 0, "alpha holds 300", append(ownerKey, "add", approved, "300")...)
+	}
+	expectOn(t, c, recallCommand(), 0, "earnings of 0 in 0 accounts, and 0 orders")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -24,6 +25,17 @@ const (
 func idSubject(id string) string { return "id " + id }
 
 func ownerSubject(key []byte) string { return fmt.Sprintf("owner %x", key) }
+
+// openedSubject is shared by all keys with one first byte, so that new accounts add at most 256 cutoffs to a checkpoint.
+func openedSubject(key []byte) string { return fmt.Sprintf("opened %02x", key[0]) }
+
+// ownersSubjects returns those of an owner's order. A later one than the first is never told that its owner has no account.
+func ownersSubjects(o *pb.OwnerOrder) []string {
+	if o.GetNonce() == 1 {
+		return []string{ownerSubject(o.GetOwner()), openedSubject(o.GetOwner())}
+	}
+	return []string{ownerSubject(o.GetOwner())}
+}
 
 // dated is an order of the operator's or of an owner's.
 type dated interface {
@@ -73,8 +85,11 @@ func errVoid(o dated, c *pb.Cutoff) error {
 	case o.GetSeenIndex() == 0:
 		remedy = "it names no seen_index, so upgrade the program that made it, or give it again in the next epoch"
 	}
-	if c.GetSubject() == allOrders {
+	switch {
+	case c.GetSubject() == allOrders:
 		cause = "the rules were upgraded"
+	case strings.HasPrefix(c.GetSubject(), "opened "):
+		cause = "its owner's account may have been opened"
 	}
 	return pb.Refuse(pb.Reason_REASON_CONFLICT, "the order is void for good, as %s after it was made; %s", cause, remedy)
 }
@@ -119,8 +134,9 @@ func (l *Ledger) lastingCutoffs(epoch uint64) []*pb.Cutoff {
 
 // checkPredatesCutoffs refuses a command of rules 1 to 3 with a field of an order that those would not look at.
 func checkPredatesCutoffs(cmd *pb.Command) error {
-	o := cmd.GetOrder()
-	if o.GetSeenIndex()|cmd.GetOwnerOrder().GetSeenIndex() != 0 || o.GetEarnings() || o.GetDeposit() || len(o.GetLeaveOut())+len(o.GetListHash()) > 0 {
+	o, c := cmd.GetOrder(), cmd.GetOwnerOrder().GetConsent()
+	if o.GetSeenIndex()|cmd.GetOwnerOrder().GetSeenIndex() != 0 || o.GetEarnings() || o.GetDeposit() || o.GetRecall() != nil ||
+		len(o.GetLeaveOut())+len(o.GetListHash())+len(c.GetApprover())+len(c.GetApproval()) > 0 {
 		return malformed("rules 1 to 3 have no such order")
 	}
 	return nil

@@ -167,3 +167,30 @@ func TestAnOwnersRepeatIsKnownOrSaidToBeInDoubt(t *testing.T) {
 	n.Settle()
 	wantRefusal(t, n.Post(adoption), pb.Reason_REASON_TOO_LATE)
 }
+
+func TestAnOrderThatWasRefusedForWantOfAnAccountStaysRefused(t *testing.T) {
+	n := smallNet(t)
+	owner := n.NewOwner("acme", 1)
+	drafted := owner.Command(owner.Adoption(n.NewHost("machine"), 5))
+	accept(t, n.Order(&pb.Order{Id: "emptied", Transfers: []*pb.Transfer{{Host: owner.Public(), Debit: 1}}}))
+	n.Settle()
+	last := owner.Command(owner.Adoption(n.NewHost("machine"), 5))
+	for _, adoption := range []*pb.Command{drafted, last} {
+		wantRefusal(t, n.Post(adoption), unfunded)
+	}
+	// These could count once there is an account, so they get no final answer.
+	for _, edit := range []func(*pb.OwnerOrder){func(o *pb.OwnerOrder) { o.Nonce++ }, func(o *pb.OwnerOrder) { o.SeenIndex += 9 }} {
+		ahead := owner.Command(owner.Adoption(n.NewHost("machine"), 5))
+		edit(ahead.GetOwnerOrder())
+		owner.OwnerOrder(ahead.GetOwnerOrder())
+		wantRefusal(t, n.Post(ahead), pb.Reason_REASON_TOO_EARLY)
+	}
+	credit(t, n, owner.Public(), 9000)
+	for range 2 {
+		for _, adoption := range []*pb.Command{drafted, last} {
+			wantRefusal(t, n.Post(adoption), pb.Reason_REASON_CONFLICT)
+		}
+		n.Settle()
+	}
+	accept(t, owner.Give(owner.Adoption(n.NewHost("machine"), 5)))
+}

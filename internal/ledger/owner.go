@@ -29,6 +29,8 @@ func checkOwnerOrderShape(o *pb.OwnerOrder) error {
 		return malformed("an owner cannot be its own machine")
 	case c != nil && (!bytes.Equal(c.GetHost(), o.GetMachine()) || !bytes.Equal(c.GetOwner(), o.GetOwner())):
 		return malformed("the consent is that of host %.32x to owner %.32x", c.GetHost(), c.GetOwner())
+	case (len(c.GetApprover()) > 0 || len(c.GetApproval()) > 0) && checkKey(c.GetApprover()) != nil:
+		return malformed("an approval names the operator's key that signed it")
 	case bytes.Equal(o.GetNewSigner(), o.GetMachine()) || bytes.Equal(o.GetNewSigner(), o.GetOwner()):
 		return malformed("a machine's new key can be neither its first key nor its owner's")
 	case len(o.GetNewSigner()) > 0:
@@ -37,10 +39,15 @@ func checkOwnerOrderShape(o *pb.OwnerOrder) error {
 	return nil
 }
 
-// verifyOwnerOrder refuses a new key that cannot sign, and a consent that the machine did not give.
+// verifyOwnerOrder refuses a new key that cannot sign, and a consent or an approval that its key did not sign.
 func (v Verifier) verifyOwnerOrder(o *pb.OwnerOrder) error {
 	if len(o.GetNewSigner()) > 0 {
 		if err := protocol.CheckKey(o.GetNewSigner()); err != nil {
+			return err
+		}
+	}
+	if c := o.GetConsent(); len(c.GetApprover()) > 0 {
+		if err := protocol.CheckSignature(c.GetApprover(), protocol.ApprovalHash(v.id, c), c.GetApproval()); err != nil {
 			return err
 		}
 	}
@@ -54,12 +61,11 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 	owner, machine, hash := s.bank.of(o.GetOwner()), s.bank.of(o.GetMachine()), protocol.OwnerOrderHash(s.network, o)
 	// This comes before the nonce: a reader that finds any effect of the order then finds its hash too.
 	refusal := cmp.Or(s.checkOwnership(o, owner, machine), s.checkMachineName(o, owner, machine), s.checkOwnersFunds(o, owner, machine))
-	dead := s.needLive(o, ownerSubject(o.GetOwner()))
+	dead := s.needLive(o, ownersSubjects(o)...)
 	switch t := owner.readTies(); {
 	case owner == nil:
-		// Any key could fill the log with these, so this one refusal is not final.
-		return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED,
-			"key %x has no account; ask the operator for credit. This order is not void, so anyone who has it can send it then", o.GetOwner())
+		// Any key could fill the log with these. The credit that opens the account voids the order instead.
+		return nil, errNoOwner(o, dead)
 	case o.GetNonce() <= t.nonce:
 		return nil, t.checkRepeat(o.GetNonce(), hash)
 	case dead != nil:
@@ -75,6 +81,17 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 		return s.refuseForGood(refusal, func(l *Ledger) { l.cutOffOwner(owner) })
 	}
 	return func(l *Ledger) { l.carryOutForOwner(o, hash, owner) }, nil
+}
+
+// errNoOwner is final only for an order that the opening of the account will void. Any other is too early.
+func errNoOwner(o *pb.OwnerOrder, dead error) error {
+	if pb.ReasonOf(dead) == pb.Reason_REASON_TOO_EARLY {
+		return dead
+	}
+	if o.GetNonce() > 1 {
+		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "key %x has no account, so the order with nonce %d may count only later", o.GetOwner(), o.GetNonce())
+	}
+	return pb.Refuse(pb.Reason_REASON_UNFUNDED, "key %x has no account; ask the operator for credit, and then make the order again", o.GetOwner())
 }
 
 // checkRepeat refuses an order whose nonce is used, unless it is known to be the one that used it.
@@ -126,7 +143,16 @@ func (s *state) checkOwnership(o *pb.OwnerOrder, owner, machine *account) error 
 	case len(owners.machines) >= protocol.MaxMachines:
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "an owner has at most %d machines", protocol.MaxMachines)
 	}
-	return s.needRecent("consent", o.GetConsent().GetEpoch())
+	return cmp.Or(s.needRecent("consent", o.GetConsent().GetEpoch()), s.needApproval(o.GetConsent(), machine))
+}
+
+// needApproval keeps a host's key, which a thief may have, from giving away the host's funds or weight.
+func (s *state) needApproval(c *pb.Consent, machine *account) error {
+	if s.rules() < protocol.Version4 || machine == nil || bytes.Equal(c.GetApprover(), protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())) {
+		return nil
+	}
+	return wrongKey("host %x has an account, so its adoption needs the approval of the operator's present key: "+
+		"ask the operator to run `assay approve` on the consent", c.GetHost())
 }
 
 // checkMachineName keeps an owner to names under its own, so that it cannot take one that the operator is about to use.

@@ -108,7 +108,7 @@ func checkOrderShape(o *pb.Order) error {
 			return err
 		}
 	}
-	if err := checkLeaveOut(o); err != nil {
+	if err := cmp.Or(checkLeaveOut(o), checkRecallShape(o.GetRecall())); err != nil {
 		return err
 	}
 	if o.GetEarnings() && o.GetDeposit() {

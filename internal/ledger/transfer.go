@@ -16,6 +16,9 @@ func (l *Ledger) transfer(o *pb.Order, short []uint32) {
 		if _, leftOut := slices.BinarySearch(short, uint32(i)); leftOut {
 			continue
 		}
+		if l.bank.of(t.GetHost()) == nil {
+			l.cutOff(openedSubject(t.GetHost()))
+		}
 		a := l.bank.open(t.GetHost())
 		a.change(func(h *holding) {
 			h.name = cmp.Or(h.name, t.GetName())

@@ -66,10 +66,10 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		if err != nil {
 			return nil, err
 		}
-		if now.GetOrder() == nil {
-			order.Transfers, err = o.withKeys(ctx, order.GetTransfers())
-		} else {
+		if now.GetOrder() != nil {
 			err = o.makeRepeat(ctx, order, now)
+		} else if err = o.refuseIfForgotten(ctx, order.GetId(), now); err == nil {
+			order.Transfers, err = o.withKeys(ctx, order.GetTransfers())
 		}
 		if err != nil {
 			return nil, err

@@ -22,7 +22,7 @@ func TestAnOwnerBehindARelayReplacesAKeyBetweenTheClaimAndTheOpening(t *testing.
 		get(owner.Send(ctx, machine.Client, acme.OwnerOrder(get(order, err))))
 	}
 	get(n.AsOperator().Transfer(ctx, "acme", []weights.Amount{{Name: acme.Name, Key: acme.Public(), Amount: ledgertest.Funds}}, operator.Credit))
-	send(drafter().Adopt(ctx, machine.Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()}), "", ledgertest.Funds))
+	send(drafter().Adopt(ctx, n.Operator.Approve(machine.Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()})), "", ledgertest.Funds))
 
 	n.play(players, func() {
 		stale := machine.Opening(n.Epoch())

@@ -2,8 +2,10 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
+import { hex } from "./frame.js";
 
 export const ALL_ORDERS = "all";
+export const openedSubject = (key: Uint8Array) => `opened ${hex(key.subarray(0, 1))}`;
 
 /** Whether an order is recent and, from rules 4 on, follows the cutoffs of all orders and of its own subjects. */
 export function isLive(books: Books, order: Pick<pb.Order, "epoch" | "seenIndex">, subjects: string[]): boolean {

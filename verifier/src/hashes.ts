@@ -56,6 +56,17 @@ export function orderContent(o: pb.Order): Bytes {
     optional(orderKeysHash(o)),
     whole,
     funds,
+    o.recall ? [3, recallHash(o.recall)] : [],
+  );
+}
+
+function recallHash({ earnings, orders }: pb.Recall): Bytes {
+  const past = orders.flatMap((o) => [o.id, o.contentHash, o.epoch, ...list(o.short, (place) => place)]);
+  return H(
+    "recall",
+    list(earnings, (e) => [e.host, e.amount]),
+    orders.length,
+    past,
   );
 }
 
@@ -74,8 +85,12 @@ export function consentHash(network: Bytes, c: pb.Consent): Bytes {
   return H("consent", network, c.epoch, c.host, c.owner);
 }
 
+export function approvalHash(network: Bytes, c: pb.Consent): Bytes {
+  return H("approval", consentHash(network, c), c.approver);
+}
+
 export function ownerOrderHash(network: Bytes, o: pb.OwnerOrder): Bytes {
-  const consent = o.consent ? consentHash(network, o.consent) : EMPTY;
+  const consent = o.consent ? (o.consent.approver.length > 0 ? approvalHash : consentHash)(network, o.consent) : EMPTY;
   const allowance = [o.allowance === undefined ? 0 : 1, o.allowance ?? 0];
   return H(
     "owner-order",

@@ -51,15 +51,20 @@ export function checkOrder(
 }
 
 export function checkOrderRows(version: number, order: Order): void {
-  const { transfers, skipShort, seenIndex, earnings, deposit, leaveOut, listHash } = order;
+  const { transfers, skipShort, seenIndex, earnings, deposit, leaveOut, listHash, recall } = order;
   demand(
-    version >= 4 || !(seenIndex || earnings || deposit || leaveOut.length || listHash.length),
+    version >= 4 || !(seenIndex || earnings || deposit || leaveOut.length || listHash.length || recall),
     "it has a field of version 4",
   );
   const rising = leaveOut.every((place, i) => place > (leaveOut[i - 1] ?? -1) && place < transfers.length);
   demand(rising && !(skipShort && leaveOut.length > 0), "its leave_out is malformed");
   demand(!(earnings && deposit), "it has both earnings and deposit");
   demand([0, 32].includes(listHash.length), "its list_hash is malformed");
+  if (!recall) return;
+  const sized = recall.earnings.length + recall.orders.length <= 10_000;
+  const keyed = recall.earnings.every(({ host }) => host.length === 32);
+  const named = recall.orders.every(({ id, contentHash }) => id !== "" && isName(id) && contentHash.length === 32);
+  demand(sized && keyed && named, "its recall is malformed");
 }
 
 /** The empty name is that of an unnamed account. */

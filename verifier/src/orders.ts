@@ -2,7 +2,7 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
-import { cutOff, isLive } from "./cutoffs.js";
+import { cutOff, isLive, openedSubject } from "./cutoffs.js";
 import { hex, least, same } from "./frame.js";
 import { orderContent, paramsHash } from "./hashes.js";
 import { authorOf } from "./keys.js";
@@ -40,7 +40,10 @@ function enter(books: Books, order: pb.Order, mayName: boolean): boolean {
   if (!tried) return false;
   const { changed, short } = tried;
 
-  for (const [key, account] of changed) books.accounts.set(key, account);
+  for (const [key, account] of changed) {
+    if (!books.accounts.has(key)) cutOff(books, openedSubject(account.key));
+    books.accounts.set(key, account);
+  }
   for (const { credit, debit } of order.transfers.filter((_, place) => !short.includes(place))) {
     books.totals.credited += credit;
     books.totals.debited += debit;
@@ -52,7 +55,16 @@ function enter(books: Books, order: pb.Order, mayName: boolean): boolean {
   books.paymentsKey = order.paymentsKey ?? books.paymentsKey;
   const past = { id: order.id, short, contentHash: orderContent(order), epoch: books.epoch };
   books.orders.set(order.id, create(pb.PastOrderSchema, past));
+  if (order.recall) recall(books, order.recall);
   return true;
+}
+
+function recall(books: Books, { earnings, orders }: pb.Recall): void {
+  for (const { host, amount } of earnings) {
+    const account = books.accounts.get(hex(host));
+    if (account) account.earnings = inRange(account.earnings + amount);
+  }
+  for (const past of orders) if (!books.orders.has(past.id)) books.orders.set(past.id, past);
 }
 
 /** Copies of the accounts as the transfers would leave them, and the places of those left out, unless one is refused. */

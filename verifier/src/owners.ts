@@ -3,11 +3,12 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
 import type { Pool } from "./claims.js";
-import { cutOff, isLive } from "./cutoffs.js";
+import { cutOff, isLive, openedSubject } from "./cutoffs.js";
 import { isUsableKey, signedBy } from "./ed25519.js";
 import { demand } from "./errors.js";
 import { greatest, hex, least, same } from "./frame.js";
-import { consentHash, ownerOrderHash } from "./hashes.js";
+import { approvalHash, consentHash, ownerOrderHash } from "./hashes.js";
+import { operatorKey } from "./keys.js";
 import { isName } from "./limits.js";
 import { inRange } from "./money.js";
 
@@ -19,7 +20,7 @@ const ORDERS_PER_MACHINE = 4n;
 const totalOf = (account: pb.Account) => account.balance + account.bond + account.staked;
 
 /** Throws for an order that no keeper logs. */
-export function checkOwnerOrder({ networkId }: Books, order: pb.OwnerOrder): void {
+export function checkOwnerOrder({ networkId, rules }: Books, order: pb.OwnerOrder): void {
   const { owner, machine, consent, name, newSigner, allowance } = order;
   demand(signedBy(3, owner, ownerOrderHash(networkId, order), order.signature), `it is not signed by ${hex(owner)}`);
   demand(consent || name !== "" || newSigner.length > 0 || allowance !== undefined, "it has no part");
@@ -29,6 +30,12 @@ export function checkOwnerOrder({ networkId }: Books, order: pb.OwnerOrder): voi
   if (!consent) return;
   demand(same(consent.host, machine) && same(consent.owner, owner), "its consent is for other keys");
   demand(signedBy(3, machine, consentHash(networkId, consent), consent.signature), "its consent is not signed");
+  if (consent.approver.length + consent.approval.length === 0) return;
+  demand(rules >= 4, "it has a field of version 4");
+  demand(
+    signedBy(3, consent.approver, approvalHash(networkId, consent), consent.approval),
+    "its approval is not signed",
+  );
 }
 
 export class Owners {
@@ -54,7 +61,8 @@ export class Owners {
   carryOut(order: pb.OwnerOrder, inWorkPhase: boolean): void {
     const { books } = this;
     const [owner, subject] = [books.accounts.get(hex(order.owner)), `owner ${hex(order.owner)}`];
-    if (!owner || owner.owner.length > 0 || order.nonce <= owner.nonce || !isLive(books, order, [subject])) return;
+    const subjects = order.nonce === 1n ? [subject, openedSubject(order.owner)] : [subject];
+    if (!owner || owner.owner.length > 0 || order.nonce <= owner.nonce || !isLive(books, order, subjects)) return;
     if (this.enter(order, owner, inWorkPhase) || books.rules < 4) return;
     const refusals = (this.refusals.get(subject) ?? 0) + 1;
     this.refusals.set(subject, refusals);
@@ -109,7 +117,10 @@ export class Owners {
     if (!consent) return same(machine.owner, owner.key);
     const free = machine.owner.length === 0 && machine.nonce === 0n;
     const cold = owner.owner.length === 0 && owner.weight === 0n && !this.pool.has(owner.key);
-    return free && cold && this.machinesOf(owner.key) < MAX_MACHINES && this.books.isRecent(consent.epoch);
+    const { rules, accounts, network, roster } = this.books;
+    const approved =
+      rules < 4 || !accounts.has(hex(machine.key)) || same(consent.approver, operatorKey(network, roster));
+    return free && cold && approved && this.machinesOf(owner.key) < MAX_MACHINES && this.books.isRecent(consent.epoch);
   }
 
   private mayName(name: string, owner: pb.Account, machine: pb.Account): boolean {

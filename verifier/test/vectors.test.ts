@@ -36,6 +36,7 @@ test("every hash and the brief of rules 2 match their vectors", () => {
     goodbye: of(pb.GoodbyeSchema, hashes.goodbyeHash),
     "ordered-roster": of(pb.RosterSchema, hashes.orderedRosterHash),
     consent: of(pb.ConsentSchema, hashes.consentHash),
+    approval: of(pb.ConsentSchema, hashes.approvalHash),
     "owner-order": of(pb.OwnerOrderSchema, hashes.ownerOrderHash),
     succession: of(pb.SuccessionSchema, (n, m) => hashes.successionHash(n, 2, m.key)),
     receipt: of(pb.ReceiptSchema, hashes.receiptHash),

@@ -2,6 +2,8 @@ package upgrade_test
 
 import (
 	"bytes"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +14,6 @@ import (
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/setup/keys"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -50,20 +51,59 @@ func TestOrdersOfRules3KeepTheirMeaningAfterAnUpgrade(t *testing.T) {
 	cleanAudit(t, n.saveExports(openEpoch, true), audit.Options{Network: n.Network, Proofs: s.seen})
 }
 
-func TestKnownIssueEarningsFromBeforeRules3(t *testing.T) {
-	t.Parallel()
-	s := unpackPhase(t, protocol.Version2, "waiting")
-	n := startKeepers(t, s.layout, s.atMs)
-	n.awaitUpgrade()
-	alice := get(owner.Account(n.ctx, n.client, "alice"))
-	var earned int64
-	for _, line := range n.agreedStatement(alice.GetKey(), lastSettled) {
-		if kind := line.GetKind(); kind == pb.LineKind_LINE_KIND_REWARD || kind == pb.LineKind_LINE_KIND_FEE {
-			earned += line.GetAmount()
+// unpaidByStatements adds up what each payee's statements show as earned and not debited. None of these was debited more than it had earned.
+func (n *network) unpaidByStatements() map[string]int64 {
+	sums := map[string]int64{}
+	for _, then := range n.accountsAfter(lastSettled) {
+		a := get(owner.Account(n.ctx, n.client, fmt.Sprintf("%x", then.GetKey())))
+		payee := string(protocol.SigningKey(a.GetKey(), a.GetOwner()))
+		for line, err := range n.client.Statement(n.ctx, fmt.Sprintf("%x", a.GetKey()), 0, 0) {
+			switch get(line, err).GetKind() {
+			case pb.LineKind_LINE_KIND_REWARD, pb.LineKind_LINE_KIND_BACK_PAY, pb.LineKind_LINE_KIND_FEE, pb.LineKind_LINE_KIND_BURN, pb.LineKind_LINE_KIND_DEBIT:
+				sums[payee] += line.GetAmount()
+			default:
+			}
 		}
 	}
-	if earned <= 0 {
-		t.Fatalf("alice has earned %d", earned)
+	maps.DeleteFunc(sums, func(_ string, sum int64) bool { return sum <= 0 })
+	return sums
+}
+
+func TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce(t *testing.T) {
+	for _, format := range []uint32{protocol.Version1, protocol.Version2} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			t.Parallel()
+			s := unpackPhase(t, format, "work")
+			n := startKeepers(t, s.layout, s.atMs)
+			n.awaitUpgrade()
+			o := operator.Operator{Client: n.client, Signer: n.operator()}
+			expectListed := func(recallIsDue bool) (rows []weights.Amount) {
+				t.Helper()
+				accounts, due, err := operator.Earners(n.ctx, n.client)
+				check(t, err)
+				listed := map[string]int64{}
+				for _, a := range accounts {
+					listed[string(a.GetKey())] = int64(a.GetEarnings())
+					rows = append(rows, weights.Amount{Key: a.GetKey(), Amount: a.GetEarnings(), Earnings: true})
+				}
+				if want := n.unpaidByStatements(); !maps.Equal(listed, want) || due != recallIsDue {
+					t.Fatalf("it lists %x for %x, and says %v of a recall", listed, want, due)
+				}
+				return rows
+			}
+			expectListed(true)
+			if count := get(o.Recall(n.ctx)); count.Earnings == 0 {
+				t.Errorf("the recall gives %+v", count)
+			}
+			if count := get(o.Recall(n.ctx)); count != (operator.Recalled{}) {
+				t.Errorf("a repeat gives %+v", count)
+			}
+			get(o.Transfer(n.ctx, "payout", expectListed(false), operator.Debit))
+			if left := expectListed(false); len(left) > 0 {
+				t.Errorf("the payout leaves %v", left)
+			}
+			n.settleWithoutHosts(openEpoch)
+			cleanAudit(t, n.saveExports(openEpoch, true), audit.Options{Network: n.Network, Proofs: s.seen})
+		})
 	}
-	knownbug.Want(t, int64(protocol.Payable(alice)) == earned, "alice has earned %d, and %d can be paid out", earned, protocol.Payable(alice))
 }

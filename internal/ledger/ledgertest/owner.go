@@ -36,9 +36,12 @@ func (o *Owner) Command(order *pb.OwnerOrder) *pb.Command {
 // Give signs an order and posts it.
 func (o *Owner) Give(order *pb.OwnerOrder) ledger.Result { return o.net.Post(o.Command(order)) }
 
-// Adoption returns the order that adopts a host with its consent.
+// Adoption returns the order that adopts a host with its consent, which the operator approves if the host has an account.
 func (o *Owner) Adoption(h *Host, allowance uint64) *pb.OwnerOrder {
 	consent := h.Consent(&pb.Consent{Epoch: o.net.Open().Number(), Owner: o.Public()})
+	if o.net.AccountOf(h.Public()) != nil && o.net.Open().Summary().GetVersion() >= protocol.Version4 {
+		o.net.Operator.Approve(consent)
+	}
 	return &pb.OwnerOrder{Machine: h.Public(), Consent: consent, Allowance: &allowance}
 }
 

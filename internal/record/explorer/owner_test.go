@@ -19,11 +19,14 @@ func (s *site) addOwner() (next []byte) {
 	var nonce uint64
 	give := func(order *pb.OwnerOrder) {
 		nonce++
-		order.Nonce, order.Epoch = nonce, 1
+		now, err := s.Client.GetSettings(s.t.Context(), new(pb.GetSettingsRequest))
+		s.must(now, err)
+		order.Nonce, order.Epoch, order.SeenIndex = nonce, now.GetEpoch().GetNumber(), now.GetIndex()
 		s.must(owner.Send(s.t.Context(), s.Client, acme.OwnerOrder(order)))
 	}
 	adopt := func(h *keepertest.Host, name string, allowance uint64) {
-		give(&pb.OwnerOrder{Machine: h.Public(), Consent: h.Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()}), Name: name, Allowance: &allowance})
+		consent := s.Operator.Approve(h.Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()}))
+		give(&pb.OwnerOrder{Machine: h.Public(), Consent: consent, Name: name, Allowance: &allowance})
 	}
 	adopt(s.Hosts[0], "", 70_000)
 	adopt(s.Hosts[1], "", 80_000)

@@ -2963,7 +2963,9 @@ type Order struct {
 	// If the transfers are a part of a longer list, any 32 bytes that stand for the whole list.
 	ListHash []byte `protobuf:"bytes,66,opt,name=list_hash,json=listHash,proto3" json:"list_hash,omitempty"`
 	// A debit leaves the earnings, and takes only the rest of the free balance. It cannot go with `earnings`.
-	Deposit       bool `protobuf:"varint,67,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	Deposit bool `protobuf:"varint,67,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// Puts back what rules 1 to 3 forgot.
+	Recall        *Recall `protobuf:"bytes,80,opt,name=recall,proto3" json:"recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3124,21 +3126,138 @@ func (x *Order) GetDeposit() bool {
 	return false
 }
 
+func (x *Order) GetRecall() *Recall {
+	if x != nil {
+		return x.Recall
+	}
+	return nil
+}
+
+// What the archive has and the checkpoint lacks. It moves no funds.
+type Recall struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Earnings []*RecalledEarnings    `protobuf:"bytes,1,rep,name=earnings,proto3" json:"earnings,omitempty"`
+	// Each is kept from now on, unless its ID is already.
+	Orders        []*PastOrder `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_assay_v1_record_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Recall) GetEarnings() []*RecalledEarnings {
+	if x != nil {
+		return x.Earnings
+	}
+	return nil
+}
+
+func (x *Recall) GetOrders() []*PastOrder {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+// An amount to add to an account's earnings.
+type RecalledEarnings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          []byte                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecalledEarnings) Reset() {
+	*x = RecalledEarnings{}
+	mi := &file_assay_v1_record_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecalledEarnings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecalledEarnings) ProtoMessage() {}
+
+func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
+func (*RecalledEarnings) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RecalledEarnings) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *RecalledEarnings) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 // A host's signed word that an owner may adopt it, for good.
 type Consent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The open epoch when it was signed.
-	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Host          []byte `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	Owner         []byte `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	Epoch     uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Host      []byte `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Owner     []byte `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The operator's key in force, and its signature. A host that has an account is not adopted without them.
+	Approver      []byte `protobuf:"bytes,80,opt,name=approver,proto3" json:"approver,omitempty"`
+	Approval      []byte `protobuf:"bytes,81,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3269,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3282,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -3190,6 +3309,20 @@ func (x *Consent) GetOwner() []byte {
 func (x *Consent) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *Consent) GetApprover() []byte {
+	if x != nil {
+		return x.Approver
+	}
+	return nil
+}
+
+func (x *Consent) GetApproval() []byte {
+	if x != nil {
+		return x.Approval
 	}
 	return nil
 }
@@ -3221,7 +3354,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3366,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3379,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -3341,7 +3474,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3486,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3499,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -3545,7 +3678,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3690,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3703,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -3613,7 +3746,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3758,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3771,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -3684,7 +3817,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3829,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3842,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -3819,7 +3952,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3964,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3977,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -3957,7 +4090,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4102,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4115,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -4133,7 +4266,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4278,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4291,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -4299,7 +4432,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4444,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4457,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -4369,7 +4502,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4514,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4394,7 +4527,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -4484,7 +4617,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4629,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4642,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -4685,7 +4818,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4697,7 +4830,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4710,7 +4843,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -4942,7 +5075,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5087,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5100,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -5213,7 +5346,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xdd\x04\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\x87\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -5235,14 +5368,23 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\bearnings\x18@ \x01(\bR\bearnings\x12\x1b\n" +
 	"\tleave_out\x18A \x03(\rR\bleaveOut\x12\x1b\n" +
 	"\tlist_hash\x18B \x01(\fR\blistHash\x12\x18\n" +
-	"\adeposit\x18C \x01(\bR\adepositB\r\n" +
+	"\adeposit\x18C \x01(\bR\adeposit\x12(\n" +
+	"\x06recall\x18P \x01(\v2\x10.assay.v1.RecallR\x06recallB\r\n" +
 	"\v_hold_epochB\x0f\n" +
-	"\r_payments_key\"g\n" +
+	"\r_payments_key\"m\n" +
+	"\x06Recall\x126\n" +
+	"\bearnings\x18\x01 \x03(\v2\x1a.assay.v1.RecalledEarningsR\bearnings\x12+\n" +
+	"\x06orders\x18\x02 \x03(\v2\x13.assay.v1.PastOrderR\x06orders\">\n" +
+	"\x10RecalledEarnings\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\fR\x04host\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x9f\x01\n" +
 	"\aConsent\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\fR\x05owner\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xb6\x02\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x1a\n" +
+	"\bapprover\x18P \x01(\fR\bapprover\x12\x1a\n" +
+	"\bapproval\x18Q \x01(\fR\bapproval\"\xb6\x02\n" +
 	"\n" +
 	"OwnerOrder\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\fR\x05owner\x12\x14\n" +
@@ -5534,57 +5676,59 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_assay_v1_record_proto_goTypes = []any{
-	(Fate)(0),           // 0: assay.v1.Fate
-	(Scope)(0),          // 1: assay.v1.Scope
-	(Purpose)(0),        // 2: assay.v1.Purpose
-	(Outcome)(0),        // 3: assay.v1.Outcome
-	(Basis)(0),          // 4: assay.v1.Basis
-	(Offence)(0),        // 5: assay.v1.Offence
-	(Phase)(0),          // 6: assay.v1.Phase
-	(TableRule)(0),      // 7: assay.v1.TableRule
-	(Reason)(0),         // 8: assay.v1.Reason
-	(*Network)(nil),     // 9: assay.v1.Network
-	(*Succession)(nil),  // 10: assay.v1.Succession
-	(*RelayList)(nil),   // 11: assay.v1.RelayList
-	(*Relay)(nil),       // 12: assay.v1.Relay
-	(*Keeper)(nil),      // 13: assay.v1.Keeper
-	(*Roster)(nil),      // 14: assay.v1.Roster
-	(*Params)(nil),      // 15: assay.v1.Params
-	(*Account)(nil),     // 16: assay.v1.Account
-	(*Totals)(nil),      // 17: assay.v1.Totals
-	(*PastOrder)(nil),   // 18: assay.v1.PastOrder
-	(*Cutoff)(nil),      // 19: assay.v1.Cutoff
-	(*TableOrigin)(nil), // 20: assay.v1.TableOrigin
-	(*Checkpoint)(nil),  // 21: assay.v1.Checkpoint
-	(*Claim)(nil),       // 22: assay.v1.Claim
-	(*Opening)(nil),     // 23: assay.v1.Opening
-	(*Seat)(nil),        // 24: assay.v1.Seat
-	(*Ballot)(nil),      // 25: assay.v1.Ballot
-	(*Goodbye)(nil),     // 26: assay.v1.Goodbye
-	(*Receipt)(nil),     // 27: assay.v1.Receipt
-	(*Ruling)(nil),      // 28: assay.v1.Ruling
-	(*Call)(nil),        // 29: assay.v1.Call
-	(*Join)(nil),        // 30: assay.v1.Join
-	(*Finding)(nil),     // 31: assay.v1.Finding
-	(*Share)(nil),       // 32: assay.v1.Share
-	(*Transfer)(nil),    // 33: assay.v1.Transfer
-	(*Order)(nil),       // 34: assay.v1.Order
-	(*Consent)(nil),     // 35: assay.v1.Consent
-	(*OwnerOrder)(nil),  // 36: assay.v1.OwnerOrder
-	(*Command)(nil),     // 37: assay.v1.Command
-	(*Batch)(nil),       // 38: assay.v1.Batch
-	(*Entry)(nil),       // 39: assay.v1.Entry
-	(*Seal)(nil),        // 40: assay.v1.Seal
-	(*Fact)(nil),        // 41: assay.v1.Fact
-	(*Payout)(nil),      // 42: assay.v1.Payout
-	(*ClaimRecord)(nil), // 43: assay.v1.ClaimRecord
-	(*RefusedVote)(nil), // 44: assay.v1.RefusedVote
-	(*HostRecord)(nil),  // 45: assay.v1.HostRecord
-	(*Counts)(nil),      // 46: assay.v1.Counts
-	(*Epoch)(nil),       // 47: assay.v1.Epoch
-	(*Refusal)(nil),     // 48: assay.v1.Refusal
+	(Fate)(0),                // 0: assay.v1.Fate
+	(Scope)(0),               // 1: assay.v1.Scope
+	(Purpose)(0),             // 2: assay.v1.Purpose
+	(Outcome)(0),             // 3: assay.v1.Outcome
+	(Basis)(0),               // 4: assay.v1.Basis
+	(Offence)(0),             // 5: assay.v1.Offence
+	(Phase)(0),               // 6: assay.v1.Phase
+	(TableRule)(0),           // 7: assay.v1.TableRule
+	(Reason)(0),              // 8: assay.v1.Reason
+	(*Network)(nil),          // 9: assay.v1.Network
+	(*Succession)(nil),       // 10: assay.v1.Succession
+	(*RelayList)(nil),        // 11: assay.v1.RelayList
+	(*Relay)(nil),            // 12: assay.v1.Relay
+	(*Keeper)(nil),           // 13: assay.v1.Keeper
+	(*Roster)(nil),           // 14: assay.v1.Roster
+	(*Params)(nil),           // 15: assay.v1.Params
+	(*Account)(nil),          // 16: assay.v1.Account
+	(*Totals)(nil),           // 17: assay.v1.Totals
+	(*PastOrder)(nil),        // 18: assay.v1.PastOrder
+	(*Cutoff)(nil),           // 19: assay.v1.Cutoff
+	(*TableOrigin)(nil),      // 20: assay.v1.TableOrigin
+	(*Checkpoint)(nil),       // 21: assay.v1.Checkpoint
+	(*Claim)(nil),            // 22: assay.v1.Claim
+	(*Opening)(nil),          // 23: assay.v1.Opening
+	(*Seat)(nil),             // 24: assay.v1.Seat
+	(*Ballot)(nil),           // 25: assay.v1.Ballot
+	(*Goodbye)(nil),          // 26: assay.v1.Goodbye
+	(*Receipt)(nil),          // 27: assay.v1.Receipt
+	(*Ruling)(nil),           // 28: assay.v1.Ruling
+	(*Call)(nil),             // 29: assay.v1.Call
+	(*Join)(nil),             // 30: assay.v1.Join
+	(*Finding)(nil),          // 31: assay.v1.Finding
+	(*Share)(nil),            // 32: assay.v1.Share
+	(*Transfer)(nil),         // 33: assay.v1.Transfer
+	(*Order)(nil),            // 34: assay.v1.Order
+	(*Recall)(nil),           // 35: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 36: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 37: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 38: assay.v1.OwnerOrder
+	(*Command)(nil),          // 39: assay.v1.Command
+	(*Batch)(nil),            // 40: assay.v1.Batch
+	(*Entry)(nil),            // 41: assay.v1.Entry
+	(*Seal)(nil),             // 42: assay.v1.Seal
+	(*Fact)(nil),             // 43: assay.v1.Fact
+	(*Payout)(nil),           // 44: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 45: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 46: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 47: assay.v1.HostRecord
+	(*Counts)(nil),           // 48: assay.v1.Counts
+	(*Epoch)(nil),            // 49: assay.v1.Epoch
+	(*Refusal)(nil),          // 50: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	13, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -5610,43 +5754,46 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	33, // 20: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
 	15, // 21: assay.v1.Order.params:type_name -> assay.v1.Params
 	14, // 22: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	35, // 23: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	22, // 24: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	23, // 25: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	25, // 26: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	28, // 27: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	32, // 28: assay.v1.Command.share:type_name -> assay.v1.Share
-	34, // 29: assay.v1.Command.order:type_name -> assay.v1.Order
-	26, // 30: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	29, // 31: assay.v1.Command.call:type_name -> assay.v1.Call
-	36, // 32: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	30, // 33: assay.v1.Command.join:type_name -> assay.v1.Join
-	37, // 34: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	38, // 35: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 36: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 37: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 38: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	28, // 39: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	41, // 40: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	41, // 41: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	41, // 42: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	31, // 43: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 44: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	24, // 45: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	43, // 46: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	42, // 47: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	44, // 48: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 49: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	15, // 50: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	40, // 51: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	46, // 52: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 53: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	8,  // 54: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	35, // 23: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	36, // 24: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	18, // 25: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	37, // 26: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	22, // 27: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	23, // 28: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	25, // 29: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	28, // 30: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	32, // 31: assay.v1.Command.share:type_name -> assay.v1.Share
+	34, // 32: assay.v1.Command.order:type_name -> assay.v1.Order
+	26, // 33: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	29, // 34: assay.v1.Command.call:type_name -> assay.v1.Call
+	38, // 35: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	30, // 36: assay.v1.Command.join:type_name -> assay.v1.Join
+	39, // 37: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	40, // 38: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	3,  // 39: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	4,  // 40: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	5,  // 41: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	28, // 42: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	43, // 43: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	43, // 44: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	43, // 45: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	31, // 46: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 47: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	24, // 48: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	45, // 49: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	44, // 50: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	46, // 51: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	6,  // 52: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	15, // 53: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	42, // 54: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	48, // 55: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	7,  // 56: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	8,  // 57: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -5655,8 +5802,8 @@ func file_assay_v1_record_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_msgTypes[25].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[27].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[28].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[29].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[30].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -5674,7 +5821,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

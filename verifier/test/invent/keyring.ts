@@ -6,7 +6,7 @@ import { EMPTY, greatest, hex, same } from "../../src/frame.js";
 import * as hashes from "../../src/hashes.js";
 import { authorOf, mayPost, operatorKey } from "../../src/keys.js";
 import { newSigner, type Signer } from "./cast.js";
-import { seenIndex } from "./operator.js";
+import { recall, seenIndex } from "./operator.js";
 import { phaseOf } from "./reach.js";
 import type { Kind, Scene } from "./scene.js";
 
@@ -177,6 +177,7 @@ export class Keyring {
       );
       if (dice.oneIn(6)) order.transfers.push(transfer(dice.pick(hosts), { credit: dice.pick([0n, 5n]) }));
       if (dice.oneIn(8)) order.holdEpoch = 0n;
+      if (this.scene.version >= 4 && dice.oneIn(10)) order.recall = recall(this.scene);
       return this.order(order, books.paymentsKey.length > 0 ? books.paymentsKey : undefined);
     }
     return this.order(order);
@@ -212,6 +213,7 @@ export class Keyring {
     if (adopts) {
       const consent = create(pb.ConsentSchema, { epoch: someEpoch(), host: machine.key, owner: owner.key });
       order.consent = { ...consent, signature: machine.sign(hashes.consentHash(books.networkId, consent)) };
+      if (this.scene.version >= 4 && !dice.oneIn(6)) this.approve(order.consent);
     }
     if (dice.oneIn(5)) order.name = dice.pick(["acme/a", "acme/b", "acme/c", "/a", "dee"]);
     if (dice.oneIn(2)) order.newSigner = this.newKey().key;
@@ -219,6 +221,14 @@ export class Keyring {
     if (order.newSigner.length === 0 || dice.oneIn(3))
       order.allowance = dice.pick([0n, 150n, 700n, 700n, 2000n, 9000n]);
     return this.signOwnerOrder(order);
+  }
+
+  /** Mostly by the operator's key in force. */
+  private approve(consent: pb.Consent): void {
+    const { dice, books } = this.scene;
+    const others = [books.network.operatorKey, consent.host];
+    consent.approver = dice.oneIn(6) ? dice.pick(others) : operatorKey(books.network, books.roster);
+    consent.approval = this.secret(consent.approver).sign(hashes.approvalHash(books.networkId, consent));
   }
 
   private burst(): Kind[] {

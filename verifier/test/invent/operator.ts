@@ -39,8 +39,21 @@ export function order(scene: Scene): Kind {
     value.deposit = !value.earnings && dice.oneIn(3);
     value.leaveOut = transfers.flatMap((_, place) => (dice.oneIn(5) ? [place] : []));
     if (dice.oneIn(5)) value.listHash = paramsHash(books.params);
+    if (dice.oneIn(5)) value.recall = recall(scene);
   }
   return signOrder(scene, value);
+}
+
+export function recall({ dice, books, hosts }: Scene): pb.Recall {
+  const some = <T>(make: () => T) => Array.from({ length: dice.below(3) }, make);
+  const contentHash = paramsHash(books.params);
+  return create(pb.RecallSchema, {
+    earnings: some(() => ({
+      host: (dice.oneIn(5) ? newSigner(dice) : dice.pick(hosts)).key,
+      amount: dice.pick([0n, 70n, 70n, 2n ** 64n - 1n]),
+    })),
+    orders: some(() => ({ id: `order-${dice.below(8)}`, contentHash, epoch: 1n, short: dice.pick([[], [0, 2]]) })),
+  });
 }
 
 /** How far a signer has read the log: mostly to its end, but also less, not at all, or beyond the entry to come. */

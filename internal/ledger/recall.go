@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"crypto/sha256"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Rules 1 to 3 forgot some earnings, and the IDs of old orders. Only the archive has those, and the rules
+// cannot read it. So the operator works them out, and an order puts them back. It moves no funds.
+
+func checkRecallShape(r *pb.Recall) error {
+	if n := len(r.GetEarnings()) + len(r.GetOrders()); n > protocol.MaxTransfers {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "a recall holds at most %d rows, not %d; split it", protocol.MaxTransfers, n)
+	}
+	for _, e := range r.GetEarnings() {
+		if err := checkKey(e.GetHost()); err != nil {
+			return err
+		}
+	}
+	for _, o := range r.GetOrders() {
+		if protocol.CheckName(o.GetId()) != nil || len(o.GetContentHash()) != sha256.Size {
+			return malformed("a recalled order has a valid ID, and a content hash of %d bytes", sha256.Size)
+		}
+	}
+	return nil
+}
+
+// recall skips a key that has no account, and an ID that is kept.
+func (l *Ledger) recall(r *pb.Recall) {
+	l.bank.transferring.Lock()
+	defer l.bank.transferring.Unlock()
+	for _, e := range r.GetEarnings() {
+		if a := l.bank.of(e.GetHost()); a != nil {
+			a.change(func(h *holding) { h.earnings = netEarnings(h.earnings, min(e.GetAmount(), maxSupply), 0) })
+		}
+	}
+	for _, o := range r.GetOrders() {
+		if l.ordersByID.get(o.GetId()) == nil {
+			past := &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Epoch: o.GetEpoch(), Short: o.GetShort()}
+			l.orders = append(l.orders, past)
+			l.ordersByID.add(past.GetId(), past)
+		}
+	}
+}

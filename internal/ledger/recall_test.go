@@ -1,0 +1,41 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestARecallPutsBackEarningsAndIDsAndMovesNoFunds(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000}})
+	host, stranger := n.Hosts[0].Public(), n.NewHost("stranger").Public()
+	gift := func(id string) *pb.Order {
+		return &pb.Order{Id: id, Transfers: []*pb.Transfer{{Host: host, Credit: 7}}}
+	}
+	accept(t, n.Order(gift("kept")))
+	held := protocol.Total(n.AccountOf(host))
+	recall := &pb.Recall{
+		Earnings: []*pb.RecalledEarnings{{Host: host, Amount: 500}, {Host: stranger, Amount: 1}},
+		Orders: []*pb.PastOrder{
+			{Id: "forgotten", Epoch: 1, ContentHash: protocol.OrderContentHash(gift(""))},
+			{Id: "kept", Epoch: 1, ContentHash: make([]byte, 32)},
+		},
+	}
+	payments := signing(n.NewHost("payments").Signer, n.Network.GetOperatorKey())
+	accept(t, n.Order(&pb.Order{Id: "payments", PaymentsKey: payments.SigningKey()}))
+	debit := &pb.Order{Id: "debit", Epoch: 1, SeenIndex: n.Open().Index(), Transfers: []*pb.Transfer{{Host: host, Debit: 1}}, Recall: recall}
+	wantRefusal(t, n.Post(orderCommand(payments.Order(debit))), wrongKey)
+	wantRefusal(t, n.Order(&pb.Order{Id: "bad", Recall: &pb.Recall{Earnings: []*pb.RecalledEarnings{{Host: host[1:]}}}}), pb.Reason_REASON_MALFORMED)
+	for range 2 {
+		accept(t, n.Order(&pb.Order{Id: "recall", Recall: recall}))
+		for _, id := range []string{"forgotten", "kept"} {
+			accept(t, n.Order(gift(id)))
+		}
+		equal(t, "earnings", n.AccountOf(host).GetEarnings(), 500)
+		equal(t, "funds", protocol.Total(n.AccountOf(host)), held)
+		equal(t, "a stranger has an account", n.AccountOf(stranger) != nil, false)
+		n.Settle()
+	}
+}

@@ -1,0 +1,212 @@
+package operator
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/client"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// statementReaders is how many statements are read at once.
+	statementReaders = 8
+	// accountEpochs bounds the accounts times the epochs whose lines are held at once by each.
+	accountEpochs = 50_000
+)
+
+// Earners returns the accounts that have earnings, in order of key. Those include any that
+// rules 1 to 3 forgot. It reports whether there are such, as they cannot be debited before a recall.
+func Earners(ctx context.Context, c *client.Client) (accounts []*pb.Account, recallIsDue bool, _ error) {
+	lacking, err := forgottenEarnings(ctx, c)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, f := range lacking {
+		f.account.Earnings += f.amount
+		accounts = append(accounts, f.account)
+	}
+	listed, err := c.Accounts(ctx, &pb.ListAccountsRequest{WithEarnings: true})
+	accounts = append(accounts, listed...)
+	byKey := func(a, b *pb.Account) int { return bytes.Compare(a.GetKey(), b.GetKey()) }
+	slices.SortStableFunc(accounts, byKey)
+	return slices.CompactFunc(accounts, func(a, b *pb.Account) bool { return byKey(a, b) == 0 }), len(lacking) > 0, err
+}
+
+// forgotten is what an account has earned by the statements, has not been debited, and lacks in its earnings.
+type forgotten struct {
+	account *pb.Account
+	amount  uint64
+}
+
+// forgottenEarnings returns what rules 1 to 3 have left out of accounts' earnings, unless that has been recalled.
+func forgottenEarnings(ctx context.Context, c *client.Client) ([]forgotten, error) {
+	open, due, err := recallIsDue(ctx, c)
+	if !due {
+		return nil, err
+	}
+	groups, err := payees(ctx, c, open-1)
+	if err != nil {
+		return nil, err
+	}
+	found := make([]forgotten, len(groups))
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(statementReaders)
+	for i, key := range groups {
+		readers.Go(func() (err error) {
+			found[i], err = forgottenOf(ctx, c, key, open)
+			if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND && found[i].account == nil {
+				return nil // the account has closed
+			}
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(found, func(f forgotten) bool { return f.amount == 0 }), nil
+}
+
+// payees returns the keys, in hex, to which the accounts at the end of an epoch are paid now: their own, or their owners'.
+func payees(ctx context.Context, c *client.Client, epoch uint64) ([]string, error) {
+	end, err := archiveOf{c}.ending(ctx, epoch)
+	if err != nil {
+		return nil, err
+	}
+	found := map[string]bool{}
+	for _, then := range end.GetAccounts() {
+		now, err := c.GetAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(then.GetKey())})
+		switch {
+		case pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND:
+		case err != nil:
+			return nil, err
+		default:
+			found[cmp.Or(hex.EncodeToString(now.GetAccount().GetOwner()), hex.EncodeToString(then.GetKey()))] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(found)), nil
+}
+
+// forgottenOf holds an account's earnings, with its machines', against their statements. Epochs before open have settled.
+func forgottenOf(ctx context.Context, c *client.Client, key string, open uint64) (forgotten, error) {
+	var settled earned
+	var read int
+	for {
+		group, err := withMachines(ctx, c, key)
+		if err != nil {
+			return forgotten{}, err
+		}
+		f := forgotten{account: group[0]}
+		if len(f.account.GetOwner()) > 0 {
+			return f, pb.Refuse(pb.Reason_REASON_CONFLICT, "host %s was adopted while its statement was read; try again", key)
+		}
+		if read != len(group) {
+			settled, read = earned{}, len(group)
+			step := max(accountEpochs/uint64(len(group)), 1)
+			for first := uint64(1); first < open; first += step {
+				if err := settled.read(ctx, c, group, first, min(first+step, open)-1); err != nil {
+					return f, err
+				}
+			}
+		}
+		all := maps.Clone(settled)
+		if err := all.read(ctx, c, group, open, 0); err != nil {
+			return f, err
+		}
+		// The lines are those of these accounts only if nothing moved while they were read.
+		again, err := withMachines(ctx, c, key)
+		if err != nil {
+			return forgotten{}, err
+		}
+		if slices.EqualFunc(group, again, sameFunds) {
+			f.amount = all.beyond(group)
+			return f, nil
+		}
+	}
+}
+
+func sameFunds(a, b *pb.Account) bool {
+	return a.GetEarnings() == b.GetEarnings() && protocol.Total(a) == protocol.Total(b)
+}
+
+// withMachines returns an account, and then its machines.
+func withMachines(ctx context.Context, c *client.Client, key string) ([]*pb.Account, error) {
+	answer, err := c.GetAccount(ctx, &pb.GetAccountRequest{Host: key})
+	group := []*pb.Account{answer.GetAccount()}
+	if err != nil || group[0].GetNonce() == 0 {
+		return group, err
+	}
+	machines, err := c.Accounts(ctx, &pb.ListAccountsRequest{Owner: key})
+	return append(group, machines...), err
+}
+
+// earned holds the rewards, less fees, burns and debits, of an account and of each of its machines. A line does
+// not say whether its order moved earnings or the deposit. So no credit counts and every debit does, and the sum is never too high.
+type earned map[protocol.Key]share
+
+type share struct {
+	sum int64
+	// adopted is set once a machine's sum has gone to its owner's.
+	adopted bool
+}
+
+// read adds the lines of some epochs. The first account is the others' owner.
+func (e earned) read(ctx context.Context, c *client.Client, group []*pb.Account, first, last uint64) error {
+	var lines []*pb.Line
+	for _, a := range group {
+		for line, err := range c.Statement(ctx, hex.EncodeToString(a.GetKey()), first, last) {
+			if err != nil {
+				return err
+			}
+			lines = append(lines, line)
+		}
+	}
+	e.add(protocol.Key(group[0].GetKey()), lines)
+	return nil
+}
+
+// add takes each account's lines oldest first, and the owner's before its machines'.
+func (e earned) add(owner protocol.Key, lines []*pb.Line) {
+	slices.SortStableFunc(lines, func(a, b *pb.Line) int {
+		return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetStamp(), b.GetStamp()))
+	})
+	for _, line := range lines {
+		key := protocol.Key(line.GetHost())
+		if other := line.GetOther(); other != nil && !bytes.Equal(other, owner[:]) {
+			machine := protocol.Key(other)
+			e[owner], e[machine] = share{sum: e[owner].sum + e[machine].sum}, share{adopted: true}
+		}
+		if e[key].adopted {
+			key = owner
+		}
+		sum := e[key].sum
+		switch line.GetKind() {
+		case pb.LineKind_LINE_KIND_REWARD, pb.LineKind_LINE_KIND_BACK_PAY, pb.LineKind_LINE_KIND_FEE, pb.LineKind_LINE_KIND_BURN:
+			sum += line.GetAmount()
+		case pb.LineKind_LINE_KIND_DEBIT:
+			sum -= min(-line.GetAmount(), max(sum, 0)) // the rest is taken from the deposit
+		default:
+		}
+		e[key] = share{sum: sum}
+	}
+}
+
+// beyond returns by how much the sums exceed the accounts' earnings.
+func (e earned) beyond(group []*pb.Account) uint64 {
+	var sum int64
+	for _, s := range e {
+		sum += s.sum
+	}
+	rest := uint64(max(sum, 0))
+	for _, a := range group {
+		rest -= min(rest, a.GetEarnings())
+	}
+	return rest
+}

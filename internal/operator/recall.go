@@ -1,0 +1,184 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"kestrelgrid.example/assay/client"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// recalledID is that of the order that ends a recall. The record knows by it that none is due, so it must never change.
+const recalledID = "assay recall"
+
+// Recalled counts what a call to Recall has put back.
+type Recalled struct {
+	Accounts int    `json:"accounts"`
+	Earnings uint64 `json:"earnings"`
+	Orders   int    `json:"orders"`
+}
+
+// Recall puts back on the record the earnings and the orders' IDs that rules 1 to 3 forgot. It is safe to repeat.
+func (o Operator) Recall(ctx context.Context) (count Recalled, _ error) {
+	open, due, err := recallIsDue(ctx, o.Client)
+	if !due {
+		return count, err
+	}
+	// This is read first, so of two runs that found the same earnings, the second finds its ID used.
+	next, err := o.nextRecall(ctx)
+	if err != nil {
+		return count, err
+	}
+	give := func(id string, r *pb.Recall) error {
+		now, err := o.settings(ctx)
+		if err == nil {
+			_, err = o.give(ctx, now, &pb.Order{Id: id, Recall: r})
+		}
+		next++
+		return err
+	}
+	lacking, err := forgottenEarnings(ctx, o.Client)
+	if err != nil {
+		return count, err
+	}
+	for some := range slices.Chunk(lacking, protocol.MaxTransfers) {
+		r := new(pb.Recall)
+		for _, f := range some {
+			r.Earnings = append(r.Earnings, &pb.RecalledEarnings{Host: f.account.GetKey(), Amount: f.amount})
+			count.Accounts, count.Earnings = count.Accounts+1, count.Earnings+f.amount
+		}
+		if err := give(recallID(next), r); err != nil {
+			return count, err
+		}
+	}
+	for orders, err := range forgottenOrders(ctx, archiveOf{o.Client}, open) {
+		if err == nil {
+			err = give(recallID(next), &pb.Recall{Orders: orders})
+		}
+		if err != nil {
+			return count, err
+		}
+		count.Orders += len(orders)
+	}
+	return count, give(recalledID, new(pb.Recall))
+}
+
+func recallID(part int) string { return fmt.Sprintf("%s, part %d", recalledID, part) }
+
+func (o Operator) nextRecall(ctx context.Context) (int, error) {
+	for part := 1; ; part++ {
+		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: recallID(part)})
+		if now.GetOrder() == nil {
+			return part, err
+		}
+	}
+}
+
+// recallIsDue reports whether epochs have settled under rules 1 to 3, and no recall has ended since. It also returns the open epoch.
+func recallIsDue(ctx context.Context, c *client.Client) (open uint64, due bool, _ error) {
+	now, err := c.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: recalledID})
+	if err != nil || now.GetOrder() != nil || now.GetEpoch().GetNumber() == 1 {
+		return 0, false, err
+	}
+	due, err = archiveOf{c}.forgets(ctx, 1)
+	return now.GetEpoch().GetNumber(), due, err
+}
+
+// refuseIfForgotten keeps an order whose ID the record lacks from being carried out again before the recall.
+func (o Operator) refuseIfForgotten(ctx context.Context, id string, now *pb.GetSettingsResponse) error {
+	if now.GetEpoch().GetNumber() <= protocol.OrderEpochs {
+		return nil
+	}
+	open, due, err := recallIsDue(ctx, o.Client)
+	if !due {
+		return err
+	}
+	for orders, err := range forgottenOrders(ctx, archiveOf{o.Client}, open) {
+		if err != nil {
+			return err
+		}
+		if at := slices.IndexFunc(orders, func(past *pb.PastOrder) bool { return past.GetId() == id }); at >= 0 {
+			return pb.Refuse(pb.Reason_REASON_TOO_LATE, "an order with the ID %q was carried out in epoch %d, and earlier rules forgot it: "+
+				"run `assay recall`, and then repeat this", id, orders[at].GetEpoch())
+		}
+	}
+	return nil
+}
+
+// An archive has the settled epochs.
+type archive interface {
+	// forgets reports whether an epoch settled under rules 1 to 3.
+	forgets(ctx context.Context, epoch uint64) (bool, error)
+	// ending returns the checkpoint that an epoch ended with.
+	ending(ctx context.Context, epoch uint64) (*pb.Checkpoint, error)
+}
+
+// forgottenOrders yields the orders that had expired by the upgrade, those of later epochs first, as many at a time as fit a recall.
+func forgottenOrders(ctx context.Context, a archive, open uint64) iter.Seq2[[]*pb.PastOrder, error] {
+	return func(yield func([]*pb.PastOrder, error) bool) {
+		lastOld, err := lastThatForgets(ctx, a, open)
+		// An epoch ends with the orders of the last OrderEpochs, and those of lastOld's ending are kept.
+		for epoch := lastOld; err == nil && epoch > protocol.OrderEpochs; {
+			epoch -= protocol.OrderEpochs
+			var end *pb.Checkpoint
+			end, err = a.ending(ctx, epoch)
+			for orders := end.GetOrders(); len(orders) > 0; {
+				n := fitting(orders)
+				if !yield(orders[:n], nil) {
+					return
+				}
+				orders = orders[n:]
+			}
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// fitting returns how many of some orders take no more room than a full order of transfers.
+func fitting(orders []*pb.PastOrder) (n int) {
+	const shortRowsATransfer = 32
+	for room := protocol.MaxTransfers; n < len(orders); n++ {
+		if room -= 2 + len(orders[n].GetShort())/shortRowsATransfer; room < 0 {
+			break
+		}
+	}
+	return n
+}
+
+// lastThatForgets returns 0 if no epoch before the open one does.
+func lastThatForgets(ctx context.Context, a archive, open uint64) (last uint64, _ error) {
+	for open-last > 1 {
+		middle := last + (open-last)/2
+		forgets, err := a.forgets(ctx, middle)
+		switch {
+		case err != nil:
+			return 0, err
+		case forgets:
+			last = middle
+		default:
+			open = middle
+		}
+	}
+	return last, nil
+}
+
+type archiveOf struct{ *client.Client }
+
+func (a archiveOf) forgets(ctx context.Context, epoch uint64) (bool, error) {
+	answer, err := a.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch})
+	return err == nil && answer.GetEpoch().GetVersion() < protocol.Version4, err
+}
+
+func (a archiveOf) ending(ctx context.Context, epoch uint64) (*pb.Checkpoint, error) {
+	for item, err := range a.ExportWithoutOpenings(ctx, epoch) {
+		if err != nil || item.GetAfter() != nil {
+			return item.GetAfter(), err
+		}
+	}
+	return nil, fmt.Errorf("the export of epoch %d has no ending", epoch)
+}
