@@ -24,4 +24,20 @@ So the procedure changed, and a refusal enforces its order.
 **What the fix's own test found.** A model's independent test of the new procedure paid twice in two ways, both by following the page. It let a payout's
 files go once a backup was "newer", though a backup has nothing of the open epoch. And it replayed the lost events by kind, adoptions first, though earnings
 depend on their order: a receipt was then short, and the error advised a further credit. The page now replays them in their first order, and the error asks
-for no more than the lost results show. That order is the operator's to keep: no program checks it.
+for no more than the lost results show. That order is the operator's to keep.
+
+**Why no program can check that order.** Take a lost reward of 100 and a lost plain debit of 100. If the debit came first it took the deposit, and 100 are to be paid.
+If it came second it took the earnings, and nothing is. Both histories leave the same backup and the same two commands, and the log that told them apart is what was lost.
+Only plain debits have this fault. Credits and debits with `--earnings` or `--deposit`, and so all payouts, give the same result in any order, or are refused until
+it is put right: `TestLostRewardsPayoutsAndAdoptionsInAnyOrderNeverLeaveTooMuchEarned`. The README lists the rest as a limit.
+
+**Two more ways to be stuck,** found by a model's independent test of the operator's tools. Neither paid twice, but each stopped every payout.
+
+- The page let lost epochs be added up. A fee that first came from the deposit then came from the earnings, and a receipt was short. The page now goes epoch by epoch.
+- A host had left after the backup, and been paid earnings that were in its bond. The new network locks that bond again, and the error blamed the order of the steps.
+  It now says that the earnings are locked, and to lend the account the gap, which no payout takes. Letting a debit take a bond was rejected: weight would vote unbacked.
+  `TestAfterARefoundingALoanLetsAPayoutOfLockedEarningsBeTakenOnce` shows it.
+
+**Not a bug: the bank pays 195 to 1,000 more than the statement's net.** Those are one fee and one unopened claim's fee, charged while the earnings were 0, as after a payout
+or at an owner's first adoption. Such a fee is paid once, from the deposit, and the account holds just that much less. No reward is paid twice. Carrying it forward would
+also hold back a burnt host's pay until it had earned its bond again. `TestAFeeThatNoEarningsCoverIsPaidOnceFromTheDeposit` pins this, and the page says it.

@@ -6,7 +6,7 @@
 
 **Cause.** Each 10,000 rows are an order, and none said what followed. The receipt was also compared only after the debit.
 
-**Fix.** Each part of a file that fills one carries a hash of the whole list in its content. All parts, and any receipt that exists, are
+**Fix.** Each part of a file that fills one says in its content whether rows follow it. It [first had a hash of all rows](bug-new-large-file-cannot-be-mended.md). All parts, and any receipt that exists, are
 checked before the first is sent. Smaller files carry no hash, so their content is as it was, and large ones from before the upgrade are recognised without it.
 
 **Test.** `TestAFileThatHasGrownOrShrunkIsRefusedBeforeAnyRowMoves` in `cmd/assay`.

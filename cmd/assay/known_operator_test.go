@@ -18,32 +18,6 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-func TestKnownIssueBondRiseLocksOutUnwarned(t *testing.T) {
-	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{})
-	c.Play()
-	// A host that goes on claiming needs two bonds: one behind its weight, and one for the claim.
-	bond := balanceOf(t, c, "host-0") / 10 * 6
-	_, err := tryOn(c, paramsCommand(), "--bond-fixed", fmt.Sprint(bond))
-	knownbug.Want(t, err != nil, "a bond that every host can pay once, but not twice, needs no --force (%v)", err)
-}
-
-func TestKnownIssueInitFundsTooLittle(t *testing.T) {
-	t.Parallel()
-	genesis, err := foundWith(t, "--hosts", fileHolding(t, "name,weight\na,50\nb,30\nc,20\n"))
-	noError(t, err)
-	p := genesis.GetParams()
-	// After epoch 1 the weights are in units of score.
-	held, needed := protocol.Total(genesis.GetAccounts()[0]), protocol.Bond(p, p.GetMinScore())+protocol.Stake(p, p.GetMinScore())
-	knownbug.Want(t, held >= needed, "a host is given %d, and needs %d for the least claim in epoch 2", held, needed)
-}
-
-func TestKnownIssueSubtotalBecomesHost(t *testing.T) {
-	t.Parallel()
-	genesis, err := foundWith(t, "--hosts", fileHolding(t, "name,weight\na,100\nb,250\nc,70\nNorth hall,420\nd,30\ne,45\n"))
-	knownbug.Want(t, len(genesis.GetAccounts()) != 6, "five hosts and a subtotal gave %d accounts (%v)", len(genesis.GetAccounts()), err)
-}
-
 func TestKnownIssueManyKeyReplacements(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})

@@ -1,20 +1,14 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
-	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -54,7 +48,7 @@ carried out. The command then exits with 1, unless --receipt says which rows to 
 If the receipt exists, just its rows are debited, unless they have been already.`
 		cmd.Flags().Lookup("earnings").Usage = "take only earnings, as a file from assay earnings does in any case"
 		cmd.Flags().StringVar(&f.paymentsKeyFile, "payments-key", "", "sign with the payments key in this `file`")
-		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`; a repeat gives the same")
+		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`, and the ID to FILE.id; a repeat gives the same")
 		cmd.Flags().BoolVar(deposit, "deposit", false, "leave the earnings, as when a credit is taken back")
 		cmd.MarkFlagsMutuallyExclusive("deposit", "earnings")
 		cmd.MarkFlagsMutuallyExclusive("deposit", "payments-key")
@@ -77,34 +71,9 @@ If the receipt exists, just its rows are debited, unless they have been already.
 		} else {
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Order %q: %d %sed now, %d already before.\n", *id, count.Done, verb, count.Repeated)
 		}
-		return cmp.Or(err, reportShort(cmd, rows, count, *receipt))
+		return cmp.Or(err, reportShort(cmd, *id, rows, count, *receipt))
 	})
 	return cmd
-}
-
-// transfer holds an order to its receipt, if that exists.
-func transfer(ctx context.Context, o operator.Operator, id string, rows []weights.Amount, direction operator.Direction, receipt string) (operator.Transferred, error) {
-	text, err := os.ReadFile(receipt)
-	if receipt == "" || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return o.Transfer(ctx, id, rows, direction)
-	}
-	if err != nil {
-		return operator.Transferred{}, err
-	}
-	otherReceipt := fmt.Errorf("the order is not given, as %s exists and %w: give a new file for --receipt", receipt, operator.ErrOtherReceipt)
-	paid, isReceipt := weights.ParseReceipt(text)
-	if !isReceipt {
-		return operator.Transferred{}, otherReceipt
-	}
-	count, err := o.DebitAsBefore(ctx, id, rows, direction, paid)
-	switch {
-	case errors.Is(err, operator.ErrOtherReceipt):
-		return count, otherReceipt
-	case pb.ReasonOf(err) == pb.Reason_REASON_UNFUNDED:
-		return count, fmt.Errorf("%w\nThis network lacks the debit of which %s is the receipt. First make good the lost rewards and orders before it, "+
-			"in their first order. Credit no more than the lost results show, or it is paid twice", err, receipt)
-	}
-	return count, err
 }
 
 func directionOf(debit bool, file string) operator.Direction {
@@ -118,7 +87,7 @@ func directionOf(debit bool, file string) operator.Direction {
 }
 
 // reportShort names the rows that were left out. Without a receipt they are an error, so that no script pays them.
-func reportShort(cmd *cobra.Command, rows []weights.Amount, count operator.Transferred, receipt string) error {
+func reportShort(cmd *cobra.Command, id string, rows []weights.Amount, count operator.Transferred, receipt string) error {
 	for _, number := range count.Short {
 		row := rows[number-1]
 		lacked := fmt.Sprint(row.Amount, " free")
@@ -128,24 +97,12 @@ func reportShort(cmd *cobra.Command, rows []weights.Amount, count operator.Trans
 		cmd.PrintErrf("row %d is left out: %s did not have %s\n", number, accountLabel(&pb.Account{Name: row.Name, Key: row.Key}), lacked)
 	}
 	if receipt != "" {
-		return writeReceipt(receipt, weights.FormatAmounts(count.Carried))
+		return writeReceipt(receipt, id, weights.FormatAmounts(count.Carried))
 	}
 	if len(count.Short) > 0 {
 		return exitError{exitBadAnswer, fmt.Errorf("%d of %d rows are left out, and stay so under this ID; all others are debited", len(count.Short), len(rows))}
 	}
 	return nil
-}
-
-// writeReceipt never changes a file, which may be the receipt of an order that is still to be paid.
-func writeReceipt(path string, text []byte) error {
-	err := disk.WriteNew(path, text)
-	if !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	if earlier, _ := os.ReadFile(path); bytes.Equal(earlier, text) {
-		return nil
-	}
-	return fmt.Errorf("the order is carried out, but %s exists and is not its receipt: repeat the command with a new file for --receipt", path)
 }
 
 func readAmounts(cmd *cobra.Command, file, name string, args []string, debit bool) ([]weights.Amount, error) {

@@ -156,7 +156,9 @@ func TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt(t *testing.T) {
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "reward", "--earnings", unpaid, "50")
 	file := fileHolding(t, fmt.Sprintf("key,amount,only_earnings\n%s,50,yes\n%s,70,yes\n", unpaid, paid))
 	withReceipt := func(row string) []string {
-		return []string{"--id", "week-1", "--csv", file, "--receipt", fileHolding(t, "key,amount\n"+row+"\n")}
+		receipt := fileHolding(t, "key,amount\n"+row+"\n")
+		noError(t, os.WriteFile(receipt+idSuffix, []byte("week-1\n"), 0o600))
+		return []string{"--id", "week-1", "--csv", file, "--receipt", receipt}
 	}
 	expectOn(t, c, debitCommand(), exitBadInput, "is not its receipt", withReceipt(paid+",71")...)
 	expectOn(t, c, debitCommand(), exitBadInput, "in their first order", withReceipt(paid+",70")...)
@@ -166,4 +168,21 @@ func TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt(t *testing.T) {
 	expectOn(t, c, debitCommand(), exitBadInput, "is not its receipt", withReceipt(unpaid+",50")...)
 	expectBalance(t, c, "unpaid", 1050)
 	expectBalance(t, c, "paid", 1000)
+}
+
+func TestALargeFileIsFinishedUnderItsIDOnceABadRowIsMended(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	sound, late := fmt.Sprintf("%x,,1\n", c.Hosts[0].Public()), fmt.Sprintf("%x", c.NewHost("late").Public())
+	before := balanceOf(t, c, "host-0")
+	for id, mended := range map[string]string{"renamed": late + ",late,5\n", "deleted": ""} {
+		credit := func(last string) []string {
+			return []string{"--id", id, "--csv", fileHolding(t, "key,name,amount\n"+strings.Repeat(sound, protocol.MaxTransfers+1)+last)}
+		}
+		expectOn(t, c, creditCommand(), exitBadInput, "the first 10000 rows are carried out", credit(late+",host-1,5\n")...)
+		expectOn(t, c, creditCommand(), 0, "10000 already", credit(mended)...)
+		expectOn(t, c, creditCommand(), exitBadInput, "a different order", credit(mended+sound)...)
+	}
+	expectBalance(t, c, "host-0", before+2*(protocol.MaxTransfers+1))
+	expectBalance(t, c, "late", 5)
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"fmt"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -58,6 +60,9 @@ func debitable(h holding, o *pb.Order) (amount uint64, what string) {
 	case o.GetDeposit():
 		return h.balance - freeEarnings, "free beside its earnings"
 	case o.GetEarnings():
+		if h.earnings > freeEarnings {
+			return freeEarnings, fmt.Sprintf("of free earnings, and %d more that are locked", h.earnings-freeEarnings)
+		}
 		return freeEarnings, "of free earnings"
 	}
 	return h.balance, "free"

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -73,4 +74,53 @@ func TestAWrongTransferCanBeUndoneWithTheEarningsAsTheyWere(t *testing.T) {
 	wantRefusal(t, n.Order(&pb.Order{Id: "both", Deposit: true, Earnings: true}), pb.Reason_REASON_MALFORMED)
 	a := n.AccountOf(key)
 	equal(t, "balance and earnings are 70", slices.Equal([]uint64{a.GetBalance(), a.GetEarnings()}, []uint64{70, 70}), true)
+}
+
+func TestAFeeThatNoEarningsCoverIsPaidOnceFromTheDeposit(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000, 1000}})
+	host := n.Hosts[0]
+	deposit := protocol.Total(n.AccountOf(host.Public()))
+	accept(t, host.Claim(score, score))
+	n.Seal()
+	fee := host.In(n.Settle()).GetPayout().GetFee()
+	earned := claimAndSettle(n, host, score)
+	equal(t, "the unopened claim cost a fee", fee > 0, true)
+	equal(t, "earnings", listedEarnings(n), earned)
+	accept(t, n.Order(&pb.Order{Id: "payout", Earnings: true, Transfers: []*pb.Transfer{{Host: host.Public(), Debit: uint64(earned)}}}))
+	equal(t, "what is left", protocol.Total(n.AccountOf(host.Public())), deposit-fee)
+}
+
+func TestLostRewardsPayoutsAndAdoptionsInAnyOrderNeverLeaveTooMuchEarned(t *testing.T) {
+	for seed := range uint64(40) {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000, 1000}})
+		host, owner := n.Hosts[0], n.NewOwner("acme", 1_000_000)
+		order := func(id string, transfer *pb.Transfer) func() error {
+			transfer.Host = host.Public()
+			return func() error {
+				return n.Order(&pb.Order{Id: id, Earnings: true, Transfers: []*pb.Transfer{transfer}}).Err
+			}
+		}
+		payout := order("payout", &pb.Transfer{Debit: 4000})
+		lost := []func() error{
+			order("epoch 1", &pb.Transfer{Credit: 3000}), order("epoch 2", &pb.Transfer{Credit: 2000}), payout,
+			func() error { return owner.Give(owner.Adoption(host, ledgertest.Funds)).Err },
+		}
+		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(lost)) {
+			if err := lost[i](); err != nil && i != 2 {
+				t.Fatal(err)
+			}
+		}
+		if payout() != nil {
+			// The adoption came too early. What it moved goes back, and nothing is credited beyond that.
+			moved := n.AccountOf(owner.Public()).GetEarnings()
+			back := []*pb.Transfer{{Host: owner.Public(), Debit: moved}, {Host: host.Public(), Credit: moved}}
+			accept(t, n.Order(&pb.Order{Id: "back", Earnings: true, Transfers: back}))
+			if err := payout(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if left := listedEarnings(n); left > 1000 {
+			t.Errorf("seed %d: %d are still to be paid, of 5000 earned and 4000 paid", seed, left)
+		}
+	}
 }

@@ -121,11 +121,16 @@ func (m *ownedChaos) replayOrder() {
 }
 
 func (m *ownedChaos) checkMoney(e ledger.Record) {
-	var held uint64
+	var held, earnings uint64
+	// An owner's earnings may be with its machines, and any account's may be locked.
+	withMachines := map[string]uint64{}
 	for _, a := range e.After().GetAccounts() {
-		held += protocol.Total(a)
+		withMachines[string(protocol.SigningKey(a.GetKey(), a.GetOwner()))] += protocol.Total(a)
+	}
+	for _, a := range e.After().GetAccounts() {
+		held, earnings = held+protocol.Total(a), earnings+a.GetEarnings()
 		isMachine := len(a.GetOwner()) > 0
-		if a.GetNonce() == 0 && a.GetEarnings() > protocol.Total(a) || isMachine && a.GetBalance() > 0 && protocol.Total(a) > a.GetAllowance() {
+		if a.GetEarnings() > withMachines[string(a.GetKey())] || isMachine && a.GetBalance() > 0 && protocol.Total(a) > a.GetAllowance() {
 			m.t.Fatalf("an account has more earnings or free funds than it may: {%v}", a)
 		}
 		if position, ok := e.Find(a.GetName()); ok && isMachine && e.Host(position).GetPayout().GetBurnt() > 0 {
@@ -137,6 +142,9 @@ func (m *ownedChaos) checkMoney(e ledger.Record) {
 		}
 	}
 	t := e.After().GetTotals()
+	if earnings > t.GetRewarded() {
+		m.t.Fatalf("the accounts have earnings of %d, and %d was ever rewarded", earnings, t.GetRewarded())
+	}
 	equal(m.t, "all that is held", held, t.GetCredited()+t.GetRewarded()-t.GetDebited()-t.GetFees()-t.GetBurnt())
 	equal(m.t, "all that was credited", t.GetCredited(), m.Genesis.GetTotals().GetCredited()+4*allowance)
 }

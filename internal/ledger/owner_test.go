@@ -157,13 +157,22 @@ func TestAThiefWhoIsNeverStoppedCostsAtMostTheAllowance(t *testing.T) {
 func TestNoOwnersOrderOrConsentWorksTwiceOrElsewhere(t *testing.T) {
 	f := newFleet(t)
 	fund := f.owner.Command(&pb.OwnerOrder{Machine: f.machine.Public(), Allowance: new(uint64(2 * allowance))})
+	rivalOfFund := f.owner.Command(&pb.OwnerOrder{Machine: f.machine.Public(), Allowance: new(uint64(3 * allowance))})
 	accept(t, f.Post(fund))
 	f.Settle()
 	repeat := f.Post(fund)
 	accept(t, repeat)
 	equal(t, "a repeat changes something", repeat.Changes, false)
 	f.replaceKey()
-	equal(t, "a repeat after a later order changes something", f.Log(fund)[0].Changes, false)
+	// It is known until the epoch ends, and then too late to be told from a rival with its nonce.
+	funds := protocol.Total(f.AccountOf(f.machine.Public()))
+	wantRefusal(t, f.Post(rivalOfFund), pb.Reason_REASON_CONFLICT)
+	repeat = f.Log(fund)[0]
+	accept(t, repeat)
+	equal(t, "a repeat after a later order changes something", repeat.Changes, false)
+	equal(t, "the machine's funds", protocol.Total(f.AccountOf(f.machine.Public())), funds)
+	f.Settle()
+	wantRefusal(t, f.Post(fund), pb.Reason_REASON_TOO_LATE)
 
 	rival, other := f.NewOwner("rival", ledgertest.Funds), f.Hosts[1]
 	wantRefusal(t, rival.Give(f.owner.Adoption(other, 0)), pb.Reason_REASON_MALFORMED)

@@ -39,7 +39,9 @@ type Start struct {
 func FromTable(rows []weights.Row, params *pb.Params) *Start {
 	s := &Start{Params: params}
 	for _, row := range rows {
-		enough := protocol.Bond(params, row.Weight) + protocol.Stake(params, max(row.Weight, params.GetMinScore()))
+		// A lower weight than any score is in other units, and rises to the first score.
+		score := max(row.Weight, params.GetMinScore())
+		enough := protocol.Bond(params, score) + protocol.Stake(params, score)
 		if !row.HasBalance {
 			row.Balance = enough
 			s.Funded++
@@ -65,8 +67,9 @@ func Succeeding(last *pb.Checkpoint) *Start {
 		a.Balance, a.Unpaid = a.GetBalance()+a.GetUnpaid(), 0
 		s.Accounts = append(s.Accounts, a)
 	}
+	// No epoch of the new network has these orders, so theirs is 0.
 	for _, o := range last.GetOrders() {
-		s.orders = append(s.orders, &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Epoch: 1, Short: o.GetShort()})
+		s.orders = append(s.orders, &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Short: o.GetShort()})
 	}
 	return s
 }

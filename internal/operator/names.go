@@ -84,6 +84,10 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, now *pb.GetSe
 		return nil
 	}
 	byName := slices.ContainsFunc(given, func(t *pb.Transfer) bool { return t.GetHost() == nil })
+	if byName && past.GetEpoch() == 0 {
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "an order with the ID %q WAS carried out before this network was founded, so do not give it under "+
+			"another ID. These rows cannot be matched with it, as a name may have closed or passed on: give them by the keys that they had", past.GetId())
+	}
 	if byName && past.GetEpoch() < now.GetEpoch().GetNumber() {
 		first, err := o.carriedOut(ctx, past)
 		if err != nil {

@@ -12,13 +12,26 @@ import (
 // ErrOtherReceipt means that a receipt is not that of the rows under their ID. Nothing was ordered.
 var ErrOtherReceipt = errors.New("is not its receipt")
 
+// A Receipt has the rows that a debit took.
+type Receipt struct {
+	// ID is that of the debit, if it is known.
+	ID   string
+	Rows []weights.Amount
+}
+
 // DebitAsBefore is Transfer for a debit that has a receipt already, whose rows may have been paid. If the record lacks the
 // debit, as that of a network founded from an earlier backup does, it takes just those rows, and is refused if one is short.
-func (o Operator) DebitAsBefore(ctx context.Context, id string, rows []weights.Amount, direction Direction, receipt []weights.Amount) (Transferred, error) {
+func (o Operator) DebitAsBefore(ctx context.Context, id string, rows []weights.Amount, direction Direction, paid Receipt) (Transferred, error) {
 	parts, err := o.makeParts(ctx, id, rows, direction)
 	if err != nil {
 		return Transferred{}, err
 	}
+	// Two payouts can have the same rows, so only the record or the receipt's ID tells them apart.
+	lacked := slices.ContainsFunc(parts, func(p part) bool { return p.now.GetOrder() == nil })
+	if paid.ID != id && (lacked || paid.ID != "") {
+		return Transferred{}, ErrOtherReceipt
+	}
+	receipt := paid.Rows
 	for _, p := range parts {
 		if receipt, err = p.follow(receipt); err != nil {
 			return Transferred{}, err

@@ -129,7 +129,9 @@ func (f forecast) causes(accounts []*pb.Account, p *pb.Params) []string {
 func (f forecast) cause(a *pb.Account, p *pb.Params) string {
 	score := f.score(a, p)
 	// Short of funds, a host claims less. It counts as locked out once that is under half of its work.
-	stake, funds := protocol.Stake(p, max(score/2, p.GetMinScore())), protocol.Capital(p, a)
+	// It makes no claim that earns less than the fee.
+	least := min(max(score/2, p.GetMinScore(), protocol.FirstScore(func(s uint64) bool { return s*p.GetRewardPerUnit() >= p.GetFee() })), score)
+	stake, funds := protocol.Stake(p, least), protocol.Capital(p, a)
 	switch {
 	case score < p.GetMinScore():
 		return fmt.Sprintf("would score about %d, and the minimum is %d", score, p.GetMinScore())
@@ -137,8 +139,16 @@ func (f forecast) cause(a *pb.Account, p *pb.Params) string {
 		return fmt.Sprintf("would pay a fee of %d to earn about %d", p.GetFee(), f.reward(a, p))
 	case funds < stake:
 		return fmt.Sprintf("would need %d for fee and bond, and has about %d", protocol.Stake(p, score), funds)
+	case protocol.Capital(p, bonded(a, protocol.Bond(p, least))) < stake:
+		return fmt.Sprintf("would need %d for a fee and two bonds, and has about %d", protocol.Stake(p, score)+protocol.Bond(p, score), funds+a.GetBond())
 	}
 	return ""
+}
+
+// bonded returns an account as it stands once a settlement has locked another bond behind its weight.
+func bonded(a *pb.Account, bond uint64) *pb.Account {
+	held := protocol.Total(a)
+	return &pb.Account{Weight: a.GetWeight(), Earnings: a.GetEarnings(), Balance: held - min(held, bond)}
 }
 
 // reward returns what a host earns in an epoch, once its weight has caught up and if it does all its slots.

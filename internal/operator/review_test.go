@@ -15,9 +15,9 @@ const hourMs = 3_600_000
 func market() []*pb.Account {
 	p := protocol.DefaultParams()
 	return []*pb.Account{
-		{Name: "small", Weight: 100_000, Staked: protocol.Stake(p, 100_000)},
+		{Name: "small", Weight: 100_000, Bond: protocol.Bond(p, 100_000), Staked: protocol.Stake(p, 100_000)},
 		{Name: "large", Weight: 1_600_000, Balance: 1 << 40},
-		{Name: "medium", Weight: 300_000, Balance: protocol.Stake(p, 300_000)},
+		{Name: "medium", Weight: 300_000, Bond: protocol.Bond(p, 300_000), Balance: protocol.Stake(p, 300_000)},
 	}
 }
 
@@ -91,7 +91,7 @@ func TestUndoingAMistakeIsNeverRefused(t *testing.T) {
 
 func TestAnImportedWeightBelowTheMinimumIsStillProtected(t *testing.T) {
 	sound := protocol.DefaultParams()
-	accounts := []*pb.Account{{Weight: 1, Balance: protocol.Stake(sound, sound.GetMinScore())}}
+	accounts := []*pb.Account{{Weight: 1, Bond: protocol.Bond(sound, sound.GetMinScore()), Balance: protocol.Stake(sound, sound.GetMinScore())}}
 	dearer := changed(func(p *pb.Params) { p.Cost *= 10 })
 	if r := review(settings(nil, sound, sound), accounts, measured{}, dearer); r.LockedShare != 1 {
 		t.Errorf("it locks out %v of the weight", r.LockedShare)

@@ -43,7 +43,8 @@ type part struct {
 }
 
 // Transfer credits the amounts, or debits them. The same rows under the same ID are carried out once, and the same ones
-// are left out. Other rows are refused before any moves. Each protocol.MaxTransfers of them are one order, which is atomic.
+// are left out. Others in place of those that were carried out are refused before any moves.
+// Each protocol.MaxTransfers of them are one order, which is atomic.
 func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount, direction Direction) (Transferred, error) {
 	parts, err := o.makeParts(ctx, id, rows, direction)
 	if err != nil {
@@ -56,10 +57,10 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 	if err := protocol.CheckName(id); err != nil {
 		return nil, fmt.Errorf("the ID: %w", err)
 	}
-	whole := listHash(rows)
 	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
+		before := len(parts) * protocol.MaxTransfers
 		order := &pb.Order{
-			Id: partID(id, len(parts)*protocol.MaxTransfers), Transfers: transfersOf(some, direction), ListHash: whole,
+			Id: partID(id, before), Transfers: transfersOf(some, direction), ListHash: listHash(len(rows) - before),
 			SkipShort: direction == DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
 		}
 		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})
@@ -106,17 +107,13 @@ func transfersOf(rows []weights.Amount, direction Direction) []*pb.Transfer {
 	return transfers
 }
 
-// listHash ties each part to all the rows, as they were given. Rows that do not fill one part need none.
-// The record knows by it what has been paid, so it must never change.
-func listHash(rows []weights.Amount) []byte {
-	if len(rows) < protocol.MaxTransfers {
+// listHash says of a full part whether rows follow it, so that a list cannot grow or shrink across the end of a part.
+// It says nothing of those rows, which may have to be mended. The record knows by it what has been paid, so it must never change.
+func listHash(rowsLeft int) []byte {
+	if rowsLeft < protocol.MaxTransfers {
 		return nil
 	}
-	f := canon.New("transfer-list").Uint(uint64(len(rows)))
-	for _, row := range rows {
-		f = f.Bytes(row.Key).Text(row.Name).Uint(row.Amount)
-	}
-	return f.Sum()
+	return canon.New("transfer-list").Uint(uint64(min(rowsLeft-protocol.MaxTransfers, 1))).Sum()
 }
 
 // add counts the rows of the next order.

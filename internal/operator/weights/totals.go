@@ -1,8 +1,11 @@
 package weights
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
+	"strings"
+	"unicode"
 )
 
 // totalWords are what spreadsheets and people call a total, in common languages.
@@ -21,8 +24,12 @@ var (
 type tally struct {
 	rows int
 	sum  uint64
-	// earlier holds the sum of the rows above each row.
-	earlier map[uint64]bool
+	// earlier holds the sum of the rows above each row, and that row's number.
+	earlier map[uint64]int
+	// lastOfStyle is the number of the last row whose name is written in each style.
+	lastOfStyle map[style]int
+	// stranger is the first keyless row that adds up two or more just above it, and is named in another style than all of those.
+	stranger *figure
 	// mentions are the keyless rows whose names mention a total.
 	mentions []figure
 	// last is the last row, if it has no key.
@@ -43,12 +50,24 @@ type figure struct {
 	endsRun bool
 }
 
-func newTally() *tally { return &tally{earlier: map[uint64]bool{}} }
+// A style says which kinds of character a name has. It tells "North hall" from "node-7".
+type style struct{ upper, digit, space, letter bool }
+
+func styleOf(name string) style {
+	has := func(kind func(rune) bool) bool { return strings.ContainsFunc(name, kind) }
+	return style{has(unicode.IsUpper), has(unicode.IsDigit), has(unicode.IsSpace), has(unicode.IsLetter)}
+}
+
+func newTally() *tally { return &tally{earlier: map[uint64]int{}, lastOfStyle: map[style]int{}} }
 
 func (t *tally) add(line int, name string, key []byte, value uint64) {
 	t.last = nil
 	if key == nil && value > 0 {
-		t.last = &figure{line: line, name: name, value: value, endsRun: t.earlier[t.sum-value]}
+		first, endsRun := t.earlier[t.sum-value]
+		t.last = &figure{line: line, name: name, value: value, endsRun: endsRun}
+		if endsRun && first < t.rows && t.lastOfStyle[styleOf(name)] < first {
+			t.stranger = cmp.Or(t.stranger, t.last)
+		}
 		if mentionsTotal.MatchString(name) {
 			t.mentions = append(t.mentions, *t.last)
 		}
@@ -59,9 +78,9 @@ func (t *tally) add(line int, name string, key []byte, value uint64) {
 		t.openRows++
 		t.openSum += value
 	}
-	t.earlier[t.sum] = true
-	t.sum += value
 	t.rows++
+	t.earlier[t.sum], t.lastOfStyle[styleOf(name)] = t.rows, t.rows
+	t.sum += value
 }
 
 // sumsAllOthers reports whether a row's value is the sum of all other rows.
@@ -78,8 +97,8 @@ func (t *tally) checkLabelled() error {
 }
 
 // checkAll also refuses, under any name, a last row that is the sum of two or more above
-// it, and the subtotals of a sheet in which every group has one. A lone row further
-// up that equals the sum of others is as likely to be a host.
+// it, and the subtotals of a sheet in which every group has one. A lone row further up that
+// equals the sum of others is as likely to be a host, unless it is named unlike them.
 func (t *tally) checkAll() error {
 	if err := t.checkLabelled(); err != nil {
 		return err
@@ -91,6 +110,9 @@ func (t *tally) checkAll() error {
 	endsInGrandTotal := t.last != nil && t.openRows == 1 && t.sum-t.openSum == 2*t.openSum
 	if len(t.subtotals) > 1 && (t.openRows == 0 || endsInGrandTotal) {
 		return t.subtotals[0].refuse()
+	}
+	if t.stranger != nil {
+		return t.stranger.refuse()
 	}
 	return nil
 }

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"syscall"
+
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// idSuffix makes the name of the file that says whose a receipt is. The receipt itself has only rows, as scripts pay each line.
+const idSuffix = ".id"
+
+const adviceOnLostDebit = `This network lacks the debit of which %s is the receipt. First make good the lost rewards and orders before it,
+in their first order and epoch by epoch. Credit no more earnings than the lost results show, or they are paid twice.
+If the earnings are there but locked, lend the account what it lacks with a plain credit, and later take that back with debit --deposit`
+
+// transfer holds an order to its receipt, if that exists.
+func transfer(ctx context.Context, o operator.Operator, id string, rows []weights.Amount, direction operator.Direction, receipt string) (operator.Transferred, error) {
+	text, err := os.ReadFile(receipt)
+	if receipt == "" || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return o.Transfer(ctx, id, rows, direction)
+	}
+	if err != nil {
+		return operator.Transferred{}, err
+	}
+	otherReceipt := fmt.Errorf("the order is not given, as %s exists and %w: give a new file for --receipt", receipt, operator.ErrOtherReceipt)
+	paid, isReceipt := weights.ParseReceipt(text)
+	if !isReceipt {
+		return operator.Transferred{}, otherReceipt
+	}
+	whose, err := os.ReadFile(receipt + idSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return operator.Transferred{}, err
+	}
+	count, err := o.DebitAsBefore(ctx, id, rows, direction, operator.Receipt{ID: strings.TrimRight(string(whose), "\r\n"), Rows: paid})
+	switch {
+	case errors.Is(err, operator.ErrOtherReceipt) && len(whose) == 0:
+		return count, fmt.Errorf("%w\nIf it is the receipt of this ID in an earlier network, write the ID to %s", otherReceipt, receipt+idSuffix)
+	case errors.Is(err, operator.ErrOtherReceipt):
+		return count, otherReceipt
+	case pb.ReasonOf(err) == pb.Reason_REASON_UNFUNDED:
+		return count, fmt.Errorf("%w\n"+adviceOnLostDebit, err, receipt)
+	}
+	return count, err
+}
+
+// writeReceipt never changes a file, which may be the receipt of an order that is still to be paid.
+func writeReceipt(path, id string, text []byte) error {
+	// The ID goes first, so no crash leaves a receipt without it. One that has no receipt beside it means nothing.
+	if _, err := os.Lstat(path); err != nil {
+		if err := disk.Replace(path+idSuffix, []byte(id+"\n"), 0o600); err != nil {
+			return fmt.Errorf("the order is carried out, but has no receipt yet: %w", err)
+		}
+	}
+	err := disk.WriteNew(path, text)
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if earlier, _ := os.ReadFile(path); bytes.Equal(earlier, text) {
+		return nil
+	}
+	return fmt.Errorf("the order is carried out, but %s exists and is not its receipt: repeat the command with a new file for --receipt", path)
+}

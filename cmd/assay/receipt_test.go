@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestADebitDoesNotObeyAnotherOrdersReceipt(t *testing.T) {
+	t.Parallel()
+	c, receipt := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "paid.csv")
+	before := balanceOf(t, c, "host-0")
+	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "week-1", "--csv", fileHolding(t, "name,amount\nhost-0,7\n"), "--receipt", receipt)
+	next := []string{"--id", "week-2", "--csv", fileHolding(t, "name,amount\nhost-0,7\nhost-1,9\n"), "--receipt"}
+	expectOn(t, c, debitCommand(), exitBadInput, "is not its receipt", append(next, receipt)...)
+	// A receipt of an earlier release does not say whose it is.
+	noError(t, os.Remove(receipt+idSuffix))
+	expectOn(t, c, debitCommand(), exitBadInput, "is not its receipt", append(next, receipt)...)
+	expectOn(t, c, debitCommand(), 0, "1 already", "--id", "week-1", "host-0", "7", "--receipt", receipt)
+	expectBalance(t, c, "host-0", before-7)
+	expectOn(t, c, debitCommand(), 0, "2 debited now", append(next, receipt+"2")...)
+}
+
+// backupOf returns what a backup has of a network.
+func backupOf(t *testing.T, c *keepertest.Cluster) (last *pb.Checkpoint) {
+	for item, err := range c.Client.ExportWithoutOpenings(t.Context(), c.Epoch().GetNumber()-1) {
+		noError(t, err)
+		last = item.GetAfter()
+	}
+	return last
+}
+
+func TestAfterARefoundingARepeatByAFormerNameIsSaidToBeCarriedOut(t *testing.T) {
+	t.Parallel()
+	old := keepertest.New(t, keepertest.Options{})
+	key := openAccount(t, old, "first holder", "x", "500")
+	expectOn(t, old, debitCommand(), 0, "1 debited now", "--id", "out", "x", "500")
+	expectOn(t, old, debitCommand(), 0, "1 debited now", "--id", "stays", "host-0", "5")
+	old.Play()
+	c := keepertest.New(t, keepertest.Options{From: backupOf(t, old)})
+	expectOn(t, c, debitCommand(), exitBadInput, "WAS carried out", "--id", "out", "x", "500")
+	openAccount(t, c, "next holder", "x", "500")
+	c.Play()
+	expectOn(t, c, debitCommand(), exitBadInput, "WAS carried out", "--id", "out", "x", "500")
+	expectOn(t, c, debitCommand(), 0, "1 already", "--id", "out", "--name", "x", key, "500")
+	expectOn(t, c, debitCommand(), 0, "1 already", "--id", "stays", "host-0", "5")
+	expectBalance(t, c, "x", 500)
+}
+
+func TestAfterARefoundingALoanLetsAPayoutOfLockedEarningsBeTakenOnce(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	account := func() *pb.Account {
+		answer, err := c.Client.GetAccount(t.Context(), &pb.GetAccountRequest{Host: "host-0"})
+		noError(t, err)
+		return answer.GetAccount()
+	}
+	// The host's bond is earnings too. In the lost network it left, and was paid those.
+	bond, receipt := account().GetBond(), filepath.Join(t.TempDir(), "paid.csv")
+	order := &pb.Order{Id: "earned", Epoch: 1, Recall: &pb.Recall{Earnings: []*pb.RecalledEarnings{{Host: account().GetKey(), Amount: protocol.Total(account())}}}}
+	_, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)})
+	noError(t, err)
+	row := fmt.Sprintf("%x,%d", account().GetKey(), protocol.Total(account()))
+	noError(t, os.WriteFile(receipt, []byte("key,amount\n"+row+"\n"), 0o600))
+	noError(t, os.WriteFile(receipt+idSuffix, []byte("week-1\n"), 0o600))
+	take := []string{"--id", "week-1", "--csv", fileHolding(t, "key,amount,only_earnings\n"+row+",yes\n"), "--receipt", receipt}
+	expectOn(t, c, debitCommand(), exitBadInput, fmt.Sprint(bond, " more that are locked"), take...)
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "loan", "host-0", fmt.Sprint(bond))
+	expectOn(t, c, debitCommand(), 0, "1 debited now", take...)
+	if a := account(); a.GetEarnings() != 0 || protocol.Total(a) != bond {
+		t.Errorf("with a loan of %d, the host is left as {%v}", bond, a)
+	}
+}
