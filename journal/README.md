@@ -210,7 +210,11 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 16a | [The very same command could not be repeated once a name had changed](bug-16a-repeat-by-name.md) |
 | 16b | [A file that had grown was carried out under its old ID](bug-16b-grown-file.md) |
 | 17 | [Earnings that were never paid dropped out of `assay earnings`](bug-17-earnings-forgotten.md) |
+| 17b | [Earnings from before rules 3, and those that rules 3 forgot, were never listed](bug-17b-earnings-from-before-the-upgrade.md) |
 | 20a | [Too long a period outlasted its correction](bug-20a-long-period.md) |
+| 20b | [`assay params` let through a bond that locked out every host](bug-20b-bond-rise-locks-out.md) |
+| 20c | [Hosts that `assay init` funded were locked out from epoch 2](bug-20c-init-funds-too-little.md) |
+| 20d | [A subtotal was imported as a host](bug-20d-subtotal-becomes-a-host.md) |
 | 21a | [A second committee's published deadline never came, or was cut](bug-21a-second-deadline.md) |
 | 21b | [Up to 12 s of outage in a validation window excused no duty](bug-21b-short-outages-excuse-nothing.md) |
 | 21, modules | [Honest hosts paid for a broken module](bug-21-broken-module.md) |
@@ -250,6 +254,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 39c | [A batch of empty questions grew sixtyfold before its token was checked](bug-39c-empty-questions.md) |
 | 40a | [`explain` and the explorer crashed on an upgraded epoch](bug-40a-upgraded-second-committee.md) |
 | 40b | [One reader's request could end a process](bug-40b-panic-ends-the-process.md) |
+| 44 | [A thief with an ownerless host's key took its funds by adopting it](bug-44-stolen-key-adopts-a-host.md) |
 | 45a | [A host that restarted forgot the relays and the keepers](bug-45a-restarted-host-forgets-the-relays.md) |
 | 45b | [Replacing a relay cut its hosts off](bug-45b-replaced-relay-strands-its-hosts.md) |
 | 45c | [An old file failed though its keepers were up, and hung relays held calls for minutes](bug-45c-old-file-and-hung-relays.md) |
@@ -271,3 +276,5 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [The upgrade burnt every honest bond on a module that the last release had miscompiled](bug-new-upgrade-burnt-bonds-on-a-module.md) |
 |  | [`assay watch` accused an honest keeper when the last relay was removed](bug-new-watch-accuses-an-honest-keeper.md) |
 |  | [An order could change several keepers at once](bug-new-an-order-changed-many-keepers.md) |
+|  | [A file of over 10,000 rows could not be finished once a bad row was mended](bug-new-large-file-cannot-be-mended.md) |
+|  | [A debit obeyed another order's receipt](bug-new-another-orders-receipt.md) |

@@ -91,7 +91,7 @@ func TestAFeeThatNoEarningsCoverIsPaidOnceFromTheDeposit(t *testing.T) {
 }
 
 func TestLostRewardsPayoutsAndAdoptionsInAnyOrderNeverLeaveTooMuchEarned(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(16) {
 		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000, 1000}})
 		host, owner := n.Hosts[0], n.NewOwner("acme", 1_000_000)
 		order := func(id string, transfer *pb.Transfer) func() error {

@@ -1,4 +1,4 @@
-# Bug 20c: a subtotal was imported as a host
+# Bug 20d: a subtotal was imported as a host
 
 **Found by** a model's reading of the journal, which admitted it, and reproduced by an independent test.
 

@@ -1,4 +1,4 @@
-# Bug 20b: hosts that `assay init` funded were locked out from epoch 2
+# Bug 20c: hosts that `assay init` funded were locked out from epoch 2
 
 **Found by** a model's independent test of the rules and money.
 

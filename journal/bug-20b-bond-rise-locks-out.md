@@ -1,4 +1,4 @@
-# Bug 20a: `assay params` let through a bond that locked out every host
+# Bug 20b: `assay params` let through a bond that locked out every host
 
 **Found by** a model's independent test of the rules and money.
 
