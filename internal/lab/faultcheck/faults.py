@@ -95,6 +95,16 @@ def dropped(rig: Rig, sources: list[int], sinks: list[int], both_ways: bool = Tr
 
 
 @contextmanager
+def clocks_off(rig: Rig, keepers: list[int], ahead_s: int) -> Fault:
+    rig.note(f"move the clocks of keepers {keepers} by {ahead_s} s")
+    for k in keepers:
+        rig.set_clock(k, ahead_s)
+    yield
+    for k in keepers:
+        rig.set_clock(k, 0)
+
+
+@contextmanager
 def power_cut(rig: Rig, keepers: list[int]) -> Fault:
     nodes = [rig.keepers[k] for k in keepers]
     with killed(rig, nodes):

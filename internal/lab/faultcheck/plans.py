@@ -9,12 +9,15 @@ from subprocess import CalledProcessError
 from time import sleep
 
 from faults import copy_disk, disk_full, disk_hung, disk_replaced, power_cut
-from faults import dropped, killed, log_blocked, paused, throttled
+from faults import clocks_off, dropped, end, killed, log_blocked, paused, throttled
 from rig import HOST_MACHINES, KEEPERS, RELAYS, Command, Node, Rig, run
 
 Plan = Callable[[Rig, Path], None]
 VOUCH_TRIES = 3
 ELECTION_LIMIT_S = 30
+DAY_S = 86400
+# Time for `watch` to replace the operator's key.
+HANDOVER_S = 3
 
 
 def keepers(rig: Rig, count: int) -> list[Node]:
@@ -261,10 +264,66 @@ def outages(rig: Rig, _: Path) -> None:
     rig.reach("work", 1)  # an epoch that committees can decide
 
 
+def clocks(rig: Rig, _: Path) -> None:
+    """A minority of clocks is wrong, the leader's among them. That may cost no honest host anything."""
+    rig.note("only a minority of clocks is wrong", keeps_places=1)
+    for phase, delay, ahead_s in (("work", 5, DAY_S), ("validation", 0, 20), ("validation", 0, -DAY_S)):
+        rig.reach(phase, delay)
+        with clocks_off(rig, rig.leader_first()[:2], ahead_s):
+            sleep(8)
+        rig.await_health()
+    rig.reach("validation", 0)
+    fast, slow, *_right = rig.leader_first()
+    with clocks_off(rig, [fast], DAY_S), clocks_off(rig, [slow], -20):
+        with killed(rig, [rig.keepers[fast], rig.keepers[slow]]):
+            pass
+        rig.reach("work", 1)
+
+
+def retire(rig: Rig, keeper: int) -> None:
+    """Stops a keeper that has left, once the docs allow it."""
+    rig.await_health()
+    end(rig.keepers.pop(keeper))
+
+
+def members(rig: Rig, _: Path) -> None:
+    """Keepers are replaced, removed and added in the thick of the openings, while others fail. Five remain."""
+    with rig.same_operator_key():
+        rig.reach("work", 6)
+        leaving, *staying = rig.leader_first()
+        new = rig.invite("replace", str(leaving))
+        with power_cut(rig, staying[:2]):  # before the newcomer has started
+            rig.reach("work", 1)
+        rig.reach("validation", 0)
+        rig.keepers[new].start(rig.build)
+        sleep(1)
+        with power_cut(rig, [new, leaving]):
+            sleep(2)
+        retire(rig, leaving)
+    sleep(HANDOVER_S)
+    with rig.same_operator_key():
+        never = rig.invite("add")
+        del rig.keepers[never]
+        rig.reach("validation", 0)
+        rig.change_keepers("remove", str(never))
+        rig.await_health()
+        rig.reach("validation", 0)
+        rig.change_keepers("remove", str(leaving := rig.leader))
+        retire(rig, leaving)
+        rig.keepers[rig.invite("add")].start(rig.build)
+        with power_cut(rig, list(rig.keepers)), rig.without_quorum():
+            sleep(1)
+        rig.await_health()
+        rig.reach("validation", 0.5)
+        end(rig.keepers.pop(gone := rig.leader))
+        rig.keepers[rig.invite("replace", str(gone))].start(rig.build)
+        rig.await_health()
+
+
 def mixed(rig: Rig, _: Path) -> None:
     """Rounds of five overlapping faults, drawn from the seed. At most one disk is old or empty at a time."""
-    end, draw = time.time() + 200, rig.draw
-    while time.time() < end:
+    until, draw = time.time() + 200, rig.draw
+    while time.time() < until:
         a, b, c, d, e = rig.leader_first()
         x, y, z = draw.sample([a, b, c], 3)
         copy = copy_disk(rig, x)
@@ -319,7 +378,7 @@ def upgrade(phase: str, delay: float, stop: signal.Signals) -> Plan:
 
 PLANS: dict[str, Plan] = {
     plan.__name__: plan
-    for plan in (calm, peaks, relays, processes, elections, network, disks, repairs, outages, mixed)
+    for plan in (calm, peaks, relays, processes, elections, network, disks, repairs, outages, clocks, members, mixed)
 }
 PLANS["upgrade-in-work"] = upgrade("work", 8, signal.SIGKILL)
 PLANS["upgrade-at-seal"] = upgrade("validation", 0, signal.SIGKILL)

@@ -14,6 +14,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 KEEPERS = [1, 2, 3, 4, 5]
+# Machines for keepers that join later.
+SPARES = [6, 7, 8, 9]
 # Machines are numbered too. These two hold the hosts. The operator and the readers sit on the bridge.
 HOST_MACHINES = [11, 12]
 RELAYS = [21, 22, 23]
@@ -134,19 +136,16 @@ class Rig:
         self.images = folder / "images"
         self.images.mkdir()
         run("mount", "-t", "tmpfs", "images", self.images)
-        self.disks = {k: Disk(self.images / f"{k}.ext4", folder / f"disk-{k}") for k in KEEPERS}
+        self.disks: dict[int, Disk] = {}
         self.keepers: dict[int, Node] = {}
-        for k, disk in self.disks.items():
+        self.spares = iter(SPARES)
+        for k in KEEPERS:
             home = folder / f"keeper-{k}"
-            run("mv", home / "data", disk.data)
-            arguments: Command = ["keeper", "--config", home / "keeper.toml", "--data", disk.data]
-            arguments += [*self.own_network(home), "--genesis", folder / "genesis.bin"]
-            self.keepers[k] = Node(folder, f"keeper-{k}", k, "assay", arguments)
-            run("sync", "-f", disk.data)
+            self.place_keeper(k, k, home, [*self.own_network(home), "--genesis", folder / "genesis.bin"])
         self.relays: list[Node] = []
         self.hosts: list[Node] = []
         for part in range(CROWDS):
-            arguments = ["--dir", folder, "--part", str(part), "--parts", str(CROWDS)]
+            arguments: Command = ["--dir", folder, "--part", str(part), "--parts", str(CROWDS)]
             self.hosts.append(Node(folder, f"crowd-{part}", HOST_MACHINES[part % 2], "crowd", arguments))
         for i, (name, score) in enumerate(scores.items()):
             if name.startswith(("real-", "leaver-")):
@@ -154,6 +153,49 @@ class Rig:
                 arguments = ["host", *self.own_network(home), "--dir", home, "--cores", "1"]
                 arguments += ["--max-score", str(score)]
                 self.hosts.append(Node(folder, name, HOST_MACHINES[i % 2], "assay", arguments))
+
+    def place_keeper(self, k: int, machine: int, home: Path, files: Command) -> None:
+        """Gives a keeper that has its folder a disk and a clock of its own. It is not started."""
+        disk = self.disks[k] = Disk(self.images / f"{k}.ext4", self.folder / f"disk-{k}")
+        if (home / "data").exists():  # only the first keepers are given one
+            run("mv", home / "data", disk.data)
+        run("sync", "-f", disk.own())
+        self.set_clock(k, 0)
+        arguments: Command = ["keeper", "--config", home / "keeper.toml", "--data", disk.data, *files]
+        arguments += ["--clock-offset-file", self.folder / f"clock-{k}"]
+        self.keepers[k] = Node(self.folder, f"keeper-{k}", machine, "assay", arguments)
+
+    def set_clock(self, k: int, ahead_s: int) -> None:
+        draft = self.folder / "clock-draft"
+        draft.write_text(f"{ahead_s}s")
+        draft.replace(self.folder / f"clock-{k}")
+
+    def invite(self, *change: str) -> int:
+        """Sets up a keeper by `assay keepers add` or `replace`, and returns its ID. It is not started."""
+        machine = next(self.spares)
+        home, place = self.folder / f"spare-{machine}", f"{address(machine)}:7400"
+        command: Command = [*on(machine), self.build / "assay", "keeper", "init", "--dir", home, place]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as waiting:
+            try:
+                self.change_keepers(*change, next(iter(waiting.stdout or [])).strip())
+                waiting.wait(PATIENCE_S)
+            finally:
+                waiting.kill()
+        roster = json.loads((home / "network.json").read_text())["keepers"]
+        k = next(int(keeper["id"]) for keeper in roster if keeper["address"] == place)
+        self.place_keeper(k, machine, home, [])
+        return k
+
+    def change_keepers(self, *change: str) -> None:
+        self.note(f"assay keepers {' '.join(word[:12] for word in change)}")
+        run(self.build / "assay", "keepers", *change, *self.network)
+
+    @contextlib.contextmanager
+    def same_operator_key(self) -> Iterator[None]:
+        """Keeps `watch` from replacing the operator's key, which would cancel a change of keepers."""
+        with open(self.folder / "operator.turn", "w") as turn:
+            fcntl.flock(turn, fcntl.LOCK_EX)
+            yield
 
     def own_network(self, home: Path) -> Command:
         """Gives a node its own copy of the network file, so that it learns nothing from the operator's."""
@@ -173,11 +215,11 @@ class Rig:
         run("mount", "-t", "tmpfs", "netns", "/run/netns")
         script = ["link set lo up", "link add hub type bridge", "link set hub up"]
         script += [f"addr add {address(100)}/24 dev hub"]
-        for m in KEEPERS + HOST_MACHINES + RELAYS:
+        for m in KEEPERS + SPARES + HOST_MACHINES + RELAYS:
             script += [f"netns add m{m}", f"link add v{m} type veth peer name eth0 netns m{m}"]
             script += [f"link set v{m} master hub up"]
         run("ip", "-batch", "-", text="\n".join(script))
-        for m in KEEPERS + HOST_MACHINES + RELAYS:
+        for m in KEEPERS + SPARES + HOST_MACHINES + RELAYS:
             script = ["link set lo up", f"addr add {address(m)}/24 dev eth0", "link set eth0 up"]
             run(*on(m), "ip", "-batch", "-", text="\n".join(script))
 
@@ -212,7 +254,8 @@ class Rig:
 
     def leader_first(self) -> list[int]:
         leader = self.leader
-        return [leader, *self.draw.sample([k for k in KEEPERS if k != leader], len(KEEPERS) - 1)]
+        others = [k for k in self.keepers if k != leader]
+        return [leader, *self.draw.sample(others, len(others))]
 
     def stop(self, nodes: list[Node], number: signal.Signals = signal.SIGKILL) -> None:
         """Ends nodes at the same moment. None may have ended by itself."""

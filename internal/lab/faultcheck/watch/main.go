@@ -7,8 +7,10 @@ import (
 	"context"
 	"flag"
 	"log"
+	"maps"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,7 +36,7 @@ var (
 type watcher struct {
 	calls *record.Writer
 	hosts []record.Host
-	// The roaming client may call any keeper, and the relayed one any relay. Each pinned client calls one keeper.
+	// The roaming client may call any keeper, and the relayed one any relay. Each pinned client calls one of the first keepers.
 	roaming *client.Client
 	relayed *client.Client
 	pinned  []*client.Client
@@ -65,11 +67,7 @@ func run() error {
 	go w.follow(ctx, 0, w.relayed)
 	go w.learnRelays(ctx)
 	w.poll(ctx, w.relayed)
-	for i, c := range w.pinned {
-		go w.follow(ctx, uint64(i+1), c)
-		go w.pollStatus(ctx, c)
-		w.poll(ctx, c)
-	}
+	go w.readEveryKeeper(ctx)
 	var business errgroup.Group
 	business.Go(func() error { return w.trade(ctx, playing) })
 	business.Go(func() error { return w.runMarket(ctx, playing) })
@@ -101,14 +99,31 @@ func newWatcher() (*watcher, error) {
 	if w.relayed, err = client.New(network, client.Options{Observe: w.note}); err != nil {
 		return nil, err
 	}
-	options := client.Options{Observe: w.note, Direct: true}
+	first, err := w.listedKeepers(nil)
+	if err != nil {
+		return nil, err
+	}
+	w.pinned = slices.Collect(maps.Values(first))
+	w.roaming, err = client.New(network, client.Options{Observe: w.note, Direct: true})
+	return w, err
+}
+
+// listedKeepers returns, by ID, a pinned client for each keeper that the operator's network file now lists, but for the known ones.
+func (w *watcher) listedKeepers(known map[uint64]*client.Client) (map[uint64]*client.Client, error) {
+	network, err := client.ReadNetwork(filepath.Join(*dir, "network.json"))
+	if err != nil {
+		return nil, err
+	}
+	pinned := map[uint64]*client.Client{}
 	for _, keeper := range network.GetKeepers() {
-		c, err := client.New(network, options)
+		if known[keeper.GetId()] != nil {
+			continue
+		}
+		c, err := client.New(network, client.Options{Observe: w.note, Direct: true})
 		if err != nil {
 			return nil, err
 		}
-		w.pinned = append(w.pinned, c.At(keeper.GetId()))
+		pinned[keeper.GetId()] = c.At(keeper.GetId())
 	}
-	w.roaming, err = client.New(network, options)
-	return w, err
+	return pinned, nil
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/client"
@@ -102,7 +103,13 @@ func (w *watcher) handOver(ctx, playing context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A plan holds this lock while it changes the keepers, since a new key would cancel that.
+	turn := flock.New(filepath.Join(*dir, "operator.turn"))
 	replace := func() error {
+		if _, err := turn.TryLockContext(ctx, pollPause); err != nil {
+			return err
+		}
+		defer turn.Close()
 		command := exec.CommandContext(ctx, filepath.Join(filepath.Dir(self), "assay"),
 			"keys", "replace", "--network", filepath.Join(*dir, "network.json"))
 		command.Stderr = os.Stderr

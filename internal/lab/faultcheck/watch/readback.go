@@ -32,21 +32,25 @@ func (w *watcher) readBack(ctx context.Context, last uint64) error {
 		}
 		accounts = append(accounts, item.GetAfter().GetAccounts()...)
 	}
+	keepers, err := w.listedKeepers(nil)
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
-	for i, c := range w.pinned {
-		group.Go(func() error { return saveStatements(ctx, c, i+1, accounts) })
+	for id, c := range keepers {
+		group.Go(func() error { return saveStatements(ctx, c, id, accounts) })
 		group.Go(func() error {
 			for epoch := uint64(1); epoch <= last; epoch++ {
 				data, err := fetch(ctx, c.Export, epoch)
 				if err != nil {
-					log.Printf("keeper %d, epoch %d, with proofs: %v", i+1, epoch, err)
+					log.Printf("keeper %d, epoch %d, with proofs: %v", id, epoch, err)
 					data, err = fetch(ctx, c.ExportWithoutOpenings, epoch)
 				}
 				if err != nil {
-					log.Printf("keeper %d, epoch %d: %v", i+1, epoch, err)
+					log.Printf("keeper %d, epoch %d: %v", id, epoch, err)
 					return nil
 				}
-				path := filepath.Join(*dir, "copies", fmt.Sprintf("epoch-%d-keeper-%d", epoch, i+1))
+				path := filepath.Join(*dir, "copies", fmt.Sprintf("epoch-%d-keeper-%d", epoch, id))
 				if err := os.WriteFile(path, data, 0o600); err != nil {
 					return err
 				}
@@ -57,7 +61,7 @@ func (w *watcher) readBack(ctx context.Context, last uint64) error {
 	return group.Wait()
 }
 
-func saveStatements(ctx context.Context, c *client.Client, keeper int, accounts []*pb.Account) error {
+func saveStatements(ctx context.Context, c *client.Client, keeper uint64, accounts []*pb.Account) error {
 	statement := func(ctx context.Context, key []byte) iter.Seq2[*pb.Line, error] {
 		return c.Statement(ctx, hex.EncodeToString(key), 0, 0)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -99,6 +100,23 @@ func repeat(ctx context.Context, pause time.Duration, read func(context.Context)
 		call, cancel := context.WithTimeout(ctx, callTimeout)
 		read(call)
 		cancel()
+	}
+}
+
+// readEveryKeeper starts readers for each keeper as it is listed. They go on asking one that has left.
+func (w *watcher) readEveryKeeper(ctx context.Context) {
+	known := map[uint64]*client.Client{}
+	for client.Pause(ctx, statementPause, nil) == nil {
+		added, err := w.listedKeepers(known)
+		if err != nil {
+			log.Print(err)
+		}
+		for id, c := range added {
+			known[id] = c
+			go w.follow(ctx, id, c)
+			go w.pollStatus(ctx, c)
+			w.poll(ctx, c)
+		}
 	}
 }
 
