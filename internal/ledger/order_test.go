@@ -50,7 +50,7 @@ func TestAnOrderThatFailsInPartDoesNothing(t *testing.T) {
 }
 
 func TestAccountsNeverShowPartOfAnOrder(t *testing.T) {
-	const orders, steps = 20, 100
+	const orders, steps = 100, 200
 	n := smallNet(t)
 	view, hosts := n.Open(), []string{"host-0", "host-1"}
 	sum := func() uint64 {

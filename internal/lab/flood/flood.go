@@ -23,7 +23,7 @@ var From = net.IPv4(127, 0, 0, 2)
 
 const (
 	// mostUnread is how many answers one caller leaves unread before it drops the oldest.
-	mostUnread = 16
+	mostUnread = 64
 	// redialPause follows a call that got no answer.
 	redialPause = 50 * time.Millisecond
 	// mostAddresses keeps a flood within 127.0.0.x.

@@ -255,7 +255,7 @@ func TestBrowserKeepsTheFocusThroughUpdates(t *testing.T) {
 	b.counts("tbody tr", 1)
 }
 
-func TestBrowserFindsAHostThatHasLeft(t *testing.T) {
+func TestBrowserFindsAHostThatIsLongGone(t *testing.T) {
 	t.Parallel()
 	b := openPhone(t, keepertest.Options{})
 	stay := b.Hosts
@@ -267,6 +267,8 @@ func TestBrowserFindsAHostThatHasLeft(t *testing.T) {
 	b.Seal(b.Hosts...)
 	b.visit("/hosts")
 	b.counts("tbody tr", len(stay))
+	b.RunTo(epochsAPage+2, pb.Phase_PHASE_WORK)
+	b.Seal(b.Hosts...)
 	b.visit("/")
 	b.do(chromedp.SendKeys("header input", "SSER"+kb.Enter))
 	b.shows("tbody", "passer-by")
@@ -275,14 +277,16 @@ func TestBrowserFindsAHostThatHasLeft(t *testing.T) {
 	b.do(chromedp.Click(`tbody a[href^="/epochs/1/"]`))
 	b.shows(".story", "claimed a score")
 	b.do(chromedp.Click(`.story a[href^="/epochs/1/claims/"]`))
-	b.await("location.pathname.startsWith('/epochs/1/hosts/')")
+	b.await("location.pathname.startsWith('/epochs/1/hosts/') && history.length > 4")
 	b.shows("h1", "passer-by")
 
 	for list, newest := range map[string]string{"/epochs": "tbody tr", "/hosts/host-0": "#epochs tbody tr"} {
-		b.visit(list + "?from=1")
-		b.shows("tbody tr", "Epoch 1")
+		b.visit(list)
+		b.counts("[rel=prev]", 0)
+		b.do(chromedp.Click("[rel=next]"))
+		b.shows(newest+":last-child", "Epoch 1")
 		b.do(chromedp.Click("[rel=prev]"))
-		b.shows(newest, "Epoch 3")
+		b.shows(newest, "Epoch 27")
 		b.counts("[rel=prev]", 0)
 	}
 }

@@ -25,7 +25,9 @@ import (
 func TestPagesTellWhatTheRecordHolds(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, keepertest.Options{Hosts: 12})
-	s.playTroubled(12)
+	s.startTroubled(12)
+	s.Until("keepers have run the silent committee's samples", func() bool { return s.record(1, s.Hosts[1]).GetClaim().GetAcceptance() != nil })
+	s.RunTo(2, pb.Phase_PHASE_WORK)
 
 	s.expect("/epochs/1", http.StatusOK, "Epoch 1 settled", "11 accepted", "1 not accepted", "2 escalated",
 		"10 passed", "1 upheld", "1 abandoned", "2 claims escalated")
@@ -37,7 +39,7 @@ func TestPagesTellWhatTheRecordHolds(t *testing.T) {
 	s.expect("/epochs/1/hosts/host-0", http.StatusOK, "No committee has sat", "It did not open its samples")
 	s.expect("/keepers", http.StatusOK, "Keeper 1 ✓ leader")
 
-	escalated := s.expect("/epochs/1/hosts/host-1", http.StatusOK, "86 of 128 slots", "128 run by a keeper", "Keepers re-ran the samples")
+	escalated := s.expect("/epochs/1/hosts/host-1", http.StatusOK, "86 of 128 slots", "128 run by a keeper", "Acceptance", "Keepers re-ran the samples")
 	if got := strings.Count(escalated, `<a class="square waiting"`); got != committee.Slots {
 		t.Errorf("a silent committee is drawn as %d silent slots", got)
 	}

@@ -73,10 +73,15 @@ func (s *site) voteAllBut(e *pb.Epoch, spared *keepertest.Host, hosts ...*keeper
 // playTroubled settles an epoch in which the first host never opens its claim
 // and never votes, and nobody votes on the claim of the second.
 func (s *site) playTroubled(validators int) {
+	s.RunTo(s.startTroubled(validators)+1, pb.Phase_PHASE_WORK)
+}
+
+// startTroubled plays such an epoch up to its last vote, and returns its number.
+func (s *site) startTroubled(validators int) uint64 {
 	e := s.Seal(s.Hosts...)
 	s.Open(e, s.Hosts[1:]...)
 	s.voteAllBut(e, s.Hosts[1], s.Hosts[1:validators]...)
-	s.RunTo(e.GetNumber()+1, pb.Phase_PHASE_WORK)
+	return e.GetNumber()
 }
 
 func (s *site) fetch(path string) *httptest.ResponseRecorder {
