@@ -254,6 +254,13 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 39c | [A batch of empty questions grew sixtyfold before its token was checked](bug-39c-empty-questions.md) |
 | 40a | [`explain` and the explorer crashed on an upgraded epoch](bug-40a-upgraded-second-committee.md) |
 | 40b | [One reader's request could end a process](bug-40b-panic-ends-the-process.md) |
+| 42a | [Both verifiers took an export's word for who may sign](bug-42a-who-may-sign.md) |
+| 42b | [A proof of the settlement made the audit vouch for a forged ending](bug-42b-a-proof-of-the-settlement.md) |
+| 42c | [`assay watch` said "One history" of heads that it never compared](bug-42c-watch-compared-nothing.md) |
+| 42d | [One damaged receipt stopped an audit](bug-42d-a-damaged-receipt.md) |
+| 42e | [The verifiers differed on a false ruling that did not count](bug-42e-a-ruling-that-did-not-count.md) |
+| 42f | [The second verifier skipped files without a word](bug-42f-files-that-were-skipped.md) |
+| 42g | [The table of trust understated what one keeper can do](bug-42g-what-one-keeper-can-do.md) |
 | 44 | [A thief with an ownerless host's key took its funds by adopting it](bug-44-stolen-key-adopts-a-host.md) |
 | 45a | [A host that restarted forgot the relays and the keepers](bug-45a-restarted-host-forgets-the-relays.md) |
 | 45b | [Replacing a relay cut its hosts off](bug-45b-replaced-relay-strands-its-hosts.md) |

@@ -29,15 +29,23 @@ type Watcher struct {
 	// behind holds a keeper's last head while that is smaller than its largest,
 	// as it is after a restart or a refill.
 	behind map[uint64]Head
+	// loose holds, for each keeper, the first head that it signed and that no head in the other two is known to start with.
+	loose map[uint64]Head
+	// joined is set while all these are proven to be prefixes of the largest.
+	joined bool
 }
 
 // NewWatcher returns a watcher that has seen nothing.
 func NewWatcher(network *pb.Network) *Watcher {
-	return &Watcher{network: network, heads: map[uint64]Head{}, behind: map[uint64]Head{}}
+	return &Watcher{network: network, heads: map[uint64]Head{}, behind: map[uint64]Head{}, loose: map[uint64]Head{}}
 }
 
 // Remember holds keepers to a head from elsewhere, such as an earlier run or a proof.
-func (w *Watcher) Remember(head Head) { w.heads[0] = head }
+func (w *Watcher) Remember(head Head) { w.heads[0], w.joined = head, false }
+
+// OneHistory reports whether every head seen is proven to be a prefix of the largest.
+// That takes a keeper that has the largest tree, and is checked after the others have shown theirs.
+func (w *Watcher) OneHistory() bool { return w.joined }
 
 // Largest returns the largest head seen.
 func (w *Watcher) Largest() (largest Head) {
@@ -51,8 +59,7 @@ func (w *Watcher) Largest() (largest Head) {
 
 // Check fetches a keeper's head, and has that keeper prove it against every
 // head seen that is no larger. The error is a *Fork if it contradicts one.
-// A larger head is compared with it when its own keeper is next checked, so
-// two passes over the keepers compare every pair.
+// A larger head is compared with it when its own keeper is next checked.
 func (w *Watcher) Check(ctx context.Context, keeper *pb.Keeper, source Source) (Head, error) {
 	answer, err := source.GetHead(ctx, new(pb.GetHeadRequest))
 	if err != nil {
@@ -62,15 +69,28 @@ func (w *Watcher) Check(ctx context.Context, keeper *pb.Keeper, source Source) (
 	if err != nil {
 		return Head{}, fmt.Errorf("keeper %d: %w: %w", keeper.GetId(), ErrUnproven, err)
 	}
-	for _, seen := range w.seen(keeper.GetId()) {
+	id, known, largest := keeper.GetId(), head.N == 0, true
+	for _, seen := range w.seen(id) {
+		known, largest = known || seen.Tree == head.Tree, largest && seen.N <= head.N
+	}
+	w.joined = w.joined && known
+	for _, seen := range w.seen(id) {
 		if seen.N == 0 || seen.N > head.N {
 			continue
 		}
 		if err := extends(ctx, source, seen, head); err != nil {
-			return Head{}, fmt.Errorf("keeper %d: %w", keeper.GetId(), err)
+			if !known {
+				w.holdLoose(id, head)
+			}
+			return Head{}, fmt.Errorf("keeper %d: %w", id, err)
 		}
 	}
-	if id := keeper.GetId(); head.N < w.heads[id].N {
+	maps.DeleteFunc(w.loose, func(_ uint64, loose Head) bool { return loose.N <= head.N })
+	w.joined = w.joined || largest
+	if earlier := w.behind[id]; earlier.N > head.N {
+		w.holdLoose(id, earlier)
+	}
+	if head.N < w.heads[id].N {
 		w.behind[id] = head
 	} else {
 		w.heads[id] = head
@@ -79,10 +99,17 @@ func (w *Watcher) Check(ctx context.Context, keeper *pb.Keeper, source Source) (
 	return head, nil
 }
 
+// holdLoose keeps a head for other keepers to prove. Or a keeper could hide a second history by refusing to prove it.
+func (w *Watcher) holdLoose(keeper uint64, head Head) {
+	if _, held := w.loose[keeper]; !held {
+		w.loose[keeper] = head
+	}
+}
+
 // seen lists the distinct heads held. A keeper's own come first, as a fork from those names the culprit.
 func (w *Watcher) seen(keeper uint64) (heads []Head) {
-	for _, id := range append([]uint64{keeper}, slices.Sorted(maps.Keys(w.heads))...) {
-		for _, head := range []Head{w.heads[id], w.behind[id]} {
+	for _, id := range slices.Concat([]uint64{keeper}, slices.Sorted(maps.Keys(w.heads)), slices.Sorted(maps.Keys(w.loose))) {
+		for _, head := range []Head{w.heads[id], w.behind[id], w.loose[id]} {
 			if !slices.ContainsFunc(heads, func(h Head) bool { return h.Tree == head.Tree }) {
 				heads = append(heads, head)
 			}

@@ -56,8 +56,9 @@ func TestAnOutsiderChecksAnEpochFromEndToEnd(t *testing.T) {
 	expectOn(t, c, verdictCommand(), exitBadAnswer, "", "--verify", fileHolding(t, strings.Replace(proven, "PASSED", "FAILED", 1)))
 	expectOn(t, c, verdictCommand(), exitBadInput, "", "--verify", export)
 	receipt := fileHolding(t, protojson.Format(posted.GetReceipt()))
-	if out := expectOn(t, c, auditCommand(), 0, fmt.Sprintf("1 receipts and %d proven facts", strings.Count(proven, "OUTCOME_")), folder, "--receipt", receipt, "--proof", fileHolding(t, proven)); strings.Contains(out, "Not checked") {
-		t.Errorf("it leaves something unchecked:\n%s", out)
+	if out := expectOn(t, c, auditCommand(), 0, fmt.Sprintf("1 receipts and %d proven facts", strings.Count(proven, "OUTCOME_")), folder, "--receipt", receipt, "--proof", fileHolding(t, proven)); !strings.HasSuffix(out, "Not checked:\n  That the keepers stand behind all of this ending of epoch 1: "+
+		"claimants' and validators' payouts are proven, but other accounts, orders and settings take epoch 2.\n") {
+		t.Errorf("it leaves something else unchecked:\n%s", out)
 	}
 	expectOn(t, c, auditCommand(), exitBadInput, "", export, "--receipt", fileHolding(t, ""))
 	torn := fileHolding(t, `{"epoch":"1","ballot_h`+protojson.Format(posted.GetReceipt()))
@@ -68,7 +69,7 @@ func TestAnOutsiderChecksAnEpochFromEndToEnd(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expectOn(t, c, auditCommand(), exitBadAnswer, `"detail": "item`, fileHolding(t, string(whole[:len(whole)-1])), "--json")
+	expectOn(t, c, auditCommand(), exitBadInput, "damaged or cut short", fileHolding(t, string(whole[:len(whole)-1])), "--json")
 }
 
 func TestAnAcceptanceIsProvenBeforeTheVerdictAndRevealsNoOutput(t *testing.T) {

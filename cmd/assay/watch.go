@@ -88,20 +88,23 @@ func (w *watch) run(ctx context.Context, once bool, every time.Duration) error {
 	}
 }
 
-// round checks every keeper twice, which compares every pair, and prints the
-// largest head. It does not follow the roster: a keeper that lies could give
+// round checks every keeper twice, and once more until one has proven the heads that came last. It then
+// prints the largest. It does not follow the roster: a keeper that lies could give
 // one that leaves out all who would contradict it.
 func (w *watch) round(ctx context.Context) error {
 	reached := int64(-1)
-	for pass := range 2 {
+	for pass := range 3 {
 		for _, keeper := range w.client.Network().GetKeepers() {
+			if pass == 2 && (w.watcher.OneHistory() || reached < 0) {
+				break
+			}
 			head, err := w.watcher.Check(ctx, keeper, w.client.Via(keeper.GetId()))
 			switch {
 			case err == nil:
 				reached = max(reached, head.N)
 			case !client.Retryable(err):
 				return err
-			case pass > 0:
+			case pass == 1:
 				w.cmd.PrintErrln(err)
 			}
 		}
@@ -109,6 +112,9 @@ func (w *watch) round(ctx context.Context) error {
 	head := w.watcher.Largest()
 	if reached < head.N {
 		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper answered with a tree of at least the %d facts seen", head.N)
+	}
+	if !w.watcher.OneHistory() {
+		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper has proven that the heads seen are of one history")
 	}
 	if head.N == w.shown {
 		return nil

@@ -7,6 +7,7 @@ import { sizeDelimitedDecodeStream } from "@bufbuild/protobuf/wire";
 import { ExportResponseSchema, type ExportResponse } from "../gen/assay/v1/api_pb.js";
 import { NetworkSchema, type Network } from "../gen/assay/v1/record_pb.js";
 import { BadInput, reason } from "./errors.js";
+import { checkVersion } from "./limits.js";
 
 const MAX_ITEM_BYTES = 256 << 20;
 
@@ -51,15 +52,34 @@ export class Reader {
   }
 }
 
-/** The file itself, or a folder's `epoch-N` files in order of N. */
+/** The file itself, or all of a folder's files that are not hidden, in order of epoch. */
 export async function exportsAt(path: string): Promise<string[]> {
   const found = await stat(path)
-    .then((info) => (info.isDirectory() ? readdir(path) : undefined))
+    .then((info) => (info.isDirectory() ? readdir(path, { withFileTypes: true }) : undefined))
     .catch((error: unknown) => Promise.reject(new BadInput(reason(error))));
   if (!found) return [path];
-  const names = found.filter((name) => /^epoch-\d+$/.test(name));
-  if (names.length === 0) throw new BadInput(`${path} has no file named epoch-N`);
-  return names.sort(new Intl.Collator("en", { numeric: true }).compare).map((name) => join(path, name));
+  const files = new Map<bigint, string>();
+  for (const { name } of found.filter((entry) => !entry.isDirectory() && !entry.name.startsWith("."))) {
+    const file = join(path, name);
+    const epoch = await epochOf(file).catch((error: unknown) =>
+      Promise.reject(new BadInput(`${file}: ${reason(error)}`)),
+    );
+    if (files.has(epoch)) throw new BadInput(`${files.get(epoch)} and ${file} are both of epoch ${epoch}`);
+    files.set(epoch, file);
+  }
+  if (files.size === 0) throw new BadInput(`${path} holds no export`);
+  return [...files].sort(([a], [b]) => Number(a - b)).map(([, file]) => file);
+}
+
+async function epochOf(file: string): Promise<bigint> {
+  const items = readItems(file);
+  try {
+    const reader = new Reader(items);
+    checkVersion("it", (await reader.one("network")).version);
+    return (await reader.one("before")).epoch;
+  } finally {
+    await items.return(undefined);
+  }
 }
 
 export async function readNetwork(path: string): Promise<Network> {

@@ -11,7 +11,7 @@ import { verifyPath, type Verified } from "./verify.js";
 const USAGE = `Usage: assay-verifier PATH [--network FILE] [--without-openings] [--json]
        assay-verifier --proof FILE --network FILE [--json]
 
-Recounts an export, or each epoch-N in a folder, from its log entries. With --proof, checks a proof of an outcome or a payment.
+Recounts an export, or each file in a folder, from its log entries. With --proof, checks a proof of an outcome or a payment.
 The exit code is 0 if all agrees, 1 at the first discrepancy, and 2 for bad input.`;
 
 const OPTIONS = {
@@ -52,12 +52,16 @@ async function recount(path: string, networkFile: string, withoutOpenings: boole
   try {
     for await (const verified of verifyPath(path, { network, withoutOpenings })) {
       report.epochs.push(describe(verified));
-      if (!verified.linked) report.unchecked.push(`that epoch ${verified.epoch.number} follows from the one before`);
+      if (verified.linked) continue;
+      const from = "its weights, balances and settings, and which keys may sign";
+      report.unchecked.push(`that epoch ${verified.epoch.number} follows from the one before: ${from}`);
     }
   } catch (error) {
     if (!(error instanceof Discrepancy)) throw error;
     return { ...report, ok: false, discrepancy: error.message };
   }
+  for (const { epoch } of report.epochs.filter(({ epoch }, i, all) => all[i + 1]?.epoch !== epoch + 1))
+    report.unchecked.push(`that the keepers stand behind this ending of epoch ${epoch}: that takes epoch ${epoch + 1}`);
   report.unchecked.push("that nothing was left out of the log");
   return report;
 }

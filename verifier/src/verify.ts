@@ -7,6 +7,7 @@ import { BadInput, Discrepancy, demand, within } from "./errors.js";
 import { Reader, exportsAt, readItems } from "./export.js";
 import { HASH_BYTES, hex, same, u32 } from "./frame.js";
 import { checkpointHash, networkId } from "./hashes.js";
+import { checkSuccessions, keepsSuccessions } from "./keys.js";
 import { checkVersion } from "./limits.js";
 import { Replay, type Recount } from "./replay.js";
 
@@ -36,7 +37,7 @@ export async function* verifyPath(
     try {
       const briefHashes = withoutOpenings ? await readBriefHashes(file) : undefined;
       const verified = await verifyExport(new Reader(readItems(file)), { ...known, briefHashes });
-      known = { network: verified.network, checkpoint: verified.after };
+      known = { network: known.network ?? verified.network, checkpoint: verified.after };
       yield verified;
     } catch (error) {
       if (error instanceof Discrepancy || error instanceof BadInput) error.message = `${file}: ${error.message}`;
@@ -66,6 +67,7 @@ export async function verifyExport(reader: Reader, known: Known): Promise<Verifi
   const linked = checkLink(network, before, known.checkpoint);
 
   const books = within("the first checkpoint", () => new Books(network, before));
+  within("the first checkpoint", () => checkHolders(books));
   const replay = within("the first checkpoint", () => new Replay(books, known.briefHashes));
   for await (const entry of reader.all("entry")) within(`entry ${entry.index}`, () => replay.apply(entry));
   const summary = await reader.one("epoch");
@@ -77,8 +79,25 @@ export async function verifyExport(reader: Reader, known: Known): Promise<Verifi
   demandEqual(pb.CheckpointSchema, "the last checkpoint", await reader.one("after"), result.after);
   demandEqual(pb.EpochSchema, "the summary", summary, result.epoch);
   demand(network.version === books.rules, `it has version ${network.version}, but settles under rules ${books.rules}`);
+  const [listed, last] = [known.network?.successions ?? [], books.roster];
+  demand(
+    keepsSuccessions(last, listed.slice(0, last.successions.length)),
+    "its operator's keys are not those of the network file",
+  );
   await reader.end();
   return { ...result, network, linked };
+}
+
+/** Checks what a first checkpoint can show by itself of who may sign. */
+function checkHolders(books: Books): void {
+  checkSuccessions(books, books.roster);
+  for (const { key, owner, signer, allowance, nonce } of books.start.accounts) {
+    const sound =
+      owner.length === 0
+        ? signer.length === 0 && allowance === 0n
+        : nonce === 0n && books.accounts.get(hex(owner))?.nonce;
+    demand(sound, `account ${hex(key)} is a machine in part, and has no owner that can be one`);
+  }
 }
 
 function checkLink(network: pb.Network, before: pb.Checkpoint, earlier?: pb.Checkpoint): boolean {

@@ -177,6 +177,22 @@ test("a broken link between epochs exits 1 and is named", async () => {
   assert.match(stdout, /epoch-2: the link to the epoch before: in accounts.0.balance/);
 });
 
+test("every file of a folder is read, whatever its name", async () => {
+  const [named, second] = [join(folder, "named"), await load(2)];
+  mkdirSync(named);
+  writeExport(join(named, "epoch-1"), await load(1));
+  writeExport(join(named, "a.bin"), second);
+  writeFileSync(join(named, ".draft"), "passed over");
+  assert.match(verifier(named).stdout, /^Epoch 1 agrees.*\nEpoch 2 agrees/);
+  first(only(second, "fact")).score++;
+  writeExport(join(named, "a.bin"), second);
+  assert.equal(verifier(named).status, 1);
+  writeExport(join(named, "copy"), second);
+  assert.match(verifier(named).stderr, /both of epoch 2/);
+  writeFileSync(join(named, "copy"), "some notes");
+  assert.equal(verifier(named).status, 2);
+});
+
 test("another network's export exits 1", () => {
   const other = join(folder, "other.json");
   writeFileSync(other, JSON.stringify({ ...JSON.parse(readFileSync(networkFile, "utf8")), name: "other" }));
@@ -199,7 +215,7 @@ test("bad input exits 2 with one line of reason", async () => {
   for (const opening of logged(items, "opening")) opening.proof = new Uint8Array();
   writeExport(pruned, items);
   const later = join(folder, "later");
-  first(only(items, "network")).version = 4;
+  first(only(items, "network")).version = 99;
   writeExport(later, items);
   for (const path of [cut, early, pruned, later, empty, networkFile, folder, join(folder, "absent")]) {
     const { status, stderr } = verifier(path);

@@ -193,6 +193,7 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
   [3, "a ruling for a later epoch", PASSED_OVER, ruling({ epoch: 9999n })],
   [3, "a clean ruling that names sample 128", NAMED, ruling({ sample: 128 })],
   [3, "a ruling that calls a clean sample wrong", NAMED, ruling({ wrong: true, sample: 0 })],
+  [4, "a false ruling on an accepted claim", NAMED, ruling({ clean: encodeSamples([]), wrong: true, sample: 3 })],
   [3, "a call of an accepted claim", PASSED_OVER, call({})],
   [3, "a call of nothing", PASSED_OVER, call({ claims: [] })],
   [3, "a call of no claim", PASSED_OVER, call({ claims: [999] })],

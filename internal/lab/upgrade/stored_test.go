@@ -35,6 +35,8 @@ func TestReleasedExportsAuditAsBefore(t *testing.T) {
 			t.Run(fmt.Sprintf("format-%d/%s/%s", format, c.fixture, c.exports), func(t *testing.T) {
 				t.Chdir(upgrade.Unpack(t, format, c.fixture)) // a report names its files
 				report := cleanAudit(t, c.fixture+"/"+c.exports, c.options)
+				// The releases said that a proof would do for the ending, which it does not.
+				report.Unchecked[0] = strings.Replace(report.Unchecked[0], "takes epoch 3.", "takes epoch 3, or a proof of its settlement.", 1)
 				expectAnswer(t, get(json.Marshal(report)), filepath.Join(c.fixture, c.report))
 				for _, e := range report.Epochs {
 					if e.Rules != format || e.Upgraded {

@@ -5,12 +5,13 @@
 package audit
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/proof"
@@ -108,10 +109,13 @@ func run(ctx context.Context, exports []export, options Options, combine ledger.
 		report.unchecked("Whose network this is: the keys are the export's own. Pin them with the network file.")
 	}
 	report.Network = fmt.Sprintf("%x", protocol.NetworkID(options.Network))
-	if err := options.checkEvidence(exports); err != nil {
+	unsigned, err := options.checkEvidence(exports)
+	if err != nil {
 		return nil, err
 	}
-	unsigned := 0
+	if unsigned > 0 {
+		report.unchecked("%d receipts for other epochs that no keeper of this network signed: they are damaged, or another network's.", unsigned)
+	}
 	for _, x := range exports {
 		epoch, err := auditEpoch(ctx, x, options, combine, report.find(x.epoch-1))
 		if d, found := errors.AsType[*Discrepancy](err); found {
@@ -131,27 +135,38 @@ func run(ctx context.Context, exports []export, options Options, combine ledger.
 }
 
 // checkEvidence refuses receipts and proofs that no export would be held to.
-func (o Options) checkEvidence(exports []export) error {
-	given := map[uint64]bool{}
+// It counts the receipts for other epochs that no keeper signed, since the epoch may be the part that is damaged.
+func (o Options) checkEvidence(exports []export) (unsigned int, _ error) {
+	given, keepers := map[uint64]bool{}, slices.Clone(o.Network.GetKeepers())
 	for _, x := range exports {
 		given[x.epoch] = true
-	}
-	for _, r := range o.Receipts {
-		if !given[r.GetEpoch()] {
-			return fmt.Errorf("a receipt is for epoch %d, which is not among the exports", r.GetEpoch())
-		}
-	}
-	for _, p := range o.Proofs {
-		if _, err := proof.Verify(o.Network, p); err != nil {
-			return fmt.Errorf("a proof is not valid: %w", err)
-		}
-		for _, epoch := range provenEpochs(p) {
-			if !given[epoch] {
-				return fmt.Errorf("a proof is for epoch %d, which is not among the exports", epoch)
+		for _, k := range x.network.GetKeepers() {
+			if !slices.ContainsFunc(keepers, func(known *pb.Keeper) bool { return proto.Equal(known, k) }) {
+				keepers = append(keepers, k)
 			}
 		}
 	}
-	return nil
+	id := protocol.NetworkID(o.Network)
+	for _, r := range o.Receipts {
+		if given[r.GetEpoch()] {
+			continue
+		}
+		if signedByAny(id, keepers, r) {
+			return 0, fmt.Errorf("a receipt is for epoch %d, which is not among the exports", r.GetEpoch())
+		}
+		unsigned++
+	}
+	for _, p := range o.Proofs {
+		if _, err := proof.Verify(o.Network, p); err != nil {
+			return 0, fmt.Errorf("a proof is not valid: %w", err)
+		}
+		for _, epoch := range provenEpochs(p) {
+			if !given[epoch] {
+				return 0, fmt.Errorf("a proof is for epoch %d, which is not among the exports", epoch)
+			}
+		}
+	}
+	return unsigned, nil
 }
 
 func provenEpochs(p *pb.Proof) (epochs []uint64) {
@@ -162,24 +177,6 @@ func provenEpochs(p *pb.Proof) (epochs []uint64) {
 		epochs = append(epochs, line.GetEpoch())
 	}
 	return epochs
-}
-
-// checkStart ties an export's first checkpoint to the network, and to the epoch before if that is at hand.
-func checkStart(network *pb.Network, x export, before *pb.Checkpoint, previous *Epoch) error {
-	hash, commits := protocol.CheckpointHash(before), before.GetRoster().GetCommits()
-	switch {
-	case !bytes.Equal(protocol.NetworkID(x.network), protocol.NetworkID(network)):
-		return discrepancy("the export is of network %x, not %x", protocol.NetworkID(x.network), protocol.NetworkID(network))
-	case len(commits) == 0 || !bytes.Equal(commits[0], network.GetGroupKey()):
-		return discrepancy("its roster's seed shares are not of the network's group key")
-	case before.GetEpoch() == 0:
-		return discrepancy("epochs count from 1")
-	case before.GetEpoch() == 1 && !bytes.Equal(hash, network.GetGenesisHash()):
-		return discrepancy("it starts from checkpoint %x, but the network's genesis is %x", hash, network.GetGenesisHash())
-	case previous != nil && fmt.Sprintf("%x", hash) != previous.After:
-		return discrepancy("it starts from checkpoint %x, but epoch %d ends in %s", hash, previous.Number, previous.After)
-	}
-	return nil
 }
 
 func (r *Report) find(number uint64) *Epoch {
@@ -198,10 +195,16 @@ func (r *Report) listGaps() {
 	var withoutProofs, withoutOutputs []uint64
 	for _, e := range r.Epochs {
 		if e.Number > 1 && r.find(e.Number-1) == nil {
-			r.unchecked("The weights and balances that epoch %d starts from: a majority of keepers signed them, but recomputing them takes epoch %d.", e.Number, e.Number-1)
+			r.unchecked("The weights, balances and settings that epoch %d starts from, and which keys may sign for hosts, payments and the operator: "+
+				"a majority of keepers signed them, but recomputing them takes epoch %d.", e.Number, e.Number-1)
 		}
-		if r.find(e.Number+1) == nil && !e.settlementProven {
-			r.unchecked("That the keepers stand behind this ending of epoch %d: that takes epoch %d, or a proof of its settlement.", e.Number, e.Number+1)
+		switch {
+		case r.find(e.Number+1) != nil:
+		case e.settlementProven:
+			r.unchecked("That the keepers stand behind all of this ending of epoch %d: claimants' and validators' payouts are proven, "+
+				"but other accounts, orders and settings take epoch %d.", e.Number, e.Number+1)
+		default:
+			r.unchecked("That the keepers stand behind this ending of epoch %d: that takes epoch %d.", e.Number, e.Number+1)
 		}
 		if e.unsignedReceipts > 0 {
 			r.unchecked("%d receipts for epoch %d that no keeper of this network signed: "+

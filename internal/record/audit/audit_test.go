@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -211,6 +212,7 @@ func TestEvidenceThatProvesNothingIsAnError(t *testing.T) {
 	unsigned, elsewhere := proto.CloneOf(w.receipts["host-1"]), proto.CloneOf(w.receipts["host-1"])
 	unsigned.Index++
 	elsewhere.Epoch++
+	elsewhere = protocol.Signer{Network: w.Operator.Network, Key: ledgertest.Key("keeper-2")}.Receipt(2, elsewhere)
 	for want, options := range map[string]Options{
 		"not signed by a keeper": {Receipts: []*pb.Receipt{unsigned}},
 		"not among the exports":  {Receipts: []*pb.Receipt{elsewhere}},
@@ -267,11 +269,17 @@ func TestFolderIsAuditedInOrderOfEpoch(t *testing.T) {
 	refuses("not an export")
 }
 
-func TestExportCutShortNeverPasses(t *testing.T) {
+func TestExportCutShortIsBadInput(t *testing.T) {
 	data := newWorld(t, ledgertest.Combine).play().bytes()
 	for size := len(data) - 1; size > 0; size -= 1 + (len(data)-size)/4 {
-		if report, err := auditBytes(t, Options{}, ledgertest.Combine, data[:size]); err == nil && report.Discrepancy == nil {
-			t.Fatalf("the first %d of %d bytes pass", size, len(data))
+		if report, err := auditBytes(t, Options{}, ledgertest.Combine, data[:size]); err == nil {
+			t.Fatalf("the first %d of %d bytes give %+v", size, len(data), report)
 		}
+	}
+	f := newWorld(t, ledgertest.Combine).play()
+	last := proto.Size(&pb.ExportResponse{Item: &pb.ExportResponse_After{After: f.after}})
+	data = f.bytes()
+	if report, err := auditBytes(t, Options{}, ledgertest.Combine, data[:len(data)-protowire.SizeBytes(last)]); err == nil {
+		t.Errorf("all but the last item give %+v", report)
 	}
 }

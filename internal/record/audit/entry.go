@@ -58,14 +58,18 @@ func (r *replay) apply(entry *ledger.Reading) error {
 			r.logged[string(ballots[i])] = result.Receipt
 		}
 		if result.Changes {
-			r.note(entry.GetIndex(), commands[i])
+			r.note(commands[i])
+		}
+		// A false ruling shows a faulty keeper, even if it came too late to count.
+		if logged := commands[i].GetRuling(); logged.GetEpoch() == r.export.epoch && !errors.Is(result.Err, protocol.ErrOutdatedHost) {
+			r.rulings = append(r.rulings, ruling{logged, entry.GetIndex(), len(r.openings), result.Changes})
 		}
 	}
 	return nil
 }
 
 // note keeps what later checks need of a command that counted.
-func (r *replay) note(entry uint64, command *pb.Command) {
+func (r *replay) note(command *pb.Command) {
 	if roster := command.GetOrder().GetRoster(); !protocol.IsProposal(roster) {
 		r.keepers = append(r.keepers, roster.GetKeepers()...)
 	}
@@ -73,10 +77,7 @@ func (r *replay) note(entry uint64, command *pb.Command) {
 		return
 	}
 	if o := command.GetOpening(); o != nil {
-		r.openings[string(o.GetHost())] = &opened{o.GetHost(), o.GetOutputs(), o.GetScore()}
-	}
-	if logged := command.GetRuling(); logged != nil {
-		r.rulings = append(r.rulings, ruling{logged, entry})
+		r.openings[string(o.GetHost())] = &opened{o.GetHost(), o.GetOutputs(), o.GetScore(), len(r.openings)}
 	}
 }
 

@@ -37,7 +37,7 @@ type replay struct {
 	keepers []*pb.Keeper
 	// logged has a key for the ballot of each of the auditor's receipts, and the receipt that the log gives it.
 	logged map[string]*pb.Receipt
-	// openings, by host, and rulings are those that counted.
+	// openings, by host, are those that counted, and rulings all of the epoch's.
 	openings map[string]*opened
 	rulings  []ruling
 	briefs   briefs
@@ -80,7 +80,7 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 	if err := r.checkRulings(ctx); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.checkReceipts(), r.checkResults(next, in), r.checkProofs(), r.checkProvenLines()); err != nil {
+	if err := cmp.Or(r.checkReceipts(), r.checkResults(next, in), r.checkProofs(), r.checkProvenLines(), checkEnd(options.Network, r.settled.After())); err != nil {
 		return nil, err
 	}
 	r.tally.Rules = protocol.RulesOf(r.settled.Summary())
@@ -90,7 +90,12 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 	}
 	r.tally.Before, r.tally.After = fmt.Sprintf("%x", protocol.CheckpointHash(before)), fmt.Sprintf("%x", protocol.CheckpointHash(r.settled.After()))
 	r.tally.Counts, r.tally.Facts, r.tally.Payouts = r.settled.Summary().GetCounts(), len(r.settled.Facts()), r.settled.Hosts()
-	r.tally.Openings, r.tally.Rulings = int(r.proofs.Load()), len(r.rulings)
+	r.tally.Openings = int(r.proofs.Load())
+	for _, logged := range r.rulings {
+		if logged.counted {
+			r.tally.Rulings++
+		}
+	}
 	r.tally.Pruned, r.tally.withoutOutputs = r.pruned.Load(), r.standIns != nil
 	return &r.tally, nil
 }

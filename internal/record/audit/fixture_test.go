@@ -36,6 +36,8 @@ type world struct {
 	shares  []beacon.Share
 	combine ledger.Combine
 	entries []*pb.Entry
+	// settled is the last epoch that was played.
+	settled ledger.Record
 	// receipts holds the last epoch's, by host.
 	receipts map[string]*pb.Receipt
 }
@@ -107,7 +109,8 @@ func (w *world) play() *file {
 	w.RuleOn(vote.Spot())
 	w.Call(w.Hosts[slow].In(w.Open()).GetClaim().GetIndex())
 	w.Vote(w.Hosts, protocol.SecondRound, w.Honest)
-	return w.fileOf(w.Settle())
+	w.settled = w.Settle()
+	return w.fileOf(w.settled)
 }
 
 // fileOf exports a settled epoch.

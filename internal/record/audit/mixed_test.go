@@ -27,3 +27,17 @@ func TestReceiptsAreCheckedAmongDamagedOnesAndAnotherNetworks(t *testing.T) {
 		t.Errorf("%d receipts were borne out, and the gaps are: %s", report.Epochs[0].Receipts, gaps)
 	}
 }
+
+func TestAReceiptWhoseEpochIsDamagedIsSkippedAndCounted(t *testing.T) {
+	w := newWorld(t, ledger.CombineBLS)
+	f := w.play()
+	damaged := proto.CloneOf(w.receipts["host-1"])
+	damaged.Epoch ^= 2
+	report := expect(t, Options{Receipts: []*pb.Receipt{w.receipts["host-2"], damaged}}, []*file{f})
+	if report.Epochs[0].Receipts != 1 || !strings.Contains(strings.Join(report.Unchecked, ""), "1 receipts for other epochs") {
+		t.Errorf("the report is %+v", report)
+	}
+	if _, err := auditBytes(t, Options{Receipts: []*pb.Receipt{damaged}}, ledger.CombineBLS, f.bytes()); err == nil {
+		t.Error("it passes with no sound receipt")
+	}
+}

@@ -44,6 +44,8 @@ type reader struct {
 	in      *bufio.Reader
 	network *pb.Network
 	items   int
+	// whole is set once the last checkpoint has been handed out.
+	whole bool
 
 	// ahead has a channel for each run of items that is being decoded, in order. It is nil until readAhead.
 	ahead   chan chan []item
@@ -72,8 +74,17 @@ func (r *reader) next() (*pb.ExportResponse, error) {
 	return one.ExportResponse, nil
 }
 
-// nextItem returns an empty item at the end of the file.
+// nextItem returns an empty item at the end of a whole export. A file that is cut short is no evidence against keepers.
 func (r *reader) nextItem() item {
+	one := r.take()
+	r.whole = r.whole || one.GetAfter() != nil
+	if one.ExportResponse == nil && one.err == nil && !r.whole {
+		one.err = errors.New("the file is cut short: it ends before its last checkpoint")
+	}
+	return one
+}
+
+func (r *reader) take() item {
 	if r.ahead == nil {
 		one, _ := r.read()
 		one.decode()
@@ -163,5 +174,5 @@ func (i *item) decode() {
 }
 
 func damaged(number int, err error) error {
-	return discrepancy("item %d of the file is damaged or cut short: %v", number, err)
+	return fmt.Errorf("item %d of the file is damaged or cut short: %w", number, err)
 }

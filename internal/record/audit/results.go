@@ -146,8 +146,7 @@ func (r *replay) checkReceipts() error {
 		if receipt.GetEpoch() != r.export.epoch {
 			continue
 		}
-		signs := func(k *pb.Keeper) bool { return protocol.CheckReceipt(r.id, []*pb.Keeper{k}, receipt) == nil }
-		if !slices.ContainsFunc(r.keepers, signs) {
+		if !signedByAny(r.id, r.keepers, receipt) {
 			r.tally.unsignedReceipts++
 			continue
 		}
@@ -168,4 +167,9 @@ func (r *replay) checkReceipts() error {
 		r.tally.Receipts++
 	}
 	return nil
+}
+
+// signedByAny tries the keepers one by one, since the list may have an ID with several keys.
+func signedByAny(network []byte, keepers []*pb.Keeper, receipt *pb.Receipt) bool {
+	return slices.ContainsFunc(keepers, func(k *pb.Keeper) bool { return protocol.CheckReceipt(network, []*pb.Keeper{k}, receipt) == nil })
 }

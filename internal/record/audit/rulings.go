@@ -22,10 +22,13 @@ import (
 // the processor's lanes, so that few of them stand empty in a run's last step.
 const samplesARun = 16 * puzzle.Lanes
 
-// ruling is a keeper's ruling that counted.
+// ruling is a keeper's ruling, whether or not it counted.
 type ruling struct {
 	*pb.Ruling
 	entry uint64
+	// openings is how many claims had been opened by then.
+	openings int
+	counted  bool
 }
 
 // old reports whether it was made under rules 1 or 2, which compared whole outputs.
@@ -63,10 +66,13 @@ type rerun struct {
 type opened struct {
 	host, outputs []byte
 	score         uint64
+	// number counts the epoch's openings from 0.
+	number int
 }
 
 // checkRulings re-runs every ruling on all cores, and returns the false one that is first in the log.
 func (r *replay) checkRulings(ctx context.Context) error {
+	r.rulings = slices.DeleteFunc(r.rulings, func(logged ruling) bool { return r.openingOf(logged) == nil })
 	if len(r.rulings) == 0 {
 		return nil
 	}
@@ -106,16 +112,27 @@ func (r *replay) module(_ context.Context, kind string) ([]byte, error) {
 	return view.Module(kind), nil
 }
 
-// planReruns groups the rulings by claim. The rules count a ruling only on an opened claim.
+// openingOf returns nil if a ruling's claim was not opened when it was logged.
+func (r *replay) openingOf(logged ruling) *opened {
+	position, sealed := r.settled.Claimant(logged.GetClaim())
+	if !sealed {
+		return nil
+	}
+	if o := r.openings[string(r.settled.Key(position))]; o != nil && o.number < logged.openings {
+		return o
+	}
+	return nil
+}
+
+// planReruns groups the rulings by claim.
 func (r *replay) planReruns() (reruns []rerun) {
 	places := map[uint32]int{}
 	for _, logged := range r.rulings {
 		place, seen := places[logged.GetClaim()]
 		if !seen {
-			position, _ := r.settled.Claimant(logged.GetClaim())
 			place = len(reruns)
 			places[logged.GetClaim()] = place
-			reruns = append(reruns, rerun{opening: r.openings[string(r.settled.Key(position))]})
+			reruns = append(reruns, rerun{opening: r.openingOf(logged)})
 		}
 		c := &reruns[place]
 		c.rulings, c.samples = append(c.rulings, logged), c.samples.Union(logged.samples())

@@ -15,14 +15,13 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
 )
 
-func TestKnownIssueSettlementProofVouchesTooMuch(t *testing.T) {
+func TestAProofOfTheSettlementVouchesOnlyForPayouts(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	c.Play()
@@ -35,8 +34,9 @@ func TestKnownIssueSettlementProofVouchesTooMuch(t *testing.T) {
 	}
 	settlement := fileHolding(t, expectOn(t, c, verdictCommand(), 0, "", "--epoch", "1", "--host", "host-0", "--json"))
 	// The proof covers only claimants' and validators' payouts: no other account, order or setting.
-	with := unchecked("--proof", settlement)
-	knownbug.Want(t, len(with) > 0, "with the proof the audit leaves %q unchecked, and without it %q", with, unchecked())
+	if with := unchecked("--proof", settlement); len(with) != 1 || !strings.Contains(with[0], "other accounts, orders and settings take epoch 2") {
+		t.Errorf("with the proof the audit leaves %q unchecked, and without it %q", with, unchecked())
+	}
 }
 
 // otherHistory is a keeper that shows a head of its own.
@@ -51,7 +51,7 @@ func (o otherHistory) GetHead(context.Context, *pb.GetHeadRequest) (*pb.GetHeadR
 	return &pb.GetHeadResponse{Head: o.head}, nil
 }
 
-func TestKnownIssueWatchSkipsComparison(t *testing.T) {
+func TestWatchVouchesForNoHeadThatItDidNotCompare(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 2})
 	c.Play()
@@ -74,5 +74,7 @@ func TestKnownIssueWatchSkipsComparison(t *testing.T) {
 	cmd.SilenceUsage = true
 	said, err := outputOf(cmd, "--once", "--network", file)
 	// If keeper 1 is too slow to give its head, there is nothing to compare.
-	knownbug.WantByChance(t, err != nil || strings.Contains(said, "of 1 facts"), "with two heads that contradict each other, it says %q (%v)", said, err)
+	if err == nil && !strings.Contains(said, "of 1 facts") {
+		t.Errorf("with two heads that contradict each other, it says %q", said)
+	}
 }

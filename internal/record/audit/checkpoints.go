@@ -1,0 +1,46 @@
+package audit
+
+import (
+	"bytes"
+	"fmt"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// checkStart ties an export's first checkpoint to the network, and to the epoch before if that is at hand.
+func checkStart(network *pb.Network, x export, before *pb.Checkpoint, previous *Epoch) error {
+	hash, commits := protocol.CheckpointHash(before), before.GetRoster().GetCommits()
+	switch {
+	case !bytes.Equal(protocol.NetworkID(x.network), protocol.NetworkID(network)):
+		return discrepancy("the export is of network %x, not %x", protocol.NetworkID(x.network), protocol.NetworkID(network))
+	case len(commits) == 0 || !bytes.Equal(commits[0], network.GetGroupKey()):
+		return discrepancy("its roster's seed shares are not of the network's group key")
+	case before.GetEpoch() == 0:
+		return discrepancy("epochs count from 1")
+	case before.GetEpoch() == 1 && !bytes.Equal(hash, network.GetGenesisHash()):
+		return discrepancy("it starts from checkpoint %x, but the network's genesis is %x", hash, network.GetGenesisHash())
+	case previous != nil && fmt.Sprintf("%x", hash) != previous.After:
+		return discrepancy("it starts from checkpoint %x, but epoch %d ends in %s", hash, previous.Number, previous.After)
+	}
+	// Of all that a checkpoint says of who may sign, only this proves itself.
+	if err := protocol.CheckSuccessions(network, before.GetRoster().GetSuccessions()); err != nil {
+		return discrepancy("its first checkpoint names an operator's key that was not duly appointed: %v", err)
+	}
+	for _, a := range before.GetAccounts() {
+		if len(a.GetOwner()) == 0 && (len(a.GetSigner()) > 0 || a.GetAllowance() > 0) {
+			return discrepancy("in its first checkpoint, key %.32x has a signer or an allowance, but no owner", a.GetKey())
+		}
+	}
+	return nil
+}
+
+// checkEnd refuses operator's keys that part from the network file's, as those do that a stolen key has appointed.
+// Either list may be the later one.
+func checkEnd(network *pb.Network, after *pb.Checkpoint) error {
+	known, chain := network.GetSuccessions(), after.GetRoster().GetSuccessions()
+	if !protocol.Extends(chain, known) && !protocol.Extends(known, chain) {
+		return discrepancy("the operator's key was replaced by another than the network file says")
+	}
+	return nil
+}
