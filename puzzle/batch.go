@@ -29,6 +29,8 @@ type Confirmer interface {
 	Batcher
 	// Confirmed returns the puzzle with each output given by two engines. Where no two agree, it gives an error.
 	Confirmed() Batcher
+	// Compiled reports whether units run as machine code here. If not, their time says little about the puzzle.
+	Compiled() bool
 }
 
 // Confirmed returns the puzzle by which to compute an output that a bond rests on. A built-in puzzle is its own.

@@ -2,14 +2,19 @@ package puzzle
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/wake"
 )
 
-// UnitLimit is how long one unit of a module is waited for. One that waits for memory at every step would take minutes.
-const UnitLimit = 10 * time.Second
+const (
+	// UnitLimit is how long one compiled run of a module's unit is waited for. One that waits for memory at every step would take minutes.
+	UnitLimit = 10 * time.Second
+	// untimed is how long confirming a unit may take before its compiled run is timed.
+	untimed = time.Second
+)
 
 // ErrSlow is why a unit was given up. It says nothing about the unit's output.
 var ErrSlow = fmt.Errorf("it takes over %v", UnitLimit)
@@ -26,6 +31,32 @@ func WithinLimit(ctx context.Context, run func(context.Context) error) error {
 	defer half.Stop()
 	err := run(limited)
 	if err != nil && limited.Err() != nil && ctx.Err() == nil {
+		return ErrSlow
+	}
+	return err
+}
+
+// ConfirmWithinLimit lets confirm compute one unit of p, and stops it with [ErrSlow] only if p itself takes over
+// [UnitLimit] for that unit. How much slower another engine is says nothing about the unit, and the limit on steps ends its run.
+func ConfirmWithinLimit(ctx context.Context, p Puzzle, unit Unit, confirm func(context.Context) error) error {
+	c, isConfirmer := p.(Confirmer)
+	if !isConfirmer {
+		return WithinLimit(ctx, confirm)
+	}
+	if !c.Compiled() {
+		return confirm(ctx)
+	}
+	limited, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timing := time.AfterFunc(untimed, func() {
+		err := WithinLimit(limited, func(ctx context.Context) error { return c.Compute(ctx, []Unit{unit}, make([]Output, 1)) })
+		if errors.Is(err, ErrSlow) {
+			cancel(ErrSlow)
+		}
+	})
+	defer timing.Stop()
+	err := confirm(limited)
+	if err != nil && errors.Is(context.Cause(limited), ErrSlow) {
 		return ErrSlow
 	}
 	return err

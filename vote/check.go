@@ -15,7 +15,8 @@ import (
 type Checker struct {
 	network []byte
 	seal    *pb.Seal
-	puzzle  puzzle.Puzzle
+	// puzzle is work with each output confirmed.
+	work, puzzle puzzle.Puzzle
 }
 
 // NewChecker returns the checker of a sealed epoch whose puzzle is built in.
@@ -30,7 +31,7 @@ func NewChecker(network []byte, e *pb.Epoch) (*Checker, error) {
 // CheckerOf returns the checker of a sealed epoch, given the epoch's puzzle. A valid vote on a wrong
 // sample burns a bond, and so does a ruling, so it has every output of a module [puzzle.Confirmed].
 func CheckerOf(p puzzle.Puzzle, network []byte, e *pb.Epoch) *Checker {
-	return &Checker{network: network, seal: e.GetSeal(), puzzle: puzzle.Confirmed(p)} // guard: confirm-samples
+	return &Checker{network: network, seal: e.GetSeal(), work: p, puzzle: puzzle.Confirmed(p)} // guard: confirm-samples
 }
 
 // Width returns how many samples cost no more together than one does alone.
@@ -103,7 +104,9 @@ func (c *Checker) compute(ctx context.Context, checks []Check, units []puzzle.Un
 		check, count := &checks[i], checks[i].Samples.Len()
 		check.Err = nil
 		for n := 0; n < count && check.Err == nil; n++ {
-			check.Err = puzzle.WithinLimit(ctx, func(ctx context.Context) error { return puzzle.Compute(ctx, c.puzzle, units[n:n+1], outputs[n:]) })
+			check.Err = puzzle.ConfirmWithinLimit(ctx, c.work, units[n], func(ctx context.Context) error {
+				return puzzle.Compute(ctx, c.puzzle, units[n:n+1], outputs[n:])
+			})
 		}
 		if err := ctx.Err(); err != nil {
 			return err

@@ -20,6 +20,8 @@ type ownSamples struct {
 	job    puzzle.Job
 	picks  *puzzle.Picks
 	opened []byte
+	// batch is how many are computed at a time.
+	batch int
 }
 
 // checkOwn re-runs the samples of the host's own opening. Opening a wrong one would
@@ -31,12 +33,15 @@ func (c *claimant) checkOwn(ctx context.Context, sealed *pb.Epoch, picks *puzzle
 		return err
 	}
 	p = puzzle.Confirmed(p) // guard: confirm-own-samples
-	s := ownSamples{puzzle: p, job: job, picks: picks, opened: opened}
 	// Each core takes whole batches, since part of one costs as much.
-	const batches = puzzle.Samples / puzzle.Lanes
-	cores := min(c.host.config.Pool.workers(puzzle.Samples, puzzle.Effort(p)), batches)
+	s := ownSamples{puzzle: p, job: job, picks: picks, opened: opened, batch: puzzle.Lanes}
+	if puzzle.IsModule(sealed.GetParams().GetPuzzle()) {
+		s.batch = 1
+	}
+	batches := puzzle.Samples / s.batch
+	cores := min(c.host.config.Pool.workers(uint64(batches*puzzle.Lanes), puzzle.Effort(p)), batches)
 	share := func(i int) error {
-		return c.checkOwnRange(ctx, s, i*batches/cores*puzzle.Lanes, (i+1)*batches/cores*puzzle.Lanes)
+		return c.checkOwnRange(ctx, s, i*batches/cores*s.batch, (i+1)*batches/cores*s.batch)
 	}
 	var group errgroup.Group
 	for i := 1; i < cores; i++ {
@@ -58,7 +63,7 @@ func (c *claimant) checkOwnRange(ctx context.Context, s ownSamples, from, to int
 	if err := core.hold(ctx); err != nil {
 		return err
 	}
-	for first := from; first < to; first += puzzle.Lanes {
+	for first := from; first < to; first += s.batch {
 		right, err := s.batchIsRight(ctx, first)
 		if err == nil && !right {
 			c.counters.Faults.Add(1)
@@ -75,14 +80,13 @@ func (c *claimant) checkOwnRange(ctx context.Context, s ownSamples, from, to int
 	return nil
 }
 
-// batchIsRight computes puzzle.Lanes samples from first on, and reports whether all are as opened.
+// batchIsRight computes a batch of samples from first on, and reports whether all are as opened.
 func (s ownSamples) batchIsRight(ctx context.Context, first int) (bool, error) {
-	var units [puzzle.Lanes]puzzle.Unit
-	var outputs [puzzle.Lanes]puzzle.Output
+	units, outputs := make([]puzzle.Unit, s.batch), make([]puzzle.Output, s.batch)
 	for i := range units {
 		units[i] = puzzle.Unit{Job: s.job, Index: s.picks[first+i]}
 	}
-	if err := puzzle.Compute(ctx, s.puzzle, units[:], outputs[:]); err != nil {
+	if err := puzzle.Compute(ctx, s.puzzle, units, outputs); err != nil {
 		return false, err
 	}
 	size := len(s.opened) / puzzle.Samples

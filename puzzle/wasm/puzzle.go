@@ -24,6 +24,8 @@ func (p atCost) Confirmed() puzzle.Batcher {
 	return p
 }
 
+func (p atCost) Compiled() bool { return p.module.uncompiled == nil }
+
 func (p atCost) run(ctx context.Context, unit puzzle.Unit) (Result, error) {
 	if p.confirmed {
 		return p.module.Confirm(ctx, unit.Job, unit.Index, p.cost)

@@ -11,19 +11,25 @@ import (
 // TryUnit is [Module.Run] for whoever is choosing a benchmark. It is an error if
 // the unit fails, or takes far too long on this machine.
 func (m *Module) TryUnit(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (Result, error) {
-	return try(ctx, index, cost, func(ctx context.Context) (Result, error) { return m.Run(ctx, job, index, cost) })
+	var result Result
+	err := puzzle.WithinLimit(ctx, func(ctx context.Context) (err error) {
+		result, err = m.Run(ctx, job, index, cost)
+		return err
+	})
+	return judge(index, cost, result, err)
 }
 
 // TryConfirmed is [Module.TryUnit] with [Module.Confirm]. It is an error too if any engine gives another output.
 func (m *Module) TryConfirmed(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (Result, error) {
-	return try(ctx, index, cost, func(ctx context.Context) (Result, error) { return m.Confirm(ctx, job, index, cost) })
-}
-
-func try(ctx context.Context, index uint64, cost uint32, run func(context.Context) (Result, error)) (result Result, _ error) {
-	err := puzzle.WithinLimit(ctx, func(ctx context.Context) (err error) {
-		result, err = run(ctx)
+	var result Result
+	err := puzzle.ConfirmWithinLimit(ctx, m.Puzzle(cost), puzzle.Unit{Job: job, Index: index}, func(ctx context.Context) (err error) {
+		result, err = m.Confirm(ctx, job, index, cost)
 		return err
 	})
+	return judge(index, cost, result, err)
+}
+
+func judge(index uint64, cost uint32, result Result, err error) (Result, error) {
 	switch {
 	case errors.Is(err, puzzle.ErrSlow):
 		return result, fmt.Errorf("unit %d takes over %v at cost %d, and should take about a millisecond", index, puzzle.UnitLimit, cost)

@@ -1,6 +1,9 @@
 package interpret
 
-import "unsafe"
+import (
+	"encoding/binary"
+	"unsafe"
+)
 
 const vectorSize = int(unsafe.Sizeof(value{}))
 
@@ -8,18 +11,25 @@ func lanes[T number](p place) []T {
 	return unsafe.Slice((*T)(p), unsafe.Sizeof(value{})/unsafe.Sizeof(T(0)))
 }
 
-// bitwise makes an operation on all 128 bits from one on 64.
-func bitwise(f func(a, b uint64) uint64) operation {
-	return func(to, a, b place) {
-		x, y := as[value](a), as[value](b)
-		as[value](to).low, as[value](to).high = f(x.low, y.low), f(x.high, y.high)
-	}
+func setHalves(to place, low, high uint64) { as[value](to).low, as[value](to).high = low, high }
+
+func notVector(to, a, _ place) { setHalves(to, ^as[value](a).low, ^as[value](a).high) }
+
+func andVectors(to, a, b place) {
+	setHalves(to, as[value](a).low&as[value](b).low, as[value](a).high&as[value](b).high)
 }
 
-var (
-	andVectors = bitwise(func(a, b uint64) uint64 { return a & b })
-	xorVectors = bitwise(func(a, b uint64) uint64 { return a ^ b })
-)
+func andNotVectors(to, a, b place) {
+	setHalves(to, as[value](a).low&^as[value](b).low, as[value](a).high&^as[value](b).high)
+}
+
+func orVectors(to, a, b place) {
+	setHalves(to, as[value](a).low|as[value](b).low, as[value](a).high|as[value](b).high)
+}
+
+func xorVectors(to, a, b place) {
+	setHalves(to, as[value](a).low^as[value](b).low, as[value](a).high^as[value](b).high)
+}
 
 // eachLane applies a function to each lane of one vector.
 func eachLane[T number](f func(T) T) definition { return converting(0, f) }
@@ -37,34 +47,15 @@ func eachPair[T number](f func(a, b T) T) definition {
 // spread returns 64 bits with the same number in each lane.
 func spread[T unsigned](x T) uint64 { return ^uint64(0) / uint64(^T(0)) * uint64(x) }
 
-// The commonest operations work on 64 bits at a time, which is several times as fast as lane by lane.
-
-// addLanes adds all but each lane's top bit, so that nothing carries into the next, and then that bit.
 func addLanes[T unsigned](to, a, b place) {
-	top := spread(signBit[T]())
-	half := func(x, y uint64) uint64 { return (x&^top + y&^top) ^ (x^y)&top }
-	x, y := as[value](a), as[value](b)
-	as[value](to).low, as[value](to).high = half(x.low, y.low), half(x.high, y.high)
+	x, y, p := as[value](a), as[value](b), packedAs[T]()
+	setHalves(to, p.add(x.low, y.low), p.add(x.high, y.high))
 }
 
 func mulWords(to, a, b place) {
 	half := func(x, y uint64) uint64 { return uint64(uint32(x*y)) | (x>>32)*(y>>32)<<32 }
 	x, y := as[value](a), as[value](b)
-	as[value](to).low, as[value](to).high = half(x.low, y.low), half(x.high, y.high)
-}
-
-func shiftLanesLeft[T unsigned](to, a, b place) {
-	made, by := lanes[T](to), distance[T](b)
-	for i, x := range lanes[T](a) {
-		made[i] = x << by
-	}
-}
-
-func shiftLanesRight[T integer](to, a, b place) {
-	made, by := lanes[T](to), distance[T](b)
-	for i, x := range lanes[T](a) {
-		made[i] = x >> by
-	}
+	setHalves(to, half(x.low, y.low), half(x.high, y.high))
 }
 
 // masking applies a scalar comparison to each pair of lanes, and sets all of a lane's bits where it holds.
@@ -93,67 +84,88 @@ func converting[From, To number](half int, f func(From) To) definition {
 	})
 }
 
-func widening[From, To integer](half int) definition { return converting(half, convert[From, To]) }
+// widened returns the lanes of half a vector, each twice as wide.
+func widened[From, To integer](from place, half int) (result value) {
+	made := lanes[To](place(&result))
+	for i, x := range unsafe.Slice(as[From](from), (half+1)*len(made))[half*len(made):] {
+		made[i] = To(x)
+	}
+	return result
+}
 
-// building makes each lane of a result from all those of two operands.
-func building[From, To number](lane func(a, b []From, i int) To) definition {
+func widening[From, To integer](half int) definition {
+	return one(func(to, from, _ place) { *as[value](to) = widened[From, To](from, half) })
+}
+
+func narrowing[From, To integer](to, a, b place) {
+	var result value
+	made, y := lanes[To](place(&result)), lanes[From](b)
+	for i, x := range lanes[From](a) {
+		made[i], made[len(y)+i] = saturate[To](int64(x)), saturate[To](int64(y[i]))
+	}
+	*as[value](to) = result
+}
+
+func wideProducts[From, To integer](half int) definition {
 	return two(func(to, a, b place) {
 		var result value
-		made, x, y := lanes[To](place(&result)), lanes[From](a), lanes[From](b)
+		made := lanes[To](place(&result))
+		x, y := lanes[From](a)[half*len(made):], lanes[From](b)[half*len(made):]
 		for i := range made {
-			made[i] = lane(x, y, i)
+			made[i] = To(x[i]) * To(y[i])
 		}
 		*as[value](to) = result
 	})
 }
 
-func narrowing[From, To integer]() definition {
-	return building(func(a, b []From, i int) To {
-		if i < len(a) {
-			return saturate[To](int64(a[i]))
-		}
-		return saturate[To](int64(b[i-len(a)]))
-	})
-}
+// In the next three, each lane of the result covers only the lanes that it is made from.
 
-func wideProducts[From, To integer](half int) definition {
-	return building(func(a, b []From, i int) To {
-		i += half * len(a) / 2
-		return To(a[i]) * To(b[i])
-	})
-}
-
-func neighbourSums[From, To integer]() definition {
-	return one(building(func(a, _ []From, i int) To { return To(a[2*i]) + To(a[2*i+1]) }).operation)
-}
-
-func dotProduct(a, b []int16, i int) int32 {
-	return int32(a[2*i])*int32(b[2*i]) + int32(a[2*i+1])*int32(b[2*i+1])
-}
-
-func swizzle(a, indexes []uint8, i int) uint8 {
-	if int(indexes[i]) >= len(a) {
-		return 0
+func neighbourSums[From, To integer](to, a, _ place) {
+	made, x := lanes[To](to), lanes[From](a)
+	for i := range made {
+		made[i] = To(x[2*i]) + To(x[2*i+1])
 	}
-	return a[indexes[i]]
+}
+
+func dotProduct(to, a, b place) {
+	made, x, y := lanes[int32](to), lanes[int16](a), lanes[int16](b)
+	for i := range made {
+		made[i] = int32(x[2*i])*int32(y[2*i]) + int32(x[2*i+1])*int32(y[2*i+1])
+	}
+}
+
+func mulLanes[T unsigned](to, a, b place) {
+	made, x, y := lanes[T](to), lanes[T](a), lanes[T](b)
+	for i := range made {
+		made[i] = x[i] * y[i]
+	}
+}
+
+// pick returns the bytes at some indexes, of which it uses the low five bits.
+func pick(from *[2 * vectorSize]byte, indexes uint64) uint64 {
+	at := func(shift int) uint64 { return uint64(from[indexes>>shift%uint64(len(from))]) << shift }
+	return at(0) | at(8) | at(16) | at(24) | at(32) | at(40) | at(48) | at(56)
+}
+
+func swizzle(to, a, b place) {
+	from, indexes, p := as[[2 * vectorSize]byte](place(&[2]value{{as[value](a).low, as[value](a).high}})), as[value](b), packedAs[uint8]()
+	size := spread(uint8(vectorSize))
+	half := func(indexes uint64) uint64 { return pick(from, indexes) & p.below(indexes, size) }
+	setHalves(to, half(indexes.low), half(indexes.high))
 }
 
 func shuffle(immediates []byte) definition {
-	indexes := [vectorSize]byte(immediates)
+	low, high := binary.LittleEndian.Uint64(immediates), binary.LittleEndian.Uint64(immediates[vectorSize/2:])
 	return two(func(to, a, b place) {
 		both := [...]value{{as[value](a).low, as[value](a).high}, {as[value](b).low, as[value](b).high}}
 		from := as[[2 * vectorSize]byte](place(&both))
-		var low, high uint64
-		for i := vectorSize/2 - 1; i >= 0; i-- {
-			low, high = low<<8|uint64(from[indexes[i]]), high<<8|uint64(from[indexes[i+vectorSize/2]])
-		}
-		as[value](to).low, as[value](to).high = low, high
+		setHalves(to, pick(from, low), pick(from, high))
 	})
 }
 
 func splat[T unsigned](to, from, _ place) {
 	half := spread(*as[T](from))
-	as[value](to).low, as[value](to).high = half, half
+	setHalves(to, half, half)
 }
 
 func zeroExtend[T unsigned](to, from, _ place) { *as[value](to) = value{low: uint64(*as[T](from))} }
@@ -183,14 +195,6 @@ func storeLane[T unsigned](lane byte) definition {
 
 func anyTrue(to, a, _ place) { set(to, truth(*as[value](a) != value{})) }
 
-func allTrue[T unsigned](to, a, _ place) {
-	all := true
-	for _, x := range lanes[T](a) {
-		all = all && x != 0
-	}
-	set(to, truth(all))
-}
-
 func signBits[T integer](to, a, _ place) {
 	var mask uint32
 	for i, x := range lanes[T](a) {
@@ -204,14 +208,6 @@ func saturate[T integer](x int64) T {
 	least, greatest := limitsOf[T]()
 	return T(min(max(x, int64(least)), int64(greatest)))
 }
-
-func saturatedSum[T integer](a, b T) T        { return saturate[T](int64(a) + int64(b)) }
-func saturatedDifference[T integer](a, b T) T { return saturate[T](int64(a) - int64(b)) }
-func wrappedDifference[T unsigned](a, b T) T  { return a - b }
-func wrappedProduct[T unsigned](a, b T) T     { return a * b }
-func average[T unsigned](a, b T) T            { return T((uint64(a) + uint64(b) + 1) / 2) }
-func negated[T integer](x T) T                { return -x }
-func absolute[T integer](x T) T               { return max(x, -x) }
 
 // fixedProduct multiplies fractions of 15 bits, and rounds.
 func fixedProduct(a, b int16) int16 {
