@@ -60,6 +60,10 @@ func (r *round) checkAll(core *lease) {
 			idleWorkers.Put(w)
 			return
 		}
+		if r.onModule() {
+			r.stepOnModule(w)
+			continue
+		}
 		start := time.Now()
 		samples, err := w.compute(r.ctx, r.checker, size)
 		if err != nil {
@@ -82,7 +86,9 @@ func (r *round) fill(w *worker, size int) bool {
 		t := r.queue.pop()
 		w.begun = append(w.begun, begunTask{task: t, left: t.Samples})
 		added := &w.begun[len(w.begun)-1]
-		if t.given != nil {
+		if t.paused != nil {
+			*added, t.paused = *t.paused, nil
+		} else if t.given != nil {
 			added.left, added.outputs = vote.Samples{}, *t.given
 		}
 		samples += added.left.Len()

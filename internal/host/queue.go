@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -26,26 +28,37 @@ type task struct {
 	// slots is the duty, less any slot that has no sample to check.
 	slots duty
 	rank  rank
+	// level rises each time that a module's sample proves slow. paused then holds what was done.
+	level  uint8
+	paused *begunTask
 	// given holds the outputs if Plan.Vote has supplied them.
 	given *vote.Outputs
 	// tags has one for each slot, once the check is done.
 	tags []vote.Tag
 }
 
-// queue holds the tasks that wait for a worker, by rank and then in order of arrival.
-type queue [ranks][]*task
+// queue holds the tasks that wait for a worker, by level, by rank and then in order of arrival.
+type queue [levels * int(ranks)][]*task
 
-func (q *queue) push(t *task) { q[t.rank] = append(q[t.rank], t) }
+func (q *queue) push(t *task) {
+	place := int(t.level)*int(ranks) + int(t.rank)
+	q[place] = append(q[place], t)
+}
+
+// hasBelow reports whether a task of a lower level waits.
+func (q *queue) hasBelow(level uint8) bool {
+	return slices.ContainsFunc(q[:int(level)*int(ranks)], func(tasks []*task) bool { return len(tasks) > 0 })
+}
 
 // pop returns the most urgent task, or nil if there is none.
 func (q *queue) pop() *task {
-	for rank, tasks := range q {
+	for place, tasks := range q {
 		if len(tasks) == 0 {
 			continue
 		}
-		q[rank] = tasks[1:]
+		q[place] = tasks[1:]
 		if len(tasks) == 1 {
-			q[rank] = nil // lets go of the tasks
+			q[place] = nil // lets go of the tasks
 		}
 		return tasks[0]
 	}
@@ -76,12 +89,14 @@ func (q *queue) rerank(progress *pb.GetProgressResponse) {
 	}
 }
 
-// paidSamples returns how many samples are still to be computed for votes that are sure to be paid.
-func (q *queue) paidSamples() (samples int) {
-	for _, tasks := range q[:rankUnopened] {
-		for _, t := range tasks {
-			samples += t.Samples.Len()
+// paid returns how many of the tasks are sure to be paid, and their samples.
+func (q *queue) paid() (tasks, samples int) {
+	for _, ranked := range q {
+		for _, t := range ranked {
+			if t.rank < rankUnopened {
+				tasks, samples = tasks+1, samples+t.Samples.Len()
+			}
 		}
 	}
-	return samples
+	return tasks, samples
 }

@@ -60,7 +60,8 @@ func (r *round) review() {
 func (r *round) judgePace() {
 	b, now := &r.backlog, r.host.view.Load()
 	left := millis(now.epoch.GetDeadline() - now.clock.now())
-	needed := b.worked / time.Duration(max(b.samples, 1)) * time.Duration(r.queue.paidSamples())
+	_, samples := r.queue.paid()
+	needed := b.worked / time.Duration(max(b.samples, 1)) * time.Duration(samples)
 	behind := b.worked >= millis(r.params().GetValidationMs()/paceParts) && left > 0 && needed > left
 	if behind && !b.behind {
 		r.log.Warn("cannot finish the checks before the deadline",

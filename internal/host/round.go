@@ -90,7 +90,10 @@ func (r *round) draw() []duty {
 		return nil // the round has ended
 	}
 	r.checker = r.host.config.newChecker(p, r.host.config.Network, r.sealed)
-	r.stepSamples = int(min(batchUnits(puzzle.Effort(puzzle.Confirmed(p))), maxStepSamples))
+	r.stepSamples = int(min(batchUnits(puzzle.Effort(p)), maxStepSamples))
+	if r.onModule() {
+		r.stepSamples = 1
+	}
 	places := r.rules.Places(committee.Seat{Offset: r.seat.GetOffset(), Weight: r.seat.GetWeight()}, nil)
 	duties := make([]duty, 0, min(len(places), int(r.sealed.GetSeal().GetClaims())))
 	for first, end := 0, 1; end <= len(places); end++ {
@@ -139,7 +142,7 @@ func (r *round) close() {
 		return
 	}
 	r.stop()
-	if undone := len(r.queue[rankWaiting]) + len(r.queue[rankDecided]); undone > 0 {
+	if undone, _ := r.queue.paid(); undone > 0 {
 		r.log.Warn("the deadline passed with checks undone", "checks", undone, "advice", adviceLate)
 	}
 	r.queue = queue{}
