@@ -34,7 +34,7 @@ func TestOneEnginesWordConfirmsNothing(t *testing.T) {
 	for name, m := range map[string]*wasm.Module{
 		"two with bugs":            sound.Spoilt(wasm.Compiler, flip(0)).Spoilt(wasm.Interpreter, flip(1)),
 		"a bug, and no compiler":   sound.Spoilt(wasm.Interpreter, flip(0)).With(wasm.Interpreter, wasm.WazeroInterpreter),
-		"too deep for all but one": load(wasmtest.Named("stack")).With(wasm.Interpreter, wasm.WazeroInterpreter),
+		"too deep for all but one": load(deepFrames()).With(wasm.Compiler, wasm.Interpreter),
 	} {
 		if got, err := m.Confirm(t.Context(), puzzle.Job{}, 0, deepest); err == nil || !strings.Contains(err.Error(), "has no result") {
 			t.Errorf("%s: got %+v, %v", name, got, err)
@@ -107,16 +107,23 @@ func TestMemoryInitOfAnActiveSegmentTraps(t *testing.T) {
 }
 
 func TestAnEngineThatCannotGoDeepEnoughIsNotAskedAgain(t *testing.T) {
-	for engine, binary := range map[int][]byte{wasm.Compiler: deepFrames(), wasm.WazeroInterpreter: wasmtest.Named("stack")} {
-		asked := 0
-		m := load(binary).Spoilt(engine, func(*puzzle.Output) { asked++ })
-		for range 3 {
-			if got, err := m.Confirm(t.Context(), puzzle.Job{}, 0, deepest+1); err != nil || !errors.Is(got.Failure, wasm.ErrStack) {
-				t.Errorf("got %+v, %v", got, err)
-			}
+	asked := 0
+	m := load(deepFrames()).Spoilt(wasm.Compiler, func(*puzzle.Output) { asked++ })
+	for range 3 {
+		if got, err := m.Confirm(t.Context(), puzzle.Job{}, 0, 1); err != nil || !errors.Is(got.Failure, wasm.ErrStack) {
+			t.Errorf("got %+v, %v", got, err)
 		}
-		if asked > 1 {
-			t.Errorf("engine %d was asked %d times", engine, asked)
+	}
+	if asked > 1 {
+		t.Errorf("the compiler was asked %d times", asked)
+	}
+}
+
+func TestTheDeepestCallsAreConfirmedWithNoCompiler(t *testing.T) {
+	m := load(wasmtest.Named("stack")).With(wasm.Interpreter, wasm.WazeroInterpreter)
+	for cost, want := range map[uint32]error{deepest: nil, deepest + 1: wasm.ErrStack} {
+		if got, err := m.Confirm(t.Context(), puzzle.Job{}, 0, cost); err != nil || !errors.Is(got.Failure, want) {
+			t.Errorf("at %d calls it gives %+v, %v", cost, got, err)
 		}
 	}
 }

@@ -49,8 +49,8 @@ type Module struct {
 	lastFailure atomic.Pointer[error]
 	// lastSteps is the steps of the unit that ended last.
 	lastSteps atomic.Uint64
-	// goesDeep names the engine that last confirmed a unit whose calls went too deep. The other would slowly
-	// fill a stack of its own and have no result: the compiler with large frames, or wazero's interpreter with small ones.
+	// goesDeep names the engine that last confirmed a unit whose calls went too deep. With large frames,
+	// the compiler would slowly fill a stack of its own and have no result.
 	goesDeep atomic.Pointer[string]
 }
 
@@ -62,7 +62,7 @@ func Load(ctx context.Context, binary []byte) (*Module, error) {
 		return nil, refused(err)
 	}
 	if err := validate(ctx, parsed.Plain()); err != nil {
-		return nil, refused(fmt.Errorf("it is not valid WebAssembly: %w", err))
+		return nil, invalid(err)
 	}
 	interpreter, err := newInterpreter(parsed)
 	if err != nil {
@@ -81,8 +81,8 @@ func Load(ctx context.Context, binary []byte) (*Module, error) {
 	return m, nil
 }
 
-// Admit refuses a module that no network should take from now on, as it would take too long to compile.
-// [Load] does not refuse that, since a network may store one already.
+// Admit refuses a module that no network should take from now on: it would take too long to compile, or is invalid
+// in a way that wazero overlooks and other runtimes do not. [Load] refuses neither, since a network may store one already.
 func Admit(binary []byte) error {
 	parsed, err := parse(binary)
 	if err == nil {
@@ -91,8 +91,17 @@ func Admit(binary []byte) error {
 	if err != nil {
 		return refused(err)
 	}
+	strict, err := parsed.Strict()
+	if err == nil {
+		err = validate(context.Background(), strict)
+	}
+	if err != nil {
+		return invalid(err)
+	}
 	return nil
 }
+
+func invalid(why error) error { return refused(fmt.Errorf("it is not valid WebAssembly: %w", why)) }
 
 func parse(binary []byte) (*meter.Module, error) {
 	if len(binary) > MaxSize {

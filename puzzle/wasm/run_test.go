@@ -80,9 +80,9 @@ func TestTheStackIsCountedExactly(t *testing.T) {
 }
 
 func TestARuntimesOwnLimitIsNoFailureOfTheUnit(t *testing.T) {
-	m := load(wasmtest.Named("stack")).With(wasm.WazeroInterpreter)
-	if got, err := m.Run(t.Context(), puzzle.Job{}, 0, deepest); err == nil {
-		t.Errorf("the interpreter has too little stack, but gave %+v", got)
+	m := load(deepFrames()).With(wasm.Compiler)
+	if got, err := m.Run(t.Context(), puzzle.Job{}, 0, 1); err == nil {
+		t.Errorf("the compiler has too little stack, but gave %+v", got)
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	MaxStack = 1 << 19
 	// frameBase is added to each frame's size, for what any call keeps on the stack.
 	frameBase = 64
+	// MostCalls is more than can be under way at once.
+	MostCalls = MaxStack / frameBase
 	// BytesPerStepShift makes a step of each 8 bytes that a bulk instruction writes.
 	BytesPerStepShift = 3
 )
