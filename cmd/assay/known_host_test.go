@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/setup/config"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/knownbug"
@@ -41,14 +40,6 @@ func TestKnownIssueLostOutputExitsZero(t *testing.T) {
 	cmd.SetArgs([]string{"consent", "acme", "--dir", dir, "--network", c.Layout.Network()})
 	err := execute(t.Context(), cmd)
 	knownbug.Want(t, err != nil, "a consent that could not be written gives the error %v", err)
-}
-
-func TestKnownIssueRunnerPathIgnoresConfigFolder(t *testing.T) {
-	file, flags := fileHolding(t, "runner = './runner'\n"), hostCommand().LocalFlags()
-	noError(t, flags.Set(config.Flag, file))
-	noError(t, config.Apply(flags))
-	got := flags.Lookup("runner").Value.String()
-	knownbug.Want(t, strings.Contains(got, filepath.Dir(file)), "./runner in %s stands for %s", file, got)
 }
 
 func TestKnownIssueClaimLandsAfterLeave(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator/puzzlecheck"
+	"kestrelgrid.example/assay/internal/setup/config"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/runner"
@@ -80,7 +80,7 @@ It needs no network. Exits with 1 if the module or its runner should not be used
 
 // runnerCommand splits the value of --runner, and finds its program.
 func runnerCommand(flag string) ([]string, error) {
-	command := strings.Fields(flag)
+	command := config.Words(flag)
 	if len(command) == 0 {
 		return nil, nil
 	}

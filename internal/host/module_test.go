@@ -136,27 +136,6 @@ func TestHostClaimsTheScoreThatEarnsMostDespiteFailures(t *testing.T) {
 	}
 }
 
-func TestARunnerThatMakesUpFailedUnitsIsBlamedInPlaceOfTheModule(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const unitsPerZero = 64
-		r := moduleRecord(t, wasmtest.Mix(), 1)
-		played := &playedRunner{spoil: func(_ context.Context, first uint64, outputs []byte) error {
-			for i := range uint64(len(outputs) / puzzle.OutputSize) {
-				if (first+i)%unitsPerZero == 0 {
-					clear(outputs[i*puzzle.OutputSize:][:puzzle.OutputSize])
-				}
-			}
-			return nil
-		}}
-		h := r.start(0, honest, played.install)
-		if counts := r.settle().Summary().GetCounts(); counts.GetAbandoned() != 1 {
-			t.Fatalf("no such unit was sampled: %v", counts)
-		}
-		h.log.want(t, "the runner is no longer used")
-		r.wantPaid(r.settle(), 0, testScore)
-	})
-}
-
 func TestAHostWorksOnNoModuleUnderKeepersOfAnEarlierRelease(t *testing.T) {
 	for kind, want := range map[string]error{"sha256-chain": nil, puzzle.ModuleKind(wasmtest.Mix()): errOlderRules} {
 		if err := CheckRules(&pb.Epoch{Rules: protocol.Version3, Params: &pb.Params{Puzzle: kind}}); !errors.Is(err, want) {

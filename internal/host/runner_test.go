@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 )
 
 // playedRunner is a runner in virtual time. It counts what it is asked, and lets a test spoil each answer.
@@ -110,4 +112,54 @@ func TestAHostIsPaidThoughItsRunnerFails(t *testing.T) {
 			h.log.want(t, want)
 		})
 	}
+}
+
+func TestARunnerWithLatencyGetsLargeRequests(t *testing.T) {
+	for latency, workTime := range map[time.Duration]time.Duration{80 * time.Millisecond: 0, 1500 * time.Millisecond: 5 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			const target = 4096
+			r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = max(p.GetWorkMs(), workTime.Milliseconds()) }, equalWeights(3)...)
+			r.startFrom(1, honest)
+			played := &playedRunner{spoil: func(ctx context.Context, _ uint64, _ []byte) error { return sleep(ctx, latency) }}
+			h := r.start(0, Plan{Target: target}, played.install, oneCore)
+			if score := r.settledScore(); score != target {
+				t.Errorf("a runner that takes %v for any request scores %d of %d", latency, score, target)
+			}
+			h.log.wantCalm(t)
+		})
+	}
+}
+
+func TestARunnersZerosCostNothingAndAreNotBlamedOnTheModule(t *testing.T) {
+	for _, unitsPerZero := range []uint64{1, 64} {
+		synctest.Test(t, func(t *testing.T) {
+			r := moduleRecord(t, wasmtest.Mix(), 1)
+			played := &playedRunner{spoil: func(_ context.Context, first uint64, outputs []byte) error {
+				for i := range uint64(len(outputs) / puzzle.OutputSize) {
+					if (first+i+1)%unitsPerZero == 0 {
+						clear(outputs[i*puzzle.OutputSize:][:puzzle.OutputSize])
+					}
+				}
+				return nil
+			}}
+			h := r.start(0, honest, played.install)
+			r.wantPaid(r.settle(), 0, testScore)
+			r.wantPaid(r.settle(), 0, testScore)
+			h.log.want(t, "the runner is not used in this epoch")
+			if strings.Contains(h.log.String(), "module fails") {
+				t.Errorf("it blames the module: %s", h.log.String())
+			}
+		})
+	}
+}
+
+func TestARunnerIsNotBlamedForTheModulesFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, played := moduleRecord(t, wasmtest.TrapsOn(0), 1), new(playedRunner)
+		r.start(0, honest, played.install)
+		r.until(sealed)
+		if units := played.units.Load(); units != testScore {
+			t.Errorf("the runner computed %d of %d units", units, testScore)
+		}
+	})
 }

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
 )
 
-// runnerPatience is how long a runner has for one request. A request is sized to take an eighth of a second at most.
+// runnerPatience is how long a runner has for one request.
 const runnerPatience = 3 * time.Second
 
 var errRunnerLate = fmt.Errorf("it took over %v", runnerPatience)
@@ -33,6 +34,8 @@ type session struct {
 	copies  int
 	ctx     context.Context
 	end     context.CancelCauseFunc
+	// latency is the least time that a request has taken, or 0 before the first.
+	latency atomic.Int64
 }
 
 // startSession starts and tests a runner. The caller closes its program.
@@ -47,12 +50,54 @@ func startSession(ctx context.Context, start runnerStarter, config runner.Config
 	return s, nil
 }
 
-func (s *session) work(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, runnerPatience, errRunnerLate)
-	defer cancel()
-	err := s.program.Work(ctx, job, first, outputs)
+// requestTime returns how long a request should take in a step of some length. That is a small part
+// of it, unless the runner's latency would then take most of the time, as a GPU's does.
+func (s *session) requestTime(step time.Duration) time.Duration {
+	const requestsPerStep, latencies, partOfSpare = 8, 8, 4
+	latency := time.Duration(s.latency.Load())
+	return max(step/requestsPerStep, min(latencies*latency, latency+(runnerPatience-latency)/partOfSpare))
+}
+
+// work has the runner fill outputs, given the puzzle that it stands in for. An error ends the session.
+func (s *session) work(ctx context.Context, right puzzle.Puzzle, job puzzle.Job, first uint64, outputs []byte) error {
+	err := s.ask(ctx, job, first, outputs)
+	if err == nil {
+		err = checkZeros(ctx, right, job, first, outputs)
+	}
 	if err != nil {
 		s.end(err)
 	}
 	return err
+}
+
+func (s *session) ask(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, runnerPatience, errRunnerLate)
+	defer cancel()
+	start := time.Now()
+	err := s.program.Work(ctx, job, first, outputs)
+	if took, least := max(int64(time.Since(start)), 1), s.latency.Load(); err == nil && len(outputs) > 0 && (least == 0 || took < least) {
+		s.latency.Store(took)
+	}
+	return err
+}
+
+// checkZeros runs the first and the last unit again that an answer says have failed. A host may
+// leave such units out of its claim, and then no sample would show that the runner made them up.
+func checkZeros(ctx context.Context, right puzzle.Puzzle, job puzzle.Job, first uint64, outputs []byte) error {
+	var ends []puzzle.Unit
+	for at := 0; at < len(outputs); at += puzzle.OutputSize {
+		if puzzle.Failed(outputs[at:]) {
+			ends = append(ends[:min(len(ends), 1)], puzzle.Unit{Job: job, Index: first + uint64(at/puzzle.OutputSize)})
+		}
+	}
+	again := make([]puzzle.Output, len(ends))
+	if err := puzzle.Compute(ctx, right, ends, again); err != nil {
+		return err
+	}
+	for i, unit := range ends {
+		if !puzzle.Failed(again[i][:]) {
+			return fmt.Errorf("%w: zeros for unit %d, and the puzzle gives %x", runner.ErrWrong, unit.Index, again[i])
+		}
+	}
+	return nil
 }

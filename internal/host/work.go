@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,9 +39,14 @@ type method struct {
 func (w *work) method(length time.Duration) method {
 	if s := w.session; s != nil {
 		// Requests grow with the pace, so a GPU soon gets enough units to fill it.
-		const chunksPerStep = 8
-		chunk := uint64(w.perSecond * length.Seconds() / chunksPerStep / float64(s.copies))
-		return method{chunk: min(max(chunk, 1), runner.MaxCount), workers: func(uint64) int { return s.copies }, compute: s.work}
+		chunk := uint64(math.Ceil(w.perSecond * s.requestTime(length).Seconds() / float64(s.copies)))
+		return method{
+			chunk:   min(max(chunk, 1), runner.MaxCount),
+			workers: func(uint64) int { return s.copies },
+			compute: func(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
+				return s.work(ctx, w.puzzle, job, first, outputs)
+			},
+		}
 	}
 	const chunkHashes = 1 << 11
 	effort := puzzle.Effort(w.puzzle)

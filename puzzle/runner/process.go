@@ -16,8 +16,11 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 )
 
-// exitPatience is how long a stopped program's children may keep its standard error open.
-const exitPatience = time.Second
+const (
+	// exitPatience is how long a killed program's children may keep its standard error open.
+	exitPatience = time.Second
+	shell        = "/bin/sh"
+)
 
 // process is one copy of the program.
 type process struct {
@@ -25,12 +28,36 @@ type process struct {
 	requests io.Writer
 	answers  *bufio.Reader
 	stderr   tail
-	// stop kills the program and waits for it. That also ends any read or write.
-	stop func()
+	// kill ends any read or write at once, and the program if it can: one that is stuck in the kernel outlives that.
+	kill func()
+	// gone is closed once a killed program has exited, or has been waited for long enough. exit says how it ended.
+	gone chan struct{}
+	exit string
+}
+
+// locate returns the command that starts a program. It does not wait past ctx for a disk that hangs.
+func locate(ctx context.Context, command []string) ([]string, error) {
+	var located []string
+	found := make(chan error, 1)
+	go func() {
+		path, err := exec.LookPath(command[0])
+		located = append([]string{path}, command[1:]...)
+		// Go stands still, all of it, until a program that it starts has been read. The shell does the waiting in its place.
+		if _, noShell := exec.LookPath(shell); noShell == nil {
+			located = append([]string{shell, "-c", `exec "$0" "$@"`}, located...)
+		}
+		found <- err
+	}()
+	select {
+	case err := <-found:
+		return located, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 func startProcess(command []string) (*process, error) {
-	p := &process{cmd: exec.Command(command[0], command[1:]...)}
+	p := &process{cmd: exec.Command(command[0], command[1:]...), gone: make(chan struct{})}
 	// With a process group of its own, a script can be killed along with what it has started.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	p.cmd.Stderr, p.cmd.WaitDelay = &p.stderr, exitPatience
@@ -43,28 +70,45 @@ func startProcess(command []string) (*process, error) {
 		return nil, err
 	}
 	p.requests, p.answers = requests, bufio.NewReader(answers)
-	p.stop = sync.OnceFunc(func() {
+	p.kill = sync.OnceFunc(func() {
 		_ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) // it may have ended already
-		_ = p.cmd.Wait()                                      // ProcessState says how it ended
+		_, _ = requests.Close(), answers.Close()
+		go p.reap()
 	})
 	return p, p.cmd.Start()
 }
 
+func (p *process) reap() {
+	defer close(p.gone)
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		_ = p.cmd.Wait() // ProcessState says how it ended
+	}()
+	select {
+	case <-exited:
+		p.exit = p.cmd.ProcessState.String()
+	case <-time.After(2 * exitPatience):
+		p.exit = "it could not be killed"
+	}
+}
+
 // ask sends a request and reads its answer. If that fails, it stops the program.
 func (p *process) ask(ctx context.Context, r request, outputs []byte) error {
-	release := context.AfterFunc(ctx, p.stop)
+	release := context.AfterFunc(ctx, p.kill)
 	defer release()
 	err := p.exchange(r, outputs)
 	if err == nil {
 		return nil
 	}
-	p.stop()
+	p.kill()
+	<-p.gone
 	if ctx.Err() != nil {
 		err = fmt.Errorf("the runner did not answer (does it flush its output?): %w", context.Cause(ctx))
 	} else if errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) {
-		err = fmt.Errorf("the runner ended before it answered (%v)", p.cmd.ProcessState)
+		err = fmt.Errorf("the runner ended before it answered (%s)", p.exit)
 	}
-	if said := bytes.TrimSpace(p.stderr); len(said) > 0 {
+	if said := p.stderr.text(); said != "" {
 		return fmt.Errorf("%w, and last said %q", err, said)
 	}
 	return err
@@ -92,11 +136,22 @@ func (p *process) exchange(r request, outputs []byte) error {
 }
 
 // tail keeps the end of what is written to it.
-type tail []byte
+type tail struct {
+	mu   sync.Mutex
+	kept []byte
+}
 
 func (t *tail) Write(text []byte) (int, error) {
-	const kept = 512
-	all := append(*t, text...)
-	*t = all[max(len(all)-kept, 0):]
+	const most = 512
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.kept = append(t.kept, text...)
+	t.kept = t.kept[max(len(t.kept)-most, 0):]
 	return len(text), nil
+}
+
+func (t *tail) text() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return string(bytes.TrimSpace(t.kept))
 }

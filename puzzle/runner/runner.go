@@ -60,9 +60,15 @@ func Start(ctx context.Context, config Config, right puzzle.Puzzle, cost uint32)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeoutCause(ctx, StartLimit, fmt.Errorf("it took over %v", StartLimit))
+	defer cancel()
+	command, err := locate(ctx, config.Command)
+	if err != nil {
+		return nil, fmt.Errorf("start the runner: %w", err)
+	}
 	r := &Runner{cost: cost, idle: make(chan *process, config.Copies)}
 	for range config.Copies {
-		p, err := startProcess(config.Command)
+		p, err := startProcess(command)
 		if err != nil {
 			r.Close()
 			return nil, fmt.Errorf("start the runner: %w", err)
@@ -70,8 +76,6 @@ func Start(ctx context.Context, config Config, right puzzle.Puzzle, cost uint32)
 		r.copies = append(r.copies, p)
 		r.idle <- p
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, StartLimit, fmt.Errorf("it took over %v", StartLimit))
-	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range r.copies {
 		group.Go(func() error { return p.pass(ctx, tests) })
@@ -98,10 +102,13 @@ func (r *Runner) Work(ctx context.Context, job puzzle.Job, first uint64, outputs
 	}
 }
 
-// Close ends the program's copies, and whatever they have started.
+// Close ends the program's copies, and whatever they have started. It leaves behind any that cannot be killed.
 func (r *Runner) Close() {
 	for _, p := range r.copies {
-		p.stop()
+		p.kill()
+	}
+	for _, p := range r.copies {
+		<-p.gone
 	}
 }
 

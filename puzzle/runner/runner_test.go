@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,12 +39,32 @@ func (h hanging) Unit(job puzzle.Job, i uint64) puzzle.Output {
 	return h.Puzzle.Unit(job, i)
 }
 
+// unkillable leaves the process group that is killed, and hangs on the job of all zeros for as long as a folder exists.
+type unkillable struct {
+	puzzle.Puzzle
+	folder string
+}
+
+func (u unkillable) Unit(job puzzle.Job, i uint64) puzzle.Output {
+	for job == (puzzle.Job{}) {
+		if _, err := os.Stat(u.folder); err != nil {
+			os.Exit(1)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	if group, err := syscall.Getpgid(os.Getppid()); err != nil || syscall.Setpgid(0, group) != nil {
+		log.Fatal("it cannot leave its process group")
+	}
+	return u.Puzzle.Unit(job, i)
+}
+
 // TestMain lets the test's own program be a runner.
 func TestMain(m *testing.M) {
 	puzzles := map[string]func(uint32) puzzle.Puzzle{
-		"right":   chain,
-		"narrow":  func(cost uint32) puzzle.Puzzle { return narrow{chain(cost)} },
-		"hanging": func(cost uint32) puzzle.Puzzle { return hanging{chain(cost)} },
+		"right":      chain,
+		"narrow":     func(cost uint32) puzzle.Puzzle { return narrow{chain(cost)} },
+		"unkillable": func(cost uint32) puzzle.Puzzle { return unkillable{chain(cost), os.Args[1]} },
+		"hanging":    func(cost uint32) puzzle.Puzzle { return hanging{chain(cost)} },
 	}
 	atCost, isRunner := puzzles[os.Args[len(os.Args)-1]]
 	if !isRunner {

@@ -88,14 +88,42 @@ func set(flags *pflag.FlagSet, f *pflag.Flag, value any, dir string) error {
 		}
 		return nil
 	case string:
-		if kind, _ := pflag.UnquoteUsage(f); (kind == "file" || kind == "folder") && value != "" && !filepath.IsAbs(value) {
-			value = filepath.Join(dir, value)
+		value, err := fromFolder(f, value, dir)
+		if err != nil {
+			return err
 		}
 		return flags.Set(f.Name, value)
 	case int64, bool:
 		return flags.Set(f.Name, fmt.Sprint(value))
 	}
 	return fmt.Errorf("%v is not a string, a whole number, true, false or a list of those", value)
+}
+
+// fromFolder makes a setting start from the file's folder, if it is a relative path or a command that begins with one.
+func fromFolder(f *pflag.Flag, value, dir string) (string, error) {
+	switch kind, _ := pflag.UnquoteUsage(f); {
+	case value == "" || filepath.IsAbs(value):
+	case kind == "file" || kind == "folder":
+		return filepath.Join(dir, value), nil
+	case kind == "program":
+		if words := Words(value); len(words) > 0 && strings.Contains(words[0], "/") && !filepath.IsAbs(words[0]) {
+			whole, err := filepath.Abs(dir)
+			return strings.ReplaceAll(whole, " ", keptSpace) + "/" + strings.TrimSpace(value), err
+		}
+	}
+	return value, nil
+}
+
+const keptSpace = `\ `
+
+// Words splits a command at its spaces, but for those that follow a backslash.
+func Words(command string) []string {
+	const standIn = "\x00"
+	words := strings.Fields(strings.ReplaceAll(command, keptSpace, standIn))
+	for i, word := range words {
+		words[i] = strings.ReplaceAll(word, standIn, " ")
+	}
+	return words
 }
 
 // Create writes a config file, unless there is one. It leaves out empty values,
