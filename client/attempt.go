@@ -9,6 +9,8 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/frames"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 const (
@@ -103,7 +105,7 @@ func (a *attempt) monitor() error {
 	if !a.stream {
 		// Two patiences leave time for two comparisons with other relays.
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadlineCause(ctx, due.Add(attemptLimit+2*a.patience), errLate)
+		ctx, cancel = context.WithDeadlineCause(ctx, due.Add(attemptLimit+2*a.patience+a.uploadTime()), errLate)
 		defer cancel()
 	}
 	gaps, wasUnready, tested := retry.Doubling(lateAfter, longestProbeGap), false, false
@@ -132,6 +134,14 @@ func (a *attempt) monitor() error {
 		sleep(ctx, max(gaps.NextBackOff(), time.Until(due.Add(lateAfter))))
 	}
 	return context.Cause(ctx)
+}
+
+// uploadTime is what a large order may need on a slow link. The server shows meanwhile that it is alive.
+func (a *attempt) uploadTime() time.Duration {
+	if order, isOrder := a.request.(*pb.PostOrderRequest); isOrder {
+		return frames.UploadTime(int64(proto.Size(order)))
+	}
+	return 0
 }
 
 // checkEndpoint returns errSilent or errNotReady if a probe shows it, and otherwise nil.

@@ -33,6 +33,8 @@ type cluster struct {
 	changing sync.Mutex
 	onChange wake.Signal
 	leaving  leavers
+
+	downloads downloads
 }
 
 // members is one generation of the roster, and one of the list of relays. It is immutable.

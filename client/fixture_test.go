@@ -28,6 +28,8 @@ import (
 
 // mock is a keeper that does as a test says.
 type mock struct {
+	// serveModule, if set, answers GetModule.
+	serveModule func(*pb.GetModuleRequest) *pb.GetModuleResponse
 	assayv1connect.UnimplementedNodeServiceHandler
 	assayv1connect.UnimplementedRecordServiceHandler
 	assayv1connect.UnimplementedUplinkServiceHandler

@@ -3,32 +3,130 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
+	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 )
 
-var (
-	// callForModule leaves room for the encoding around the largest module.
-	callForModule  = plainCaller(2 * puzzle.MaxModuleSize)
-	errOtherModule = errors.New("its module does not have the hash that was asked for")
+const (
+	// modulePart is how much of a module one call asks for. At about 2 KB/s, that arrives within attemptLimit.
+	modulePart = 64 << 10
+	// partWait is how much longer than any other answer a relay may take over a part.
+	partWait = 15 * time.Second
+	// mostDownloads is how many unfinished modules are kept. A host needs the open epoch's and the next one's.
+	mostDownloads = 4
 )
 
+var (
+	// callForModule leaves room for the encoding around the largest module, which a server of an earlier release sends whole.
+	callForModule  = plainCaller(2 * puzzle.MaxModuleSize)
+	errOtherPart   = errors.New("it sent another part of the module than was asked for")
+	errOtherModule = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the module that arrived does not have the hash that was asked for")
+)
+
+// downloads holds the modules that have begun to arrive, by name.
+type downloads struct {
+	mu     sync.Mutex
+	byKind map[string]*download
+}
+
+// download is what has arrived of a module. It outlasts the calls that wait for it, which take turns at adding to it.
+type download struct {
+	turn    chan struct{}
+	arrived []byte
+	// size is that of the whole, and sources are the endpoints that have sent a part, the latest last.
+	size    int
+	sources []*endpoint
+}
+
+func (d *downloads) of(kind string) *download {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.byKind[kind] == nil {
+		if d.byKind == nil || len(d.byKind) >= mostDownloads {
+			d.byKind = map[string]*download{}
+		}
+		d.byKind[kind] = &download{turn: make(chan struct{}, 1)}
+	}
+	return d.byKind[kind]
+}
+
+func (d *downloads) forget(kind string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.byKind, kind)
+}
+
 // Module returns the module of the open or the next epoch's puzzle, given its name in the settings.
-// It is checked against the hash in that name, so a relay can serve its own copy.
+// It is checked against the hash in that name, so a relay can serve its own copy. It comes
+// in parts, and a call goes on from where any earlier one failed or was cancelled.
 func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
-	r := &pb.GetModuleRequest{Puzzle: kind}
+	d := c.cluster.downloads.of(kind)
+	select {
+	case d.turn <- struct{}{}:
+		defer func() { <-d.turn }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	for range 2 * len(c.cluster.members.Load().endpoints) {
+		for d.size == 0 || len(d.arrived) < d.size {
+			if err := c.fetchPart(ctx, kind, d); err != nil {
+				return nil, err
+			}
+		}
+		if puzzle.ModuleKind(d.arrived) == kind {
+			c.cluster.downloads.forget(kind)
+			return slices.Clone(d.arrived), nil
+		}
+		// The last of several may have only finished another's lie. It gets a try of its own.
+		for _, e := range d.sources[:max(len(d.sources)-1, 1)] {
+			c.reject(e)
+		}
+		d.arrived, d.size, d.sources = nil, 0, nil
+	}
+	return nil, errOtherModule
+}
+
+// fetchPart adds a module's next part.
+func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error {
+	r := &pb.GetModuleRequest{Puzzle: kind, Offset: uint32(len(d.arrived)), Length: modulePart}
+	var source *endpoint
 	answer, err := call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (answer *pb.GetModuleResponse, err error) {
+		source = e
 		if e.relay {
-			// On a slow link a module takes longer than any other answer.
-			answer, err = callRelay(ctx, attemptOf(ctx), attemptLimit, callForModule.GetModule, r)
+			answer, err = callRelay(ctx, attemptOf(ctx), partWait, callForModule.GetModule, r)
 		} else {
 			answer, err = callForModule.GetModule(ctx, r)
 		}
-		if err == nil && puzzle.ModuleKind(answer.GetModule()) != kind {
-			return nil, attemptOf(ctx).rejectRelay(errOtherModule)
+		if err == nil && !answersInFull(answer, r) {
+			return nil, attemptOf(ctx).rejectRelay(errOtherPart)
 		}
 		return answer, err
 	})
-	return answer.GetModule(), err
+	switch part, size := answer.GetModule(), int(answer.GetSize()); {
+	case err != nil:
+		return err
+	case size == 0:
+		d.arrived, d.size, d.sources = part, len(part), []*endpoint{source}
+		return nil
+	case d.size == 0:
+		d.size = size
+	case d.size != size:
+		d.size = len(d.arrived) // someone has lied, so end with a hash that is wrong
+	}
+	d.arrived = append(d.arrived, answer.GetModule()...)
+	d.sources = append(slices.DeleteFunc(d.sources, func(e *endpoint) bool { return e == source }), source)
+	return nil
+}
+
+// answersInFull reports whether an answer has the whole module, or all of the part that was asked for.
+func answersInFull(answer *pb.GetModuleResponse, r *pb.GetModuleRequest) bool {
+	size, got := answer.GetSize(), uint32(len(answer.GetModule()))
+	if size == 0 {
+		return got > 0
+	}
+	return size <= puzzle.MaxModuleSize && got == min(r.GetLength(), size-min(r.GetOffset(), size))
 }

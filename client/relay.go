@@ -111,7 +111,7 @@ func callRelay[Q, R any](ctx context.Context, a *attempt, wait time.Duration, se
 	ctx, answered := context.WithCancel(ctx)
 	defer answered()
 	if a.endpoint.relay {
-		defer time.AfterFunc(wait+a.patience, func() { a.leaveIfSlow(ctx) }).Stop()
+		defer time.AfterFunc(wait+a.patience+a.uploadTime(), func() { a.leaveIfSlow(ctx) }).Stop()
 	}
 	response, err := send(ctx, request)
 	if err == nil {
@@ -144,11 +144,15 @@ func (a *attempt) leaveIfSlow(ctx context.Context) {
 
 // rejectRelay leaves a relay that has lied, and returns the reason. The relay becomes the client's last choice.
 func (a *attempt) rejectRelay(reason error) error {
-	if a.endpoint.relay {
-		a.client.route.leave(a.endpoint)
-		a.client.route.demote(a.endpoint)
-	}
+	a.client.reject(a.endpoint)
 	return reason
+}
+
+func (c *Client) reject(e *endpoint) {
+	if e.relay {
+		c.route.leave(e)
+		c.route.demote(e)
+	}
 }
 
 // checkNewsDelay leaves a relay that has sat on an answer to Watch, or on the question while there was news.

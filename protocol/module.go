@@ -32,6 +32,16 @@ func CheckModule(kind string, module []byte) error {
 	return nil
 }
 
+// ModulePart answers a request for some of a module. It has no bytes past the end.
+func ModulePart(module []byte, r *pb.GetModuleRequest) *pb.GetModuleResponse {
+	size := uint32(len(module))
+	part := module[min(r.GetOffset(), size):]
+	if length := r.GetLength(); length > 0 && uint64(length) < uint64(len(part)) {
+		part = part[:length]
+	}
+	return &pb.GetModuleResponse{Module: part, Size: size}
+}
+
 // MostFailedSamples returns how many of an opening's samples may be of units on which the module failed.
 func MostFailedSamples(e *pb.Epoch) int {
 	if RulesOf(e) < Version4 {

@@ -89,7 +89,7 @@ func (f *framedConnection) readFrame() bool {
 	}
 	cancel := f.find(h.Call)
 	if h.Kind == frames.Call {
-		f.readWithin(readTimeout)
+		f.readWithin(readTimeout + frames.UploadTime(h.Size))
 		return cancel == nil && f.readCall(h) == nil
 	}
 	f.client.Charge(messageWork)

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"kestrelgrid.example/assay/internal/wire/frames"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -99,12 +101,16 @@ func (s *Server) dispatch(c *call, w http.ResponseWriter, r *http.Request) {
 		s.Refuse(w, r, err)
 		return
 	}
-	if c.limits.Stream || c.limits.Timeout > 0 {
+	// Setting a deadline fails only if the client has gone, which the call finds out by itself.
+	upload := frames.UploadTime(r.ContentLength)
+	if upload > 0 {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readTimeout + upload))
+	}
+	if c.limits.Stream || c.limits.Timeout > 0 || upload > 0 {
 		var deadline time.Time
-		if c.limits.Timeout > 0 {
-			deadline = time.Now().Add(c.limits.Timeout)
+		if !c.limits.Stream || c.limits.Timeout > 0 {
+			deadline = time.Now().Add(cmp.Or(c.limits.Timeout, answerTimeout) + upload)
 		}
-		// This fails only if the client has gone, which the call finds out by itself.
 		_ = http.NewResponseController(w).SetWriteDeadline(deadline)
 	}
 	s.mux.ServeHTTP(w, r)

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/health"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // GetModule needs a quorum only to say that there is no such module.
@@ -14,6 +15,6 @@ func (s *Service) GetModule(ctx context.Context, r *pb.GetModuleRequest) (*pb.Ge
 		if module == nil {
 			return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "%.80q is not the module of the open or the next epoch", r.GetPuzzle())
 		}
-		return &pb.GetModuleResponse{Module: module}, nil
+		return protocol.ModulePart(module, r), nil
 	})
 }

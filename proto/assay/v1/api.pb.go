@@ -2333,7 +2333,10 @@ func (x *ListHistoryResponse) GetNextPageToken() string {
 type GetModuleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Params.puzzle.
-	Puzzle        string `protobuf:"bytes,1,opt,name=puzzle,proto3" json:"puzzle,omitempty"`
+	Puzzle string `protobuf:"bytes,1,opt,name=puzzle,proto3" json:"puzzle,omitempty"`
+	// Ask for a part, to fetch a large module over a slow link. With a length of 0, all from the offset on.
+	Offset        uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2375,10 +2378,26 @@ func (x *GetModuleRequest) GetPuzzle() string {
 	return ""
 }
 
+func (x *GetModuleRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *GetModuleRequest) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 // No keeper signs this answer. Check it against the hash in the name.
 type GetModuleResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Module        []byte                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Module []byte                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	// That of the whole module. A server that leaves it 0 has sent all of it.
+	Size          uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2418,6 +2437,13 @@ func (x *GetModuleResponse) GetModule() []byte {
 		return x.Module
 	}
 	return nil
+}
+
+func (x *GetModuleResponse) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 type ListStatementRequest struct {
@@ -3195,11 +3221,14 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"i\n" +
 	"\x13ListHistoryResponse\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.assay.v1.HostRecordR\x05hosts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"*\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"Z\n" +
 	"\x10GetModuleRequest\x12\x16\n" +
-	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\"+\n" +
+	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"?\n" +
 	"\x11GetModuleResponse\x12\x16\n" +
-	"\x06module\x18\x01 \x01(\fR\x06module\"\xc9\x01\n" +
+	"\x06module\x18\x01 \x01(\fR\x06module\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xc9\x01\n" +
 	"\x14ListStatementRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// largestModule does not compress.
+var largestModule = sync.OnceValue(func() []byte {
+	module := make([]byte, puzzle.MaxModuleSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(module)
+	return module
+})
+
+func (m *mock) GetModule(_ context.Context, r *pb.GetModuleRequest) (*pb.GetModuleResponse, error) {
+	if m.serveModule != nil {
+		return m.serveModule(r), nil
+	}
+	return protocol.ModulePart(largestModule(), r), nil
+}
+
+func wantLargestModule(t *testing.T, c *Client) {
+	t.Helper()
+	if got, err := c.Module(t.Context(), puzzle.ModuleKind(largestModule())); err != nil || !bytes.Equal(got, largestModule()) {
+		t.Errorf("got %d bytes, and %v", len(got), err)
+	}
+}
+
+// overSlowLink plays with a keeper whose link needs some seconds for the largest module.
+func overSlowLink(t *testing.T, seconds int, play func(*testing.T, *Client)) {
+	// The mock's frames wait for a lock while the link is busy, which would stop virtual time.
+	t.Run(onlyConnect, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Hour) })
+			network, mocks := startMocks(t, 1)
+			mocks[0].bytesPerSecond = puzzle.MaxModuleSize / seconds
+			c, _ := newClient(t, network, mocks, Options{Patience: 10 * time.Minute})
+			play(t, c)
+		})
+	})
+}
+
+func TestAModuleArrivesOverASlowLink(t *testing.T) {
+	t.Run("50 s", func(t *testing.T) { overSlowLink(t, 50, wantLargestModule) })
+	t.Run("5 minutes", func(t *testing.T) { overSlowLink(t, 300, wantLargestModule) })
+}
+
+func TestADownloadGoesOnWhereACancelledOneStopped(t *testing.T) {
+	overSlowLink(t, 50, func(t *testing.T, c *Client) {
+		for range 10 {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			_, err := c.Module(ctx, puzzle.ModuleKind(largestModule()))
+			if cancel(); err == nil {
+				return
+			}
+		}
+		t.Error("ten calls of 10 s did not fetch it")
+	})
+}
+
+func TestOneRelayCannotSpoilOrStretchADownload(t *testing.T) {
+	inPart := func(spoil func(*pb.GetModuleResponse)) func(*pb.GetModuleRequest) *pb.GetModuleResponse {
+		return func(r *pb.GetModuleRequest) *pb.GetModuleResponse {
+			answer := protocol.ModulePart(bytes.Clone(largestModule()), r)
+			if r.GetOffset() == modulePart {
+				spoil(answer)
+			}
+			return answer
+		}
+	}
+	for name, serve := range map[string]func(*pb.GetModuleRequest) *pb.GetModuleResponse{
+		"a wrong byte": inPart(func(a *pb.GetModuleResponse) { a.Module[0]++ }),
+		"a short part": inPart(func(a *pb.GetModuleResponse) { a.Module = a.GetModule()[:1] }),
+		"another size": inPart(func(a *pb.GetModuleResponse) { a.Size-- }),
+		"nothing":      inPart(func(a *pb.GetModuleResponse) { a.Reset() }),
+		"an earlier release": func(*pb.GetModuleRequest) *pb.GetModuleResponse {
+			return &pb.GetModuleResponse{Module: largestModule()}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startRelays(t, 2)
+				c, preferred := newClient(t, network, mocks, Options{})
+				preferred[0].serveModule = serve
+				wantLargestModule(t, c)
+			})
+		})
+	}
+}
