@@ -1,6 +1,6 @@
 # A runner's path in a config file started from the working folder
 
-**Found by** a model's check of the documents against the programs.
+**Found by** the work of writing a test for each open bug, as far as the history shows.
 
 **How it showed.** `runner = "./runner"` was not found when the host was started from another folder, although the manual says that relative paths start from the file's.
 
