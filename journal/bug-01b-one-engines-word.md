@@ -31,4 +31,4 @@ Validators and keepers check that much more slowly, and the advised minimum scor
 
 A model's independent test of this fix found that a module of `i8x16` instructions takes 210 times as long to confirm. At 1 ms a unit, its hosts could not check their openings within the
 guide's short windows. At 75 ms a sample passed the limit of 10 s, and keepers gave up an honest claim that the last release paid. The tools warn of the first and refuse the second,
-but a network that has such a module already must lower its cost before it upgrades. That is not fixed: `TestKnownIssueSoundButSlowSamplesLoseAnHonestClaim`.
+but a network could have such a module already. That was [fixed later](bug-new-slow-samples-lost-honest-claims.md).

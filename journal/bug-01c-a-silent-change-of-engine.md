@@ -12,4 +12,4 @@ The find proposed refusing the module, which is not needed once all engines give
 **Tests.** `TestEnginesAgreeOnRandomModules` holds the engines to the same outputs, and `TestOneEnginesWordConfirmsNothing` has a case with no compiler. The finder's script, with a
 real hardened process, now ends with the host paid in full. No test of the project denies executable memory.
 
-**Cost.** Such a host scores far less. It cannot confirm a unit whose calls go deeper than wazero's interpreter allows.
+**Cost.** Such a host scores far less. At first it [could not confirm deep calls](bug-new-deep-calls-with-no-compiler.md).

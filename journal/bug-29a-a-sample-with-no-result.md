@@ -31,5 +31,5 @@ for ever. A validator's worker ended. The rules had no ending for an opened clai
 **Cost.** A new field and rule. One dishonest keeper can give up any claim that is still open at the time of abandonment. A fake whose samples take over 10 s keeps its bond,
 takes 20 s of a core on each keeper, and can make the next epoch late.
 
-**What remains.** A validator finishes a check that it has begun, even if the claim is found false meanwhile. Under a module with very slow units, a fake can so cost it its other votes.
-`TestKnownIssueOneClaimOfSlowUnitsCostsAValidatorItsOtherVotes` shows that.
+**Later.** The limit also [lost sound claims](bug-new-slow-samples-lost-honest-claims.md), and a slow fake could still [cost a validator its other votes](bug-new-a-slow-fake-cost-other-votes.md).
+Both are fixed, and the second fix took the place of stopping at a failed sample.

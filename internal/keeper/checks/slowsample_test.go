@@ -8,7 +8,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
@@ -60,19 +59,7 @@ func TestOnlyAUnitThatIsSlowWhenCompiledIsGivenUp(t *testing.T) {
 				for w.Settled == nil && w.now < time.Hour {
 					w.step()
 				}
-				if w.Settled == nil {
-					t.Fatal("the epoch does not end")
-				}
-				for i, h := range w.Hosts {
-					record := h.In(w.Settled)
-					got := protocol.FinalFact(record.GetClaim()).GetOutcome()
-					if got == pb.Outcome_OUTCOME_ACCEPTED {
-						got = record.GetClaim().GetResolution().GetOutcome()
-					}
-					if got != c.want[i] || (record.GetPayout().GetBurnt() > 0) != (got == rejected) {
-						t.Errorf("host %d is %v, want %v: {%v}", i, got, c.want[i], record.GetPayout())
-					}
-				}
+				w.wantEnding(c.want[:]...)
 			})
 		})
 	}
