@@ -261,11 +261,17 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 42e | [The verifiers differed on a false ruling that did not count](bug-42e-a-ruling-that-did-not-count.md) |
 | 42f | [The second verifier skipped files without a word](bug-42f-files-that-were-skipped.md) |
 | 42g | [The table of trust understated what one keeper can do](bug-42g-what-one-keeper-can-do.md) |
+| 42, modules | [Invalid WebAssembly was accepted](bug-42-invalid-modules.md) |
 | 44 | [A thief with an ownerless host's key took its funds by adopting it](bug-44-stolen-key-adopts-a-host.md) |
 | 45a | [A host that restarted forgot the relays and the keepers](bug-45a-restarted-host-forgets-the-relays.md) |
 | 45b | [Replacing a relay cut its hosts off](bug-45b-replaced-relay-strands-its-hosts.md) |
 | 45c | [An old file failed though its keepers were up, and hung relays held calls for minutes](bug-45c-old-file-and-hung-relays.md) |
 | 46 | [Subscribers never followed a change of keepers](bug-46-subscribers-never-follow-the-keepers.md) |
+| 47a | [A module's download started over every 30 s](bug-47a-a-modules-download-started-over.md) |
+| 47b | [A large order never arrived over a slow link](bug-47b-a-large-order-never-arrived.md) |
+| 48a | [A runner with 80 ms of latency got one unit a request](bug-48a-a-runner-with-latency.md) |
+| 48b | [A runner that could not be killed, or lay on a hung disk, stopped its host](bug-48b-a-stuck-runner.md) |
+| 48c | [A runner's zeros were blamed on the module, in every epoch](bug-48c-a-runners-zeros.md) |
 | 55a | [A claim that was sent again after a raise was refused](bug-55a-claim-repeated-after-a-raise.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
@@ -273,6 +279,10 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [A keeper that did not know record time served its own clock, or led and stamped nothing](bug-new-keeper-without-record-time.md) |
 | new | [A later hold started a held epoch](bug-new-later-hold.md) |
+| new | [A sound module whose samples were slow to confirm lost every honest claim](bug-new-slow-samples-lost-honest-claims.md) |
+| new | [One claim of slow units cost a validator its other votes](bug-new-a-slow-fake-cost-other-votes.md) |
+| new | [Without executable memory, a deep unit had no result](bug-new-deep-calls-with-no-compiler.md) |
+| new | [A runner's path in a config file started from the working folder](bug-new-runner-path-in-a-config-file.md) |
 |  | [One large order shut the operator out of a keeper](bug-new-one-order-shuts-the-operator-out.md) |
 |  | [A keeper that had lost its archive said that it was ready](bug-new-ready-without-its-archive.md) |
 |  | [A refounding locked out a host that was being paid, and took its earnings](bug-new-refounding-raises-bonds.md) |
