@@ -17,12 +17,13 @@ A line does not say whether its order moved earnings or the deposit. So no credi
 | the upgrade's entry carries the sums | The record would wait for a scan of the whole archive, and for ever if a file is lost. |
 | a keeper logs them later | One keeper's word would turn deposits into pay, and no audit of one epoch could check it. |
 | the payments key recalls, within the payout | A thief with it could have deposits paid out. |
-| a credit with `earnings` and a debit with `deposit` | Two orders, of which the second fails while funds are locked. Their lines spoil the very sum. |
+| a credit with `earnings` and a debit with `deposit` | The changelog advised it at first. A model's independent test of the operator's tools found that the debit fails while the funds are with a machine or in a bond, so the credit stood and was paid twice. |
 
 **A wrong guess.** The first journal entry said that no rule could bring these back, and left the sums to the operator. No rule can *find* them; an order can carry them.
 
-**Tests.** `TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce` in `internal/lab/upgrade`, on the files of releases 1 and 2, and
+**Tests.** `TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce` in `internal/lab/upgrade`, on the files of releases 1 and 2, `TestANetworkFoundedFromAnOldBackupHasTheEarningsOfItsStatements` beside it, and
 `TestARecallPutsBackEarningsAndIDsAndMovesNoFunds` in `internal/ledger`.
 
 **Cost.** One step in the upgrade. Until it is done, `assay earnings` reads every statement each time. A plain debit of forgotten earnings in the moment between
-the recall's reading and its order would be missed, so the step says to give none. A network founded from an old backup has no old statements, so recall before that.
+the recall's reading and its order would be missed, so the step says to give none.
+A new network has no old statements, so `init --from-backup` does the recall itself if it is due, and then reads the whole backup.

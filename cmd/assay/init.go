@@ -121,6 +121,13 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost strin
 	}
 	lost = fmt.Sprintf("This is a new network. It starts from the end of epoch %d of %q, without any later verdict, payout or order.\n", b.Epoch, b.Network.GetName())
 	start = operator.Succeeding(last)
+	// A damaged old epoch must not keep the only backup from founding a network.
+	if err := start.Recall(cmd.Context(), b, last); err != nil {
+		if cmd.Context().Err() != nil {
+			return nil, "", err
+		}
+		lost += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", err)
+	}
 	kind := start.Params.GetPuzzle()
 	module, err := f.params.apply(cmd.Context(), start.Params, load.From(start.Module))
 	if start.Params.GetPuzzle() != kind {

@@ -97,7 +97,7 @@ func payees(ctx context.Context, c *client.Client, epoch uint64) ([]string, erro
 // forgottenOf holds an account's earnings, with its machines', against their statements. Epochs before open have settled.
 func forgottenOf(ctx context.Context, c *client.Client, key string, open uint64) (forgotten, error) {
 	var settled earned
-	var read int
+	read := 0
 	for {
 		group, err := withMachines(ctx, c, key)
 		if err != nil {
@@ -147,17 +147,17 @@ func withMachines(ctx context.Context, c *client.Client, key string) ([]*pb.Acco
 	return append(group, machines...), err
 }
 
-// earned holds the rewards, less fees, burns and debits, of an account and of each of its machines. A line does
-// not say whether its order moved earnings or the deposit. So no credit counts and every debit does, and the sum is never too high.
+// earned holds accounts' rewards, less fees, burns and debits. A line does not say whether its order moved
+// earnings or the deposit. So no credit counts and every debit does, and no sum is ever too high.
 type earned map[protocol.Key]share
 
 type share struct {
 	sum int64
-	// adopted is set once a machine's sum has gone to its owner's.
-	adopted bool
+	// owner is set once a machine's sum has gone to its owner's.
+	owner []byte
 }
 
-// read adds the lines of some epochs. The first account is the others' owner.
+// read adds the lines of some epochs.
 func (e earned) read(ctx context.Context, c *client.Client, group []*pb.Account, first, last uint64) error {
 	var lines []*pb.Line
 	for _, a := range group {
@@ -168,23 +168,34 @@ func (e earned) read(ctx context.Context, c *client.Client, group []*pb.Account,
 			lines = append(lines, line)
 		}
 	}
-	e.add(protocol.Key(group[0].GetKey()), lines)
+	e.add(lines, ownersOf(group))
 	return nil
 }
 
-// add takes each account's lines oldest first, and the owner's before its machines'.
-func (e earned) add(owner protocol.Key, lines []*pb.Line) {
+// ownersOf returns the owner of each machine among some accounts.
+func ownersOf(accounts []*pb.Account) map[protocol.Key][]byte {
+	owners := map[protocol.Key][]byte{}
+	for _, a := range accounts {
+		if len(a.GetOwner()) > 0 {
+			owners[protocol.Key(a.GetKey())] = a.GetOwner()
+		}
+	}
+	return owners
+}
+
+// add takes each account's lines oldest first. A machine counts as adopted from the first line between it and its owner.
+func (e earned) add(lines []*pb.Line, owners map[protocol.Key][]byte) {
 	slices.SortStableFunc(lines, func(a, b *pb.Line) int {
 		return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetStamp(), b.GetStamp()))
 	})
 	for _, line := range lines {
 		key := protocol.Key(line.GetHost())
-		if other := line.GetOther(); other != nil && !bytes.Equal(other, owner[:]) {
+		if other := line.GetOther(); other != nil && owners[protocol.Key(other)] != nil {
 			machine := protocol.Key(other)
-			e[owner], e[machine] = share{sum: e[owner].sum + e[machine].sum}, share{adopted: true}
+			e[key], e[machine] = share{sum: e[key].sum + e[machine].sum}, share{owner: line.GetHost()}
 		}
-		if e[key].adopted {
-			key = owner
+		if owner := e[key].owner; owner != nil {
+			key = protocol.Key(owner)
 		}
 		sum := e[key].sum
 		switch line.GetKind() {
@@ -198,11 +209,11 @@ func (e earned) add(owner protocol.Key, lines []*pb.Line) {
 	}
 }
 
-// beyond returns by how much the sums exceed the accounts' earnings.
+// beyond returns by how much some accounts' sums exceed their earnings.
 func (e earned) beyond(group []*pb.Account) uint64 {
 	var sum int64
-	for _, s := range e {
-		sum += s.sum
+	for _, a := range group {
+		sum += e[protocol.Key(a.GetKey())].sum
 	}
 	rest := uint64(max(sum, 0))
 	for _, a := range group {

@@ -67,11 +67,15 @@ func Succeeding(last *pb.Checkpoint) *Start {
 		a.Balance, a.Unpaid = a.GetBalance()+a.GetUnpaid(), 0
 		s.Accounts = append(s.Accounts, a)
 	}
-	// No epoch of the new network has these orders, so theirs is 0.
 	for _, o := range last.GetOrders() {
-		s.orders = append(s.orders, &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Short: o.GetShort()})
+		s.orders = append(s.orders, inherited(o))
 	}
 	return s
+}
+
+// inherited returns another network's order as a new one keeps it. None of its own epochs has the order, so its epoch is 0.
+func inherited(o *pb.PastOrder) *pb.PastOrder {
+	return &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Short: o.GetShort()}
 }
 
 // Genesis returns the first checkpoint, and makes a host's folder under dir

@@ -67,7 +67,8 @@ func TestWhatIsEarnedFollowsTheOrderOfDebitsAndAdoptions(t *testing.T) {
 		return &pb.Line{Stamp: stamp, Host: of[:], Kind: kind, Amount: amount, Other: other}
 	}
 	sums := earned{}
-	sums.add(owner, []*pb.Line{
+	group := []*pb.Account{{Key: owner[:], Earnings: 30}, {Key: machine[:], Owner: owner[:]}}
+	sums.add([]*pb.Line{
 		line(1, owner, pb.LineKind_LINE_KIND_CREDIT, 9000),
 		line(4, owner, pb.LineKind_LINE_KIND_DEBIT, -2000), // of its deposit, as it has no machine yet
 		line(5, owner, pb.LineKind_LINE_KIND_FEE, -10, machine[:]...),
@@ -76,8 +77,8 @@ func TestWhatIsEarnedFollowsTheOrderOfDebitsAndAdoptions(t *testing.T) {
 		line(3, machine, pb.LineKind_LINE_KIND_REWARD, 700),
 		line(6, machine, pb.LineKind_LINE_KIND_REWARD, 400),
 		line(8, machine, pb.LineKind_LINE_KIND_BURN, -5),
-	})
-	if got, want := sums.beyond([]*pb.Account{{Earnings: 30}}), uint64(700-10+400-800-5-30); got != want {
+	}, ownersOf(group))
+	if got, want := sums.beyond(group), uint64(700-10+400-800-5-30); got != want {
 		t.Errorf("%d are forgotten, not %d", got, want)
 	}
 }

@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -61,6 +62,26 @@ func TestAReleasedBackupFoundsANetwork(t *testing.T) {
 		n.expectAllAccepted(1)
 		n.expectStatementsAddUp(1)
 		cleanAudit(t, n.saveExports(1, true), audit.Options{Network: n.Network})
+	})
+}
+
+func TestANetworkFoundedFromAnOldBackupHasTheEarningsOfItsStatements(t *testing.T) {
+	eachFormat(t, func(t *testing.T, format uint32) {
+		s, b := unpackPhase(t, format, "waiting"), openReleasedBackup(t, format)
+		last := get(b.Checkpoint())
+		start := operator.Succeeding(last)
+		check(t, start.Recall(t.Context(), b, last))
+		got := map[string]int64{}
+		for _, a := range start.Accounts {
+			if a.GetEarnings() > 0 {
+				got[string(a.GetKey())] = int64(a.GetEarnings())
+			}
+		}
+		n := startKeepers(t, s.layout, s.atMs)
+		n.awaitUpgrade()
+		if want := n.unpaidByStatements(); len(want) == 0 || !maps.Equal(got, want) {
+			t.Errorf("the earnings are %x, and the statements show %x", got, want)
+		}
 	})
 }
 

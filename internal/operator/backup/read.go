@@ -29,6 +29,18 @@ func (b *Backup) checkpointAfter(number uint64) (*pb.Checkpoint, error) {
 	return after, store.CheckEnd(after)
 }
 
+// Ending returns the state after an epoch.
+func (b *Backup) Ending(number uint64) (*pb.Checkpoint, error) { return b.checkpointAfter(number) }
+
+// Lines returns every line of an epoch, each account's oldest first.
+func (b *Backup) Lines(number uint64) ([]*pb.Line, error) {
+	store, err := b.storeWith(number)
+	if err != nil {
+		return nil, err
+	}
+	return store.AllLines(number)
+}
+
 func (b *Backup) storeOf(a *archive.Archive) *epochs.Store {
 	return epochs.NewStore(a, protocol.NetworkID(b.Network))
 }

@@ -1,0 +1,77 @@
+package operator
+
+import (
+	"context"
+	"slices"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A History has a network's settled epochs, as a backup does.
+type History interface {
+	// Ending returns the checkpoint that an epoch ended with.
+	Ending(epoch uint64) (*pb.Checkpoint, error)
+	// Lines returns every line of an epoch, each account's oldest first.
+	Lines(epoch uint64) ([]*pb.Line, error)
+}
+
+// Recall does for a network that succeeds another what Operator.Recall would have done for that one. The new network
+// has no old epochs, so it cannot be done later. last is the checkpoint that it starts from. An error leaves it as it was.
+func (s *Start) Recall(ctx context.Context, h History, last *pb.Checkpoint) error {
+	open, kept := last.GetEpoch(), map[string]bool{}
+	for _, o := range last.GetOrders() {
+		kept[o.GetId()] = true
+	}
+	if open == 1 || kept[recalledID] {
+		return nil
+	}
+	if due, err := (archiveIn{h}).forgets(ctx, 1); !due {
+		return err
+	}
+	orders := slices.Clone(s.orders)
+	for some, err := range forgottenOrders(ctx, archiveIn{h}, open) {
+		if err != nil {
+			return err
+		}
+		for _, o := range some {
+			if !kept[o.GetId()] {
+				kept[o.GetId()], orders = true, append(orders, inherited(o))
+			}
+		}
+	}
+	sums, owners := earned{}, ownersOf(last.GetAccounts())
+	for epoch := uint64(1); epoch < open; epoch++ {
+		lines, err := h.Lines(epoch)
+		if err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		sums.add(lines, owners)
+	}
+	groups := map[protocol.Key][]*pb.Account{}
+	for _, a := range last.GetAccounts() {
+		key, payee := protocol.Key(a.GetKey()), protocol.Key(protocol.SigningKey(a.GetKey(), a.GetOwner()))
+		groups[payee] = append(groups[payee], a)
+		// What rules 2 had left unpaid is paid now, with no line.
+		sums[key] = share{sum: sums[key].sum + int64(a.GetUnpaid())}
+	}
+	for _, a := range s.Accounts {
+		a.Earnings += sums.beyond(groups[protocol.Key(a.GetKey())])
+	}
+	s.orders = orders
+	return nil
+}
+
+type archiveIn struct{ History }
+
+func (a archiveIn) forgets(_ context.Context, epoch uint64) (bool, error) {
+	end, err := a.Ending(epoch)
+	return err == nil && end.GetVersion() < protocol.Version4, err
+}
+
+func (a archiveIn) ending(_ context.Context, epoch uint64) (*pb.Checkpoint, error) {
+	return a.Ending(epoch)
+}
