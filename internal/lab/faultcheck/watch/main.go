@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,6 +35,10 @@ var (
 
 // watcher holds what the operator and the readers share.
 type watcher struct {
+	// seen is the record after the last thing that rightly voided earlier orders. Later ones are dated by it.
+	seen       atomic.Pointer[pb.GetSettingsResponse]
+	catchingUp sync.Mutex
+
 	calls *record.Writer
 	hosts []record.Host
 	// The roaming client may call any keeper, and the relayed one any relay. Each pinned client calls one of the first keepers.

@@ -123,6 +123,7 @@ func (w *watcher) handOver(ctx, playing context.Context) error {
 				return err
 			}
 		}
+		w.catchUp(ctx)
 		if err := w.loadOperator(); err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,7 +93,7 @@ func (w *watcher) openEpoch() uint64 {
 
 func (w *watcher) dated(order *pb.Order) *pb.Order {
 	order.Epoch = w.openEpoch()
-	return order
+	return datedAfter(w.seen.Load(), order)
 }
 
 func signed(by *protocol.Signer, order *pb.Order) *pb.PostOrderRequest {
@@ -125,17 +124,21 @@ func (w *watcher) offer(ctx context.Context, r *pb.PostOrderRequest) {
 }
 
 // sendUntilAnswered sends an order until it is carried out or refused for good. It waits for the operator's next key.
-// One that has become void is dated anew.
+// Only an upgrade excuses its being void: any other cutoff that it is subject to, `watch` has caught up with.
 func (w *watcher) sendUntilAnswered(ctx context.Context, by *atomic.Pointer[protocol.Signer], order *pb.Order) error {
+	if w.seen.Load() == nil {
+		w.catchUp(ctx)
+	}
 	for {
-		_, err := w.roaming.PostOrder(ctx, signed(by.Load(), order))
-		handingOver := by == &w.operator && pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY
-		void := pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT && strings.Contains(err.Error(), "void")
-		if !client.Retryable(err) && !handingOver && !void {
-			return err
+		signer, seen := by.Load(), w.seen.Load()
+		_, err := w.roaming.PostOrder(ctx, signed(signer, datedAfter(seen, proto.CloneOf(order))))
+		if err == nil && (order.PaymentsKey != nil || order.GetParams() != nil || order.HoldEpoch != nil) {
+			w.catchUp(ctx)
 		}
-		if void {
-			order = w.datedAnew(ctx, order)
+		handingOver := by == &w.operator && pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY
+		upgraded := pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT && !hasCutoffs(seen) && hasCutoffs(w.catchUp(ctx))
+		if !client.Retryable(err) && !handingOver && !upgraded {
+			return err
 		}
 		if err := client.Pause(ctx, pollPause, nil); err != nil {
 			return err
@@ -143,14 +146,29 @@ func (w *watcher) sendUntilAnswered(ctx context.Context, by *atomic.Pointer[prot
 	}
 }
 
-// datedAnew returns a copy of an order that names the end of the log, or the order itself if no keeper says where that is.
-func (w *watcher) datedAnew(ctx context.Context, order *pb.Order) *pb.Order {
-	now, err := w.roaming.GetSettings(ctx, new(pb.GetSettingsRequest))
-	if err != nil {
-		return order
+// catchUp dates later orders at the end of the log. It is called only after something that rightly sets a cutoff.
+func (w *watcher) catchUp(ctx context.Context) *pb.GetSettingsResponse {
+	w.catchingUp.Lock()
+	defer w.catchingUp.Unlock()
+	for {
+		now, err := w.roaming.GetSettings(ctx, new(pb.GetSettingsRequest))
+		if err == nil {
+			w.seen.Store(now)
+		}
+		if err == nil || client.Pause(ctx, pollPause, nil) != nil {
+			return now
+		}
 	}
-	order = proto.CloneOf(order)
-	order.Epoch, order.SeenIndex = now.GetEpoch().GetNumber(), now.GetIndex()
+}
+
+func hasCutoffs(seen *pb.GetSettingsResponse) bool {
+	return seen.GetEpoch().GetVersion() >= protocol.Version4
+}
+
+func datedAfter(seen *pb.GetSettingsResponse, order *pb.Order) *pb.Order {
+	if hasCutoffs(seen) {
+		order.Epoch, order.SeenIndex = max(order.GetEpoch(), seen.GetEpoch().GetNumber()), seen.GetIndex()
+	}
 	return order
 }
 

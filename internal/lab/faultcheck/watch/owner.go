@@ -28,13 +28,13 @@ func (w *watcher) own(ctx, playing context.Context) error {
 	if err := w.openAccount(ctx, record.Owner); err != nil {
 		return err
 	}
-	// No order of this owner is refused, so only an upgrade could make one void, and that is past.
-	seenIndex := w.datedAnew(ctx, new(pb.Order)).GetSeenIndex()
+	// No order of this owner is refused, so only an upgrade or the opening of its account could make one void, and those are past.
+	opened := datedAfter(w.catchUp(ctx), new(pb.Order))
 	inForce := make([]protocol.Signer, machines)
 	for nonce := uint64(1); nonce <= machines || client.Pause(playing, ownerPause, nil) == nil; nonce++ {
 		i, name := (nonce-1)%machines, fmt.Sprint(record.Owner, "/machine-", nonce)
 		old := inForce[i]
-		order := &pb.OwnerOrder{Nonce: nonce, Epoch: w.openEpoch(), Allowance: new(leastAllowance + rand.Uint64N(leastAllowance))}
+		order := &pb.OwnerOrder{Nonce: nonce, Epoch: max(w.openEpoch(), opened.GetEpoch()), Allowance: new(leastAllowance + rand.Uint64N(leastAllowance))}
 		if old.Key == nil {
 			inForce[i] = w.signer(name, nil)
 			order.Name, order.Consent = name, inForce[i].Consent(&pb.Consent{Epoch: order.GetEpoch(), Owner: owner.Public()})
@@ -42,7 +42,7 @@ func (w *watcher) own(ctx, playing context.Context) error {
 			inForce[i] = w.signer(name, old.Public())
 			order.NewSigner, order.Allowance = inForce[i].SigningKey(), nil
 		}
-		order.Machine, order.SeenIndex = inForce[i].Public(), seenIndex
+		order.Machine, order.SeenIndex = inForce[i].Public(), opened.GetSeenIndex()
 		if err := w.giveAsOwner(ctx, &pb.PostOrderRequest{OwnerOrder: owner.OwnerOrder(order)}); err != nil {
 			break // the judge finds the refusal in the record
 		}
