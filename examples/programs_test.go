@@ -89,13 +89,14 @@ func TestTheExampleHostRunsAModule(t *testing.T) {
 	cmd := m.example("host", "--dir", m.dir, "--max-score", fmt.Sprint(score))
 	get(0, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() })
-	for epoch := uint64(1); epoch <= 2; epoch++ {
+	// A newcomer's weight grows from the second epoch of a puzzle, and brings duties in the third.
+	for epoch := uint64(1); epoch <= 3; epoch++ {
 		m.awaitClaims(epoch, goHosts+1)
 		m.RunTo(epoch, pb.Phase_PHASE_VALIDATION)
 		m.awaitVotes(goHosts + 1)
 		m.RunTo(epoch+1, pb.Phase_PHASE_WORK)
 	}
-	if p := m.record(2, m.key).GetPayout(); p.GetReward() == 0 || p.GetSlotsOwed() == 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
+	if p := m.record(3, m.key).GetPayout(); p.GetReward() == 0 || p.GetSlotsOwed() == 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
 		t.Errorf("the example should be paid for its claim and all its votes: %v", p)
 	}
 }
@@ -105,7 +106,7 @@ func newMarket(t *testing.T) *market {
 	m.run(exec.Command("../verifier/node_modules/.bin/tsc", "-p", "."))
 	m.run(exec.Command("../verifier/node_modules/.bin/prettier", "--check", "."))
 	m.key = strings.TrimSpace(m.run(exec.Command(m.assay, "host", "init", "--dir", m.dir)))
-	m.Cluster = keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: goHosts, Newcomers: 3, Configure: m.busy.configure})
+	m.Cluster = keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: goHosts, Newcomers: 3, Measured: true, Configure: m.busy.configure})
 
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)

@@ -70,11 +70,22 @@ func (l *Ledger) weigh() *pb.TableOrigin {
 
 // tableUnits returns the settings under which the table's weights were measured, or nil if that is not known.
 func (s *state) tableUnits() *pb.Params {
-	// Rules 1 kept no origin, but their weights were scores once any claim had been paid.
-	if s.rules() >= protocol.Version4 && s.before.GetVersion() == protocol.Version1 && s.before.GetTotals().GetRewarded() > 0 {
-		return s.before.GetParams()
+	if s.rules() >= protocol.Version4 {
+		return OriginOf(s.before).GetParams()
 	}
 	return s.before.GetTableOrigin().GetParams()
+}
+
+// OriginOf returns where the weights of a checkpoint of any version come from, in the terms of today's rules. It may be nil.
+func OriginOf(c *pb.Checkpoint) *pb.TableOrigin {
+	switch {
+	case c.GetVersion() >= protocol.Version3:
+		return c.GetTableOrigin()
+	case c.GetVersion() == protocol.Version1 && c.GetTotals().GetRewarded() > 0:
+		// Rules 1 kept no origin, but their weights were scores once any claim had been paid.
+		return &pb.TableOrigin{Params: c.GetParams()}
+	}
+	return &pb.TableOrigin{Params: c.GetTableOrigin().GetParams()}
 }
 
 // tableCarriesOn reports whether the keys that have weight can make up the next table and give it a scale, with no newcomer.

@@ -40,6 +40,8 @@ type Options struct {
 	Keepers int
 	// Hosts hold equal weight; 4 by default. Newcomers are funded and hold none.
 	Hosts, Newcomers int
+	// Measured makes the first weights count as scores, so that a newcomer's weight grows from epoch 1.
+	Measured bool
 	// From is the last checkpoint of a cluster with the same hosts, if this one is founded from its backup.
 	From *pb.Checkpoint
 	// Configure may change a keeper's settings each time it starts.
@@ -121,7 +123,11 @@ func (c *Cluster) genesis(roster *pb.Roster) (*pb.Checkpoint, error) {
 		}
 	}
 	if c.options.From == nil {
-		return ledger.Genesis(params, roster, accounts, 0)
+		genesis, err := ledger.Genesis(params, roster, accounts, 0)
+		if err == nil && c.options.Measured {
+			genesis.TableOrigin = &pb.TableOrigin{Params: params}
+		}
+		return genesis, err
 	}
 	genesis, err := operator.Succeeding(c.options.From).Genesis(roster, c.t.TempDir())
 	if err == nil {
