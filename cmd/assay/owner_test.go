@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -9,6 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/owner"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
@@ -102,4 +108,51 @@ func TestAHostWithFundsIsAdoptedOnlyWithTheOperatorsApproval(t *testing.T) {
 		expectOn(t, c, ownerCommand(), 0, "alpha holds 300", append(ownerKey, "add", approved, "300")...)
 	}
 	expectOn(t, c, recallCommand(), 0, "earnings of 0 in 0 accounts, and 0 orders")
+}
+
+// The host is adopted between the file and its debit, with an allowance above all that it holds, and later leaves.
+func TestAnAdoptionWithinAPayoutLosesNoEarningsAndPaysNoneTwice(t *testing.T) {
+	t.Parallel()
+	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
+	acme, host, ctx := c.NewHost("acme"), c.Hosts[0], t.Context()
+	openAccount(t, c, "acme", "acme", fmt.Sprint(10*ledgertest.Funds))
+	var paid, earned int64
+	payout := func(name string, between func()) {
+		file := filepath.Join(dir, name)
+		expectOn(t, c, earningsCommand(), 0, "Wrote", "--out", file)
+		between()
+		expectOn(t, c, debitCommand(), 0, "", "--id", name, "--csv", file, "--receipt", file+".paid")
+		rows, _ := weights.ParseReceipt([]byte(textOf(t, file+".paid")))
+		for _, row := range rows {
+			if bytes.Equal(row.Key, host.Public()) || bytes.Equal(row.Key, acme.Public()) {
+				paid += int64(row.Amount)
+			}
+		}
+	}
+	c.Play()
+	payout("week-1", func() {
+		drafter, err := owner.NewDrafter(ctx, c.Client, "acme")
+		noError(t, err)
+		order, err := drafter.Adopt(ctx, c.Operator.Approve(host.Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()})), "", 5*ledgertest.Funds)
+		noError(t, err)
+		_, err = owner.Send(ctx, c.Client, acme.OwnerOrder(order))
+		noError(t, err)
+	})
+	c.Play()
+	_, err := c.Client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: host.Goodbye(&pb.Goodbye{Epoch: c.Epoch().GetNumber()})})
+	noError(t, err)
+	c.Hosts = c.Hosts[1:]
+	c.Play()
+	payout("week-2", func() {})
+	for _, name := range []string{host.Name, "acme"} {
+		for line, err := range c.Client.Statement(ctx, name, 0, 0) {
+			noError(t, err)
+			if kind := line.GetKind(); kind == pb.LineKind_LINE_KIND_REWARD || kind == pb.LineKind_LINE_KIND_FEE {
+				earned += line.GetAmount()
+			}
+		}
+	}
+	if paid != earned || earned <= 0 {
+		t.Errorf("%d were paid, of %d earned", paid, earned)
+	}
 }

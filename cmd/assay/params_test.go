@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -105,5 +106,29 @@ func TestRepeatingAChangeAtOnceChangesNothing(t *testing.T) {
 	expectOn(t, c, paramsCommand(), 0, "", "--fee", "7", "--at-once")
 	if again := c.Epoch(); first.GetAttempt() == 0 || again.GetAttempt() != first.GetAttempt() || again.GetSealAt() != first.GetSealAt() {
 		t.Errorf("the epoch was %v, and is %v", first, again)
+	}
+}
+
+func TestADelayedChangeOfSettingsUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	setFee := func(fee uint64) operator.Edit {
+		return func(p *pb.Params) ([]byte, error) { p.Fee = fee; return nil, nil }
+	}
+	// The second list leaves the fee as the delayed change found it.
+	for _, later := range [][]uint64{{20}, {30, 20}} {
+		_, err := c.AsOperator().ChangeParams(t.Context(), func(p *pb.Params) ([]byte, error) {
+			for _, fee := range later {
+				_, err := c.AsOperator().ChangeParams(t.Context(), setFee(fee))
+				noError(t, err)
+			}
+			later = nil
+			return setFee(500)(p)
+		})
+		now, unread := c.Client.GetSettings(t.Context(), new(pb.GetSettingsRequest))
+		noError(t, unread)
+		if fee := now.GetNextParams().GetFee(); fee != 20 || pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+			t.Errorf("the fee is %d, and the delayed change gives %v", fee, err)
+		}
 	}
 }

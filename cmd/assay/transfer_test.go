@@ -186,3 +186,20 @@ func TestALargeFileIsFinishedUnderItsIDOnceABadRowIsMended(t *testing.T) {
 	expectBalance(t, c, "host-0", before+2*(protocol.MaxTransfers+1))
 	expectBalance(t, c, "late", 5)
 }
+
+func TestADebitThatWasRefusedForAClosedNameIsNotCarriedOutByItsFirstTry(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	key := openAccount(t, c, "payee", "payee", "1000")
+	rows := []*pb.Transfer{{Host: c.NewHost("payee").Public(), Name: "payee", Debit: 500}}
+	firstTry := c.Operator.Order(&pb.Order{Id: "invoice", Epoch: 1, Transfers: rows})
+	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "all", "payee", "1000")
+	c.Play()
+	expectOn(t, c, debitCommand(), exitBadInput, "has no account", "--id", "invoice", "payee", "500")
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "back", "--name", "payee", key, "1000")
+	if _, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: firstTry}); pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+		t.Errorf("the delayed first try gets %v", err)
+	}
+	expectBalance(t, c, "payee", 1000)
+	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "invoice", "payee", "500")
+}

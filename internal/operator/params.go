@@ -17,7 +17,7 @@ type Edit = func(*pb.Params) (module []byte, _ error)
 
 // ChangeParams edits the settings that the next epoch has so far, so that two
 // changes in one epoch add up. If another order changes them meanwhile, edit is
-// called again on the new ones. It returns the settings after the order.
+// called again on the new ones, and refused if it would undo that order. It returns the settings after the order.
 func (o Operator) ChangeParams(ctx context.Context, edit Edit) (*pb.GetSettingsResponse, error) {
 	return o.changeParams(ctx, edit, false)
 }
@@ -29,6 +29,7 @@ func (o Operator) ChangeParamsAtOnce(ctx context.Context, edit Edit) (*pb.GetSet
 }
 
 func (o Operator) changeParams(ctx context.Context, edit Edit, atOnce bool) (*pb.GetSettingsResponse, error) {
+	var first *pb.Params
 	for try := 1; ; try++ {
 		now, err := o.settings(ctx)
 		if err != nil {
@@ -37,6 +38,11 @@ func (o Operator) changeParams(ctx context.Context, edit Edit, atOnce bool) (*pb
 		params := proto.CloneOf(now.GetNextParams())
 		module, err := edit(params)
 		if err != nil {
+			return nil, err
+		}
+		if first == nil {
+			first = now.GetNextParams()
+		} else if err := checkUndoesNothing(first, now.GetNextParams(), params); err != nil {
 			return nil, err
 		}
 		order := &pb.Order{Params: params, Module: module, ReplacesParams: protocol.ParamsHash(now.GetNextParams()), AtOnce: atOnce}
@@ -48,4 +54,19 @@ func (o Operator) changeParams(ctx context.Context, edit Edit, atOnce bool) (*pb
 			return nil, err
 		}
 	}
+}
+
+// checkUndoesNothing refuses to sign a change again if a setting that it changes has been ordered since it was first made.
+func checkUndoesNothing(first, now, wanted *pb.Params) error {
+	fields := now.ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		differs := func(p *pb.Params) bool { return !p.ProtoReflect().Get(field).Equal(now.ProtoReflect().Get(field)) }
+		// If all is as it was, the other orders have put something back, and nothing says what.
+		if differs(wanted) && (differs(first) || proto.Equal(first, now)) {
+			return pb.Refuse(pb.Reason_REASON_CONFLICT, "another order came first, and left %s at %v; this one is void, so give it again if you still want it",
+				field.Name(), now.ProtoReflect().Get(field))
+		}
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/operator/weights"
@@ -72,12 +73,41 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		} else if err = o.refuseIfForgotten(ctx, order.GetId(), now); err == nil {
 			order.Transfers, err = o.withKeys(ctx, order.GetTransfers())
 		}
+		if now.GetOrder() == nil && pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+			// An earlier run may have found the name. Only its first part that is not carried out can be on its way.
+			next := slices.IndexFunc(parts, func(p part) bool { return p.now.GetOrder() == nil })
+			if next < 0 {
+				next = len(parts)
+			}
+			if cameFirst, unknown := o.voidTries(ctx, partID(id, next*protocol.MaxTransfers)); unknown != nil {
+				return nil, unknown
+			} else if cameFirst {
+				return o.makeParts(ctx, id, rows, direction)
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
 		parts = append(parts, part{order, now})
 	}
 	return parts, nil
+}
+
+// voidTries makes a refusal final that no keeper has seen, by having one refuse an order under the ID.
+// It reports whether an earlier try was carried out first.
+func (o Operator) voidTries(ctx context.Context, id string) (cameFirst bool, _ error) {
+	now, err := o.settings(ctx)
+	if err != nil {
+		return false, err
+	}
+	// No balance covers this, and the payments key may ask for it too.
+	impossible := &pb.Transfer{Host: make([]byte, len(protocol.Key{})), Debit: math.MaxUint64}
+	_, err = o.give(ctx, now, &pb.Order{Id: id, Transfers: []*pb.Transfer{impossible}})
+	if reason := pb.ReasonOf(err); reason != pb.Reason_REASON_UNFUNDED && reason != pb.Reason_REASON_CONFLICT {
+		return false, err
+	}
+	now, err = o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
+	return now.GetOrder() != nil, err
 }
 
 func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, error) {
