@@ -295,3 +295,6 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [An order could change several keepers at once](bug-new-an-order-changed-many-keepers.md) |
 |  | [A file of over 10,000 rows could not be finished once a bad row was mended](bug-new-large-file-cannot-be-mended.md) |
 |  | [A debit obeyed another order's receipt](bug-new-another-orders-receipt.md) |
+|  | [A debit that the command itself refused was carried out by its first try](bug-new-refusal-that-no-keeper-saw.md) |
+|  | [A delayed `assay params` undid a later one](bug-new-params-signs-again.md) |
+|  | [Three tests had become less strict](bug-new-three-tests-went-slack.md) |
