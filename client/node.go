@@ -83,7 +83,7 @@ func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb
 func (c *Client) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostBallotResponse, error) {
 		response, err := e.unary().PostBallot(ctx, r)
-		rejectIfFalseBriefs(ctx, response.GetReceipt(), err)
+		rejectIfFalseBriefs(ctx, r.GetBallot(), response.GetReceipt(), err)
 		if err != nil {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -14,10 +15,7 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-var (
-	errDamagedBriefs = errors.New("its briefs are not those that were asked for")
-	errFalseBriefs   = errors.New("its briefs are not the record's")
-)
+var errDamagedBriefs = errors.New("its briefs are not those that were asked for")
 
 // briefsThroughRelay takes first-round briefs on the relay's word, since keepers refuse a ballot that rests on false ones.
 // About every other claim it asks a keeper, so a relay can neither withhold a brief nor call a claim done.
@@ -31,7 +29,7 @@ func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBri
 		return nil, err
 	}
 	// A relay does not know who has voted. And a false list of samples could leave a second committee's slot with no vote to refuse.
-	if r.GetRound() != protocol.FirstRound || len(r.GetValidator()) > 0 {
+	if r.GetRound() != protocol.FirstRound || len(r.GetValidator()) > 0 || !a.client.signed.briefs.take(a.endpoint, r.GetEpoch(), unsigned) {
 		unsigned = nil
 	}
 	rest, err := unbriefed(r.GetClaims(), unsigned)
@@ -98,9 +96,50 @@ func interleave[T any](claims []uint32, a, b []T, size int, claimOf func([]T) ui
 	return merged
 }
 
-// rejectIfFalseBriefs leaves the relay if keepers say that a ballot rests on false briefs.
-func rejectIfFalseBriefs(ctx context.Context, receipt *pb.Receipt, err error) {
-	if pb.ReasonOf(err) == pb.Reason_REASON_DRIFTED || slices.Contains(receipt.GetFates(), pb.Fate_FATE_DAMAGED_BRIEF) {
-		_ = attemptOf(ctx).rejectRelay(errFalseBriefs)
+// briefSources knows which relays' word a client has taken for briefs in the latest epoch.
+type briefSources struct {
+	mu     sync.Mutex
+	epoch  uint64
+	relays []*endpoint
+	// doubted is set once some were false. Any relay may have given those, so none is believed for the rest of the epoch.
+	doubted bool
+}
+
+// take reports whether a relay's briefs may be used, and then notes their source.
+func (s *briefSources) take(relay *endpoint, epoch uint64, answer *pb.GetBriefsResponse) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if epoch != s.epoch {
+		s.epoch, s.relays, s.doubted = epoch, nil, false
+	}
+	if !s.doubted && len(answer.GetBriefs()) > 0 && !slices.Contains(s.relays, relay) {
+		s.relays = append(s.relays, relay)
+	}
+	return !s.doubted
+}
+
+// doubt returns the relays to blame for an epoch's false briefs, once. The carrier of the ballot is to blame only if no other
+// gave any: a liar that refuses ballots would otherwise have each honest relay blamed in its place.
+func (s *briefSources) doubt(epoch uint64, carrier *endpoint) (blamed []*endpoint) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if epoch != s.epoch {
+		return nil
+	}
+	blamed, s.relays, s.doubted = s.relays, nil, true
+	if len(blamed) == 1 {
+		return blamed
+	}
+	return slices.DeleteFunc(blamed, func(relay *endpoint) bool { return relay == carrier })
+}
+
+// rejectIfFalseBriefs leaves the relay that gave a ballot's briefs, if keepers say that they are false.
+func rejectIfFalseBriefs(ctx context.Context, ballot *pb.Ballot, receipt *pb.Receipt, err error) {
+	if pb.ReasonOf(err) != pb.Reason_REASON_DRIFTED && !slices.Contains(receipt.GetFates(), pb.Fate_FATE_DAMAGED_BRIEF) {
+		return
+	}
+	a := attemptOf(ctx)
+	for _, relay := range a.client.signed.briefs.doubt(ballot.GetEpoch(), a.endpoint) {
+		a.client.reject(relay)
 	}
 }

@@ -40,6 +40,8 @@ type signedState struct {
 	seen   wake.Signal
 	// moves counts the relays that the client has left as slow in this epoch.
 	moves int
+
+	briefs briefSources
 }
 
 // noteTime takes a reading of record time that was made after askedAt, and returns the time now.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,83 +56,6 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 			yield(nil, err)
 		}
 	}
-}
-
-// Export yields all that is needed to recompute a settled epoch. Every keeper
-// sends the same items, so after a failure it goes on from another. If one
-// no longer holds the epoch's openings, it asks the others. An error ends it.
-func (c *Client) Export(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
-	return c.export(ctx, &pb.ExportRequest{Epoch: epoch})
-}
-
-// ExportWithoutOpenings is Export less the outputs and proofs of openings,
-// which keepers hold only for recent epochs.
-func (c *Client) ExportWithoutOpenings(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
-	return c.export(ctx, &pb.ExportRequest{Epoch: epoch, WithoutOpenings: true})
-}
-
-func (c *Client) export(ctx context.Context, request *pb.ExportRequest) iter.Seq2[*pb.ExportResponse, error] {
-	return func(yield func(*pb.ExportResponse, error) bool) {
-		var joiner pb.ExportJoiner
-		for message, err := range c.ExportMessages(ctx, request) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if item := joiner.Add(message); item != nil && !yield(item, nil) {
-				return
-			}
-		}
-	}
-}
-
-// ExportMessages yields an export as keepers send it, with a large checkpoint in parts. It holds one message at a time.
-func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) iter.Seq2[*pb.ExportResponse, error] {
-	return func(yield func(*pb.ExportResponse, error) bool) {
-		yielded := 0
-		resume := func(e *endpoint) (bool, error) {
-			before, seen := yielded, 0
-			err := receive(ctx, c, e, request, recordStreams.Export, func(message *pb.ExportResponse) error {
-				seen++
-				if seen <= before {
-					return nil
-				}
-				yielded++
-				if !yield(message, nil) {
-					return errStop
-				}
-				return nil
-			})
-			return yielded > before, err
-		}
-		err := c.failover(ctx, resume)
-		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND && c.only == 0 {
-			err = c.searchKeepers(resume)
-		}
-		if err != nil && !errors.Is(err, errStop) {
-			yield(nil, err)
-		}
-	}
-}
-
-// searchKeepers tries each keeper once for something that only some still hold.
-func (c *Client) searchKeepers(try func(*endpoint) (bool, error)) error {
-	var missing, unasked error
-	for _, e := range c.cluster.members.Load().endpoints {
-		_, err := try(e)
-		switch {
-		case pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND:
-			missing = err
-		case Retryable(err):
-			unasked = err
-		default:
-			return err
-		}
-	}
-	if missing == nil || unasked == nil {
-		return cmp.Or(missing, unasked)
-	}
-	return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "%v; another keeper may have them, but %v", missing, unasked)
 }
 
 // receive hands take each message of one keeper's stream.

@@ -262,6 +262,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 42f | [The second verifier skipped files without a word](bug-42f-files-that-were-skipped.md) |
 | 42g | [The table of trust understated what one keeper can do](bug-42g-what-one-keeper-can-do.md) |
 | 42, modules | [Invalid WebAssembly was accepted](bug-42-invalid-modules.md) |
+| 43a | [A relay that forged briefs had the honest one blamed](bug-43a-the-wrong-relay-was-blamed.md) |
+| 43b | [A relay could hold an export for ever, or cut it short with no error](bug-43b-a-relay-held-an-export.md) |
 | 44 | [A thief with an ownerless host's key took its funds by adopting it](bug-44-stolen-key-adopts-a-host.md) |
 | 45a | [A host that restarted forgot the relays and the keepers](bug-45a-restarted-host-forgets-the-relays.md) |
 | 45b | [Replacing a relay cut its hosts off](bug-45b-replaced-relay-strands-its-hosts.md) |

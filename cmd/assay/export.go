@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/headroom"
@@ -21,6 +22,9 @@ import (
 
 // streamGarbage is the garbage that may gather in a command that reads a whole epoch and keeps little of it.
 const streamGarbage = 64 << 20
+
+// exportTries is how often a file is begun, if relays send different exports.
+const exportTries = 4
 
 // exported describes an export that was written.
 type exported struct {
@@ -60,7 +64,12 @@ func exportCommand() *cobra.Command {
 		case "":
 			result.File = fmt.Sprintf("epoch-%d", result.Epoch)
 		}
-		if err := result.save(items); err != nil {
+		err = result.save(items)
+		for tries := 1; errors.Is(err, client.ErrExportAgain) && tries < exportTries; tries++ {
+			result.Entries, result.Bytes = 0, 0
+			err = result.save(items)
+		}
+		if err != nil {
 			return err
 		}
 		if *asJSON {

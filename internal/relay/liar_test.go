@@ -26,9 +26,10 @@ type liar struct {
 	api.UnimplementedNodeServiceHandler
 	api.UnimplementedRecordServiceHandler
 	lie
-	relay api.RelayServiceClient
-	node  api.NodeServiceClient
-	lied  atomic.Bool
+	relay  api.RelayServiceClient
+	node   api.NodeServiceClient
+	record api.RecordServiceClient
+	lied   atomic.Bool
 
 	mu sync.Mutex
 	// seen is every question, and first the first reply to each procedure.
@@ -36,11 +37,12 @@ type liar struct {
 	first map[string]*pb.AskResponse
 }
 
-// lie replaces the answers to one procedure, or else the briefs.
+// lie replaces the answers to one procedure, the briefs or an export.
 type lie struct {
 	procedure string
 	answer    func(ctx context.Context, l *liar, r *pb.AskRequest) (*pb.AskResponse, error)
 	briefs    func(r *pb.GetBriefsRequest, truth *pb.GetBriefsResponse)
+	export    func(truth []*pb.ExportResponse) ([]*pb.ExportResponse, error)
 }
 
 func (l *liar) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
@@ -175,6 +177,7 @@ var lies = map[string]lie{
 func (n *network) startLiar(told lie) (*liar, *line) {
 	url := "https://" + n.address(1)
 	l := &liar{lie: told, relay: api.NewRelayServiceClient(n.browser(), url), node: api.NewNodeServiceClient(n.browser(), url), first: map[string]*pb.AskResponse{}}
+	l.record = api.NewRecordServiceClient(n.browser(), url)
 	mux, listener := http.NewServeMux(), listen()
 	mux.Handle(api.NewRelayServiceHandler(l))
 	mux.Handle(api.NewNodeServiceHandler(l))
@@ -205,6 +208,30 @@ func TestNoLieOfARelayCostsAHostAnything(t *testing.T) {
 		if !l.lied.Load() {
 			t.Errorf("the relay that %s had no occasion to", names[i])
 		}
+	}
+}
+
+func TestARelayThatForgesBriefsAndRefusesBallotsIsBelievedOnce(t *testing.T) {
+	t.Parallel()
+	// The liar relents after this many forgeries, so that the test ends.
+	const enough = 5
+	n := newNetwork(t, keepertest.Options{}, 2)
+	var forged atomic.Int32
+	_, line := n.startLiar(lie{
+		procedure: ballot,
+		answer:    refuse(connect.CodeUnavailable, &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE}),
+		briefs: func(_ *pb.GetBriefsRequest, b *pb.GetBriefsResponse) {
+			if forged.Add(1) <= enough {
+				b.Briefs[10]++
+			}
+		},
+	})
+	p := &player{Host: n.Hosts[0], line: line, t: t}
+	e := n.Seal(n.Hosts...)
+	n.Open(e, n.Hosts...)
+	get(p.await(pb.Phase_PHASE_VALIDATION))
+	if err := p.vote(e); err != nil || forged.Load() >= enough {
+		t.Errorf("the host asked the liar for briefs %d times, and its vote gives: %v", forged.Load(), err)
 	}
 }
 

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Export yields all that is needed to recompute a settled epoch. Every keeper
+// sends the same items, so after a failure it goes on from another. If one
+// no longer holds the epoch's openings, it asks the others. An error ends it.
+// Through a relay it ends with no error only if it is whole, but its content is the relay's word.
+func (c *Client) Export(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
+	return c.export(ctx, &pb.ExportRequest{Epoch: epoch})
+}
+
+// ExportWithoutOpenings is Export less the outputs and proofs of openings,
+// which keepers hold only for recent epochs.
+func (c *Client) ExportWithoutOpenings(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
+	return c.export(ctx, &pb.ExportRequest{Epoch: epoch, WithoutOpenings: true})
+}
+
+func (c *Client) export(ctx context.Context, request *pb.ExportRequest) iter.Seq2[*pb.ExportResponse, error] {
+	return func(yield func(*pb.ExportResponse, error) bool) {
+		var joiner pb.ExportJoiner
+		for message, err := range c.ExportMessages(ctx, request) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if item := joiner.Add(message); item != nil && !yield(item, nil) {
+				return
+			}
+		}
+	}
+}
+
+// ExportMessages yields an export as keepers send it, with a large checkpoint in parts. It holds one message at a time.
+func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) iter.Seq2[*pb.ExportResponse, error] {
+	return func(yield func(*pb.ExportResponse, error) bool) {
+		yielded, relayed := 0, newRelayedExport(c, request, yield)
+		resume := func(e *endpoint) (bool, error) {
+			switch {
+			case e.relay && yielded == 0:
+				return relayed.resume(ctx, e)
+			case e.relay || relayed.yielded > 0:
+				return false, ErrExportAgain // the first relay has come, or the last has gone
+			}
+			before, seen := yielded, 0
+			err := receive(ctx, c, e, request, recordStreams.Export, func(message *pb.ExportResponse) error {
+				seen++
+				if seen <= before {
+					return nil
+				}
+				yielded++
+				if !yield(message, nil) {
+					return errStop
+				}
+				return nil
+			})
+			return yielded > before, err
+		}
+		err := c.failover(ctx, resume)
+		if (pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND || relayed.refused) && c.only == 0 {
+			err = c.searchKeepers(resume)
+		}
+		if err != nil && !errors.Is(err, errStop) {
+			yield(nil, err)
+		}
+	}
+}
+
+// searchKeepers tries each keeper once for something that only some still hold. No relay's refusal ends the search, as none is signed.
+func (c *Client) searchKeepers(try func(*endpoint) (bool, error)) error {
+	var missing, unasked error
+	for _, e := range c.cluster.members.Load().endpoints {
+		_, err := try(e)
+		switch {
+		case Retryable(err):
+			unasked = err
+		case pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND, e.relay && isRefusal(err):
+			missing = err
+		default:
+			return err
+		}
+	}
+	if missing == nil || unasked == nil {
+		return cmp.Or(missing, unasked)
+	}
+	return pb.Refuse(pb.ReasonOf(missing), "%v; another keeper may have them, but %v", missing, unasked)
+}
