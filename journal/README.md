@@ -194,6 +194,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 7d | [A change of keepers could leave a proof behind](bug-07d-proofs-in-a-change-of-keepers.md) |
 | 8a | [The log did not notice that its newest segment was gone](bug-08a-missing-newest-segment.md) |
 | 8b | [Damage within the last sync was cut off as a torn tail](bug-08b-damage-in-the-last-sync.md) |
+| 9 | [The first keeper's old disk led a record of its own](bug-09-first-keepers-old-disk.md) |
 | 10a | [A bad archive file halted its keeper at every read, and nothing looked for one](bug-10a-bad-archive-files.md) |
 | 10b | [A refill never ended if the leader lacked a file, or the keeper's own disk was full](bug-10b-refill-has-one-source.md) |
 | 10c | [A bad sector in `openings/` halted the keeper at every start](bug-10c-bad-sector-in-openings.md) |

@@ -34,7 +34,7 @@ func statusCommand() *cobra.Command {
 
 The exit code is 3 if no keeper is ready. With --wait, it is 3 unless every keeper
 is ready, votes, and holds its seed share and its proofs in time. Only then is it
-safe to stop one.`,
+safe to stop one. It is 1 if a keeper serves a record of its own.`,
 		Args: cobra.NoArgs,
 	}
 	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
@@ -54,6 +54,9 @@ safe to stop one.`,
 			err = printJSON(cmd, status)
 		} else {
 			err = printStatus(cmd.OutOrStdout(), status)
+		}
+		if err == nil {
+			err = checkOneHistory(status)
 		}
 		if err == nil && !status.GetReady() {
 			return exitError{exitUnavailable, errors.New("no keeper is ready")}
@@ -99,6 +102,23 @@ func allWell(status *pb.NetworkStatus) bool {
 		s := report.GetStatus()
 		return !s.GetReady() || s.GetWaiting() != "" || !s.GetHoldsShare() || !slices.Equal(s.GetMembers(), ids)
 	})
+}
+
+// checkOneHistory fails if a keeper serves as the only voter, while another votes under a later roster.
+func checkOneHistory(status *pb.NetworkStatus) error {
+	disks := disksOf(status)
+	for _, lone := range disks {
+		if !client.Serves(lone) || !slices.Equal(lone.GetMembers(), []uint64{lone.GetKeeper()}) {
+			continue
+		}
+		for _, other := range disks {
+			if other.GetRoster().GetGeneration() > lone.GetRoster().GetGeneration() && slices.Contains(other.GetMembers(), other.GetKeeper()) {
+				return fmt.Errorf("there are two histories: keeper %d serves alone from a disk that is from before keeper %d joined; "+
+					"stop it, and start it with an empty data folder and the present network file", lone.GetKeeper(), other.GetKeeper())
+			}
+		}
+	}
+	return nil
 }
 
 // reportsOf returns the reports of all keepers that count, with those that are leaving last.

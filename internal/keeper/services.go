@@ -101,10 +101,12 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	k.peers = peer.New(peer.Config{
 		Identity: k.identity.Identity, Deliver: k.replica.Deliver, Arriving: k.replica.Arriving,
 		DeliverProofs: k.proofs.Deliver, Handler: mux, Logger: k.log,
-		KeyOf: func(id uint64) ed25519.PublicKey { return k.members.KeyOf(id) },
+		KeyOf:      func(id uint64) ed25519.PublicKey { return k.members.KeyOf(id) },
+		Introduced: func(i peer.Introduction) { k.members.Introduced(i) },
 	})
 	k.members = members.New(members.Config{
 		ID: k.ID(), Network: k.config.Network, FirstRoster: k.config.Genesis.GetRoster(), Dial: k.config.Dial, OnRoster: k.config.OnRoster,
+		Data: k.config.Data, TrustsLoneDisk: len(members.Named(k.ID(), k.config.Network, k.config.Keys)) == 1,
 		Export: k.core.Export, Replica: k.replica, Peers: k.peers, Proofs: k.proofs, Shares: k.shares, Latest: k.latest, Health: k.health, Logger: k.log,
 	}, mux)
 	k.prover, err = prover.New(prover.Config{

@@ -37,6 +37,9 @@ func OpenData(dir disk.FS, network *pb.Network, id uint64) (*Data, error) {
 	if err := claim(dir, network, id); err != nil {
 		return nil, err
 	}
+	if err := checkNotOutgrown(dir); err != nil {
+		return nil, err
+	}
 	archive, err := dir.Sub(ArchiveFolder)
 	if err != nil {
 		return nil, err

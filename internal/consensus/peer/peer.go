@@ -68,6 +68,8 @@ type Config struct {
 	Arriving func(from uint64)
 	// DeliverProofs is Deliver for what SendProofs sends. If it is nil, there are no lanes for proofs.
 	DeliverProofs func(from uint64, message []byte)
+	// Introduced, if set, receives what Introduce sends, from members and strangers alike.
+	Introduced func(Introduction)
 	// Handler serves the requests of members' Clients. It may be nil.
 	Handler http.Handler
 	// Dial opens TCP connections; a net.Dialer does if it is nil.
@@ -81,6 +83,8 @@ type Transport struct {
 	config  Config
 	client  *http.Client
 	workers sync.WaitGroup
+	// introducing is held during a call of Introduced.
+	introducing sync.Mutex
 
 	mu      sync.RWMutex
 	members map[uint64]*member
@@ -176,7 +180,7 @@ func (t *Transport) push(to uint64, kind laneKind, message []byte) bool {
 	return m != nil && m.lanes[kind] != nil && m.lanes[kind].push(message)
 }
 
-// Close drops every member and waits until no call of Deliver is running.
+// Close drops every member and waits until no call of Deliver or Introduced is running.
 func (t *Transport) Close() {
 	t.mu.Lock()
 	t.closed = true
@@ -184,6 +188,8 @@ func (t *Transport) Close() {
 	t.SetMembers(nil)
 	t.client.CloseIdleConnections()
 	t.workers.Wait()
+	t.introducing.Lock()
+	defer t.introducing.Unlock()
 }
 
 func (t *Transport) member(id uint64) *member {

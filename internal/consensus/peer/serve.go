@@ -33,6 +33,9 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener) error {
 		config.NextProtos = append(config.NextProtos, kind.protocol)
 		server.TLSNextProto[kind.protocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) { t.receive(conn, kind) }
 	}
+	if t.config.Introduced != nil {
+		t.takeIntroductions(server)
+	}
 	// Only strangers count against the limit: a member is exempt once its handshake is done.
 	return listen.Serve(ctx, server, listener, listen.Limit(listen.Few))
 }

@@ -100,7 +100,7 @@ func (i *Identity) APIConfig() *tls.Config {
 func (i *Identity) PeerServerConfig(keyOf func(id uint64) ed25519.PublicKey) *tls.Config {
 	config := i.config()
 	config.ClientAuth = tls.RequireAnyClientCert
-	config.VerifyConnection = keeperVerifier(keyOf)
+	config.VerifyConnection = KeeperVerifier(keyOf)
 	return config
 }
 

@@ -40,7 +40,7 @@ func endorsement(pair tls.Certificate, signing ed25519.PrivateKey) ([]byte, erro
 
 // KeeperConfig is for a client that connects only to the keeper with the given ID and key, at whatever address.
 func KeeperConfig(id uint64, key ed25519.PublicKey) *tls.Config {
-	return clientConfig(keeperVerifier(func(found uint64) ed25519.PublicKey {
+	return clientConfig(KeeperVerifier(func(found uint64) ed25519.PublicKey {
 		if found != id {
 			return nil
 		}
@@ -69,8 +69,8 @@ func clientConfig(verify func(tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, VerifyConnection: verify}
 }
 
-// keeperVerifier passes a connection whose other end is a keeper for which keyOf has a key.
-func keeperVerifier(keyOf func(id uint64) ed25519.PublicKey) func(tls.ConnectionState) error {
+// KeeperVerifier passes a connection whose other end is a keeper for which keyOf has a key.
+func KeeperVerifier(keyOf func(id uint64) ed25519.PublicKey) func(tls.ConnectionState) error {
 	return func(state tls.ConnectionState) error {
 		id, err := PeerID(state)
 		if err != nil {

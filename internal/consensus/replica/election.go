@@ -12,6 +12,8 @@ const (
 	staggerTicks  = 2
 	// hurryTicks are what is left of the wait when there is surely no leader.
 	hurryTicks = 2
+	// listenTicks are added to the wait of a lone keeper that has restarted. If its disk is from before others joined, they say so meanwhile.
+	listenTicks = 12
 	// leaseTicks after hearing from a leader, a keeper helps nobody depose it.
 	leaseTicks = electionTicks - hurryTicks
 	// The first linearBackoffs failed elections each add electionTicks to the wait. Each further one
@@ -99,6 +101,9 @@ func (n *Node) patience() int64 {
 	failed := int64(min(n.hard.GetTerm()-n.election.ledTerm, linearBackoffs+doubledBackoffs))
 	linear := min(failed, linearBackoffs)
 	ticks := electionTicks*(1+linear)<<(failed-linear) + n.election.jitter
+	if len(n.voters()) == 1 && n.self.standing == restarted && n.disk.Index > bootstrapIndex {
+		ticks += listenTicks
+	}
 	if n.standsLast() {
 		ticks += laggingPatienceTicks
 	}

@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -42,6 +43,9 @@ type Config struct {
 	Network *pb.Network
 	// FirstRoster is that of the genesis.
 	FirstRoster *pb.Roster
+	// Data is the data folder, and TrustsLoneDisk is set if Named gives no other keeper.
+	Data           disk.FS
+	TrustsLoneDisk bool
 	// Dial gives, by keeper ID, addresses to dial in place of the roster's.
 	Dial map[uint64]string
 	// OnRoster, if set, is told of each later roster that this keeper is in, again until it returns nil.
@@ -92,7 +96,7 @@ func New(config Config, peerMux *http.ServeMux) *Group {
 func (g *Group) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		g.followAddresses, g.askForContacts, g.findFormerKeepers, g.trustLoneDisk, g.followRoster, g.followShares, g.prepareShares,
+		g.followAddresses, g.askForContacts, g.findFormerKeepers, g.trustLoneDisk, g.showRosters, g.followRoster, g.followShares, g.prepareShares,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// outgrown is a network of three whose first keeper is down, and will start from a copy of its whole disk from when it was alone.
+type outgrown struct {
+	*keepertest.Cluster
+	data     *memdisk.Disk
+	network  atomic.Pointer[pb.Network]
+	credited string
+}
+
+func outgrow(t *testing.T, copyWhileAwaited bool) *outgrown {
+	o, oldKeys := new(outgrown), t.TempDir()
+	c := keepertest.New(t, keepertest.Options{Configure: func(id uint64, config *keeper.Config) {
+		if id == 1 && o.credited != "" {
+			config.Data, config.Network, config.Keys = o.data, o.network.Load(), keys.Folder(oldKeys)
+			config.OnRoster = func(r *pb.Roster) error {
+				o.network.Store(client.WithRoster(o.network.Load(), r))
+				return nil
+			}
+		}
+	}})
+	o.Cluster = c
+	o.network.Store(proto.CloneOf(c.Network))
+	copyDisk := func() {
+		c.Stop(1)
+		o.data = c.Disk(1).Clone()
+		noError(t, os.CopyFS(oldKeys, os.DirFS(string(c.Layout.Keys(1)))))
+		c.Start(1)
+		c.Leader()
+	}
+	if !copyWhileAwaited {
+		copyDisk()
+	}
+	for id := uint64(2); id <= 3; id++ {
+		c.Change(0, id)
+		if o.data == nil {
+			copyDisk()
+		}
+		c.Start(id)
+		c.Until("it has joined", func() bool { return len(c.Leader().GetMembers()) == int(id) })
+	}
+	key := openAccount(t, c, "new", "new", "500")
+	c.Until("all know it", func() bool { return len(c.Status(2).GetMembers()) == 3 && len(c.Status(3).GetMembers()) == 3 })
+	c.Stop(1)
+	o.credited = key
+	grown := client.WithRoster(c.Network, c.Status(2).GetRoster())
+	noError(t, setup.WriteNetwork(c.Layout.Network(), grown, grown.GetKeepers()))
+	return o
+}
+
+func (o *outgrown) expectStopAndRefill(t *testing.T) {
+	if err := o.Halt(1); !errors.Is(err, setup.ErrOutgrown) {
+		t.Fatalf("the old disk's keeper ended with: %v", err)
+	}
+	if _, err := keeper.Open(o.Config(1)); !errors.Is(err, setup.ErrOutgrown) {
+		t.Fatalf("its next start gives: %v", err)
+	}
+	o.data = memdisk.New()
+	o.Start(1)
+	expectOn(t, o.Cluster, statusCommand(), 0, "follower", "--wait", "2m")
+	_, err := o.Client.At(1).GetAccount(t.Context(), &pb.GetAccountRequest{Host: o.credited})
+	noError(t, err)
+}
+
+func TestTheFirstKeepersOldDiskStopsAndIsRefilled(t *testing.T) {
+	t.Parallel()
+	o := outgrow(t, false)
+	o.Start(1)
+	o.expectStopAndRefill(t)
+}
+
+func TestTheFirstKeepersOldDiskThatRanAloneStopsOnceItIsReached(t *testing.T) {
+	t.Parallel()
+	for name, copyWhileAwaited := range map[string]bool{"copied before the order": false, "copied after it": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := outgrow(t, copyWhileAwaited)
+			o.Stop(2)
+			o.Stop(3)
+			o.Start(1)
+			o.Until("it serves alone", func() bool { return o.Status(1).GetReady() })
+			o.Start(2)
+			o.Start(3)
+			// Two disks of three need the operator's word.
+			for _, id := range []string{"2", "3"} {
+				expectOn(t, o.Cluster, vouchCommand(), 0, "Keeper "+id, "--keeper", id, "--force")
+			}
+			o.expectStopAndRefill(t)
+		})
+	}
+}
+
+func TestStatusFailsOnTwoHistories(t *testing.T) {
+	t.Parallel()
+	report := func(id, generation uint64, ready bool, voters ...uint64) *pb.NetworkStatus_Report {
+		return &pb.NetworkStatus_Report{Status: &pb.GetStatusResponse{
+			Keeper: id, Ready: ready, Members: voters, DiskIndex: 9, Roster: &pb.Roster{Generation: generation},
+		}}
+	}
+	for name, c := range map[string]struct {
+		first, second *pb.NetworkStatus_Report
+		forked        bool
+	}{
+		"an old disk serves":      {report(1, 1, true, 1), report(2, 3, true, 1, 2, 3), true},
+		"it stops the other":      {report(1, 1, true, 1), report(2, 2, false, 1, 2), true},
+		"it waits to be mended":   {report(1, 1, false, 1), report(2, 3, true, 1, 2, 3), false},
+		"the second is joining":   {report(1, 1, true, 1), report(2, 2, true, 1), false},
+		"the second was removed":  {report(1, 3, true, 1), report(2, 2, false, 1, 2), false},
+		"the second is not there": {report(1, 1, true, 1), new(pb.NetworkStatus_Report), false},
+	} {
+		if err := checkOneHistory(&pb.NetworkStatus{Keepers: []*pb.NetworkStatus_Report{c.first, c.second}}); (err != nil) != c.forked {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package members
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A lone keeper's whole disk, put back after others have joined, knows nothing of them and would lead a record
+// of its own. So each voter shows its roster to any other that is not working, or has only just come back.
+
+// showInterval lets a roster be shown several times while a lone keeper listens after its start.
+const showInterval = 200 * time.Millisecond
+
+func (g *Group) showRosters(ctx context.Context) {
+	var showing sync.WaitGroup
+	defer showing.Wait()
+	started := map[uint64]bool{}
+	for wake.Sleep(ctx, showInterval, nil) {
+		for _, id := range g.Replica.Status().Members {
+			if id != g.ID && !started[id] {
+				started[id] = true
+				showing.Go(func() { g.showRoster(ctx, id) })
+			}
+		}
+	}
+}
+
+func (g *Group) showRoster(ctx context.Context, to uint64) {
+	for shown := false; wake.Sleep(ctx, showInterval, nil); {
+		status, roster := g.Replica.Status(), g.Latest.State().Roster
+		// An empty disk gives the network file's keepers as its members.
+		votes := status.Disk.Index > 0 && slices.Contains(status.Members, g.ID)
+		works := slices.Contains(status.Working, to)
+		if shown && works || !votes || !slices.Contains(status.Members, to) || roster.GetGeneration() <= g.FirstRoster.GetGeneration() {
+			continue
+		}
+		message, err := proto.Marshal(roster)
+		if err == nil {
+			err = g.Peers.Introduce(ctx, to, message)
+		}
+		shown = err == nil && works
+	}
+}
+
+// Introduced halts a keeper that takes itself for the only voter, if a keeper of a later roster says that it votes.
+// A lone keeper's disk has every roster that came into force before another voted, so this one's is old.
+func (g *Group) Introduced(i peer.Introduction) {
+	status, own := g.Replica.Status(), g.Latest.State().Roster
+	if !g.TrustsLoneDisk || status.Disk.Index == 0 || status.Applied < status.Commit || !slices.Equal(status.Members, []uint64{g.ID}) {
+		return
+	}
+	shown := new(pb.Roster)
+	if proto.Unmarshal(i.Message, shown) != nil || shown.GetGeneration() <= own.GetGeneration() || !protocol.Extends(shown.GetSuccessions(), own.GetSuccessions()) {
+		return
+	}
+	keyOf := func(id uint64) ed25519.PublicKey { return protocol.FindKeeper(shown.GetKeepers(), id).GetKey() }
+	if i.CheckSender(keyOf) != nil || protocol.CheckRoster(g.Network, shown) != nil {
+		return
+	}
+	// Its log may have entries of its own under the others' terms, so no leader could mend it.
+	err := setup.MarkOutgrown(g.Data)
+	if err == nil && g.OnRoster != nil && keyOf(g.ID) != nil {
+		err = g.OnRoster(shown)
+	}
+	g.Health.Halt(errors.Join(setup.ErrOutgrown, err))
+}
