@@ -262,7 +262,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 42e | [The verifiers differed on a false ruling that did not count](bug-42e-a-ruling-that-did-not-count.md) |
 | 42f | [The second verifier skipped files without a word](bug-42f-files-that-were-skipped.md) |
 | 42g | [The table of trust understated what one keeper can do](bug-42g-what-one-keeper-can-do.md) |
-| 42, modules | [Invalid WebAssembly was accepted](bug-42-invalid-modules.md) |
+| 42h | [Invalid WebAssembly was accepted](bug-42h-invalid-modules.md) |
 | 43a | [A relay that forged briefs had the honest one blamed](bug-43a-the-wrong-relay-was-blamed.md) |
 | 43b | [A relay could hold an export for ever, or cut it short with no error](bug-43b-a-relay-held-an-export.md) |
 | 44 | [A thief with an ownerless host's key took its funds by adopting it](bug-44-stolen-key-adopts-a-host.md) |

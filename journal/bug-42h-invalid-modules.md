@@ -1,4 +1,4 @@
-# Bug 42, the module's part: invalid WebAssembly was accepted
+# Bug 42h: invalid WebAssembly was accepted
 
 **Found by** a model's independent test of hosts and modules, among 380,000 mutated modules.
 
