@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -38,7 +39,8 @@ A backup holds no key, and nothing of the open epoch.
 
 The exit code is 0 only if the folder then holds every settled epoch, all of one
 history. It is 1 if a file is damaged, missing or of another history, and 3 if the
-keeper is behind the others or still lacks proofs. What could be copied is kept.`,
+keeper is behind the others or still lacks proofs, or if no keeper with a quorum
+answers. What could be copied is kept.`,
 		Args: cobra.ExactArgs(1),
 	}
 	data, asJSON := dataFlag(cmd), jsonFlag(cmd)
@@ -55,10 +57,13 @@ keeper is behind the others or still lacks proofs. What could be copied is kept.
 			return err
 		}
 		defer b.Close()
-		if b.AtLeast, err = settledEpochs(cmd, file); err != nil {
+		var sure bool
+		if b.AtLeast, sure, err = settledEpochs(cmd.Context(), file); err != nil {
 			return err
 		}
-		err = b.Update(cmd.Context(), *data, *keep)
+		if err = b.Update(cmd.Context(), *data, *keep); err == nil && !sure {
+			err = errUnconfirmed
+		}
 		if *verify && (err == nil || errors.Is(err, backup.ErrIncomplete)) {
 			err = errors.Join(err, b.Verify())
 		}
@@ -74,20 +79,18 @@ keeper is behind the others or still lacks proofs. What could be copied is kept.
 	return cmd
 }
 
+var errUnconfirmed = fmt.Errorf("%w: no keeper with a quorum answers, so later epochs may have settled elsewhere; what this keeper has is copied", backup.ErrIncomplete)
+
 // settledEpochs asks the keepers how far the record has come, since a keeper that is down or cut off cannot tell.
-// After a disaster none answers, and the data folder is all there is.
-func settledEpochs(cmd *cobra.Command, file *networkFile) (uint64, error) {
+// That is sure if one of them has a quorum, or if there is only one.
+func settledEpochs(ctx context.Context, file *networkFile) (settled uint64, sure bool, _ error) {
 	c, err := file.connectDirectly()
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	defer c.Close()
-	open := c.Survey(cmd.Context(), statusTimeout).GetEpoch().GetNumber()
-	if open == 0 {
-		cmd.PrintErrln("No keeper answers, so epochs that this one has not archived go unnoticed.")
-		return 0, nil
-	}
-	return open - 1, nil
+	survey := c.Survey(ctx, statusTimeout)
+	return max(survey.GetEpoch().GetNumber(), 1) - 1, survey.GetReady() || len(survey.GetKeepers()) == 1, nil
 }
 
 func keeperRestoreCommand(file *networkFile) *cobra.Command {

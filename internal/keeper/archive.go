@@ -39,4 +39,6 @@ func (s storage) LacksProofs() bool {
 	return !s.mender.HasEpochs() || !s.mender.HasOpenings() || s.core.RefillingProofs()
 }
 
+func (s storage) ExpectOpenings(epoch uint64) error { return s.mender.ExpectOpenings(epoch) }
+
 func (s storage) Report(err error) bool { return s.mender.Report(err) }

@@ -305,3 +305,36 @@ func TestAnotherHistorysOlderEpochsAreNeverServed(t *testing.T) {
 	awaitSameFiles(c, c.Disk(1), c.Disk(2), 5)
 	wantEqual(t, get(verdictOf(t, c, 1, 2)), want)
 }
+
+func TestMissingOpeningsAreNotCalledPrunedAndAreFetched(t *testing.T) {
+	t.Parallel()
+	c, openings := keepertest.New(t, keepertest.Options{Keepers: 3}), archive.File{Epoch: 1, Part: archive.Openings}
+	playArchived(t, c, 2, 1, 2, 3)
+	remove(c.Disk(1), openings)
+	if _, err := exportOf(t, c, 1, 1); err != nil && pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE {
+		t.Fatalf("the export is refused: %v", err)
+	}
+	awaitSameFiles(c, c.Disk(1), c.Disk(2), 1)
+}
+
+func TestOpeningsThatOneKeeperGetsBackReachTheOthers(t *testing.T) {
+	t.Parallel()
+	c, openings := keepertest.New(t, keepertest.Options{Keepers: 3}), archive.File{Epoch: 1, Part: archive.Openings}
+	playArchived(t, c, 2, 1, 2, 3)
+	backup := c.Disk(1).Clone()
+	for id := uint64(1); id <= 3; id++ {
+		remove(c.Disk(id), openings)
+	}
+	c.Until("keeper 2 has given them up", func() bool {
+		_, err := exportOf(t, c, 2, 1)
+		if err == nil { // a late pass of another keeper's had fetched them again
+			for id := uint64(1); id <= 3; id++ {
+				_ = archiveOf(c.Disk(id)).Remove(openings.Name())
+			}
+		}
+		return pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
+	})
+	copyEpochs(c.Disk(1), backup, 1, 1)
+	c.Play()
+	awaitSameFiles(c, c.Disk(2), backup, 1)
+}

@@ -21,6 +21,8 @@ type call struct {
 	connection *connection
 	source     admit.Source
 	hold       *admit.Hold
+	// response is nil for a call in frames.
+	response *http.ResponseController
 	// answerSize is the largest answer that the hold has room for.
 	answerSize int64
 	// cacheHeader is the answer's header if caches may keep the answer, should it prove immutable.
@@ -41,6 +43,7 @@ func callOf(ctx context.Context) *call {
 func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 	ctx := r.Context()
 	c := s.newCall(r.URL.Path, listen.Accepted(ctx).(*connection), listen.SourceOf(ctx))
+	c.response = http.NewResponseController(w)
 	defer c.releaseOnceSent(w, r)
 	w.Header().Set(cacheControl, changeable)
 	if err := c.admit(r.ContentLength); err != nil {

@@ -1,20 +1,53 @@
 package serve
 
-import "context"
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
 
-// checkpointsBytes is what an export holds for each account: its entries in two decoded checkpoints.
+	"golang.org/x/sync/semaphore"
+
+	"kestrelgrid.example/assay/internal/support/wake"
+)
+
+// checkpointsBytes is what an export holds for each row: its entries in two decoded checkpoints.
 const checkpointsBytes = 600
 
-// AwaitRoomForCheckpoints waits until an export may decode checkpoints of so many accounts. Those that
-// would never fit go one at a time. They take no room from other calls, which a slow reader could then keep out.
-func AwaitRoomForCheckpoints(ctx context.Context, accounts int) (release func(), _ error) {
+// checkpointsRoom is the room for exports' checkpoints, in bytes.
+type checkpointsRoom struct {
+	*semaphore.Weighted
+	waiting atomic.Int64
+}
+
+// AwaitRoomForCheckpoints waits until an export may decode checkpoints of so many rows. Those that would never
+// fit go one at a time. They take no room from other calls, which a slow reader could then keep out.
+// Until release, the export is ended if its reader stalls while another waits.
+func AwaitRoomForCheckpoints(ctx context.Context, rows uint64) (release func(), _ error) {
 	c := callOf(ctx)
 	if c == nil {
 		return func() {}, nil
 	}
-	room, bytes := c.server.checkpoints, min(int64(accounts)*checkpointsBytes, c.server.part(checkpointsPart))
-	if err := room.Acquire(ctx, bytes); err != nil {
+	room, bytes := &c.server.checkpoints, min(int64(rows)*checkpointsBytes, c.server.part(checkpointsPart))
+	room.waiting.Add(1)
+	err := room.Acquire(ctx, bytes)
+	room.waiting.Add(-1)
+	if err != nil {
 		return nil, err
 	}
-	return func() { room.Release(bytes) }, nil
+	ctx, cancel := context.WithCancel(ctx)
+	var watch sync.WaitGroup
+	watch.Go(func() {
+		for wake.Sleep(ctx, evictionInterval, nil) {
+			if room.waiting.Load() > 0 && c.hold.Stalled() {
+				// This ends only the stream. Its connection may be a relay's or a proxy's, with others' calls.
+				_ = c.response.SetWriteDeadline(time.Now()) // it fails only once the stream has ended
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watch.Wait()
+		room.Release(bytes)
+	}, nil
 }

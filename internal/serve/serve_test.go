@@ -58,11 +58,15 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
+	return newFixtureOf(t, 64*mib, api.UnimplementedRecordServiceHandler{})
+}
+
+func newFixtureOf(t *testing.T, memory int64, record api.RecordServiceHandler) *fixture {
 	authority := get(pki.NewAuthority("test"))
 	identity, registry := pkitest.Identity(authority, 1, pkitest.SigningKey(1), "127.0.0.1"), prometheus.NewRegistry()
 	plain := get(net.Listen("tcp", "127.0.0.1:0"))
 	f := &fixture{t: t, url: "https://" + plain.Addr().String(), ca: authority.CertPEM, Server: New(Config{
-		TLS: identity.APIConfig(), Memory: 64 * mib, Node: node{}, Record: api.UnimplementedRecordServiceHandler{},
+		TLS: identity.APIConfig(), Memory: memory, Node: node{}, Record: record,
 		Metrics: registry, Gatherer: registry, Logger: slog.New(slog.DiscardHandler),
 	})}
 	f.calls.Go(func() { get(0, f.Run(t.Context(), plain)) })

@@ -64,14 +64,13 @@ type Config struct {
 
 // Server serves the API.
 type Server struct {
-	config  Config
-	mux     *http.ServeMux
-	methods frames.Methods
-	limits  map[string]*Limits
-	memory  *admit.Memory
-	metrics *metrics
-	// checkpoints is the room for exports' checkpoints, in bytes.
-	checkpoints *semaphore.Weighted
+	config      Config
+	mux         *http.ServeMux
+	methods     frames.Methods
+	limits      map[string]*Limits
+	memory      *admit.Memory
+	metrics     *metrics
+	checkpoints checkpointsRoom
 }
 
 // New returns a server with all routes of the API.
@@ -83,7 +82,7 @@ func New(config Config) *Server {
 		config.Guard = func(_ string, call func() error) error { return call() }
 	}
 	s := &Server{config: config, mux: http.NewServeMux(), methods: frames.Methods{}, limits: limitsByPath(), memory: admit.NewMemory(0)}
-	s.checkpoints = semaphore.NewWeighted(s.part(checkpointsPart))
+	s.checkpoints.Weighted = semaphore.NewWeighted(s.part(checkpointsPart))
 	s.fitCalls(0)
 	s.metrics = newMetrics(s)
 	s.route()

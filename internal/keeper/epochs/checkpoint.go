@@ -146,3 +146,20 @@ func (s *Store) Checkpoints(number uint64) (before, after *pb.Checkpoint, err er
 	}
 	return before, after, nil
 }
+
+// CheckpointRows returns the size of the larger of a stored epoch's checkpoints, in rows. The first call for an epoch decodes them.
+func (s *Store) CheckpointRows(number uint64) (uint64, error) {
+	s.sizesLock.Lock()
+	defer s.sizesLock.Unlock()
+	if _, counted := s.sizes[number]; !counted {
+		before, after, err := s.Checkpoints(number)
+		if err != nil {
+			return 0, err
+		}
+		size := func(c *pb.Checkpoint) uint64 {
+			return uint64(len(c.GetAccounts()) + len(c.GetOrders()) + len(c.GetCutoffs()))
+		}
+		s.sizes[number] = max(size(before), size(after))
+	}
+	return s.sizes[number], nil
+}

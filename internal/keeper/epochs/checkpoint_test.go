@@ -171,3 +171,13 @@ func TestJoinUndoesSplit(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEpochIsSizedByItsOwnAccountsAndOrders(t *testing.T) {
+	const active, idle = 8, 100
+	s, _ := playHistory(t, idle, 3).store(1)
+	for epoch := uint64(1); epoch <= 3; epoch++ {
+		if rows, least := get(s.CheckpointRows(epoch)), active+idle+2*epoch; rows < least || rows > least+epoch {
+			t.Errorf("epoch %d has %d rows, and not about %d", epoch, rows, least)
+		}
+	}
+}

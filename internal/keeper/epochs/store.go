@@ -35,10 +35,16 @@ type Store struct {
 	// epoch opens no file twice. It holds each seq plus 1, or 0 until it is read.
 	firstFactsLock sync.Mutex
 	firstFacts     []uint64
+
+	// sizes holds what CheckpointRows has counted. Holding the lock while counting bounds the memory that this uses.
+	sizesLock sync.Mutex
+	sizes     map[uint64]uint64
 }
 
 // NewStore returns a store that reads and writes a, for the network with the given ID.
-func NewStore(a *archive.Archive, network []byte) *Store { return &Store{archive: a, network: network} }
+func NewStore(a *archive.Archive, network []byte) *Store {
+	return &Store{archive: a, network: network, sizes: map[uint64]uint64{}}
+}
 
 // Epoch reads an epoch that has been stored.
 func (s *Store) Epoch(number uint64) (Epoch, error) {

@@ -36,6 +36,8 @@ type Ledger interface {
 type Storage interface {
 	// LacksProofs reports whether it has yet to fetch proofs, or whole epochs, that it may have lost before it started.
 	LacksProofs() bool
+	// ExpectOpenings refuses an archived epoch whose openings are yet to be fetched.
+	ExpectOpenings(epoch uint64) error
 	// Report reports whether an error is damage that will be repaired.
 	Report(error) bool
 }

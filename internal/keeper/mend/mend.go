@@ -50,8 +50,8 @@ type Config struct {
 // Mender mends one keeper's archive. It is safe for concurrent use.
 type Mender struct {
 	Config
-	hasOpenings atomic.Bool
-	toRepair    wake.Nudge
+	hasOpenings       atomic.Bool
+	toRepair, toFetch wake.Nudge
 
 	mu sync.Mutex
 	// bad holds what is wrong with each epoch that waits for a repair.
@@ -59,11 +59,16 @@ type Mender struct {
 	// awaited has the epochs that were missing at the start and may yet be fetched. It is nil until
 	// the archive has been listed. lost has those that cannot be.
 	awaited, lost map[uint64]bool
+	// nowhere has the epochs whose openings no keeper had, each with the last archived epoch when they were asked.
+	nowhere map[uint64]uint64
 }
 
 // New returns a Mender that does nothing by itself until Run.
 func New(config Config) *Mender {
-	return &Mender{Config: config, toRepair: make(wake.Nudge, 1), bad: map[uint64]error{}, lost: map[uint64]bool{}}
+	return &Mender{
+		Config: config, toRepair: make(wake.Nudge, 1), toFetch: make(wake.Nudge, 1),
+		bad: map[uint64]error{}, lost: map[uint64]bool{}, nowhere: map[uint64]uint64{},
+	}
 }
 
 // Run works until ctx ends. After an error the keeper must halt.

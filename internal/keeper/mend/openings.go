@@ -8,21 +8,47 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/support/retry"
-	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // HasOpenings reports whether the keeper has, since its start, got the openings
 // of every epoch within its retention, apart from those that no keeper has.
 func (m *Mender) HasOpenings() bool { return m.hasOpenings.Load() }
 
+// ExpectOpenings refuses an archived epoch as unavailable, and has its openings fetched, if
+// they are missing within this keeper's retention and another keeper may have them.
+func (m *Mender) ExpectOpenings(number uint64) error {
+	if number < m.Core.FirstOpenings(m.Core.LastArchived().GetEpoch()-1) || m.lastAsked(number) > 0 {
+		return nil
+	}
+	if has, err := m.Archive.Exists(archive.File{Epoch: number, Part: archive.Openings}); has || err != nil {
+		return err
+	}
+	m.toFetch.Send()
+	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is asking the others for the openings of epoch %d; it can be exported without them", number)
+}
+
+// lastAsked returns the last archived epoch when no keeper had an epoch's openings, or 0.
+func (m *Mender) lastAsked(number uint64) uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.nowhere[number]
+}
+
+func (m *Mender) noteAsked(number, last uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.nowhere[number] = last
+	maps.DeleteFunc(m.nowhere, func(number, asked uint64) bool { return asked == 0 || number < m.Core.FirstOpenings(last) })
+}
+
 // keepOpenings fetches the openings that are within this keeper's retention and not in its
 // archive. The keeper that filled it may keep fewer epochs than others, or have lost a file.
 func (m *Mender) keepOpenings(ctx context.Context) error {
-	nowhere := map[uint64]bool{}
 	pauses := retry.Doubling(firstRetry, lastRetry)
 	for m.awaitUpToDate(ctx) {
 		archived := m.OnArchive.Wait()
-		err := m.fetchOpenings(ctx, nowhere)
+		err := m.fetchOpenings(ctx)
 		if err := diskFailure(err); err != nil {
 			return err
 		}
@@ -34,29 +60,38 @@ func (m *Mender) keepOpenings(ctx context.Context) error {
 			m.Logger.Info("cannot fetch older epochs' openings yet", "reason", err)
 			pause = pauses.NextBackOff()
 		}
-		wake.Sleep(ctx, pause, archived)
+		select {
+		case <-archived:
+		case <-m.toFetch:
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
 	}
 	return nil
 }
 
-// fetchOpenings notes in nowhere the epochs that it need not ask for again.
-func (m *Mender) fetchOpenings(ctx context.Context, nowhere map[uint64]bool) (failure error) {
+// fetchOpenings asks only once an epoch for openings that no keeper had. One may have got them from a backup.
+func (m *Mender) fetchOpenings(ctx context.Context) (failure error) {
 	all, live := m.Others()
 	from := &donors{ids: live}
 	last := m.Core.LastArchived().GetEpoch() - 1
 	first := m.Core.FirstOpenings(last)
-	maps.DeleteFunc(nowhere, func(number uint64, _ bool) bool { return number < first })
 	for number := first; number <= last && ctx.Err() == nil; number++ {
-		if nowhere[number] {
+		asked := m.lastAsked(number)
+		if asked == last {
 			continue
 		}
 		switch err := m.fetchOpeningsOf(ctx, from, number); {
 		case diskFailure(err) != nil:
 			return err
-		case errors.Is(err, errNowhere) && len(live) == len(all):
-			nowhere[number] = number < last // another keeper may be about to archive the last
+		case errors.Is(err, errNowhere) && (len(live) == len(all) || asked > 0):
+			if number < last || len(all) == 0 { // another keeper may be about to archive the last
+				m.noteAsked(number, last)
+			}
 		case err != nil:
 			failure = err
+		case asked > 0:
+			m.noteAsked(number, 0)
 		}
 	}
 	return failure

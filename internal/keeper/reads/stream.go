@@ -119,11 +119,18 @@ func (s *Service) Export(ctx context.Context, r *pb.ExportRequest, stream *conne
 		return err
 	}
 	if !r.GetWithoutOpenings() {
+		if err := s.Health.Storage.ExpectOpenings(r.GetEpoch()); err != nil {
+			return err
+		}
 		if err := s.awaitProofs(ctx, r.GetEpoch()); err != nil {
 			return err
 		}
 	}
-	release, err := serve.AwaitRoomForCheckpoints(ctx, len(s.Core.View().Before().GetAccounts()))
+	rows, err := s.Core.Store().CheckpointRows(r.GetEpoch())
+	if err != nil {
+		return err
+	}
+	release, err := serve.AwaitRoomForCheckpoints(ctx, rows)
 	if err != nil {
 		return err
 	}

@@ -190,6 +190,12 @@ func (h *Hold) AwaitClient() { h.waitingSince.Store(time.Now().UnixNano()) }
 // Resume notes that the call no longer waits for its client.
 func (h *Hold) Resume() { h.waitingSince.Store(0) }
 
+// Stalled reports whether the call has waited for its client for over StallTime.
+func (h *Hold) Stalled() bool {
+	since := h.waitingSince.Load()
+	return since != 0 && since < time.Now().Add(-StallTime).UnixNano()
+}
+
 // EvictStalled hangs up on the clients that have stalled in a pool that is short of room.
 // Their holds count until their calls have really ended.
 func (m *Memory) EvictStalled() {
@@ -201,14 +207,14 @@ func (m *Memory) EvictStalled() {
 func (m *Memory) stalled() map[*Client]bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	stalled, before := map[*Client]bool{}, time.Now().Add(-StallTime).UnixNano()
+	stalled := map[*Client]bool{}
 	for pool := range pools {
 		if m.fullness(pool) <= evictAbove {
 			continue
 		}
 		for place := m.holds.Front(); place != nil; place = place.Next() {
 			h := place.Value.(*Hold)
-			if since := h.waitingSince.Load(); h.held[pool] > 0 && since != 0 && since < before {
+			if h.held[pool] > 0 && h.Stalled() {
 				stalled[h.client] = true
 			}
 		}
