@@ -183,6 +183,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 3b | [A backup joined two histories, and could then found nothing](bug-03b-backup-joins-two-histories.md) |
 | 3c | [An earlier release backed up an upgraded keeper without its proofs](bug-03c-old-release-backs-up-no-proofs.md) |
 | 3d | [A first backup that failed blocked its folder](bug-03d-failed-first-backup.md) |
+| 3e | [The backup of a keeper that was cut off exited 0](bug-03e-backup-of-a-cut-off-keeper.md) |
 | 4a | [A keeper served another network's epochs as its own](bug-04a-another-networks-epochs.md) |
 | 4b | [A refounded network answered the old one's clients](bug-04b-old-clients-of-a-new-network.md) |
 | 4c | [Another history's older epochs were served until the scan reached them](bug-04c-older-epochs-of-another-history.md) |
@@ -199,6 +200,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 10b | [A refill never ended if the leader lacked a file, or the keeper's own disk was full](bug-10b-refill-has-one-source.md) |
 | 10c | [A bad sector in `openings/` halted the keeper at every start](bug-10c-bad-sector-in-openings.md) |
 | 10d | [A missing `.proofs` file was never fetched again](bug-10d-missing-proofs-file.md) |
+| 10e | [Missing openings were called pruned, and a copy from a backup did not spread](bug-10e-missing-openings.md) |
 | 11 | [One keeper could burn honest bonds with a false brief](bug-11-a-false-brief.md) |
 | 12a | [A power cut left the network file unreadable](bug-12a-public-files-private.md) |
 | 12b | [A repeated command printed a key that was not durable](bug-12b-printed-key-not-durable.md) |
@@ -278,8 +280,11 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 55a | [A claim that was sent again after a raise was refused](bug-55a-claim-repeated-after-a-raise.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
+| 57 | [Tests had been loosened, and the fault check missed whole kinds of fault](bug-57-tests-that-were-loosened.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
+|  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
+|  | [Exports of a larger past took a keeper beyond its memory limit](bug-new-exports-of-a-larger-past.md) |
 |  | [A keeper that did not know record time served its own clock, or led and stamped nothing](bug-new-keeper-without-record-time.md) |
 | new | [A later hold started a held epoch](bug-new-later-hold.md) |
 | new | [A sound module whose samples were slow to confirm lost every honest claim](bug-new-slow-samples-lost-honest-claims.md) |

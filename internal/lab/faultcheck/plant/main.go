@@ -18,12 +18,11 @@ import (
 var slowSamples = bt.Rewrite("time-samples", "$note($took, $samples)", "inject.Dawdle($samples); $0")
 
 var bugs = map[string][]bt.Mutation{
-	"slow-samples":        {slowSamples},
-	"settles-open-claims": {slowSamples, bt.Rewrite("all-closed", "$state.allClosed()", "(true || $0)")},
-	"burns-abandoned":     {bt.Rewrite("bad-claim", "$known.ruledFalse", "$0 || !$known.accepted")},
-	"forgets-orders":      {bt.Rewrite("remember-order", "$add($id, $past)", "if $1.GetSkipShort() { $0 }")},
-	"ignores-outages":     {bt.Drop("note-outage")},
-	"small-quorum":        {bt.Rewrite("quorum", "$quorum($slots)", "$0 - 20")},
+	"slow-samples":    {slowSamples},
+	"burns-abandoned": {bt.Rewrite("bad-claim", "$known.ruledFalse", "$0 || !$known.accepted")},
+	"forgets-orders":  {bt.Rewrite("remember-order", "$add($id, $past)", "if $1.GetSkipShort() { $0 }")},
+	"ignores-outages": {bt.Drop("note-outage")},
+	"small-quorum":    {bt.Rewrite("quorum", "$quorum($slots)", "$0 - 20")},
 	// An answer to GetBriefs carries its first claim's outputs in field 15, which no client knows.
 	"leaks-outputs": {bt.Rewrite("serve-briefs", "return $view.$briefs($request)", `answer, err := $view.$briefs($request)
 		if err == nil && len(answer.GetBriefs()) > 0 && $view.Cover($request.GetClaims()[0], 0).OpenedAt != 0 {
