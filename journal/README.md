@@ -306,3 +306,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A debit that the command itself refused was carried out by its first try](bug-new-refusal-that-no-keeper-saw.md) |
 |  | [A delayed `assay params` undid a later one](bug-new-params-signs-again.md) |
 |  | [Three tests had become less strict](bug-new-three-tests-went-slack.md) |
+| new | [A refounding forgot the units of the weights](bug-new-refounding-rescales-weights.md) |

@@ -29,6 +29,8 @@ type Start struct {
 	Module   []byte
 	Accounts []*pb.Account
 	orders   []*pb.PastOrder
+	// origin has the units of the weights, if they are known.
+	origin *pb.TableOrigin
 	// MadeKeys counts the hosts that had no key, Funded those that had no
 	// balance, and Short those whose balance does not cover a claim.
 	MadeKeys, Funded, Short int
@@ -57,7 +59,7 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 // settings, and the IDs of its orders, so that none is carried out twice.
 // What rules 2 had left unpaid is paid, as in an upgrade.
 func Succeeding(last *pb.Checkpoint) *Start {
-	s := &Start{Params: last.GetParams(), Module: last.GetModule()}
+	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(ledger.OriginOf(last))}
 	if last.GetVersion() < protocol.Version2 {
 		// As in an upgrade: under rules 2 an unopened fake loses only its fee.
 		s.Params.Fee = max(s.Params.GetFee(), protocol.DefaultFee(s.Params))
@@ -100,7 +102,7 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesis.Orders, genesis.Module = s.orders, s.Module
+	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
 	return genesis, nil
 }
 

@@ -20,3 +20,19 @@ func TestASuccessorKeepsBondsAndEarnings(t *testing.T) {
 		t.Errorf("the account is %v, and was %v", a, old)
 	}
 }
+
+func TestASuccessorKeepsTheUnitsOfItsWeights(t *testing.T) {
+	old := &pb.Account{Key: protocol.Signer{Key: ledgertest.Key("host")}.Public(), Weight: 1000, Balance: 99_000}
+	for _, last := range []*pb.Checkpoint{
+		{Version: protocol.Version, TableOrigin: &pb.TableOrigin{Params: ledgertest.Params()}},
+		{Version: protocol.Version1, Totals: &pb.Totals{Rewarded: 1}},
+	} {
+		last.Params, last.Accounts = ledgertest.Params(), []*pb.Account{old}
+		start := Succeeding(last)
+		start.Params.Cost *= 2
+		genesis, err := start.Genesis(ledgertest.Roster(1, 3), t.TempDir())
+		if err != nil || genesis.GetTableOrigin().GetParams().GetCost() != ledgertest.Params().GetCost() {
+			t.Errorf("from version %d the origin is {%v} (%v)", last.GetVersion(), genesis.GetTableOrigin(), err)
+		}
+	}
+}
