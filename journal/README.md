@@ -307,3 +307,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A delayed `assay params` undid a later one](bug-new-params-signs-again.md) |
 |  | [Three tests had become less strict](bug-new-three-tests-went-slack.md) |
 | new | [A refounding forgot the units of the weights](bug-new-refounding-rescales-weights.md) |
+|  | [A join overtook the order that was to undo it](bug-new-a-join-overtakes-its-undoing.md) |

@@ -17,6 +17,7 @@ import (
 const (
 	allOrders       = "all"
 	holdSubject     = "hold"
+	keepersSubject  = "keepers"
 	paramsSubject   = "params"
 	operatorSubject = "operator key"
 	paymentsSubject = "payments key"
@@ -60,6 +61,15 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	return subjects
 }
 
+// subjectsReliedOnBy returns the subjects that can void an order, and that it does not set.
+// A roster is a change of the one in force, which a join replaces without using up a generation.
+func subjectsReliedOnBy(o *pb.Order) []string {
+	if o.GetRoster() == nil {
+		return nil
+	}
+	return []string{keepersSubject}
+}
+
 // needLive refuses an order that is dated too early or too late, or that a cutoff on one of the subjects has made void.
 func (s *state) needLive(o dated, subjects ...string) error {
 	if err := s.needRecent("order", o.GetEpoch()); err != nil || s.rules() < protocol.Version4 {
@@ -88,6 +98,8 @@ func errVoid(o dated, c *pb.Cutoff) error {
 	switch {
 	case c.GetSubject() == allOrders:
 		cause = "the rules were upgraded"
+	case c.GetSubject() == keepersSubject:
+		cause = "a new keeper joined"
 	case strings.HasPrefix(c.GetSubject(), "opened "):
 		cause = "its owner's account may have been opened"
 	}

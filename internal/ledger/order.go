@@ -35,7 +35,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	// These come before the ID: a reader that finds the order's own transfers or cutoffs then finds its ID too.
 	short, refusal := s.checkTransfers(o, byOperator)
 	refusal = cmp.Or(s.checkParams(o), refusal, s.checkRoster(o.GetRoster()))
-	dead := s.needLive(o, append([]string{idSubject(o.GetId()), signersSubject}, sets...)...)
+	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId()), signersSubject}, sets, subjectsReliedOnBy(o))...)
 	switch past := s.ordersByID.get(o.GetId()); {
 	case past != nil:
 		return nil, checkRepeat(o, past)

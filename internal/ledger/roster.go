@@ -98,7 +98,10 @@ func (s *state) planJoin(j *pb.Join) (change, error) {
 	// A checkpoint's hash covers the successions only of the roster in force, which are the same.
 	next := proto.CloneOf(s.nextRoster)
 	next.Successions = s.roster.GetSuccessions()
-	return func(l *Ledger) { l.putInForce(next) }, nil
+	return func(l *Ledger) {
+		l.putInForce(next)
+		l.cutOff(keepersSubject)
+	}, nil
 }
 
 // checkNextRoster refuses a checkpoint's next roster that the rules could not have made.

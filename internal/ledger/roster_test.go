@@ -95,6 +95,20 @@ func TestAChangeIsRefusedIfAJoinHasMadeItOneOfTwoKeepers(t *testing.T) {
 	wantRefusal(t, n.Order(&pb.Order{Id: "other", Roster: other}), pb.Reason_REASON_MALFORMED)
 }
 
+func TestAnUndoThatAJoinOvertakesIsVoid(t *testing.T) {
+	n := awaitingKeeper(t)
+	undo := n.Operator.Order(&pb.Order{Id: "undo", Epoch: 1, SeenIndex: n.Open().Index(), Roster: ledgertest.Roster(3, 3)})
+	equal(t, "the join counts", join(n, 4, 2), true)
+	for range 2 {
+		wantRefusal(t, n.Log(&pb.Command{Kind: &pb.Command_Order{Order: undo}})[0], pb.Reason_REASON_CONFLICT)
+		equal(t, "the removed keeper is awaited", n.Open().WantedJoin(1) != nil, false)
+		n.Settle()
+	}
+	fewer := ledgertest.Roster(3, 3)
+	fewer.Keepers = fewer.GetKeepers()[1:]
+	accept(t, n.Order(&pb.Order{Id: "remove", Roster: fewer}))
+}
+
 func TestAProposalIsOnTheRecordAndChangesNothing(t *testing.T) {
 	n := awaitingKeeper(t)
 	inForce, next := n.Open().Roster(), n.Open().NextRoster()

@@ -5,6 +5,7 @@ import type { Books } from "./books.js";
 import { hex } from "./frame.js";
 
 export const ALL_ORDERS = "all";
+export const KEEPERS = "keepers";
 export const openedSubject = (key: Uint8Array) => `opened ${hex(key.subarray(0, 1))}`;
 
 /** Whether an order is recent and, from rules 4 on, follows the cutoffs of all orders and of its own subjects. */

@@ -2,7 +2,7 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
-import { cutOff, isLive, openedSubject } from "./cutoffs.js";
+import { cutOff, isLive, KEEPERS, openedSubject } from "./cutoffs.js";
 import { hex, least, same } from "./frame.js";
 import { orderContent, paramsHash } from "./hashes.js";
 import { authorOf } from "./keys.js";
@@ -15,7 +15,7 @@ export function carryOut(books: Books, order: pb.Order): boolean {
   const author = authorOf(books, order);
   if (!author || books.orders.has(order.id)) return false;
   const [ownSubject, sets] = [`id ${order.id}`, subjectsSetBy(books, order)];
-  if (!isLive(books, order, [ownSubject, `${author} key`, ...sets])) return false;
+  if (!isLive(books, order, [ownSubject, `${author} key`, ...sets, ...(order.roster ? [KEEPERS] : [])])) return false;
   const done = enter(books, order, author === "operator");
   for (const subject of done ? sets : [ownSubject]) cutOff(books, subject);
   return done;

@@ -2,6 +2,7 @@
 import { create, equals } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { isRoster, type Books } from "./books.js";
+import { cutOff, KEEPERS } from "./cutoffs.js";
 import { addsSuccessions, replacesOperatorKey } from "./keys.js";
 
 export function isProposal({ commits, signature }: pb.Roster): boolean {
@@ -54,4 +55,5 @@ export function join(books: Books, { keeper, generation }: pb.Join): void {
     return;
   books.roster = { ...next, successions: books.roster.successions };
   books.nextRoster = undefined;
+  cutOff(books, KEEPERS);
 }

@@ -92,9 +92,9 @@ func (w *world) orderStep(from *pb.Roster, wanted []uint64) {
 }
 
 func (w *world) orderRoster(roster *pb.Roster) *ledger.Verified {
-	signer := protocol.Signer{Network: w.id, Key: w.operator.key}
+	signer, seen := protocol.Signer{Network: w.id, Key: w.operator.key}, w.auditor.ledger.View()
 	order, err := w.verifier.Verify(&pb.Command{Kind: &pb.Command_Order{Order: signer.Order(&pb.Order{
-		Id: fmt.Sprint("keepers-", roster.GetGeneration()), Epoch: 1, Roster: proto.CloneOf(roster),
+		Id: fmt.Sprint("keepers-", roster.GetGeneration()), Epoch: seen.Number(), SeenIndex: seen.Index(), Roster: proto.CloneOf(roster),
 	})}})
 	if err != nil {
 		w.fail("progress", "the change of keepers was refused: %v", err)
