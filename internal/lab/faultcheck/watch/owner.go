@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
@@ -28,13 +30,13 @@ func (w *watcher) own(ctx, playing context.Context) error {
 	if err := w.openAccount(ctx, record.Owner); err != nil {
 		return err
 	}
-	// No order of this owner is refused, so only an upgrade or the opening of its account could make one void, and those are past.
-	opened := datedAfter(w.catchUp(ctx), new(pb.Order))
+	// No order of this owner is refused, so only an upgrade or the opening of its account can make one void.
+	seen := w.catchUp(ctx)
 	inForce := make([]protocol.Signer, machines)
 	for nonce := uint64(1); nonce <= machines || client.Pause(playing, ownerPause, nil) == nil; nonce++ {
 		i, name := (nonce-1)%machines, fmt.Sprint(record.Owner, "/machine-", nonce)
 		old := inForce[i]
-		order := &pb.OwnerOrder{Nonce: nonce, Epoch: max(w.openEpoch(), opened.GetEpoch()), Allowance: new(leastAllowance + rand.Uint64N(leastAllowance))}
+		order := &pb.OwnerOrder{Nonce: nonce, Epoch: w.openEpoch(), Allowance: new(leastAllowance + rand.Uint64N(leastAllowance))}
 		if old.Key == nil {
 			inForce[i] = w.signer(name, nil)
 			order.Name, order.Consent = name, inForce[i].Consent(&pb.Consent{Epoch: order.GetEpoch(), Owner: owner.Public()})
@@ -42,8 +44,19 @@ func (w *watcher) own(ctx, playing context.Context) error {
 			inForce[i] = w.signer(name, old.Public())
 			order.NewSigner, order.Allowance = inForce[i].SigningKey(), nil
 		}
-		order.Machine, order.SeenIndex = inForce[i].Public(), opened.GetSeenIndex()
-		if err := w.giveAsOwner(ctx, &pb.PostOrderRequest{OwnerOrder: owner.OwnerOrder(order)}); err != nil {
+		order.Machine = inForce[i].Public()
+		give := func() error {
+			signed, date := proto.CloneOf(order), datedAfter(seen, &pb.Order{Epoch: order.GetEpoch()})
+			signed.Epoch, signed.SeenIndex = date.GetEpoch(), date.GetSeenIndex()
+			return w.giveAsOwner(ctx, &pb.PostOrderRequest{OwnerOrder: owner.OwnerOrder(signed)})
+		}
+		err := give()
+		if pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT && !hasCutoffs(seen) {
+			if seen = w.catchUp(ctx); hasCutoffs(seen) {
+				err = give()
+			}
+		}
+		if err != nil {
 			break // the judge finds the refusal in the record
 		}
 		if order.GetNewSigner() != nil {
