@@ -34,6 +34,8 @@ type cluster struct {
 	onChange wake.Signal
 	leaving  leavers
 
+	confirmation confirmation
+
 	downloads downloads
 }
 

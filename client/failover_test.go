@@ -56,7 +56,7 @@ func TestLongPollDoesNotWaitOutASecondKeeperThatIsGone(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		const wait = 5 * time.Second
 		network, mocks := startMocks(t, 3)
-		c, preferred := newClient(t, network, mocks, Options{})
+		c, preferred := newConfirmedClient(t, network, mocks, Options{})
 		for _, m := range preferred[:2] {
 			must[*pb.GetStatusResponse](t)(c.At(m.id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
 			m.paused.Store(true)
@@ -98,7 +98,7 @@ func TestCallStaysWithASlowKeeperWhenThereIsNoOther(t *testing.T) {
 func TestOverloadedKeepersAreLeftForOneThatIsFree(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)
-		c, preferred := newClient(t, network, mocks, Options{Patience: time.Minute})
+		c, preferred := newConfirmedClient(t, network, mocks, Options{Patience: time.Minute})
 		preferred[0].onClaim, preferred[1].onClaim = overload, overload
 		start := time.Now()
 		for range 3 {

@@ -48,7 +48,7 @@ func TestSlowHandshakesLeadToFewOthers(t *testing.T) {
 		for _, m := range mocks {
 			m.handshake = 8 * time.Second
 		}
-		c, _ := newClient(t, network, mocks, Options{})
+		c, _ := newConfirmedClient(t, network, mocks, Options{})
 		if err := claim(t, c); err != nil || total(mocks, dialsOf) > 2 {
 			t.Errorf("after %d dials: %v", total(mocks, dialsOf), err)
 		}
@@ -164,7 +164,7 @@ func TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper(t *testing.T) {
 			conn, err = dialMocks(mocks)(ctx, "tcp", address)
 			return conn, err
 		}
-		c, preferred := newClient(t, network, mocks, Options{Dial: dial})
+		c, preferred := newConfirmedClient(t, network, mocks, Options{Dial: dial})
 		err := claim(t, c)
 		preferred[0].onClaim = answerAfter(time.Second)
 		time.AfterFunc(time.Second/2, func() { _ = conn.Close() })
@@ -200,7 +200,7 @@ func TestSlowLinkThatCarriesBytesIsNotLeft(t *testing.T) {
 		for _, m := range mocks {
 			m.bytesPerSecond, m.padding = 1_000_000/8, 250_000
 		}
-		c, preferred := newClient(t, network, mocks, Options{})
+		c, preferred := newConfirmedClient(t, network, mocks, Options{})
 		claimed := make(chan error)
 		time.AfterFunc(time.Second, func() { claimed <- claim(t, c) })
 		items, err := countExport(t, c)

@@ -36,7 +36,7 @@ func TestCallStaysThroughAShortElection(t *testing.T) {
 func TestClientsOfADeadKeeperWaitForOneHandshake(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
-		c, preferred := newClient(t, network, mocks, Options{})
+		c, preferred := newConfirmedClient(t, network, mocks, Options{})
 		preferred[0].stop()
 		preferred[1].handshake = 4 * time.Second
 		if err := claim(t, c); err != nil || preferred[2].dials.Load() > 0 {
@@ -89,7 +89,7 @@ func TestLongOverloadLeadsToFewMoves(t *testing.T) {
 		for _, m := range mocks {
 			m.onClaim = overload
 		}
-		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute})
+		c, _ := newConfirmedClient(t, network, mocks, Options{Patience: time.Minute})
 		if err := claim(t, c); !Retryable(err) || total(mocks, dialsOf) > 5 {
 			t.Errorf("after %d dials in a minute: %v", total(mocks, dialsOf), err)
 		}

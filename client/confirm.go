@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A keeper that has been removed need not say so, and its keys may be a thief's by now.
+// So a client takes no keeper's word for the roster: it asks the others too.
+
+const (
+	// The first call waits up to confirmLimit for a majority of the keepers, and then up to confirmGrace for the rest.
+	confirmLimit, confirmGrace = 3 * time.Second, 200 * time.Millisecond
+	// reconfirmEvery is how long, at most, a client in use goes without asking one more keeper.
+	reconfirmEvery = 10 * time.Minute
+)
+
+// confirmation is a cluster's checks of its roster.
+type confirmation struct {
+	first sync.Once
+	// done is closed when calls need no longer wait.
+	done   chan struct{}
+	nextAt atomic.Pointer[time.Time]
+}
+
+// confirmRoster returns once the other keepers have had their chance to show a later roster.
+func (c *Client) confirmRoster(ctx context.Context) error {
+	now, checks := c.cluster.members.Load(), &c.cluster.confirmation
+	if c.only != 0 || c.named != 0 || now.relayed() || len(now.direct) == 1 {
+		return nil
+	}
+	checks.first.Do(func() {
+		checks.done = make(chan struct{})
+		checks.nextAt.Store(new(time.Now().Add(retry.Jitter(reconfirmEvery))))
+		c.route.current() // so that the connection to its home stays open
+		go askAll(now.direct, checks.done)
+	})
+	if due := checks.nextAt.Load(); time.Now().After(*due) && checks.nextAt.CompareAndSwap(due, new(time.Now().Add(retry.Jitter(reconfirmEvery)))) {
+		home := c.route.current()
+		others := slices.DeleteFunc(slices.Clone(now.direct), func(e *endpoint) bool { return e == home })
+		go others[rand.IntN(len(others))].askForRoster()
+	}
+	select {
+	case <-checks.done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// askAll closes done without the keepers that are slow. What they say later still counts.
+func askAll(keepers []*endpoint, done chan<- struct{}) {
+	defer close(done)
+	answers := make(chan bool, len(keepers))
+	for _, e := range keepers {
+		go func() { answers <- e.askForRoster() }()
+	}
+	limit := time.NewTimer(confirmLimit)
+	defer limit.Stop()
+	answered := 0
+	for range keepers {
+		select {
+		case ok := <-answers:
+			if !ok {
+				continue
+			}
+			if answered++; answered == protocol.Majority(len(keepers)) {
+				limit.Reset(confirmGrace)
+			}
+		case <-limit.C:
+			return
+		}
+	}
+}
+
+func (e *endpoint) askForRoster() (answered bool) {
+	e.use()
+	defer e.release()
+	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
+	defer cancel()
+	_, err := e.probe(ctx)
+	return err == nil
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// newConfirmedClient is newClient, for a test that counts what a client does once it has asked all keepers for the roster.
+func newConfirmedClient(t *testing.T, network *pb.Network, mocks []*mock, options Options) (c *Client, preferred []*mock) {
+	c, preferred = newClient(t, network, mocks, options)
+	checks := &c.cluster.confirmation
+	checks.first.Do(func() {
+		checks.done = make(chan struct{})
+		checks.nextAt.Store(new(time.Now().Add(reconfirmEvery)))
+		close(checks.done)
+	})
+	return c, preferred
+}
+
+// remove has the keepers that stay show a roster without the others.
+func remove(network *pb.Network, staying []*mock) {
+	var keepers []*pb.Keeper
+	for _, k := range network.GetKeepers() {
+		for _, m := range staying {
+			if m.id == k.GetId() {
+				keepers = append(keepers, k)
+			}
+		}
+	}
+	for _, m := range staying {
+		m.roster = signedRoster(network, 2, keepers...)
+	}
+}
+
+func TestARemovedKeeperIsNotBelieved(t *testing.T) {
+	for _, size := range []struct {
+		keepers, removed int
+		delay            time.Duration
+	}{{2, 1, time.Second}, {3, 1, time.Second}, {5, 2, time.Second}, {3, 2, confirmGrace / 2}} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, size.keepers)
+				c, preferred := newClient(t, network, mocks, Options{})
+				present := preferred[size.removed:]
+				remove(network, present)
+				for _, m := range present {
+					m.delay.Store(int64(size.delay))
+				}
+				must[any](t)(nil, claim(t, c))
+				if taken := total(preferred[:size.removed], claimsOf); taken > 0 || total(present, claimsOf) == 0 {
+					t.Errorf("removed keepers got %d claims", taken)
+				}
+				time.Sleep(silenceLimit)
+			})
+		})
+	}
+}
+
+func TestAKeeperThatHidesItsRemovalIsLeft(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		remove(network, preferred[1:])
+		for _, m := range preferred[1:] {
+			m.cutOff.Store(true)
+		}
+		must[any](t)(nil, claim(t, c))
+		for _, m := range preferred[1:] {
+			m.cutOff.Store(false)
+		}
+		time.Sleep(reconfirmEvery)
+		must[any](t)(nil, claim(t, c))
+		time.Sleep(time.Second)
+		if protocol.FindKeeper(c.Keepers(), preferred[0].id) != nil {
+			t.Errorf("the client still follows %v", c.Keepers())
+		}
+	})
+}
+
+func TestAskingAllKeepersCostsOneDialEachAndLittleTime(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[4].paused.Store(true)
+		start := time.Now()
+		for range 20 {
+			must[any](t)(nil, claim(t, c))
+		}
+		if took := time.Since(start); took > confirmGrace {
+			t.Errorf("a paused keeper cost %v of virtual time", took)
+		}
+		time.Sleep(2 * silenceLimit)
+		for i, m := range preferred[:4] {
+			if dials, open := m.dials.Load(), m.live.Load(); dials != 1 || (open > 0) != (i == 0) {
+				t.Errorf("choice %d was dialled %d times, and has %d connections open", i, dials, open)
+			}
+		}
+	})
+}
