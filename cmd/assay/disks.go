@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/keeper/core"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -37,16 +38,20 @@ func disksOf(status *pb.NetworkStatus) (disks []*pb.GetStatusResponse) {
 	return disks
 }
 
-// diskLag returns how long before the furthest of the disks one of them ends, and a sentence that says so.
+// diskLag returns how much earlier than the furthest of the disks one of them was last written, at least, and a sentence that says so.
 // The sentence is empty for less than a second, by which sound disks differ when their keepers stop together.
 func diskLag(s *pb.GetStatusResponse, disks []*pb.GetStatusResponse) (time.Duration, string) {
 	furthest := slices.MaxFunc(disks, compareDisks)
 	gap := time.Duration(furthest.GetDiskStamp()-s.GetDiskStamp()) * time.Millisecond
-	if compareDisks(s, furthest) >= 0 || gap < time.Second {
+	earlier := gap
+	if s.GetEpoch().GetPhase() == pb.Phase_PHASE_WAITING {
+		earlier -= core.IdleTick
+	}
+	if compareDisks(s, furthest) >= 0 || earlier < time.Second {
 		return 0, ""
 	}
-	return gap, fmt.Sprintf("keeper %d's disk ends %v before keeper %d's. "+
-		"Unless it stopped that much earlier, it is an old copy", s.GetKeeper(), gap.Round(time.Second), furthest.GetKeeper())
+	return earlier, fmt.Sprintf("keeper %d's disk ends %v before keeper %d's. Unless it stopped at least %v earlier, it is an old copy",
+		s.GetKeeper(), gap.Round(time.Second), furthest.GetKeeper(), earlier.Round(time.Second))
 }
 
 // diskNotes warns of disks that may be old copies, while the record waits for

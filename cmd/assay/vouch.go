@@ -28,7 +28,7 @@ func vouchCommand() *cobra.Command {
 Use it only when "assay status" says that the record waits for it and the missing
 keepers cannot be brought back. If the folder is an older copy, such as a disk
 snapshot, acknowledged votes and verdicts can be lost. So check first that its disk
-reaches the time at which the keeper stopped. The word holds until it restarts.
+reaches to within 5 s of when the keeper stopped. The word holds until it restarts.
 
 Without --force, a disk that ends over 10 s before another keeper's is refused.`,
 		Args: cobra.NoArgs,

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -66,4 +67,33 @@ func TestOnlyTheNewKeyVouchesAfterAnOutageThatFollowsAReplacement(t *testing.T) 
 	c.Leader()
 	expectOn(t, c, keysCommand(), 0, "is now", "replace")
 	expectOn(t, c, keysCommand(), 0, "so far: 1", "list")
+}
+
+func TestADiskThatStoppedWhileTheRecordWasIdleDoesNotLookOld(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	expectOn(t, c, holdCommand(), 0, "Epoch 2 will not begin")
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts...)
+	c.Vote(e, c.Hosts...)
+	c.RunTo(2, pb.Phase_PHASE_WAITING)
+	c.Until("keeper 1 has the epoch", func() bool { return c.Status(1).GetEpoch().GetNumber() == 2 })
+	const idle = 10 * time.Minute
+	settled := c.Status(1).GetDiskStamp()
+	c.Advance(idle)
+	c.Until("its disk shows that it ran", func() bool { return c.Status(1).GetDiskStamp() > settled+(idle-core.IdleTick).Milliseconds() })
+	// From here on the clock stands still, so all three keepers stop at the same moment.
+	c.Stop(1)
+	openAccount(t, c, "new", "new", "1")
+	awaitVouching(c, 1, 2)
+	expectOn(t, c, vouchCommand(), 0, "now counts", "--keeper", "1")
+}
+
+func TestTheTimeBetweenIdleTicksIsNotHeldAgainstADisk(t *testing.T) {
+	for gap, want := range map[time.Duration]time.Duration{core.IdleTick: 0, core.IdleTick + time.Minute: time.Minute} {
+		early := &pb.GetStatusResponse{DiskIndex: 7, DiskStamp: 1000, Epoch: &pb.Epoch{Phase: pb.Phase_PHASE_WAITING}}
+		if got, said := diskLag(early, []*pb.GetStatusResponse{early, {DiskIndex: 9, DiskStamp: 1000 + gap.Milliseconds()}}); got != want {
+			t.Errorf("a gap of %v counts as %v: %s", gap, got, said)
+		}
+	}
 }

@@ -24,6 +24,10 @@ type ticker struct {
 	movedAt time.Duration
 }
 
+// IdleTick is the longest that the log of a running record goes without an entry. The rules need none while
+// an epoch waits, but the end of a keeper's log must show the operator when that keeper stopped.
+const IdleTick = 5 * time.Second
+
 // stuckAfter is how long a keeper may apply none of the committed entries before it stops proposing ticks. If most
 // keepers are stuck the replica stamps nothing, and ticks would pile up before it.
 const stuckAfter = 2 * time.Second
@@ -38,7 +42,10 @@ func (t *ticker) noteProgress(now Moment) {
 func (c *Core) tick(now Moment, view *ledger.View, propose func([]byte) error) (pause time.Duration, _ error) {
 	c.ticker.noteProgress(now)
 	stamp, wanted := view.NextTick()
-	if !wanted || now.Leader != c.config.ID || now.Now-c.ticker.movedAt > stuckAfter {
+	if idleUntil := view.Now() + IdleTick.Milliseconds(); !wanted || idleUntil < stamp {
+		stamp = idleUntil
+	}
+	if now.Leader != c.config.ID || now.Now-c.ticker.movedAt > stuckAfter {
 		return MaxPause, nil
 	}
 	gap := tickGap
