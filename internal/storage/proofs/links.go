@@ -32,6 +32,8 @@ type link struct {
 	// sentBytes counts all that it was ever sent.
 	sentBytes uint64
 	heardAt   time.Duration
+	// storedAt is when it last gave an answer that had to wait for its disk.
+	storedAt time.Duration
 	// namedAt is when it was first seen in the roster.
 	namedAt, idleProbedAt time.Duration
 
@@ -45,6 +47,7 @@ type request struct {
 	nonce  uint64
 	size   int
 	sentAt time.Duration
+	stores bool
 }
 
 func (l *link) suspect() bool { return l.probe != nil }
@@ -81,7 +84,8 @@ func (ls *links) ask(keeper, nonce uint64, message []byte, now time.Duration) bo
 		ls.markSuspect(l)
 		return false
 	}
-	l.open = append(l.open, request{nonce, len(message), now})
+	parsed, _ := parseMessage(message)
+	l.open = append(l.open, request{nonce, len(message), now, parsed.kind == kindKeep})
 	l.openBytes += len(message)
 	l.sentBytes += uint64(len(message))
 	return true
@@ -93,7 +97,11 @@ func (ls *links) answered(keeper, nonce uint64, now time.Duration) {
 	if nonce == l.probeNonce {
 		l.probe = nil
 	}
-	if at := l.position(nonce); at >= 0 {
+	at := l.position(nonce)
+	if at < 0 || l.open[at].stores {
+		l.storedAt = now
+	}
+	if at >= 0 {
 		l.openBytes -= l.open[at].size
 		l.open = slices.Delete(l.open, at, at+1)
 	}

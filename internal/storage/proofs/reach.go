@@ -21,7 +21,7 @@ func (ls *links) probeIdle(now time.Duration, roster []uint64) {
 	for _, keeper := range roster {
 		l := ls.to(keeper)
 		l.namedAt = cmp.Or(l.namedAt, now)
-		if !l.suspect() && now >= max(l.namedAt, l.heardAt, l.idleProbedAt)+idleProbeGap {
+		if !l.suspect() && now >= max(l.namedAt, l.storedAt, l.idleProbedAt)+idleProbeGap {
 			l.idleProbedAt = now
 			ls.send(keeper, newMessage(kindKeep, ls.newNonce(), 0, 0), false)
 		}
@@ -31,7 +31,7 @@ func (ls *links) probeIdle(now time.Duration, roster []uint64) {
 // answering counts the keepers that have answered lately.
 func (ls *links) answering(now time.Duration, roster []uint64) (count int) {
 	for _, keeper := range roster {
-		if l := ls.to(keeper); now-max(l.namedAt, l.heardAt) <= absentAfter {
+		if l := ls.to(keeper); now-max(l.namedAt, l.storedAt) <= absentAfter {
 			count++
 		}
 	}
