@@ -65,7 +65,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	operator := operatorService{reads: reader, Service: &admin.Service{
 		Renewer: serve.Renewer{
 			Network: k.config.Network, Identity: k.identity.Identity, Save: k.config.Keys.SaveCertificate, Logger: k.log,
-			Successions: func() []*pb.Succession { return k.latest.State().Roster.GetSuccessions() },
+			Successions: func() []*pb.Succession { return k.latest.State().Roster.GetSuccessions() }, AskOthers: k.members.AskForSuccessions,
 		},
 		Identity: k.identity, Keys: k.config.Keys, Shares: k.shares,
 		Health: k.health, Latest: k.latest, StartID: k.startID, VouchForDisk: k.replica.Vouch, PostOrder: k.intake.PostOrder,

@@ -100,6 +100,8 @@ func limitsByPath() map[string]*Limits {
 		api.NodeServiceGetProgressProcedure:   polls,
 		api.OperatorServiceReshareProcedure:   deals,
 		api.OperatorServicePrepareProcedure:   deals,
+		api.OperatorServiceRenewProcedure:     deals,
+		api.AdminServiceVouchProcedure:        deals,
 		api.RecordServiceStreamFactsProcedure: subscriptions,
 		api.RecordServiceExportProcedure:      exports,
 		metricsPath:                           scrapes,

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,13 +19,25 @@ type Renewer struct {
 	Save func(certificate []byte) error
 	// Successions returns the replacements of the operator's key that the server has learnt of since its start.
 	Successions func() []*pb.Succession
-	Logger      *slog.Logger
+	// AskOthers, if set, returns the longest chain of replacements that other servers know.
+	AskOthers func(context.Context) []*pb.Succession
+	Logger    *slog.Logger
 }
 
-// CheckOperator refuses a signature that is not by the operator's latest key. It needs no quorum:
-// a server that was down while the key was replaced learns of that from the caller's chain.
-func (s Renewer) CheckOperator(offered []*pb.Succession, hash, signature []byte) error {
-	chain := protocol.Longest(s.Successions(), s.Network.GetSuccessions())
+// CheckOperator refuses a signature that is not by the operator's latest key. It needs no quorum: a server
+// that was down while the key was replaced learns of that from the caller's chain, or from the other servers.
+func (s Renewer) CheckOperator(ctx context.Context, offered []*pb.Succession, hash, signature []byte) error {
+	known := protocol.Longest(s.Successions(), s.Network.GetSuccessions())
+	// The first check keeps strangers from making it ask.
+	if err := s.checkAfter(known, offered, hash, signature); err != nil || s.AskOthers == nil {
+		return err
+	}
+	known = protocol.Longest(known, s.AskOthers(ctx))
+	// A caller that hangs up cuts the asking short.
+	return cmp.Or(ctx.Err(), s.checkAfter(known, offered, hash, signature))
+}
+
+func (s Renewer) checkAfter(chain, offered []*pb.Succession, hash, signature []byte) error {
 	if protocol.Extends(offered, chain) {
 		chain = offered
 	}
@@ -37,9 +50,9 @@ func (s Renewer) GetCertificate(context.Context, *pb.GetCertificateRequest) (*pb
 }
 
 // Renew stores a certificate that the operator has signed for, and uses it for new connections.
-func (s Renewer) Renew(_ context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
+func (s Renewer) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
 	hash := protocol.RenewalHash(protocol.NetworkID(s.Network), r.GetCertificatePem())
-	if err := s.CheckOperator(r.GetSuccessions(), hash, r.GetSignature()); err != nil {
+	if err := s.CheckOperator(ctx, r.GetSuccessions(), hash, r.GetSignature()); err != nil {
 		return nil, err
 	}
 	err := s.Identity.Renew([]byte(r.GetCertificatePem()), s.Save)

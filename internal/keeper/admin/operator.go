@@ -48,7 +48,7 @@ func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*p
 
 // checkProposal returns the roster in force, if the operator has proposed next to follow it.
 func (s *Service) checkProposal(ctx context.Context, next *pb.Roster, signature []byte) (*pb.Roster, error) {
-	if err := s.CheckOperator(next.GetSuccessions(), protocol.ProposalHash(protocol.NetworkID(s.Network), next), signature); err != nil {
+	if err := s.CheckOperator(ctx, next.GetSuccessions(), protocol.ProposalHash(protocol.NetworkID(s.Network), next), signature); err != nil {
 		return nil, err
 	}
 	settings, err := s.GetSettings(ctx, nil)

@@ -11,7 +11,7 @@ import (
 
 func (s *Service) Vouch(ctx context.Context, r *pb.VouchRequest) (*pb.VouchResponse, error) {
 	hash := protocol.VouchHash(protocol.NetworkID(s.Network), s.Identity.ID(), s.StartID)
-	if err := s.CheckOperator(r.GetSuccessions(), hash, r.GetSignature()); err != nil {
+	if err := s.CheckOperator(ctx, r.GetSuccessions(), hash, r.GetSignature()); err != nil {
 		return nil, err
 	}
 	err := s.VouchForDisk(ctx)

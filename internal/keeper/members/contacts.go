@@ -163,7 +163,25 @@ func (g *Group) contacts() (keepers []*pb.Keeper) {
 }
 
 func (g *Group) serveContacts(w http.ResponseWriter, _ *http.Request) {
-	peer.Answer(w, &pb.Roster{Keepers: g.contacts()}, nil)
+	successions := protocol.Longest(g.Latest.State().Roster.GetSuccessions(), g.Network.GetSuccessions())
+	peer.Answer(w, &pb.Roster{Keepers: g.contacts(), Successions: successions}, nil)
+}
+
+// AskForSuccessions returns the most replacements of the operator's key that another keeper knows, unless this one is up to date.
+func (g *Group) AskForSuccessions(ctx context.Context) (longest []*pb.Succession) {
+	if g.Health.UpToDate() {
+		return nil
+	}
+	answers, err := askPeers[pb.Roster](ctx, g, g.contacts(), contactsPath)
+	if err != nil {
+		g.Logger.Debug("not every keeper said which key is the operator's", "reason", err)
+	}
+	for _, theirs := range answers {
+		if chain := theirs.GetSuccessions(); len(chain) > len(longest) && protocol.CheckSuccessions(g.Network, chain) == nil {
+			longest = chain
+		}
+	}
+	return longest
 }
 
 // askForContacts finds a leader that joined while this keeper was down. Only the
