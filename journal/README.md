@@ -244,6 +244,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 29a | [A sample with no result, or a very slow one, kept an epoch open for good](bug-29a-a-sample-with-no-result.md) |
 | 29b | [Two keepers that disagreed never settled the epoch](bug-29b-two-keepers-that-disagree.md) |
 | 29c | [A module of 8 KB took a minute to compile](bug-29c-a-small-module-compiled-for-a-minute.md) |
+| 30 | [After many new keys, nothing could be renewed or vouched for](bug-30-many-key-replacements.md) |
+| 31 | [A sound disk was called an old copy](bug-31-idle-disk-looks-old.md) |
 | 32 | [A keeper whose disk hung never exited](bug-32-hung-disk-never-exits.md) |
 | 33 | [`keepers replace` could not always be repeated](bug-33-repeating-a-change.md) |
 | 34a | [Clocks that were put right stopped the record](bug-34a-corrected-clocks-stop-the-record.md) |
@@ -257,6 +259,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 39c | [A batch of empty questions grew sixtyfold before its token was checked](bug-39c-empty-questions.md) |
 | 40a | [`explain` and the explorer crashed on an upgraded epoch](bug-40a-upgraded-second-committee.md) |
 | 40b | [One reader's request could end a process](bug-40b-panic-ends-the-process.md) |
+| 41a | [A replaced key could still vouch](bug-41a-replaced-key-vouches.md) |
+| 41b | [A removed keeper was believed](bug-41b-removed-keeper-is-believed.md) |
 | 42a | [Both verifiers took an export's word for who may sign](bug-42a-who-may-sign.md) |
 | 42b | [A proof of the settlement made the audit vouch for a forged ending](bug-42b-a-proof-of-the-settlement.md) |
 | 42c | [`assay watch` said "One history" of heads that it never compared](bug-42c-watch-compared-nothing.md) |
@@ -308,3 +312,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Three tests had become less strict](bug-new-three-tests-went-slack.md) |
 | new | [A refounding forgot the units of the weights](bug-new-refounding-rescales-weights.md) |
 |  | [A join overtook the order that was to undo it](bug-new-a-join-overtakes-its-undoing.md) |
+|  | [A lone keeper that crashed just after an undo did not run again](bug-new-lone-keeper-after-an-undo.md) |
+|  | [`keepers renew` skipped a keeper that was leaving](bug-new-renewal-skips-a-leaving-keeper.md) |
+|  | [A hung disk could count as able to store proofs](bug-new-hung-disk-counted-for-proofs.md) |
+|  | [A founder whose share and handover were both damaged did not start](bug-new-founder-with-damaged-share.md) |
+|  | [`keeper init` refused to repair a keeper made by `init --deal`](bug-new-dealt-keeper-cannot-be-repaired.md) |

@@ -6,8 +6,8 @@
 
 **Cause.** The command wrote the network file last, after the step that ends the invitation. `keeper init` looked at the folder's old network file only when the new files came, which is after the order.
 
-**Fix.** The network file is written right after the order, so the invitation is used up only by the last step. A repeat after that says that the change may be made already. It does not claim success, since a dead `keeper init` looks the same whether or not it got its files. `keeper init` refuses at once a folder whose network file does not list its keys.
+**Fix.** The network file is written right after the order, so the invitation is used up only by the last step. A repeat after that succeeds once the new keeper answers at its address. Until then it says that the change may be made already, and does not claim success, since a dead `keeper init` looks the same whether or not it got its files. `keeper init` refuses at once a folder whose network file does not list its keys.
 
-**Tests.** `TestAChangeThatCannotPublishItsRosterIsFinishedByARepeat` and `TestAFolderWithANetworkFileAndOtherKeysIsRefusedAtOnce`.
+**Tests.** `TestAChangeThatCannotPublishItsRosterIsFinishedByARepeat`, `TestARepeatOfAFinishedReplacementSucceedsAndChangesNothing` and `TestAFolderWithANetworkFileAndOtherKeysIsRefusedAtOnce`.
 
 **Cost.** None.

@@ -36,7 +36,10 @@ keys never leave this machine, and those that the folder already has are kept.`,
 		if err != nil {
 			return err
 		}
-		home.Public, home.Data = setup.Layout(home.Dir), cmp.Or(home.Data, filepath.Join(home.Dir, "data"))
+		home.Data = cmp.Or(home.Data, filepath.Join(home.Dir, "data"))
+		if home.Public, err = home.FindPublic(); err != nil {
+			return err
+		}
 		if err := home.CheckKeys(); err != nil {
 			return err
 		}

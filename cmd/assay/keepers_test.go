@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"os"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 )
 
@@ -65,4 +67,32 @@ func TestRenewalMendsANetworkWhoseCertificatesHaveAllExpired(t *testing.T) {
 		}
 	}
 	c.Play()
+}
+
+func TestRenewalReachesAKeeperThatIsLeaving(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Change(3, 4)
+	old := textOf(t, c.Layout.Keys(3).Path(keys.CertificateFile))
+	said, err := tryOn(c, keepersCommand(), "renew")
+	if textOf(t, c.Layout.Keys(3).Path(keys.CertificateFile)) == old {
+		t.Errorf("it keeps its certificate: %q (%v)", said, err)
+	}
+}
+
+func TestAKeeperThatWasDealtItsKeysCanHaveItsCertificateRepaired(t *testing.T) {
+	t.Parallel()
+	layout, address := setup.Layout(t.TempDir()), reservedAddress(t)
+	_, err := outputOf(initCommand(), "--dir", string(layout), "--hosts", fileHolding(t, "name,weight\na,1000\n"), "--deal", address)
+	noError(t, err)
+	noError(t, os.Remove(layout.Keys(1).Path(keys.CertificateFile)))
+	// A keeper that is let through waits for the operator, until the context ends.
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	cmd := keeperInitCommand()
+	cmd.SetContext(ctx)
+	cmd.SilenceUsage = true
+	if invitation, err := outputOf(cmd, "--dir", layout.Keeper(1), address); invitation == "" {
+		t.Errorf("the repair gives: %v", err)
+	}
 }

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -235,4 +236,25 @@ func TestALoneKeepersDiskFromDuringItsChangeDoesNotRunAlone(t *testing.T) {
 		}
 		return strings.Contains(s.GetWaiting(), "the record needs")
 	})
+}
+
+func TestALoneKeeperRestartsBeforeItsFileShowsThatAChangeIsUndone(t *testing.T) {
+	t.Parallel()
+	var published *pb.Roster
+	var tries atomic.Int32
+	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) {
+		if published != nil {
+			config.Network = client.WithRoster(config.Network, published)
+		}
+		config.OnRoster = func(*pb.Roster) error {
+			tries.Add(1)
+			return errors.New("the disk is full")
+		}
+	}})
+	c.Change(0, 2)
+	published = c.Status(1).GetRoster()
+	c.Change(2, 0)
+	c.Until("it has tried to write the file twice", func() bool { return tries.Load() > 1 })
+	restart(c, 1)
+	c.Play()
 }

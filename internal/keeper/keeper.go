@@ -170,10 +170,16 @@ func loadIdentity(config Config) (*keys.Identity, *pb.Keeper, error) {
 	if err == nil && share.Index != identity.ID() {
 		err = fmt.Errorf("%s holds the seed share of keeper %d, not of keeper %d", config.Keys, share.Index, identity.ID())
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !mayFetchHandover(config, identity) {
 		return nil, nil, err
 	}
 	return identity, listing, nil
+}
+
+// mayFetchHandover reports whether the keeper's handover of the first roster is damaged, and others may have a copy.
+func mayFetchHandover(config Config, identity *keys.Identity) bool {
+	_, err := config.Keys.OpenHandover(identity, config.Genesis.GetRoster())
+	return err != nil && !errors.Is(err, fs.ErrNotExist) && len(config.Network.GetKeepers()) > 1
 }
 
 // openRecord makes the parts that keep the record.

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestADamagedShareIsReportedAndReadAgain(t *testing.T) {
@@ -62,4 +64,23 @@ func TestSigningNeedsNoDisk(t *testing.T) {
 	}
 	c.Play()
 	wantMetric(t, c, 1, "assay_keeper_proposal_errors_total 0")
+}
+
+func TestAFounderWhoseShareAndHandoverAreDamagedStarts(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Stop(1)
+	for _, name := range []string{"share-1.key", fmt.Sprintf("handover-1-%.8x.pem", protocol.RosterHash(c.Genesis.GetRoster()))} {
+		get(0, os.WriteFile(c.Layout.Keys(1).Path(name), make([]byte, 100), 0o600))
+	}
+	c.Start(1)
+	c.Until("it has caught up", func() bool { return c.Status(1).GetReady() })
+	if c.Status(1).GetHoldsShare() {
+		t.Error("it says that it has a share")
+	}
+	// These keepers were dealt their shares, so there are no deals to fetch until the next change.
+	c.Change(0, 4)
+	c.Start(4)
+	awaitMembers(c, []uint64{1, 2, 3, 4}, 1, 2, 3, 4)
+	c.Until("it holds a share", func() bool { return c.Status(1).GetHoldsShare() })
 }

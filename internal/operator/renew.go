@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
@@ -17,8 +18,15 @@ const surveyTimeout = 3 * time.Second
 // returns the IDs of those that took one, even if others failed.
 func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64, error) {
 	// The survey brings the client's list of keepers up to the newest roster that any of them knows.
-	o.Client.Survey(ctx, surveyTimeout)
-	return setup.AskEach(o.Client.Keepers(), func(k *pb.Keeper) (uint64, error) {
+	survey := o.Client.Survey(ctx, surveyTimeout)
+	keepers := slices.Clone(o.Client.Keepers())
+	// A keeper that is leaving stays if the change is undone. One that is down is on its way out, and no failure.
+	for _, report := range survey.GetLeaving() {
+		if report.GetStatus() != nil {
+			keepers = append(keepers, &pb.Keeper{Id: report.GetKeeper(), Address: report.GetAddress()})
+		}
+	}
+	return setup.AskEach(keepers, func(k *pb.Keeper) (uint64, error) {
 		keeper := o.Client.At(k.GetId())
 		old, err := keeper.GetCertificate(ctx, new(pb.GetCertificateRequest))
 		if err != nil {

@@ -36,6 +36,9 @@ func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.
 		return nil, 0, err
 	}
 	roster = protocol.OrderedRoster(now.GetRoster(), now.GetNextRoster())
+	if o.isMade(ctx, change, roster) {
+		change.Join, change.Leave = nil, 0
+	}
 	keepers, newcomer, err := change.plan(ctx, now)
 	if err != nil {
 		return nil, 0, err
@@ -67,6 +70,20 @@ func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.
 		return nil, 0, fmt.Errorf("keeper %d is in the roster and lacks its files, so repeat this command: %w", newcomer.entry.GetId(), err)
 	}
 	return roster, newcomer.entry.GetId(), nil
+}
+
+// isMade reports whether a change's leaver has left, and a keeper of the roster runs at its invitation's address.
+func (o Operator) isMade(ctx context.Context, change Change, ordered *pb.Roster) bool {
+	keepers := ordered.GetKeepers()
+	at := slices.IndexFunc(keepers, func(k *pb.Keeper) bool { return change.Join != nil && k.GetAddress() == change.Join.Address })
+	// A keeper that took another's place has a later ID.
+	if at < 0 || protocol.FindKeeper(keepers, change.Leave) != nil || change.Leave > keepers[at].GetId() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	_, err := o.Client.At(keepers[at].GetId()).GetStatus(ctx, new(pb.GetStatusRequest))
+	return err == nil
 }
 
 // plan returns the keepers that a change leads to, and the one that joins, if any.

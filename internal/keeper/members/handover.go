@@ -59,15 +59,20 @@ func (g *Group) adopt(ctx context.Context, roster *pb.Roster) error {
 	if !protocol.LaterRoster(roster, g.FirstRoster) {
 		return nil
 	}
+	// The file may be one in which the operator has put the next roster already.
+	var unwritten error
+	if member && g.OnRoster != nil {
+		unwritten = g.OnRoster(g.Latest.State().Ordered())
+	}
+	// While a lone keeper's file names a second, only the handover for that roster lets it start alone.
+	if unwritten != nil && len(roster.GetKeepers()) == 1 {
+		return unwritten
+	}
 	if err := g.Shares.retire(roster); err != nil {
-		return err
+		return errors.Join(unwritten, err)
 	}
 	g.Logger.Info("took up a roster", "generation", roster.GetGeneration(), "member", member)
-	// The file may be one in which the operator has put the next roster already.
-	if member && g.OnRoster != nil {
-		return g.OnRoster(g.Latest.State().Ordered())
-	}
-	return nil
+	return unwritten
 }
 
 // Prepared reports whether this keeper can sign for a waiting roster as soon as it is in force.

@@ -26,6 +26,19 @@ type Home struct {
 // Keys returns the key folder.
 func (h Home) Keys() keys.Folder { return keys.Folder(filepath.Join(h.Dir, "keys")) }
 
+// FindPublic returns the folder of the network file that the keeper's config names, and otherwise Dir.
+// Keepers that were founded on one machine share that file.
+func (h Home) FindPublic() (setup.Layout, error) {
+	named, err := config.Path(h.ConfigFile(), "network")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	if public := setup.Layout(filepath.Dir(named)); named != "" && public.Network() == filepath.Clean(named) {
+		return public, nil
+	}
+	return setup.Layout(h.Dir), nil
+}
+
 // CheckKeys refuses keys that have served a network whose file is gone. In a new
 // network, the old one's clients would take this keeper for theirs.
 func (h Home) CheckKeys() error {

@@ -54,6 +54,25 @@ func TestAChangeThatCannotPublishItsRosterIsFinishedByARepeat(t *testing.T) {
 	await()
 }
 
+func TestARepeatOfAFinishedReplacementSucceedsAndChangesNothing(t *testing.T) {
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	invitation, await := c.Invite(4)
+	change := operator.Change{Leave: 3, Join: &invitation, Authority: c.Authority, Genesis: c.Genesis}
+	if _, _, err := c.AsOperator().ChangeKeepers(t.Context(), change); err != nil {
+		t.Fatal(err)
+	}
+	await()
+	c.Start(4)
+	c.Until("it answers", func() bool { return c.Status(1) != nil && c.Status(4) != nil })
+	if roster, _, err := c.AsOperator().ChangeKeepers(t.Context(), change); err != nil || roster.GetGeneration() != 2 {
+		t.Errorf("the repeat gives %v (%v)", roster, err)
+	}
+	change.Leave = 2
+	if _, _, err := c.AsOperator().ChangeKeepers(t.Context(), change); err == nil {
+		t.Error("the used invitation replaced another keeper")
+	}
+}
+
 func TestAKeeperIsNotFoundedOnAKeyThatAnotherMade(t *testing.T) {
 	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))

@@ -116,6 +116,23 @@ func fromFolder(f *pflag.Flag, value, dir string) (string, error) {
 
 const keptSpace = `\ `
 
+// Path returns a path that a config file sets, or "" if it sets none.
+func Path(file, name string) (string, error) {
+	text, err := textfile.Read(file)
+	if err != nil {
+		return "", err
+	}
+	var settings map[string]any
+	if err := toml.Unmarshal(text, &settings); err != nil {
+		return "", fmt.Errorf("%s: %w", file, err)
+	}
+	path, _ := settings[name].(string)
+	if path == "" || filepath.IsAbs(path) {
+		return path, nil
+	}
+	return filepath.Join(filepath.Dir(file), path), nil
+}
+
 // Words splits a command at its spaces, but for those that follow a backslash.
 func Words(command string) []string {
 	const standIn = "\x00"
