@@ -72,6 +72,8 @@ type endpoint struct {
 	kept sync.Once
 	// silentAt is when another endpoint last answered while this one did not.
 	silentAt atomic.Pointer[time.Time]
+	// strangerAskedAt is when another server at its address was last asked for the list of relays.
+	strangerAskedAt atomic.Pointer[time.Time]
 }
 
 // anyEndpoint stands in every URL. A call goes to the endpoint that is bound to its context.

@@ -213,7 +213,7 @@ func (m *mock) Watch(ctx context.Context, _ *pb.WatchRequest) (*pb.WatchResponse
 	if m.holdsWatch.Load() {
 		<-ctx.Done()
 	}
-	return &pb.WatchResponse{Relays: m.relays}, nil
+	return &pb.WatchResponse{Roster: m.roster, Relays: m.relays}, nil
 }
 
 func (m *mock) OfferRelays(context.Context, *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {
@@ -222,6 +222,9 @@ func (m *mock) OfferRelays(context.Context, *pb.OfferRelaysRequest) (*pb.OfferRe
 
 // Ask takes any question but Watch for a claim.
 func (m *mock) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskResponse, error) {
+	if r.GetQuestion() == nil {
+		return &pb.AskResponse{Relays: m.relays}, nil
+	}
 	attestation := &pb.Attestation{Keeper: m.id}
 	if r.GetQuestion().GetProcedure() != assayv1connect.NodeServiceWatchProcedure {
 		if _, err := m.PostClaim(ctx, nil); err != nil {

@@ -35,6 +35,15 @@ func (c *Client) KeepUp(ctx context.Context) {
 	}
 }
 
+// keepUpBeside runs KeepUp for a keeper's stream, which carries no roster. The caller's observer is not told of the polls.
+func (c *Client) keepUpBeside(ctx context.Context) {
+	if c.only == 0 {
+		unobserved := *c
+		unobserved.options.Observe = nil
+		go unobserved.KeepUp(ctx)
+	}
+}
+
 // followAll takes first what the earlier key has signed, since nothing of that key's is taken once a later one is known.
 func (c *cluster) followAll(followed *pb.Followed) {
 	if len(followed.GetRelays().GetSuccessions()) <= len(followed.GetRoster().GetSuccessions()) {

@@ -85,8 +85,7 @@ func (a *attempt) ask(ctx context.Context, question *pb.Question, wait time.Dura
 	if err != nil {
 		return err
 	}
-	c.learn(reply.GetRoster())
-	c.learnRelays(reply.GetRelays())
+	c.followAll(&pb.Followed{Roster: reply.GetRoster(), Relays: reply.GetRelays()})
 	if reply.GetKeeperGone() && question.GetKeeper() != 0 {
 		return errKeeperGone
 	}

@@ -18,7 +18,7 @@ const (
 	seekAfter, seekEvery, seekLimit = 10 * time.Second, 30 * time.Second, 15 * time.Second
 	// seekStagger is how long one server may take before the next is asked too.
 	seekStagger = 500 * time.Millisecond
-	// seekWait is how long a call that is about to give up waits for the search.
+	// seekWait is how long, after the search has asked its last server, a call that is about to give up waits for it.
 	seekWait = 2 * time.Second
 )
 
@@ -29,12 +29,13 @@ type seeker struct {
 
 	mu       sync.Mutex
 	soughtAt time.Time
-	// done is closed when the last search has ended.
+	// done is closed when the last search is no longer worth waiting for.
 	done chan struct{}
 }
 
 // noteOutcome starts a search once relays have failed for long enough, however short each call's deadline is.
 func (c *cluster) noteOutcome(e *endpoint, err error) {
+	c.askIfStranger(e)
 	since, reason := c.seeker.unservedAt.Load(), pb.ReasonOf(err)
 	silent := errors.Is(err, context.DeadlineExceeded) && !e.connected()
 	switch {
@@ -49,6 +50,23 @@ func (c *cluster) noteOutcome(e *endpoint, err error) {
 	}
 }
 
+// askIfStranger asks for the list where a relay's address has another server, without waiting for a search.
+func (c *cluster) askIfStranger(e *endpoint) {
+	last := e.strangerAskedAt.Load()
+	if !e.hasStranger.Load() || last != nil && time.Since(*last) < seekEvery || !e.strangerAskedAt.CompareAndSwap(last, new(time.Now())) {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), seekLimit)
+		defer cancel()
+		c.askForRelays(ctx, e.asStranger())
+	}()
+}
+
+func (t target) asStranger() target {
+	return target{id: t.id, relay: true, address: t.address, stranger: true}
+}
+
 // seekIfSilent starts a search if nothing comes from a relay that is late, unless it is stopped first.
 func (c *cluster) seekIfSilent(e *endpoint) *time.Timer {
 	return time.AfterFunc(seekAfter, func() {
@@ -58,13 +76,13 @@ func (c *cluster) seekIfSilent(e *endpoint) *time.Timer {
 	})
 }
 
-// foundOtherRelays gives a search a little time, and reports whether the client has left the list of a given relay.
+// foundOtherRelays gives a search the time to ask every server, and reports whether the client has left the list of a given relay.
 func (c *cluster) foundOtherRelays(ctx context.Context, tried *pb.RelayList) bool {
-	wake.Sleep(ctx, seekWait, c.seek())
+	wake.Sleep(ctx, seekLimit, c.seek())
 	return c.members.Load().relays != tried
 }
 
-// seek starts a search unless there has just been one, and returns a channel that is closed when the latest has ended.
+// seek starts a search unless there has just been one, and returns the latest one's done.
 func (c *cluster) seek() <-chan struct{} {
 	s := &c.seeker
 	s.mu.Lock()
@@ -72,16 +90,15 @@ func (c *cluster) seek() <-chan struct{} {
 	if s.done == nil || time.Since(s.soughtAt) >= seekEvery {
 		done := make(chan struct{})
 		s.soughtAt, s.done = time.Now(), done
-		go func() {
-			defer close(done)
-			c.search()
-		}()
+		go c.search(sync.OnceFunc(func() { close(done) }))
 	}
 	return s.done
 }
 
 // search asks one server after another, until a keeper has given the latest list or anybody a later one.
-func (c *cluster) search() {
+// It calls release when it ends, or once the last has had seekWait to answer.
+func (c *cluster) search(release func()) {
+	defer release()
 	before := c.members.Load()
 	ctx, found := context.WithTimeout(context.Background(), seekLimit)
 	defer found()
@@ -98,6 +115,7 @@ func (c *cluster) search() {
 			break
 		}
 	}
+	defer time.AfterFunc(seekWait, release).Stop()
 	asking.Wait()
 	// Calls that hang at a relay which is no longer listed can now go elsewhere.
 	staying := c.members.Load().endpoints
@@ -108,16 +126,16 @@ func (c *cluster) search() {
 	}
 }
 
-// sourcesOfRelays returns the keepers, whose ports may well be closed, and then any stranger at the
-// address of a relay. That may be a relay which was listed there later, and the list that it gives is signed.
+// sourcesOfRelays returns any stranger at the address of a relay, and then the keepers, whose ports may
+// well be closed. A stranger may be a relay which was listed there later, and the list that it gives is signed.
 func (m *members) sourcesOfRelays() (sources []target) {
-	for _, i := range rand.Perm(len(m.direct)) {
-		sources = append(sources, m.direct[i].target)
-	}
 	for _, e := range m.endpoints {
 		if e.hasStranger.Load() {
-			sources = append(sources, target{id: e.id, relay: true, address: e.address, stranger: true})
+			sources = append(sources, e.asStranger())
 		}
+	}
+	for _, i := range rand.Perm(len(m.direct)) {
+		sources = append(sources, m.direct[i].target)
 	}
 	return sources
 }

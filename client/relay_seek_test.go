@@ -2,8 +2,13 @@ package client
 
 import (
 	"context"
+	"net"
+	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -73,6 +78,74 @@ func TestASubscriberOfTheKeepersLearnsOfTheirRosterAndRelays(t *testing.T) {
 		}
 		if len(c.Keepers()) != 1 || c.Relays().GetGeneration() != list.GetGeneration() {
 			t.Errorf("the client has the keepers %v and the relays {%v}", c.Keepers(), c.Relays())
+		}
+	})
+}
+
+func TestACallWaitsUntilItsSearchHasAskedEveryKeeper(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		const count, gone = 7, "gone.invalid:7400"
+		network, keepers := startMocks(t, count)
+		network.Relays = &pb.RelayList{Generation: 1, Relays: []*pb.Relay{{Id: 1, Address: gone}}}
+		for _, m := range keepers {
+			m.relays = protocol.Signer{Network: protocol.NetworkID(network), Key: operatorKey}.Relays(&pb.RelayList{Generation: 9})
+		}
+		var mu sync.Mutex
+		var asked []string
+		// Only the keeper that is asked last answers.
+		dial := func(ctx context.Context, kind, address string) (net.Conn, error) {
+			mu.Lock()
+			if address != gone && !slices.Contains(asked, address) {
+				asked = append(asked, address)
+			}
+			silent := address != gone && slices.Index(asked, address) < count-1
+			mu.Unlock()
+			if silent {
+				return nil, dropCall(ctx)
+			}
+			return dialMocks(keepers)(ctx, kind, address)
+		}
+		c := must[*Client](t)(New(network, Options{Dial: dial}))
+		defer c.Close()
+		if err := claim(t, c); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(attemptLimit)
+	})
+}
+
+func TestAStrangerAtARelaysAddressIsAskedForTheListAtOnce(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, relays := startRelays(t, 1)
+		list := &pb.RelayList{Generation: 9, Relays: []*pb.Relay{proto.CloneOf(network.GetRelays().GetRelays()[0])}}
+		list.Relays[0].TokenHash = make([]byte, 32)
+		relays[0].relays = protocol.Signer{Network: protocol.NetworkID(network), Key: operatorKey}.Relays(list)
+		network.Relays.Relays[0].TlsKeyHash = make([]byte, 32)
+		c, _ := newClient(t, network, relays, Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := c.PostClaim(ctx, new(pb.PostClaimRequest)); err != nil {
+			t.Errorf("a call with a short deadline gives %v", err)
+		}
+	})
+}
+
+func TestASubscriberHearsOfARosterBeforeItsOnlyKeeperGoes(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		mocks[0].roster = signedRoster(network, 2, network.GetKeepers()...)
+		network.Keepers = network.GetKeepers()[:1]
+		c, _ := newClient(t, network, mocks, Options{})
+		time.AfterFunc(lateAfter/2, mocks[0].stop)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for _, err := range c.Facts(ctx, mockFacts) {
+			if ctx.Err() == nil {
+				t.Fatal(err)
+			}
+		}
+		if mocks[1].dials.Load() == 0 {
+			t.Errorf("the subscriber never called the new keeper, and knows of %v", c.Keepers())
 		}
 	})
 }

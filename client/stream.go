@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -21,7 +22,9 @@ var errStop = errors.New("the reader has stopped")
 // error.
 func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, error] {
 	return func(yield func(*pb.Fact, error) bool) {
-		cursor := cursor
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		cursor, keepUp := cursor, sync.OnceFunc(func() { c.keepUpBeside(ctx) })
 		take := func(response *pb.StreamFactsResponse) error {
 			for _, fact := range response.GetFacts() {
 				if fact.GetSeq() != cursor {
@@ -40,6 +43,7 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 				err := c.pollFacts(ctx, e, &cursor, take)
 				return cursor > request.GetCursor(), err
 			}
+			keepUp()
 			err := receive(ctx, c, e, request, recordStreams.StreamFacts, take)
 			if err == nil {
 				err = e.unavailable(errors.New("it ended the stream"))

@@ -62,6 +62,7 @@ func (f *hostFlags) initNextKey(ctx context.Context, host string) (public, advic
 		return "", "", err
 	}
 	defer c.Close()
+	followNeighbours(f.dir, c)
 	account, err := owner.Account(ctx, c, host)
 	if err != nil {
 		return "", "", err
@@ -83,6 +84,7 @@ func (f *hostFlags) initNextKey(ctx context.Context, host string) (public, advic
 	case saved == nil:
 		err = disk.WriteNew(filepath.Join(f.dir, firstKeyFile), fmt.Appendf(nil, "%x\n", account.GetKey()))
 	}
+	err = errors.Join(err, passOnFollowed(f.dir, c))
 	public = owner.NewKey{Signer: keys.Public(key), Machine: account.GetKey()}.String()
 	if bytes.Equal(account.GetSigner(), keys.Public(key)) {
 		return public, "This key signs for the host already. To replace it, make another in a new folder.", err

@@ -40,12 +40,18 @@ safe to stop one. It is 1 if a keeper serves a record of its own.`,
 	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait up to this `long` for every keeper to be well")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, status, err := firstSurvey(cmd.Context(), network)
+		direct, err := network.connectDirectly()
 		if err != nil {
 			return err
 		}
-		defer c.Close()
-		for start := time.Now(); !allWell(status) && time.Since(start) < *wait; status = c.Survey(cmd.Context(), statusTimeout) {
+		defer direct.Close()
+		relayed, err := client.New(direct.Network(), client.Options{})
+		if err != nil {
+			return err
+		}
+		defer relayed.Close()
+		status := surveyEitherWay(cmd.Context(), direct, relayed)
+		for start := time.Now(); !allWell(status) && time.Since(start) < *wait; status = surveyEitherWay(cmd.Context(), direct, relayed) {
 			if err := client.Pause(cmd.Context(), statusInterval, nil); err != nil {
 				return err
 			}
@@ -69,27 +75,16 @@ safe to stop one. It is 1 if a keeper serves a record of its own.`,
 	return cmd
 }
 
-// firstSurvey asks the keepers directly, since only then does one that is not ready say why. If none answers, it asks through any relays.
-func firstSurvey(ctx context.Context, network *networkFile) (*client.Client, *pb.NetworkStatus, error) {
-	c, err := network.connectDirectly()
-	if err != nil {
-		return nil, nil, err
+// surveyEitherWay asks the keepers directly, since only then does one that is not ready say why. If none answers, it asks through any relays.
+func surveyEitherWay(ctx context.Context, direct, relayed *client.Client) *pb.NetworkStatus {
+	status := direct.Survey(ctx, statusTimeout)
+	if status.GetEpoch() != nil || len(relayed.Relays().GetRelays()) == 0 {
+		return status
 	}
-	status := c.Survey(ctx, statusTimeout)
-	if status.GetEpoch() != nil || len(c.Relays().GetRelays()) == 0 {
-		return c, status, nil
+	if second := relayed.Survey(ctx, statusTimeout); second.GetEpoch() != nil {
+		return second
 	}
-	relayed, err := network.connect()
-	if err != nil {
-		return nil, nil, err
-	}
-	second := relayed.Survey(ctx, statusTimeout)
-	if second.GetEpoch() == nil {
-		relayed.Close()
-		return c, status, nil
-	}
-	c.Close()
-	return relayed, second, nil
+	return status
 }
 
 // allWell reports whether the keepers are all there and wait for nothing, and no change among them is under way.

@@ -38,7 +38,8 @@ func (r *Relay) Ask(ctx context.Context, request *pb.AskRequest) (*pb.AskRespons
 		}
 		reply = new(pb.AskResponse)
 	}
-	if now.roster.GetGeneration() > request.GetKnownGeneration() {
+	// A new key of the operator's cancels a change under way, so the later roster can have the lower generation.
+	if now.roster.GetGeneration() != request.GetKnownGeneration() {
 		reply.Roster = now.roster
 	}
 	if now.relays.GetGeneration() > request.GetKnownRelays() {

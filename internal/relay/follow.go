@@ -29,6 +29,7 @@ func (r *Relay) follow(ctx context.Context) {
 		}
 		r.metrics.feedBreaks.Inc()
 		r.log.Debug("the feed broke off", "keeper", u.id, "reason", err)
+		r.takeProbedRosters(ctx)
 		unlisted := connect.CodeOf(err) == connect.CodeUnauthenticated
 		if unlisted {
 			r.fetchRelays(ctx, u)
@@ -51,6 +52,29 @@ func (r *Relay) fetchRelays(ctx context.Context, u *uplink) {
 	next := *r.state.Load()
 	next.takeRelays(answer.GetRelays())
 	r.state.Store(&next)
+}
+
+// takeProbedRosters follows the keepers without a feed. Otherwise a relay that has been removed would lose them, and so the list.
+func (r *Relay) takeProbedRosters(ctx context.Context) {
+	for _, u := range *r.keepers.Load() {
+		next, roster := *r.state.Load(), u.roster.Load()
+		if protocol.LaterRoster(roster, next.roster) && protocol.Extends(roster.GetSuccessions(), next.roster.GetSuccessions()) &&
+			protocol.CheckRoster(r.config.Network, roster) == nil {
+			next.roster = roster
+			r.state.Store(&next)
+			r.followRoster(ctx, roster)
+		}
+	}
+}
+
+// followRoster calls a roster's keepers from now on, unless the network file's are later.
+func (r *Relay) followRoster(ctx context.Context, roster *pb.Roster) {
+	inFile := &pb.Roster{Generation: max(r.config.Network.GetGeneration(), 1), Successions: r.config.Network.GetSuccessions()}
+	if protocol.LaterRoster(roster, inFile) {
+		r.connectTo(ctx, client.WithRoster(r.config.Network, roster).GetKeepers())
+		r.exporter.Learn(roster)
+		r.toReport.Send()
+	}
 }
 
 // reportRosters tells OnRoster of each later roster. That may write to a disk, for which the feed must not wait.
@@ -109,11 +133,8 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 // publish makes a state the relay's, and wakes those whom its changes concern.
 func (r *Relay) publish(ctx context.Context, next *state) {
 	before := r.state.Swap(next)
-	inFile := &pb.Roster{Generation: max(r.config.Network.GetGeneration(), 1), Successions: r.config.Network.GetSuccessions()}
-	if next.roster != before.roster && protocol.LaterRoster(next.roster, inFile) {
-		r.connectTo(ctx, client.WithRoster(r.config.Network, next.roster).GetKeepers())
-		r.exporter.Learn(next.roster)
-		r.toReport.Send()
+	if next.roster != before.roster {
+		r.followRoster(ctx, next.roster)
 	}
 	if before.trouble != "" {
 		r.log.Info("serving")

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAnOwnerBehindARelayReplacesAKeyBetweenTheClaimAndTheOpening(t *testing.T) {
@@ -78,4 +79,20 @@ func TestARelayGoesBackToTheKeepersInForceWhenANewKeyCancelsAChange(t *testing.T
 	n.Until("the relay follows the change", func() bool { return !reachesThird() })
 	get(n.AsOperator().HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), n.Network, nil)))
 	n.Until("it calls keeper 3 again", reachesThird)
+}
+
+func TestAClientBehindARelayLearnsThatANewKeyHasCancelledAChange(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNetwork(t, keepertest.Options{Keepers: 3}, 1), t.Context()
+	l := n.connect(n.file(), n.address(1), false)
+	follows := func(keeper uint64) func() bool {
+		return func() bool {
+			_, _ = l.hasty().GetEpoch(ctx, new(pb.GetEpochRequest))
+			return protocol.FindKeeper(l.Keepers(), keeper) != nil
+		}
+	}
+	n.Change(3, 4)
+	n.Until("it follows the change", follows(4))
+	get(n.AsOperator().HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), n.Network, nil)))
+	n.Until("it takes keeper 3's word again", follows(3))
 }

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/relay"
 	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -146,4 +147,32 @@ func TestAnIdleClientThatKeepsUpOutlivesItsRelay(t *testing.T) {
 	n.stops[1]()
 	n.removeRelay(1)
 	n.awaitService(idle.Client)
+}
+
+func TestARemovedRelayHasTheLatestListAfterEveryKeeperIsReplaced(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{}, 0)
+	stored := make(chan *pb.Roster, 2)
+	removed := n.addRelayAt(listen(), relay.Config{OnRoster: func(r *pb.Roster) { stored <- r }})
+	old := n.file()
+	returning := n.connect(old, n.address(removed), false)
+	n.removeRelay(removed)
+	n.Until("the removed relay is not ready", func() bool {
+		_, err := n.Client.ProbeRelay(t.Context(), old.GetRelays().GetRelays()[0])
+		return err != nil
+	})
+	n.Change(0, 2)
+	n.Start(2)
+	n.Until("it has the roster", func() bool { return len(stored) > 0 })
+	n.Until("the new keeper votes", func() bool { return len(n.Status(1).GetMembers()) == 2 && n.Status(2).GetHoldsShare() })
+	n.Change(1, 0)
+	n.Until("the new keeper is alone", func() bool { return len(n.Status(2).GetMembers()) == 1 })
+	n.Stop(1)
+	n.changeRelays(operator.RelayChange{Add: []string{n.Reserve(9).API}})
+	n.Until("a returning host is given the list", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second) // the listed relay does not run
+		defer cancel()
+		_, _ = returning.GetEpoch(ctx, new(pb.GetEpochRequest))
+		return returning.Relays().GetGeneration() == n.list.GetGeneration()
+	})
 }

@@ -58,6 +58,8 @@ type uplink struct {
 	// latest has, for each kind, the batch that it last began to answer. slowAt is when one was last overtaken.
 	latest [len(batcherLimits)]atomic.Pointer[timing]
 	slowAt atomic.Pointer[time.Time]
+	// roster is the one in its last status.
+	roster atomic.Pointer[pb.Roster]
 	// heard counts its messages.
 	heard atomic.Int64
 	// calls is the parent of every call's context. It ends, and is replaced, when the keeper is found silent.
@@ -138,6 +140,9 @@ func (u *uplink) probe(ctx context.Context) (silent bool) {
 	defer cancel()
 	before := u.heard.Load()
 	status, err := u.record.GetStatus(ctx, new(pb.GetStatusRequest))
+	if err == nil {
+		u.roster.Store(status.GetRoster())
+	}
 	late := connect.CodeOf(err) == connect.CodeDeadlineExceeded
 	switch {
 	case late && u.heard.Load() > before:
