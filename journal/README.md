@@ -276,6 +276,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 45b | [Replacing a relay cut its hosts off](bug-45b-replaced-relay-strands-its-hosts.md) |
 | 45c | [An old file failed though its keepers were up, and hung relays held calls for minutes](bug-45c-old-file-and-hung-relays.md) |
 | 46 | [Subscribers never followed a change of keepers](bug-46-subscribers-never-follow-the-keepers.md) |
+| 46b | [A subscriber missed a quick move of a lone keeper](bug-46b-subscriber-misses-a-quick-move.md) |
 | 47a | [A module's download started over every 30 s](bug-47a-a-modules-download-started-over.md) |
 | 47b | [A large order never arrived over a slow link](bug-47b-a-large-order-never-arrived.md) |
 | 48a | [A runner with 80 ms of latency got one unit a request](bug-48a-a-runner-with-latency.md) |
@@ -286,6 +287,9 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
 | 57 | [Tests had been loosened, and the fault check missed whole kinds of fault](bug-57-tests-that-were-loosened.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
+|  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |
+|  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |
+|  | [One start with another network's file erased what a host had followed](bug-new-followed-file-erased.md) |
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
 |  | [Exports of a larger past took a keeper beyond its memory limit](bug-new-exports-of-a-larger-past.md) |
