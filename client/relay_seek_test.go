@@ -107,8 +107,8 @@ func TestACallWaitsUntilItsSearchHasAskedEveryKeeper(t *testing.T) {
 		}
 		c := must[*Client](t)(New(network, Options{Dial: dial}))
 		defer c.Close()
-		if err := claim(t, c); err != nil {
-			t.Error(err)
+		if err := claim(t, c); c.Relays().GetGeneration() != 9 {
+			t.Errorf("the call ended without the list: %v", err)
 		}
 		time.Sleep(attemptLimit)
 	})
