@@ -11,3 +11,5 @@
 **Test.** `TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome`, which also exports from a backup that was made with every keeper down.
 
 **Cost.** A script that backs up a stopped network of several keepers now sees exit 3. The folder is as complete as before, and can found a network.
+
+`TestANetworkFoundedOnAModule...` backed up a network that had stopped. It now expects exit 3 with that reason, and still founds two networks from the folder.

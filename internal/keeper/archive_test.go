@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -337,4 +338,26 @@ func TestOpeningsThatOneKeeperGetsBackReachTheOthers(t *testing.T) {
 	copyEpochs(c.Disk(1), backup, 1, 1)
 	c.Play()
 	awaitSameFiles(c, c.Disk(2), backup, 1)
+}
+
+func TestASuccessorGetsTheOpeningsThatOnlyTheLeavingKeeperKept(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+		if id < 3 {
+			config.KeepOpenings = 1
+		}
+	}})
+	playArchived(t, c, 3, 3)
+	c.Change(3, 4)
+	c.Client.Survey(t.Context(), time.Minute) // it learns of keeper 4
+	c.Stop(3)
+	c.Start(4)
+	c.Until("the successor has caught up", func() bool { return c.Status(4).GetEpoch().GetNumber() == 4 })
+	time.Sleep(3 * time.Second) // for a successor that does not wait to take over
+	c.Start(3)
+	c.Until("keeper 3 has left", func() bool { return c.Status(4).GetReady() && !slices.Contains(c.Status(4).GetMembers(), 3) })
+	c.Stop(3)
+	if _, err := exportOf(t, c, 4, 1); err != nil {
+		t.Error(err)
+	}
 }

@@ -195,7 +195,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
 		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: checkWorkers(), FirstNonce: mathrand.Uint64(),
-		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) },
+		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) && k.mender.DoneWithOpenings() },
 	})
 	if err != nil {
 		return err

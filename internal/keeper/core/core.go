@@ -38,7 +38,7 @@ type Config struct {
 	Combine      ledger.Combine
 	// Sign returns this keeper's partial signature under a roster.
 	Sign func(roster *pb.Roster, message []byte) ([]byte, error)
-	// Prepared reports whether this keeper can sign for a roster that waits for it.
+	// Prepared reports whether this keeper can sign for a roster that waits for it, and needs nothing more from a keeper that leaves.
 	Prepared func(next *pb.Roster) bool
 	// FirstNonce must be drawn at random at every start, so that a batch from
 	// before a restart is not taken for a new one.

@@ -50,6 +50,8 @@ type Config struct {
 // Mender mends one keeper's archive. It is safe for concurrent use.
 type Mender struct {
 	Config
+	// stuckSince is when fetches of openings began to fail, with none stored since. It is nil if they have not.
+	stuckSince        atomic.Pointer[time.Time]
 	hasOpenings       atomic.Bool
 	toRepair, toFetch wake.Nudge
 

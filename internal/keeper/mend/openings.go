@@ -15,6 +15,15 @@ import (
 // of every epoch within its retention, apart from those that no keeper has.
 func (m *Mender) HasOpenings() bool { return m.hasOpenings.Load() }
 
+// silentPatience is how long openings are awaited from a keeper that may only be restarting.
+const silentPatience = time.Minute
+
+// DoneWithOpenings is HasOpenings, but gives up on those that cannot be had. A dead keeper could otherwise never be replaced.
+func (m *Mender) DoneWithOpenings() bool {
+	since := m.stuckSince.Load()
+	return m.HasOpenings() || since != nil && time.Since(*since) > silentPatience
+}
+
 // ExpectOpenings refuses an archived epoch as unavailable, and has its openings fetched, if
 // they are missing within this keeper's retention and another keeper may have them.
 func (m *Mender) ExpectOpenings(number uint64) error {
@@ -59,6 +68,7 @@ func (m *Mender) keepOpenings(ctx context.Context) error {
 		} else {
 			m.Logger.Info("cannot fetch older epochs' openings yet", "reason", err)
 			pause = pauses.NextBackOff()
+			m.stuckSince.CompareAndSwap(nil, new(time.Now()))
 		}
 		select {
 		case <-archived:
@@ -114,6 +124,7 @@ func (m *Mender) fetchOpeningsOf(ctx context.Context, from *donors, number uint6
 	if err := m.fetch(ctx, from, openings, store.CheckOf(openings)); err != nil {
 		return err
 	}
+	m.stuckSince.Store(nil)
 	m.Refetched()
 	return nil
 }

@@ -204,7 +204,9 @@ class Rig:
 
     def add_relays(self) -> None:
         run(self.build / "assay", "relays", "add", *self.network, *[f"{address(m)}:7400" for m in RELAYS])
-        for number, machine in enumerate(RELAYS, 1):
+        listed = json.loads((self.folder / "network.json").read_text())["relays"]["relays"]
+        for machine in RELAYS:
+            number = next(relay["id"] for relay in listed if relay["address"] == f"{address(machine)}:7400")
             home = self.folder / f"relay-{number}"
             arguments: Command = ["relay", *self.own_network(home), "--keys", home, "--memory", "2GiB"]
             self.relays.append(Node(self.folder, f"relay-{number}", machine, "assay", arguments))

@@ -62,7 +62,12 @@ group = [
 		t.Errorf("only the wrong runner should be reported:\n%s", logs)
 	}
 	runIn(t, dir, "audit exports")
-	runIn(t, dir, "keeper backup backup --data keeper-1/data --network network.json")
+	// The keepers have stopped, so none can confirm that this is all. The backup is made all the same.
+	backup := exec.CommandContext(t.Context(), binary, "keeper", "backup", "backup", "--data", "keeper-1/data", "--network", "network.json")
+	backup.Dir = dir
+	if out, _ := backup.CombinedOutput(); backup.ProcessState.ExitCode() != 3 || !bytes.Contains(out, []byte("no keeper with a quorum")) {
+		t.Fatalf("the backup ends with %v:\n%s", backup.ProcessState, out)
+	}
 	runIn(t, dir, "init --from-backup backup --dir same --cost 2 --deal 127.0.0.1:7400")
 	runIn(t, dir, "init --from-backup backup --dir other --puzzle argon2id --cost 8 --min-score 256 --deal 127.0.0.1:7400")
 	module, _ := os.ReadFile("../../../../puzzle/wasm/wasmtest/modules/mix.wasm")
