@@ -16,6 +16,9 @@ func (d *Draw) Holding(seat Seat) Holding {
 	return Holding{&d.shuffle, d.firstPosition(seat.Offset), d.firstPosition(seat.Offset + seat.Weight)}
 }
 
+// Len returns how many slots the seat holds.
+func (h Holding) Len() uint64 { return h.end - h.first }
+
 // Has reports whether the seat holds a place, whose claim and slot must be in the draw.
 func (h Holding) Has(p Place) bool {
 	var position [1]uint64

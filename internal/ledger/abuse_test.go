@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -91,4 +93,40 @@ func TestOneGoodVoteDoesNotCarryABallotOfJunkIntoTheLog(t *testing.T) {
 		}
 	}
 	equal(t, "votes in logged ballots of junk", logged, 2*protocol.MaxVotes)
+}
+
+func TestVotesOnUnopenedClaimsAreJunkOnlyOnceEachSlotIsCast(t *testing.T) {
+	const opened, unopened = 4, 3 * protocol.MaxVotes / committee.Slots
+	weights := slices.Repeat([]uint64{512}, opened+unopened)
+	n := ledgertest.New(t, ledgertest.Config{Weights: append(weights, 1<<22)})
+	voter := n.Hosts[len(weights)]
+	for _, h := range n.Hosts[:len(weights)] {
+		accept(t, h.Claim(512, 512))
+	}
+	n.Seal()
+	for _, h := range n.Hosts[:opened] {
+		accept(t, h.Open())
+	}
+	n.RunTo(n.Open().Summary().GetMidpoint() + 1)
+	var owed, needless []vote.Vote
+	for _, p := range voter.Places(first) {
+		if n.Open().Need(p.Claim, first) == ledger.NeedNothing {
+			needless = append(needless, vote.Vote{Place: p})
+		} else {
+			owed = append(owed, voter.VoteOn(first, p, n.Right(p.Claim)))
+		}
+	}
+	cast := func(junk []vote.Vote) ledger.Result {
+		votes := append(slices.Clone(junk), owed[0])
+		owed = owed[1:]
+		slices.SortStableFunc(votes, func(a, b vote.Vote) int { return cmp.Compare(a.Claim, b.Claim) })
+		return voter.Cast(voter.BallotOf(first, votes...))
+	}
+	for part := range slices.Chunk(needless, protocol.MaxVotes/2) {
+		accept(t, cast(part))
+	}
+	again := needless[:protocol.MaxVotes-1]
+	accept(t, cast(again))
+	accept(t, cast(again))
+	wantRefusal(t, cast(again), pb.Reason_REASON_LIMIT)
 }

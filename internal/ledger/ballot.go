@@ -24,6 +24,8 @@ type voter struct {
 	// junk is its logged votes that were refused, less those that counted. Keepers cap it,
 	// or each slot could carry a full ballot into the log and into their memory.
 	junk atomic.Int64
+	// uncalled is its first round's votes that were not called, and are no junk.
+	uncalled uint64
 	// present is set once a ballot of its is logged.
 	present atomic.Bool
 }
@@ -182,6 +184,18 @@ func (v *voter) noteRefused(b *ballot) {
 	v.refused.Store(&refused)
 }
 
+// excuseUncalled returns how many of a logged ballot's refused votes are no junk. Keepers brief a claim before
+// it is opened, so an honest validator may cast each of its slots once before it learns that the claim needs none.
+func (v *voter) excuseUncalled(b *ballot) int {
+	before := v.uncalled
+	for _, fate := range b.fates {
+		if fate == pb.Fate_FATE_NOT_CALLED && b.round.Number == protocol.FirstRound && v.uncalled < b.holding.Len() {
+			v.uncalled++
+		}
+	}
+	return int(v.uncalled - before)
+}
+
 // runBallots carries out the commands at the given places, which are ballots, and then reviews all that the entry has changed.
 func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 	ballots, from := make([]*ballot, 0, len(at)), make([]int, 0, len(at))
@@ -251,6 +265,7 @@ func (l *Ledger) logBallot(b *ballot) Result {
 	if refused > 0 {
 		logged.fates = slices.Clone(b.fates)
 		voter.noteRefused(b)
+		refused -= voter.excuseUncalled(b)
 	}
 	voter.present.Store(true)
 	voter.junk.Add(int64(refused - counted))
