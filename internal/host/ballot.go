@@ -147,7 +147,7 @@ func (r *round) sign(d draft) *pb.Ballot {
 	})
 }
 
-// send posts a ballot and returns each vote's fate, or nil if it was refused for good.
+// send posts a ballot and returns each vote's fate, or nil if the ballot was refused.
 // It goes on past the deadline, since the ballot may have counted, and its receipt is evidence.
 func (r *round) send(d draft) (fates []pb.Fate) {
 	ctx := r.validator.ctx
@@ -164,6 +164,10 @@ func (r *round) send(d draft) (fates []pb.Fate) {
 			// If it is the seal or the seat that differs, a new view replaces the validator. Otherwise it is a brief.
 			fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_DAMAGED_BRIEF}, d.votes)
 			return r.host.watch(ctx, 0, 0)
+		case pb.ReasonOf(err) == pb.Reason_REASON_LIMIT:
+			// Some of the votes are not needed, and the keepers take no more such. They can say which are.
+			r.change(func() { r.askAgain(d) })
+			return nil
 		case err != nil:
 			return err
 		case len(receipt.GetFates()) != d.votes:
@@ -177,6 +181,14 @@ func (r *round) send(d draft) (fates []pb.Fate) {
 		return nil
 	})
 	return fates
+}
+
+// askAgain has a draft's duties fetched anew, less those that the record needs no more. The caller holds the lock.
+func (r *round) askAgain(d draft) {
+	r.limited.Store(true)
+	for _, t := range d.tasks {
+		r.pending = append(r.pending, t.slots)
+	}
 }
 
 // takeFates counts what became of a ballot's votes, and has the duties with damaged briefs done again.

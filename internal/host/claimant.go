@@ -80,6 +80,7 @@ func (c *claimant) run(working context.Context) {
 	}
 	c.open()
 	if c.host.life.Err() != nil && !c.opened.Load() {
+		c.awaitRestoring(nil)
 		c.save()
 	}
 }
@@ -114,11 +115,13 @@ func (c *claimant) goal(v *view) uint64 {
 // advance takes the work phase one step on: it posts, works or waits. Work goes
 // on past the published time, until the seal is seen, as an outage may move it.
 func (c *claimant) advance(ctx context.Context, v *view) {
+	c.noteLostClaim(v)
 	c.noteScore(v)
 	claimable := c.claimable()
 	goal := c.goal(v)
 	score := min(claimable, goal)
 	now := v.clock.now()
+	c.noteTime(now)
 	next, early := c.nextPost(v)
 	// A post is made early if one more chunk of work would make it late.
 	untilPost := millis(next-now) - c.work.chunkTime
@@ -128,6 +131,10 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 			c.postedAt = max(now, next)
 		}
 		c.begin(ctx, v, score, early)
+		return
+	}
+	if untilPost <= 0 && c.posting == nil && c.work.units() >= goal && pb.ReasonOf(c.last.error) == pb.Reason_REASON_UNFUNDED {
+		c.lookForFunds(ctx, max(now, next))
 		return
 	}
 	length := c.stepLength()
@@ -147,6 +154,9 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	select {
 	case p := <-c.posting:
 		c.finish(p)
+	case outputs := <-c.restoring:
+		c.adopt(outputs)
+		c.save()
 	case <-due:
 	case <-v.superseded:
 	case <-ctx.Done():

@@ -32,7 +32,7 @@ func (r *round) fetchPending() {
 	}
 }
 
-// fetchAgain is fetchPending for duties whose briefs turned out to be damaged.
+// fetchAgain is fetchPending for duties whose ballot was refused.
 func (r *round) fetchAgain() {
 	r.awaitNextSweep(time.Now(), r.host.view.Load())
 	r.fetchPending()
@@ -111,7 +111,7 @@ func (r *round) fetch(batch []duty, waitMs int64) {
 	for i, d := range batch {
 		request.Claims[i] = d.claim()
 	}
-	if !r.fresh {
+	if !r.fresh || r.limited.Load() {
 		request.Validator = r.host.signer.Public()
 	}
 	var got delivery

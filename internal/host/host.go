@@ -106,6 +106,7 @@ func (h *Host) stop() {
 
 // watch asks the record where the host stands, and acts on the answer.
 func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) error {
+	madeAfter := time.Now()
 	response, err := h.config.API.Watch(ctx, &pb.WatchRequest{
 		AfterRevision: afterRevision, WaitMs: waitMs, KnownGeneration: h.view.Load().generation,
 		Host: h.signer.Public(), Rules: protocol.Version,
@@ -131,7 +132,11 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	if err := h.config.Seals.check(h.config.Network, response.GetEpoch()); err != nil {
 		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
 	}
-	h.update(func(old *view) *view { return old.next(response) })
+	// An answer with no news has been held for the whole wait.
+	if held := madeAfter.Add(millis(waitMs)); response.GetEpoch().GetRevision() <= afterRevision && !held.After(time.Now()) {
+		madeAfter = held
+	}
+	h.update(func(old *view) *view { return old.next(response, madeAfter) })
 	h.fetchAhead(response.GetNextPuzzle())
 	return ctx.Err()
 }

@@ -128,6 +128,8 @@ type Departure struct {
 	Locked uint64
 	// Done is set if the key has no weight, claim, bond or allowance.
 	Done bool
+	// ClaimMayLand is set if the key has funds and the epoch takes claims, so that one may be on its way.
+	ClaimMayLand bool
 }
 
 // DepartureOf reads a key's departure from an answer to Watch.
@@ -137,6 +139,7 @@ func DepartureOf(now *pb.WatchResponse) Departure {
 		Epoch: e.GetNumber(), In: millis(expectedDeadline(e, now.GetNow()) - now.GetNow()),
 		Held:   protocol.KeptWaiting(e),
 		Locked: account.GetBond() + account.GetStaked(), Done: holdsNothing(account),
+		ClaimMayLand: e.GetPhase() == pb.Phase_PHASE_WORK && funds(account) > 0,
 	}
 }
 

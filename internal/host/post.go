@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -16,6 +17,10 @@ type posts struct {
 	last    post
 	// postedAt is when the newest post began, or was planned for if that is later, in record time.
 	postedAt int64
+	// plannedAt is the record time at which the next post was last planned.
+	plannedAt int64
+	// scoredAt is when the claimant last learnt that the record had taken a score.
+	scoredAt time.Time
 	// accepted is the tree of the last post that the record took.
 	accepted *puzzle.Tree
 	// acceptedPace is what that post's score comes to in the usual time.
@@ -29,7 +34,7 @@ type posts struct {
 
 // post is one try at putting a score on the record.
 type post struct {
-	// funds is what the host had when it began.
+	// funds is what the host had when it began, or just after it was refused for lack of them.
 	score, pace, funds uint64
 	// early is set if all hosts post at this moment.
 	early bool
@@ -49,6 +54,15 @@ func (c *claimant) nextPost(v *view) (at int64, early bool) {
 	return plan.next(c.postedAt)
 }
 
+// noteTime has the posts made again that a wrong reading of the clock brought forward.
+func (c *claimant) noteTime(now int64) {
+	const jitterMs = 1000
+	if now < c.plannedAt-jitterMs {
+		c.postedAt = min(c.postedAt, now)
+	}
+	c.plannedAt = now
+}
+
 // wantsPost reports whether to post a score now. It is final if no more work will raise it.
 func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
 	if c.posting != nil || score < c.least || score <= c.score.Load() || c.lowersPace(v, score) {
@@ -60,6 +74,12 @@ func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
 		return due && pb.ReasonOf(c.last.error) == pb.Reason_REASON_LIMIT
 	}
 	return final || due
+}
+
+// lookForFunds takes the place of a planned post that would be refused again. A credit ends no poll, so it may have come unseen.
+func (c *claimant) lookForFunds(ctx context.Context, plannedFor int64) {
+	c.postedAt = plannedFor
+	c.host.running.Go(func() { _ = c.host.watch(ctx, 0, 0) }) // if it fails, the poll will tell
 }
 
 // paceNow returns the pace of a score that is logged now.
@@ -88,10 +108,28 @@ func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool)
 		start := time.Now()
 		p.tree = c.newTree(outputs)
 		p.building = time.Since(start)
-		p.error = c.send(ctx, p.tree)
+		c.sendFunded(ctx, &p)
 		p.sending = time.Since(start) - p.building
 		result <- p
 	}()
+}
+
+// sendFunded sends a post. If the funds fall short it looks them up, since the view
+// may be a whole poll old, and sends it again if they have come back meanwhile.
+func (c *claimant) sendFunded(ctx context.Context, p *post) {
+	const tries = 3
+	for try := range tries {
+		wake.Sleep(ctx, time.Duration(try)*firstPause, nil)
+		p.error = c.send(ctx, p.tree)
+		if pb.ReasonOf(p.error) != pb.Reason_REASON_UNFUNDED {
+			return
+		}
+		_ = c.host.watch(ctx, 0, 0) // if it fails, the next refusal repeats it
+		p.funds = funds(c.host.view.Load().standing.GetAccount())
+		if protocol.Affordable(c.params(), p.funds) < p.score {
+			return
+		}
+	}
 }
 
 func (c *claimant) send(ctx context.Context, tree *puzzle.Tree) error {
@@ -112,6 +150,7 @@ func (c *claimant) finish(p post) {
 		c.times.note(p.sending, p.early)
 		c.accepted, c.acceptedPace, c.inherited = p.tree, p.pace, false
 		c.score.Store(max(c.score.Load(), p.score))
+		c.scoredAt = time.Now()
 		c.log.Info("claimed", "score", p.score)
 	case reason == pb.Reason_REASON_CONFLICT:
 		c.noteForeignClaim("a claim conflicts with one on the record")
@@ -123,6 +162,16 @@ func (c *claimant) finish(p post) {
 	}
 }
 
+// noteLostClaim starts the posts afresh if the record has dropped the claim, as a replacement of the key does.
+// If it is only a keeper that lags, the claim is sent once more, which does no harm.
+func (c *claimant) noteLostClaim(v *view) {
+	if c.posting != nil || c.score.Load() == 0 || v.standing.GetScore() > 0 || !v.madeAfter.After(c.scoredAt) {
+		return
+	}
+	c.log.Info("the record no longer has the claim, so it is made again", "score", c.score.Swap(0))
+	c.last, c.postedAt, c.acceptedPace = post{}, 0, 0
+}
+
 // noteScore takes in the score that the record shows.
 func (c *claimant) noteScore(v *view) {
 	score := v.standing.GetScore()
@@ -130,7 +179,10 @@ func (c *claimant) noteScore(v *view) {
 		c.sent = score
 		c.noteForeignClaim("the record holds a higher claim than this process has sent")
 	}
-	c.score.Store(max(c.score.Load(), score))
+	if score > c.score.Load() {
+		c.score.Store(score)
+		c.scoredAt = time.Now()
+	}
 }
 
 // noteForeignClaim deals with a claim by the key that this process did not send.

@@ -29,11 +29,19 @@ func (c *claimant) resume(v *view) {
 	restoring := make(chan []byte, 1)
 	c.restoring = restoring
 	go func() { restoring <- c.restore() }()
+	c.awaitRestoring(c.ctx.Done())
+}
+
+// awaitRestoring waits a short while for the saved outputs, if they are being read.
+func (c *claimant) awaitRestoring(stop <-chan struct{}) {
+	if c.restoring == nil {
+		return
+	}
 	select {
-	case outputs := <-restoring:
+	case outputs := <-c.restoring:
 		c.adopt(outputs)
 	case <-time.After(readPatience):
-	case <-c.ctx.Done():
+	case <-stop:
 	}
 }
 
@@ -59,9 +67,10 @@ func (c *claimant) adopt(outputs []byte) {
 }
 
 // save writes the outputs to disk in the background, so that a restart need not compute them again.
+// A file that is still being read may hold more, so it is left as it is.
 func (c *claimant) save() {
 	dir, job, outputs := c.host.config.Dir, c.work.job, c.work.outputs
-	if dir == nil || c.work.units() <= c.saved {
+	if dir == nil || c.restoring != nil || c.work.units() <= c.saved {
 		return
 	}
 	c.saved, c.savedAt = c.work.units(), time.Now()

@@ -66,6 +66,7 @@ func (t *term) reportRefusal(what string, err error) {
 // It sends nothing while the network follows other rules than the host.
 func (t *term) retry(ctx context.Context, what string, send func() error) error {
 	for pause := newRetrier(); t.awaitKnownRules(ctx); {
+		before := t.host.view.Load()
 		err := send()
 		switch pb.ReasonOf(err) {
 		case pb.Reason_REASON_UNSPECIFIED, pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_OVERLOADED,
@@ -74,6 +75,14 @@ func (t *term) retry(ctx context.Context, what string, send func() error) error 
 			// A new view ends ctx if it differs. If the look-up fails, the next refusal repeats it.
 			t.counters.Refusals.Add(1)
 			_ = t.host.watch(ctx, 0, 0)
+		case pb.Reason_REASON_WRONG_KEY:
+			// The key may be put back, and there is no new view until then.
+			t.reportRefusal(what, err)
+			_ = t.host.watch(ctx, 0, 0)
+			select {
+			case <-before.superseded:
+			case <-ctx.Done():
+			}
 		default:
 			return err
 		}

@@ -40,6 +40,8 @@ type round struct {
 
 	// refusedBefore is set once a ballot was refused for its briefs, and damageIsWide once both halves of one were.
 	refusedBefore, damageIsWide atomic.Bool
+	// limited is set once a ballot was refused for votes that are not needed.
+	limited atomic.Bool
 
 	mu      sync.Mutex
 	drawn   bool

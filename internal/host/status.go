@@ -61,7 +61,7 @@ func (h *Host) Status() Status {
 	s.ShortOfFunds = t.shortOfFunds(v)
 	s.Twin = twin > 0 && twin+1 >= e.GetNumber()
 	s.Gone = v.leaving && !t.hasClaim(v) && holdsNothing(s.Account)
-	owesVotes := t.validator.report(&s, now <= e.GetMidpoint())
+	owesVotes := t.validator.report(&s)
 	switch phase := e.GetPhase(); {
 	case phase < pb.Phase_PHASE_WORK || phase == pb.Phase_PHASE_SETTLED || s.Gone || s.Outdated:
 	case phase <= pb.Phase_PHASE_SEALED && t.staysOut(v):
@@ -76,9 +76,8 @@ func (h *Host) Status() Status {
 	return s
 }
 
-// report fills in the duties, and says whether any is outstanding. Past the
-// midpoint, claims that are still unopened are nobody's duty.
-func (v *validator) report(s *Status, beforeMidpoint bool) (owesVotes bool) {
+// report fills in the duties, and says whether any is outstanding.
+func (v *validator) report(s *Status) (owesVotes bool) {
 	if v == nil {
 		return false
 	}
@@ -87,17 +86,17 @@ func (v *validator) report(s *Status, beforeMidpoint bool) (owesVotes bool) {
 		s.Duties, s.Voted, s.Behind = r.duties, r.finished, r.backlog.behind && r.ctx.Err() == nil
 		r.mu.Unlock()
 	}
-	return v.first.owesVotes(beforeMidpoint) || v.second.owesVotes(false)
+	return v.first.owesVotes() || v.second.owesVotes()
 }
 
-// owesVotes reports whether a round has duties in hand or, if so asked, any that wait for a brief.
-func (r *round) owesVotes(withPending bool) bool {
+// owesVotes reports whether a round has duties in hand, or any that the record has yet to brief or call done.
+func (r *round) owesVotes() bool {
 	if r == nil || r.ctx.Err() != nil {
 		return false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.drawn || r.unchecked+len(r.box.tasks)+r.box.sending > 0 || withPending && r.fetching
+	return !r.drawn || r.unchecked+len(r.box.tasks)+r.box.sending > 0 || r.fetching
 }
 
 // nextWorkAt returns the earliest time of the work phase that follows an epoch's.

@@ -20,11 +20,13 @@ type term struct {
 
 	ctx context.Context
 	end context.CancelFunc
-	// endWork stops what only the work phase can use.
+	// working is for what only the work phase can use, and endWork ends it.
+	working context.Context
 	endWork context.CancelFunc
 
-	// validator changes only under the host's lock.
-	validator *validator
+	// validator and hasClaimant change only under the host's lock.
+	validator   *validator
+	hasClaimant bool
 
 	// claiming is set once the term has begun to post a claim. It and saidGoodbye change only under the host's lock.
 	claiming    atomic.Bool
@@ -35,15 +37,14 @@ type term struct {
 	opened, givenUp atomic.Bool
 }
 
-// newTerm ends the previous term, if any, and starts on the claim.
+// newTerm ends the previous term, if any.
 func newTerm(h *Host, v *view, previous *term) *term {
 	if previous != nil {
 		previous.end()
 	}
 	t := &term{host: h, log: h.log, epoch: v.epoch, counters: &h.counters}
 	t.ctx, t.end = context.WithCancel(h.life)
-	var working context.Context
-	working, t.endWork = context.WithCancel(t.ctx)
+	t.working, t.endWork = context.WithCancel(t.ctx)
 	if len(v.epoch.GetChallenge()) > 0 {
 		t.log = h.log.With("epoch", v.epoch.GetNumber())
 		t.plan = h.config.Plan(v.epoch.GetNumber())
@@ -53,9 +54,6 @@ func newTerm(h *Host, v *view, previous *term) *term {
 	}
 	if t.plan.Counters != nil {
 		t.counters = t.plan.Counters
-	}
-	if t.plan.Target > 0 {
-		h.running.Go(func() { t.claim(working) })
 	}
 	return t
 }
@@ -74,7 +72,7 @@ func (t *term) view() *view {
 	return nil
 }
 
-// follow ends the work at the seal and starts the validator. It starts that
+// follow starts on the claim, ends the work at the seal and starts the validator. It starts that
 // afresh if the seal or the seat turns out to have drifted.
 func (t *term) follow(v *view) {
 	if v.epoch.GetPhase() > pb.Phase_PHASE_WORK {
@@ -85,6 +83,11 @@ func (t *term) follow(v *view) {
 	}
 	if t.ctx.Err() != nil {
 		return
+	}
+	// A host that makes no claim still opens one that an earlier process made.
+	if !t.hasClaimant && (t.plan.Target > 0 || v.standing.GetScore() > 0) {
+		t.hasClaimant = true
+		t.host.running.Go(func() { t.claim(t.working) })
 	}
 	t.leaveIfDue(v)
 	if v.epoch.GetSeal() == nil {

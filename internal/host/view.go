@@ -21,6 +21,10 @@ type view struct {
 	standing   *pb.Standing
 	generation uint64
 	clock      clock
+	// madeAfter is the earliest moment at which a keeper can have made the answer.
+	madeAfter time.Time
+	// clockJumped is set if the answer's time was far from what the host expected.
+	clockJumped bool
 	// leaving is set while the owner wants the key to stay out.
 	leaving bool
 	// rulesDiffer is set while the network follows other rules than this program. The rest is then stale.
@@ -30,14 +34,16 @@ type view struct {
 }
 
 // next returns the view that follows from an answer, or nil if it is stale.
-func (v *view) next(r *pb.WatchResponse) *view {
+func (v *view) next(r *pb.WatchResponse, madeAfter time.Time) *view {
 	if r.GetEpoch().GetRevision() < v.epoch.GetRevision() && r.GetNow() < v.clock.recordMs+restoredMs {
 		return nil
 	}
 	next := v.successor()
 	next.epoch, next.standing, next.rulesDiffer = r.GetEpoch(), r.GetStanding(), false
 	next.generation = max(v.generation, r.GetRoster().GetGeneration())
-	next.clock = v.clock.set(r.GetNow())
+	next.clock, next.madeAfter = v.clock.set(r.GetNow(), madeAfter), madeAfter
+	moved := next.clock.now() - v.clock.now()
+	next.clockJumped = v.epoch != nil && !v.clockJumped && max(moved, -moved) > shortestPollMs
 	return next
 }
 
@@ -51,7 +57,8 @@ func (v *view) successor() *view {
 // pollMs returns how long a keeper may hold the next Watch. A paused keeper is
 // noticed only once that has passed, so a poll ends soon after each published time.
 func (v *view) pollMs() int64 {
-	if v.rulesDiffer {
+	// No post rests on one surprising reading for longer than it takes to ask again.
+	if v.rulesDiffer || v.clockJumped {
 		return 0
 	}
 	e, now := v.epoch, v.clock.now()
@@ -83,12 +90,11 @@ type clock struct {
 
 func (c clock) now() int64 { return c.recordMs + time.Since(c.readAt).Milliseconds() }
 
-// set takes a new reading, unless it looks merely delayed on its way here:
-// a clock that runs behind makes the last raise late.
-func (c clock) set(recordMs int64) clock {
-	const longestDelayMs, oldestReading = 2_000, 10 * time.Second
-	if behind := c.now() - recordMs; behind > 0 && behind < longestDelayMs && time.Since(c.readAt) < oldestReading {
-		return c
+// set takes in a reading that was made after the given moment. It may have been delayed for all the time since,
+// as by a pause of this process, so the clock goes back no further than it must: one that runs behind makes the last raises late.
+func (c clock) set(recordMs int64, madeAfter time.Time) clock {
+	if !c.readAt.IsZero() {
+		recordMs = min(max(c.now(), recordMs), recordMs+max(time.Since(madeAfter).Milliseconds(), 0))
 	}
 	return clock{recordMs: recordMs, readAt: time.Now()}
 }

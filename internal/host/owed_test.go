@@ -9,11 +9,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-func TestKnownIssueHeavyHostsVotesRefused(t *testing.T) {
+func TestAHeavyHostsVotesCountAfterAGapAcrossTheMidpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const claims, opened = 300, 30
 		r := newRecord(t, append([]uint64{claims * testScore}, equalWeights(claims)...)...)
@@ -35,13 +34,14 @@ func TestKnownIssueHeavyHostsVotesRefused(t *testing.T) {
 		r.sleepUntil(e.GetMidpoint() + 1000)
 		reachable.Store(true)
 		p := r.net.Hosts[0].In(r.settle()).GetPayout()
-		// The order in which the ballots arrive decides which are refused.
-		knownbug.WantByChance(t, p.GetSlotsDone() == p.GetSlotsOwed(), "back 1 s after the midpoint, it did %d of %d slots, with %d ballots refused as junk",
-			p.GetSlotsDone(), p.GetSlotsOwed(), strings.Count(h.log.String(), "too many of this validator's votes"))
+		if p.GetSlotsDone() != p.GetSlotsOwed() {
+			t.Errorf("back 1 s after the midpoint, it did %d of %d slots, with %d ballots refused as junk",
+				p.GetSlotsDone(), p.GetSlotsOwed(), strings.Count(h.log.String(), "too many of this validator's votes"))
+		}
 	})
 }
 
-func TestKnownIssueRestartSafeTooEarly(t *testing.T) {
+func TestARestartIsNotSafeWhileVotesOnNewcomersAreOwed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, testScore, 0, 0, 0)
 		r.claimAll(1)
@@ -57,6 +57,24 @@ func TestKnownIssueRestartSafeTooEarly(t *testing.T) {
 		}
 		h.stop()
 		p := r.net.Hosts[0].In(r.settle()).GetPayout()
-		knownbug.Want(t, p.GetSlotsDone() == p.GetSlotsOwed(), "stopped once a restart was safe, it did %d of %d slots", p.GetSlotsDone(), p.GetSlotsOwed())
+		if p.GetSlotsDone() != p.GetSlotsOwed() {
+			t.Errorf("stopped once a restart was safe, it did %d of %d slots", p.GetSlotsDone(), p.GetSlotsOwed())
+		}
+	})
+}
+
+// Keepers of version 3 count votes on unopened claims as junk, and so do later ones if a key casts them twice.
+func TestHostSendsTheOwedVotesOfABallotThatMetTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, equalWeights(4)...)
+		var refused atomic.Bool
+		r.start(0, honest, (&tap{before: func(request proto.Message) error {
+			if _, isBallot := request.(*pb.PostBallotRequest); isBallot && !refused.Swap(true) {
+				return pb.Refuse(pb.Reason_REASON_LIMIT, "too many votes have been refused")
+			}
+			return nil
+		}}).install)
+		r.startFrom(1, honest)
+		r.wantPaid(r.settle(), 0, testScore)
 	})
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -26,7 +28,7 @@ func (u unread) Watch(ctx context.Context, q *pb.WatchRequest) (*pb.WatchRespons
 	return answer, err
 }
 
-func TestKnownIssuePausedHostMissesLastRaises(t *testing.T) {
+func TestAPausedHostMakesItsLastRaises(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := timedRecord(t)
 		e := r.until(working)
@@ -34,11 +36,13 @@ func TestKnownIssuePausedHostMissesLastRaises(t *testing.T) {
 			c.API = unread{c.API, r, e.GetWorkAt() + e.GetParams().GetWorkMs()/2, e.GetSealAt() - 4000}
 		})
 		share := r.shareOfPossible(r.settle())
-		knownbug.Want(t, share > 0.95, "after one answer was read late, the host claimed %.0f%% of its work", 100*share)
+		if share <= 0.95 {
+			t.Errorf("after one answer was read late, the host claimed %.0f%% of its work", 100*share)
+		}
 	})
 }
 
-func TestKnownIssueDebitNearSealCostsRaises(t *testing.T) {
+func TestHostRaisesToWhatADebitNearTheSealLeaves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := timedRecord(t)
 		e := r.until(working)
@@ -52,6 +56,28 @@ func TestKnownIssueDebitNearSealCostsRaises(t *testing.T) {
 			return r.net.Order(&pb.Order{Id: "payout", Transfers: []*pb.Transfer{debit}})
 		})
 		score := r.settledScore()
-		knownbug.Want(t, score >= covered*95/100, "the funds cover a score of %d, and the host keeps %d", covered, score)
+		if score < covered*95/100 {
+			t.Errorf("the funds cover a score of %d, and the host keeps %d", covered, score)
+		}
 	})
+}
+
+func TestOneWrongReadingOfTheTimeCostsNoRaise(t *testing.T) {
+	for _, off := range []time.Duration{time.Hour, -time.Hour, 20 * time.Second, -20 * time.Second} {
+		t.Run(off.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := timedRecord(t)
+				e, misread := r.until(working), false
+				r.start(0, steadyPlan(), oneCore, (&tap{after: func(_, response proto.Message) error {
+					if w, ok := response.(*pb.WatchResponse); ok && !misread && w.GetNow() > e.GetSealAt()-e.GetParams().GetWorkMs()/3 {
+						w.Now, misread = w.GetNow()+off.Milliseconds(), true
+					}
+					return nil
+				}}).install)
+				if share := r.shareOfPossible(r.settle()); share < 0.99 {
+					t.Errorf("the host claimed %.0f%% of its work", 100*share)
+				}
+			})
+		})
+	}
 }
