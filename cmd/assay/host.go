@@ -179,6 +179,7 @@ func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) err
 		Dir: m.dir, Pool: m.pool, Runner: m.runner, Log: log,
 	})
 	watcher := monitor.New(h)
+	defer m.noteNetwork(log)()
 	group, ctx := errgroup.WithContext(ctx)
 	if metrics != "" {
 		listener, err := net.Listen("tcp", metrics)

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -21,8 +23,11 @@ import (
 const (
 	// leavePause is the time between looks at the folder's lock, and between tries at a record that is down.
 	leavePause = time.Second
+	// firstLookPatience is how long an outage may keep the host from being told to leave.
+	firstLookPatience = 3 * time.Second
 
-	joinAgain = "To take part again, run `assay host join`.\n"
+	claimMayLand = "The key has no bond now, but a claim may be on its way until the epoch is sealed.\n"
+	joinAgain    = "To take part again, run `assay host join`.\n"
 )
 
 func hostLeaveCommand(f *hostFlags) *cobra.Command {
@@ -48,10 +53,13 @@ interrupt and to repeat. The key stays out until 'assay host join'.`,
 			return err
 		}
 		defer m.client.Close()
+		l := leaver{machine: m, out: cmd.OutOrStdout(), log: log}
+		if err := l.checkNetwork(cmd.Context()); err != nil {
+			return err
+		}
 		if err := host.Leave(cmd.Context(), m.dir); err != nil {
 			return err
 		}
-		l := leaver{machine: m, out: cmd.OutOrStdout(), log: log}
 		if *atOnce {
 			err = l.leaveAtOnce(cmd.Context())
 		} else {
@@ -102,11 +110,55 @@ type leaver struct {
 	log *slog.Logger
 }
 
-// watch is the machine's, but fails if another key signs for the host.
+// checkNetwork fails if the network is plainly not the host's. One that does not answer is checked once it does.
+func (l leaver) checkNetwork(ctx context.Context) error {
+	if err := l.checkRunningNetwork(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstLookPatience)
+	defer cancel()
+	if _, err := l.watch(ctx, 0); errors.Is(err, errUnknownKey) {
+		return err
+	}
+	return nil
+}
+
+var errUnknownKey = errors.New("there is nothing to leave; check --network and --dir")
+
+// checkKnown fails if a key that has no account never had one.
+func (l leaver) checkKnown(ctx context.Context) error {
+	key := hex.EncodeToString(l.signer.Public())
+	for _, err := range l.client.Statement(ctx, key, 0, 0) {
+		return err
+	}
+	return fmt.Errorf("network %q of %s knows no key %s, so %w", l.client.Network().GetName(), l.flags.network.path, key, errUnknownKey)
+}
+
+// watchThroughOutages is watch, but waits for keepers that do not answer.
+func (l leaver) watchThroughOutages(ctx context.Context, afterRevision uint64) (*pb.WatchResponse, error) {
+	for told := false; ; told = true {
+		if leaving, err := host.Leaving(l.dir); err == nil && !leaving {
+			return nil, errJoined
+		}
+		now, err := l.watch(ctx, afterRevision)
+		if !client.Retryable(err) || ctx.Err() != nil {
+			return now, err
+		}
+		if !told {
+			l.log.Warn("the keepers do not answer, and this command waits for them", "why", err)
+		}
+		_ = client.Pause(ctx, leavePause, err) // the next watch notices the end of ctx
+	}
+}
+
+// watch is the machine's, but fails if the network never knew the host, or another key signs for it.
 func (l leaver) watch(ctx context.Context, afterRevision uint64) (*pb.WatchResponse, error) {
 	now, err := l.machine.watch(ctx, afterRevision)
 	if err != nil {
 		return nil, err
+	}
+	if now.GetStanding().GetAccount() == nil {
+		return now, l.checkKnown(ctx)
 	}
 	return now, host.CheckSigner(l.signer, now.GetStanding().GetAccount())
 }
@@ -118,6 +170,10 @@ func (l leaver) leaveAtOnce(ctx context.Context) error {
 		return err
 	}
 	departure := host.DepartureOf(now)
+	if departure.Done && departure.ClaimMayLand {
+		fmt.Fprint(l.out, claimMayLand, "Keep the host running, and repeat this command after the seal.\n", joinAgain)
+		return nil
+	}
 	if departure.Done {
 		l.printGone(now)
 		return nil
@@ -137,7 +193,7 @@ func (l leaver) leaveAtOnce(ctx context.Context) error {
 
 // leave returns once the key's funds are free.
 func (l leaver) leave(ctx context.Context) error {
-	now, err := l.watch(ctx, 0)
+	now, err := l.watchThroughOutages(ctx, 0)
 	if err != nil {
 		return err
 	}
@@ -170,27 +226,25 @@ func (l leaver) standIn(ctx context.Context) error {
 // awaitFunds follows the record, and says when the funds will be free each time that changes.
 func (l leaver) awaitFunds(ctx context.Context, now *pb.WatchResponse) error {
 	first, told := now.GetEpoch().GetNumber(), uint64(0)
+	// The host begins no claim once it is told to leave, so only a work phase that had begun by then can have one.
+	challenge, toldOfSeal := now.GetEpoch().GetChallenge(), false
 	for {
-		departure := host.DepartureOf(now)
+		switch departure := host.DepartureOf(now); {
+		case departure.Done && departure.ClaimMayLand && bytes.Equal(now.GetEpoch().GetChallenge(), challenge):
+			if !toldOfSeal {
+				toldOfSeal = true
+				fmt.Fprint(l.out, claimMayLand)
+			}
 		// The last validator of a network keeps its weight, but not its bond.
-		if departure.Done || departure.Locked == 0 && now.GetEpoch().GetNumber() > first {
+		case departure.Done || departure.Locked == 0 && now.GetEpoch().GetNumber() > first:
 			l.printGone(now)
 			return nil
-		}
-		if departure.Epoch != told {
+		case departure.Epoch != told:
 			told = departure.Epoch
 			l.printDeparture(departure)
 		}
-		if leaving, err := host.Leaving(l.dir); err == nil && !leaving {
-			return errJoined
-		}
-		next, err := l.watch(ctx, now.GetEpoch().GetRevision())
-		switch {
-		case err == nil:
-			now = next
-		case client.Retryable(err):
-			_ = client.Pause(ctx, leavePause, err) // the next watch notices the end of ctx
-		default:
+		var err error
+		if now, err = l.watchThroughOutages(ctx, now.GetEpoch().GetRevision()); err != nil {
 			return err
 		}
 	}

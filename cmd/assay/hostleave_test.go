@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func folderOf(t *testing.T, h *keepertest.Host) string {
+	t.Helper()
+	dir := t.TempDir()
+	noError(t, keys.Save(filepath.Join(dir, keys.HostFile), h.Key))
+	return dir
+}
+
+// hostRun is a host's command that runs in the background.
+type hostRun struct {
+	output *os.File
+	ended  atomic.Bool
+}
+
+func runHostOn(t *testing.T, c *keepertest.Cluster, args ...string) *hostRun {
+	t.Helper()
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	noError(t, err)
+	run, cmd, done := &hostRun{output: output}, hostCommand(), make(chan struct{})
+	cmd.SetArgs(append(args, "--network", c.Layout.Network(), "--cores", "1", "--max-score", "0"))
+	cmd.SetOut(output)
+	cmd.SetErr(output)
+	ctx, stop := context.WithCancel(t.Context())
+	go func() {
+		defer close(done)
+		_ = cmd.ExecuteContext(ctx) // the output shows it
+		run.ended.Store(true)
+	}()
+	t.Cleanup(func() { stop(); <-done; output.Close() })
+	return run
+}
+
+// await fails the test if the command ends without saying a phrase, and returns all that it has said.
+func (r *hostRun) await(t *testing.T, c *keepertest.Cluster, phrase string) (said string) {
+	t.Helper()
+	c.Until("the command says "+phrase, func() bool {
+		ended := r.ended.Load()
+		text, err := io.ReadAll(io.NewSectionReader(r.output, 0, 1<<20))
+		noError(t, err)
+		said = string(text)
+		return ended || strings.Contains(said, phrase)
+	})
+	if !strings.Contains(said, phrase) {
+		t.Fatalf("the command ended with %q, and never said %q", said, phrase)
+	}
+	return said
+}
+
+func wantNoMarker(t *testing.T, dir string) {
+	t.Helper()
+	if _, err := os.Stat(filepath.Join(dir, "leaving")); err == nil {
+		t.Error("the host was told to leave")
+	}
+}
+
+func TestLeaveRefusesANetworkThatNeverKnewTheKey(t *testing.T) {
+	t.Parallel()
+	other := keepertest.New(t, keepertest.Options{})
+	dir, _ := initHost(t)
+	expectOn(t, other, hostCommand(), exitBadInput, "knows no key", "leave", "--dir", dir)
+	expectOn(t, other, hostCommand(), exitBadInput, "knows no key", "leave", "--now", "--dir", dir)
+	wantNoMarker(t, dir)
+}
+
+func TestLeaveRefusesAnotherNetworkThanTheRunningHosts(t *testing.T) {
+	t.Parallel()
+	own, other := keepertest.New(t, keepertest.Options{}), keepertest.New(t, keepertest.Options{})
+	dir := folderOf(t, other.Hosts[0])
+	runHostOn(t, own, "--dir", dir)
+	own.Until("the host notes its network", func() bool {
+		_, err := os.Stat(filepath.Join(dir, "network.id"))
+		return err == nil
+	})
+	expectOn(t, other, hostCommand(), exitBadInput, "running on another network", "leave", "--now", "--dir", dir)
+	wantNoMarker(t, dir)
+}
+
+func TestLeaveWaitsForAClaimThatIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Newcomers: 2})
+	claims, idles := c.Hosts[len(c.Hosts)-1], c.Hosts[len(c.Hosts)-2]
+	claim := claims.Claim(c.RunTo(1, pb.Phase_PHASE_WORK))
+	// The running host holds its folder, and its first claim is on its way.
+	dir := folderOf(t, claims)
+	lock, err := disk.TryLock(dir)
+	noError(t, err)
+	defer lock.Close()
+	expectOn(t, c, hostCommand(), 0, "Keep the host running", "leave", "--now", "--dir", dir)
+	late, idle := runHostOn(t, c, "leave", "--dir", dir), runHostOn(t, c, "leave", "--dir", folderOf(t, idles))
+	late.await(t, c, "may be on its way")
+	idle.await(t, c, "may be on its way")
+	_, err = c.Client.PostClaim(t.Context(), claim)
+	noError(t, err)
+	c.RunTo(1, pb.Phase_PHASE_VALIDATION)
+	idle.await(t, c, "can be stopped")
+	if said := late.await(t, c, "leaves when epoch 1 settles"); strings.Contains(said, "can be stopped") {
+		t.Errorf("with its claim on the record, the host is told %q", said)
+	}
+}
+
+func TestLeaveWaitsOutAnOutage(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Stop(1)
+	leave := runHostOn(t, c, "leave", "--dir", folderOf(t, c.Hosts[0]))
+	leave.await(t, c, "waits for them")
+	c.Start(1)
+	leave.await(t, c, "leaves when epoch 1 settles")
+}

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/wake"
+)
+
+// lastNetworkFile holds, in a host's folder, the ID of the network that the host was last started on.
+const lastNetworkFile = "network.id"
+
+func (m *machine) networkLine() string { return hex.EncodeToString(m.signer.Network) + "\n" }
+
+// noteNetwork writes that file in the background, since the disk may hang. It returns a function that waits a while for that.
+func (m *machine) noteNetwork(log *slog.Logger) (await func()) {
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		if err := disk.WriteFile(m.dir, lastNetworkFile, []byte(m.networkLine())); err != nil {
+			log.Warn("cannot note the network in the host's folder", "reason", err)
+		}
+	}()
+	return func() { wake.Sleep(context.Background(), followedPatience, written) }
+}
+
+// checkRunningNetwork fails if the folder's host is running on another network than the machine's.
+func (m *machine) checkRunningNetwork() error {
+	if noted, err := disk.ReadFile(m.dir, lastNetworkFile); err != nil || string(noted) == m.networkLine() {
+		return nil //nolint:nilerr // a folder without the file says nothing
+	}
+	lock, err := disk.TryLock(m.flags.dir)
+	if errors.Is(err, disk.ErrLocked) {
+		return fmt.Errorf("the host is running on another network than that of %s; give --network the host's file", m.flags.network.path)
+	} else if err != nil {
+		return err
+	}
+	return lock.Close()
+}
