@@ -65,7 +65,7 @@ func New(config Config) *Planner { return &Planner{config: config} }
 type epoch struct {
 	sealID  []byte
 	checker *vote.Checker
-	// seedSeen is when the planner first saw the seed, and lastAsked when it was last asked for a job.
+	// seedSeen is when the planner saw the seed, or would have if it had been there, and lastAsked when it was last asked for a job.
 	seedSeen, lastAsked time.Duration
 	// listened is a clock that stands still while the keeper is behind. Silences are measured by it.
 	listened time.Duration
@@ -102,7 +102,8 @@ type claim struct {
 	opened      bool
 	votes       uint8
 	openedSeen  time.Duration
-	lastVote    time.Duration
+	// lastVote is the time from the seed to its latest vote.
+	lastVote time.Duration
 	// silentSince is the epoch's listened time at its opening or its last vote.
 	silentSince time.Duration
 	// dueSince is when it came to need a keeper. It counts only while due is set.
@@ -140,7 +141,9 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 		p.epoch = p.newEpoch(view, now.Now)
 	}
 	e := p.epoch
-	if !now.Behind {
+	if now.Behind {
+		e.seedSeen = min(e.seedSeen, seedTime(view, now.Now))
+	} else {
 		e.listened += now.Now - e.lastAsked
 	}
 	e.lastAsked = now.Now
@@ -156,6 +159,11 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 	return p.takeJob(view, now.Now), e.nextSurvey - now.Now
 }
 
+// seedTime returns the latest time at which the seed can have come. A keeper that has restarted sees it long after.
+func seedTime(view *ledger.View, now time.Duration) time.Duration {
+	return now - time.Duration(view.Now()-view.Summary().GetSeedAt())*time.Millisecond
+}
+
 func (p *Planner) newEpoch(view *ledger.View, now time.Duration) *epoch {
 	params := view.Summary().GetParams()
 	work, err := load.Puzzle(context.Background(), params, load.From(view.Module(params.GetPuzzle())))
@@ -164,7 +172,7 @@ func (p *Planner) newEpoch(view *ledger.View, now time.Duration) *epoch {
 	}
 	checker := vote.CheckerOf(work, p.config.Network, view.Summary())
 	seal := view.Summary().GetSeal()
-	e := &epoch{sealID: seal.GetId(), checker: checker, seedSeen: now, lastAsked: now, claims: make([]claim, seal.GetClaims())}
+	e := &epoch{sealID: seal.GetId(), checker: checker, seedSeen: seedTime(view, now), lastAsked: now, claims: make([]claim, seal.GetClaims())}
 	for index := range seal.GetClaims() {
 		e.pending = append(e.pending, index)
 	}

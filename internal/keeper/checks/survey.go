@@ -146,11 +146,10 @@ func (e *epoch) note(c *claim, cover ledger.Cover, now time.Duration) {
 	if votes := uint8(cover.Valid + cover.Invalid); votes > c.votes {
 		if c.votes == 0 {
 			e.voted++
-			c.lastVote = e.seedSeen
 		}
 		e.votes += int(votes - c.votes)
-		e.lastVotes += now - c.lastVote
-		c.votes, c.lastVote, c.silentSince = votes, now, e.listened
+		e.lastVotes += now - e.seedSeen - c.lastVote
+		c.votes, c.lastVote, c.silentSince = votes, now-e.seedSeen, e.listened
 	}
 }
 
@@ -169,7 +168,7 @@ func (e *epoch) stalled(view *ledger.View, c *claim, cover ledger.Cover, now tim
 	}
 	silentAVote := float64(committee.Slots-int(c.votes)) / float64(c.votes)
 	share := max(leastQuietShare, silentAVote*silentAVote/2)
-	return quiet >= leastQuiet && float64(quiet) >= share*float64(c.lastVote-e.seedSeen+leastQuiet)
+	return quiet >= leastQuiet && float64(quiet) >= share*float64(c.lastVote+leastQuiet)
 }
 
 // rank returns how many live keepers come before this one for a claim. Every keeper

@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // With no restart, keepers call nobody here: they need less time than the first round took.
-func TestKnownIssueRestartCallsNeedlessCommittees(t *testing.T) {
+func TestARestartedKeeperCallsNoNeedlessCommittee(t *testing.T) {
 	w := newWorld(t, 3, equalWeights(100), 0)
 	w.sampleTime = ms
 	w.open(w.Hosts)
@@ -18,5 +17,7 @@ func TestKnownIssueRestartCallsNeedlessCommittees(t *testing.T) {
 	w.keepers[0].dead = true
 	w.addKeeper(1)
 	w.wantFinalBy(20 * time.Second)
-	knownbug.Want(t, w.counts().GetCalled() == 0, "a restarted keeper called %d second committees", w.counts().GetCalled())
+	if w.counts().GetCalled() != 0 {
+		t.Errorf("a restarted keeper called %d second committees", w.counts().GetCalled())
+	}
 }
