@@ -204,6 +204,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 11 | [One keeper could burn honest bonds with a false brief](bug-11-a-false-brief.md) |
 | 12a | [A power cut left the network file unreadable](bug-12a-public-files-private.md) |
 | 12b | [A repeated command printed a key that was not durable](bug-12b-printed-key-not-durable.md) |
+| 12c | [A stop during a slow read destroyed the saved work](bug-12c-stop-in-a-slow-read.md) |
 | 13a | [A debit that was reported as refused was carried out later](bug-13a-refused-order-carried-out.md) |
 | 13b | [An owner's order that was carried out was reported as refused](bug-13b-carried-out-order-reported-refused.md) |
 | 14 | [An old order undid a later one](bug-14-old-order-undoes-a-later-one.md) |
@@ -222,6 +223,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 21b | [Up to 12 s of outage in a validation window excused no duty](bug-21b-short-outages-excuse-nothing.md) |
 | 21, modules | [Honest hosts paid for a broken module](bug-21-broken-module.md) |
 | 21c | [An outage lowered the pay of a claim that was already on the record](bug-21c-capped-pace.md) |
+| 22 | [A heavy host's timely votes were refused as junk](bug-22-heavy-hosts-votes-refused.md) |
 | 23a | [An upgrade from version 1 rescaled all weights by the few hosts that were on time](bug-23a-upgrade-rescales-weights.md) |
 | 23b | [One newcomer in epoch 1 raised the flood alert for 8 epochs](bug-23b-newcomers-inflate-weights.md) |
 | 23c | [One flood with outages in epoch 1 passed the promised 56%](bug-23c-flood-with-outages.md) |
@@ -251,6 +253,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 34a | [Clocks that were put right stopped the record](bug-34a-corrected-clocks-stop-the-record.md) |
 | 34b | [A suspended machine could stamp an old time](bug-34b-suspended-machine.md) |
 | 35 | [Relays and keepers gave up on a slow name server](bug-35-relays-and-keepers-dial-too-briefly.md) |
+| 36 | [A restarted keeper called needless second committees](bug-36-restart-called-needless-committees.md) |
 | 37 | [The operator's key got the whole group key, off the record](bug-37-group-key-off-the-record.md) |
 | 38a | [One address stopped the record with frames that are no call](bug-38a-frames-that-are-no-call.md) |
 | 38b | [Eight addresses took all of a keeper's cores](bug-38b-strangers-together.md) |
@@ -282,6 +285,15 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 48a | [A runner with 80 ms of latency got one unit a request](bug-48a-a-runner-with-latency.md) |
 | 48b | [A runner that could not be killed, or lay on a hung disk, stopped its host](bug-48b-a-stuck-runner.md) |
 | 48c | [A runner's zeros were blamed on the module, in every epoch](bug-48c-a-runners-zeros.md) |
+| 49a | [`host leave` said that a key had left while its claim was on its way](bug-49a-claim-landed-after-leave.md) |
+| 49b | [`host leave` with another network's file said that the host had left](bug-49b-leave-on-another-network.md) |
+| 49c | [`host leave` failed if it began in an outage](bug-49c-leave-failed-in-an-outage.md) |
+| 50a | [A host made no claim after a debit that was undone](bug-50a-no-claim-after-funds-return.md) |
+| 50b | [A debit near the seal cost a host its last raises](bug-50b-debit-cost-the-last-raises.md) |
+| 50c | [`--max-score 0` left a sealed claim unopened](bug-50c-max-score-0.md) |
+| 50d | ["A restart is safe" came while votes were owed](bug-50d-restart-safe-too-early.md) |
+| 50e | [A host whose key was replaced and put back made no claim](bug-50e-key-put-back.md) |
+| 50f | [A host that was paused missed its last raises](bug-50f-paused-host.md) |
 | 55a | [A claim that was sent again after a raise was refused](bug-55a-claim-repeated-after-a-raise.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
@@ -315,6 +327,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A delayed `assay params` undid a later one](bug-new-params-signs-again.md) |
 |  | [Three tests had become less strict](bug-new-three-tests-went-slack.md) |
 | new | [A refounding forgot the units of the weights](bug-new-refounding-rescales-weights.md) |
+| new | [One wrong reading of the time cost a host its raises](bug-new-one-wrong-reading-of-the-time.md) |
 |  | [A join overtook the order that was to undo it](bug-new-a-join-overtakes-its-undoing.md) |
 |  | [A lone keeper that crashed just after an undo did not run again](bug-new-lone-keeper-after-an-undo.md) |
 |  | [`keepers renew` skipped a keeper that was leaving](bug-new-renewal-skips-a-leaving-keeper.md) |

@@ -17,4 +17,4 @@ The lag also first needed another keeper that knew the time, as the other rules 
 
 **Cost.** Keepers whose clocks have not agreed since they all started now refuse look-ups too. The record did not run then in any case.
 
-**Not done.** A host still believes any one reading of the time.
+**Elsewhere.** [The host's side](bug-new-one-wrong-reading-of-the-time.md) is mended too.

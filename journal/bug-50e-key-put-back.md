@@ -1,0 +1,15 @@
+# A host whose key was replaced and put back made no claim
+
+**Found by** a model's independent test of clients, owners and relays.
+
+**How it showed.** An owner replaced a running host's key by mistake in the work phase, and put it back. The host had no claim in that epoch.
+
+**Cause.** A replacement refunds the claim, but the host's own idea of its score only ever rose. It also took `WRONG_KEY` for final, for openings and ballots too.
+
+**Fix.** A host that sees no score, in an answer that was made after its claim was taken, posts again. A post that meets `WRONG_KEY` waits until the record names the host's key again.
+
+**Tests.** `TestHostClaimsAgainOnceItsKeyIsPutBack` and `TestHostOpensAndVotesOnceItsKeyIsPutBack`.
+
+**Cost.** A keeper that lags can make a host send its claim twice, which changes nothing.
+
+**What remains.** A host learns of the lost claim from its next poll. If it has no raise left to make, and the key comes back within that poll of the seal, which is up to 25 s, it makes no claim.
