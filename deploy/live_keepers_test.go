@@ -30,6 +30,8 @@ type faults struct {
 	// mute drops all that it proposes, dropRulings only rulings, and damageShare changes the next share.
 	mute, dropRulings, damageShare atomic.Bool
 	skewMs                         atomic.Int64
+	// stalls makes its log say that it commits nothing.
+	stalls atomic.Bool
 	// archiveHangs is locked while its archive does not answer.
 	archiveHangs sync.RWMutex
 }
@@ -54,6 +56,14 @@ func (f *faults) moveClock(n *network, by time.Duration) {
 type faultyLog struct {
 	keeper.Replica
 	*faults
+}
+
+func (l faultyLog) Status() replica.Status {
+	status := l.Replica.Status()
+	if l.stalls.Load() {
+		status.Waiting = "the leader's entries are not reaching a majority of disks"
+	}
+	return status
 }
 
 func (l faultyLog) Propose(data []byte) error {
@@ -130,17 +140,17 @@ func TestKeepersThatAreDownAlert(t *testing.T) {
 	p.scrape(1).wantFiring()
 }
 
-func TestARecordWhoseTimeStandsStillIsNotReadyByAnyAnswer(t *testing.T) {
+func TestARecordThatHasALeaderAndStandsStillIsNotReadyByAnyAnswer(t *testing.T) {
 	t.Parallel()
 	var f faults
 	n := newNetwork(t, keepertest.Options{Configure: f.configure})
-	f.skewMs.Store(-time.Hour.Milliseconds())
+	f.stalls.Store(true)
 	n.wantReady(1, false)
 	if n.Client.Survey(t.Context(), time.Minute).GetReady() {
 		t.Error("`assay status` would find a keeper ready")
 	}
 	n.prometheus().scrape(2).wantFiring("AssayNoQuorum")
-	f.skewMs.Store(0)
+	f.stalls.Store(false)
 	n.wantReady(1, true)
 }
 

@@ -18,6 +18,6 @@ After all keepers have restarted, nothing tells how long they were down. The fir
 | Log the lead, or have the operator order it | A new format, and the operator must notice first. |
 | Let stamps go back | Every deadline and every gap in the rules depends on their order. |
 
-**Tests.** `TestRecordTimeRunsOnAfterFastClocksArePutRight`, and the others in `lead_test.go`. Some simulated storms now move all clocks an hour ahead and back; the planted bug "wait for clocks that were put back" is the old rule. `TestStampsNeverGoBackAcrossLeadersAndRestarts` demanded the standstill, and now demands the gap.
+**Tests.** `TestRecordTimeRunsOnAfterFastClocksArePutRight`, and the others in `lead_test.go`. Some simulated storms now move all clocks an hour ahead and back; the planted bug "wait for clocks that were put back" is the old rule. `TestStampsNeverGoBackAcrossLeadersAndRestarts` demanded the standstill, and now demands the gap. A test of the alerts used it to stall a record that has a leader, and now makes the log report a stall.
 
 **Cost.** The record's dates stay ahead for 64 times as long as the clocks were off, and windows are 1.6% longer meanwhile. Only the keepers' logs say so. A step back of up to 5 s is still waited out.

@@ -19,6 +19,9 @@ const (
 	// The first linearBackoffs failed elections each add electionTicks to the wait. Each further one
 	// doubles it, up to doubledBackoffs times, so that it outlasts a vote on the slowest disk that may lead.
 	linearBackoffs, doubledBackoffs = 3, 4
+	// The gaps between keepers' turns grow with the wait, up to widestSpread times. Where every vote is
+	// needed, two that stand within one round trip would otherwise spoil each election in the same way.
+	widestSpread = 16
 	// A keeper that has seen a long silence end waits up to maxSlackTicks
 	// longer, and one tick less again every fadeTicks. A silence of more than
 	// outageTicks was a fault and not load, and teaches nothing.
@@ -29,7 +32,7 @@ const (
 
 type election struct {
 	idle     int64  // ticks since there was last a reason not to campaign
-	jitter   int64  // a random addition to the wait
+	jitter   int64  // a random addition to the wait, at the widest spread
 	ledTerm  uint64 // the last term known to have had a leader
 	ledSince int64  // the tick at which this node became leader
 	slack    int64  // ticks added to the wait for a leader, or a leader's for its quorum
@@ -73,7 +76,7 @@ func (n *Node) tickElection() {
 		return
 	}
 	if e.idle >= electionTicks && e.idle >= n.patience() {
-		e.idle, e.jitter = 0, n.rand.Int64N(electionTicks/2)
+		e.idle, e.jitter = 0, n.rand.Int64N(widestSpread*electionTicks/2)
 		n.openPoll()
 		if err := n.raft.Campaign(); err != nil {
 			n.cfg.Logger.Warn("could not campaign", "reason", err)
@@ -100,7 +103,9 @@ func (n *Node) quorumLive() bool {
 func (n *Node) patience() int64 {
 	failed := int64(min(n.hard.GetTerm()-n.election.ledTerm, linearBackoffs+doubledBackoffs))
 	linear := min(failed, linearBackoffs)
-	ticks := electionTicks*(1+linear)<<(failed-linear) + n.election.jitter
+	backoff := (1 + linear) << (failed - linear)
+	spread := min(backoff, widestSpread)
+	ticks := electionTicks*backoff + n.election.jitter*spread/widestSpread
 	if len(n.voters()) == 1 && n.self.standing == restarted && n.disk.Index > bootstrapIndex {
 		ticks += listenTicks
 	}
@@ -109,7 +114,7 @@ func (n *Node) patience() int64 {
 	}
 	for _, id := range n.voters() {
 		if l := n.link(id); id < n.cfg.ID && l.standing > wiped && n.ticks-l.heardTick < leaseTicks {
-			ticks += staggerTicks
+			ticks += staggerTicks * spread
 		}
 	}
 	return ticks
