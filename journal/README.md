@@ -334,3 +334,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A hung disk could count as able to store proofs](bug-new-hung-disk-counted-for-proofs.md) |
 |  | [A founder whose share and handover were both damaged did not start](bug-new-founder-with-damaged-share.md) |
 |  | [`keeper init` refused to repair a keeper made by `init --deal`](bug-new-dealt-keeper-cannot-be-repaired.md) |
+|  | [Distant keepers split their votes for a minute](bug-new-split-votes-for-a-minute.md) |
