@@ -11,8 +11,8 @@ import { hasFailed, jobOf, picksOf, shortOutput, shortRunner, unitOutput } from 
 import { ALL_SAMPLES } from "../verifier/src/samples.js";
 import { compactWork, wideWork, type Work } from "../verifier/test/invent/work.js";
 import type { Attempt } from "./attempt.js";
-import { RULES } from "./keepers.js";
 import { Refused } from "./refusal.js";
+import { RULES } from "./rules.js";
 
 /** How long work may keep the host's other tasks waiting. */
 const SLICE_MS = 20;

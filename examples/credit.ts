@@ -27,7 +27,7 @@ await run(async () => {
   const signal = AbortSignal.timeout(PATIENCE_MS);
   try {
     const { epoch, index, roster } = await keepers.call(OperatorService.method.getSettings, {}, { signal });
-    keepers.learn(roster);
+    keepers.learn({ roster });
     // An order names its signer once the operator's first key has been replaced.
     const signer = keepers.successions.at(-1)?.key;
     const order = create(OrderSchema, { id: values.id, epoch: epoch?.number, seenIndex: index, transfers, signer });

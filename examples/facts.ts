@@ -1,14 +1,13 @@
-// Prints facts as JSON Lines, read from the raw frames of a Connect stream.
+// Prints facts as JSON Lines, read from the raw frames of a keeper's Connect stream, or asked of a relay.
 import { once } from "node:events";
-import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { fromJsonString, toJsonString } from "@bufbuild/protobuf";
-import { RecordService, StreamFactsResponseSchema, type GetStatusResponse } from "../verifier/gen/assay/v1/api_pb.js";
-import { FactSchema, Outcome } from "../verifier/gen/assay/v1/record_pb.js";
+import { NodeService, RecordService, StreamFactsResponseSchema } from "../verifier/gen/assay/v1/api_pb.js";
+import { FactSchema, Outcome, type Fact } from "../verifier/gen/assay/v1/record_pb.js";
 import { readNetwork } from "../verifier/src/export.js";
 import { u32 } from "../verifier/src/frame.js";
 import { networkOption, parseCount, run } from "./cli.js";
-import { Keepers } from "./keepers.js";
+import { Keepers, type Server } from "./keepers.js";
 import { refusedBy, type WireError } from "./refusal.js";
 
 const HEADER_BYTES = 5;
@@ -16,7 +15,9 @@ const MESSAGE = 0x00;
 const END_OF_STREAM = 0x02;
 /** A stream sends nothing between facts, so only a new one shows that its keeper is still there. */
 const SILENCE_MS = 60_000;
-const ROSTER_EVERY_MS = 1_000;
+/** How long a poll waits. A relay holds a question for facts for as long. */
+const WAIT_MS = 5_000n;
+const { streamFacts } = RecordService.method;
 
 function frame(json: object): Buffer {
   const payload = Buffer.from(JSON.stringify(json));
@@ -37,15 +38,32 @@ async function* framesOf(body: AsyncIterable<Buffer>): AsyncGenerator<{ flags: n
   }
 }
 
-/** A stream does not say when keepers are replaced, so the roster is asked for beside it. */
-async function followRoster(keepers: Keepers, signal: AbortSignal): Promise<never> {
+/** Reads a keeper's stream. */
+async function* streamed(keepers: Keepers, keeper: Server, cursor: bigint): AsyncGenerator<Fact> {
+  const request = frame({ cursor: String(cursor) });
+  const response = await keepers.post(keeper, streamFacts, "application/connect+json", request, SILENCE_MS);
+  for await (const { flags, json } of framesOf(response)) {
+    if (flags & END_OF_STREAM) throw refusedBy((JSON.parse(json) as { error?: WireError }).error ?? {});
+    yield* fromJsonString(StreamFactsResponseSchema, json, { ignoreUnknownFields: true }).facts;
+  }
+}
+
+/** A relay's stream is not signed, so it is asked for one signed batch after another. */
+async function* asked(keepers: Keepers, relay: Server, cursor: bigint): AsyncGenerator<Fact> {
   for (;;) {
-    const check = ({ roster, ready }: GetStatusResponse): void => {
-      keepers.learn(roster);
-      if (!ready) throw new Error("it is not ready, so another may have a later roster");
-    };
-    await keepers.call(RecordService.method.getStatus, {}, { signal, check });
-    await sleep(ROSTER_EVERY_MS, undefined, { signal });
+    const { facts } = await keepers.ask(relay, streamFacts, { cursor }, { waitMs: WAIT_MS });
+    yield* facts;
+    cursor += BigInt(facts.length);
+  }
+}
+
+/** A stream does not say when keepers or relays change, so a poll is held open beside it. */
+async function keepUp(keepers: Keepers, signal: AbortSignal): Promise<never> {
+  for (let afterRevision = 0n; ;) {
+    const request = { afterRevision, waitMs: WAIT_MS, ...keepers.known };
+    const answer = await keepers.call(NodeService.method.watch, request, { signal, waitMs: WAIT_MS });
+    keepers.learn(answer);
+    afterRevision = answer.epoch?.revision ?? afterRevision;
   }
 }
 
@@ -57,21 +75,15 @@ await run(async () => {
   const lastEpoch = values["last-epoch"] === undefined ? Infinity : parseCount("--last-epoch", values["last-epoch"]);
   const keepers = new Keepers(await readNetwork(values.network));
 
-  const printing = keepers.failOver(undefined, async (keeper) => {
-    const method = RecordService.method.streamFacts;
-    const request = frame({ cursor: String(cursor) });
-    const response = await keepers.post(keeper, method, "application/connect+json", request, SILENCE_MS);
-    for await (const { flags, json } of framesOf(response)) {
-      if (flags & END_OF_STREAM) throw refusedBy((JSON.parse(json) as { error?: WireError }).error ?? {});
-      for (const fact of fromJsonString(StreamFactsResponseSchema, json, { ignoreUnknownFields: true }).facts) {
-        const flushed = process.stdout.write(`${toJsonString(FactSchema, fact)}\n`);
-        if (!flushed) await once(process.stdout, "drain");
-        cursor = fact.seq + 1n;
-        if (fact.outcome === Outcome.SETTLED && fact.epoch >= lastEpoch) return;
-      }
+  const printing = keepers.failOver(undefined, async (server) => {
+    for await (const fact of (server.isRelay ? asked : streamed)(keepers, server, cursor)) {
+      const flushed = process.stdout.write(`${toJsonString(FactSchema, fact)}\n`);
+      if (!flushed) await once(process.stdout, "drain");
+      cursor = fact.seq + 1n;
+      if (fact.outcome === Outcome.SETTLED && fact.epoch >= lastEpoch) return;
     }
     throw new Error("the stream broke off");
   });
   const stop = new AbortController();
-  await Promise.race([printing, followRoster(keepers, stop.signal)]).finally(() => stop.abort());
+  await Promise.race([printing, keepUp(keepers, stop.signal)]).finally(() => stop.abort());
 });

@@ -2,7 +2,7 @@
 import { join } from "node:path";
 import { parseArgs } from "node:util";
 import { create } from "@bufbuild/protobuf";
-import { NodeService, RecordService } from "../verifier/gen/assay/v1/api_pb.js";
+import { NodeService, RecordService, type GetModuleResponse } from "../verifier/gen/assay/v1/api_pb.js";
 import { GoodbyeSchema } from "../verifier/gen/assay/v1/record_pb.js";
 import { reason } from "../verifier/src/errors.js";
 import { readNetwork } from "../verifier/src/export.js";
@@ -50,8 +50,11 @@ function begin(attempt: Attempt, { folder, maxScore, lastEpoch }: Settings): voi
 /** Adds to an attempt's settings the module that they name, if any. */
 async function fetchModule({ keepers, params, signal }: Attempt): Promise<void> {
   if (!namesModule(params.puzzle)) return;
-  const { module } = await keepers.call(RecordService.method.getModule, { puzzle: params.puzzle }, { signal });
-  if (!isModuleOf(params.puzzle, module)) throw new Error("the module does not have the hash in its name");
+  const { puzzle } = params;
+  const check = ({ module }: GetModuleResponse): void => {
+    if (!isModuleOf(puzzle, module)) throw new Error("the module does not have the hash in its name");
+  };
+  const { module } = await keepers.call(RecordService.method.getModule, { puzzle }, { signal, check });
   params.module = module;
 }
 

@@ -1,4 +1,4 @@
-// Calls a network's keepers with JSON over HTTPS, and moves on from one that fails.
+// Calls a network's keepers with JSON over HTTPS, through its relays if it has any, and moves on from a server that fails.
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import type { IncomingMessage } from "node:http";
@@ -7,127 +7,161 @@ import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromJsonString, toJsonString } from "@bufbuild/protobuf";
 import type { DescMessage, DescMethod, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
-import { Reason, type Keeper, type Network, type Roster, type Succession } from "../verifier/gen/assay/v1/record_pb.js";
-import { signedBy } from "../verifier/src/ed25519.js";
+import { NodeService, RecordService } from "../verifier/gen/assay/v1/api_pb.js";
+import { Reason, type Keeper } from "../verifier/gen/assay/v1/record_pb.js";
+import { RelayService, type Question } from "../verifier/gen/assay/v1/relay_pb.js";
 import { reason } from "../verifier/src/errors.js";
 import { at } from "../verifier/src/frame.js";
-import { networkId, orderedRosterHash } from "../verifier/src/hashes.js";
-import { checkSuccessions, keepsSuccessions, operatorKey } from "../verifier/src/keys.js";
+import { Followed } from "./followed.js";
+import { answerIn, pathOf, questionOf, sealTo, type Method } from "./question.js";
 import { Refused, refusedBy, type WireError } from "./refusal.js";
 
-/** The version of the rules that these programs follow. */
-export const RULES = 3;
-/** What a host tells the keepers if it gives a module's outputs as the specification does. */
-export const MODULE_RULES = 4;
-/** How long a keeper has to answer, on top of any time that the request lets it wait. */
+/** How long a server has to answer, on top of any time that the request lets it wait. */
 const ANSWER_MS = 5_000;
 const FIRST_PAUSE_MS = 40;
 const LONGEST_PAUSE_MS = 400;
+/** A client that no relay has served for the first of these seeks a later list, and again after the second. */
+const SEEK_AFTER_MS = 10_000;
+const SEEK_EVERY_MS = 30_000;
+
+export interface Server {
+  address: string;
+  /** The name in its certificate. Without one, any server of the network will do. */
+  name?: string;
+  isRelay: boolean;
+}
 
 export interface CallOptions<Answer> {
   /** Ends the call. Without it, the call is tried until it is answered or refused for good. */
   signal?: AbortSignal;
   /** The request's `wait_ms`. */
   waitMs?: bigint;
-  /** Throws if an answer cannot be trusted. Another keeper is then asked. */
+  /** Throws if an answer cannot be trusted. Another server is then asked. */
   check?: (answer: Answer) => void;
 }
 
-export class Keepers {
-  readonly networkId: Uint8Array;
-  generation: bigint;
-  members: readonly Keeper[];
-  /** The replacements of the operator's key. */
-  successions: readonly Succession[];
-  /** The keeper in use, modulo their number. Clients start at random, so that they spread out. */
-  private turn: number;
+function serverOf({ id, address }: Keeper): Server {
+  return { address, name: `keeper-${id}`, isRelay: false };
+}
 
-  constructor(readonly network: Network) {
-    this.networkId = networkId(network);
-    this.generation = network.generation || 1n;
-    this.members = network.keepers;
-    this.successions = network.successions;
-    this.turn = randomInt(this.members.length);
-  }
-
-  /** Follows a later roster, if the operator has signed it. */
-  learn(roster: Roster | undefined): void {
-    if (!roster || !this.isLater(roster) || !this.isSigned(roster)) return;
-    this.successions = roster.successions;
-    this.generation = roster.generation;
-    // A keeper never moves, and the address that the network file gives it may be a proxy's.
-    this.members = roster.keepers.map((keeper) => this.members.find(({ id }) => id === keeper.id) ?? keeper);
-  }
-
-  /** What a later key of the operator's signs outranks all that an earlier one signed. */
-  private isLater(roster: Roster): boolean {
-    if (!keepsSuccessions(roster, this.successions)) return false;
-    return roster.successions.length > this.successions.length || roster.generation > this.generation;
-  }
-
-  /** Whether the roster's successions lead from the operator's first key to the one that signed it. */
-  private isSigned(roster: Roster): boolean {
-    try {
-      checkSuccessions(this, roster);
-    } catch {
-      return false;
-    }
-    const key = operatorKey(this.network, roster);
-    return signedBy(RULES, key, orderedRosterHash(this.networkId, roster), roster.signature);
-  }
+export class Keepers extends Followed {
+  /** The server in use, modulo their number. Clients start at random, so that they spread out. */
+  private turn = randomInt(2 ** 32);
+  /** When to seek a later list of relays, unless one serves before. */
+  private seekAt: number | undefined;
 
   /** Makes a call that has one answer. A final refusal is thrown as Refused. */
   call<In extends DescMessage, Out extends DescMessage>(
-    method: DescMethod & { input: In; output: Out },
+    method: Method<In, Out>,
     fields: MessageInitShape<In>,
-    { signal, waitMs = 0n, check }: CallOptions<MessageShape<Out>> = {},
+    options: CallOptions<MessageShape<Out>> = {},
   ): Promise<MessageShape<Out>> {
-    const body = toJsonString<In>(method.input, create<In>(method.input, fields));
-    return this.failOver(signal, async (keeper) => {
-      const response = await this.post(keeper, method, "application/json", body, Number(waitMs) + ANSWER_MS, signal);
-      const json = await text(response);
-      if (response.statusCode !== 200) throw refusedBy(JSON.parse(json) as WireError);
-      const answer = fromJsonString<Out>(method.output, json, { ignoreUnknownFields: true });
-      check?.(answer);
+    // A module is too large for a question, and its name is its hash.
+    const unsigned = pathOf(method) === pathOf(RecordService.method.getModule);
+    return this.failOver(options.signal, async (server) => {
+      const asks = server.isRelay && !unsigned;
+      const answer = await (asks
+        ? this.ask(server, method, fields, options)
+        : this.send(server, method, fields, options));
+      options.check?.(answer);
       return answer;
     });
   }
 
-  /** Runs attempt with one keeper after another, until it returns or is refused for good. */
-  async failOver<T>(signal: AbortSignal | undefined, attempt: (keeper: Keeper) => Promise<T>): Promise<T> {
+  /** Runs attempt with one server after another, until it returns or is refused for good. */
+  async failOver<T>(signal: AbortSignal | undefined, attempt: (server: Server) => Promise<T>): Promise<T> {
     for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       const turn = this.turn;
-      const keeper = at(this.members, turn % this.members.length);
+      const relays = this.relays.map(({ id, address }) => ({ address, name: `relay-${id}`, isRelay: true }));
+      const servers = relays.length > 0 ? relays : this.members.map(serverOf);
+      const server = at(servers, turn % servers.length);
       let waitMs = pauseMs;
       try {
-        return await attempt(keeper);
+        return await attempt(server);
       } catch (error) {
         signal?.throwIfAborted();
         const refusal = error instanceof Refused ? error.refusal : undefined;
         if (refusal && refusal.reason !== Reason.UNAVAILABLE && refusal.reason !== Reason.OVERLOADED) throw error;
         waitMs += Number(refusal?.retryAfterMs ?? 0);
-        // Several calls may fail on one keeper, and must together move on by only one.
+        // Several calls may fail on one server, and must together move on by only one.
         if (this.turn === turn) this.turn++;
-        console.error(`keeper ${keeper.id}: ${reason(error)}`);
+        if (server.isRelay && !refusal) this.seekIfUnserved();
+        console.error(`${server.name}: ${reason(error)}`);
       }
       await sleep(waitMs + randomInt(waitMs), undefined, { signal });
     }
   }
 
-  /** Sends one request. It fails once the keeper has been silent for silenceMs. */
+  /** Makes one call through a relay, and takes only an answer that a keeper has signed. */
+  async ask<In extends DescMessage, Out extends DescMessage>(
+    relay: Server,
+    method: Method<In, Out>,
+    fields: MessageInitShape<In>,
+    options: CallOptions<never>,
+  ): Promise<MessageShape<Out>> {
+    const plain = questionOf<In>(method, create<In>(method.input, fields));
+    const sealed = plain.procedure === pathOf(NodeService.method.postOpening);
+    const { members } = this;
+    const first = randomInt(members.length);
+    for (const keeper of [...members.slice(first), ...members.slice(0, first)]) {
+      const question = sealed ? await sealTo(keeper, this.networkId, plain) : plain;
+      const reply = await this.putQuestion(relay, question, options);
+      if (sealed && reply.keeperGone) continue;
+      const answer = answerIn<Out>(this, method.output, question, reply);
+      this.seekAt = undefined;
+      return answer;
+    }
+    throw new Error("it reaches no keeper");
+  }
+
+  /** A relay adds any later roster or list to its reply, also if there is no question. */
+  private async putQuestion(relay: Server, question: Question | undefined, { signal, waitMs }: CallOptions<never>) {
+    const reply = await this.send(relay, RelayService.method.ask, { question, ...this.known }, { signal, waitMs });
+    this.learn(reply);
+    return reply;
+  }
+
+  /** Asks the keepers for the list, whose ports may be closed, and any new relay at an old one's address. */
+  private seekIfUnserved(): void {
+    this.seekAt ??= performance.now() + SEEK_AFTER_MS;
+    if (performance.now() < this.seekAt) return;
+    this.seekAt = performance.now() + SEEK_EVERY_MS;
+    const { watch } = NodeService.method;
+    void Promise.allSettled([
+      ...this.members.map(async (keeper) => this.learn(await this.send(serverOf(keeper), watch, this.known, {}))),
+      ...this.relays.map(({ address }) => this.putQuestion({ address, isRelay: true }, undefined, {})),
+    ]);
+  }
+
+  /** Makes one plain call. A relay's own refusal is not signed, so it is never final. */
+  private async send<In extends DescMessage, Out extends DescMessage>(
+    server: Server,
+    method: Method<In, Out>,
+    fields: MessageInitShape<In>,
+    { signal, waitMs = 0n }: CallOptions<never>,
+  ): Promise<MessageShape<Out>> {
+    const body = toJsonString<In>(method.input, create<In>(method.input, fields));
+    const response = await this.post(server, method, "application/json", body, Number(waitMs) + ANSWER_MS, signal);
+    const json = await text(response);
+    if (response.statusCode === 200) return fromJsonString<Out>(method.output, json, { ignoreUnknownFields: true });
+    const refused = refusedBy(JSON.parse(json) as WireError);
+    throw server.isRelay ? new Error(`it says ${JSON.stringify(refused.message)}`) : refused;
+  }
+
+  /** Sends one request. It fails once the server has been silent for silenceMs. */
   async post(
-    keeper: Keeper,
+    server: Server,
     method: DescMethod,
     contentType: string,
     body: string | Uint8Array,
     silenceMs: number,
     signal?: AbortSignal,
   ): Promise<IncomingMessage> {
-    const sent = request(`https://${keeper.address}/${method.parent.typeName}/${method.name}`, {
+    const sent = request(`https://${server.address}${pathOf(method)}`, {
       method: "POST",
       headers: { "Content-Type": contentType },
       ca: this.network.caPem,
-      servername: `keeper-${keeper.id}`,
+      ...(server.name ? { servername: server.name } : { checkServerIdentity: () => undefined, agent: false }),
       timeout: silenceMs,
       signal,
     });

@@ -101,10 +101,19 @@ func TestTheExampleHostRunsAModule(t *testing.T) {
 	}
 }
 
+var buildExamples = sync.OnceValues(func() ([]byte, error) {
+	if output, err := exec.Command("../verifier/node_modules/.bin/tsc", "-p", ".").CombinedOutput(); err != nil {
+		return output, err
+	}
+	return exec.Command("../verifier/node_modules/.bin/prettier", "--check", ".").CombinedOutput()
+})
+
 func newMarket(t *testing.T) *market {
+	t.Parallel()
 	m := &market{t: t, assay: get(buildtest.Program(t.TempDir())), dir: t.TempDir()}
-	m.run(exec.Command("../verifier/node_modules/.bin/tsc", "-p", "."))
-	m.run(exec.Command("../verifier/node_modules/.bin/prettier", "--check", "."))
+	if output, err := buildExamples(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
 	m.key = strings.TrimSpace(m.run(exec.Command(m.assay, "host", "init", "--dir", m.dir)))
 	m.Cluster = keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: goHosts, Newcomers: 3, Measured: true, Configure: m.busy.configure})
 

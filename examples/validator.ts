@@ -15,14 +15,14 @@ import { MAX_VOTES } from "../verifier/src/limits.js";
 import { jobOf, shortRunner } from "../verifier/src/puzzle.js";
 import { Round, ZERO_TAG, type Brief, type Vote } from "../verifier/src/round.js";
 import type { Attempt } from "./attempt.js";
-import { RULES } from "./keepers.js";
 import { Refused } from "./refusal.js";
+import { RULES } from "./rules.js";
 
 const MAX_BRIEFS = 4096;
 const WAIT_MS = 2_000n;
 /** How long a vote may wait for others to share its ballot. */
 const HOLD_MS = 1_000;
-/** The pause before briefs are fetched again, after a keeper has found one damaged. */
+/** The pause before briefs are fetched again, if none was ready or a keeper has found one damaged. */
 const REFETCH_MS = 200;
 const NETWORK_DIGITS = 16;
 
@@ -87,6 +87,8 @@ export class Validator {
         { epoch, round: round.number, validator: key.public, claims, waitMs: WAIT_MS },
         { waitMs: WAIT_MS, signal },
       );
+      // A relay does not hold this call until there is news.
+      if (briefs.length + done.length === 0) await sleep(REFETCH_MS, undefined, { signal });
       const finished = new Set(done);
       for await (const checked of this.checkAll(round, duties, round.decodeBriefs(briefs), findings)) {
         const damaged = await this.cast(round, checked);

@@ -6,7 +6,9 @@ import { EpochSchema, Purpose, ShareSchema, type Seal } from "../verifier/gen/as
 import { blsSignedBy } from "../verifier/src/bls.js";
 import { same } from "../verifier/src/frame.js";
 import { paramsHash, sealId, shareMessage, snapshotHash } from "../verifier/src/hashes.js";
-import { MODULE_RULES, RULES, type Keepers } from "./keepers.js";
+import { namesModule } from "../verifier/src/puzzle.js";
+import type { Keepers } from "./keepers.js";
+import { MODULE_RULES, RULES } from "./rules.js";
 
 const SHORTEST_POLL_MS = 1_000;
 const LONGEST_POLL_MS = 25_000;
@@ -46,12 +48,11 @@ export class Watcher {
   async poll(): Promise<void> {
     const { keepers, host } = this;
     const waitMs = BigInt(this.pollMs());
-    const { epoch, standing, roster, now } = await keepers.call(
+    const { epoch, standing, now } = await keepers.call(
       NodeService.method.watch,
-      { afterRevision: this.epoch.revision, waitMs, host, knownGeneration: keepers.generation, rules: MODULE_RULES },
+      { afterRevision: this.epoch.revision, waitMs, host, ...keepers.known, rules: MODULE_RULES },
       { waitMs, check: (answer) => this.check(answer) },
     );
-    keepers.learn(roster);
     if (!epoch || !standing) return;
     if (epoch.revision < this.epoch.revision && now < this.recordMs + RESTORED_MS) return;
     this.epoch = epoch;
@@ -70,8 +71,12 @@ export class Watcher {
   }
 
   /** Checks under damaged settings would earn nothing, so the seal must cover all that they use. */
-  private check({ epoch }: WatchResponse): void {
+  private check({ epoch, roster, relays }: WatchResponse): void {
+    this.keepers.learn({ roster, relays });
     if (!epoch?.params || epoch.rules !== RULES) throw new Error(`it does not follow rules ${RULES}`);
+    if (namesModule(epoch.params.puzzle) && epoch.version < MODULE_RULES) {
+      throw new Error(`a module needs rules ${MODULE_RULES}, which it does not follow yet`);
+    }
     const { seal } = epoch;
     if (!seal) return;
     const { networkId, network } = this.keepers;

@@ -1,0 +1,73 @@
+// The latest roster and list of relays that the operator has signed.
+import { create } from "@bufbuild/protobuf";
+import { RosterSchema } from "../verifier/gen/assay/v1/record_pb.js";
+import type { Keeper, Network, Relay, RelayList, Roster, Succession } from "../verifier/gen/assay/v1/record_pb.js";
+import { signedBy } from "../verifier/src/ed25519.js";
+import { H, list } from "../verifier/src/frame.js";
+import { networkId, orderedRosterHash } from "../verifier/src/hashes.js";
+import { checkSuccessions, keepsSuccessions, operatorKey } from "../verifier/src/keys.js";
+import { RULES } from "./rules.js";
+
+/** How many generations of the list of relays each key of the operator's has. */
+const LISTS_A_KEY = 1_000_000n;
+
+export class Followed {
+  readonly networkId: Uint8Array;
+  members: readonly Keeper[];
+  relays: readonly Relay[];
+  /** The generations that a request names, so that the answer has any later roster or list. */
+  readonly known: { knownGeneration: bigint; knownRelays: bigint };
+  /** The replacements of the operator's key, and how many of them the roster has. */
+  successions: readonly Succession[];
+  private rosterSuccessions: number;
+
+  constructor(readonly network: Network) {
+    const { keepers, generation, successions, relays } = network;
+    this.networkId = networkId(network);
+    this.members = keepers;
+    this.relays = relays?.relays ?? [];
+    this.known = { knownGeneration: generation || 1n, knownRelays: relays?.generation ?? 0n };
+    this.successions = relays && relays.successions.length > successions.length ? relays.successions : successions;
+    this.rosterSuccessions = successions.length;
+  }
+
+  /** Follows what is later in an answer. What an earlier key has signed comes first, or it would be refused. */
+  learn({ roster, relays }: { roster?: Roster; relays?: RelayList }): void {
+    if (relays && roster && relays.successions.length < roster.successions.length) this.learnRelays(relays);
+    if (roster) this.learnRoster(roster);
+    if (relays) this.learnRelays(relays);
+  }
+
+  /** What a later key of the operator's signs outranks all that an earlier one signed. */
+  private learnRoster(roster: Roster): void {
+    const later = roster.successions.length > this.rosterSuccessions || roster.generation > this.known.knownGeneration;
+    if (!later || !this.isSigned(roster, orderedRosterHash(this.networkId, roster))) return;
+    this.successions = roster.successions;
+    this.rosterSuccessions = roster.successions.length;
+    this.known.knownGeneration = roster.generation;
+    // A keeper never moves, and the address that the network file gives it may be a proxy's.
+    this.members = roster.keepers.map((keeper) => this.members.find(({ id }) => id === keeper.id) ?? keeper);
+  }
+
+  private learnRelays(next: RelayList): void {
+    const { generation, relays, successions } = next;
+    if (generation <= this.known.knownRelays || generation / LISTS_A_KEY !== BigInt(successions.length)) return;
+    const rows = list(relays, ({ id, address, tokenHash, tlsKeyHash }) => [id, address, tokenHash, tlsKeyHash]);
+    if (!this.isSigned(next, H("relays", this.networkId, generation, rows))) return;
+    this.successions = successions;
+    this.known.knownRelays = generation;
+    this.relays = relays;
+  }
+
+  /** Whether the successions go on from the known ones to the key that signed. */
+  private isSigned({ successions, signature }: Roster | RelayList, hash: Uint8Array): boolean {
+    const chain = create(RosterSchema, { successions });
+    try {
+      checkSuccessions(this, chain);
+    } catch {
+      return false;
+    }
+    const key = operatorKey(this.network, chain);
+    return keepsSuccessions(chain, this.successions) && signedBy(RULES, key, hash, signature);
+  }
+}
