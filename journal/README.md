@@ -280,6 +280,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 45c | [An old file failed though its keepers were up, and hung relays held calls for minutes](bug-45c-old-file-and-hung-relays.md) |
 | 46 | [Subscribers never followed a change of keepers](bug-46-subscribers-never-follow-the-keepers.md) |
 | 46b | [A subscriber missed a quick move of a lone keeper](bug-46b-subscriber-misses-a-quick-move.md) |
+| 46c | [The TypeScript examples ignored relays](bug-46c-examples-ignore-relays.md) |
 | 47a | [A module's download started over every 30 s](bug-47a-a-modules-download-started-over.md) |
 | 47b | [A large order never arrived over a slow link](bug-47b-a-large-order-never-arrived.md) |
 | 48a | [A runner with 80 ms of latency got one unit a request](bug-48a-a-runner-with-latency.md) |
@@ -302,6 +303,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |
 |  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |
 |  | [One start with another network's file erased what a host had followed](bug-new-followed-file-erased.md) |
+|  | [The explorer counted the keepers that were ordered, and not those that vote](bug-new-explorer-counts-the-wrong-keepers.md) |
+|  | [The API's port computed handshakes for clients that had gone](bug-new-handshakes-for-clients-that-left.md) |
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
 |  | [Exports of a larger past took a keeper beyond its memory limit](bug-new-exports-of-a-larger-past.md) |

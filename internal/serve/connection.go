@@ -37,6 +37,9 @@ func (l listener) Accept() (net.Conn, error) {
 	return c, nil
 }
 
+// NetConn returns the socket, by which package listen sees that a client has gone.
+func (c *connection) NetConn() net.Conn { return c.Conn }
+
 // Read charges for what TLS does with the bytes, whatever they turn out to be.
 // It waits after reading, since a connection that is quiet is inside Read already when its next bytes come.
 func (c *connection) Read(p []byte) (int, error) {

@@ -20,6 +20,9 @@ func openFileLimit() int64 {
 
 // hungUp reports whether either end has closed a connection. It neither waits nor takes any data.
 func hungUp(conn net.Conn) bool {
+	if wrapped, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return hungUp(wrapped.NetConn())
+	}
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return false
