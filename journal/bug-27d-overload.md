@@ -30,6 +30,16 @@ that opens a third by the midpoint opens all by the time of abandonment.
 
 **Tests.** The four of `internal/ledger/backlog_test.go`. The first is the test that used to be expected to fail, with the same log.
 
+**On the real run.** We played it twice more, to its end, on four threads that other work also used.
+
+| the machine's load | sealed claims | undecided at the midpoint | abandoned | settled after the seal |
+| --- | --- | --- | --- | --- |
+| 50 to 135 | 48,146 | 29,462 | 179, where about 8,000 were not yet accepted at the usual time of abandonment | 159 s |
+| 70 to 210 | 43,776 | 23,115 | 16,881 | 86 s |
+
+In the second row the rate fell under 100 a second for the last 30 s, so the rule did not act. The hosts run at a lower priority and were starved too: 444 did not reach the least score, and only 36 logged
+a refused opening. So that run does not show where the queue was. Neither epoch was congested, since a fifth to a quarter of the hosts had missed the seal. All promises were kept in both.
+
 **Cost.** A cartel can put off abandonment by 8 ms for each claim that it has. We began with 10, at which the dust of half a default network made the next epoch 24 s late. After a real outage or flood it can delay one epoch by up to 40 minutes.
 It earns nothing by that. A flood that congests an epoch has its duties excused, as an outage does.
 

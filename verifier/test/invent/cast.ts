@@ -51,18 +51,20 @@ export class Group {
   readonly roster: Roster;
   private readonly coefficients: bigint[];
 
-  constructor(dice: Dice, secret: bigint, generation: bigint, size: number) {
+  constructor(dice: Dice, secret: bigint, generation: bigint, size: number, staying: Roster["keepers"] = []) {
     const rest = Array.from({ length: threshold(size) - 1 }, () => Fr.create(BigInt(`0x${hex(dice.bytes())}`)));
     this.coefficients = [secret, ...rest];
     const keepers = Array.from({ length: size }, (_, i) => {
       const id = generation + BigInt(i);
-      return {
-        id,
-        address: `k${id}.example:1`,
-        peerAddress: `k${id}.example:2`,
-        key: newSigner(dice).key,
-        identity: Buffer.concat([dice.bytes(), dice.bytes()]),
-      };
+      return (
+        staying.find((keeper) => keeper.id === id) ?? {
+          id,
+          address: `k${id}.example:1`,
+          peerAddress: `k${id}.example:2`,
+          key: newSigner(dice).key,
+          identity: Buffer.concat([dice.bytes(), dice.bytes()]),
+        }
+      );
     });
     const commits = this.coefficients.map((c) => bls.getPublicKey(Fr.toBytes(c)).toBytes());
     this.roster = create(RosterSchema, { generation, keepers, commits });

@@ -203,7 +203,8 @@ export class Invention {
       court instanceof Court ? voting.ruling(scene, court, this.plan.falseRulings) : voting2.ruling(scene, court);
     const fresh: (Kind | undefined)[] = [];
     for (let n = 0; n < 2; n++) {
-      if (dice.oneIn(odds.opening)) fresh.push(hosts.opening(scene, court.sealed));
+      const opens = odds.congested ? court.sealed.deadlines.isOver(1) && dice.oneIn(4) : dice.oneIn(odds.opening);
+      if (opens) fresh.push(hosts.opening(scene, court.sealed));
       if (dice.oneIn(odds.ballot)) fresh.push(ballot());
       if (dice.oneIn(odds.ruling) || court.sealed.deadlines.isOver(2)) fresh.push(ruling());
       if (court instanceof Court && dice.oneIn(odds.call)) fresh.push(voting.call(scene, court));

@@ -30,6 +30,8 @@ function drawOdds(dice: Dice, version: number) {
     eager: odds(1, NEVER),
     /** A call, and a ruling on all that a claim still needs while votes could cover it. */
     call: version < 3 ? NEVER : odds(2, 8, NEVER),
+    /** No claim is opened before escalation, as if the keepers were overloaded. */
+    congested: version >= 4 && dice.oneIn(6),
     rerun: version < 3 ? 4 : odds(4, 40, NEVER),
   };
   // Scores become the weights only if nearly all hosts claim, open and vote honestly.
@@ -86,7 +88,13 @@ export class Scene {
 
   group(generation: bigint): Group {
     const { dice } = this;
-    return (this.groups[Number(generation)] ??= new Group(dice, this.secret, generation, dice.pick([1, 2, 3, 3])));
+    const make = () => {
+      if (this.version < 4) return new Group(dice, this.secret, generation, dice.pick([1, 2, 3, 3]));
+      // Rules 4 take only a small change, in which those who stay keep their entries.
+      const staying = dice.oneIn(8) ? [] : this.groups[Number(generation) - 1]?.roster.keepers;
+      return new Group(dice, this.secret, generation, dice.pick([1, 2, 3, 3, 3, 3, 3, 3]), staying);
+    };
+    return (this.groups[Number(generation)] ??= make());
   }
 
   signer(key: Uint8Array): Signer {
