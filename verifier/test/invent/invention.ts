@@ -173,7 +173,7 @@ export class Invention {
     // whose damaged shares rules 1 keep.
     const brief = stage.phase !== "work" && stage.phase !== "court";
     if (dice.oneIn(brief ? 2 : odds.order)) fresh.push(order(scene));
-    if (scene.version >= 4 && scene.books.nextRoster && dice.oneIn(12)) fresh.push(keepers.join(scene));
+    if (scene.version >= 4 && scene.books.nextRoster && dice.oneIn(odds.join)) fresh.push(keepers.join(scene));
     const sealed = stage.phase === "sealed" || stage.phase === "court";
     if (scene.version > 1 && sealed && dice.oneIn(odds.haste)) fresh.push(orderAtOnce(scene));
     if (scene.version > 1 && dice.oneIn(odds.goodbye)) fresh.push(hosts.goodbye(scene));

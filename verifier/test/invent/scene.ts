@@ -32,6 +32,7 @@ function drawOdds(dice: Dice, version: number) {
     call: version < 3 ? NEVER : odds(2, 8, NEVER),
     /** No claim is opened before escalation, as if the keepers were overloaded. */
     congested: version >= 4 && dice.oneIn(6),
+    join: version < 4 ? NEVER : odds(12, 12, NEVER),
     rerun: version < 3 ? 4 : odds(4, 40, NEVER),
   };
   // Scores become the weights only if nearly all hosts claim, open and vote honestly.
