@@ -45,7 +45,9 @@ func TestTheReleaseArchivesAreStaticAndRunTheDemo(t *testing.T) {
 	for arch, machine := range map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64} {
 		name := "assay-v1.2.3-linux-" + arch
 		runIn(t, out, nil, "tar", "xzf", name+".tar.gz")
-		runIn(t, filepath.Join(out, name), nil, "ls", "LICENSE", "deploy/systemd/assay-keeper.service", "deploy/systemd/assay-host.service")
+		runIn(t, filepath.Join(out, name), nil, "ls", "LICENSE", "CHANGELOG.md", "examples/host.ts", "deploy/systemd/assay-keeper.service", "deploy/systemd/assay-host.service")
+		// Every module that a scenario names is there.
+		runIn(t, filepath.Join(out, name, "scenarios"), nil, "bash", "-o", "pipefail", "-c", `grep -ohP '[^"]+\.wasm' *.toml | xargs ls`)
 		binary, err := elf.Open(filepath.Join(out, name, "assay"))
 		if err != nil {
 			t.Fatal(err)

@@ -52,7 +52,9 @@ keys never leave this machine, and those that the folder already has are kept.`,
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(cmd.OutOrStdout(), candidate.Invitation)
+		if _, err := fmt.Fprintln(cmd.OutOrStdout(), candidate.Invitation); err != nil {
+			return err
+		}
 		cmd.PrintErrln("Give this invitation to the market's operator. Waiting.")
 		id, err := candidate.Wait(cmd.Context(), listener)
 		if err != nil {

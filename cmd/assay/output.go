@@ -1,9 +1,11 @@
 package main
 
 import (
+	"io"
 	"log/slog"
 	"os/signal"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,4 +42,18 @@ func spoolOutput(top *cobra.Command, args []string) (flush func()) {
 		stdout.Flush(flushLimit)
 		stderr.Flush(flushLimit)
 	}
+}
+
+// checkedWriter keeps the first error, so that no command succeeds whose result was lost.
+type checkedWriter struct {
+	io.Writer
+	failure atomic.Pointer[error]
+}
+
+func (w *checkedWriter) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	if err != nil {
+		w.failure.CompareAndSwap(nil, &err)
+	}
+	return n, err
 }

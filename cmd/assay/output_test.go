@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
@@ -120,4 +123,53 @@ func TestOnlyServicesOutliveTheReadersOfTheirOutput(t *testing.T) {
 func hasExitCode(err error, code int) bool {
 	exit, ok := errors.AsType[*exec.ExitError](err)
 	return ok && exit.ExitCode() == code
+}
+
+// fullDisk takes no output.
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestACommandWhoseOutputIsLostFails(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	ownerOn(t, c)
+	dir, _ := initHost(t)
+	consentOf(t, c, dir)
+	cmd := hostCommand()
+	cmd.SetOut(fullDisk{})
+	cmd.SetErr(io.Discard)
+	cmd.SetArgs([]string{"consent", "acme", "--dir", dir, "--network", c.Layout.Network()})
+	if err := execute(t.Context(), cmd); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("a consent that could not be written gives the error %v", err)
+	}
+}
+
+func TestAnInterruptedCommandCallsNoServerDown(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	for cmd, args := range map[*cobra.Command][]string{statusCommand(): nil, relaysCommand(): {"list"}} {
+		var out strings.Builder
+		cmd.SilenceUsage = true
+		cmd.SetOut(&out)
+		cmd.SetErr(io.Discard)
+		cmd.SetArgs(append(args, "--network", c.Layout.Network()))
+		if err := execute(ctx, cmd); exitCode(err) != exitInterrupted || out.Len() > 0 {
+			t.Errorf("%s ends with %v, and prints %q", cmd.Name(), err, &out)
+		}
+	}
+}
+
+func TestInitWritesTheAuthoritysCertificateForAllToRead(t *testing.T) {
+	t.Parallel()
+	layout := keepertest.New(t, keepertest.Options{}).Layout
+	network, err := os.Stat(layout.Network())
+	noError(t, err)
+	certificate, err := os.Stat(layout.Authority())
+	noError(t, err)
+	if certificate.Mode() != network.Mode() {
+		t.Errorf("ca.pem has the mode %v, and the network file %v", certificate.Mode(), network.Mode())
+	}
 }

@@ -125,11 +125,14 @@ func (f *relaysFlags) list(cmd *cobra.Command, _ []string) error {
 	defer c.Close()
 	learnRelays(cmd.Context(), c)
 	relays := c.Relays().GetRelays()
+	statuses, troubles := probeRelays(cmd.Context(), c, relays)
+	if err := cmd.Context().Err(); err != nil {
+		return err // the servers had no time to answer
+	}
 	if len(relays) == 0 {
 		_, err := fmt.Fprintln(cmd.OutOrStdout(), "The network has no relays, so hosts call the keepers.")
 		return err
 	}
-	statuses, troubles := probeRelays(cmd.Context(), c, relays)
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "RELAY\tADDRESS\tSTATE\tVERSION")
 	for i, relay := range relays {

@@ -56,6 +56,9 @@ safe to stop one. It is 1 if a keeper serves a record of its own.`,
 				return err
 			}
 		}
+		if err := cmd.Context().Err(); err != nil {
+			return err // the keepers had no time to answer
+		}
 		if *asJSON {
 			err = printJSON(cmd, status)
 		} else {

@@ -41,7 +41,12 @@ func execute(ctx context.Context, top *cobra.Command) error {
 	config.Decimal(top)
 	began := false
 	noteStart(top, &began)
+	out := &checkedWriter{Writer: top.OutOrStdout()}
+	top.SetOut(out)
 	cmd, err := top.ExecuteContextC(ctx)
+	if err == nil && out.failure.Load() != nil {
+		return fmt.Errorf("the command ran, but its output was not written: %w", *out.failure.Load())
+	}
 	switch {
 	case ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))):
 		return errInterrupted

@@ -116,6 +116,10 @@ func (l Layout) Charter(plan Plan, roster *pb.Roster) (*Dealt, error) {
 	if err := errors.Join(keys.WriteNew(l.Authority(), authority.CertPEM), keys.WriteNew(l.AuthorityKey(), authority.KeyPEM)); err != nil {
 		return nil, err
 	}
+	// That refused to write over somebody's certificate, but made this one private.
+	if err := writePublic(l.Authority(), authority.CertPEM); err != nil {
+		return nil, err
+	}
 	network := &pb.Network{
 		Version: protocol.Version, Name: plan.Name, Keepers: roster.GetKeepers(), CaPem: string(authority.CertPEM),
 		GroupKey:    beacon.Group{Commits: roster.GetCommits()}.Key(),
