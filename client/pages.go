@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/hex"
 	"iter"
 	"slices"
 
@@ -46,7 +47,12 @@ func (c *Client) Claimants(ctx context.Context, epoch uint64, claims []uint32) i
 // History yields a host's part in each epoch, newest first. An error ends it.
 func (c *Client) History(ctx context.Context, host string) iter.Seq2[*pb.HostRecord, error] {
 	return paging.Items((*pb.ListHistoryResponse).GetHosts, func(token string) (*pb.ListHistoryResponse, error) {
-		return c.ListHistory(ctx, &pb.ListHistoryRequest{Host: host, PageToken: token})
+		page, err := c.ListHistory(ctx, &pb.ListHistoryRequest{Host: host, PageToken: token})
+		if records := page.GetHosts(); len(records) > 0 {
+			// A name may pass to another key between two pages.
+			host = hex.EncodeToString(records[0].GetKey())
+		}
+		return page, err
 	})
 }
 

@@ -57,7 +57,7 @@ func (c *Client) ProveOutcome(ctx context.Context, epoch uint64, host string) (*
 // isOutcome reports whether facts are the acceptance or verdict of the claim asked for, then only facts of that claim or its settlement.
 func isOutcome(facts []*pb.Fact, epoch uint64, host string) bool {
 	first := facts[0]
-	if key, isKey := protocol.ParseKey(host); isKey && !bytes.Equal(key[:], first.GetHost()) {
+	if key, isKey := protocol.ParseKey(protocol.CanonicalHost(host)); isKey && !bytes.Equal(key[:], first.GetHost()) {
 		return false
 	}
 	leads := protocol.IsVerdict(first.GetOutcome()) || first.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED

@@ -32,7 +32,7 @@ func accountCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		answer, err := c.GetAccount(cmd.Context(), &pb.GetAccountRequest{Host: protocol.CanonicalHost(args[0])})
+		answer, err := c.GetAccount(cmd.Context(), &pb.GetAccountRequest{Host: args[0]})
 		if err != nil {
 			return err
 		}

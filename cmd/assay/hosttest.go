@@ -1,8 +1,8 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -29,7 +29,7 @@ minimum score, would lose more than --max-loss, or cannot keep up with its dutie
 		if *length <= 0 {
 			return fmt.Errorf("--for cannot be %v", *length)
 		}
-		forecast, key, err := f.forecast(cmd.Context(), *length)
+		forecast, account, err := f.forecast(cmd.Context(), *length)
 		switch {
 		case err != nil:
 			return err
@@ -38,7 +38,7 @@ minimum score, would lose more than --max-loss, or cannot keep up with its dutie
 				return err
 			}
 		default:
-			printForecast(cmd.OutOrStdout(), forecast, key)
+			printForecast(cmd.OutOrStdout(), forecast, account)
 		}
 		switch {
 		case forecast.Score < forecast.MinScore:
@@ -53,35 +53,35 @@ minimum score, would lose more than --max-loss, or cannot keep up with its dutie
 	return cmd
 }
 
-// forecast also returns the host's public key in hex.
-func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Forecast, string, error) {
+// forecast also returns the host's account, which has at least its key.
+func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Forecast, *pb.Account, error) {
 	m, err := f.open()
 	if err != nil {
-		return host.Forecast{}, "", err
+		return host.Forecast{}, nil, err
 	}
 	defer m.client.Close()
 	now, err := m.watch(ctx, 0)
 	if err != nil {
-		return host.Forecast{}, "", err
+		return host.Forecast{}, nil, err
 	}
 	epoch := now.GetEpoch()
 	seal := epoch.GetSeal()
 	if seal == nil && epoch.GetNumber() > 1 {
 		last, err := m.client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch.GetNumber() - 1})
 		if err != nil {
-			return host.Forecast{}, "", err
+			return host.Forecast{}, nil, err
 		}
 		seal = last.GetEpoch().GetSeal()
 	}
 	pace, err := host.MeasurePace(ctx, epoch.GetParams(), m.client.Module, m.pool, m.runner, length)
 	if err != nil {
-		return host.Forecast{}, "", err
+		return host.Forecast{}, nil, err
 	}
 	forecast := host.NewForecast(epoch.GetParams(), pace, f.limits, now.GetStanding().GetAccount(), seal)
-	return forecast, hex.EncodeToString(m.signer.Public()), nil
+	return forecast, cmp.Or(now.GetStanding().GetAccount(), &pb.Account{Key: m.signer.Public()}), nil
 }
 
-func printForecast(w io.Writer, f host.Forecast, key string) {
+func printForecast(w io.Writer, f host.Forecast, account *pb.Account) {
 	fmt.Fprintf(w, "Speed    %.0f units or %.1f checks a second on %s\n", f.Units, f.Checks, english.Plural(f.Cores, "core", ""))
 	fmt.Fprintf(w, "Score    about %d (the minimum is %d)\n", f.Score, f.MinScore)
 	fmt.Fprintf(w, "Stake    a bond of %d and a fee of %d a claim\n", f.Bond, f.Fee)
@@ -93,8 +93,14 @@ func printForecast(w io.Writer, f host.Forecast, key string) {
 	}
 	fmt.Fprintf(w, "Duties   about %d claims to check, in %.1f s of a %.0f s window: %s\n",
 		f.Duties, f.DutySeconds, f.WindowSeconds, verdict)
-	if f.Held < f.Needed {
-		fmt.Fprintf(w, "\nAsk the market's operator to credit %d to %s.\n", f.Needed-f.Held, key)
-		fmt.Fprintln(w, "With less, the host claims the highest score that it can cover.")
+	// All that a machine holds above its allowance goes to its owner at the next settlement, a credit too.
+	switch owned := len(account.GetOwner()) > 0; {
+	case owned && min(f.Held, account.GetAllowance()) < f.Needed:
+		fmt.Fprintf(w, "\nAsk the machine's owner to run `assay owner fund %x %d`.\n", account.GetKey(), max(f.Needed, account.GetAllowance()))
+	case f.Held < f.Needed:
+		fmt.Fprintf(w, "\nAsk the market's operator to credit %d to %x.\n", f.Needed-f.Held, account.GetKey())
+	default:
+		return
 	}
+	fmt.Fprintln(w, "With less, the host claims the highest score that it can cover.")
 }

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 func init() { root.AddCommand(statementCommand()) }
@@ -49,8 +49,8 @@ the open epoch. Each line's total is all that the host then holds: free, bonded 
 			return err
 		}
 		defer c.Close()
-		lines := c.Statement(cmd.Context(), protocol.CanonicalHost(args[0]), cmp.Or(*epoch, *first), cmp.Or(*epoch, *last))
-		lines = keepLines(lines, func(l *pb.Line) bool { return *order == "" || l.GetOrder() == *order })
+		lines := c.Statement(cmd.Context(), args[0], cmp.Or(*epoch, *first), cmp.Or(*epoch, *last))
+		lines = keepLines(lines, func(l *pb.Line) bool { return *order == "" || operator.IsPartOf(l.GetOrder(), *order) })
 		write := printStatement
 		switch {
 		case *asProof:

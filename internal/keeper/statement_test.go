@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"fmt"
+	"encoding/hex"
 	"slices"
 	"testing"
 
@@ -110,8 +111,8 @@ func TestLinesAreProvenOnlyByAMajorityAndReadWithoutOneOnceSettled(t *testing.T)
 	c.Stop(3)
 	alone := c.Client.At(1)
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(alone.ProveLines(ctx, &pb.ProveLinesRequest{Epoch: 1, Host: key, Lines: []uint32{0}})))
-	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(alone.ListStatement(ctx, &pb.ListStatementRequest{Host: "host-0"})))
-	settled := get(alone.ListStatement(ctx, &pb.ListStatementRequest{Host: "host-0", LastEpoch: 1, OldestFirst: true})).GetLines()
+	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(alone.ListStatement(ctx, &pb.ListStatementRequest{Host: hex.EncodeToString(key)})))
+	settled := get(alone.ListStatement(ctx, &pb.ListStatementRequest{Host: hex.EncodeToString(key), LastEpoch: 1, OldestFirst: true})).GetLines()
 	if !slices.EqualFunc(settled, lines[:len(lines)-1], equalLines) {
 		t.Errorf("without a quorum, epoch 1 has %v", settled)
 	}

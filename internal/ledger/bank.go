@@ -99,7 +99,7 @@ type bank struct {
 	// all is for the applying goroutine alone. It is in order of key unless accounts have been added.
 	all      []*account
 	unsorted bool
-	// transferring is locked while an order changes balances, so that View.Accounts shows all of it or none.
+	// transferring is locked while an order changes balances, so that a View shows all of it or none. No reader takes it twice.
 	transferring sync.RWMutex
 }
 

@@ -88,6 +88,8 @@ func (v *View) Booked() iter.Seq[[]*pb.Line] {
 
 // Lines returns an account's lines of this epoch so far, oldest first. Later calls return more, never others.
 func (v *View) Lines(key protocol.Key) []*pb.Line {
+	v.bank.transferring.RLock()
+	defer v.bank.transferring.RUnlock()
 	a := v.bank.of(key[:])
 	var settled *pb.HostRecord
 	if a != nil && v.payouts != nil && a.position != absent {

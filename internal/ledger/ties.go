@@ -89,10 +89,13 @@ func checkTies(accounts []*pb.Account) error {
 }
 
 // Machines yields an owner's machines in order of key, from a key on. The owner is given by name or by key in hex.
+// Orders wait until the loop ends, as they do for Earners and Validators, so its body must be quick and not call the View.
 func (v *View) Machines(owner string, from protocol.Key) iter.Seq[*pb.Account] {
-	machines := v.bank.find(owner).readTies().machines
-	first, _ := slices.BinarySearchFunc(machines, from[:], byKey)
 	return func(yield func(*pb.Account) bool) {
+		v.bank.transferring.RLock()
+		defer v.bank.transferring.RUnlock()
+		machines := v.bank.find(owner).readTies().machines
+		first, _ := slices.BinarySearchFunc(machines, from[:], byKey)
 		for _, a := range machines[first:] {
 			if !yield(a.message(a.read())) {
 				return
@@ -116,6 +119,8 @@ func (v *View) accountsThat(from protocol.Key, pass func(*account) bool) iter.Se
 	stored := v.before.GetAccounts()
 	first, _ := slices.BinarySearchFunc(stored, from[:], storedByKey)
 	return func(yield func(*pb.Account) bool) {
+		v.bank.transferring.RLock()
+		defer v.bank.transferring.RUnlock()
 		for _, then := range stored[first:] {
 			a := v.bank.of(then.GetKey())
 			if pass(a) && !yield(a.message(a.read())) {

@@ -33,8 +33,7 @@ func (v *View) NextParams() *pb.Params { return v.nextParams }
 
 // Account returns the account of a host given by name or by key in hex, or nil.
 func (v *View) Account(host string) *pb.Account {
-	a := v.bank.find(host)
-	return a.message(a.read())
+	return v.Accounts([]string{host})[0]
 }
 
 // Accounts is Account for several hosts. It never shows part of an order, and so waits for one that is being carried out.
@@ -43,7 +42,8 @@ func (v *View) Accounts(hosts []string) []*pb.Account {
 	defer v.bank.transferring.RUnlock()
 	accounts := make([]*pb.Account, len(hosts))
 	for i, host := range hosts {
-		accounts[i] = v.Account(host)
+		a := v.bank.find(host)
+		accounts[i] = a.message(a.read())
 	}
 	return accounts
 }
@@ -62,6 +62,8 @@ func (v *View) Standing(key []byte) *pb.Standing {
 	if checkKey(key) != nil {
 		return nil
 	}
+	v.bank.transferring.RLock()
+	defer v.bank.transferring.RUnlock()
 	a := v.bank.of(key)
 	h := a.read()
 	s := &pb.Standing{Account: a.message(h), Leaving: h.leaving, Score: h.score}
@@ -88,8 +90,34 @@ func (v *View) Preview(cmd *pb.Command) Result {
 	if b := cmd.GetBallot(); b != nil {
 		return v.previewBallot(b)
 	}
+	v.bank.transferring.RLock()
+	defer v.bank.transferring.RUnlock()
 	change, err := v.plan(cmd, found{})
-	return v.result(cmd, change, err)
+	result := v.result(cmd, change, err)
+	if !result.NeedsEntry() {
+		return result
+	}
+	if err := v.checkNewNames(cmd); err != nil {
+		return Result{Err: err}
+	}
+	return result
+}
+
+// checkNewNames keeps out of the log an order that would give a name which reads as something else.
+// That is no rule of the log, since what Unicode composes grows with its versions.
+func (v *View) checkNewNames(cmd *pb.Command) error {
+	check := func(key []byte, name string) error {
+		if name == "" || name == v.bank.of(key).read().name {
+			return nil
+		}
+		return protocol.CheckNewName(name)
+	}
+	for _, t := range cmd.GetOrder().GetTransfers() {
+		if err := check(t.GetHost(), t.GetName()); err != nil {
+			return err
+		}
+	}
+	return check(cmd.GetOwnerOrder().GetMachine(), cmd.GetOwnerOrder().GetName())
 }
 
 // Cover is what keepers need to know of a claim to choose the samples that they run.

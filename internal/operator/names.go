@@ -56,7 +56,7 @@ func (o Operator) withAccounts(ctx context.Context, given []*pb.Transfer) ([]*pb
 func (o Operator) findKeys(ctx context.Context, transfers []*pb.Transfer) error {
 	ask := new(pb.GetAccountsRequest)
 	for _, t := range transfers {
-		ask.Hosts = append(ask.Hosts, protocol.CanonicalHost(t.GetName()))
+		ask.Hosts = append(ask.Hosts, t.GetName())
 	}
 	answer, err := o.Client.GetAccounts(ctx, ask)
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/support/canon"
@@ -173,4 +175,10 @@ func partID(id string, before int) string {
 		return fmt.Sprintf("%x%s", sha256.Sum256([]byte(id)), suffix)
 	}
 	return id + suffix
+}
+
+// IsPartOf reports whether an order's ID is id, or that of a later part of the file that was given under id.
+func IsPartOf(orderID, id string) bool {
+	row, err := strconv.Atoi(orderID[strings.LastIndex(orderID, " ")+1:])
+	return orderID == id || err == nil && row > 1 && (row-1)%protocol.MaxTransfers == 0 && orderID == partID(id, row-1)
 }

@@ -37,13 +37,32 @@ func (d Drafter) about(machine []byte) *pb.OwnerOrder {
 	}
 }
 
-// keyOf is KeyOf, but also takes the name that Adopt was given, without the owner's before it.
+// keyOf is KeyOf, but also takes the name that Adopt was given, without the owner's before it. It refuses a text that fits two machines.
 func (d Drafter) keyOf(ctx context.Context, machine string) ([]byte, error) {
-	named, err := Account(ctx, d.client, d.owner.GetName()+"/"+machine)
-	if err == nil && bytes.Equal(named.GetOwner(), d.owner.GetKey()) {
-		return named.GetKey(), nil
+	short, err := d.ownMachine(ctx, d.owner.GetName()+"/"+machine)
+	if err != nil {
+		return nil, err
 	}
-	return KeyOf(ctx, d.client, machine)
+	if short == nil {
+		return KeyOf(ctx, d.client, machine)
+	}
+	exact, err := d.ownMachine(ctx, machine)
+	if exact != nil && !bytes.Equal(exact.GetKey(), short.GetKey()) {
+		return nil, fmt.Errorf("%q fits two of this owner's machines: say %x for that one, or %q for the other", machine, exact.GetKey(), short.GetName())
+	}
+	return short.GetKey(), err
+}
+
+// ownMachine returns the account of a name or key, or nil if that is no machine of this owner.
+func (d Drafter) ownMachine(ctx context.Context, who string) (*pb.Account, error) {
+	account, err := Account(ctx, d.client, who)
+	switch reason := pb.ReasonOf(err); {
+	case err == nil && bytes.Equal(account.GetOwner(), d.owner.GetKey()):
+		return account, nil
+	case reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_MALFORMED:
+		return nil, nil
+	}
+	return nil, err
 }
 
 // Adopt drafts the order that makes a host a machine, and funds it. A name is optional, and goes after the owner's.

@@ -39,16 +39,17 @@ func ParseConsent(text string) (*pb.Consent, error) {
 
 // Account returns the account of a host or an owner, given by name or by key.
 func Account(ctx context.Context, c *client.Client, who string) (*pb.Account, error) {
-	answer, err := c.GetAccount(ctx, &pb.GetAccountRequest{Host: protocol.CanonicalHost(who)})
+	answer, err := c.GetAccount(ctx, &pb.GetAccountRequest{Host: who})
 	return answer.GetAccount(), err
 }
 
-// KeyOf returns a key that is given in hex or base64, or else asks for the key of a name.
+// KeyOf returns the key of a name, or a key that is given in hex or base64, which need have no account.
 func KeyOf(ctx context.Context, c *client.Client, who string) ([]byte, error) {
-	if key, ok := protocol.ParseKey(protocol.CanonicalHost(who)); ok {
+	// Only a keeper knows whether a key in base64 is also a name.
+	account, err := Account(ctx, c, who)
+	if key, ok := protocol.ParseKey(protocol.CanonicalHost(who)); ok && pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
 		return key[:], nil
 	}
-	account, err := Account(ctx, c, who)
 	return account.GetKey(), err
 }
 

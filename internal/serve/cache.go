@@ -41,6 +41,14 @@ func markImmutable(ctx context.Context) {
 	}
 }
 
+// KeepOutOfCaches says that a call's answer can change, even if it is about a settled epoch.
+func KeepOutOfCaches(ctx context.Context) {
+	// The questions of a relay's batch share one call, which has no header, and must not write to it.
+	if c := callOf(ctx); c != nil && c.cacheHeader != nil {
+		c.cacheHeader = nil
+	}
+}
+
 // CannotChange reports whether an answer about a claim stays as it is. An acceptance
 // makes the claim final, but its verdict is still to come.
 func CannotChange(answer *pb.GetVerdictResponse) bool {

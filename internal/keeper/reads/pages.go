@@ -46,7 +46,7 @@ func (s *Service) ListAccounts(
 	case r.GetOwner() != "" && r.GetWithEarnings():
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for an owner's machines or for earnings, not both: a machine's earnings are its owner's")
 	case r.GetOwner() != "":
-		owner, err := parseHost(r.GetOwner())
+		owner, err := s.parseHost(r.GetOwner())
 		if err != nil {
 			return nil, err
 		}
@@ -97,7 +97,7 @@ func (s *Service) listClaimants(ctx context.Context, r *pb.ListHostsRequest) (*p
 // ListHistory uses the next epoch's number as the page token. A page may be
 // short, or empty, and still have a next one.
 func (s *Service) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*pb.ListHistoryResponse, error) {
-	name, err := parseHost(r.GetHost())
+	host, err := s.parseHost(r.GetHost())
 	if err != nil {
 		return nil, err
 	}
@@ -108,9 +108,16 @@ func (s *Service) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*p
 	if last, err = s.lastBegun(ctx, last); err != nil {
 		return nil, err
 	}
-	search := statements.Search{Host: name, First: 1, Last: last, Want: pageSize(r.GetPageSize())}
+	key, err := s.keyOf(ctx, host)
+	if isAbsence(err) {
+		return new(pb.ListHistoryResponse), nil
+	} else if err != nil {
+		return nil, err
+	}
+	host = hex.EncodeToString(key[:])
+	search := statements.Search{Host: host, First: 1, Last: last, Want: pageSize(r.GetPageSize())}
 	found, err := readInTurn(ctx, s, func() (statements.Found[*pb.HostRecord], error) {
-		return statements.Find(s.Statements, search, func(number uint64) ([]*pb.HostRecord, error) { return s.recordOf(name, number) })
+		return statements.Find(s.Statements, search, func(number uint64) ([]*pb.HostRecord, error) { return s.recordOf(host, number) })
 	})
 	if err != nil {
 		return nil, err
@@ -129,7 +136,7 @@ func (s *Service) recordOf(host string, number uint64) ([]*pb.HostRecord, error)
 		return nil, err
 	}
 	record, err := epoch.Host(host)
-	if reason := pb.ReasonOf(err); reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_NOT_SEALED {
+	if isAbsence(err) {
 		return nil, nil
 	}
 	return []*pb.HostRecord{record}, err

@@ -65,18 +65,6 @@ func readInTurn[T any](ctx context.Context, s *Service, read func() (T, error)) 
 	})
 }
 
-// parseHost returns the spelling under which the record knows a host.
-func parseHost(text string) (string, error) {
-	host := protocol.CanonicalHost(text)
-	if _, isKey := protocol.ParseKey(host); isKey {
-		return host, nil
-	}
-	if err := protocol.CheckName(host); err != nil {
-		return "", pb.Refuse(pb.Reason_REASON_MALFORMED, "give a host's name or its key in hex or base64: %v", err)
-	}
-	return host, nil
-}
-
 func (s *Service) GetEpoch(ctx context.Context, r *pb.GetEpochRequest) (*pb.GetEpochResponse, error) {
 	return lookUp(ctx, s, r.GetEpoch(), func(e epochs.Epoch) (*pb.GetEpochResponse, error) {
 		return &pb.GetEpochResponse{Epoch: e.Summary()}, nil
@@ -97,7 +85,7 @@ func (s *Service) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest) (*p
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for 1 to %d accounts, not %d", protocol.MaxAccounts, len(hosts))
 	}
 	for i, text := range hosts {
-		host, err := parseHost(text)
+		host, err := s.parseHost(text)
 		if err != nil {
 			return nil, err
 		}
@@ -126,7 +114,7 @@ func claimOf(e epochs.Epoch, host string) (*pb.ClaimRecord, error) {
 // GetVerdict serves a final outcome from this keeper's copy, with or without
 // a quorum. All else is an absence, which only a quorum read can confirm.
 func (s *Service) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) (*pb.GetVerdictResponse, error) {
-	name, err := parseHost(r.GetHost())
+	name, err := s.hostIn(ctx, r.GetEpoch(), r.GetHost())
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +132,7 @@ func (s *Service) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) (*pb.
 }
 
 func (s *Service) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostResponse, error) {
-	name, err := parseHost(r.GetHost())
+	name, err := s.hostIn(ctx, r.GetEpoch(), r.GetHost())
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +147,7 @@ func (s *Service) GetCommittee(ctx context.Context, r *pb.GetCommitteeRequest) (
 	if round > protocol.SecondRound {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "round %d is neither the first nor the second", round)
 	}
-	name, err := parseHost(r.GetHost())
+	name, err := s.hostIn(ctx, r.GetEpoch(), r.GetHost())
 	if err != nil {
 		return nil, err
 	}

@@ -15,9 +15,9 @@ import (
 // placeToken is the form of a statement's page token: the epoch and index of the page's first line.
 const placeToken = "%d.%d"
 
-// ListStatement needs a quorum only for a page that reaches the open epoch.
+// ListStatement needs a quorum only for a name, or for a page that reaches the open epoch.
 func (s *Service) ListStatement(ctx context.Context, r *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
-	host, err := parseHost(r.GetHost())
+	host, err := s.parseHost(r.GetHost())
 	if err != nil {
 		return nil, err
 	}
@@ -67,31 +67,6 @@ func (s *Service) lastBegun(ctx context.Context, number uint64) (uint64, error) 
 		return 0, err
 	}
 	return min(cmp.Or(number, view.Number()), view.Number()), nil
-}
-
-// keyOf returns the key that a host stands for. A name whose account is gone stands for the key that had it last.
-func (s *Service) keyOf(ctx context.Context, host string) (protocol.Key, error) {
-	if key, isKey := protocol.ParseKey(host); isKey {
-		return key, nil
-	}
-	if account := s.Core.View().Account(host); account != nil {
-		return protocol.Key(account.GetKey()), nil
-	}
-	found, err := readInTurn(ctx, s, func() (statements.Found[[]byte], error) { return s.Statements.KeyOf(host, s.Core.View().Number()) })
-	switch err = cmp.Or(err, spendOnFiles(ctx, found.Reads)); {
-	case err != nil:
-		return protocol.Key{}, err
-	case len(found.Items) > 0:
-		return protocol.Key(found.Items[0]), nil
-	case found.Next > 0:
-		return protocol.Key{}, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is still indexing old epochs; give the key of %q", host)
-	}
-	// Only a quorum can confirm that the name has no account.
-	confirmed, err := s.GetAccount(ctx, &pb.GetAccountRequest{Host: host})
-	if err != nil {
-		return protocol.Key{}, err
-	}
-	return protocol.Key(confirmed.GetAccount().GetKey()), nil
 }
 
 // A client is charged for each file that a search looks for, and for each line that it reads. docs/limits.md states these.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
+
+	"kestrelgrid.example/assay/internal/support/formula"
 )
 
 // Amount is one row of a file of credits or debits. It has a name, a key or both.
@@ -38,6 +40,9 @@ func ReadAmounts(r io.Reader, debit bool) (rows []Amount, ignored Ignored, err e
 	tally := newTally()
 	ignored, err = scan(r, amountsLayout, func(record record, line int) error {
 		row, err := ParseAmount(record.name, record.key, record.amount)
+		if plain := formula.Unescape(record.name); record.key == "" && plain != record.name {
+			err = cmp.Or(err, fmt.Errorf("name %.80q may also be %.80q, as Assay writes it for spreadsheets: give the account's key", record.name, plain))
+		}
 		row.Earnings = record.earnings != ""
 		rows = append(rows, row)
 		if row.Earnings != rows[0].Earnings || row.Earnings && record.earnings != EarningsMark {

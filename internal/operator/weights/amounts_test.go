@@ -16,3 +16,22 @@ func FuzzAmounts(f *testing.F) {
 		}
 	})
 }
+
+func TestNamesAreReadAsTheyWereMeant(t *testing.T) {
+	key := strings.Repeat("ab", 32)
+	for text, want := range map[string]struct {
+		name   string
+		hasKey bool
+	}{
+		"host,name,amount\n" + key + ",'-rack7,5": {"-rack7", true},
+		"key,name,amount\n" + key + ",''=1,5":     {"'=1", true},
+		"key,name,amount\n" + key + ",'t Hooft,5": {"'t Hooft", true},
+		"host,name,amount\nbox.lan,-rack7,5":      {"-rack7", false},
+		"name,amount\n't Hooft,5":                 {"'t Hooft", false},
+	} {
+		rows, _, err := ReadAmounts(strings.NewReader(text), true)
+		if err != nil || rows[0].Name != want.name || (rows[0].Key != nil) != want.hasKey {
+			t.Errorf("%q is read as %v (%v), not as %v", text, rows, err, want)
+		}
+	}
+}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
+	"kestrelgrid.example/assay/internal/support/formula"
 	"kestrelgrid.example/assay/internal/support/textfile"
 )
 
@@ -76,11 +78,26 @@ func openSheet(r io.Reader, l layout) (*sheet, error) {
 			if s.positions, s.others, err = l.locate(header); err != nil {
 				return nil, fmt.Errorf("line %d: %w", s.above, err)
 			}
+			s.findKeysUnderHost(header, rest)
 			return s, nil
 		}
 	}
 	first, _, _ := strings.Cut(text, "\n")
 	return nil, fmt.Errorf("line 1 is %.60q: %s is UTF-8 CSV that starts with the header %s", first, l.kind, l.example)
+}
+
+// findKeysUnderHost reads the column `host` as the keys, if it has no other use and starts with one. The product's own files are so.
+func (s *sheet) findKeysUnderHost(h header, rows string) {
+	isHost := func(title string) bool { return strings.EqualFold(title, "host") }
+	if h.has("key") || !slices.ContainsFunc(s.others, isHost) {
+		return
+	}
+	trial := *s
+	trial.reader, trial.positions = newReader(rows, s.reader.Comma), map[string]int{"key": slices.IndexFunc(h, isHost)}
+	first, _, _ := trial.next() // the row's own turn reports any error
+	if key, _ := parseKey(first.key); key != nil {
+		s.positions["key"], s.others = trial.positions["key"], slices.DeleteFunc(s.others, isHost)
+	}
 }
 
 func newReader(text string, separator rune) *csv.Reader {
@@ -117,8 +134,13 @@ func (s *sheet) next() (record, int, error) {
 			}
 			return ""
 		}
+		// Only beside a key can a wrong guess at an apostrophe move no funds.
+		name := cell("name")
+		if cell("key") != "" {
+			name = strings.TrimSpace(formula.Unescape(name))
+		}
 		return record{
-			name: cell("name"), weight: cell("weight"), key: cell("key"), balance: cell("balance"),
+			name: name, weight: cell("weight"), key: cell("key"), balance: cell("balance"),
 			amount: cell("amount"), earnings: cell(EarningsColumn),
 		}, line, nil
 	}

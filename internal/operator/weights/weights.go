@@ -2,6 +2,7 @@
 package weights
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -84,13 +85,10 @@ func ReadHostsFile(path string) (rows []Row, ignored Ignored, err error) {
 
 // checkAccount reports why no account can be opened under a name and a key, if any.
 func checkAccount(name string, key []byte) error {
-	if protocol.CanonicalHost(name) != name {
-		return fmt.Errorf("name %q could be taken for a key", name)
-	}
 	if err := protocol.CheckName(name); err != nil {
 		return fmt.Errorf("name %w", err)
 	}
-	return checkKey(key)
+	return cmp.Or(protocol.CheckNewName(name), checkKey(key))
 }
 
 // checkKey refuses a key, if there is one, that may not be funded.

@@ -61,7 +61,8 @@ func askedHost(r *http.Request) (string, error) {
 	if _, isKey := protocol.ParseKey(host); !isKey && protocol.CheckName(host) != nil {
 		return "", pb.Refuse(pb.Reason_REASON_MALFORMED, "%.40q is neither a host's name nor a key", host)
 	}
-	return host, nil
+	// Only a keeper knows whether a key in base64 is also a name.
+	return r.PathValue("host"), nil
 }
 
 // claimByIndex leads to the page of the host that made a claim.

@@ -239,7 +239,8 @@ func TestWithoutAQuorumOnlySettledEpochsAreShown(t *testing.T) {
 	s.expect("/epochs/1/hosts/host-0", http.StatusOK, "128 valid")
 	s.expect("/epochs", http.StatusOK, "No quorum", "Epoch 1 4 4")
 	s.expect("/hosts", http.StatusOK, "Hosts of epoch 1")
-	s.expect("/hosts/host-0", http.StatusOK, "No quorum", "Epoch 1 ✓ passed")
+	s.expect(fmt.Sprintf("/hosts/%x", s.Hosts[0].Public()), http.StatusOK, "No quorum", "Epoch 1 ✓ passed")
+	s.expect("/hosts/host-0", http.StatusOK, "No quorum", "1 to 1 of 1")
 	s.expect("/search?q=host-0", http.StatusOK, "No quorum", "1 to 1 of 1")
 	s.expect("/keepers", http.StatusOK, "No quorum", "unreachable")
 }

@@ -6,9 +6,11 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // historyView is a host's account, and one page of its statement and its epochs.
@@ -43,6 +45,9 @@ func (x *Explorer) history(ctx context.Context, r *http.Request) (page, error) {
 	if newest == 0 {
 		return page{}, h.err
 	}
+	if _, isKey := protocol.ParseKey(protocol.CanonicalHost(host)); view.NoQuorum && !isKey {
+		return x.searchInstead(ctx, h, host)
+	}
 	oldest, err := view.readEpochs(ctx, x.record, host, newest)
 	if err != nil {
 		return page{}, err
@@ -72,6 +77,17 @@ func (x *Explorer) history(ctx context.Context, r *http.Request) (page, error) {
 		return page{}, noAccount
 	}
 	return page{template: "history", Title: label(view.Name, view.Key), Section: "Hosts", Data: view, Live: view.From == 0}, nil
+}
+
+// searchInstead leads to the hosts that have had a name, when no quorum can say which has it now.
+func (x *Explorer) searchInstead(ctx context.Context, h head, name string) (page, error) {
+	if err := x.record.readDirectory(ctx, x.record.settled.Load()); err != nil {
+		return page{}, err
+	}
+	if found, _ := x.record.directory.find(name); len(found) == 0 {
+		return page{}, h.err
+	}
+	return page{redirect: "/search?" + url.Values{"q": {name}}.Encode()}, nil
 }
 
 // readEpochs lists the host's epochs from newest back, and returns the oldest that it searched. A

@@ -8,10 +8,9 @@ import (
 	"io"
 	"iter"
 	"reflect"
-	"regexp"
 	"strconv"
-	"strings"
 
+	"kestrelgrid.example/assay/internal/support/formula"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -121,29 +120,11 @@ func writeCSV[Item, Flat any](w io.Writer, items iter.Seq2[Item, error], flatten
 func cell(value reflect.Value) string {
 	switch value.Kind() {
 	case reflect.String:
-		return asText(value.String())
+		return formula.Escape(value.String())
 	case reflect.Int64:
 		return strconv.FormatInt(value.Int(), 10)
 	case reflect.Bool:
 		return strconv.FormatBool(value.Bool())
 	}
 	return strconv.FormatUint(value.Uint(), 10)
-}
-
-// formulaStart matches where a spreadsheet could see a formula begin: at the
-// start of a name, or after a sign that it may take for the separator. A quote
-// is no help there, since the cell that it would see does not start with one.
-var formulaStart = regexp.MustCompile(`(^|[,;|\t])([\s\pZ"]*[` + formulaSigns + `])`)
-
-// formulaSigns starts with the dash, which is then no range in formulaStart.
-const formulaSigns = `-=+@'＝＋－＠`
-
-// asText puts an apostrophe before each possible formula in a name. One that is
-// there already gets another, so that the change can be undone.
-func asText(name string) string {
-	// Most cells have no such sign, and the pattern is slow enough to set the pace of a large file.
-	if !strings.ContainsAny(name, formulaSigns) {
-		return name
-	}
-	return formulaStart.ReplaceAllString(name, "$1'$2")
 }

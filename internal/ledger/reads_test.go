@@ -1,19 +1,19 @@
 package ledger_test
 
 import (
+	"encoding/base64"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-func TestKnownIssueListShowsPartOfOrder(t *testing.T) {
+func TestAListingShowsNoPartOfAnOrder(t *testing.T) {
 	// A listing that holds orders back ends this wait, and not the order.
-	const patience = time.Minute
+	const patience = 200 * time.Millisecond
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score}})
 	order, before := &pb.Order{Id: "both"}, n.AccountOf(n.Hosts[0].Public()).GetBalance()
 	for _, h := range n.Hosts {
@@ -38,5 +38,19 @@ func TestKnownIssueListShowsPartOfOrder(t *testing.T) {
 	}
 	<-applied
 	accept(t, result)
-	knownbug.Want(t, credits[0] == credits[1], "of an order that credits each host with 7, one listing shows %v", credits)
+	if credits[0] != credits[1] {
+		t.Errorf("of an order that credits each host with 7, one listing shows %v", credits)
+	}
+}
+
+func TestNoOrderIsLoggedThatGivesANameWhichReadsAsAnother(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score}})
+	key := protocol.Key{1}
+	for name, refused := range map[string]bool{
+		base64.StdEncoding.EncodeToString(n.Hosts[0].Public()): true, "Zoe\u0308": true, " lab": true, "Zo\u00eb": false,
+	} {
+		order := &pb.Order{Id: "name", Epoch: 1, SeenIndex: n.Open().Index(), Transfers: []*pb.Transfer{{Host: key[:], Name: name, Credit: 1}}}
+		err := n.Open().Preview(&pb.Command{Kind: &pb.Command_Order{Order: order}}).Err
+		equal(t, name+" is malformed", pb.ReasonOf(err) == pb.Reason_REASON_MALFORMED, refused)
+	}
 }

@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -41,19 +41,37 @@ func consentOf(t *testing.T, c *keepertest.Cluster, dir string) string {
 	return strings.TrimSpace(expectOn(t, c, hostCommand(), 0, "consent:", "consent", "acme", "--dir", dir))
 }
 
-func TestKnownIssueNameSpellsKey(t *testing.T) {
+func TestNoAccountGetsANameThatReadsAsSomethingElse(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
-	name, before := base64.StdEncoding.EncodeToString(c.Hosts[0].Public()), balanceOf(t, c, "host-0")
-	_, err := tryOn(c, creditCommand(), "--id", "a", "--name", name, hex.EncodeToString(c.NewHost("new").Public()), "9000")
-	if err == nil {
-		_, err = tryOn(c, debitCommand(), "--id", "b", name, "5000")
+	key := hex.EncodeToString(c.NewHost("new").Public())
+	for i, name := range []string{base64.StdEncoding.EncodeToString(c.Hosts[0].Public()), "host-0 "} {
+		if _, err := tryOn(c, creditCommand(), "--id", fmt.Sprint(i), "--name", name, key, "9000"); pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED {
+			t.Errorf("the name %q gives %v", name, err)
+		}
 	}
-	lost := before - balanceOf(t, c, "host-0")
-	knownbug.Want(t, lost == 0, "a debit of the newcomer by its name took %d from host-0 (%v)", lost, err)
+	openAccount(t, c, "new", "new", "9000")
 }
 
-func TestKnownIssueShortNameFundsOtherMachine(t *testing.T) {
+func TestAnOldNameThatSpellsAKeyIsAmbiguous(t *testing.T) {
+	t.Parallel()
+	first := keepertest.New(t, keepertest.Options{})
+	name, old := base64.StdEncoding.EncodeToString(first.Hosts[0].Public()), proto.CloneOf(first.Genesis)
+	for _, a := range old.GetAccounts() {
+		if a.GetName() == "host-1" {
+			a.Name = name
+		}
+	}
+	c := keepertest.New(t, keepertest.Options{From: old})
+	for cmd, args := range map[*cobra.Command][]string{debitCommand(): {"--id", "a", name, "5"}, accountCommand(): {name}, statementCommand(): {name}} {
+		if _, err := tryOn(c, cmd, args...); err == nil || !strings.Contains(err.Error(), "is both") {
+			t.Errorf("%s gives %v", cmd.Name(), err)
+		}
+	}
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "b", "--name", name, hex.EncodeToString(c.Hosts[1].Public()), "5")
+}
+
+func TestAShortNameThatFitsTwoMachinesIsRefused(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	asOwner := ownerOn(t, c)
@@ -64,12 +82,18 @@ func TestKnownIssueShortNameFundsOtherMachine(t *testing.T) {
 	fresh, _ := initHost(t)
 	_, err = asOwner("add", "--name", "rack-1", consentOf(t, c, fresh), "7000")
 	noError(t, err)
-	_, err = asOwner("fund", "rack-1", "0")
+	if _, err = asOwner("fund", "rack-1", "0"); err == nil || !strings.Contains(err.Error(), "fits two") {
+		t.Errorf("a name of two machines gives %v", err)
+	}
+	_, err = asOwner("fund", hex.EncodeToString(key), "0")
+	noError(t, err)
 	left := balanceOf(t, c, "acme/rack-1")
-	knownbug.Want(t, left == 7000, "emptying rack-1 left acme/rack-1 with %d of 7000 (%v)", left, err)
+	if left != 7000 {
+		t.Errorf("emptying rack-1 left acme/rack-1 with %d of 7000 (%v)", left, err)
+	}
 }
 
-func TestKnownIssueEscapedNameReadsBackAsOther(t *testing.T) {
+func TestAnEscapedNameCreditsNoOtherAccount(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	c.Hosts = append(c.Hosts, c.NewHost("formula"))
@@ -83,33 +107,53 @@ func TestKnownIssueEscapedNameReadsBackAsOther(t *testing.T) {
 	}
 	cell := func(title string) string { return rows[1][slices.Index(rows[0], title)] }
 	sheet := fileHolding(t, fmt.Sprintf("host,name,amount\n%s,%s,500\n", cell("host"), cell("name")))
-	_, err = tryOn(c, creditCommand(), "--id", "a", "--csv", sheet)
+	before := balanceOf(t, c, "=1+1")
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "--csv", sheet)
+	if gained := balanceOf(t, c, "=1+1") - before; gained != 500 {
+		t.Errorf("the row of =1+1 credited it %d of 500", gained)
+	}
+	_, err = tryOn(c, creditCommand(), "--id", "b", "--csv", fileHolding(t, "name,amount\n"+cell("name")+",500\n"))
 	gained := balanceOf(t, c, other) - 1
-	knownbug.Want(t, gained == 0, "the row of =1+1 credited %d to the host named '=1+1 (%v)", gained, err)
+	if gained != 0 {
+		t.Errorf("the row of =1+1 credited %d to the host named '=1+1 (%v)", gained, err)
+	}
 }
 
-func TestKnownIssueFundingAdviceForMachine(t *testing.T) {
+func TestAMachineIsToldToAskItsOwnerForFunds(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	asOwner := ownerOn(t, c)
 	dir, _ := initHost(t)
 	_, err := asOwner("add", "--name", "1", consentOf(t, c, dir), "1")
 	noError(t, err)
-	said := expectOn(t, c, hostCommand(), 0, "Funds", "test", "--dir", dir, "--for", "10ms")
-	knownbug.Want(t, !strings.Contains(said, "operator to credit"), "a credit is swept to the owner, but a machine is told:\n%s", said)
+	test := []string{"test", "--dir", dir, "--for", "10ms", "--max-score", "1000"}
+	said := expectOn(t, c, hostCommand(), 0, "Funds", test...)
+	_, advice, _ := strings.Cut(said, "`assay owner ")
+	command, _, advised := strings.Cut(advice, "`")
+	if !advised {
+		t.Fatalf("a credit is swept to the owner, but a machine is told:\n%s", said)
+	}
+	_, err = asOwner(strings.Fields(command)...)
+	noError(t, err)
+	c.Play()
+	if said := expectOn(t, c, hostCommand(), 0, "Funds", test...); strings.Contains(said, "Ask") {
+		t.Errorf("after the advice was followed, the machine is told:\n%s", said)
+	}
 }
 
-func TestKnownIssueStatementMissesLaterRows(t *testing.T) {
+func TestAnOrdersStatementHasTheRowsOfItsLaterParts(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	sheet := fileHolding(t, "name,amount\n"+strings.Repeat("host-0,1\n", protocol.MaxTransfers)+"host-1,777\n")
 	expectOn(t, c, debitCommand(), 0, "10001 debited now", "--id", "payout-17", "--csv", sheet)
 	expectOn(t, c, statementCommand(), 0, "-777", "host-1")
 	said := expectOn(t, c, statementCommand(), 0, "", "host-1", "--order", "payout-17")
-	knownbug.Want(t, strings.Contains(said, "-777"), "of the debit in row 10001, the statement says %q", said)
+	if !strings.Contains(said, "-777") {
+		t.Errorf("of the debit in row 10001, the statement says %q", said)
+	}
 }
 
-func TestKnownIssueNewNameDeniesOldClaim(t *testing.T) {
+func TestANewNameFindsOldClaims(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	h := c.NewHost("unnamed")
@@ -120,11 +164,15 @@ func TestKnownIssueNewNameDeniesOldClaim(t *testing.T) {
 	c.Play()
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "b", "--name", "rack-1", key, "1")
 	expectOn(t, c, explainCommand(), 0, "passed", "--epoch", "1", "--host", key)
+	expectOn(t, c, verdictCommand(), 0, "passed", "--epoch", "1", "--host", "rack-1")
+	expectOn(t, c, resultsCommand(), 0, "passed", "--host", "rack-1")
 	said, err := tryOn(c, explainCommand(), "--epoch", "1", "--host", "rack-1")
-	knownbug.Want(t, strings.Contains(said, "passed"), "of a claim that passed, explain says %q (%v)", said, err)
+	if !strings.Contains(said, "passed") {
+		t.Errorf("of a claim that passed, explain says %q (%v)", said, err)
+	}
 }
 
-func TestKnownIssueCutOffKeeperGivesFormerStatement(t *testing.T) {
+func TestACutOffKeeperGivesNoStatementByName(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	former := openAccount(t, c, "former", "lab", "777")
@@ -147,11 +195,12 @@ func TestKnownIssueCutOffKeeperGivesFormerStatement(t *testing.T) {
 		return len(answer.GetLines()) > 0
 	})
 	answer, err := firstEpochOf("lab")
-	// A keeper that is slow to answer gives no statement at all.
-	knownbug.WantByChance(t, len(answer.GetLines()) == 0, "the name's key had no account in epoch 1, and its statement is %v (%v)", answer.GetLines(), err)
+	if pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE {
+		t.Errorf("the name's key had no account in epoch 1, and its statement is %v (%v)", answer.GetLines(), err)
+	}
 }
 
-func TestKnownIssueHostInitNamesStrayKey(t *testing.T) {
+func TestHostInitAsksNoCreditForAReplacementKey(t *testing.T) {
 	t.Parallel()
 	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
 	// This folder's key is to sign for host-0, so a credit to it opens another account.
@@ -163,10 +212,12 @@ func TestKnownIssueHostInitNamesStrayKey(t *testing.T) {
 	cmd.SetArgs([]string{"init", "--dir", dir})
 	err := cmd.Execute()
 	misleads := strings.Contains(said.String(), "to credit") && !strings.Contains(said.String(), hex.EncodeToString(c.Hosts[0].Public()))
-	knownbug.Want(t, !misleads, "in the folder of a replacement key, it says %q (%v)", &said, err)
+	if misleads {
+		t.Errorf("in the folder of a replacement key, it says %q (%v)", &said, err)
+	}
 }
 
-func TestKnownIssueReusedNameJoinsHistories(t *testing.T) {
+func TestAReusedNameHasOnlyItsNewKeysHistory(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	former, founders := c.NewHost("lab"), c.Hosts
@@ -184,7 +235,10 @@ func TestKnownIssueReusedNameJoinsHistories(t *testing.T) {
 		return pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
 	})
 	openAccount(t, c, "present", "lab", "1")
+	expectOn(t, c, explainCommand(), 0, "passed", "--epoch", "1", "--host", "lab")
 	said, err := tryOn(c, resultsCommand(), "--host", "lab", "--csv")
 	rows := strings.Count(said, formerKey)
-	knownbug.Want(t, rows == 0, "the results of the name's new key have %d rows of its former one (%v)", rows, err)
+	if rows != 0 {
+		t.Errorf("the results of the name's new key have %d rows of its former one (%v)", rows, err)
+	}
 }
