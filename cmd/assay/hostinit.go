@@ -48,11 +48,20 @@ func (f *hostFlags) initKey(ctx context.Context, replaced string) (public, advic
 	if replaced != "" {
 		return f.initNextKey(ctx, replaced)
 	}
+	first, err := f.firstKey()
+	if err != nil {
+		return "", "", err
+	}
 	key, err := keys.LoadOrGenerate(f.keyPath())
 	if err != nil {
 		return "", "", err
 	}
-	return hex.EncodeToString(keys.Public(key)), "Ask the market's operator to credit the public key above. `assay host test` says how much.", nil
+	if first != nil {
+		advice = fmt.Sprintf("This key has no account: it is for the machine %x, whose owner names it with `assay owner replace` "+
+			"and the line above, and funds the machine with `assay owner fund`.", first)
+		return owner.NewKey{Signer: keys.Public(key), Machine: first}.String(), advice, nil
+	}
+	return hex.EncodeToString(keys.Public(key)), "Unless the host has an owner, ask the market's operator to credit the public key above. `assay host test` says how much.", nil
 }
 
 // initNextKey makes a folder that of a host's next key, unless it serves another host.

@@ -1,8 +1,8 @@
 package keeper_test
 
 import (
-	"fmt"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"testing"
 

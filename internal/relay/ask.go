@@ -58,6 +58,11 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 		return nil, envelope.ErrUnsealed
 	}
 	if err := r.hold(ctx, q, knownRelays); err != nil {
+		if kind == envelope.LookUp && ctx.Err() == nil {
+			if reply := r.askWithoutQuorum(ctx, q); reply != nil {
+				return reply, nil
+			}
+		}
 		return nil, err
 	}
 	if err := serve.HoldAnswer(ctx, briefsSize(q)); err != nil {
@@ -89,6 +94,27 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 			return nil, err
 		}
 	}
+}
+
+// askWithoutQuorum passes a look-up on once while no keeper serves the relay, since one keeper
+// can answer for what is settled. It returns nil if none does, so that the client tries another relay.
+func (r *Relay) askWithoutQuorum(ctx context.Context, q *pb.Question) *pb.AskResponse {
+	u := r.leastBusy()
+	if q.GetKeeper() != 0 {
+		u = r.uplinkTo(q.GetKeeper())
+	}
+	if u == nil || u.condition() == unreachable {
+		return nil
+	}
+	reply := u.batchers.of(ctx, envelope.LookUp).pass(ctx, q).reply
+	if reply != nil && q.GetProcedure() == api.RecordServiceStreamFactsProcedure {
+		// The relay cannot wait for the next fact, so its client would ask again without a pause.
+		facts := new(pb.StreamFactsResponse)
+		if envelope.Read(reply.GetAnswer(), reply.GetAttestation(), facts) == nil && len(facts.GetFacts()) == 0 {
+			return nil
+		}
+	}
+	return reply
 }
 
 // briefsSize returns the size of the briefs that a question asks for, which is many times its own.

@@ -3,6 +3,7 @@ package uplink
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,16 +33,38 @@ const (
 )
 
 func (s *Service) Forward(ctx context.Context, r *pb.ForwardRequest, stream *connect.ServerStream[pb.ForwardResponse]) error {
-	if err := s.recognize(ctx, r.GetToken()); err != nil {
-		return err
-	}
 	if count := len(r.GetQuestions()); count > envelope.MaxBatch {
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "a batch may have %d questions, not %d", envelope.MaxBatch, count)
+	}
+	if _, err := s.Health.ViewInService(); err != nil && !slices.ContainsFunc(r.GetQuestions(), needsService) {
+		return s.answerOutOfService(ctx, r, stream.Send)
+	}
+	if err := s.recognize(ctx, r.GetToken()); err != nil {
+		return err
 	}
 	if err := s.Health.AwaitRevision(ctx, max(r.GetRevision(), 1)-1, revisionWait); err != nil {
 		return err
 	}
 	return s.answerAll(ctx, r.GetQuestions(), stream.Send)
+}
+
+func needsService(q *pb.Question) bool {
+	kind, err := envelope.KindOf(q)
+	return err != nil || kind != envelope.LookUp
+}
+
+// answerOutOfService answers look-ups as it would a client's own, each of which says for itself whether it needs a quorum.
+// They are public, so it does no harm if this keeper has missed the relay's removal.
+func (s *Service) answerOutOfService(ctx context.Context, r *pb.ForwardRequest, send func(*pb.ForwardResponse) error) error {
+	if err := s.checkListed(ctx, r.GetToken()); err != nil {
+		return err
+	}
+	b := &batch{Service: s, questions: r.GetQuestions(), send: send}
+	var group errgroup.Group
+	for i := range b.questions {
+		group.Go(func() error { return panics.Catch(func() error { return b.lookUp(ctx, i) }) })
+	}
+	return group.Wait()
 }
 
 // Ask answers a batch of one, for a client that does not trust what lies between it and this keeper.

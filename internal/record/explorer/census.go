@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/support/paging"
@@ -108,7 +109,7 @@ func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 	c := &census{claimants: make([]*member, e.GetSeal().GetClaims()), takenAt: time.Now(), final: isSettled(e)}
 	votes := make([][]byte, len(c.claimants))
 	get := func(token string) (*pb.ListHostsResponse, error) {
-		return call(ctx, r, r.client.ListHosts, &pb.ListHostsRequest{Epoch: e.GetNumber(), PageSize: censusPage, PageToken: token})
+		return call(ctx, r, (*client.Client).ListHosts, &pb.ListHostsRequest{Epoch: e.GetNumber(), PageSize: censusPage, PageToken: token})
 	}
 	for h, err := range paging.Items((*pb.ListHostsResponse).GetHosts, get) {
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/record/explain"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -79,7 +80,7 @@ func (x *Explorer) claimByIndex(ctx context.Context, r *http.Request) (page, err
 		return page{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no claim %d", e.GetNumber(), index)
 	}
 	ask := &pb.ListHostsRequest{Epoch: e.GetNumber(), Claims: []uint32{uint32(index)}}
-	listed, err := call(ctx, x.record, x.record.client.ListHosts, ask)
+	listed, err := call(ctx, x.record, (*client.Client).ListHosts, ask)
 	if err != nil {
 		return page{}, err
 	}
@@ -98,7 +99,7 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	found, err := call(ctx, x.record, x.record.client.GetHost, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: name})
+	found, err := call(ctx, x.record, (*client.Client).GetHost, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: name})
 	if err != nil {
 		return page{}, err
 	}
@@ -112,7 +113,7 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 	view.Cover = newCover(explain.CoverOf(e, host.GetClaim()))
 	for _, round := range explain.Rounds(host.GetClaim()) {
 		ask := &pb.GetCommitteeRequest{Epoch: e.GetNumber(), Host: hex.EncodeToString(host.GetKey()), Round: round}
-		sitting, err := call(ctx, x.record, x.record.client.GetCommittee, ask)
+		sitting, err := call(ctx, x.record, (*client.Client).GetCommittee, ask)
 		if err != nil {
 			return page{}, err
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -72,7 +73,7 @@ func (r *record) readDirectory(ctx context.Context, newest uint64) error {
 
 func (r *record) readPage(ctx context.Context, run *unreadEpochs) error {
 	ask := &pb.ListHostsRequest{Epoch: run.last, PageSize: censusPage, PageToken: run.token}
-	listed, err := call(ctx, r, r.client.ListHosts, ask)
+	listed, err := call(ctx, r, (*client.Client).ListHosts, ask)
 	if err != nil {
 		return err
 	}

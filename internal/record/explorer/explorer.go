@@ -53,11 +53,11 @@ func New(ctx context.Context, c *client.Client) *Explorer {
 		viewers: make(chan struct{}, maxViewers), downloads: semaphore.NewWeighted(downloadsAtOnce),
 	}
 	for pattern, read := range map[string]pageReader{
-		"/{$}":                           x.live,
+		"/{$}":                           x.orDecided(x.live),
 		"/epochs":                        x.epochs,
-		"/epochs/{epoch}":                x.epoch,
-		"/epochs/{epoch}/hosts":          x.hosts,
-		"/epochs/{epoch}/hosts/{host}":   x.claim,
+		"/epochs/{epoch}":                x.orDecided(x.epoch),
+		"/epochs/{epoch}/hosts":          x.orDecided(x.hosts),
+		"/epochs/{epoch}/hosts/{host}":   x.orDecided(x.claim),
 		"/epochs/{epoch}/claims/{claim}": x.claimByIndex,
 		"/hosts":                         x.latestHosts("all"),
 		"/escalations":                   x.latestHosts("escalated"),
@@ -104,7 +104,7 @@ func (x *Explorer) handler(read pageReader) http.HandlerFunc {
 			defer cancel()
 			p, err := read(ctx, asked)
 			if err != nil {
-				p = problem(err)
+				p = problem(x.record.blame(err))
 			}
 			return x.render(p)
 		})

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync"
 
+	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -59,7 +60,7 @@ func (r *record) facts(ctx context.Context, e *pb.Epoch) ([]fact, error) {
 	log.mu.Lock()
 	defer log.mu.Unlock()
 	for !log.soFar.reaches(want) {
-		err := r.spend(ctx, func() error { return r.fetchFacts(ctx, e, log, want) })
+		err := r.read(ctx, func(ctx context.Context, c *client.Client) error { return fetchFacts(ctx, c, e, log, want) })
 		if err != nil && ctx.Err() != nil {
 			return nil, errStillReading
 		}
@@ -71,9 +72,9 @@ func (r *record) facts(ctx context.Context, e *pb.Epoch) ([]fact, error) {
 	return log.facts[:end:end], nil
 }
 
-func (r *record) fetchFacts(ctx context.Context, e *pb.Epoch, log *factLog, want progress) error {
+func fetchFacts(ctx context.Context, c *client.Client, e *pb.Epoch, log *factLog, want progress) error {
 	most := len(log.facts) + factsACall
-	for f, err := range r.client.Facts(ctx, e.GetFirstFact()+uint64(len(log.facts))) {
+	for f, err := range c.Facts(ctx, e.GetFirstFact()+uint64(len(log.facts))) {
 		if err != nil {
 			return err
 		}

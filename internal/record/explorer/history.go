@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 
+	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -61,7 +62,7 @@ func (x *Explorer) history(ctx context.Context, r *http.Request) (page, error) {
 	noAccount := h.err
 	if h.err == nil {
 		var found *pb.GetAccountResponse
-		found, noAccount = call(ctx, x.record, x.record.client.GetAccount, &pb.GetAccountRequest{Host: hex.EncodeToString(view.Key)})
+		found, noAccount = call(ctx, x.record, (*client.Client).GetAccount, &pb.GetAccountRequest{Host: hex.EncodeToString(view.Key)})
 		view.Account = found.GetAccount()
 	}
 	switch {
@@ -94,7 +95,7 @@ func (x *Explorer) searchInstead(ctx context.Context, h head, name string) (page
 // history's page token is an epoch's number, and one that is settled needs no quorum.
 func (v *historyView) readEpochs(ctx context.Context, r *record, host string, newest uint64) (oldest uint64, _ error) {
 	ask := &pb.ListHistoryRequest{Host: host, PageSize: epochsAPage, PageToken: fmt.Sprint(newest)}
-	listed, err := call(ctx, r, r.client.ListHistory, ask)
+	listed, err := call(ctx, r, (*client.Client).ListHistory, ask)
 	if err != nil {
 		return 0, err
 	}

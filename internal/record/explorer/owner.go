@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/owner"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -28,11 +29,11 @@ func (x *Explorer) owner(ctx context.Context, r *http.Request) (page, error) {
 		return page{}, err
 	}
 	var view ownerView
-	err = x.record.spend(ctx, func() (err error) {
-		if view.Account, err = owner.Account(ctx, x.record.client, who); err != nil {
+	err = x.record.read(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		if view.Account, err = owner.Account(ctx, c, who); err != nil {
 			return err
 		}
-		view.Machines, err = owner.Machines(ctx, x.record.client, view.Account)
+		view.Machines, err = owner.Machines(ctx, c, view.Account)
 		return err
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package explorer
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,10 @@ type record struct {
 	ctx    context.Context
 	client *client.Client
 
+	// source is where calls go, and unserved is set if the last survey found no keeper with a quorum.
+	source   atomic.Pointer[source]
+	unserved atomic.Bool
+
 	// Heads and surveys are outside the budget, as rounds bound them.
 	budget
 	// scanning lets one census be taken at a time, and studying a few pages go through a whole epoch.
@@ -41,7 +46,9 @@ type record struct {
 	heads   rounds[head]
 	surveys rounds[*pb.NetworkStatus]
 	// settled is the last epoch that any keeper has shown to be settled.
-	settled   atomic.Uint64
+	settled atomic.Uint64
+	// sealed is the newest epoch that was seen open and sealed.
+	sealed    atomic.Pointer[pb.Epoch]
 	summaries *lru.Cache[uint64, *pb.Epoch]
 	details   *lru.Cache[uint64, *detail]
 	studied   *lru.Cache[moment, *sealed]
@@ -60,21 +67,13 @@ func newRecord(ctx context.Context, c *client.Client) *record {
 		budget: newBudget(), scanning: semaphore.NewWeighted(1), studying: semaphore.NewWeighted(studiesAtOnce),
 	}
 	r.heads.gap = headGap
+	r.source.Store(newSource(0))
 	r.directory.places = map[protocol.Key]int{}
 	// These fail only for a size below 1.
 	r.summaries, _ = lru.New[uint64, *pb.Epoch](keptSummaries)
 	r.details, _ = lru.New[uint64, *detail](keptEpochs)
 	r.studied, _ = lru.New[moment, *sealed](keptMoments)
 	return r
-}
-
-// call is spend for a method of the client.
-func call[Q, A any](ctx context.Context, r *record, method func(context.Context, Q) (A, error), request Q) (answer A, err error) {
-	err = r.spend(ctx, func() (err error) {
-		answer, err = method(ctx, request)
-		return err
-	})
-	return answer, err
 }
 
 // head is the newest state of the record.
@@ -88,21 +87,37 @@ type head struct {
 
 // head returns a head that shows all that was committed before the call.
 func (r *record) head() head {
-	latest, err := r.heads.join("", func() (h head) {
-		ctx, cancel := context.WithTimeout(r.ctx, headTimeout)
-		defer cancel()
-		if h.status, h.err = r.client.GetStatus(ctx, new(pb.GetStatusRequest)); h.err != nil {
-			return h
-		}
-		answer, err := r.client.GetEpoch(ctx, new(pb.GetEpochRequest))
-		h.open, h.err = answer.GetEpoch(), err
-		r.settled.Store(max(r.settled.Load()+1, h.status.GetEpoch().GetNumber(), h.open.GetNumber()) - 1)
-		return h
-	})
+	latest, err := r.heads.join("", r.readHead)
 	if err != nil {
 		return head{err: err}
 	}
 	return latest
+}
+
+func (r *record) readHead() (h head) {
+	ctx, cancel := context.WithTimeout(r.ctx, headTimeout)
+	defer cancel()
+	if r.source.Load().lone != 0 {
+		r.chooseSource()
+	}
+	h.err = r.fromSource(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		if h.status, err = c.GetStatus(ctx, new(pb.GetStatusRequest)); err != nil || c != r.client {
+			return err
+		}
+		answer, err := c.GetEpoch(ctx, new(pb.GetEpochRequest))
+		h.open = answer.GetEpoch()
+		return err
+	})
+	if h.open == nil {
+		h.err = cmp.Or(h.err, errNoQuorum)
+	} else {
+		r.unserved.Store(false)
+	}
+	r.settled.Store(max(r.settled.Load()+1, h.status.GetEpoch().GetNumber(), h.open.GetNumber()) - 1)
+	if seen := cmp.Or(h.open, h.status.GetEpoch()); seen.GetSeal() != nil && seen.GetNumber() >= r.sealed.Load().GetNumber() {
+		r.sealed.Store(seen)
+	}
+	return h
 }
 
 // epoch returns an epoch's summary, with the head that it is from if it is the
@@ -127,7 +142,7 @@ func (r *record) settledEpoch(ctx context.Context, number uint64) (*pb.Epoch, er
 	if e, kept := r.summaries.Get(number); kept {
 		return e, nil
 	}
-	answer, err := call(ctx, r, r.client.GetEpoch, &pb.GetEpochRequest{Epoch: number})
+	answer, err := call(ctx, r, (*client.Client).GetEpoch, &pb.GetEpochRequest{Epoch: number})
 	if isSettled(answer.GetEpoch()) {
 		r.summaries.Add(number, answer.GetEpoch())
 	}

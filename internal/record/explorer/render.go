@@ -92,7 +92,7 @@ func problem(err error) page {
 	case reason == pb.Reason_REASON_OVERLOADED:
 		p.status, view.Title = http.StatusServiceUnavailable, "Too busy"
 		view.Advice = "Voting comes first. This page will try again."
-	case reason == pb.Reason_REASON_UNAVAILABLE || errors.Is(err, context.DeadlineExceeded):
+	case lacksQuorum(err):
 		p.status, view.Title = http.StatusServiceUnavailable, "No quorum"
 		view.Advice = "A majority of keepers cannot be reached, so nobody can say what has been decided lately. " +
 			"Settled epochs can be read while any keeper answers. This page will try again."
@@ -101,4 +101,8 @@ func problem(err error) page {
 	}
 	p.Title, p.Data = view.Title, view
 	return p
+}
+
+func lacksQuorum(err error) bool {
+	return pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE || errors.Is(err, context.DeadlineExceeded)
 }

@@ -32,11 +32,11 @@ func (r recordAPI) GetEpoch(ctx context.Context, ask *pb.GetEpochRequest) (*pb.G
 }
 
 func (r recordAPI) GetHost(ctx context.Context, ask *pb.GetHostRequest) (*pb.GetHostResponse, error) {
-	return call(ctx, r.record, r.client.GetHost, ask)
+	return call(ctx, r.record, (*client.Client).GetHost, ask)
 }
 
 func (r recordAPI) ListStatement(ctx context.Context, ask *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
-	return call(ctx, r.record, r.client.ListStatement, ask)
+	return call(ctx, r.record, (*client.Client).ListStatement, ask)
 }
 
 // download sends a host's whole statement as CSV, oldest line first. Without a quorum it ends with the last settled epoch.
