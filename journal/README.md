@@ -332,9 +332,12 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | new | [A refounding forgot the units of the weights](bug-new-refounding-rescales-weights.md) |
 | new | [One wrong reading of the time cost a host its raises](bug-new-one-wrong-reading-of-the-time.md) |
 |  | [A join overtook the order that was to undo it](bug-new-a-join-overtakes-its-undoing.md) |
+| new | [A cartel took the table while a module failed on a third of its units](bug-new-cartel-keeps-weight-on-a-broken-module.md) |
 |  | [A lone keeper that crashed just after an undo did not run again](bug-new-lone-keeper-after-an-undo.md) |
 |  | [`keepers renew` skipped a keeper that was leaving](bug-new-renewal-skips-a-leaving-keeper.md) |
 |  | [A hung disk could count as able to store proofs](bug-new-hung-disk-counted-for-proofs.md) |
 |  | [A founder whose share and handover were both damaged did not start](bug-new-founder-with-damaged-share.md) |
 |  | [`keeper init` refused to repair a keeper made by `init --deal`](bug-new-dealt-keeper-cannot-be-repaired.md) |
+| new | [A validator could make both verifiers accuse an honest keeper](bug-new-half-a-call.md) |
+| new | [A host misjudged the pace of its own claim after an outage](bug-new-host-misjudged-its-pace.md) |
 |  | [Distant keepers split their votes for a minute](bug-new-split-votes-for-a-minute.md) |

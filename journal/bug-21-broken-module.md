@@ -10,11 +10,13 @@
 with no fee, and its score holds its weight up but cannot raise it. A cheat gains nothing that way. It needs the right outputs at the usual odds, and zeros are wrong for a
 unit that does not fail. An opening in which over half have failed is still refused, or a module that fails past some unit would let anyone keep any weight with no work.
 
-A host now claims the score with the highest `score × ((1 - f)^128 + 1/5)`, where `f` is the share of failures, up to `f` = 1/4. The fifth is what a kept weight adds to later pay.
+A host now claims the score with the highest `score × ((1 - f)^128 + 1/5)`, where `f` is the share of failures, up to `f` = 1/2, less what an opening that is refused would cost. The fifth is what a kept weight adds to later pay.
 Validators no longer stop at a failed sample, since a true claim can have one.
 
 **Tests.** `TestAFailedUnitCostsTheClaimsThatSampleItOnlyTheirReward`, `TestZerosForUnitsThatDoNotFailAreAFalseClaim`, `TestHowManyFailedSamplesAnOpeningMayHave` and
 `TestHostWorksPastAFailedUnitAndLosesOnlyItsRewardIfThatIsSampled`. The second verifier recounts a real network on such a module.
+
+**What failed.** A model's independent test of the fix found that a spoilt claim did not keep its host known, so after four such epochs it lost its reserved place. It does now.
 
 **What was weighed, and not built.**
 
@@ -23,5 +25,5 @@ Validators no longer stop at a failed sample, since a true claim can have one.
 
 **Cost.** A new basis and rule. Under a module that fails past some unit, a host that has done all the units before it can hold a weight of up to about twice as many, for as long as it gives up all pay.
 
-**What remains.** If over a quarter of the units fail, or all past some number, honest hosts claim nothing or little. They pay no fee for that, but all weights fall
+**What remains.** If over half of the units fail, or all past some number, honest hosts claim nothing or little. They pay no fee for that, but all weights fall
 alike, unless no claim was ever accepted under the module. No rule can help there: with no output to show, a host that worked and one that did not look the same.

@@ -9,7 +9,7 @@
 **Fix.** A score is scaled by the time at which it was logged, if that is past the usual length. A root commits to finished work, so no pace can exceed what the host does in the usual time.
 The host makes no raise in added time that would lower its pace.
 
-**Tests.** `TestAnOutageCostsAClaimThatWasInByTheUsualTimeNothing` and `TestHostMakesNoRaiseThatWouldLowerItsPace`. `TestOutagesPayNothing` is unchanged.
+**Tests.** `TestAnOutageCostsAClaimThatWasInByTheUsualTimeNothing` and `TestHostRaisesInAddedTimeOnlyIfThatKeepsItsPace`. `TestOutagesPayNothing` is unchanged.
 
 **What was weighed.** Paying any score up to the key's weight unscaled would let a cartel hold weight with outages in place of machines. Taking the best of a host's posts would trust roots that are never opened.
 

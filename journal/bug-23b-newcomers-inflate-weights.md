@@ -12,6 +12,10 @@ Either rule keeps the bound on floods, so an attacker gains nothing by choosing.
 
 **Tests.** `TestANewcomerInEpoch1InflatesNoWeight` and `TestNewcomersCountAtOnceIfTheFoundersLeaveInEpoch1`.
 
+**What failed.** A model's independent test of the fix found the same alert at a change of puzzle, from a host that had joined an epoch or two before: it has weight, but little for its pace.
+So the scale is also at most the pace for each weight that two thirds of the scoring weight do not exceed (`TestAHostThatJoinedLatelyInflatesNoWeightAtAChangeOfPuzzle`).
+A median would be in the reach of a cartel that makes token claims.
+
 **What was weighed.** Three ways to let newcomers count at once with the lower scale. On paper each gave a cartel 58 to 60% after one flood, in that epoch or the next.
 
 **Cost.** Who joins in that epoch has a weight of 1 in the next, so its pay starts to rise one epoch later: in all it gets a fifth of one epoch's pay less. The funds that `host test` advises allow for that.

@@ -9,9 +9,11 @@ import (
 const (
 	// weightWorth is the part of a score's reward that keeping its weight adds to later pay.
 	weightWorth = 0.2
-	// No score is claimed if the module has failed on over one in this many of its units.
-	// At that share, one claim in a billion has too many failed samples to be opened.
-	unitsPerFailure = 4
+	// unopenedLoss is the part of its reward that a claim costs if it cannot be opened.
+	unopenedLoss = 0.1
+	// No score is claimed if the module has failed on over one in this many of its units. That is the rules'
+	// own limit for an opening: under a lower one, only hosts with another program would keep their weight.
+	unitsPerFailure = 2
 	// Work stops once the failures exceed that share by this many.
 	hopelessFailures = 64
 )
@@ -45,8 +47,19 @@ func (f *failures) worth() float64 {
 		return 0
 	}
 	units := float64(f.seen)
-	paid := math.Pow(1-float64(f.failed)/units, puzzle.Samples)
-	return units * (paid + weightWorth)
+	share := float64(f.failed) / units
+	paid, opens := math.Pow(1-share, puzzle.Samples), chanceToOpen(share)
+	return units * (paid + opens*weightWorth - (1-opens)*unopenedLoss)
+}
+
+// chanceToOpen returns about how often few enough samples fail, if a share of the units do.
+func chanceToOpen(share float64) float64 {
+	const sureBelow = 0.25
+	if share < sureBelow {
+		return 1
+	}
+	mean, deviation := puzzle.Samples*share, math.Sqrt(puzzle.Samples*share*(1-share))
+	return math.Erfc((mean-puzzle.Samples/unitsPerFailure-0.5)/deviation/math.Sqrt2) / 2
 }
 
 // hopeless reports whether more work is unlikely to raise the claimable score.

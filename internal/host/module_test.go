@@ -117,7 +117,8 @@ func TestHostClaimsTheScoreThatEarnsMostDespiteFailures(t *testing.T) {
 		"all past some unit": {func(unit int) bool { return unit >= 4096 }, 4096, true},
 		"one in 100, from 0": {func(unit int) bool { return unit%100 == 0 }, units, false},
 		"one in 50, from 0":  {func(unit int) bool { return unit%50 == 0 }, units, false},
-		"one in 3, from 0":   {func(unit int) bool { return unit%3 == 0 }, 0, true},
+		"one in 3, from 0":   {func(unit int) bool { return unit%3 == 0 }, units, false},
+		"two in 3, from 0":   {func(unit int) bool { return unit%3 < 2 }, 0, true},
 		"every unit":         {func(int) bool { return true }, 0, true},
 	} {
 		var f failures

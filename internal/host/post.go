@@ -23,7 +23,7 @@ type posts struct {
 	scoredAt time.Time
 	// accepted is the tree of the last post that the record took.
 	accepted *puzzle.Tree
-	// acceptedPace is what that post's score comes to in the usual time.
+	// acceptedPace is the least that its score comes to in the usual time.
 	acceptedPace uint64
 	times        postTimes
 	// sent is the highest score that this process can account for.
@@ -35,7 +35,7 @@ type posts struct {
 // post is one try at putting a score on the record.
 type post struct {
 	// funds is what the host had when it began, or just after it was refused for lack of them.
-	score, pace, funds uint64
+	score, funds uint64
 	// early is set if all hosts post at this moment.
 	early bool
 
@@ -92,7 +92,11 @@ func paceNow(v *view, score uint64) uint64 {
 // lowersPace reports whether a raise would cost pay, as the host has not worked through all the time that outages added.
 func (c *claimant) lowersPace(v *view, score uint64) bool {
 	const noiseDivisor = 100
-	return paceNow(v, score) < c.acceptedPace-c.acceptedPace/noiseDivisor
+	held := c.acceptedPace
+	if v.standing.GetScore() == c.score.Load() {
+		held = v.standing.GetPace()
+	}
+	return protocol.RulesOf(v.epoch) >= protocol.Version4 && !v.epoch.GetWideOpenings() && paceNow(v, score) < held-held/noiseDivisor
 }
 
 // begin claims a score in the background, so that a slow keeper costs no work.
@@ -100,7 +104,7 @@ func (c *claimant) lowersPace(v *view, score uint64) bool {
 // an unopened claim loses only its fee.
 func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool) {
 	c.save()
-	p := post{score: score, pace: paceNow(v, score), funds: funds(v.standing.GetAccount()), early: early}
+	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early}
 	outputs := c.work.outputs[:score*puzzle.OutputSize]
 	result := make(chan post, 1)
 	c.posting, c.sent = result, max(c.sent, score)
@@ -148,7 +152,8 @@ func (c *claimant) finish(p post) {
 	switch reason := pb.ReasonOf(p.error); {
 	case p.error == nil:
 		c.times.note(p.sending, p.early)
-		c.accepted, c.acceptedPace, c.inherited = p.tree, p.pace, false
+		// The post may have waited out an outage, and is paced by when it was logged.
+		c.accepted, c.acceptedPace, c.inherited = p.tree, paceNow(c.host.view.Load(), p.score), false
 		c.score.Store(max(c.score.Load(), p.score))
 		c.scoredAt = time.Now()
 		c.log.Info("claimed", "score", p.score)

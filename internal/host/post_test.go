@@ -71,29 +71,47 @@ func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
 	}
 }
 
-func TestHostMakesNoRaiseThatWouldLowerItsPace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := timedRecord(t)
-		usual := uint64(unitsPerMs * r.until(working).GetParams().GetWorkMs())
-		// The machine stands still for as long as the record, as when both are suspended.
-		plan, steady := steadyPlan(), steadyPlan().Work
-		var suspend sync.Once
-		plan.Work = func(p puzzle.Puzzle) puzzle.Puzzle {
-			p = steady(p)
-			return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
-				if i == usual {
-					suspend.Do(func() { time.Sleep(12 * time.Second) })
+func TestHostRaisesInAddedTimeOnlyIfThatKeepsItsPace(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The outage begins so long before the seal. The machine stands still once it has worked for stillAfter.
+		beforeSeal, outage, stillAfter, stillFor time.Duration
+		restarts                                 bool
+		leastPercent                             uint64
+	}{
+		"suspended with the record":       {20 * time.Millisecond, 12 * time.Second, time.Minute, 12 * time.Second, false, 98},
+		"down with the record":            {20 * time.Millisecond, 12 * time.Second, time.Hour, 0, true, 98},
+		"slower after a post that waited": {3 * time.Second, 10 * time.Second, 70 * time.Second, 3 * time.Second, false, 95},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := timedRecord(t)
+				usual := uint64(unitsPerMs * r.until(working).GetParams().GetWorkMs())
+				plan, steady := steadyPlan(), steadyPlan().Work
+				var standStill sync.Once
+				plan.Work = func(p puzzle.Puzzle) puzzle.Puzzle {
+					p = steady(p)
+					return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
+						if i == uint64(unitsPerMs*c.stillAfter.Milliseconds()) {
+							standStill.Do(func() { time.Sleep(c.stillFor) })
+						}
+						return p.Unit(job, i)
+					})
 				}
-				return p.Unit(job, i)
+				h := r.start(0, plan, oneCore)
+				r.sleepUntil(r.until(working).GetSealAt() - c.beforeSeal.Milliseconds())
+				if c.restarts {
+					h.stop()
+				}
+				r.outage(c.outage)
+				if c.restarts {
+					r.start(0, plan, oneCore) // the units that it has done take no time again, as if they were saved
+				}
+				if pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace(); pace < c.leastPercent*usual/100 {
+					t.Errorf("its pace is %d, and %d in a calm epoch", pace, usual)
+				}
 			})
-		}
-		r.start(0, plan, oneCore)
-		r.sleepUntil(r.until(working).GetSealAt() - 20)
-		r.outage(12 * time.Second)
-		if pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace(); pace < 98*usual/100 {
-			t.Errorf("its pace is %d, and %d in a calm epoch", pace, usual)
-		}
-	})
+		})
+	}
 }
 
 // distant holds each claim on its way to the record.

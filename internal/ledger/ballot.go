@@ -316,7 +316,12 @@ func (s *state) restsOnRecord(b *ballot) bool {
 		if int(claim) >= len(s.snapshot.claims) {
 			return vote.Brief{Claim: claim}
 		}
-		return s.snapshot.brief(claim, s.voting.listed(claim, b.round.Number))
+		listed := s.voting.listed(claim, b.round.Number)
+		// A View can see part of a later entry's calls, and an audit knows only the briefs of whole entries.
+		if b.round.Number == protocol.SecondRound && !listed.Empty() && s.voting.status(claim).second.calledIn > s.index {
+			listed = vote.Samples{}
+		}
+		return s.snapshot.brief(claim, listed)
 	})
 	return bytes.Equal(want, b.GetBriefsHash())
 }

@@ -26,7 +26,7 @@ func (s *state) planCall(call *pb.Call) (change, error) {
 	return func(l *Ledger) {
 		for _, claim := range call.GetClaims() {
 			if listed := l.listable(claim); !listed.Empty() {
-				l.voting.change(claim, func(to *status) { to.second = &secondCommittee{calledAt: l.now, listed: listed} })
+				l.voting.change(claim, func(to *status) { to.second = &secondCommittee{calledAt: l.now, calledIn: l.index, listed: listed} })
 				l.counts().Called++
 				l.clock.firstCallAt = cmp.Or(l.clock.firstCallAt, l.now)
 				l.touch(claim)

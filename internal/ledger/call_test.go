@@ -186,3 +186,15 @@ func TestCallsWakeHostsAtMostTenTimesASecond(t *testing.T) {
 	n.Log()
 	equal(t, "revision then", n.Open().Summary().GetRevision(), n.Open().Index())
 }
+
+// Otherwise a keeper could see half of a call, and propose a ballot on briefs that the record never had.
+func TestAViewTakesNoBallotOnTheBriefsOfALaterEntry(t *testing.T) {
+	tr := sealedTrial(t, score).openWith()
+	tr.Now++
+	before := tr.Open()
+	equal(t, "the call counts", tr.Call(0).Changes, true)
+	v := tr.validators[0]
+	ballot := v.BallotCommand(tr.ballot(v, second, tr.right()))
+	wantRefusal(t, before.Preview(ballot), pb.Reason_REASON_DRIFTED)
+	accept(t, tr.Open().Preview(ballot))
+}

@@ -130,6 +130,7 @@ func TestAFailedUnitCostsTheClaimsThatSampleItOnlyTheirReward(t *testing.T) {
 		}
 		equal(t, "the resolution", c.GetResolution().GetOutcome(), pb.Outcome_OUTCOME_ABANDONED)
 		equal(t, "its pace, reward, fee and burn", p.GetPace()+p.GetReward()+p.GetFee()+p.GetBurnt(), 0)
+		equal(t, "the epoch from which it is known", n.AccountOf(h.Public()).GetWeightedEpoch(), 2)
 		if p.GetWeight() <= units {
 			kept++
 			equal(t, "a weight that the work bears out", p.GetNextWeight(), p.GetWeight())

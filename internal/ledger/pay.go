@@ -15,6 +15,9 @@ func (l *Ledger) pay(a *account, next *pb.Account, p *pb.Payout) {
 		next.Balance += p.GetReward()
 		next.WeightedEpoch = l.number() + 1
 	}
+	if p.GetNextWeight() > 0 && a.claim != absent && l.voting.status(uint32(a.claim)).spoilt {
+		next.WeightedEpoch = l.number() + 1
+	}
 	next.Weight = p.GetNextWeight()
 	l.settleEarnings(a, next, p)
 	if !stays(p) {

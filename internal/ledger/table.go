@@ -1,6 +1,10 @@
 package ledger
 
 import (
+	"cmp"
+	"math/bits"
+	"slices"
+
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -126,8 +130,38 @@ func (s *state) conversion(was *pb.Params) (convert func(weight uint64) uint64, 
 	paced = max(paced, s.table.Total()/leastShareDivisor, 1)
 	// A cartel that alone gets through could otherwise claim so little that rounding takes the others' weights.
 	leastTotal := now.GetMinScore() * uint64(s.table.Len())
+	limit := s.scaleLimit()
 	return func(weight uint64) uint64 {
 		byPace := protocol.MulDiv(weight, pace, paced)
+		if limit.weight > 0 {
+			byPace = min(byPace, protocol.MulDiv(weight, limit.pace, limit.weight))
+		}
 		return bounded(weight, max(byPace, protocol.MulDiv(weight, leastTotal, s.table.Total())))
 	}, pb.TableRule_TABLE_RULE_BLEND_SHARES
+}
+
+// showing is a key's pace beside its weight in the table.
+type showing struct{ pace, weight uint64 }
+
+// scaleLimit returns the showing that two thirds of the scoring weight do not exceed, if paces are capped. Keys that joined
+// lately have little weight for their pace, and would inflate the mean. A cartel could set a median, with token claims.
+func (s *state) scaleLimit() showing {
+	var all []showing
+	var total, below uint64
+	for i, p := range s.payouts {
+		if weight := s.snapshot.members[i].weight; s.summary.GetPacesCapped() && weight > 0 && p.GetPace() > 0 {
+			all, total = append(all, showing{p.GetPace(), weight}), total+weight
+		}
+	}
+	slices.SortFunc(all, func(a, b showing) int {
+		aHigh, aLow := bits.Mul64(a.pace, b.weight)
+		bHigh, bLow := bits.Mul64(b.pace, a.weight)
+		return cmp.Or(cmp.Compare(aHigh, bHigh), cmp.Compare(aLow, bLow))
+	})
+	for _, one := range all {
+		if below += one.weight; below > protocol.MulDiv(total, 2, 3) {
+			return one
+		}
+	}
+	return showing{}
 }

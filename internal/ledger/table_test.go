@@ -184,6 +184,16 @@ func TestANewcomerInEpoch1InflatesNoWeight(t *testing.T) {
 	}
 }
 
+func TestAHostThatJoinedLatelyInflatesNoWeightAtAChangeOfPuzzle(t *testing.T) {
+	m := steadyMarket(t, 3)
+	m.change("change", false, func(p *pb.Params) { p.Puzzle, p.MinScore = puzzle.KindArgon2id, score/4 })
+	m.play(m.Hosts)
+	s := m.play(m.Hosts).Summary()
+	equal(t, "the rule", s.GetTableRule(), byShares)
+	equal(t, "weight that is not backed", s.GetStayingWeight()-s.GetBackedWeight(), 0)
+	equal(t, "a founder's weight", m.weight(m.Hosts[0]), score)
+}
+
 func TestNewcomersCountAtOnceIfTheFoundersLeaveInEpoch1(t *testing.T) {
 	m := newMarket(t, 3, score)
 	for _, h := range m.Hosts[:2] {

@@ -70,6 +70,9 @@ func (v *View) Standing(key []byte) *pb.Standing {
 	if h.score > 0 {
 		s.Root = bytes.Clone(h.root[:])
 	}
+	if h.score > 0 && v.phase() == pb.Phase_PHASE_WORK {
+		s.Pace = v.paceOf(&h)
+	}
 	if v.voting != nil {
 		s.Seat = v.seatOf(a)
 	}

@@ -53,6 +53,8 @@ type status struct {
 // secondCommittee is a claim's call and the votes that answer it.
 type secondCommittee struct {
 	calledAt int64
+	// calledIn is the index of the entry.
+	calledIn uint64
 	listed   vote.Samples
 	votes    [marks * committee.SecondSlots / 64]atomic.Uint64
 }

@@ -76,7 +76,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     payout.balance = account.balance;
     payout.bond = account.bond;
     account.weight = payout.nextWeight;
-    if (payout.pace > 0n) account.weightedEpoch = books.epoch + 1n;
+    if (payout.pace > 0n || (party.trial?.spoilt && payout.nextWeight > 0n)) account.weightedEpoch = books.epoch + 1n;
   }
   sweepAll(books);
   const records = trials.map((trial) => ({ ...trial.record(params), unusedOvertimeMs: unusedOvertime(trial) }));

@@ -126,7 +126,9 @@ type Standing struct {
 	Opened     bool   `protobuf:"varint,5,opt,name=opened,proto3" json:"opened,omitempty"`
 	Seat       *Seat  `protobuf:"bytes,6,opt,name=seat,proto3" json:"seat,omitempty"`
 	// It has said goodbye in this epoch.
-	Leaving       bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// In the work phase: the pace that its claim will have, if that is not raised.
+	Pace          uint64 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *Standing) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *Standing) GetPace() uint64 {
+	if x != nil {
+		return x.Pace
+	}
+	return 0
 }
 
 type WatchResponse struct {
@@ -3061,7 +3070,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\fR\x04host\x12)\n" +
 	"\x10known_generation\x18\x04 \x01(\x04R\x0fknownGeneration\x12\x14\n" +
 	"\x05rules\x18\x05 \x01(\rR\x05rules\x12!\n" +
-	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\"\xd8\x01\n" +
+	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\"\xec\x01\n" +
 	"\bStanding\x12+\n" +
 	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -3070,7 +3079,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"claimIndex\x12\x16\n" +
 	"\x06opened\x18\x05 \x01(\bR\x06opened\x12\"\n" +
 	"\x04seat\x18\x06 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleaving\"\xf0\x01\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
+	"\x04pace\x18\b \x01(\x04R\x04pace\"\xf0\x01\n" +
 	"\rWatchResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12.\n" +

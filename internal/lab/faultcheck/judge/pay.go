@@ -107,7 +107,23 @@ func (e *epoch) conversion(duties map[string]*duty, capped bool) (convert func(u
 			pace, scored = pace+d.pace, scored+w
 		}
 	}
-	return func(w uint64) uint64 { return max(w*pace/max(scored, total/128, 1), w*least*rows/total, min(w, 1)) }, 1
+	over, under := pace, max(scored, total/128, 1)
+	for key, d := range duties {
+		if w := e.hosts[key].GetSeat().GetWeight(); capped && w > 0 && d.pace*under < over*w && 3*e.weightUpTo(duties, d.pace, w) > 2*scored {
+			over, under = d.pace, w
+		}
+	}
+	return func(w uint64) uint64 { return max(w*over/under, w*least*rows/total, min(w, 1)) }, 1
+}
+
+// weightUpTo returns the weight of the keys that scored, and at most at a pace for each weight.
+func (e *epoch) weightUpTo(duties map[string]*duty, pace, weight uint64) (sum uint64) {
+	for key, d := range duties {
+		if w := e.hosts[key].GetSeat().GetWeight(); d.pace > 0 && d.pace*weight <= pace*w {
+			sum += w
+		}
+	}
+	return sum
 }
 
 // judgePay works out each fee, offence, reward and next weight by the formulas of rules 3.

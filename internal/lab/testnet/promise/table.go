@@ -1,7 +1,9 @@
 package promise
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/lab/testnet/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
@@ -128,7 +130,24 @@ func (rec *record) firstScale() float64 {
 		return 1
 	}
 	least := float64(rec.summary.GetParams().GetMinScore()) * float64(rec.table.Len()) / float64(rec.table.Total())
-	return max(float64(pace)/float64(max(scored, rec.table.Total()/leastShareDivisor, 1)), least)
+	return max(min(float64(pace)/float64(max(scored, rec.table.Total()/leastShareDivisor, 1)), rec.highestScale(scored)), least)
+}
+
+// highestScale returns the pace for each weight that over two thirds of the weight that scored do not exceed.
+func (rec *record) highestScale(scored uint64) float64 {
+	weightAt := map[float64]uint64{}
+	for _, h := range rec.hosts {
+		if weight := h.GetSeat().GetWeight(); rec.summary.GetPacesCapped() && weight > 0 && rec.pace(h) > 0 {
+			weightAt[float64(rec.pace(h))/float64(weight)] += weight
+		}
+	}
+	var soFar uint64
+	for _, scale := range slices.Sorted(maps.Keys(weightAt)) {
+		if soFar += weightAt[scale]; 3*soFar > 2*scored {
+			return scale
+		}
+	}
+	return math.Inf(1)
 }
 
 // pace returns a blameless host's accepted score, scaled down if outages lengthened the work phase.
