@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"iter"
+	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -49,6 +50,28 @@ func (l *Ledger) noteOldOrders(entry *pb.Entry, applied Applied) (settled []Carr
 		settled, l.oldOrders = l.oldOrders, nil
 	}
 	return settled
+}
+
+// ReplayOldOrders returns the orders that an epoch of rules 1 or 2 carried out, and uses up the ledger at its start.
+// It needs no outputs, which may be pruned: from the seal to the settlement only orders changed what an order
+// depends on. So it withholds the seed, and the epoch stays sealed.
+func (l *Ledger) ReplayOldOrders(entries iter.Seq2[*pb.Entry, error]) ([]CarriedOut, error) {
+	validates := func(c *pb.Command) bool {
+		return c.GetOrder() == nil && c.GetClaim() == nil && c.GetGoodbye() == nil && c.GetShare().GetPurpose() != pb.Purpose_PURPOSE_CHALLENGE
+	}
+	for entry, err := range entries {
+		if err != nil {
+			return nil, err
+		}
+		if batch := entry.GetBatch(); batch != nil {
+			kept := &pb.Batch{Version: batch.GetVersion(), Commands: slices.DeleteFunc(slices.Clone(batch.GetCommands()), validates)}
+			entry = &pb.Entry{Index: entry.GetIndex(), Stamp: entry.GetStamp(), Batch: kept}
+		}
+		if applied, err := l.Apply(entry); err != nil || applied.Settled != nil {
+			return applied.oldOrders, err
+		}
+	}
+	return l.oldOrders, nil
 }
 
 // Lines is View.Lines for the epoch that the entry settled, under any rules.

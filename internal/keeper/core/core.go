@@ -101,6 +101,9 @@ func New(config Config) (*Core, error) { // guard: new-core
 		config: config, network: network, store: epochs.NewStore(config.Archive, network), ledger: first,
 		outbox: outbox{keeper: config.ID, nonce: config.FirstNonce},
 	}
+	c.store.NewLedger = func(from *pb.Checkpoint) (*ledger.Ledger, error) {
+		return ledger.New(config.Network, from, config.Combine)
+	}
 	// A folder that was filled from another network's backup has its epochs from the first on.
 	if err := c.store.OfAnotherNetwork(1); err != nil {
 		return nil, err

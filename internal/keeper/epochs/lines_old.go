@@ -31,7 +31,7 @@ func (s *Store) OldLines(number uint64) ([]archive.Row, error) {
 }
 
 // carriedOut finds in the log the orders that the epoch added to its checkpoint. The
-// log may also hold refused orders and repeats, so each is the first of its content after the one before.
+// log may also hold refused orders and repeats, and only a replay tells which try of an order counted.
 func (e stored) carriedOut(before, after *pb.Checkpoint) (found []ledger.CarriedOut, _ error) {
 	// An order's epoch would not do: a network made from a backup starts with the old network's orders.
 	earlier := make(map[string]bool, len(before.GetOrders()))
@@ -42,20 +42,34 @@ func (e stored) carriedOut(before, after *pb.Checkpoint) (found []ledger.Carried
 	if len(sought) == 0 {
 		return nil, nil
 	}
+	// doubtful is set if an order that moved funds was logged again.
+	doubtful, seen := false, map[string]bool{}
 	for entry, err := range e.entries() {
 		if err != nil {
 			return nil, err
 		}
 		for _, command := range entry.GetBatch().GetCommands() {
-			order, next := command.GetOrder(), sought[len(found)]
-			if order.GetId() != next.GetId() || !bytes.Equal(protocol.OrderContentHash(order), next.GetContentHash()) {
+			order := command.GetOrder()
+			if len(order.GetTransfers()) > 0 {
+				doubtful, seen[order.GetId()] = doubtful || seen[order.GetId()], true
+			}
+			if len(found) == len(sought) {
 				continue
 			}
-			found = append(found, ledger.CarriedOut{Order: order, Stamp: entry.GetStamp()})
-			if len(found) == len(sought) {
-				return found, nil
+			if next := sought[len(found)]; order.GetId() == next.GetId() && bytes.Equal(protocol.OrderContentHash(order), next.GetContentHash()) {
+				found = append(found, ledger.CarriedOut{Order: order, Stamp: entry.GetStamp()})
 			}
 		}
 	}
-	return nil, e.damaged(archive.Record, errors.New("its log lacks an order that its checkpoint lists"))
+	if len(found) < len(sought) {
+		return nil, e.damaged(archive.Record, errors.New("its log lacks an order that its checkpoint lists"))
+	}
+	if !doubtful || e.store.NewLedger == nil {
+		return found, nil
+	}
+	l, err := e.store.NewLedger(before)
+	if err != nil {
+		return nil, err
+	}
+	return l.ReplayOldOrders(e.entries())
 }

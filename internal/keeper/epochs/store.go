@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -21,6 +22,9 @@ import (
 // A file that is damaged, or is missing though its epoch was stored, is a
 // *disk.CorruptError. So is a ForeignError. One in a later layout is a *disk.VersionError.
 type Store struct {
+	// NewLedger returns the ledger at a checkpoint. Without it, a line of rules 1 or 2 may have the time of its order's refused try.
+	NewLedger func(*pb.Checkpoint) (*ledger.Ledger, error)
+
 	archive *archive.Archive
 	network []byte
 	lineage *lineage

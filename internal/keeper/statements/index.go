@@ -134,7 +134,7 @@ func (x *Index) buildOldLines(epoch span) error {
 		return err
 	}
 	rows, err := x.record.Store().OldLines(epoch.first)
-	if err != nil {
+	if err := errors.Join(err, x.files.Remove(archive.File{Epoch: epoch.first, Part: formerLines})); err != nil {
 		return err
 	}
 	return x.files.WriteTable(epoch.file(), func(yield func(archive.Row, error) bool) {

@@ -33,10 +33,13 @@ func (s span) part(i int) span {
 // file names the span's masks, or for one epoch the lines that its own index lacks.
 func (s span) file() archive.File {
 	if s.isEpoch() {
-		return archive.File{Epoch: s.first, Part: "lines-1"}
+		return archive.File{Epoch: s.first, Part: "lines-2"}
 	}
 	return archive.File{Epoch: s.first, Part: archive.Part(fmt.Sprintf("span-%d-1", s.length))}
 }
+
+// formerLines is the part in which an earlier release kept an epoch's lines, some with a wrong time.
+const formerLines = "lines-1"
 
 // widestSpans returns, oldest first, those that hold epochs first to last.
 func widestSpans(first, last uint64) (spans []span) {
