@@ -215,6 +215,16 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 16b | [A file that had grown was carried out under its old ID](bug-16b-grown-file.md) |
 | 17 | [Earnings that were never paid dropped out of `assay earnings`](bug-17-earnings-forgotten.md) |
 | 17b | [Earnings from before rules 3, and those that rules 3 forgot, were never listed](bug-17b-earnings-from-before-the-upgrade.md) |
+| 18a | [A name could spell another account's key](bug-18a-name-spells-a-key.md) |
+| 18b | [A short name funded the wrong machine](bug-18b-short-name-of-two-machines.md) |
+| 18c | [A name that was escaped in CSV read back as another](bug-18c-escaped-name.md) |
+| 18d | [The advice on funds was wrong for an owner's machine](bug-18d-advice-for-a-machine.md) |
+| 18e | [A cut-off keeper gave the statement of a name's former key](bug-18e-cut-off-keeper-and-names.md) |
+| 18f | [A host's new name denied its earlier claims](bug-18f-new-name-denied-old-claims.md) |
+| 18g | [A reused name joined two hosts' histories](bug-18g-reused-name-joined-histories.md) |
+| 19a | [A list of accounts showed part of an order](bug-19a-list-showed-part-of-an-order.md) |
+| 19b | [A statement by order denied debits past row 10,000](bug-19b-statement-missed-later-rows.md) |
+| 19c | [A line of rules 1 or 2 could have the time of a refused try](bug-19c-old-line-had-the-wrong-time.md) |
 | 20a | [Too long a period outlasted its correction](bug-20a-long-period.md) |
 | 20b | [`assay params` let through a bond that locked out every host](bug-20b-bond-rise-locks-out.md) |
 | 20c | [Hosts that `assay init` funded were locked out from epoch 2](bug-20c-init-funds-too-little.md) |
@@ -295,6 +305,9 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 50d | ["A restart is safe" came while votes were owed](bug-50d-restart-safe-too-early.md) |
 | 50e | [A host whose key was replaced and put back made no claim](bug-50e-key-put-back.md) |
 | 50f | [A host that was paused missed its last raises](bug-50f-paused-host.md) |
+| 51a | [Without a quorum the explorer hid verdicts that it had shown](bug-51a-explorer-hid-verdicts.md) |
+| 51b | [Settled epochs did not open while most keepers hung](bug-51b-explorer-and-hung-keepers.md) |
+| 51c | [With relays listed, nothing could be read without a quorum](bug-51c-relays-hid-settled-epochs.md) |
 | 55a | [A claim that was sent again after a raise was refused](bug-55a-claim-repeated-after-a-raise.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |

@@ -29,7 +29,7 @@ const (
 )
 
 var amountsLayout = layout{
-	kind: "a file of amounts", example: "name,amount",
+	kind: "a file of amounts", example: "name,amount", escaped: true,
 	columns: []string{"name", "key", "amount", EarningsColumn}, required: [][]string{{"name", "key"}, {"amount"}},
 }
 

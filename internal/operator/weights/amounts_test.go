@@ -35,3 +35,12 @@ func TestNamesAreReadAsTheyWereMeant(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostsFileLosesApostrophesOnlyIfTheProductWroteIt(t *testing.T) {
+	for title, want := range map[string]string{"host": "=1", "key": "'=1"} {
+		rows, err := Read(strings.NewReader(title + ",name,weight\n" + strings.Repeat("ab", 32) + ",'=1,5"))
+		if err != nil || rows[0].Name != want || rows[0].Key == nil {
+			t.Errorf("beside %q, the row is read as %v (%v)", title, rows, err)
+		}
+	}
+}

@@ -13,6 +13,8 @@ type layout struct {
 	columns       []string
 	// required lists sets of columns. A header has at least one column of each set.
 	required [][]string
+	// escaped is set if names beside a key are read as the product writes them for spreadsheets.
+	escaped bool
 }
 
 // spellings gives each column's other titles, without case, spaces or punctuation.

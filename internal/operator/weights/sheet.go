@@ -58,6 +58,7 @@ type sheet struct {
 	positions map[string]int // of the columns that are read
 	others    []string       // the titles of the rest
 	above     int            // lines that the reader did not see
+	escaped   bool           // as in a layout
 }
 
 func openSheet(r io.Reader, l layout) (*sheet, error) {
@@ -74,7 +75,7 @@ func openSheet(r io.Reader, l layout) (*sheet, error) {
 		var line string
 		line, rest, _ = strings.Cut(rest, "\n")
 		if header, separator, ok := l.parseHeader(line); ok {
-			s := &sheet{reader: newReader(rest, separator), width: len(header), above: above + 1}
+			s := &sheet{reader: newReader(rest, separator), width: len(header), above: above + 1, escaped: l.escaped}
 			if s.positions, s.others, err = l.locate(header); err != nil {
 				return nil, fmt.Errorf("line %d: %w", s.above, err)
 			}
@@ -97,6 +98,7 @@ func (s *sheet) findKeysUnderHost(h header, rows string) {
 	first, _, _ := trial.next() // the row's own turn reports any error
 	if key, _ := parseKey(first.key); key != nil {
 		s.positions["key"], s.others = trial.positions["key"], slices.DeleteFunc(s.others, isHost)
+		s.escaped = true
 	}
 }
 
@@ -136,7 +138,7 @@ func (s *sheet) next() (record, int, error) {
 		}
 		// Only beside a key can a wrong guess at an apostrophe move no funds.
 		name := cell("name")
-		if cell("key") != "" {
+		if s.escaped && cell("key") != "" {
 			name = strings.TrimSpace(formula.Unescape(name))
 		}
 		return record{
