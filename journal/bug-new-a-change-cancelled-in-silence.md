@@ -7,11 +7,11 @@ succeeded, so the operator stopped the old keeper, as the first command had said
 
 **Cause.** A new key cancels a waiting change, so that a thief's cannot outlast it. Only one line of the docs said so.
 
-**Fix.** The command names the change that it cancels, and says to stop no keeper until `assay status` shows it as removed.
+**Fix.** The command names the change that it cancels, and says to stop no keeper until `assay status` shows it as removed. A repeat of a run that was killed after its order says so too, as a test of the operator's tools asked.
 
 **Test.** `TestAReplacementSaysThatItCancelsAChangeOfKeepers` in `cmd/assay` fails without the fix.
 
-**What is left.** A run that is killed between its order and that line never says it. The same test found that a lone keeper which cannot
+**What is left.** The same test found that a lone keeper which cannot
 replace its network file gives its second keeper no vote. That stays, since a lone keeper with an old file could lead a record of its own; the docs now say so.
 
 **Cost.** One more look-up.

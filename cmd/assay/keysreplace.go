@@ -58,6 +58,8 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 	if waiting := before.GetNextRoster().GetKeepers(); len(waiting) > 0 {
 		cmd.PrintErrf("This cancels the change to keepers %v, unless its new keeper has just caught up. Stop no keeper until `assay status` shows it as removed.\n",
 			setup.IDs(waiting))
+	} else if before.GetNextRoster() != nil {
+		cmd.PrintErrln("The last change of keepers was cancelled by a new key. Stop no keeper until `assay status` shows it as removed.")
 	}
 	// Even an empty list is signed, since it displaces any that a thief has given to a keeper or a host.
 	_, err = f.changeRelays(cmd.Context(), o, operator.RelayChange{})

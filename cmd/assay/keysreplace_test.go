@@ -53,6 +53,28 @@ func TestAReplacementSaysThatItCancelsAChangeOfKeepers(t *testing.T) {
 	}
 }
 
+func TestARepeatedReplacementStillSaysThatAChangeOfKeepersIsCancelled(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Change(3, 4)
+	file, err := keys.OpenReplaceable(c.Layout.OperatorKey())
+	noError(t, err)
+	next, err := file.Next()
+	noError(t, err)
+	// The first run ends right after its order.
+	_, err = c.AsOperator().HandOver(t.Context(), setup.OperatorSigner(next, c.Network, nil))
+	noError(t, err)
+	var said strings.Builder
+	cmd := keysCommand()
+	cmd.SetOut(&said)
+	cmd.SetErr(&said)
+	cmd.SetArgs([]string{"replace", "--network", c.Layout.Network()})
+	noError(t, cmd.ExecuteContext(t.Context()))
+	if !strings.Contains(said.String(), "change of keepers was cancelled") {
+		t.Errorf("it says %q", &said)
+	}
+}
+
 func TestOverlappingReplacementsTakeTurns(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
