@@ -127,7 +127,7 @@ func TestAFileThatHasGrownOrShrunkIsRefusedBeforeAnyRowMoves(t *testing.T) {
 	expectOn(t, c, debitCommand(), 0, "10000 debited now", "--id", "grown", "--csv", file(protocol.MaxTransfers))
 	expectOn(t, c, debitCommand(), exitBadInput, "a different order", "--id", "grown", "--csv", file(protocol.MaxTransfers+1))
 	expectOn(t, c, creditCommand(), 0, "10001 credited now", "--id", "shrunk", "--csv", file(protocol.MaxTransfers+1))
-	expectOn(t, c, creditCommand(), exitBadInput, "a different order", "--id", "shrunk", "--csv", file(protocol.MaxTransfers))
+	expectOn(t, c, creditCommand(), exitBadInput, "a different order, a longer list. These rows WERE carried out", "--id", "shrunk", "--csv", file(protocol.MaxTransfers))
 	expectBalance(t, c, "host-0", before+1)
 }
 

@@ -185,10 +185,12 @@ func ownersOf(accounts []*pb.Account) map[protocol.Key][]byte {
 
 // add takes each account's lines oldest first. A machine counts as adopted from the first line between it and its owner.
 func (e earned) add(lines []*pb.Line, owners map[protocol.Key][]byte) {
-	slices.SortStableFunc(lines, func(a, b *pb.Line) int {
+	inTime := func(a, b *pb.Line) int {
 		return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetStamp(), b.GetStamp()))
-	})
-	for _, line := range lines {
+	}
+	slices.SortStableFunc(lines, inTime)
+	var touched []protocol.Key
+	for i, line := range lines {
 		key := protocol.Key(line.GetHost())
 		if other := line.GetOther(); other != nil && owners[protocol.Key(other)] != nil {
 			machine := protocol.Key(other)
@@ -205,7 +207,14 @@ func (e earned) add(lines []*pb.Line, owners map[protocol.Key][]byte) {
 			sum -= min(-line.GetAmount(), max(sum, 0)) // the rest is taken from the deposit
 		default:
 		}
-		e[key] = share{sum: sum}
+		e[key], touched = share{sum: sum}, append(touched, key)
+		// What a settlement's rewards do not cover comes out of the deposit, and not out of later ones.
+		if i+1 == len(lines) || inTime(line, lines[i+1]) != 0 {
+			for _, key := range touched {
+				e[key] = share{sum: max(e[key].sum, 0), owner: e[key].owner}
+			}
+			touched = touched[:0]
+		}
 	}
 }
 

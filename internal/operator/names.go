@@ -83,10 +83,15 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, now *pb.GetSe
 	if unknown == nil && (takeIfCarriedOut(order, withoutAddedNames(given, current), past) || takeIfCarriedOut(order, current, past)) {
 		return nil
 	}
+	longer := &pb.Order{ListHash: listHash(protocol.MaxTransfers + 1), Earnings: order.GetEarnings(), Deposit: order.GetDeposit()}
+	if unknown == nil && takeIfCarriedOut(longer, withoutAddedNames(given, current), past) {
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the ID %q has a different order, a longer list. These rows WERE carried out as part of it, so do not give them again. "+
+			"To repeat the command, leave a row after them", past.GetId())
+	}
 	byName := slices.ContainsFunc(given, func(t *pb.Transfer) bool { return t.GetHost() == nil })
-	if byName && past.GetEpoch() == 0 {
+	if past.GetEpoch() == 0 {
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "an order with the ID %q WAS carried out before this network was founded, so do not give it under "+
-			"another ID. These rows cannot be matched with it, as a name may have closed or passed on: give them by the keys that they had", past.GetId())
+			"another ID. These rows cannot be matched with it, as a name may have closed or passed on: give each with both the key that it had and its name", past.GetId())
 	}
 	if byName && past.GetEpoch() < now.GetEpoch().GetNumber() {
 		first, err := o.carriedOut(ctx, past)

@@ -82,3 +82,18 @@ func TestWhatIsEarnedFollowsTheOrderOfDebitsAndAdoptions(t *testing.T) {
 		t.Errorf("%d are forgotten, not %d", got, want)
 	}
 }
+
+func TestAFeeOrBurnIsNotTakenFromLaterRewards(t *testing.T) {
+	host := protocol.Key{1}
+	line := func(epoch uint64, kind pb.LineKind, amount int64) *pb.Line {
+		return &pb.Line{Epoch: epoch, Stamp: int64(epoch), Host: host[:], Kind: kind, Amount: amount}
+	}
+	sums := earned{}
+	sums.add([]*pb.Line{
+		line(1, pb.LineKind_LINE_KIND_FEE, -100), line(1, pb.LineKind_LINE_KIND_BURN, -30_000),
+		line(2, pb.LineKind_LINE_KIND_FEE, -100), line(2, pb.LineKind_LINE_KIND_REWARD, 8600),
+	}, nil)
+	if got := sums.beyond([]*pb.Account{{Key: host[:]}}); got != 8500 {
+		t.Errorf("%d are forgotten, not 8500", got)
+	}
+}

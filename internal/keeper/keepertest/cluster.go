@@ -106,6 +106,10 @@ func New(t testing.TB, options Options) *Cluster {
 		c.Start(id)
 	}
 	c.RunTo(1, pb.Phase_PHASE_WORK)
+	// A keeper reports its share a moment after it serves.
+	for _, id := range ids {
+		c.Until("it holds its share", func() bool { return c.Status(id).GetHoldsShare() })
+	}
 	return c
 }
 

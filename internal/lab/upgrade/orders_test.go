@@ -57,8 +57,12 @@ func (n *network) unpaidByStatements() map[string]int64 {
 	for _, then := range n.accountsAfter(lastSettled) {
 		a := get(owner.Account(n.ctx, n.client, fmt.Sprintf("%x", then.GetKey())))
 		payee := string(protocol.SigningKey(a.GetKey(), a.GetOwner()))
+		var epoch uint64
 		for line, err := range n.client.Statement(n.ctx, fmt.Sprintf("%x", a.GetKey()), 0, 0) {
-			switch get(line, err).GetKind() {
+			if get(line, err).GetEpoch() != epoch {
+				epoch, sums[payee] = line.GetEpoch(), max(sums[payee], 0) // no epoch's loss is taken from a later one's reward
+			}
+			switch line.GetKind() {
 			case pb.LineKind_LINE_KIND_REWARD, pb.LineKind_LINE_KIND_BACK_PAY, pb.LineKind_LINE_KIND_FEE, pb.LineKind_LINE_KIND_BURN, pb.LineKind_LINE_KIND_DEBIT:
 				sums[payee] += line.GetAmount()
 			default:

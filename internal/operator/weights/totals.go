@@ -98,7 +98,7 @@ func (t *tally) checkLabelled() error {
 
 // checkAll also refuses, under any name, a last row that is the sum of two or more above
 // it, and the subtotals of a sheet in which every group has one. A lone row further up that
-// equals the sum of others is as likely to be a host, unless it is named unlike them.
+// equals the sum of others is as likely to be a host.
 func (t *tally) checkAll() error {
 	if err := t.checkLabelled(); err != nil {
 		return err
@@ -111,10 +111,16 @@ func (t *tally) checkAll() error {
 	if len(t.subtotals) > 1 && (t.openRows == 0 || endsInGrandTotal) {
 		return t.subtotals[0].refuse()
 	}
-	if t.stranger != nil {
-		return t.stranger.refuse()
-	}
 	return nil
+}
+
+// checkNewHosts also refuses a lone row that is the sum of those just above it, and is named unlike
+// them. In a list of amounts it may be an owner among hosts, and a subtotal there has no account.
+func (t *tally) checkNewHosts() error {
+	if err := t.checkAll(); err != nil || t.stranger == nil {
+		return err
+	}
+	return t.stranger.refuse()
 }
 
 func (f figure) refuse() error {

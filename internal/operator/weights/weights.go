@@ -78,7 +78,7 @@ func ReadHostsFile(path string) (rows []Row, ignored Ignored, err error) {
 		if ignored, err = scan(r, weightsLayout, add); err != nil {
 			return err
 		}
-		return table.tally.checkAll()
+		return table.tally.checkNewHosts()
 	})
 	return table.rows, ignored, err
 }

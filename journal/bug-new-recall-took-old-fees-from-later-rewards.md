@@ -1,0 +1,11 @@
+# The recall took old fees and burns out of later rewards
+
+**Found by** a model's independent test of the fixes to orders and money. It came with the recall, which mends bug 17.
+
+**How it showed.** Under rules 1 a host crashed after its claim and lost its bond, and then earned 25,500 in three epochs. `assay recall` gave it 0, and cannot be run twice.
+
+**Cause.** The sum over the statement could go below 0. Earnings never do: a loss that they do not cover comes out of the deposit. The upgrade test added up in the same way, so it agreed.
+
+**Fix.** Each sum is raised to 0 after each settlement or order. It cannot be done line by line, since a fee's line comes before its reward's.
+
+**Test.** `TestAFeeOrBurnIsNotTakenFromLaterRewards`, and the upgrade test's own sum. The finder's script passes. **Cost.** None.
