@@ -309,6 +309,10 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 51b | [Settled epochs did not open while most keepers hung](bug-51b-explorer-and-hung-keepers.md) |
 | 51c | [With relays listed, nothing could be read without a quorum](bug-51c-relays-hid-settled-epochs.md) |
 | 55a | [A claim that was sent again after a raise was refused](bug-55a-claim-repeated-after-a-raise.md) |
+| 54a | [Commands exited 0 when their result was not written](bug-54a-lost-output.md) |
+| 54b | [The release archive lacked the upgrade notes and the scenarios' modules](bug-54b-release-archive.md) |
+| 54c | [Ctrl-C reported sound servers as down](bug-54c-interrupt-calls-servers-down.md) |
+| 54d | [`init` wrote `ca.pem` private](bug-54d-private-certificate.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
 | 57 | [Tests had been loosened, and the fault check missed whole kinds of fault](bug-57-tests-that-were-loosened.md) |
