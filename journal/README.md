@@ -325,6 +325,9 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
 |  | [Exports of a larger past took a keeper beyond its memory limit](bug-new-exports-of-a-larger-past.md) |
+|  | [The recall took old fees and burns out of later rewards](bug-new-recall-took-old-fees-from-later-rewards.md) |
+|  | [Two refusals of a repeat read as if nothing had been carried out](bug-new-refusals-of-repeats-misled.md) |
+|  | [The guard against subtotals refused plain credit files](bug-new-subtotal-guard-refused-credits.md) |
 |  | [A keeper that did not know record time served its own clock, or led and stamped nothing](bug-new-keeper-without-record-time.md) |
 | new | [A later hold started a held epoch](bug-new-later-hold.md) |
 | new | [A sound module whose samples were slow to confirm lost every honest claim](bug-new-slow-samples-lost-honest-claims.md) |
