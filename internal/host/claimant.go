@@ -133,8 +133,8 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 		c.begin(ctx, v, score, early)
 		return
 	}
-	if untilPost <= 0 && c.posting == nil && c.work.units() >= goal && pb.ReasonOf(c.last.error) == pb.Reason_REASON_UNFUNDED {
-		c.lookForFunds(ctx, max(now, next))
+	if untilPost <= 0 && c.work.units() >= goal && c.mayHaveMissedNews(v) {
+		c.lookAgain(ctx, max(now, next))
 		return
 	}
 	length := c.stepLength()

@@ -76,8 +76,15 @@ func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
 	return final || due
 }
 
-// lookForFunds takes the place of a planned post that would be refused again. A credit ends no poll, so it may have come unseen.
-func (c *claimant) lookForFunds(ctx context.Context, plannedFor int64) {
+// mayHaveMissedNews reports whether a host with nothing to post should look at the record when a post is due. No poll
+// ends for a credit, or for an owner's replacement of the key, which drops the claim.
+func (c *claimant) mayHaveMissedNews(v *view) bool {
+	mayLoseClaim := c.score.Load() > 0 && len(v.standing.GetAccount().GetOwner()) > 0
+	return c.posting == nil && (mayLoseClaim || pb.ReasonOf(c.last.error) == pb.Reason_REASON_UNFUNDED)
+}
+
+// lookAgain takes the place of a planned post.
+func (c *claimant) lookAgain(ctx context.Context, plannedFor int64) {
 	c.postedAt = plannedFor
 	c.host.running.Go(func() { _ = c.host.watch(ctx, 0, 0) }) // if it fails, the poll will tell
 }

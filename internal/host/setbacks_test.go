@@ -86,27 +86,35 @@ func (a aroundClaim) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb
 }
 
 func TestHostClaimsAgainOnceItsKeyIsPutBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = (3 * time.Minute).Milliseconds() }, equalWeights(3)...)
-		machine := r.net.Hosts[0]
-		var owner *ledgertest.Owner
-		r.write(func() { owner = r.net.NewOwner("acme", ledgertest.Funds) })
-		r.mustApply(func() ledger.Result { return owner.Give(owner.Adoption(machine, ledgertest.Funds)) })
-		signer := machine.Successor("signer")
-		r.mustApply(func() ledger.Result { return owner.Give(ledgertest.Replacement(signer)) })
-		r.startFrom(1, honest)
-		r.start(0, honest, func(c *Config) { c.Key, c.For = signer.Key, signer.For })
-		r.until(func(e *pb.Epoch) bool { return e.GetCounts().GetClaims() == 3 })
-		for _, key := range []*ledgertest.Host{machine.Successor("mistake"), signer} {
-			r.mustApply(func() ledger.Result { return owner.Give(ledgertest.Replacement(key)) })
-			time.Sleep(30 * time.Second)
-		}
-		r.until(working)
-		score := r.settledScore()
-		if score != testScore {
-			t.Errorf("with its key put back, the host's score is %d of %d", score, testScore)
-		}
-	})
+	for name, when := range map[string]struct{ beforeSeal, apart time.Duration }{
+		"early":            {3 * time.Minute, 30 * time.Second},
+		"in its last poll": {2 * time.Second, 100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = (3 * time.Minute).Milliseconds() }, equalWeights(3)...)
+				machine := r.net.Hosts[0]
+				var owner *ledgertest.Owner
+				r.write(func() { owner = r.net.NewOwner("acme", ledgertest.Funds) })
+				r.mustApply(func() ledger.Result { return owner.Give(owner.Adoption(machine, ledgertest.Funds)) })
+				signer := machine.Successor("signer")
+				r.mustApply(func() ledger.Result { return owner.Give(ledgertest.Replacement(signer)) })
+				r.startFrom(1, honest)
+				r.start(0, honest, func(c *Config) { c.Key, c.For = signer.Key, signer.For })
+				e := r.until(func(e *pb.Epoch) bool { return e.GetCounts().GetClaims() == 3 })
+				r.sleepUntil(e.GetSealAt() - when.beforeSeal.Milliseconds())
+				for _, key := range []*ledgertest.Host{machine.Successor("mistake"), signer} {
+					r.mustApply(func() ledger.Result { return owner.Give(ledgertest.Replacement(key)) })
+					time.Sleep(when.apart)
+				}
+				r.until(working)
+				score := r.settledScore()
+				if score != testScore {
+					t.Errorf("with its key put back, the host's score is %d of %d", score, testScore)
+				}
+			})
+		})
+	}
 }
 
 func TestAStopDuringASlowReadKeepsTheSavedWork(t *testing.T) {
