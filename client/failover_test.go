@@ -165,7 +165,7 @@ func TestNothingIsSentTwiceToKeepersThatAreSlowButAlive(t *testing.T) {
 				for _, m := range mocks {
 					slow(m)
 				}
-				c, preferred := newClient(t, network, mocks, Options{})
+				c, preferred := newConfirmedClient(t, network, mocks, Options{})
 				var dials []int32
 				for range 10 {
 					if err := claim(t, c); err != nil {

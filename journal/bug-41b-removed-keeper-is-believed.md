@@ -10,7 +10,7 @@
 
 **Set aside.** Signing every answer would not help, since the thief has the key.
 
-**Tests.** `TestARemovedKeeperIsNotBelieved`, `TestAKeeperThatHidesItsRemovalIsLeft` and `TestAskingAllKeepersCostsOneDialEachAndLittleTime`. Seven tests that count a client's dials in trouble keep their limits, and now begin after that first round.
+**Tests.** `TestARemovedKeeperIsNotBelieved`, `TestAKeeperThatHidesItsRemovalIsLeft` and `TestAskingAllKeepersCostsOneDialEachAndLittleTime`. Eight tests that count a client's dials in trouble keep their limits, and now begin after that first round.
 
 **Cost.** One short connection to each keeper at a client's start, unless it uses relays. A silent keeper adds 200 ms to the first call, and a silent majority 3 s.
 
