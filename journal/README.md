@@ -360,4 +360,6 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [`keeper init` refused to repair a keeper made by `init --deal`](bug-new-dealt-keeper-cannot-be-repaired.md) |
 | new | [A validator could make both verifiers accuse an honest keeper](bug-new-half-a-call.md) |
 | new | [A host misjudged the pace of its own claim after an outage](bug-new-host-misjudged-its-pace.md) |
+| new | [A claim whose samples failed slowly held an epoch open at no cost](bug-new-slow-failures-hold-an-epoch.md) |
 |  | [Distant keepers split their votes for a minute](bug-new-split-votes-for-a-minute.md) |
+| new | [A thief with a host's key could leave, become an owner, and move the funds (partly open)](bug-new-stolen-key-becomes-an-owner.md) |

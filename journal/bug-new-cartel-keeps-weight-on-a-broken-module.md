@@ -12,6 +12,8 @@ Letting the table stand in such an epoch would have missed a module whose first 
 
 **Test.** `TestHostClaimsTheScoreThatEarnsMostDespiteFailures`.
 
+The second verifier's module test has a cheat that doubles its score. Under a module that always traps, half of its outputs are then failures, so it now claimed, and opened by chance. It pads by half instead.
+
 **Cost.** If between two fifths and a half of the units fail, an honest host now pays the fee of an unopened claim at times: up to half of them.
 
 **What remains.** Just over a half, a cartel that pays those fees keeps a little more weight than others.

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -41,4 +42,20 @@ func TestAHostsKeyAloneGivesNoAccountAway(t *testing.T) {
 	wantRefusal(t, n.Post(stripped), pb.Reason_REASON_BAD_SIGNATURE)
 	accept(t, acme.Give(acme.Adoption(n.Hosts[2], 0)))
 	equal(t, "an approved adoption sweeps", protocol.Total(n.AccountOf(n.Hosts[2].Public())), 0)
+}
+
+// adoptWithHostsKey has a host's key act as an owner, and give its funds to a new key.
+func adoptWithHostsKey(n *ledgertest.Net, h *ledgertest.Host) ledger.Result {
+	thief := n.NewOwner("unused", 1)
+	thief.Signer = h.Signer
+	return thief.Give(thief.Adoption(n.NewHost("fresh"), ledgertest.Funds/2))
+}
+
+func TestAHostsKeyCannotLeaveAndBecomeAnOwner(t *testing.T) {
+	m := steadyMarket(t, 2)
+	accept(t, m.Hosts[0].Leave())
+	for range 6 {
+		m.play(m.Hosts[1:2])
+	}
+	wantRefusal(t, adoptWithHostsKey(m.Net, m.Hosts[0]), wrongKey)
 }

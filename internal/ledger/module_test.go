@@ -174,3 +174,25 @@ func TestHowManyFailedSamplesAnOpeningMayHave(t *testing.T) {
 		}
 	}
 }
+
+func TestNoEpochWaitsForFailedSamplesAndNoValidatorOwesThem(t *testing.T) {
+	for _, covered := range []bool{true, false} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, 8), Module: wasmtest.TrapsOn(7)})
+		n.Stalled = !covered
+		accept(t, n.Hosts[0].Claim(score, score))
+		n.Seal()
+		// Apply checks no proof, so the test can choose the sample that has failed.
+		opening := n.Hosts[0].OpeningCommand()
+		clear(opening.GetOpening().GetOutputs()[:puzzle.ShortSize])
+		accept(t, n.Log(opening)[0])
+		if covered {
+			accept(t, n.Log(&pb.Command{Kind: &pb.Command_Ruling{Ruling: &pb.Ruling{Epoch: 1, Keeper: 1, Clean: vote.All().Append(nil)}}})[0])
+		}
+		n.RunTo(n.Open().Summary().GetDeadline() + window/2 + 1000)
+		equal(t, "the open epoch", n.Open().Number(), 2)
+		own := n.Hosts[0].In(n.Settled)
+		equal(t, "spoilt", protocol.Spoilt(own.GetClaim()), covered)
+		equal(t, "it pays a fee", own.GetPayout().GetFee() > 0, !covered)
+		equal(t, "slots owed", n.Hosts[1].In(n.Settled).GetPayout().GetSlotsOwed(), 0)
+	}
+}

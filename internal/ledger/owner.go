@@ -140,6 +140,9 @@ func (s *state) checkOwnership(o *pb.OwnerOrder, owner, machine *account) error 
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x has an owner already, or is one", o.GetMachine())
 	case len(owners.owner) > 0 || owner != nil && owner.weight > 0 || owner.read().score > 0:
 		return wrongKey("key %x is a host's, and an owner needs a key that no machine has", o.GetOwner())
+	case s.rules() >= protocol.Version4 && owner != nil && owner.weightedEpoch > 0 && owners.nonce == 0:
+		// A thief would otherwise leave with a host's key, and pass its funds to a machine of its own.
+		return wrongKey("key %x has been a host's, and an owner needs a key that no machine has had", o.GetOwner())
 	case len(owners.machines) >= protocol.MaxMachines:
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "an owner has at most %d machines", protocol.MaxMachines)
 	}

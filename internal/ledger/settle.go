@@ -80,7 +80,7 @@ func (l *Ledger) settle() (Record, error) {
 type due uint8
 
 const (
-	// nothingDue is for a committee that never sat, was called too late, or had a claim that was given up.
+	// nothingDue is for a committee that never sat, was called too late, or had a claim that was spoilt or given up.
 	nothingDue due = iota
 	voteDue
 	// honestyDue is for a false claim: no vote is owed, but a valid one may be an offence.
@@ -99,7 +99,7 @@ func (s *state) dues() (dues [2][]due) {
 	lastCall := s.lastOwedCall()
 	for index := range uint32(len(s.voting.claims)) {
 		known, kind := s.voting.status(index), voteDue
-		if known.givenUp {
+		if known.givenUp || known.spoilt {
 			continue
 		}
 		if known.ruledFalse {

@@ -68,6 +68,8 @@ func (s *state) outlook(index uint32, was *status) outlook {
 	sound := o.uncovered.Empty() && !was.ruledFalse && !was.givenUp
 	o.accepted = was.accepted || sound && !was.hasFailedSample
 	o.spoilt = was.spoilt || sound && was.hasFailedSample
+	// Failed units can be the slowest of all, and cost their claimant nothing. The claim could not be paid, so no epoch waits for them.
+	o.givenUp = was.givenUp || was.hasFailedSample && s.clock.pastAbandon && !o.spoilt && !was.ruledFalse
 	return o
 }
 

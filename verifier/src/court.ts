@@ -139,6 +139,7 @@ export class Court {
     const newlyCovered = !trial.accepted && !trial.isFalse && !trial.givenUp && trial.uncovered.length === 0;
     const newlyAccepted = newlyCovered && !trial.hasFailedSample;
     trial.spoilt = newlyCovered && trial.hasFailedSample;
+    trial.givenUp ||= trial.hasFailedSample && !trial.spoilt && !trial.isFalse && sealed.deadlines.passed.abandonment;
     trial.accepted ||= newlyAccepted;
     trial.verdict ??= sealed.recordFact(trial, this.verdictOn(trial), trial.first);
     if (trial.undecided) trial.resolution = sealed.recordFact(trial, this.resolutionOf(trial), trial.second);

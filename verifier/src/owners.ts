@@ -120,7 +120,15 @@ export class Owners {
     const { rules, accounts, network, roster } = this.books;
     const approved =
       rules < 4 || !accounts.has(hex(machine.key)) || same(consent.approver, operatorKey(network, roster));
-    return free && cold && approved && this.machinesOf(owner.key) < MAX_MACHINES && this.books.isRecent(consent.epoch);
+    const formerHost = rules >= 4 && owner.nonce === 0n && owner.weightedEpoch > 0n;
+    return (
+      free &&
+      cold &&
+      !formerHost &&
+      approved &&
+      this.machinesOf(owner.key) < MAX_MACHINES &&
+      this.books.isRecent(consent.epoch)
+    );
   }
 
   private mayName(name: string, owner: pb.Account, machine: pb.Account): boolean {

@@ -87,8 +87,8 @@ function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct[] {
   const conduct = sealed.table.rows.map((): Conduct => ({ owed: 0, done: 0 }));
   if (inheritedVotes) return conduct;
   const { lastOwedCall } = sealed.deadlines;
-  for (const { index, first, second, hasFirstCommittee, calledAt, wrongSample, givenUp } of trials) {
-    if (givenUp) continue;
+  for (const { index, first, second, hasFirstCommittee, calledAt, wrongSample, givenUp, spoilt } of trials) {
+    if (givenUp || spoilt) continue;
     const committees = [
       { committee: first, owed: hasFirstCommittee },
       { committee: second, owed: calledAt <= lastOwedCall },

@@ -31,7 +31,7 @@ func (e *epoch) duties() map[string]*duty {
 		for slot, key := range keys {
 			d, checked, valid := duties[key], e.checks(place{p, slot}), e.votes[place{p, slot}].mark == slotValid
 			switch {
-			case !e.countsTags() || len(checked) == 0:
+			case !e.countsTags() || len(checked) == 0 || e.spoilt(c.ClaimRecord):
 			case c.falseIn != 0:
 				if valid && slices.Contains(checked, c.wrong) {
 					d.offence = pb.Offence_OFFENCE_BACKED_FALSE_CLAIM

@@ -96,7 +96,11 @@ func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool
 
 // givenUp reports whether a keeper has said that it cannot decide the claim.
 func (h *hearing) givenUp() bool {
-	return slices.ContainsFunc(h.claim.GetRulings(), (*pb.Ruling).GetGivesUp)
+	// Under a module, the rules give up a claim with a failed sample that is not covered in time.
+	ended := h.claim.GetResolution()
+	byRules := puzzle.IsModule(h.summary.GetParams().GetPuzzle()) && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED &&
+		ended.GetBasis() == pb.Basis_BASIS_RULING && ended.GetStamp() >= h.summary.GetSecondDeadline()
+	return byRules || slices.ContainsFunc(h.claim.GetRulings(), (*pb.Ruling).GetGivesUp)
 }
 
 // tally counts slots.

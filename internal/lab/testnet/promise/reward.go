@@ -27,7 +27,7 @@ func (h *hearing) countDuties() {
 			h.noteBackers(s)
 			continue
 		}
-		if !s.marked || h.givenUp() || s.Number == protocol.SecondRound && calledLate {
+		if !s.marked || h.givenUp() || spoilt(h.claim) || s.Number == protocol.SecondRound && calledLate {
 			continue
 		}
 		for slot, row := range s.rows {
