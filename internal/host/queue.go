@@ -37,17 +37,29 @@ type task struct {
 	tags []vote.Tag
 }
 
-// queue holds the tasks that wait for a worker, by level, by rank and then in order of arrival.
+// queue holds the tasks that wait for a worker, by place and then in order of arrival.
 type queue [levels * int(ranks)][]*task
 
+// placeOf puts the paid tasks first, by level and then by rank. Others follow by rank, so no number of them delays a paid one.
+func placeOf(r rank, level uint8) int {
+	if r < rankUnopened {
+		return int(level)*int(rankUnopened) + int(r)
+	}
+	return int(r)*levels + int(level)
+}
+
 func (q *queue) push(t *task) {
-	place := int(t.level)*int(ranks) + int(t.rank)
+	place := placeOf(t.rank, t.level)
 	q[place] = append(q[place], t)
 }
 
-// hasBelow reports whether a task of a lower level waits.
-func (q *queue) hasBelow(level uint8) bool {
-	return slices.ContainsFunc(q[:int(level)*int(ranks)], func(tasks []*task) bool { return len(tasks) > 0 })
+// hasBefore reports whether a task waits that one which is begun should make way for. Among paid ones, only a quicker one is.
+func (q *queue) hasBefore(begun *task) bool {
+	r := begun.rank
+	if r < rankUnopened {
+		r = rankWaiting
+	}
+	return slices.ContainsFunc(q[:placeOf(r, begun.level)], func(tasks []*task) bool { return len(tasks) > 0 })
 }
 
 // pop returns the most urgent task, or nil if there is none.

@@ -51,7 +51,7 @@ func (r *round) stepOnModule(w *worker) {
 		return
 	}
 	r.change(func() {
-		if r.queue.hasBelow(t.level) {
+		if r.queue.hasBefore(t.task) {
 			t.paused = new(*t)
 			r.queue.push(t.task)
 			w.begun = w.begun[:0]

@@ -34,6 +34,7 @@ func SplitExportItem(item *ExportResponse) (messages []*ExportResponse) {
 	for field, value := range whole.ProtoReflect().Range {
 		rest.ProtoReflect().Set(field, value)
 	}
+	rest.ProtoReflect().SetUnknown(whole.ProtoReflect().GetUnknown())
 	rest.Accounts, rest.Orders = nil, nil
 	if len(rest.GetCutoffs()) > partItems {
 		for cutoffs := range slices.Chunk(rest.GetCutoffs(), partItems) {

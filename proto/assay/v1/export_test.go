@@ -14,6 +14,7 @@ func TestCheckpointsOfAnySizeFitGRPCAndAreJoinedAgain(t *testing.T) {
 	name, hash := strings.Repeat("n", longestName), make([]byte, 32)
 	checkpoint := func(size int) *Checkpoint {
 		c := &Checkpoint{Epoch: uint64(size), Params: &Params{Cost: 1}, FactsHash: hash}
+		c.ProtoReflect().SetUnknown([]byte{0xf8, 0x7f, 1}) // a later release's field
 		for i := range uint64(size) {
 			c.Accounts = append(c.Accounts, &Account{Key: hash, Name: name, Balance: math.MaxInt64, Weight: i})
 			c.Orders = append(c.Orders, &PastOrder{Id: name, ContentHash: hash, Epoch: i})
