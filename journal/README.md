@@ -325,6 +325,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
 |  | [Exports of a larger past took a keeper beyond its memory limit](bug-new-exports-of-a-larger-past.md) |
+|  | [Under a sound module, unopened fakes were checked before paid claims](bug-new-unopened-fakes-went-first.md) |
+|  | [A relay of version 3 spoils large exports of version 4](bug-new-old-relay-spoils-exports.md) |
 |  | [The recall took old fees and burns out of later rewards](bug-new-recall-took-old-fees-from-later-rewards.md) |
 |  | [Two refusals of a repeat read as if nothing had been carried out](bug-new-refusals-of-repeats-misled.md) |
 |  | [The guard against subtotals refused plain credit files](bug-new-subtotal-guard-refused-credits.md) |
