@@ -17,8 +17,8 @@ func (c *Client) Export(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportR
 	return c.export(ctx, &pb.ExportRequest{Epoch: epoch})
 }
 
-// ExportWithoutOpenings is Export less the outputs and proofs of openings,
-// which keepers hold only for recent epochs.
+// ExportWithoutOpenings is Export less the proofs of openings, which keepers hold
+// only for recent epochs. Under rules 1 and 2 it lacks their outputs too.
 func (c *Client) ExportWithoutOpenings(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
 	return c.export(ctx, &pb.ExportRequest{Epoch: epoch, WithoutOpenings: true})
 }

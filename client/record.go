@@ -32,7 +32,7 @@ func (c *Client) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest) (*pb
 	return callUnary(ctx, c, r, envelope.Caller.GetAccounts)
 }
 
-// GetVerdict returns a claim's verdict and resolution. An absent one is confirmed by a quorum.
+// GetVerdict returns a claim's acceptance, verdict and resolution. An absent one is confirmed by a quorum.
 func (c *Client) GetVerdict(ctx context.Context, r *pb.GetVerdictRequest) (*pb.GetVerdictResponse, error) {
 	return callUnary(ctx, c, r, envelope.Caller.GetVerdict)
 }

@@ -16,8 +16,8 @@ import (
 // errStop ends a stream whose reader wants no more.
 var errStop = errors.New("the reader has stopped")
 
-// Facts yields every verdict, resolution and settlement whose seq is cursor or
-// more, in order, once each, as they are made. It carries on across keepers
+// Facts yields every acceptance, verdict, resolution and settlement whose seq is
+// cursor or more, in order, once each, as they are made. It carries on across keepers
 // and outages of any length, so only ctx or a final refusal ends it, with an
 // error.
 func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, error] {

@@ -313,6 +313,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 54b | [The release archive lacked the upgrade notes and the scenarios' modules](bug-54b-release-archive.md) |
 | 54c | [Ctrl-C reported sound servers as down](bug-54c-interrupt-calls-servers-down.md) |
 | 54d | [`init` wrote `ca.pem` private](bug-54d-private-certificate.md) |
+| 55b | [The pages contradicted each other or the first design in 35 places](bug-55b-pages-that-disagree.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
 | 57 | [Tests had been loosened, and the fault check missed whole kinds of fault](bug-57-tests-that-were-loosened.md) |

@@ -8,6 +8,6 @@
 
 **Fix.** Any outage in validation excuses them. Whoever can stop the record for 5 s can do so three times, so the threshold kept no attacker out.
 
-**Test.** `TestTheShortestOutageInValidationExcusesDuties`, which replaces the test of the threshold.
+**Test.** `TestTheShortestOutageInValidationExcusesDuties`, and for stored epochs `TestRules3ExcuseDutiesOnlyOnceOverAFiftiethOfTheWindowIsLost`.
 
 **Cost.** More epochs pay lazy validators in full. A change of leader is shorter than an outage, and still excuses nothing.
