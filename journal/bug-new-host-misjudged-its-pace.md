@@ -9,6 +9,9 @@
 **Fix.** `standing` has the logged claim's pace. Until that shows its own last post, the host reckons from when the post was answered, which errs towards raising.
 It skips no raise under keepers of an earlier release, which scale every score by the whole phase.
 
+**What failed.** In a rerun of the finder's script, a host was paused between the logging of a post and its answer. It took the claim for a late one, raised it, and lost 12%.
+Past the published seal it now assumes that its claim was in time, until it hears of the new one.
+
 **Test.** `TestHostRaisesInAddedTimeOnlyIfThatKeepsItsPace`.
 
 **Cost.** One field in `Standing`.

@@ -100,8 +100,11 @@ func paceNow(v *view, score uint64) uint64 {
 func (c *claimant) lowersPace(v *view, score uint64) bool {
 	const noiseDivisor = 100
 	held := c.acceptedPace
-	if v.standing.GetScore() == c.score.Load() {
+	switch {
+	case v.standing.GetScore() == c.score.Load():
 		held = v.standing.GetPace()
+	case v.clock.now() > v.epoch.GetSealAt():
+		held = c.score.Load() // the news that the seal has moved will say when the claim was logged
 	}
 	return protocol.RulesOf(v.epoch) >= protocol.Version4 && !v.epoch.GetWideOpenings() && paceNow(v, score) < held-held/noiseDivisor
 }

@@ -75,12 +75,13 @@ func TestHostRaisesInAddedTimeOnlyIfThatKeepsItsPace(t *testing.T) {
 	for name, c := range map[string]struct {
 		// The outage begins so long before the seal. The machine stands still once it has worked for stillAfter.
 		beforeSeal, outage, stillAfter, stillFor time.Duration
-		restarts                                 bool
+		restarts, answerWaits                    bool
 		leastPercent                             uint64
 	}{
-		"suspended with the record":       {20 * time.Millisecond, 12 * time.Second, time.Minute, 12 * time.Second, false, 98},
-		"down with the record":            {20 * time.Millisecond, 12 * time.Second, time.Hour, 0, true, 98},
-		"slower after a post that waited": {3 * time.Second, 10 * time.Second, 70 * time.Second, 3 * time.Second, false, 95},
+		"suspended with the record":       {20 * time.Millisecond, 12 * time.Second, time.Minute, 12 * time.Second, false, false, 98},
+		"down with the record":            {20 * time.Millisecond, 12 * time.Second, time.Hour, 0, true, false, 98},
+		"slower after a post that waited": {3 * time.Second, 10 * time.Second, 70 * time.Second, 3 * time.Second, false, false, 95},
+		"paused before a post's answer":   {1200 * time.Millisecond, 12 * time.Second, 59 * time.Second, 10 * time.Second, false, true, 96},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -97,7 +98,11 @@ func TestHostRaisesInAddedTimeOnlyIfThatKeepsItsPace(t *testing.T) {
 						return p.Unit(job, i)
 					})
 				}
-				h := r.start(0, plan, oneCore)
+				h := r.start(0, plan, oneCore, func(config *Config) {
+					if c.answerWaits {
+						config.API = slowAnswer{config.API, 95 * usual / 100, usual, c.stillFor}
+					}
+				})
 				r.sleepUntil(r.until(working).GetSealAt() - c.beforeSeal.Milliseconds())
 				if c.restarts {
 					h.stop()
@@ -112,6 +117,21 @@ func TestHostRaisesInAddedTimeOnlyIfThatKeepsItsPace(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowAnswer holds back the answer to a claim whose score is in a range, once that is logged.
+type slowAnswer struct {
+	API
+	from, to uint64
+	delay    time.Duration
+}
+
+func (s slowAnswer) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+	answer, err := s.API.PostClaim(ctx, q)
+	if score := q.GetClaim().GetScore(); s.from < score && score < s.to {
+		time.Sleep(s.delay)
+	}
+	return answer, err
 }
 
 // distant holds each claim on its way to the record.
