@@ -8,4 +8,6 @@
 
 **Fix.** Each sum is raised to 0 after each settlement or order. It cannot be done line by line, since a fee's line comes before its reward's.
 
+**A bug in the fix.** The case of bug 17 then listed 195 too much for a newcomer. Rules 2 paid its first reward an epoch late, so that epoch's fee seemed to come out of the deposit. Fees that no reward covered are now taken from back pay. Our first try forgot them at the next reward, whose line comes before the back pay's.
+
 **Test.** `TestAFeeOrBurnIsNotTakenFromLaterRewards`, and the upgrade test's own sum. The finder's script passes. **Cost.** None.

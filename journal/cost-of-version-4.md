@@ -11,7 +11,19 @@ Each bug's page has its own cost. This is their sum on a network with no module,
 | CPU time of the whole run, s | 90, 85, 85, 86 | 89, 89, 93, 90 |
 
 The verdict's time has not moved. Receipts came later in each pair, by 5 to 60%. That disk syncs quickly: with syncs of 1.6 s the record
-[carries out half as many orders](bug-new-slow-disks-elect-for-ever.md). `scenarios/checks.toml` has not been timed yet.
+[carries out half as many orders](bug-new-slow-disks-elect-for-ever.md).
+
+`assay run scenarios/checks.toml`, on the same kind of machine, three runs of each in turns. This build also has the check of each ballot's briefs, and clients that ask every keeper for the roster.
+
+| | 12f23fd | fca9f19 |
+| --- | --- | --- |
+| seal to final, p99, s | 5.04, 4.94, 5.28 | 4.83, 5.27, 5.11 |
+| a ballot is acknowledged, p99, ms | 52, 53, 60 | 58, 81, 60 |
+| keepers' CPU for a host, ms | 4.03, 3.96, 4.12 | 4.20, 4.31, 4.22 |
+| CPU time of the whole run, s | 444, 444, 452 | 494, 508, 488 |
+| connections that keepers accept for a host | 1 | 5 |
+
+The verdict's time has not moved. The whole run takes 11% more CPU. A host without relays now dials all five keepers as it starts, which we have not tried with 100,000 hosts.
 
 `bench/flood` ran only on a machine at a load of over 100, once for each of two settings. With two relays, all 2,000 hosts were paid and
 the largest server held 877 of 1,024 MiB, but the p99 rose from 0.32 to 1.47 s, which misses the tool's bar of twice the calm time. With 64 addresses all 2,000

@@ -153,6 +153,8 @@ type earned map[protocol.Key]share
 
 type share struct {
 	sum int64
+	// fee is the last one. uncovered has the fees that no reward covered, which come out of any back pay: that is their epochs' reward.
+	fee, uncovered int64
 	// owner is set once a machine's sum has gone to its owner's.
 	owner []byte
 }
@@ -199,19 +201,25 @@ func (e earned) add(lines []*pb.Line, owners map[protocol.Key][]byte) {
 		if owner := e[key].owner; owner != nil {
 			key = protocol.Key(owner)
 		}
-		sum := e[key].sum
+		s, amount := e[key], line.GetAmount()
 		switch line.GetKind() {
-		case pb.LineKind_LINE_KIND_REWARD, pb.LineKind_LINE_KIND_BACK_PAY, pb.LineKind_LINE_KIND_FEE, pb.LineKind_LINE_KIND_BURN:
-			sum += line.GetAmount()
+		case pb.LineKind_LINE_KIND_REWARD, pb.LineKind_LINE_KIND_BURN:
+			s.sum += amount
+		case pb.LineKind_LINE_KIND_FEE:
+			s.sum, s.fee = s.sum+amount, -amount
+		case pb.LineKind_LINE_KIND_BACK_PAY:
+			s.sum, s.uncovered = s.sum+amount-min(s.uncovered, amount), 0
 		case pb.LineKind_LINE_KIND_DEBIT:
-			sum -= min(-line.GetAmount(), max(sum, 0)) // the rest is taken from the deposit
+			s.sum -= min(-amount, max(s.sum, 0)) // the rest is taken from the deposit
 		default:
 		}
-		e[key], touched = share{sum: sum}, append(touched, key)
+		e[key], touched = s, append(touched, key)
 		// What a settlement's rewards do not cover comes out of the deposit, and not out of later ones.
 		if i+1 == len(lines) || inTime(line, lines[i+1]) != 0 {
 			for _, key := range touched {
-				e[key] = share{sum: max(e[key].sum, 0), owner: e[key].owner}
+				if s := e[key]; s.sum < 0 {
+					e[key] = share{uncovered: s.uncovered + min(-s.sum, s.fee)}
+				}
 			}
 			touched = touched[:0]
 		}

@@ -88,12 +88,18 @@ func TestAFeeOrBurnIsNotTakenFromLaterRewards(t *testing.T) {
 	line := func(epoch uint64, kind pb.LineKind, amount int64) *pb.Line {
 		return &pb.Line{Epoch: epoch, Stamp: int64(epoch), Host: host[:], Kind: kind, Amount: amount}
 	}
-	sums := earned{}
-	sums.add([]*pb.Line{
+	lines := []*pb.Line{
 		line(1, pb.LineKind_LINE_KIND_FEE, -100), line(1, pb.LineKind_LINE_KIND_BURN, -30_000),
 		line(2, pb.LineKind_LINE_KIND_FEE, -100), line(2, pb.LineKind_LINE_KIND_REWARD, 8600),
-	}, nil)
-	if got := sums.beyond([]*pb.Account{{Key: host[:]}}); got != 8500 {
-		t.Errorf("%d are forgotten, not 8500", got)
+		// Another history, in which the reward of epoch 1 comes late.
+		line(1, pb.LineKind_LINE_KIND_FEE, -100),
+		line(2, pb.LineKind_LINE_KIND_FEE, -100), line(2, pb.LineKind_LINE_KIND_REWARD, 4350), line(2, pb.LineKind_LINE_KIND_BACK_PAY, 4350),
+	}
+	for _, some := range [][]*pb.Line{lines[:4], lines[4:]} {
+		sums := earned{}
+		sums.add(some, nil)
+		if got := sums.beyond([]*pb.Account{{Key: host[:]}}); got != 8500 {
+			t.Errorf("%d are forgotten, not 8500, after %v", got, some)
+		}
 	}
 }
