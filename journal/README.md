@@ -326,6 +326,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
 |  | [Probes on one connection hide that the other is stuck (open)](bug-new-probes-hide-a-stuck-connection.md) |
+|  | [After clocks are put back, an outage splits record time between keepers (open)](bug-new-outage-splits-record-time.md) |
 |  | [A runner whose latency varies earns little (open)](bug-new-uneven-latency.md) |
 |  | [A lying relay delays a module (open)](bug-new-relay-stretches-a-module.md) |
 |  | [Exports of a larger past took a keeper beyond its memory limit](bug-new-exports-of-a-larger-past.md) |
