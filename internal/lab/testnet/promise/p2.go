@@ -57,7 +57,7 @@ func checkVotesProper(r *run, h *hearing, result *Result) {
 		for i := range s.votes {
 			v := &s.votes[i]
 			if fault := improper(s, v, first[v.Slot]); fault != "" {
-				result.broken(h.Number, "%v, %s: %s", s, r.voter(v), fault)
+				result.broken(h.Number, "%v, %s: "+fault, s, r.voter(v))
 			}
 			if v.counted() && first[v.Slot] == nil {
 				first[v.Slot] = v
@@ -69,7 +69,7 @@ func checkVotesProper(r *run, h *hearing, result *Result) {
 		}
 		for slot := range s.rows {
 			if fault := h.unexplained(s, slot, sent[slot], explained[slot]); fault != "" {
-				result.broken(h.Number, "%v, %s: %s", s, r.label(h.holderOf(s, slot)), fault)
+				result.broken(h.Number, "%v, %s: "+fault, s, r.label(h.holderOf(s, slot)))
 			}
 		}
 	}
