@@ -316,6 +316,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 55b | [The pages contradicted each other or the first design in 35 places](bug-55b-pages-that-disagree.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
+|  | [A common kind of improper vote hid a rare one, and failed CI by chance](bug-new-a-common-violation-hid-a-rare-one.md) |
 | 57 | [Tests had been loosened, and the fault check missed whole kinds of fault](bug-57-tests-that-were-loosened.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |

@@ -159,6 +159,12 @@ func TestP2CatchesVotesThatMustNotCount(t *testing.T) {
 		{"twice in two ballots", "two of its votes", func(p patient) { p.resend().Hash++ }},
 		{"twice in one ballot", "two of its votes", func(p patient) { copy(p.Ballots[0].GetVotes()[vote.Size:], p.Ballots[0].GetVotes()[:vote.Size]) }},
 		{"from outside", "it has no slot", func(p patient) { p.stealSlot() }},
+		{"from outside, after many repeats", "it has no slot", func(p patient) {
+			for i := range uint64(20) {
+				p.resend().Hash += i + 1
+			}
+			p.resend().Host = historytest.Fake
+		}},
 		{"from a host with no weight", "it has no slot", func(p patient) { p.resend().Host = historytest.Fake }},
 		{"on no claim", "no such committee", func(p patient) { p.resend().Votes[0] = 0xff }},
 		{"refused but recorded", "turned down", func(p patient) { p.refuseFirstVote(pb.Fate_FATE_LATE) }},
