@@ -56,6 +56,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Version 4](version-4.md) | It changes nothing for hosts, so they need no upgrade. |
 | [Cutoffs](order-cutoffs.md) | How a signed order stops being good, with no counter to keep. |
 | [What its fixes cost](cost-of-version-4.md) | Verdicts come as fast as before, and receipts somewhat later. |
+| [The limits that stay](limits-that-stay.md) | Which of them no fix could remove, and which we chose to leave. |
 
 ## The replicated log
 

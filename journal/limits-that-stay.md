@@ -1,0 +1,43 @@
+# The limits that stay, and whether each must
+
+The list of bugs at 12f23fd set some entries aside as limits, and the list of promises marked 28 as weaker than the first design. For each that can
+lose data or give a wrong answer we asked whether any fix exists. This page keeps the two answers apart: a limit that nobody could remove, and one
+that we did not. Nothing here was run; the arguments are from the code and the model of faults. K and X numbers are those lists'.
+
+## No fix is possible
+
+| limit | why |
+| --- | --- |
+| Two old disks with no live majority, or a vouch for an old copy, lose seen verdicts (K46, X2, X3). | Take a verdict that keepers 1, 2 and 3 hold. Put 1 and 2 back to before it, and keep 3 down. The four that run now hold exactly what they would hold had the verdict never been made, and in that world they must go on, or one dead keeper stops the record for good. Waiting for all five trades this loss for that stop. The other half of K46, a missing segment taken for a torn tail, was [a bug and is fixed](README.md#bugs) as 8. |
+| A returned majority waits for a fourth disk (K48, X1). | It is the same argument with one old disk: three that return cannot tell it from a sound return. Either they wait, or one restored snapshot loses verdicts. |
+| Disks that lie about fsync and lose power together, or a lone keeper's disk, lose the last entries (K47, X6). | No bit of those entries exists on any keeper afterwards. A host's signed receipt proves the loss, and that is all that can be done with no copy. |
+| Three lost disks lose what came after the backup (K24, X4, X5). | An entry is on three disks when it is acknowledged. Whatever the number, losing that many loses it. What can be fixed is what the loss does to money afterwards, and bugs 15 and 17 are about that. |
+| Three disks replaced in one epoch, each before the last is ready, lose proofs (X8). | Likewise: a proof has three holders. Since bug 7 a keeper is not ready until it has fetched its own, so the operator is told to wait. |
+| Light padding passes (K50, X22). | A check of 128 samples sees only real work with chance `r^128`. Only running all the work makes that 0, and then there is nothing to sample. |
+| A claim is accepted without 86 votes (X19, X20, X21). | With half the weight silent no claim gets 86, and each must get an outcome. |
+| A machine that is wrong twice in the same way loses its bond (K53, X29). | What it sends is what a cheat would send. |
+| A host that cannot reach the record loses pay and weight, and a lasting flood takes the table (K51, X24, X27). | The record cannot tell a host that is shut out from one that has stopped. If absent weight never fell, stopped hosts would keep their slots for ever, and no claim would pass. So only the pace can be chosen, and the operator can hold the network. |
+| A thief with the operator's key who replaces it first owns the network, and hosts that it led away never hear otherwise (K13, K14). | With the key, the thief can sign all that the operator can. A host that hears only the thief sees a valid history. Only another channel, a new network file, tells them apart. |
+| A majority of clocks that jump ahead close windows early (X10). | Those clocks are the only time there is. It counts as an outage, so duties are excused. |
+| Old epochs keep their old rules (X38). | They are settled, and a verdict may not change. |
+| Keepers that are short of cores start the next epoch late (K20, X14, X15, X63), and outages stretch a phase (X16). | With silent validators the samples have to be run by someone. The alternatives are to accept unchecked claims or to drop honest ones. Nothing is lost and no answer is wrong. |
+
+## A fix exists, and we did not make it
+
+Each needs a theft, a lying keeper or an attacker with over half the weight, which the first design leaves out, or is a feature.
+
+| limit | the fix, and why not |
+| --- | --- |
+| Keepers are trusted not to lie (K49). | A Byzantine log, with every keeper checking every signature and two running every sample. The first design chose crash faults. Bug 11 closed the one case that the pages said was closed. |
+| A majority of old shares makes every later seed (K52, X31). | A new group key at each change of keepers. Proofs of outcomes are checked against the one key of the genesis, so each would need a chain of keys, in both verifiers and every client. Old shares are overwritten, so this takes a thief on a majority of machines, who could as well read the seeds there. |
+| An owner's key cannot be replaced, nor a lost operator's key (K13). | A second, recovery key. That is a feature, and one more key to steal. |
+| Second committees help an attacker with over half the weight (K21). | `escalation_slots` of 0 removes them, and keepers then run those samples. Below half, where the promise holds, they are within the stated odds. |
+| Unopened fakes can displace newcomers (X26). | No cap on claims, which lets anyone make an epoch of any size. The displaced host is refunded and loses no bond. |
+| Key folders are not backed up (K24). | A backup with a majority of shares would be a copy of the group key. We prefer the loss of a network that can be founded again. |
+| Proofs are deleted after 48 epochs (X9). | Keep more; it is a setting, and a matter of disk. |
+| Tree nodes are 16 bytes (K54). | Wider nodes, in a new format of openings. A collision costs about 2^64 hashes and buys one guess at a 4-byte output, so we know of no way to gain by it. |
+
+## Neither loss nor a wrong answer
+
+The memory that the record itself needs (K28), the time of statements under a year of fakes (K33, still never timed), slow recovery in one run
+of three (K37, never traced), resized benchmarks (K42), the operator's power to cut a deadline (X17), and weights that move by a fifth (X35).
