@@ -54,7 +54,7 @@ answers. What could be copied is kept.`,
 		}
 		b, err := backup.OpenOrCreate(args[0], network, genesis)
 		if err != nil {
-			return err
+			return badIfDamaged(err)
 		}
 		defer b.Close()
 		var sure bool
@@ -111,7 +111,7 @@ If a majority of keepers have lost their data, see "assay init --from-backup".`,
 		}
 		b, err := backup.Open(args[0])
 		if err != nil {
-			return err
+			return badIfDamaged(err)
 		}
 		defer b.Close()
 		if err := b.Restore(cmd.Context(), *data, network); err != nil {

@@ -1,17 +1,24 @@
 package main
 
 import (
+	"encoding/hex"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-func TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome(t *testing.T) {
-	t.Parallel()
-	data, folder := t.TempDir(), filepath.Join(t.TempDir(), "backup")
+// settledOnDisk returns a network that has settled one epoch, and the data folder of keeper 1.
+func settledOnDisk(t *testing.T) (*keepertest.Cluster, string) {
+	t.Helper()
+	data := t.TempDir()
 	var files disk.FS
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
 		if id == 1 && files != nil {
@@ -24,6 +31,22 @@ func TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome(t *testing.T) {
 	c.Start(1)
 	c.Leader()
 	c.Play()
+	return c, data
+}
+
+// backedUp returns a network that has settled one epoch, and a backup of it.
+func backedUp(t *testing.T) (*keepertest.Cluster, string) {
+	t.Helper()
+	c, data := settledOnDisk(t)
+	folder := filepath.Join(t.TempDir(), "backup")
+	expectOn(t, c, keeperCommand(), 0, "holds 1 settled", "backup", "--data", data, folder)
+	return c, folder
+}
+
+func TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome(t *testing.T) {
+	t.Parallel()
+	c, data := settledOnDisk(t)
+	folder := filepath.Join(t.TempDir(), "backup")
 	expectOn(t, c, keeperCommand(), 0, "holds 1 settled", "backup", "--data", data, folder)
 
 	// From keeper 1's machine, this looks just like being cut off.
@@ -36,4 +59,45 @@ func TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome(t *testing.T) {
 	last := filepath.Join(t.TempDir(), "last")
 	expectOn(t, c, keeperCommand(), exitUnavailable, "no keeper with a quorum", "backup", "--data", data, last)
 	expectOn(t, c, exportCommand(), 0, "", "--from-backup", last, "--epoch", "1", "--out", filepath.Join(t.TempDir(), "export"))
+}
+
+func TestADamagedManifestHasTheExitCodeOfDamage(t *testing.T) {
+	t.Parallel()
+	c, folder := backedUp(t)
+	noError(t, os.WriteFile(filepath.Join(folder, "backup.json"), []byte(`{"version":2,"epoch":1,"checksum":"0"}`), 0o600))
+	const damaged = "backup.json is damaged"
+	expectOn(t, c, keeperCommand(), exitBadAnswer, damaged, "backup", "--data", t.TempDir(), folder)
+	expectOn(t, c, keeperCommand(), exitBadAnswer, damaged, "restore", "--data", t.TempDir(), folder)
+	expectOn(t, c, exportCommand(), exitBadAnswer, damaged, "--from-backup", folder, "--epoch", "1", "--out", "-")
+	if _, err := outputOf(initCommand(), "--dir", t.TempDir(), "--from-backup", folder, "--deal", "127.0.0.1:7410"); exitCode(err) != exitBadAnswer {
+		t.Errorf("init says %v", err)
+	}
+}
+
+func TestAnOffendersBondIsFreeToBeDebitedInANewNetwork(t *testing.T) {
+	t.Parallel()
+	c, folder := backedUp(t)
+	layout := setup.Layout(t.TempDir())
+	found := []string{"--dir", string(layout), "--force", "--from-backup", folder, "--deal", "127.0.0.1:7410", "--offender", "host-0", "--offender"}
+	if _, err := outputOf(initCommand(), append(found, "nobody")...); err == nil || !strings.Contains(err.Error(), `no account "nobody"`) {
+		t.Fatalf("an unknown offender gives %v", err)
+	}
+	_, err := outputOf(initCommand(), append(found, hex.EncodeToString(c.Hosts[1].Public()))...)
+	noError(t, err)
+	network, err := client.ReadNetwork(layout.Network())
+	noError(t, err)
+	genesis, err := setup.LoadGenesis(layout.Genesis(), network)
+	noError(t, err)
+	for _, a := range genesis.GetAccounts() {
+		answer, err := c.Client.GetAccounts(t.Context(), &pb.GetAccountsRequest{Hosts: []string{a.GetName()}})
+		noError(t, err)
+		old := answer.GetAccounts()[0]
+		weight, bond := old.GetWeight(), old.GetBond()
+		if a.GetName() == "host-0" || a.GetName() == "host-1" {
+			weight, bond = 0, 0
+		}
+		if old.GetBond() == 0 || a.GetWeight() != weight || a.GetBond() != bond || a.GetBalance() != old.GetBalance()+old.GetBond()-bond {
+			t.Errorf("the account is %v, and was %v", a, old)
+		}
+	}
 }

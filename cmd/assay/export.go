@@ -88,7 +88,7 @@ func exportItems(ctx context.Context, network *networkFile, from string, epoch u
 	if from != "" {
 		b, err := backup.Open(from)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, badIfDamaged(err)
 		}
 		return b.Export(epoch, !withoutOpenings), func() { _ = b.Close() }, nil
 	}
@@ -107,6 +107,7 @@ func (x *exported) save(items iter.Seq2[*pb.ExportResponse, error]) error {
 	if info, err := os.Stat(x.File); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file; give --out a file's name, or - for standard output", x.File)
 	}
+	disk.RemoveDraftsBeside(x.File)
 	draft, err := disk.NewDraftBeside(x.File)
 	if err != nil {
 		return err

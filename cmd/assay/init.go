@@ -22,7 +22,7 @@ import (
 type initFlags struct {
 	dir, name, hosts, backup string
 	deal, force              bool
-	relays                   []string
+	relays, offenders        []string
 	params                   *paramChanges
 }
 
@@ -55,12 +55,14 @@ one whose keepers are lost. What happened after the backup's last epoch is lost 
 	flags.StringVar(&f.name, "name", "assay", "the network's name")
 	flags.StringVar(&f.hosts, "hosts", "", "today's hosts and weights, as a CSV `file`")
 	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from a backup `folder`")
+	flags.StringArrayVar(&f.offenders, "offender", nil, "with --from-backup, end the weight of a `HOST` that was caught after the backup, and free its bond to be debited; may be repeated")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
 	f.params = paramFlags(cmd, protocol.DefaultParams())
 	cmd.MarkFlagsOneRequired("hosts", "from-backup")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "from-backup")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "offender")
 	return cmd
 }
 
@@ -112,7 +114,7 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost strin
 	}
 	b, err := backup.Open(f.backup)
 	if err != nil {
-		return nil, "", err
+		return nil, "", badIfDamaged(err)
 	}
 	defer b.Close()
 	last, err := b.Checkpoint()
@@ -127,6 +129,11 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost strin
 			return nil, "", err
 		}
 		lost += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", err)
+	}
+	for _, host := range f.offenders {
+		if err := start.EndWeight(host); err != nil {
+			return nil, "", fmt.Errorf("--offender: %w", err)
+		}
 	}
 	kind := start.Params.GetPuzzle()
 	module, err := f.params.apply(cmd.Context(), start.Params, load.From(start.Module))

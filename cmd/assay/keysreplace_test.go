@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -127,5 +128,20 @@ func TestANewAuthorityIsWrittenOverNoOtherSecret(t *testing.T) {
 		if textOf(t, path) != before {
 			t.Errorf("%s was written over", path)
 		}
+	}
+}
+
+func TestNoDraftOfASecretOutlivesItsReplacement(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	_, err := keys.Generate(c.Layout.OperatorKey() + keys.NextSuffix)
+	noError(t, err)
+	for _, path := range []string{c.Layout.OperatorKey(), c.Layout.OperatorKey() + keys.NextSuffix, c.Layout.AuthorityKey()} {
+		noError(t, os.Link(path, filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"."+rand.Text()+".draft")))
+	}
+	expectOn(t, c, keysCommand(), 0, "is now", "replace")
+	expectOn(t, c, keysCommand(), 0, "", "replace-authority")
+	if left, err := filepath.Glob(filepath.Join(string(c.Layout), ".*.key.*")); err != nil || len(left) > 0 {
+		t.Errorf("%v are left (%v)", left, err)
 	}
 }

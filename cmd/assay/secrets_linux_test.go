@@ -61,3 +61,15 @@ func TestAPublicFileHasItsModeBeforeItIsSynced(t *testing.T) {
 		t.Errorf("the network file's mode is not synced:\n%s", calls)
 	}
 }
+
+// The run that wrote the file may have been killed before it synced the folder, and a payout that is repeated writes no other.
+func TestAPayoutsFileIsMadeDurableBeforeItIsDebited(t *testing.T) {
+	c := keepertest.New(t, keepertest.Options{})
+	file := fileHolding(t, "key,amount\n"+openAccount(t, c, "payee", "payee", "100")+",5\n")
+	calls := fileCalls(t, "fsync", "debit", "--id", "week-1", "--csv", file, "--network", c.Layout.Network())
+	for _, path := range []string{file, filepath.Dir(file), filepath.Dir(filepath.Dir(file))} {
+		if !strings.Contains(calls, "<"+path+">") {
+			t.Errorf("%s is not synced:\n%s", path, calls)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -58,6 +59,12 @@ If the receipt exists, just its rows are debited, unless they have been already.
 		rows, err := readAmounts(cmd, *file, *name, args, debit)
 		if err != nil {
 			return err
+		}
+		// Only the same rows can repeat the order and get its receipt, so they must outlast a power cut if it does.
+		if *file != "" {
+			if err := disk.MakeDurable(*file); err != nil {
+				return err
+			}
 		}
 		for i := range rows {
 			rows[i].Earnings, rows[i].Deposit = rows[i].Earnings || *earnings, *deposit

@@ -140,6 +140,9 @@ func Open(config Config) (*Keeper, error) {
 	if err := identity.NameNetwork(k.signer.Network); err != nil {
 		return nil, err
 	}
+	if err := config.Keys.FinishDestroying(); err != nil {
+		k.log.Warn("cannot destroy an old seed share", "reason", err)
+	}
 	data, err := setup.OpenData(config.Data, config.Network, k.ID())
 	if err != nil {
 		return nil, explain(err)

@@ -1,8 +1,10 @@
 package keeper_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -83,4 +85,19 @@ func TestAFounderWhoseShareAndHandoverAreDamagedStarts(t *testing.T) {
 	c.Start(4)
 	awaitMembers(c, []uint64{1, 2, 3, 4}, 1, 2, 3, 4)
 	c.Until("it holds a share", func() bool { return c.Status(1).GetHoldsShare() })
+}
+
+// A removed keeper that crashed may never hear of the roster again.
+func TestAStartDestroysAShareThatACrashLeftCondemned(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Stop(3)
+	share := c.Layout.Keys(3).Path("share-1.key")
+	blocks := get(os.Open(share))
+	defer blocks.Close()
+	get(0, os.Rename(share, share+".old"))
+	c.Start(3)
+	if left, text := get(filepath.Glob(share+"*")), get(io.ReadAll(blocks)); len(left) > 0 || len(bytes.Trim(text, "\x00")) > 0 {
+		t.Errorf("%v are left, and the share's blocks hold %q", left, text)
+	}
 }

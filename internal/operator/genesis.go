@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -73,6 +74,19 @@ func Succeeding(last *pb.Checkpoint) *Start {
 		s.orders = append(s.orders, inherited(o))
 	}
 	return s
+}
+
+// EndWeight takes a host out of the weight table, which frees its bond. It is given by name or key.
+func (s *Start) EndWeight(host string) error {
+	text := protocol.CanonicalHost(host)
+	key, isKey := protocol.ParseKey(text)
+	for _, a := range s.Accounts {
+		if isKey && bytes.Equal(a.GetKey(), key[:]) || !isKey && text != "" && a.GetName() == text {
+			a.Weight = 0
+			return nil
+		}
+	}
+	return fmt.Errorf("the backup has no account %q", host)
 }
 
 // inherited returns another network's order as a new one keeps it. None of its own epochs has the order, so its epoch is 0.

@@ -64,6 +64,7 @@ func Save(path string, key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
+	disk.RemoveDraftsBeside(path)
 	text := pem.EncodeToMemory(&pem.Block{Type: blockKey, Bytes: der})
 	return WriteNew(path, fmt.Appendf(text, "%s %x\n", publicLabel, Public(key)))
 }

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -15,29 +16,60 @@ import (
 // generationFile also matches the hidden drafts that a crash leaves.
 var generationFile = regexp.MustCompile(`^\.?(?:share|handover)-(\d+)[-.]`)
 
-// Retire destroys the shares and handovers that a roster has made obsolete.
+// condemnedSuffix marks a file that is to be destroyed. So a crash leaves nothing that looks like a damaged share.
+const condemnedSuffix = ".old"
+
+// Retire destroys the shares and handovers that a roster has made obsolete. It condemns them all
+// before it destroys any, as a removed keeper that crashes may never hear of the roster again.
 func (f Folder) Retire(roster *pb.Roster) error {
-	dir, err := disk.OS(string(f))
-	if err != nil {
+	if err := f.FinishDestroying(); err != nil {
 		return err
 	}
-	names, err := dir.List()
+	dir, names, err := f.generationFiles()
 	if err != nil {
 		return err
 	}
 	kept := []string{handoverName(roster), shareName(roster.GetGeneration())}
 	for _, name := range names {
-		match := generationFile.FindStringSubmatch(name)
-		if match == nil || slices.Contains(kept, name) {
-			continue
+		generation, err := strconv.ParseUint(generationFile.FindStringSubmatch(name)[1], 10, 64)
+		if err == nil && generation <= roster.GetGeneration() && !slices.Contains(kept, name) && !isCondemned(name) {
+			if err := dir.Rename(name, name+condemnedSuffix); err != nil {
+				return err
+			}
 		}
-		if generation, err := strconv.ParseUint(match[1], 10, 64); err == nil && generation <= roster.GetGeneration() {
+	}
+	return f.FinishDestroying()
+}
+
+// FinishDestroying destroys the files that are condemned.
+func (f Folder) FinishDestroying() error {
+	dir, names, err := f.generationFiles()
+	if err != nil || !slices.ContainsFunc(names, isCondemned) {
+		return err
+	}
+	if err := dir.Sync(); err != nil {
+		return err
+	}
+	kept := slices.DeleteFunc(slices.Clone(names), isCondemned)
+	for _, name := range names {
+		if isCondemned(name) {
 			if err := destroy(dir, name, kept...); err != nil {
 				return err
 			}
 		}
 	}
 	return dir.Sync()
+}
+
+func isCondemned(name string) bool { return strings.HasSuffix(name, condemnedSuffix) }
+
+func (f Folder) generationFiles() (disk.FS, []string, error) {
+	dir, err := disk.OS(string(f))
+	if err != nil {
+		return nil, nil, err
+	}
+	names, err := dir.List()
+	return dir, slices.DeleteFunc(names, func(name string) bool { return !generationFile.MatchString(name) }), err
 }
 
 func (f Folder) destroyIfPresent(name string) error {
@@ -48,19 +80,15 @@ func (f Folder) destroyIfPresent(name string) error {
 	if err != nil {
 		return err
 	}
-	return destroy(dir, name)
-}
-
-// destroy overwrites a file before it removes it, since removal leaves the
-// blocks readable. It renames it first, so a crash leaves nothing that looks
-// like a damaged share, and the next Retire finishes the job.
-//
-// A draft that a crash left can be a second name of a kept file. Then only that name goes.
-func destroy(dir disk.FS, former string, kept ...string) error {
-	name := former + ".old"
-	if err := errors.Join(dir.Rename(former, name), dir.Sync()); err != nil {
+	if err := errors.Join(dir.Rename(name, name+condemnedSuffix), dir.Sync()); err != nil {
 		return err
 	}
+	return destroy(dir, name+condemnedSuffix)
+}
+
+// destroy overwrites a condemned file before it removes it, since removal leaves the blocks readable.
+// A draft that a crash left can be a second name of a kept file. Then only that name goes.
+func destroy(dir disk.FS, name string, kept ...string) error {
 	isKept, err := isOneOf(dir, name, kept)
 	if err != nil {
 		return err

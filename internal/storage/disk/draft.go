@@ -44,7 +44,11 @@ func NewDraft(dir FS, label string) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{dir: dir, temp: label + draftSuffix, file: file, out: bufio.NewWriter(&pacedWriter{file: file})}, nil
+	return draftIn(dir, label+draftSuffix, file), nil
+}
+
+func draftIn(dir FS, name string, file File) *Draft {
+	return &Draft{dir: dir, temp: name, file: file, out: bufio.NewWriter(&pacedWriter{file: file})}
 }
 
 // Write appends to the draft.

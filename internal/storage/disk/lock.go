@@ -49,6 +49,13 @@ func tryLock(path, name string) (io.Closer, error) {
 	if _, err := OS(path); err != nil {
 		return nil, err
 	}
+	if folder := openIfHosted(path); folder != nil {
+		// Whatever keeps the file from being made here, the lock below reports.
+		if file, err := folder.createNew(name); err == nil {
+			_ = file.Close()
+		}
+		_ = folder.Close()
+	}
 	lock := flock.New(filepath.Join(path, name))
 	held, err := lock.TryLock()
 	if err != nil {

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,7 +29,16 @@ type osFolder string
 func (d osFolder) Path(name string) string { return filepath.Join(string(d), name) }
 
 func (d osFolder) Create(name string) (File, error) {
-	return d.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+	folder := openIfHosted(string(d))
+	if folder == nil {
+		return d.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+	}
+	defer folder.Close()
+	file, err := folder.create(name)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", d, err)
+	}
+	return osFile{file}, nil
 }
 
 func (d osFolder) Open(name string) (File, error) { return d.open(name, os.O_RDONLY) }
@@ -61,15 +71,22 @@ func (d osFolder) List() ([]string, error) {
 	return names, nil
 }
 
-func (d osFolder) Sync() error {
-	folder, err := os.Open(string(d))
+func (d osFolder) Sync() error { return syncPath(string(d)) }
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return errors.Join(file.Sync(), file.Close())
 }
 
 func (d osFolder) Sub(name string) (FS, error) {
+	if folder := openIfHosted(string(d)); folder != nil {
+		if err := errors.Join(folder.mkdir(name), folder.Close()); err != nil {
+			return nil, fmt.Errorf("%s: %w", d, err)
+		}
+	}
 	if err := os.MkdirAll(d.Path(name), 0o700); err != nil {
 		return nil, err
 	}

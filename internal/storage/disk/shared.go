@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,16 +8,6 @@ import (
 	"path/filepath"
 	"syscall"
 )
-
-// NewDraftBeside starts a hidden draft in the folder of a path, making that if
-// need be. Its label is its own, so the folder may be one that other processes write to.
-func NewDraftBeside(path string) (*Draft, error) {
-	folder, err := OS(filepath.Dir(path))
-	if err != nil {
-		return nil, err
-	}
-	return NewDraft(folder, "."+filepath.Base(path)+"."+rand.Text())
-}
 
 // WriteNew durably writes a file that only its owner can read, unless the path
 // is taken: then the error matches fs.ErrExist. Of processes that race for one
@@ -51,12 +40,28 @@ func WriteNew(path string, data []byte) error {
 // taken returns the error for a path that exists, once its name is durable.
 // The caller may go on to use the file, and its writer may have died before its own sync.
 func taken(path string) error {
-	err := osFolder(filepath.Dir(path)).Sync()
-	// Nobody has just written to a folder that is read-only, cannot be synced or cannot be listed.
-	if err != nil && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, fs.ErrPermission) {
+	if err := syncIfWritable(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return fmt.Errorf("%s: %w", path, fs.ErrExist)
+}
+
+// MakeDurable syncs a file that another program wrote, with its name and that of its folder. It passes over a pipe.
+func MakeDurable(path string) error {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	folder := filepath.Dir(path)
+	return errors.Join(syncIfWritable(path), syncIfWritable(folder), syncIfWritable(filepath.Join(folder, "..")))
+}
+
+// syncIfWritable syncs a file or folder. Nobody has just written to one that is read-only, cannot be synced or cannot be read.
+func syncIfWritable(path string) error {
+	err := syncPath(path)
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
 }
 
 // Target returns the file that a path stands for, following symbolic links. It need not exist, unless a link names it.
@@ -74,6 +79,7 @@ func Replace(path string, data []byte, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
+	RemoveDraftsBeside(path)
 	draft, err := NewDraftBeside(path)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -66,4 +67,36 @@ func TestANewVolumeIsEmpty(t *testing.T) {
 	if _, err := disk.IsEmpty(filepath.Join(dir, "owner")); err == nil {
 		t.Error("a file passes for a folder")
 	}
+}
+
+func TestOnlyTheDraftsOfAPathWhoseWritersDiedAreRemoved(t *testing.T) {
+	dir := t.TempDir()
+	path, ending := filepath.Join(dir, "a.key"), "."+strings.Repeat("A", 26)+".draft"
+	others := []string{".a.key.mine.draft", ".a.key.next" + ending, ".b.key" + ending}
+	for _, name := range append(others, ".a.key"+ending) {
+		check(t, os.WriteFile(filepath.Join(dir, name), []byte("secret"), 0o600))
+	}
+	live := must(disk.NewDraftBeside(path))
+	must(live.Write([]byte("live")))
+	check(t, disk.Replace(path, []byte("other"), 0o600))
+	check(t, live.Commit("a.key"))
+	folder := must(disk.OS(dir))
+	if names := must(folder.List()); !slices.Equal(names, append(others, "a.key")) || text(folder, "a.key") != "live" {
+		t.Errorf("the folder holds %v, and the file %q", names, text(folder, "a.key"))
+	}
+}
+
+func TestWritersThatRemoveDraftsDoNotFailEachOther(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "network.json")
+	var writers sync.WaitGroup
+	for range 4 {
+		writers.Go(func() {
+			for range 25 {
+				if err := disk.Replace(path, []byte("text"), 0o644); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
 }
