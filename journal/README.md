@@ -319,6 +319,12 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
 |  | [A common kind of improper vote hid a rare one, and failed CI by chance](bug-new-a-common-violation-hid-a-rare-one.md) |
 | 57 | [Tests had been loosened, and the fault check missed whole kinds of fault](bug-57-tests-that-were-loosened.md) |
+| 58a | [A crash left a hidden copy of a secret](bug-58a-drafts-of-secrets.md) |
+| 58b | [A removed keeper that crashed could keep its old share](bug-58b-a-share-half-destroyed.md) |
+| 58c | [Commands run as root left files that the service could not open](bug-58c-roots-files.md) |
+| 58d | [A power cut could lose a payout's file after its debit](bug-58d-payout-file-not-durable.md) |
+| 58e | [A damaged `backup.json` had the exit code of bad input](bug-58e-damaged-manifest.md) |
+| 58f | [A burn that a backup lacked could not be made good](bug-58f-a-lost-burn.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |
 |  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |
