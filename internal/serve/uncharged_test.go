@@ -77,7 +77,11 @@ func TestABodyOfUnstatedLengthIsDroppedPastItsLimit(t *testing.T) {
 		source, sink := io.Pipe()
 		defer sink.Close()
 		request := get(http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+"/openapi.json", source))
-		f.calls.Go(func() { _, _ = deaf.Do(request) }) //nolint:bodyclose // it is never read
+		answered := make(chan struct{})
+		f.calls.Go(func() { _, _ = deaf.Do(request); close(answered) }) //nolint:bodyclose // it is never read
+		// Bytes that come before the handler runs are dropped too, but give back no window. So the bulk follows the answer's head.
+		get(sink.Write(make([]byte, 2*lookups.MaxBody)))
+		<-answered
 		stuck := time.AfterFunc(readTimeout/2, func() { _ = source.Close() })
 		if _, err := sink.Write(make([]byte, streamWindow/2)); !stuck.Stop() {
 			t.Fatalf("the server holds on to earlier bodies: %v", err)
