@@ -154,14 +154,19 @@ func (n *network) release() {
 
 func (n *network) vouch(id uint64) {
 	at, signer := n.client.At(id), n.operator()
-	start := get(at.GetStatus(n.ctx, new(pb.GetStatusRequest))).GetStartId()
-	signature := ed25519.Sign(signer.Key, protocol.VouchHash(signer.Network, id, start))
+	// A call to one keeper is tried once, and this one may still be starting.
+	status, err := at.GetStatus(n.ctx, new(pb.GetStatusRequest))
+	for giveUp := time.Now().Add(patience); err != nil && time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
+		status, err = at.GetStatus(n.ctx, new(pb.GetStatusRequest))
+	}
+	check(n.t, err)
+	signature := ed25519.Sign(signer.Key, protocol.VouchHash(signer.Network, id, status.GetStartId()))
 	get(at.Vouch(n.ctx, &pb.VouchRequest{Signature: signature}))
 }
 
-func (n *network) awaitUpgrade() *pb.Epoch {
+func (n *network) awaitUpgrade() {
 	n.t.Helper()
-	return n.await("the rules are upgraded", func(s *pb.GetStatusResponse) bool {
+	n.await("the rules are upgraded", func(s *pb.GetStatusResponse) bool {
 		return protocol.RulesOf(s.GetEpoch()) == protocol.Version
 	})
 }

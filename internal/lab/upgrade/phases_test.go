@@ -54,7 +54,12 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	}
 	n := startKeepers(t, s.layout, s.atMs+down.Milliseconds())
 	n.startHosts(s.layout.Hosts())
-	upgraded := n.awaitUpgrade()
+	n.awaitUpgrade()
+	// The epoch may have settled by now.
+	upgraded := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: openEpoch})).GetEpoch()
+	if protocol.RulesOf(upgraded) != protocol.Version {
+		t.Errorf("the open epoch kept its rules: %v", upgraded)
+	}
 	if s.epoch.GetSeal() != nil && !proto.Equal(upgraded.GetSeal(), s.epoch.GetSeal()) {
 		t.Errorf("the seal is %v, and was %v", upgraded.GetSeal(), s.epoch.GetSeal())
 	}
@@ -111,7 +116,8 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 func settleAlone(t *testing.T, format uint32, fixture string) (n *network, number uint64) {
 	s := unpackPhase(t, format, fixture)
 	n = startKeepers(t, s.layout, s.atMs)
-	number = n.awaitUpgrade().GetNumber()
+	n.awaitUpgrade()
+	number = s.epoch.GetNumber()
 	n.settleWithoutHosts(number)
 	cleanAudit(t, n.saveExports(number, true), audit.Options{Network: n.Network})
 	return n, number
