@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"crypto/ed25519"
+
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -8,12 +10,28 @@ import (
 // MaxMachines is the most machines that one owner adopts.
 const MaxMachines = 4096
 
+// HasOwnersMark reports whether a public key ends in 000 in hex. Owners' keys are made so, and no host's is.
+// So the record can tell what a funded key is for before it has done anything.
+func HasOwnersMark(key []byte) bool {
+	return len(key) == ed25519.PublicKeySize && key[31] == 0 && key[30]&0x0f == 0
+}
+
+// DeriveKey returns the first key that follows from a secret, and has the owners' mark or lacks it as asked.
+func DeriveKey(secret []byte, marked bool) ed25519.PrivateKey {
+	for try := uint64(0); ; try++ {
+		key := ed25519.NewKeyFromSeed(canon.New("derived-key").Bytes(secret).Uint(try).Sum())
+		if HasOwnersMark(key[ed25519.SeedSize:]) == marked {
+			return key
+		}
+	}
+}
+
 // ConsentHash returns what a host signs to let an owner adopt it.
 func ConsentHash(network []byte, c *pb.Consent) []byte {
 	return canon.New("consent").Bytes(network).Uint(c.GetEpoch()).Bytes(c.GetHost()).Bytes(c.GetOwner()).Sum()
 }
 
-// ApprovalHash returns what the operator signs to let a consent count for a host that has an account.
+// ApprovalHash returns what the operator signs to let a consent count that could give a host's funds away.
 func ApprovalHash(network []byte, c *pb.Consent) []byte {
 	return canon.New("approval").Bytes(ConsentHash(network, c)).Bytes(c.GetApprover()).Sum()
 }

@@ -43,7 +43,7 @@ func (m *market) payoutCommands() {
 // ownerCommands adds an owner with new machines to the market.
 func (m *market) ownerCommands() {
 	network := m.heaviest.Network
-	owner, allowance := protocol.Signer{Network: network, Key: keyFor(ownerName)}, uint64(1)
+	owner, allowance := protocol.Signer{Network: network, Key: protocol.DeriveKey([]byte(ownerName), true)}, uint64(1)
 	m.says("1 credited now", "credit", "--id", ownerName, "--name", ownerName, fmt.Sprintf("%x", owner.Public()), fmt.Sprint(funds))
 	seen := must(m.client.GetSettings(ctx, new(pb.GetSettingsRequest))).GetIndex()
 	m.times("PostOrder, an owner adopts a machine", machines, func(i int) {

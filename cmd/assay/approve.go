@@ -19,6 +19,8 @@ func approveCommand() *cobra.Command {
 		Short: "Let an owner adopt a host that has an account, and so take over its funds",
 		Long: `CONSENT is what "assay host consent" prints. A thief with the host's key can make one too,
 so first ask the host's holder, in a way that does not rest on that key, who OWNER is.
+An owner whose key does not end in 000 needs this for its first machine too. That key may be a
+host's, in a thief's hands, so ask the holder of OWNER's account as well.
 This prints the consent with your approval, for "assay owner add". It changes no record.`,
 		Args: cobra.ExactArgs(3),
 	}

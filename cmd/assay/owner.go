@@ -71,6 +71,9 @@ the open epoch is void, and so is a claim that is not sealed yet.`,
 }
 
 func (f *ownerFlags) init(cmd *cobra.Command, _ []string) error {
+	if _, err := keys.LoadOrGenerateOwners(f.keyFile); err != nil {
+		return err
+	}
 	if err := printNewKey(cmd, f.keyFile); err != nil {
 		return err
 	}

@@ -98,6 +98,10 @@ func TestAHostWithFundsIsAdoptedOnlyWithTheOperatorsApproval(t *testing.T) {
 	}
 	word(creditCommand(), "--id", "a", "--name", "acme", word(ownerCommand(), append(ownerKey, "init")...), "100000")
 	word(creditCommand(), "--id", "b", "--name", "alpha", word(hostCommand(), "init", "--dir", dir), "5000")
+	fresh := t.TempDir()
+	word(hostCommand(), "init", "--dir", fresh)
+	expectOn(t, c, ownerCommand(), exitBadInput, "may be a host's",
+		"--owner-key", filepath.Join(dir, "host.key"), "add", word(hostCommand(), "consent", "--dir", fresh, "alpha"), "1000")
 	consent := word(hostCommand(), "consent", "--dir", dir, "acme")
 	expectOn(t, c, ownerCommand(), exitBadInput, "assay approve", append(ownerKey, "add", consent, "0")...)
 	expectBalance(t, c, "alpha", 5000)

@@ -45,10 +45,14 @@ func TestAHostsKeyAloneGivesNoAccountAway(t *testing.T) {
 }
 
 // adoptWithHostsKey has a host's key act as an owner, and give its funds to a new key.
-func adoptWithHostsKey(n *ledgertest.Net, h *ledgertest.Host) ledger.Result {
+func adoptWithHostsKey(n *ledgertest.Net, h *ledgertest.Host, approved bool) ledger.Result {
 	thief := n.NewOwner("unused", 1)
 	thief.Signer = h.Signer
-	return thief.Give(thief.Adoption(n.NewHost("fresh"), ledgertest.Funds/2))
+	order := thief.Adoption(n.NewHost("fresh"), ledgertest.Funds/2)
+	if !approved {
+		order.Consent.Approver, order.Consent.Approval = nil, nil
+	}
+	return thief.Give(order)
 }
 
 func TestAHostsKeyCannotLeaveAndBecomeAnOwner(t *testing.T) {
@@ -57,5 +61,36 @@ func TestAHostsKeyCannotLeaveAndBecomeAnOwner(t *testing.T) {
 	for range 6 {
 		m.play(m.Hosts[1:2])
 	}
-	wantRefusal(t, adoptWithHostsKey(m.Net, m.Hosts[0]), wrongKey)
+	wantRefusal(t, adoptWithHostsKey(m.Net, m.Hosts[0], true), wrongKey)
+}
+
+func TestAFundedKeyThatNeverWorkedBecomesAnOwnerOnlyByItsMarkOrAnApproval(t *testing.T) {
+	m := newMarket(t, 1, score)
+	host := m.newcomer()
+	held := protocol.Total(m.AccountOf(host.Public()))
+	wantRefusal(t, adoptWithHostsKey(m.Net, host, false), wrongKey)
+	equal(t, "what the host holds", protocol.Total(m.AccountOf(host.Public())), held)
+	accept(t, adoptWithHostsKey(m.Net, host, true))
+
+	marked := m.NewHost("marked")
+	marked.Key = protocol.DeriveKey([]byte("marked"), true)
+	accept(t, m.Order(&pb.Order{Id: "marked", Transfers: []*pb.Transfer{{Host: marked.Public(), Credit: ledgertest.Funds}}}))
+	for _, signer := range []protocol.Signer{marked.Signer, host.Signer} {
+		owner := m.NewOwner("unused", 1)
+		owner.Signer = signer
+		order := owner.Adoption(m.NewHost(string(signer.Public())), 1)
+		equal(t, "the approver's length", len(order.GetConsent().GetApprover()), 0)
+		accept(t, owner.Give(order))
+	}
+}
+
+func TestACheckpointWithTiesOfAnAccountThatHasNoOwnerIsRefused(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+	key := n.NewHost("other").Public()
+	for _, a := range []*pb.Account{{Signer: key}, {Allowance: 1}, {LastOrder: key}, {Nonce: 1, Signer: key}} {
+		a.Key, a.Weight = n.Hosts[0].Public(), score
+		if _, err := ledger.Genesis(n.Genesis.GetParams(), n.Genesis.GetRoster(), []*pb.Account{a}, 0); pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED {
+			t.Errorf("{%v} gives %v", a, err)
+		}
+	}
 }

@@ -1,15 +1,21 @@
 package ledger
 
-import "kestrelgrid.example/assay/protocol"
+import (
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
 
 // Overloaded keepers leave no gap in the log. What shows is that openings go on coming late.
 // Each buys the rest a little time, so a cartel that opens slowly can delay an epoch only so far.
+// Slower keepers write the same log as that cartel would, so they have to say that posts wait for them.
 const (
 	// leastOpeningWorthMs covers keepers that take at least 125 openings a second. With more, the dust
 	// that half of a default network can claim would make the next epoch late.
 	leastOpeningWorthMs = 8
-	// In a congested epoch, all openings together are worth this many validation and escalation windows.
+	// In a congested epoch, all openings together are worth this many validation and escalation windows. So are all keepers' words.
 	congestedWindows = 2
+	// A keeper repeats its word once this part of its time has gone.
+	renewalDivisor = 4
 )
 
 // noteCongestion is called as the midpoint passes. An attacker has too little weight to cause congestion by holding its own openings back.
@@ -38,4 +44,35 @@ func (l *Ledger) noteLateOpening() {
 		worthMs = max(worthMs, congestedWindows*(l.windows.validationMs+l.windows.escalationMs)/int64(len(l.snapshot.claims)))
 	}
 	c.backlogUntil = min(max(c.backlogUntil, l.now)+worthMs, l.now+longestGraceMs)
+}
+
+// backlogWordMs returns how long a keeper's word holds.
+func (s *state) backlogWordMs() int64 { return min(s.windows.validationMs, longestGraceMs) }
+
+// backlogEnd returns the end of the backlog that a keeper's word at a stamp asks for, or 0 if it cannot count.
+func (s *state) backlogEnd(keeper uint64, stamp int64) int64 {
+	if s.rules() < protocol.Version4 || s.phase() < pb.Phase_PHASE_VALIDATION || s.clock.pastAbandon || !s.isKeeper(keeper) {
+		return 0
+	}
+	latest := max(s.summary.GetDeadline(), s.clock.abandonAt) + congestedWindows*(s.windows.validationMs+s.windows.escalationMs)
+	return min(stamp+s.backlogWordMs(), latest)
+}
+
+// WantedBacklog returns the word of a keeper for which posts wait, or nil if it would add little.
+func (v *View) WantedBacklog(keeper uint64) *pb.Backlog {
+	if v.backlogEnd(keeper, v.now) <= max(v.summary.GetDeadline(), v.clock.backlogUntil+v.backlogWordMs()/renewalDivisor) {
+		return nil
+	}
+	return &pb.Backlog{Epoch: v.number(), Keeper: keeper}
+}
+
+func (s *state) planBacklog(b *pb.Backlog) (change, error) {
+	if err := s.needEpoch(b.GetEpoch()); err != nil {
+		return nil, err
+	}
+	end := s.backlogEnd(b.GetKeeper(), s.now)
+	if end <= s.clock.backlogUntil {
+		return nil, nil
+	}
+	return func(l *Ledger) { l.clock.backlogUntil = end }, nil
 }

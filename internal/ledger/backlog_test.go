@@ -76,3 +76,47 @@ func TestACongestedEpochEndsHoweverItsClaimsAreOpened(t *testing.T) {
 		t.Errorf("it settled %d ms late: {%v}", late, s)
 	}
 }
+
+// report logs keeper 1's word that posts wait for it, if the record has a use for that.
+func report(n *ledgertest.Net) {
+	if word := n.View().WantedBacklog(1); word != nil {
+		n.Log(&pb.Command{Kind: &pb.Command_Backlog{Backlog: word}})
+	}
+}
+
+// Without the keeper's words, this is the log of the cartel that opens slowly.
+func TestKeepersThatSlowDownAndSaySoAbandonNobody(t *testing.T) {
+	n, queue := sealedQueue(t, 240)
+	n.Log(queue[:120]...)
+	for some := range slices.Chunk(queue[120:], 2) {
+		report(n)
+		equal(t, "openings taken", takeEachSecond(n, some, 1), len(some))
+	}
+	s := n.Settle().Summary()
+	if s.GetCounts().GetAbandoned() > 0 || s.GetDutiesExcused() {
+		t.Errorf("the epoch is {%v}", s)
+	}
+}
+
+func TestAKeepersWordPutsOffAbandonmentOnlySoFar(t *testing.T) {
+	for name, c := range map[string]struct {
+		word *pb.Backlog
+		late int64
+	}{
+		"a keeper's":      {&pb.Backlog{Epoch: 1, Keeper: 1}, 4 * window},
+		"a stranger's":    {&pb.Backlog{Epoch: 1, Keeper: 99}, 0},
+		"another epoch's": {&pb.Backlog{Epoch: 2, Keeper: 1}, 0},
+	} {
+		n, queue := sealedQueue(t, 2)
+		n.Log(queue[0])
+		for range 10 * window / 1000 {
+			if n.Open().Summary().GetCounts().GetAbandoned() > 0 || n.Open().Number() > 1 {
+				break
+			}
+			n.Log(&pb.Command{Kind: &pb.Command_Backlog{Backlog: c.word}})
+			n.RunTo(n.Now + 1000)
+		}
+		e := recordOf(n, 1)
+		equal(t, name+" delay", n.Hosts[1].In(e).GetClaim().GetResolution().GetStamp()-e.Summary().GetSecondDeadline(), c.late)
+	}
+}

@@ -13,7 +13,7 @@ type clock struct {
 	// The seal, the abandonment of claims and the settlement wait for it.
 	graceUntil int64
 	abandonAt  int64
-	// backlogUntil is how long late openings make abandonment wait. They are worth more if the epoch is congested.
+	// backlogUntil is how long late openings and keepers' words make abandonment wait. Openings are worth more if the epoch is congested.
 	backlogUntil int64
 	congested    bool
 	// Each is set once its moment has been dealt with.

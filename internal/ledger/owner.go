@@ -146,16 +146,20 @@ func (s *state) checkOwnership(o *pb.OwnerOrder, owner, machine *account) error 
 	case len(owners.machines) >= protocol.MaxMachines:
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "an owner has at most %d machines", protocol.MaxMachines)
 	}
-	return cmp.Or(s.needRecent("consent", o.GetConsent().GetEpoch()), s.needApproval(o.GetConsent(), machine))
+	return cmp.Or(s.needRecent("consent", o.GetConsent().GetEpoch()), s.needApproval(o.GetConsent(), owner, machine))
 }
 
 // needApproval keeps a host's key, which a thief may have, from giving away the host's funds or weight.
-func (s *state) needApproval(c *pb.Consent, machine *account) error {
-	if s.rules() < protocol.Version4 || machine == nil || bytes.Equal(c.GetApprover(), protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())) {
-		return nil
+func (s *state) needApproval(c *pb.Consent, owner, machine *account) error {
+	const needs = "needs the approval of the operator's present key: ask the operator to run `assay approve` on the consent"
+	switch {
+	case s.rules() < protocol.Version4 || bytes.Equal(c.GetApprover(), protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())):
+	case machine != nil:
+		return wrongKey("host %x has an account, so its adoption %s", c.GetHost(), needs)
+	case owner.readTies().nonce == 0 && !protocol.HasOwnersMark(c.GetOwner()):
+		return wrongKey("key %x does not end in 000 as a new owner's does, and may be a host's, so its first adoption %s", c.GetOwner(), needs)
 	}
-	return wrongKey("host %x has an account, so its adoption needs the approval of the operator's present key: "+
-		"ask the operator to run `assay approve` on the consent", c.GetHost())
+	return nil
 }
 
 // checkMachineName keeps an owner to names under its own, so that it cannot take one that the operator is about to use.

@@ -74,9 +74,13 @@ func (b *bank) loadTies(from []*pb.Account) {
 	}
 }
 
-// checkTies refuses a checkpoint's accounts, which are in order of key, if a machine's owner is not among them.
+// checkTies refuses a checkpoint's accounts, which are in order of key, if a machine's owner is not among them,
+// or if one has a field of a machine or of an owner without being that.
 func checkTies(accounts []*pb.Account) error {
 	for _, a := range accounts {
+		if len(a.GetOwner()) == 0 && (len(a.GetSigner()) > 0 || a.GetAllowance() > 0) || a.GetNonce() == 0 && len(a.GetLastOrder()) > 0 {
+			return malformed("key %x has a signer or an allowance but no owner, or a last order but no nonce", a.GetKey())
+		}
 		if len(a.GetOwner()) == 0 {
 			continue
 		}

@@ -93,6 +93,9 @@ func (v Verifier) VerifySigned(version uint32, cmd *pb.Command) (err error) {
 	} else {
 		err = checkShape(cmd)
 	}
+	if version < protocol.Version4 && cmd.GetBacklog() != nil {
+		return malformed("rules %d have no backlog", version)
+	}
 	if version < protocol.Version4 {
 		err = cmp.Or(err, checkPredatesCutoffs(cmd))
 	}

@@ -57,6 +57,13 @@ export class Deadlines {
     this.backlogEnd = least(greatest(this.backlogEnd, now) + greatest(share, LATE_OPENING_MS), now + MAX_BACKLOG_MS);
   }
 
+  /** Lengthens the backlog on a keeper's word. */
+  noteBacklog(): void {
+    const { now, timetable } = this.books;
+    const latest = greatest(this.deadline, this.abandonAt) + 2n * (timetable.validationMs + timetable.escalationMs);
+    this.backlogEnd = greatest(this.backlogEnd, least(now + least(timetable.validationMs, MAX_BACKLOG_MS), latest));
+  }
+
   /** Whether a round's deadline has passed. */
   isOver(round: number): boolean {
     return round === 1 ? this.passed.deadline : this.passed.secondDeadline;

@@ -49,7 +49,9 @@ export class Owners {
     private readonly books: Books,
     private readonly pool: Pool,
   ) {
-    for (const { key, owner, nonce } of books.accounts.values()) {
+    for (const { key, owner, nonce, signer, allowance, lastOrder } of books.accounts.values()) {
+      demand(owner.length > 0 || (signer.length === 0 && allowance === 0n), "a signer or an allowance has no owner");
+      demand(nonce > 0n || lastOrder.length === 0, "an account has a last order and no nonce");
       if (nonce > 0n) this.firstNonces.set(hex(key), nonce);
       if (owner.length === 0) continue;
       demand(books.accounts.get(hex(owner))?.nonce && nonce === 0n, "a machine has no owner, or is one");
@@ -118,8 +120,8 @@ export class Owners {
     const free = machine.owner.length === 0 && machine.nonce === 0n;
     const cold = owner.owner.length === 0 && owner.weight === 0n && !this.pool.has(owner.key);
     const { rules, accounts, network, roster } = this.books;
-    const approved =
-      rules < 4 || !accounts.has(hex(machine.key)) || same(consent.approver, operatorKey(network, roster));
+    const harmless = !accounts.has(hex(machine.key)) && (owner.nonce > 0n || hex(owner.key).endsWith("000"));
+    const approved = rules < 4 || harmless || same(consent.approver, operatorKey(network, roster));
     const formerHost = rules >= 4 && owner.nonce === 0n && owner.weightedEpoch > 0n;
     return (
       free &&

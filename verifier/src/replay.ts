@@ -210,6 +210,8 @@ export class Replay {
         return this.call(kind.value);
       case "join":
         return this.join(kind.value);
+      case "backlog":
+        return this.backlog(kind.value);
       case "share":
         return this.share(kind.value);
       case "order":
@@ -265,6 +267,11 @@ export class Replay {
     demand(this.version >= 3, `version ${this.version} has no call`);
     const court = this.courtOf(call.epoch);
     if (court instanceof Court) court.call(call);
+  }
+
+  private backlog({ epoch, keeper }: pb.Backlog): void {
+    demand(this.version >= 4, `version ${this.version} has no backlog`);
+    if (this.books.isKeeper(keeper)) this.courtOf(epoch)?.sealed.deadlines.noteBacklog();
   }
 
   private goodbye(goodbye: pb.Goodbye): void {

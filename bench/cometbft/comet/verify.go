@@ -135,6 +135,8 @@ func authorOf(command *pb.Command) (keeper uint64, named bool) {
 		return kind.Call.GetKeeper(), true
 	case *pb.Command_Join:
 		return kind.Join.GetKeeper(), true
+	case *pb.Command_Backlog:
+		return kind.Backlog.GetKeeper(), true
 	case *pb.Command_Share:
 		return kind.Share.GetKeeper(), true
 	}

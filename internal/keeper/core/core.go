@@ -78,7 +78,9 @@ type Core struct {
 	ticker  ticker
 	sharing sharing
 	// joining is set while this keeper's Join is under way.
-	joining   atomic.Bool
+	joining atomic.Bool
+	// reporting is set while its Backlog is.
+	reporting atomic.Bool
 	refill    refill
 	gathering gathering
 }

@@ -46,6 +46,7 @@ var (
 type Core interface {
 	View() *ledger.View
 	Submit(command ledger.Verified, done func(ledger.Result))
+	ReportBacklog()
 }
 
 // Config is what an Intake needs.
@@ -69,6 +70,7 @@ type Intake struct {
 	verifier ledger.Verifier
 	queue    *admit.Queue[*post]
 	underWay admit.Quota[poster]
+	flow     flow
 	// lastApplied holds, by a key's first two bytes, the log index by which its last post was applied.
 	lastApplied [1 << 16]atomic.Uint64
 }
@@ -106,10 +108,13 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 		s.queue.Finish(ticket)
 		ticket.Item.finish()
 	}
-	view := s.Core.View()
+	view, taken := s.Core.View(), s.flow.read()
+	// These are counted last, as the sound ones are.
+	defer s.flow.taken.Add(int64(len(batch)))
 	var worthy []*admit.Ticket[*post]
 	var commands []*pb.Command
 	for _, ticket := range batch {
+		ticket.Item.taken = taken
 		ticket.Item.preview(view)
 		if p := ticket.Item; p.stale || p.result.Err != nil && !p.result.Voids {
 			finish(ticket)
@@ -164,7 +169,11 @@ func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.Vie
 		finish()
 		return
 	}
+	s.flow.submitted.Add(1)
 	s.Core.Submit(verified, func(result ledger.Result) {
+		if p.class != admit.Newcomer && p.command.GetOpening() != nil && heldUp(p.arrived, p.taken) {
+			s.Core.ReportBacklog()
+		}
 		lastApplied.Store(s.Core.View().Index())
 		s.underWay.Return(who)
 		p.result = result

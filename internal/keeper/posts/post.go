@@ -45,6 +45,8 @@ type post struct {
 	class  admit.Class
 	// confirmed is set once a quorum read has followed its arrival. Until then, a preview that changes nothing may be stale.
 	confirmed bool
+	// arrived is when it came, and taken when a worker last took it.
+	arrived, taken reading
 
 	// A worker sets result, or else stale, and then counts the post off its group.
 	result ledger.Result
@@ -167,7 +169,7 @@ func (s *Intake) refuseUntaken(tickets []*admit.Ticket[*post]) {
 }
 
 func (s *Intake) newPost(view *ledger.View, command *pb.Command) *post {
-	p := &post{command: command}
+	p := &post{command: command, arrived: s.flow.read()}
 	signer, ok := s.signerOf(command)
 	if !ok {
 		// An empty command is refused.

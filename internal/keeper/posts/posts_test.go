@@ -2,6 +2,8 @@ package posts
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -12,11 +14,16 @@ import (
 // instantCore applies each command as it is submitted.
 type instantCore struct {
 	*ledgertest.Net
-	submitted int
+	submitted, reports int
+	// takes is how long a command takes.
+	takes time.Duration
 }
+
+func (c *instantCore) ReportBacklog() { c.reports++ }
 
 func (c *instantCore) Submit(command ledger.Verified, done func(ledger.Result)) {
 	c.submitted++
+	time.Sleep(c.takes)
 	done(c.Log(command.Command())[0])
 }
 
@@ -77,5 +84,53 @@ func TestOnlyAKnownHostsPostIsRefusedForWaitingTooLong(t *testing.T) {
 		if pb.ReasonOf(known) != pb.Reason_REASON_OVERLOADED || newcomer != nil || s.Waiting() != 1 || all.left.Load() != 1 {
 			t.Errorf("the posts got %v and %v, and %d are unfinished", known, newcomer, all.left.Load())
 		}
+	}
+}
+
+func TestAKeeperReportsABacklogOnlyIfItHeldUpAKnownHostsSoundOpening(t *testing.T) {
+	for name, c := range map[string]struct {
+		host, junkBefore, soundBefore int
+		waits, takes                  time.Duration
+		forged                        bool
+		reports                       int
+	}{
+		"a quick opening":               {takes: time.Second},
+		"a slow log":                    {takes: 2 * time.Second, reports: 1},
+		"a queue of sound posts":        {soundBefore: 1, junkBefore: 3, waits: 2 * time.Second, reports: 1},
+		"a queue of junk":               {soundBefore: 1, junkBefore: 4, waits: 20 * time.Second},
+		"a queue of junk and slow work": {junkBefore: 4, waits: time.Second, takes: time.Second, reports: 1},
+		"a forged opening":              {forged: true, waits: 20 * time.Second},
+		"a newcomer's":                  {host: 2, takes: 20 * time.Second},
+	} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256, 256, 0}})
+		for _, h := range n.Hosts {
+			h.Claim(256, 256)
+		}
+		n.Seal()
+		opening := n.Hosts[c.host].OpeningCommand()
+		if c.forged {
+			opening.GetOpening().Signature[0]++
+		}
+		synctest.Test(t, func(t *testing.T) {
+			core := &instantCore{Net: n}
+			s := New(Config{Network: n.Network, Core: core, Submitted: func() {}})
+			take := func(p *post) {
+				p.group = &group{done: make(chan struct{})}
+				s.take([]*admit.Ticket[*post]{{Item: p}})
+			}
+			p := s.newPost(n.View(), opening)
+			for range c.junkBefore {
+				take(s.newPost(n.View(), new(pb.Command)))
+			}
+			for range c.soundBefore {
+				take(s.newPost(n.View(), n.Hosts[1].OpeningCommand()))
+			}
+			time.Sleep(c.waits)
+			core.takes = c.takes
+			take(p)
+			if core.reports != c.reports {
+				t.Errorf("%s gives %d reports", name, core.reports)
+			}
+		})
 	}
 }

@@ -36,10 +36,11 @@ func (o *Owner) Command(order *pb.OwnerOrder) *pb.Command {
 // Give signs an order and posts it.
 func (o *Owner) Give(order *pb.OwnerOrder) ledger.Result { return o.net.Post(o.Command(order)) }
 
-// Adoption returns the order that adopts a host with its consent, which the operator approves if the host has an account.
+// Adoption returns the order that adopts a host with its consent, which the operator approves if the rules ask for that.
 func (o *Owner) Adoption(h *Host, allowance uint64) *pb.OwnerOrder {
 	consent := h.Consent(&pb.Consent{Epoch: o.net.Open().Number(), Owner: o.Public()})
-	if o.net.AccountOf(h.Public()) != nil && o.net.Open().Summary().GetVersion() >= protocol.Version4 {
+	unproven := o.net.AccountOf(o.Public()).GetNonce() == 0 && !protocol.HasOwnersMark(o.Public())
+	if (unproven || o.net.AccountOf(h.Public()) != nil) && o.net.Open().Summary().GetVersion() >= protocol.Version4 {
 		o.net.Operator.Approve(consent)
 	}
 	return &pb.OwnerOrder{Machine: h.Public(), Consent: consent, Allowance: &allowance}

@@ -8,6 +8,7 @@ package keys
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
@@ -20,6 +21,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // HostFile is the name of the key in a host's folder.
@@ -40,18 +42,26 @@ var publicLine = regexp.MustCompile(`(?m)^` + publicLabel + `(.*)$`)
 // otherUsers are the mode bits of those outside a file's owner and group.
 const otherUsers = 0o007
 
-// Generate makes an Ed25519 key and saves it to a new file.
-func Generate(path string) (ed25519.PrivateKey, error) {
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
+// Generate makes an Ed25519 key that lacks the owners' mark, and saves it to a new file.
+func Generate(path string) (ed25519.PrivateKey, error) { return generate(path, false) }
+
+func generate(path string, marked bool) (ed25519.PrivateKey, error) {
+	secret := make([]byte, ed25519.SeedSize)
+	if _, err := rand.Read(secret); err != nil {
 		return nil, err
 	}
+	key := protocol.DeriveKey(secret, marked)
 	return key, Save(path, key)
 }
 
 // LoadOrGenerate is LoadPrivate, but makes the key if there is none.
-func LoadOrGenerate(path string) (ed25519.PrivateKey, error) {
-	if _, err := Generate(path); err != nil && !errors.Is(err, fs.ErrExist) {
+func LoadOrGenerate(path string) (ed25519.PrivateKey, error) { return loadOrGenerate(path, false) }
+
+// LoadOrGenerateOwners is LoadOrGenerate for an owner's key.
+func LoadOrGenerateOwners(path string) (ed25519.PrivateKey, error) { return loadOrGenerate(path, true) }
+
+func loadOrGenerate(path string, marked bool) (ed25519.PrivateKey, error) {
+	if _, err := generate(path, marked); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	return LoadPrivate(path)

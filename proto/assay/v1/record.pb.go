@@ -2702,6 +2702,59 @@ func (x *Join) GetGeneration() uint64 {
 	return 0
 }
 
+// A keeper's word that known hosts' posts wait for it, which puts off the abandonment of claims.
+type Backlog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Keeper        uint64                 `protobuf:"varint,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_assay_v1_record_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Backlog) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Backlog) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
 // The sample that makes a claim false.
 type Finding struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2715,7 +2768,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2780,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2793,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -2781,7 +2834,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2846,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2859,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -2872,7 +2925,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2937,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2950,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -2972,7 +3025,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3037,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3050,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Order) GetId() string {
@@ -3145,7 +3198,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3210,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3223,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -3198,7 +3251,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3263,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3276,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -3257,7 +3310,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3322,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3335,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -3354,7 +3407,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3419,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3432,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -3467,6 +3520,7 @@ type Command struct {
 	//	*Command_Call
 	//	*Command_OwnerOrder
 	//	*Command_Join
+	//	*Command_Backlog
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3474,7 +3528,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3540,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3553,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -3599,6 +3653,15 @@ func (x *Command) GetJoin() *Join {
 	return nil
 }
 
+func (x *Command) GetBacklog() *Backlog {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Backlog); ok {
+			return x.Backlog
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -3643,6 +3706,10 @@ type Command_Join struct {
 	Join *Join `protobuf:"bytes,70,opt,name=join,proto3,oneof"`
 }
 
+type Command_Backlog struct {
+	Backlog *Backlog `protobuf:"bytes,71,opt,name=backlog,proto3,oneof"`
+}
+
 func (*Command_Claim) isCommand_Kind() {}
 
 func (*Command_Opening) isCommand_Kind() {}
@@ -3663,6 +3730,8 @@ func (*Command_OwnerOrder) isCommand_Kind() {}
 
 func (*Command_Join) isCommand_Kind() {}
 
+func (*Command_Backlog) isCommand_Kind() {}
+
 // The data of one log entry. With no commands it is a tick, which only shows that the record is up.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3678,7 +3747,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +3759,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +3772,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -3746,7 +3815,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3827,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3840,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -3817,7 +3886,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3898,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3911,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -3952,7 +4021,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4033,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4046,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -4090,7 +4159,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4171,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4184,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -4266,7 +4335,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4347,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4360,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -4432,7 +4501,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4513,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4526,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -4502,7 +4571,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4514,7 +4583,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4527,7 +4596,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -4617,7 +4686,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4629,7 +4698,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4642,7 +4711,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -4818,7 +4887,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4830,7 +4899,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +4912,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -5075,7 +5144,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5087,7 +5156,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5100,7 +5169,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -5326,7 +5395,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\\\n" +
+	"generation\"7\n" +
+	"\aBacklog\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\"\\\n" +
 	"\aFinding\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\rR\x05claim\x12\x16\n" +
 	"\x06sample\x18\x02 \x01(\rR\x06sample\x12#\n" +
@@ -5401,7 +5473,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"seen_index\x18\n" +
 	" \x01(\x04R\tseenIndexB\f\n" +
 	"\n" +
-	"_allowance\"\xc7\x03\n" +
+	"_allowance\"\xf6\x03\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
@@ -5413,7 +5485,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04call\x18\b \x01(\v2\x0e.assay.v1.CallH\x00R\x04call\x127\n" +
 	"\vowner_order\x18< \x01(\v2\x14.assay.v1.OwnerOrderH\x00R\n" +
 	"ownerOrder\x12$\n" +
-	"\x04join\x18F \x01(\v2\x0e.assay.v1.JoinH\x00R\x04joinB\x06\n" +
+	"\x04join\x18F \x01(\v2\x0e.assay.v1.JoinH\x00R\x04join\x12-\n" +
+	"\abacklog\x18G \x01(\v2\x11.assay.v1.BacklogH\x00R\abacklogB\x06\n" +
 	"\x04kind\"~\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
@@ -5676,7 +5749,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -5709,26 +5782,27 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Ruling)(nil),           // 28: assay.v1.Ruling
 	(*Call)(nil),             // 29: assay.v1.Call
 	(*Join)(nil),             // 30: assay.v1.Join
-	(*Finding)(nil),          // 31: assay.v1.Finding
-	(*Share)(nil),            // 32: assay.v1.Share
-	(*Transfer)(nil),         // 33: assay.v1.Transfer
-	(*Order)(nil),            // 34: assay.v1.Order
-	(*Recall)(nil),           // 35: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 36: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 37: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 38: assay.v1.OwnerOrder
-	(*Command)(nil),          // 39: assay.v1.Command
-	(*Batch)(nil),            // 40: assay.v1.Batch
-	(*Entry)(nil),            // 41: assay.v1.Entry
-	(*Seal)(nil),             // 42: assay.v1.Seal
-	(*Fact)(nil),             // 43: assay.v1.Fact
-	(*Payout)(nil),           // 44: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 45: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 46: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 47: assay.v1.HostRecord
-	(*Counts)(nil),           // 48: assay.v1.Counts
-	(*Epoch)(nil),            // 49: assay.v1.Epoch
-	(*Refusal)(nil),          // 50: assay.v1.Refusal
+	(*Backlog)(nil),          // 31: assay.v1.Backlog
+	(*Finding)(nil),          // 32: assay.v1.Finding
+	(*Share)(nil),            // 33: assay.v1.Share
+	(*Transfer)(nil),         // 34: assay.v1.Transfer
+	(*Order)(nil),            // 35: assay.v1.Order
+	(*Recall)(nil),           // 36: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 37: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 38: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 39: assay.v1.OwnerOrder
+	(*Command)(nil),          // 40: assay.v1.Command
+	(*Batch)(nil),            // 41: assay.v1.Batch
+	(*Entry)(nil),            // 42: assay.v1.Entry
+	(*Seal)(nil),             // 43: assay.v1.Seal
+	(*Fact)(nil),             // 44: assay.v1.Fact
+	(*Payout)(nil),           // 45: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 46: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 47: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 48: assay.v1.HostRecord
+	(*Counts)(nil),           // 49: assay.v1.Counts
+	(*Epoch)(nil),            // 50: assay.v1.Epoch
+	(*Refusal)(nil),          // 51: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	13, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -5751,49 +5825,50 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	0,  // 17: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
 	1,  // 18: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
 	2,  // 19: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	33, // 20: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	34, // 20: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
 	15, // 21: assay.v1.Order.params:type_name -> assay.v1.Params
 	14, // 22: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	35, // 23: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	36, // 24: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	36, // 23: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	37, // 24: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
 	18, // 25: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	37, // 26: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	38, // 26: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
 	22, // 27: assay.v1.Command.claim:type_name -> assay.v1.Claim
 	23, // 28: assay.v1.Command.opening:type_name -> assay.v1.Opening
 	25, // 29: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
 	28, // 30: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	32, // 31: assay.v1.Command.share:type_name -> assay.v1.Share
-	34, // 32: assay.v1.Command.order:type_name -> assay.v1.Order
+	33, // 31: assay.v1.Command.share:type_name -> assay.v1.Share
+	35, // 32: assay.v1.Command.order:type_name -> assay.v1.Order
 	26, // 33: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
 	29, // 34: assay.v1.Command.call:type_name -> assay.v1.Call
-	38, // 35: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	39, // 35: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
 	30, // 36: assay.v1.Command.join:type_name -> assay.v1.Join
-	39, // 37: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	40, // 38: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 39: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 40: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 41: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	28, // 42: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	43, // 43: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	43, // 44: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	43, // 45: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	31, // 46: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 47: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	24, // 48: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	45, // 49: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	44, // 50: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	46, // 51: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 52: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	15, // 53: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	42, // 54: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	48, // 55: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 56: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	8,  // 57: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	31, // 37: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	40, // 38: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	41, // 39: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	3,  // 40: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	4,  // 41: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	5,  // 42: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	28, // 43: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	44, // 44: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	44, // 45: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	44, // 46: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	32, // 47: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 48: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	24, // 49: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	46, // 50: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	45, // 51: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	47, // 52: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	6,  // 53: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	15, // 54: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	43, // 55: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	49, // 56: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	7,  // 57: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	8,  // 58: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -5801,9 +5876,9 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[25].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[29].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[30].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[26].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[30].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[31].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -5814,6 +5889,7 @@ func file_assay_v1_record_proto_init() {
 		(*Command_Call)(nil),
 		(*Command_OwnerOrder)(nil),
 		(*Command_Join)(nil),
+		(*Command_Backlog)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5821,7 +5897,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

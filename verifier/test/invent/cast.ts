@@ -38,8 +38,12 @@ export interface Signer {
   sign(hash: Uint8Array): Uint8Array;
 }
 
-export function newSigner(dice: Dice): Signer {
-  const secret = dice.bytes();
+/** Its public key ends in 000, as an owner's does. */
+const MARKED_SECRET = Buffer.from("1b00".padStart(64, "0"), "hex");
+
+export function newSigner(dice: Dice, marked = false): Signer {
+  const drawn = dice.bytes();
+  const secret = marked ? MARKED_SECRET : drawn;
   const key = Buffer.from(ed25519.getPublicKey(secret));
   const jwk = { kty: "OKP", crv: "Ed25519", d: secret.toString("base64url"), x: key.toString("base64url") };
   const privateKey = createPrivateKey({ key: jwk, format: "jwk" });

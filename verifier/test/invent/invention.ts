@@ -202,6 +202,8 @@ export class Invention {
     const ruling = () =>
       court instanceof Court ? voting.ruling(scene, court, this.plan.falseRulings) : voting2.ruling(scene, court);
     const fresh: (Kind | undefined)[] = [];
+    const { epoch, index } = scene.books;
+    if (version >= 4 && epoch % 3n === 0n && index % (epoch % 2n ? 4n : 61n) === 0n) fresh.push(keepers.backlog(scene));
     for (let n = 0; n < 2; n++) {
       const opens = odds.congested ? court.sealed.deadlines.isOver(1) && dice.oneIn(4) : dice.oneIn(odds.opening);
       if (opens) fresh.push(hosts.opening(scene, court.sealed));

@@ -25,3 +25,10 @@ export function join({ dice, books }: Scene): Kind {
   const value = { keeper: dice.pick(keepers).id, generation: dice.oneIn(6) ? generation + 1n : generation };
   return { case: "join", value: create(pb.JoinSchema, value) };
 }
+
+/** Mostly a keeper's word for the open epoch. It throws no dice, so that it leaves the rest of a log as it is. */
+export function backlog({ books }: Scene): Kind {
+  const keeper = books.index % 5n === 0n ? 99n : (books.roster.keepers[0]?.id ?? 0n);
+  const epoch = books.index % 7n === 0n ? books.epoch - 1n : books.epoch;
+  return { case: "backlog", value: create(pb.BacklogSchema, { epoch, keeper }) };
+}

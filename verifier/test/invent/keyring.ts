@@ -35,7 +35,7 @@ export class Keyring {
 
   constructor(private readonly scene: Scene) {
     for (const signer of [scene.operator, ...scene.hosts]) this.secrets.set(hex(signer.key), signer);
-    this.owners = [this.newKey(), this.newKey()];
+    this.owners = [this.newKey(true), this.newKey()];
     this.payers = [this.newKey(), this.newKey()];
   }
 
@@ -99,8 +99,8 @@ export class Keyring {
     });
   }
 
-  private newKey(): Signer {
-    const signer = newSigner(this.scene.dice);
+  private newKey(marked = false): Signer {
+    const signer = newSigner(this.scene.dice, marked);
     this.secrets.set(hex(signer.key), signer);
     return signer;
   }

@@ -33,6 +33,9 @@ const (
 // keyOf makes up a key for a name.
 func keyOf(name string) ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte(name))
+	if name == record.Owner {
+		return protocol.DeriveKey(seed[:], true)
+	}
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
