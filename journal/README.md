@@ -251,6 +251,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 27b | [A keeper that could take no post said that it was ready](bug-27b-ready-but-cut-off.md) |
 | 27c | [A keeper that answered only probes held its clients for 30 s](bug-27c-stalled-keeper-held-clients.md) |
 | 27d | [Overloaded keepers abandoned honest claims](bug-27d-overload.md) |
+| 27e | [Keepers that slowed down abandoned the rest](bug-27e-keepers-that-slow-down.md) |
 | 28a | [Keepers never passed the list of relays to each other](bug-28a-keepers-lack-the-list-of-relays.md) |
 | 28b | [Changes of the relays that overlapped, failed or used an old file](bug-28b-changes-of-relays-overlap.md) |
 | 28c | [`relays add` took addresses at which no relay can serve](bug-28c-relay-at-a-keepers-address.md) |
@@ -377,4 +378,5 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | new | [A host misjudged the pace of its own claim after an outage](bug-new-host-misjudged-its-pace.md) |
 | new | [A claim whose samples failed slowly held an epoch open at no cost](bug-new-slow-failures-hold-an-epoch.md) |
 |  | [Distant keepers split their votes for a minute](bug-new-split-votes-for-a-minute.md) |
-| new | [A thief with a host's key could leave, become an owner, and move the funds (partly open)](bug-new-stolen-key-becomes-an-owner.md) |
+| new | [A thief with a host's key could leave, become an owner, and move the funds](bug-new-stolen-key-becomes-an-owner.md) |
+| new | [A signer with no owner split the two verifiers](bug-new-signer-with-no-owner.md) |

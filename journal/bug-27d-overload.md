@@ -43,5 +43,4 @@ a refused opening. So that run does not show where the queue was. Neither epoch 
 **Cost.** A cartel can put off abandonment by 8 ms for each claim that it has. We began with 10, at which the dust of half a default network made the next epoch 24 s late. After a real outage or flood it can delay one epoch by up to 40 minutes.
 It earns nothing by that. A flood that congests an epoch has its duties excused, as an outage does.
 
-**What remains.** Keepers that fall under 125 openings a second only after a third of the weight is in still abandon the rest: `TestKnownIssueKeepersThatSlowDownAbandonTheRest`.
-Votes that an overload delays cost their pay unless the epoch is congested, and a claim that is not taken before the seal is lost.
+Keepers that slow down later are [a bug of their own](bug-27e-keepers-that-slow-down.md). A claim that is not taken before the seal is lost.

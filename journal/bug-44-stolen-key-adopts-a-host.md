@@ -16,7 +16,7 @@ A new machine has no account, and is adopted as before.
 | adopt, but never sweep the old funds | The thief's owner still replaces the key, and gets the weight and all later rewards for good. |
 | an order that notes the approved owner | It needs a field in every account, to do what a signature does. |
 
-A stolen key with no weight can still make itself an *owner*, and fund a machine. The funds stay that key's: its holder sweeps them back, and a machine is never paid.
+A stolen key could still [make itself an owner](bug-new-stolen-key-becomes-an-owner.md).
 
 **Tests.** `TestAHostsKeyAloneGivesNoAccountAway` in `internal/ledger`, and `TestAHostWithFundsIsAdoptedOnlyWithTheOperatorsApproval` in `cmd/assay`.
 

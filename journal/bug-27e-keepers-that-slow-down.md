@@ -1,0 +1,23 @@
+# Bug 27e: keepers that slowed down abandoned the rest
+
+**Found by** us, as what [the fix for overload](bug-27d-overload.md) left open.
+
+**How it showed.** Keepers took half of the openings at once, and then one a second. Those that still waited at the time of abandonment lost the epoch's pay and a fee.
+
+**Cause.** That log is the same as that of a cartel which opens slowly, and the rules had only the log.
+
+**Fix.** A keeper logs its word, `Backlog`, when a known host's opening with a sound signature and proof has taken it over 2 s. Abandonment waits until 30 s after the last word, and at most `2 * (V + E)`.
+
+We had rejected such a word for two reasons, and both were wrong:
+
+- *An attacker can make its own opening wait behind its own junk.* So time in the queue counts only if a quarter of the posts taken meanwhile went on to the log, or if the opening also took 1 s after the queue.
+  Junk cannot hold up another's post for seconds, since the queue is fair.
+- *It misses a backlog at the relays.* A relay holds openings back only once it has its window at the keepers, which is 512 of them. Under 125 a second, each then takes the keeper 4 s.
+
+**What a cartel gets.** A later abandonment, if it really overloads a keeper with sound posts. No duty is excused, and time does not help to open a fake.
+We did not move the deadlines instead: a published one is promised to stay.
+
+**Tests.** `TestKeepersThatSlowDownAndSaySoAbandonNobody`, `TestAKeepersWordPutsOffAbandonmentOnlySoFar`, and `TestAKeeperReportsABacklogOnlyIfItHeldUpAKnownHostsSoundOpening`.
+`TestHalfTheWeightGainsNoTimeAndNoPayByOpeningSlowly` passes unchanged. Both verifiers agree on invented logs with such words.
+
+**Cost.** A new command in version 4. One keeper that lies, or is slow by itself, can make an epoch with an unopened claim 40 minutes late.
