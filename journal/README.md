@@ -316,6 +316,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 54c | [Ctrl-C reported sound servers as down](bug-54c-interrupt-calls-servers-down.md) |
 | 54d | [`init` wrote `ca.pem` private](bug-54d-private-certificate.md) |
 | 55b | [The pages contradicted each other or the first design in 35 places](bug-55b-pages-that-disagree.md) |
+| 55c | [A ballot that was sent again after the settlement got no receipt](bug-55c-ballot-repeated-after-the-settlement.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
 |  | [A common kind of improper vote hid a rare one, and failed CI by chance](bug-new-a-common-violation-hid-a-rare-one.md) |
@@ -380,3 +381,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Distant keepers split their votes for a minute](bug-new-split-votes-for-a-minute.md) |
 | new | [A thief with a host's key could leave, become an owner, and move the funds](bug-new-stolen-key-becomes-an-owner.md) |
 | new | [A signer with no owner split the two verifiers](bug-new-signer-with-no-owner.md) |
+| new | [A retried ballot could get a receipt of duplicates](bug-new-retry-got-a-receipt-of-duplicates.md) |

@@ -24,8 +24,7 @@ orders' IDs, damaged files and the order of an upgrade. Most others were loose w
 
 The README's limits name the first six.
 
-**What remains.** A ballot that is repeated after the settlement gets no receipt (`TestKnownIssueRepeatedPostIsRefused`). That could be fixed, and we did not: the archive keeps no fates,
-so a keeper would have to replay the epoch for any caller, or store every receipt in a new file. The votes count all the same.
+A ballot that is repeated after the settlement was [a bug of its own](bug-55c-ballot-repeated-after-the-settlement.md).
 
 **Test.** None for the wording.
 

@@ -8,3 +8,6 @@ import (
 func (k *Keeper) Intake() *posts.Intake { return k.intake }
 
 func (k *Keeper) Shares() *members.Shares { return k.shares }
+
+// Archived returns the last epoch in the archive.
+func (k *Keeper) Archived() uint64 { return k.core.Archived() }

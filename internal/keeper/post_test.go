@@ -49,3 +49,42 @@ func TestEachPostOfABatchGetsItsOwnResult(t *testing.T) {
 		t.Errorf("the record has %d claims", claims)
 	}
 }
+
+func TestABallotThatIsSentAgainAfterTheSettlementGetsItsFirstReceipt(t *testing.T) {
+	t.Parallel()
+	var k *keeper.Keeper
+	c, ctx := keepertest.New(t, keepertest.Options{Opened: func(opened *keeper.Keeper) { k = opened }}), t.Context()
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts...)
+	// The second has the first's votes and more, so some of its fates are duplicates.
+	part, whole, unsent := c.Hosts[0].Ballot(e, 0), c.Hosts[0].Ballot(e), c.Hosts[1].Ballot(e)
+	receipts := map[*pb.PostBallotRequest]*pb.Receipt{}
+	for _, ballot := range []*pb.PostBallotRequest{part, whole} {
+		receipts[ballot] = get(c.Client.PostBallot(ctx, ballot)).GetReceipt()
+	}
+	forged, byAnother := proto.CloneOf(part), proto.CloneOf(part)
+	forged.Ballot.Signature[0]++
+	thief := c.NewHost("thief").Signer
+	thief.For = c.Hosts[0].Public()
+	thief.Ballot(byAnother.GetBallot())
+	check := func() {
+		t.Helper()
+		for ballot, first := range receipts {
+			again := get(c.Client.PostBallot(ctx, ballot)).GetReceipt()
+			if again.Keeper, again.Signature = first.GetKeeper(), first.GetSignature(); !proto.Equal(again, first) {
+				t.Errorf("the receipt was {%v}, and is {%v}", first, again)
+			}
+		}
+		for ballot, want := range map[*pb.PostBallotRequest]pb.Reason{
+			unsent: pb.Reason_REASON_TOO_LATE, byAnother: pb.Reason_REASON_TOO_LATE, forged: pb.Reason_REASON_BAD_SIGNATURE,
+		} {
+			if _, err := c.Client.PostBallot(ctx, ballot); pb.ReasonOf(err) != want {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+	}
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+	check()
+	c.Until("the epoch is archived", func() bool { return k.Archived() == 1 })
+	check()
+}

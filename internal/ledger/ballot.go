@@ -217,6 +217,10 @@ func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 			ballots, from = append(ballots, b), append(from, i)
 		}
 	}
+	if len(ballots) > 0 {
+		l.voting.ballots.arriving.Store(&ballots)
+		defer l.voting.ballots.arriving.Store(nil)
+	}
 	l.count(ballots)
 	for n, b := range ballots {
 		results[from[n]] = l.logBallot(b)
@@ -229,12 +233,7 @@ func (s *state) firstReceipt(b *ballot) *pb.Receipt {
 	if earlier == nil {
 		return nil
 	}
-	receipt := s.receipt(b)
-	receipt.Index, receipt.Stamp, receipt.Fates = earlier.index, earlier.stamp, slices.Clone(earlier.fates)
-	if earlier.fates == nil {
-		receipt.Fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_COUNTED}, len(b.fates))
-	}
-	return receipt
+	return ReceiptOf(b.Ballot, b.hash[:], earlier.message())
 }
 
 func (s *state) receipt(b *ballot) *pb.Receipt {
@@ -293,6 +292,15 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 		}
 		if b.fates[i] == pb.Fate_FATE_COUNTED && !limited {
 			break
+		}
+	}
+	// Its votes may have been judged duplicates of their own copy, which is being applied. The log then gives that one's receipt.
+	if slices.Contains(b.fates, pb.Fate_FATE_DUPLICATE) {
+		if v.voting.ballots.isArriving(&b.hash) {
+			return Result{Changes: true}
+		}
+		if receipt := v.firstReceipt(b); receipt != nil {
+			return Result{Receipt: receipt}
 		}
 	}
 	counted := b.counted()

@@ -249,3 +249,32 @@ func TestTheCommandsOfAnOlderBatchAreRefused(t *testing.T) {
 	tr.OnEntry = func(e *pb.Entry) { e.Batch.Version = protocol.Version2 }
 	wantRefusal(t, tr.claimant.Open(), pb.Reason_REASON_OUTDATED)
 }
+
+// Once the record has no room for a validator's refused votes, a ballot of nothing but duplicates is answered unlogged.
+func TestARetryThatRacesItsBallotNeverGetsAnotherReceipt(t *testing.T) {
+	for range 20 {
+		tr := openTrial(t, score)
+		v := tr.validators[0]
+		for claim := range uint32(64) {
+			v.Cast(v.BallotOf(first, vote.Vote{Place: committee.Place{Claim: 1 + claim}}))
+		}
+		var ballots []*pb.Command
+		for _, one := range v.Votes(first, tr.Honest) {
+			ballots = append(ballots, v.BallotCommand(v.BallotOf(first, one)))
+		}
+		last, view, started, answer := len(ballots)-1, tr.View(), make(chan struct{}), make(chan ledger.Result)
+		go func() {
+			r := view.Preview(ballots[last])
+			close(started)
+			for r.Changes {
+				r = view.Preview(ballots[last])
+			}
+			answer <- r
+		}()
+		<-started
+		logged := tr.Log(ballots...)[last]
+		if retried := <-answer; !proto.Equal(retried.Receipt, logged.Receipt) {
+			t.Fatalf("the ballot got {%v}, and its retry %+v", logged.Receipt, retried)
+		}
+	}
+}

@@ -1,10 +1,14 @@
 package ledger
 
 import (
+	"bytes"
 	"hash/maphash"
+	"iter"
+	"slices"
 	"sync/atomic"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/vote"
 )
 
 const (
@@ -29,10 +33,12 @@ type loggedBallots struct {
 	// seed keeps hosts from choosing ballots that share a chain.
 	seed   maphash.Seed
 	chains []atomic.Pointer[loggedBallot]
+	// arriving holds the ballots of an entry from before their votes are counted until they have been added.
+	arriving atomic.Pointer[[]*ballot]
 }
 
 func newLoggedBallots(hosts int) loggedBallots {
-	return loggedBallots{maphash.MakeSeed(), makeWritten[atomic.Pointer[loggedBallot]](max(chainsAHost*hosts, leastChains))}
+	return loggedBallots{seed: maphash.MakeSeed(), chains: makeWritten[atomic.Pointer[loggedBallot]](max(chainsAHost*hosts, leastChains))}
 }
 
 func (l *loggedBallots) chain(hash *[32]byte) *atomic.Pointer[loggedBallot] {
@@ -52,4 +58,55 @@ func (l *loggedBallots) add(b *loggedBallot) {
 	chain := l.chain(&b.hash)
 	b.next = chain.Load()
 	chain.Store(b)
+}
+
+func (l *loggedBallots) isArriving(hash *[32]byte) bool {
+	arriving := l.arriving.Load()
+	return arriving != nil && slices.ContainsFunc(*arriving, func(b *ballot) bool { return b.hash == *hash })
+}
+
+// LoggedBallot is a receipt with only its index and stamp, and with its fates unless every vote counted.
+type LoggedBallot = *pb.Receipt
+
+func (b *loggedBallot) message() LoggedBallot {
+	return &pb.Receipt{Index: b.index, Stamp: b.stamp, Fates: slices.Clone(b.fates)}
+}
+
+// ReceiptOf returns the receipt, unsigned, of a ballot that is in the log and has the given hash.
+func ReceiptOf(b *pb.Ballot, hash []byte, logged LoggedBallot) *pb.Receipt {
+	receipt := &pb.Receipt{Epoch: b.GetEpoch(), BallotHash: hash, Index: logged.GetIndex(), Stamp: logged.GetStamp(), Fates: logged.GetFates()}
+	if len(receipt.GetFates()) == 0 {
+		receipt.Fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_COUNTED}, len(b.GetVotes())/vote.Size)
+	}
+	return receipt
+}
+
+// LoggedBallot returns what the epoch knows of the ballot with a hash, or nil if it has none.
+func (v *View) LoggedBallot(hash [32]byte) LoggedBallot {
+	if v.voting == nil {
+		return nil
+	}
+	if b := v.voting.ballots.find(&hash); b != nil {
+		return b.message()
+	}
+	return nil
+}
+
+// LoggedBallots yields a settled epoch's ballots in order of hash.
+func (v *View) LoggedBallots() iter.Seq2[[]byte, LoggedBallot] {
+	return func(yield func([]byte, LoggedBallot) bool) {
+		var all []*loggedBallot
+		for i := range v.voting.ballots.chains {
+			for b := v.voting.ballots.chains[i].Load(); b != nil; b = b.next {
+				all = append(all, b)
+			}
+		}
+		slices.SortFunc(all, func(a, b *loggedBallot) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+		// A ballot is added once: a later copy gets the first receipt.
+		for _, b := range all {
+			if !yield(b.hash[:], b.message()) {
+				return
+			}
+		}
+	}
 }

@@ -43,6 +43,17 @@ func (c *Core) InMemory(number uint64) ledger.Record {
 	return nil
 }
 
+// LoggedBallot returns what a settled epoch knows of the ballot with a hash, or nil if it has none.
+func (c *Core) LoggedBallot(number uint64, hash [32]byte) (ledger.LoggedBallot, error) {
+	if view, ok := c.InMemory(number).(*ledger.View); ok {
+		return view.LoggedBallot(hash), nil
+	}
+	if number > c.Archived() {
+		return nil, nil
+	}
+	return c.store.LoggedBallot(number, hash)
+}
+
 // Store returns the archived epochs.
 func (c *Core) Store() *epochs.Store { return c.store }
 

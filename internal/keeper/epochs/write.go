@@ -25,6 +25,7 @@ import (
 // openings stream, in the same order, and so are their outputs in an epoch of rules
 // 1 or 2. Later batches hold digests, which are the keys of the epoch's proofs.
 const (
+	sectionBallots   = 'b' // from rules 4 on, ballot hash: ledger.LoggedBallot
 	sectionClaims    = 'c' // claim index: HostRecord with only the key
 	sectionSummary   = 'e' // layout version: Epoch
 	sectionFacts     = 'f' // seq: Fact
@@ -119,12 +120,17 @@ func (w *writer) entry(entry *pb.Entry, rules uint32) {
 
 func (w *writer) index(epoch ledger.Record) {
 	summary := epoch.Summary()
+	view, hasLines := epoch.(*ledger.View)
+	if hasLines && protocol.RulesOf(summary) >= protocol.Version4 {
+		for hash, logged := range view.LoggedBallots() {
+			w.put(textKey(sectionBallots, hash), logged)
+		}
+	}
 	for claim := range summary.GetSeal().GetClaims() {
 		position, _ := epoch.Claimant(claim)
 		w.put(numberKey(sectionClaims, uint64(claim)), &pb.HostRecord{Key: epoch.Key(position)})
 	}
 	layout := uint64(layoutWithoutLines)
-	view, hasLines := epoch.(*ledger.View)
 	if hasLines {
 		layout = layoutWithLines
 	}

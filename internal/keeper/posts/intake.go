@@ -47,6 +47,7 @@ type Core interface {
 	View() *ledger.View
 	Submit(command ledger.Verified, done func(ledger.Result))
 	ReportBacklog()
+	LoggedBallot(epoch uint64, hash [32]byte) (ledger.LoggedBallot, error)
 }
 
 // Config is what an Intake needs.
@@ -71,6 +72,8 @@ type Intake struct {
 	queue    *admit.Queue[*post]
 	underWay admit.Quota[poster]
 	flow     flow
+	// readers bounds the ballots of settled epochs that are looked up at once.
+	readers *admit.Gate
 	// lastApplied holds, by a key's first two bytes, the log index by which its last post was applied.
 	lastApplied [1 << 16]atomic.Uint64
 }
@@ -83,7 +86,7 @@ type poster struct {
 
 // New returns an intake, which takes posts while Run runs.
 func New(config Config) *Intake {
-	return &Intake{Config: config, verifier: ledger.NewVerifier(config.Network), queue: admit.NewQueue[*post](windowBytes)}
+	return &Intake{Config: config, verifier: ledger.NewVerifier(config.Network), queue: admit.NewQueue[*post](windowBytes), readers: admit.NewGate(ballotReaders)}
 }
 
 // Waiting returns how many posts wait for their turn at the log.

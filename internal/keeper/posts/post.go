@@ -95,7 +95,7 @@ func (s *Intake) PostAll(ctx context.Context, commands []*pb.Command) ([]ledger.
 	}
 	results := make([]ledger.Result, len(posts))
 	for i, p := range posts {
-		results[i] = p.result
+		results[i] = s.answerIfSettled(ctx, p)
 		// A repeat proves nothing of its sender: anyone can take an old order from an export.
 		if p.result.Changes && p.class != admit.Newcomer {
 			serve.Recognize(ctx, p.signer)

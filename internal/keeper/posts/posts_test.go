@@ -19,6 +19,8 @@ type instantCore struct {
 	takes time.Duration
 }
 
+func (*instantCore) LoggedBallot(uint64, [32]byte) (ledger.LoggedBallot, error) { return nil, nil }
+
 func (c *instantCore) ReportBacklog() { c.reports++ }
 
 func (c *instantCore) Submit(command ledger.Verified, done func(ledger.Result)) {

@@ -1,0 +1,41 @@
+package posts
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/serve"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const ballotReaders = 2
+
+// answerIfSettled returns a post's result, unless that refuses a ballot which its settled epoch has. That gets its first receipt.
+func (s *Intake) answerIfSettled(ctx context.Context, p *post) ledger.Result {
+	b := p.command.GetBallot()
+	if b.GetEpoch() == 0 || pb.ReasonOf(p.result.Err) != pb.Reason_REASON_TOO_LATE {
+		return p.result
+	}
+	if !bytes.Equal(b.GetSigner(), s.Core.View().Account(hex.EncodeToString(b.GetValidator())).GetSigner()) {
+		return p.result
+	}
+	if err := s.readers.Enter(ctx, serve.SourceOf(ctx)); err != nil {
+		return ledger.Result{Err: err}
+	}
+	defer s.readers.Leave()
+	hash := protocol.BallotHash(protocol.NetworkID(s.Network), b)
+	logged, err := s.Core.LoggedBallot(b.GetEpoch(), [32]byte(hash))
+	if err != nil {
+		return ledger.Result{Err: s.Health.HaltIfCorrupt(err)}
+	}
+	if logged == nil {
+		return p.result
+	}
+	if _, err := s.verifier.Verify(p.command); err != nil {
+		return ledger.Result{Err: err}
+	}
+	return ledger.Result{Receipt: ledger.ReceiptOf(b, hash, logged)}
+}
