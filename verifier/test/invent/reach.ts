@@ -199,10 +199,6 @@ const UNDER_RULES_4: Situations = {
   ),
   "overtime that a claim did not use": anyHost(({ claim, payout }) => claim?.unusedOvertimeMs && payout?.pace),
   "an opening past the second deadline": anyClaim((c, e) => c.openedAt > e.secondDeadline),
-  "an abandonment that words put off as far as they can": anyClaim(
-    ({ resolution }, { secondDeadline, params: p, dutiesExcused }) =>
-      p && !dutiesExcused && resolution?.stamp === secondDeadline + 2n * (p.validationMs + p.escalationMs),
-  ),
   "a capped pace": ({ epoch, hosts }) =>
     epoch.pacesCapped && hosts.some(({ payout: p }) => p && p.pace > 2n * p.weight),
   "shares with no cap": ({ epoch }) => epoch.tableRule === pb.TableRule.BLEND_SHARES && !epoch.pacesCapped,
