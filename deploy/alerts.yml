@@ -28,39 +28,63 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The open epoch is due and not held, but has not begun."}
       - alert: AssayEpochOverdue
-        # Phase 3 ends at the seal. After the deadline, keepers may need time for their checks.
+        # Phase 3 ends at the seal. After the deadline, keepers may need time for their checks, and an outage adds to the waits.
         expr: >-
           max(((assay_keeper_record_time_seconds - assay_keeper_seal_seconds > 60 and assay_keeper_phase == 3)
           or (assay_keeper_record_time_seconds - assay_keeper_deadline_seconds > assay_keeper_epoch_length_seconds
-          and assay_keeper_deadline_seconds > 0)) and assay_keeper_ready == 1)
+          and assay_keeper_deadline_seconds > 0 unless assay_keeper_record_time_seconds < assay_keeper_last_wait_seconds))
+          and assay_keeper_ready == 1)
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The open epoch is long past its seal or its deadline."}
+      # These four keep their last value while no keeper is ready, so that an election ends no alert.
+      - record: assay:unbacked_weight_ratio
+        expr: >-
+          max(assay_keeper_unbacked_weight_ratio and assay_keeper_ready == 1)
+          or (assay:unbacked_weight_ratio and on() up{job="assay-keeper"})
+      - record: assay:module_fails
+        expr: max(assay_keeper_module_fails and assay_keeper_ready == 1) or (assay:module_fails and on() up{job="assay-keeper"})
+      - record: assay:work_rate
+        expr: >-
+          max by (puzzle) (assay_keeper_work_rate and ignoring(puzzle) assay_keeper_ready == 1)
+          or on() (assay:work_rate and on() up{job="assay-keeper"})
+      - record: assay:upheld_ratio
+        # An upheld claim is a sound one that was undecided. Fakes and unopened claims play no part.
+        expr: >-
+          max(assay_keeper_settled_counts{of="upheld"} / ignoring(of) assay_keeper_settled_counts{of="accepted"}
+          and assay_keeper_ready == 1) or (assay:upheld_ratio and on() up{job="assay-keeper"})
       - alert: AssayWeightUnbacked
-        expr: max(assay_keeper_unbacked_weight_ratio and assay_keeper_ready == 1) > 0.05
+        expr: assay:unbacked_weight_ratio > 0.05
         labels: {severity: page}
         annotations: {summary: "Over 5% of the weight had no accepted work behind it at the last settlement."}
       - alert: AssayModuleFails
-        expr: max(assay_keeper_module_fails and assay_keeper_ready == 1) == 1
+        expr: assay:module_fails == 1
         labels: {severity: page}
         annotations: {summary: "The open epoch's module fails on some units. Order another puzzle or cost."}
-      - record: assay:work_rate
-        expr: max by (puzzle) (assay_keeper_work_rate and ignoring(puzzle) assay_keeper_ready == 1)
       - alert: AssayWorkFell
         # A flood that grows slowly enough never leaves 5% unbacked, because weight follows the scores down.
         expr: assay:work_rate < 0.9 * max_over_time(assay:work_rate[1w])
         labels: {severity: page}
         annotations: {summary: "Accepted work is over 10% under its peak of the last week."}
+      - record: assay:listed
+        expr: max by (keeper) (assay_keeper_listed and ignoring(keeper) assay_keeper_ready == 1)
+      - record: assay:removed
+        # A keeper that was down at its removal is never told of it, so the others' word counts too.
+        expr: >-
+          max by (job, instance) (assay_keeper_removed == 1
+          or (count_values by (job, instance) ("keeper", last_over_time(assay_keeper_id[1w])) unless on(keeper) assay:listed)
+          and on() assay:listed)
+          or (assay:removed unless on() assay:listed)
       - alert: AssayKeeperDown
-        expr: up{job="assay-keeper"} == 0 or (assay_keeper_ready == 0 unless assay_keeper_removed == 1)
+        expr: (up{job="assay-keeper"} == 0 or assay_keeper_ready == 0) unless on(job, instance) assay:removed
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} is down or not ready."}
       - alert: AssayKeeperRemoved
-        expr: assay_keeper_removed == 1 and assay_keeper_ready == 0
+        expr: up{job="assay-keeper"} and on(job, instance) assay:removed unless assay_keeper_ready == 1
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "Keeper {{ $labels.instance }} has been removed. Stop it, and stop scraping it."}
+        annotations: {summary: "Keeper {{ $labels.instance }} is not in the roster. Stop it, and stop scraping it."}
       - alert: AssayKeeperRestarting
         expr: changes(process_start_time_seconds{job="assay-keeper"}[1h]) > 3
         labels: {severity: ticket}
@@ -82,17 +106,14 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} is slow to archive. Check its disk."}
       - alert: AssayKeeperOverloaded
-        expr: sum by (instance) (rate(assay_keeper_turned_away_total[5m])) > 10
+        expr: rate(assay_keeper_crowded_out_total[5m]) > 10
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "Keeper {{ $labels.instance }} keeps turning requests away."}
+        annotations: {summary: "Keeper {{ $labels.instance }} has no room for its hosts' calls."}
       - alert: AssayManyUndecided
-        # An upheld claim is a sound one that was undecided. Fakes and unopened claims play no part.
-        expr: >-
-          max(assay_keeper_settled_counts{of="upheld"} / ignoring(of) assay_keeper_settled_counts{of="accepted"}
-          and assay_keeper_ready == 1) > 0.1
+        expr: assay:upheld_ratio > 0.1
         labels: {severity: ticket}
-        annotations: {summary: "Over a tenth of the last epoch's accepted claims were undecided: much weight is silent."}
+        annotations: {summary: "Over a tenth of the last epoch's accepted claims were undecided: much weight is silent, or openings come late."}
       - alert: AssayProofsLost
         expr: assay_keeper_unfound_proofs > 0
         for: 15m
@@ -115,10 +136,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Relay {{ $labels.instance }} is down, or no keeper feeds it."}
       - alert: AssayRelayOverloaded
-        expr: sum by (instance) (rate(assay_relay_turned_away_total[5m])) > 10
+        expr: rate(assay_relay_crowded_out_total[5m]) > 10
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "Relay {{ $labels.instance }} keeps turning requests away."}
+        annotations: {summary: "Relay {{ $labels.instance }} has no room for its hosts' calls."}
       - alert: AssayRelayCertificateExpiring
         expr: assay_relay_certificate_expiry_seconds - time() < 60 * 86400
         labels: {severity: ticket}

@@ -98,6 +98,10 @@ func TestAbsentWeightAlertsFromTheFirstEpochUntilItReturns(t *testing.T) {
 	p := n.prometheus()
 	n.play(n.Hosts[1:], n.Hosts)
 	p.scrape(1).wantFiring("AssayWeightUnbacked")
+	n.Stop(1)
+	p.scrape(1).wantFiring("AssayWeightUnbacked")
+	n.Start(1)
+	n.awaitKeepers()
 	n.play(n.Hosts, n.Hosts)
 	p.scrape(1).wantFiring()
 }
@@ -170,6 +174,17 @@ func TestALeaderThatProposesNothingAlertsInEveryPhase(t *testing.T) {
 			n.prometheus().scrape(2).wantFiring(alert)
 		})
 	}
+}
+
+func TestAnEpochThatWaitsForHostsAfterALongOutageIsNotOverdue(t *testing.T) {
+	t.Parallel()
+	var f faults
+	n := newNetwork(t, keepertest.Options{Configure: f.configure})
+	n.change(func(p *pb.Params) { p.EscalationMs = (10 * time.Minute).Milliseconds() })
+	n.Seal(n.Hosts...)
+	f.moveClock(n, time.Hour)
+	n.await(n.nodes[0], "assay_keeper_phase", float64(pb.Phase_PHASE_ESCALATION))
+	n.prometheus().scrape(3).wantNoneEver()
 }
 
 func TestAModuleThatFailsAlertsUntilItIsReplaced(t *testing.T) {

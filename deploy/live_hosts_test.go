@@ -145,6 +145,8 @@ func TestAHostWhoseBondBurnsAlertsAlsoAfterARestart(t *testing.T) {
 
 	h.stop()
 	n.nodes = nil
+	// Epochs pass while it is down.
+	n.RunTo(4, pb.Phase_PHASE_WORK)
 	n.await(n.addHost(0, host.Plan{}, nil), "assay_host_burnt_total", float64(burnt))
 	n.prometheus().scrape(1).wantFiring("AssayHostBondBurnt")
 }

@@ -167,6 +167,23 @@ func TestARemovedKeeperThatStillRunsAlerts(t *testing.T) {
 	n.prometheus().scrape(16).wantFiring("AssayKeeperRemoved")
 }
 
+func TestAKeeperThatWasDownAtItsRemovalAlertsAsRemoved(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{Keepers: 4})
+	p := n.prometheus().scrape(1)
+	n.Ignore(4)
+	n.Stop(4)
+	n.Change(4, 0)
+	for _, stays := range n.nodes[:3] {
+		n.await(stays, "assay_keeper_listed", 3)
+	}
+	n.awaitKeepers()
+	p.scrape(16).wantFiring("AssayKeeperRemoved")
+	n.Start(4)
+	n.await(n.nodes[3], "assay_keeper_id", 4)
+	n.prometheus().scrape(16).wantFiring("AssayKeeperRemoved")
+}
+
 func TestALostShareAlertsAndSoDoesTheEpochThatWaitsForIt(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{})
@@ -216,26 +233,6 @@ func TestProofsThatNoKeeperHasAlert(t *testing.T) {
 	n.awaitKeepers()
 	n.await(n.nodes[0], "assay_keeper_unfound_proofs", float64(len(n.Hosts)))
 	n.prometheus().scrape(16).wantFiring("AssayProofsLost")
-}
-
-func TestServersThatKeepTurningRequestsAwayAlert(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, keepertest.Options{})
-	n.addRelay()
-	const aMinute = 660 // requests
-	tooLarge := strings.Repeat(" ", 4<<10)
-	for i, c := range []struct{ metric, alert string }{
-		{"assay_keeper_turned_away_total", "AssayKeeperOverloaded"}, {"assay_relay_turned_away_total", "AssayRelayOverloaded"},
-	} {
-		server := n.nodes[i]
-		n.prometheus().scrapeRising(25, c.metric, func() {
-			for range aMinute {
-				response, err := server.web.Post(server.url+api.NodeServicePostClaimProcedure, "application/json", strings.NewReader(tooLarge))
-				get(0, err)
-				get(0, response.Body.Close())
-			}
-		}).wantFiring(c.alert)
-	}
 }
 
 func TestCertificatesAlertBeforeTheyExpire(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -86,15 +87,15 @@ func (p *prometheus) scrape(minutes int) *prometheus {
 	return p
 }
 
-// scrapeRising records a series as rising, in each of so many minutes, by what it rises while event runs.
-func (p *prometheus) scrapeRising(minutes int, name string, event func()) *prometheus {
+// scrapeRising records some series as rising, in each of so many minutes, by what they rise while event runs.
+func (p *prometheus) scrapeRising(minutes int, event func(), names ...string) *prometheus {
 	before := p.read()
 	event()
 	after := p.read()
 	for minute := range minutes {
 		now := maps.Clone(after)
 		for series := range now {
-			if strings.HasPrefix(series, name+"{") {
+			if name, _, _ := strings.Cut(series, "{"); slices.Contains(names, name) {
 				now[series] += float64(minute) * (after[series] - before[series])
 			}
 		}

@@ -72,15 +72,43 @@ tests:
       - {series: 'assay_keeper_work_rate{instance="b",puzzle="p"}', values: "200x9 50x20"}
       - {series: 'assay_keeper_settled_counts{instance="b",of="accepted"}', values: "100x30"}
       - {series: 'assay_keeper_settled_counts{instance="b",of="upheld"}', values: "30x30"}
-      - {series: 'assay_keeper_ready{instance="c"}', values: "1x7 0x22"}
-      - {series: 'assay_keeper_removed{instance="c"}', values: "1x30"}
-      - {series: 'assay_keeper_holds_share{instance="c"}', values: "0x30"}
+      - {series: 'up{job="assay-keeper",instance="c"}', values: "1x30"}
+      - {series: 'assay_keeper_ready{job="assay-keeper",instance="c"}', values: "1x7 0x22"}
+      - {series: 'assay_keeper_removed{job="assay-keeper",instance="c"}', values: "1x30"}
+      - {series: 'assay_keeper_holds_share{job="assay-keeper",instance="c"}', values: "0x30"}
     promql_expr_test:
       - expr: count by (alertname, instance) (count_over_time(ALERTS{alertstate="firing"}[30m]))
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="AssayKeeperDown",instance="b"}', value: 1}
           - {labels: '{alertname="AssayKeeperRemoved",instance="c"}', value: 1}
+  - name: alerts about the record last through an outage, and a removed keeper's successor is not taken for it
+    interval: 1m
+    input_series:
+      - {series: 'up{job="assay-keeper",instance="a"}', values: "1x60"}
+      - {series: 'assay_keeper_ready{job="assay-keeper",instance="a"}', values: "1x19 0x9 1x30"}
+      - {series: 'assay_keeper_listed{job="assay-keeper",instance="a",keeper="1"}', values: "1x60"}
+      - {series: 'assay_keeper_listed{job="assay-keeper",instance="a",keeper="3"}', values: "1x60"}
+      - {series: 'assay_keeper_module_fails{job="assay-keeper",instance="a"}', values: "1x34 0x25"}
+      - {series: 'assay_keeper_work_rate{job="assay-keeper",instance="a",puzzle="p"}', values: "100 50x33 stale"}
+      - {series: 'assay_keeper_work_rate{job="assay-keeper",instance="a",puzzle="q"}', values: "_x35 10x25"}
+      - {series: 'assay_keeper_settled_counts{job="assay-keeper",instance="a",of="accepted"}', values: "100x60"}
+      - {series: 'assay_keeper_settled_counts{job="assay-keeper",instance="a",of="upheld"}', values: "30x34 0x25"}
+      - {series: 'up{job="assay-keeper",instance="b"}', values: "1 0x38 1 0x20"}
+      - {series: 'assay_keeper_id{job="assay-keeper",instance="b"}', values: "2 stale _x38 3 stale"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",instance!="a"})
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="AssayNoQuorum"}', value: 1}
+          - {labels: '{alertname="AssayModuleFails"}', value: 1}
+          - {labels: '{alertname="AssayWorkFell"}', value: 1}
+          - {labels: '{alertname="AssayManyUndecided"}', value: 1}
+          - {labels: '{alertname="AssayKeeperRemoved"}', value: 1}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="AssayKeeperDown",instance="b"}', value: 1}
   - name: rare events in processes that have run for long fire for a while
     interval: 1m
     input_series:

@@ -38,7 +38,7 @@ type Config struct {
 	// For is the host's first key, if its owner has replaced that with Key.
 	For []byte
 	API API
-	// Plan says what to do in an epoch. It is asked once an attempt.
+	// Plan says what to do in an epoch. It is asked once an attempt, and for its Target alone before the challenge.
 	Plan func(epoch uint64) Plan
 	// MaxLoss is the most by which a claim's fee may exceed its reward. Nil is 0.
 	MaxLoss *uint64

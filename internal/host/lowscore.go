@@ -42,7 +42,7 @@ func (c *claimant) explainLowScore(v *view) {
 func (t *term) shortOfFunds(v *view) bool {
 	p, config := t.params(), t.host.config
 	least := leastClaim(p, *config.MaxLoss)
-	if v.leaving || t.plan.Target < least {
+	if v.leaving || t.target < least {
 		return false
 	}
 	last := t.host.lastScore.Load()

@@ -17,6 +17,8 @@ type term struct {
 	epoch    *pb.Epoch // as first seen: only its number, challenge and params hold for the term
 	plan     Plan
 	counters *Counters
+	// target is the score that the host wants in the epoch. Unlike the plan, it is known before the challenge.
+	target uint64
 
 	ctx context.Context
 	end context.CancelFunc
@@ -49,7 +51,9 @@ func newTerm(h *Host, v *view, previous *term) *term {
 		t.log = h.log.With("epoch", v.epoch.GetNumber())
 		t.plan = h.config.Plan(v.epoch.GetNumber())
 	}
+	t.target = t.plan.Target
 	if len(v.epoch.GetChallenge()) == 0 {
+		t.target = h.config.Plan(v.epoch.GetNumber()).Target
 		h.fetchAhead(v.epoch.GetParams().GetPuzzle())
 	}
 	if t.plan.Counters != nil {

@@ -25,6 +25,11 @@ func (v *View) Index() uint64 { return v.index }
 // Now returns the stamp of the last entry applied.
 func (v *View) Now() int64 { return v.now }
 
+// LastWait returns when the last of the waits ends that can keep an epoch in escalation. Outages and late openings move it.
+func (v *View) LastWait() int64 {
+	return max(v.clock.abandonAt, v.clock.graceUntil, v.clock.backlogUntil)
+}
+
 // Roster returns the current keepers.
 func (v *View) Roster() *pb.Roster { return v.roster }
 

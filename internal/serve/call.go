@@ -102,6 +102,9 @@ func (c *call) grow(bytes int64) error {
 	if c.hold.Grow(bytes) {
 		return nil
 	}
+	if c.connection.client.Crowded() {
+		c.server.metrics.crowdedOut.Inc()
+	}
 	return errNoRoom
 }
 

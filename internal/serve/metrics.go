@@ -21,6 +21,7 @@ type metrics struct {
 	requests   *prometheus.CounterVec
 	durations  *prometheus.HistogramVec
 	turnedAway *prometheus.CounterVec
+	crowdedOut prometheus.Counter
 }
 
 func newMetrics(s *Server) *metrics {
@@ -35,6 +36,9 @@ func newMetrics(s *Server) *metrics {
 		}, []string{"method"}),
 		turnedAway: with.NewCounterVec(
 			prometheus.CounterOpts{Name: "turned_away_total", Help: "Requests refused unread."}, []string{"lane"}),
+		crowdedOut: with.NewCounter(prometheus.CounterOpts{
+			Name: "crowded_out_total", Help: "Calls that found no room, but for those of a stranger who had only used up its own share.",
+		}),
 	}
 	s.config.Metrics.MustRegister(version.Metric())
 	with.NewGauge(prometheus.GaugeOpts{Name: "memory_limit_bytes", Help: "The memory limit."}).Set(float64(s.config.Memory))

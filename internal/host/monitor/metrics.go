@@ -69,7 +69,7 @@ func (m *Monitor) metrics() http.Handler {
 		{"check_errors", "Checks that gave no vote.", counters.CheckErrors.Load},
 		{"faults", "Computations that gave two different results.", counters.Faults.Load},
 		{"refusals", "Requests and votes that the record turned down.", counters.Refusals.Load},
-		{"burnt", "Funds burnt at the settlements since the last one before its start.", m.burnt.Load},
+		{"burnt", "Funds burnt since its start, and at the last burn before if no claim has been accepted since.", m.burnt.Load},
 		{"log_dropped_lines", "Lines of the log that were dropped, as its reader was slow or gone.", spool.Dropped},
 	} {
 		options := prometheus.CounterOpts{Name: prefix + c.name + "_total", Help: c.help}

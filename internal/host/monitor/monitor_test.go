@@ -47,6 +47,10 @@ func (r oneRecord) GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResp
 	return &pb.GetHostResponse{Host: r.HostRecord}, nil
 }
 
+func (r oneRecord) ListHistory(context.Context, *pb.ListHistoryRequest) (*pb.ListHistoryResponse, error) {
+	return new(pb.ListHistoryResponse), nil
+}
+
 func TestProgressTellsEachStepOfAnEpochOnce(t *testing.T) {
 	var text strings.Builder
 	record := &pb.HostRecord{Claim: &pb.ClaimRecord{Verdict: &pb.Fact{Outcome: pb.Outcome_OUTCOME_UNDECIDED}}}
@@ -116,13 +120,26 @@ func (r *burningRecord) GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHos
 	return &pb.GetHostResponse{Host: &pb.HostRecord{Payout: &pb.Payout{Burnt: 10}}}, nil
 }
 
+// ListHistory has epoch 2 as the host's last, behind an empty page.
+func (r *burningRecord) ListHistory(ctx context.Context, ask *pb.ListHistoryRequest) (*pb.ListHistoryResponse, error) {
+	found, err := r.GetHost(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	if ask.GetPageToken() != "2" {
+		return &pb.ListHistoryResponse{NextPageToken: "2"}, nil
+	}
+	found.Host.Epoch = 2
+	return &pb.ListHistoryResponse{Hosts: []*pb.HostRecord{found.GetHost()}, NextPageToken: "1"}, nil
+}
+
 func TestEachBurnCountsOnceThroughARestartAndAnOutage(t *testing.T) {
 	record := new(burningRecord)
 	p := progress{record: record, burnt: new(atomic.Uint64), log: slog.New(slog.DiscardHandler)}
 	for _, step := range []struct {
 		up           bool
 		epoch, burnt uint64
-	}{{true, 5, 10}, {true, 5, 10}, {false, 6, 10}, {true, 8, 40}, {true, 8, 40}} {
+	}{{false, 5, 0}, {true, 5, 0}, {true, 5, 10}, {true, 5, 10}, {false, 6, 10}, {true, 8, 40}, {true, 8, 40}} {
 		record.up = step.up
 		p.show(t.Context(), host.Status{Epoch: &pb.Epoch{Number: step.epoch}, Opened: true})
 		if p.burnt.Load() != step.burnt {

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -16,10 +17,15 @@ import (
 // Record looks up how a host fared. *client.Client implements it.
 type Record interface {
 	GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResponse, error)
+	ListHistory(context.Context, *pb.ListHistoryRequest) (*pb.ListHistoryResponse, error)
 }
 
-// glance is how often the host's status is read.
-const glance = 500 * time.Millisecond
+const (
+	// glance is how often the host's status is read.
+	glance = 500 * time.Millisecond
+	// earlierAPage is how many epochs of its history are read at a glance.
+	earlierAPage = 25
+)
 
 // Progress logs, until ctx ends, each phase, the progress of work and checks,
 // when a restart is safe, and the outcome and payout of each epoch. The host's
@@ -50,6 +56,9 @@ type progress struct {
 	told uint64
 	// unread is the first epoch whose settlement has not been read, or 0 before any epoch is known.
 	unread uint64
+	// earlier is the next page of its history from before the start, if one is needed. searching is set after the first.
+	earlier   string
+	searching bool
 }
 
 func (p *progress) show(ctx context.Context, s host.Status) {
@@ -84,11 +93,17 @@ func (p *progress) show(ctx context.Context, s host.Status) {
 	}
 }
 
-// readSettlements reads each settlement once, from the last before the host's start: a bond can
+// readSettlements reads each settlement once, and some from before the host's start: a bond can
 // burn while the host is down or cut off. One that cannot be read now is left for the next glance.
 func (p *progress) readSettlements(ctx context.Context, open uint64) {
 	if p.unread == 0 {
-		p.unread = max(open-1, 1)
+		p.unread = open
+		if open > 1 {
+			p.earlier = fmt.Sprint(open - 1)
+		}
+	}
+	if p.earlier != "" {
+		p.readEarlier(ctx)
 	}
 	for p.unread < open {
 		if answered := p.lookUp(ctx, p.unread); !answered {
@@ -96,6 +111,34 @@ func (p *progress) readSettlements(ctx context.Context, open uint64) {
 		}
 		p.unread++
 	}
+}
+
+// readEarlier reads one page of the history from before the start. It goes back to the last accepted claim or burn.
+func (p *progress) readEarlier(ctx context.Context) {
+	// As a rule the first record is the one that is sought.
+	ask := &pb.ListHistoryRequest{Host: p.key, PageSize: 1, PageToken: p.earlier}
+	if p.searching {
+		ask.PageSize = earlierAPage
+	}
+	page, err := p.record.ListHistory(ctx, ask)
+	if err != nil {
+		p.log.Debug("cannot look up earlier settlements", "why", err)
+	}
+	if client.Retryable(err) {
+		return
+	}
+	p.earlier = page.GetNextPageToken()
+	for _, record := range page.GetHosts() {
+		burnt := record.GetPayout().GetBurnt() > 0
+		if burnt || !p.searching {
+			p.tell(record.GetEpoch(), record)
+		}
+		if burnt || protocol.Accepted(protocol.FinalFact(record.GetClaim()).GetOutcome()) {
+			p.earlier = ""
+			return
+		}
+	}
+	p.searching = true
 }
 
 func showLeaving(log *slog.Logger, last, s host.Status) {
@@ -125,14 +168,18 @@ func showPhase(log *slog.Logger, s host.Status, moved bool) {
 
 // lookUp logs what the record says of the host's part in an epoch.
 func (p *progress) lookUp(ctx context.Context, epoch uint64) (answered bool) {
-	log := p.log.With("epoch", epoch)
 	response, err := p.record.GetHost(ctx, &pb.GetHostRequest{Epoch: epoch, Host: p.key})
 	if err != nil {
-		log.Debug("cannot look up the outcome", "why", err)
+		p.log.Debug("cannot look up the outcome", "epoch", epoch, "why", err)
 		return !client.Retryable(err)
 	}
-	claim, payout := response.GetHost().GetClaim(), response.GetHost().GetPayout()
-	final := protocol.FinalFact(claim)
+	p.tell(epoch, response.GetHost())
+	return true
+}
+
+func (p *progress) tell(epoch uint64, record *pb.HostRecord) {
+	log := p.log.With("epoch", epoch)
+	final, payout := protocol.FinalFact(record.GetClaim()), record.GetPayout()
 	if final != nil && p.told < epoch {
 		p.told = epoch
 		if outcome := word(final.GetOutcome().String()); protocol.Accepted(final.GetOutcome()) {
@@ -145,7 +192,6 @@ func (p *progress) lookUp(ctx context.Context, epoch uint64) (answered bool) {
 		p.burnt.Add(payout.GetBurnt())
 		showPayout(log, payout)
 	}
-	return true
 }
 
 func showPayout(log *slog.Logger, payout *pb.Payout) {

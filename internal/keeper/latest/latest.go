@@ -33,6 +33,11 @@ type State struct {
 // Ordered returns the roster that clients follow.
 func (s *State) Ordered() *pb.Roster { return protocol.OrderedRoster(s.Roster, s.Next) }
 
+// Keepers returns those of both rosters, each once.
+func (s *State) Keepers() []*pb.Keeper {
+	return slices.Concat(s.Roster.GetKeepers(), protocol.KeepersNotIn(s.Next.GetKeepers(), s.Roster.GetKeepers()))
+}
+
 // Core is the part of a keeper's core that a Record reads.
 type Core interface {
 	View() *ledger.View
@@ -77,7 +82,7 @@ func (r *Record) NoteEntry(stamp int64) {
 	now := &State{Epoch: view.Summary(), Roster: view.Roster(), Next: view.NextRoster(), Facts: r.core.Position().Facts, Stamp: stamp}
 	now.Seen, now.Listed = was.Seen, was.Listed
 	if now.Roster != was.Roster || now.Next != was.Next {
-		listed := slices.Concat(now.Roster.GetKeepers(), protocol.KeepersNotIn(now.Next.GetKeepers(), now.Roster.GetKeepers()))
+		listed := now.Keepers()
 		now.Seen = slices.Concat(listed, protocol.KeepersNotIn(was.Seen, listed))
 		now.Listed = protocol.FindKeeper(listed, r.keeper) != nil
 	}

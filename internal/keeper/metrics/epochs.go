@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 const rereadGap = time.Minute
 
 var (
+	listed        = prometheus.NewDesc("listed", "1 for each keeper of the roster, and of one that is to follow it.", []string{"keeper"}, nil)
 	openCounts    = prometheus.NewDesc("epoch_counts", "The open epoch's running counts.", []string{"of"}, nil)
 	settledCounts = prometheus.NewDesc("settled_counts", "The last settled epoch's counts.", []string{"of"}, nil)
 	unbackedRatio = prometheus.NewDesc("unbacked_weight_ratio",
@@ -33,13 +35,17 @@ type epochCollector struct {
 }
 
 func (c *epochCollector) Describe(to chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{openCounts, settledCounts, unbackedRatio, workRate} {
+	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate} {
 		to <- desc
 	}
 }
 
 func (c *epochCollector) Collect(to chan<- prometheus.Metric) {
-	open, settled := c.Latest.State().Epoch, c.settled.Load()
+	state := c.Latest.State()
+	for _, k := range state.Keepers() {
+		to <- prometheus.MustNewConstMetric(listed, prometheus.GaugeValue, 1, fmt.Sprint(k.GetId()))
+	}
+	open, settled := state.Epoch, c.settled.Load()
 	collectCounts(to, openCounts, open.GetCounts())
 	// Older rules have no pace, and another meaning for backed weight.
 	if settled.GetNumber()+1 != open.GetNumber() || protocol.RulesOf(settled) < protocol.Version3 {

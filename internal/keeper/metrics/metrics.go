@@ -100,6 +100,7 @@ func replicaGauges(s *Sources) []gauge {
 func rosterGauges(s *Sources) []gauge {
 	roster := func() *pb.Roster { return s.Latest.State().Roster }
 	return []gauge{
+		{"id", "Its ID.", func() float64 { return float64(s.Identity.ID()) }},
 		{"roster_generation", "Rises with each change.", func() float64 { return float64(roster().GetGeneration()) }},
 		{"roster_keepers", "Keepers in the roster.", func() float64 { return float64(len(roster().GetKeepers())) }},
 		{"removed", "1 once it has left the roster.", func() float64 { return one(s.Latest.State().Removed) }},
@@ -118,6 +119,7 @@ func epochGauges(s *Sources) []gauge {
 		{"due_seconds", "When it is to begin, or was to.", func() float64 { return seconds(open().GetDueAt()) }},
 		{"seal_seconds", "When its work phase ends, or 0.", func() float64 { return seconds(open().GetSealAt()) }},
 		{"deadline_seconds", "Its deadline, or 0.", func() float64 { return seconds(open().GetDeadline()) }},
+		{"last_wait_seconds", "When its last wait for hosts ends, or 0.", func() float64 { return seconds(s.Core.View().LastWait()) }},
 		{"held", "1 if the operator's hold covers it.", func() float64 { return one(protocol.Held(open())) }},
 		{"epoch_length_seconds", "Its three windows together.", func() float64 {
 			p := open().GetParams()

@@ -5,11 +5,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-func TestKnownIssueLowFundsAlertResets(t *testing.T) {
+func TestAHostStaysShortOfFundsBetweenEpochs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := tunedRecord(t, func(p *pb.Params) { p.PeriodMs = (10 * time.Minute).Milliseconds() }, equalWeights(2)...)
 		r.startFrom(0, honest)
@@ -21,7 +20,8 @@ func TestKnownIssueLowFundsAlertResets(t *testing.T) {
 		}
 		r.settle()
 		time.Sleep(time.Minute)
-		s := h.Status()
-		knownbug.Want(t, s.ShortOfFunds, "between epochs, a host with no account is short of funds: %t", s.ShortOfFunds)
+		if s := h.Status(); !s.ShortOfFunds || s.Epoch.GetPhase() != pb.Phase_PHASE_WAITING {
+			t.Errorf("in %v, a host with no account is short of funds: %t", s.Epoch.GetPhase(), s.ShortOfFunds)
+		}
 	})
 }
