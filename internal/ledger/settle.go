@@ -9,12 +9,8 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-const (
-	// A second committee's slots are owed if it was called this part of the validation window before the deadline.
-	noticeDivisor = 4
-	// membersAWorker is how many members make a piece of work worth handing to another core.
-	membersAWorker = 256
-)
+// membersAWorker is how many members make a piece of work worth handing to another core.
+const membersAWorker = 256
 
 func (s *state) readyToSettle() bool {
 	return s.phase() == pb.Phase_PHASE_ESCALATION && s.allClosed() && s.hostsHadTheirTime() // guard: all-closed
@@ -24,16 +20,10 @@ func (s *state) hostsHadTheirTime() bool {
 	return s.now >= s.clock.graceUntil && !s.awaitsSecondRound()
 }
 
-// lastOwedCall returns the last stamp at which a call makes slots owed. The notice
-// is that of the sealed settings, so no later order makes a slot owed after the fact.
-func (s *state) lastOwedCall() int64 {
-	return s.summary.GetDeadline() - s.params().GetValidationMs()/noticeDivisor
-}
-
 // awaitsSecondRound reports whether validators may owe second-round votes, and still have time for them.
 func (s *state) awaitsSecondRound() bool {
 	first := s.clock.firstCallAt
-	return s.rules() >= protocol.Version4 && first != 0 && first <= s.lastOwedCall() &&
+	return s.rules() >= protocol.Version4 && first != 0 && first <= protocol.LastOwedCall(s.summary) &&
 		!s.clock.pastSecondDeadline && !s.summary.GetDutiesExcused()
 }
 
@@ -96,7 +86,7 @@ func (s *state) dues() (dues [2][]due) {
 	if s.counts().GetCalled() > 0 {
 		dues[1] = make([]due, len(s.voting.claims))
 	}
-	lastCall := s.lastOwedCall()
+	lastCall := protocol.LastOwedCall(s.summary)
 	for index := range uint32(len(s.voting.claims)) {
 		known, kind := s.voting.status(index), voteDue
 		if known.givenUp || known.spoilt {

@@ -34,6 +34,8 @@ func Claim(epoch *pb.Epoch, host *pb.HostRecord, first, second []*pb.Slot) []str
 	t.fact(epoch, "Verdict", c.GetVerdict())
 	t.fact(epoch, "Resolution", c.GetResolution())
 	switch {
+	case c.GetVerdict() == nil && epoch.GetInheritedVotes():
+		t.say("It has no verdict yet. An upgrade has closed the voting, so keepers decide it.")
 	case c.GetVerdict() == nil:
 		t.say("It has no verdict yet. First-committee votes count until %s.", when(epoch, epoch.GetDeadline()))
 	case c.GetVerdict().GetOutcome() == pb.Outcome_OUTCOME_UNDECIDED && c.GetResolution() == nil:
@@ -75,6 +77,8 @@ func (t *text) opening(epoch *pb.Epoch, c *pb.ClaimRecord) {
 	switch midpoint := when(epoch, epoch.GetMidpoint()); {
 	case c.GetOpenedAt() == 0 && c.GetVerdict() == nil:
 		t.say("It has not opened its samples yet. To get a first committee it must do so by %s.", midpoint)
+	case c.GetOpenedAt() == 0 && c.GetResolution() == nil:
+		t.say("It did not open its samples by the midpoint, %s, so it gets no first committee. It can open them until it is abandoned.", midpoint)
 	case c.GetOpenedAt() == 0:
 		t.say("It did not open its samples, so nobody could check them.")
 	case !Sat(c):

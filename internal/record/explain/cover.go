@@ -66,7 +66,11 @@ func (t *text) cover(epoch *pb.Epoch, c *pb.ClaimRecord) {
 	if !cover.Second.Empty() {
 		t.say("The second committee's votes cover %s.", sampleList(cover.Second))
 	}
-	if missing := cover.Open.Union(cover.Wrong); !missing.Empty() {
+	switch missing := cover.Open.Union(cover.Wrong); {
+	case missing.Empty():
+	case c.GetResolution() != nil:
+		t.say("Its time ran out with no cover for %s.", sampleList(missing))
+	default:
 		t.say("It cannot be accepted until there is cover for %s.", sampleList(missing))
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// duty is a validator's place on one committee that sat.
+// duty is a validator's place on one committee, which may not have sat.
 type duty struct {
 	round    uint32
 	claimant *pb.HostRecord
@@ -40,22 +40,49 @@ func Duties(epoch *pb.Epoch, validator *pb.HostRecord, claimants Claimants) ([]s
 	if err != nil {
 		return nil, err
 	}
-	total, done := epoch.GetSeal().GetTotalWeight(), 0
+	total, sat, done := epoch.GetSeal().GetTotalWeight(), 0, 0
 	for _, d := range duties {
+		if !d.sat() {
+			continue
+		}
+		sat++
 		if d.votes[protocol.SlotSilent] < d.slots {
 			done++
 		}
 	}
 	t.say("Its weight is %d of %d (%.3g%%). It sat on %s, and its vote counted on %d.",
-		seat.GetWeight(), total, 100*float64(seat.GetWeight())/float64(total), count(len(duties), "committee"), done)
+		seat.GetWeight(), total, 100*float64(seat.GetWeight())/float64(total), count(sat, "committee"), done)
 	for _, d := range duties {
-		t.say("Claim %d, by %s, %s committee, %s: %s. %s", d.claimant.GetClaim().GetIndex(), who(d.claimant.GetName(), d.claimant.GetKey()),
-			roundName(d.round), count(d.slots, "slot"), d.conduct(), d.sequel(epoch))
+		t.duty(epoch, d)
 	}
-	for _, refused := range validator.GetRefusedVotes() {
-		t.say("A %s-committee vote on claim %d did not count: %s.", roundName(refused.GetRound()), refused.GetClaim(), fate(epoch, refused.GetFate()))
-	}
+	t.refusedVotes(epoch, validator.GetRefusedVotes())
 	return t, nil
+}
+
+func (d duty) sat() bool { return d.round != protocol.FirstRound || Sat(d.claimant.GetClaim()) }
+
+func (t *text) duty(epoch *pb.Epoch, d duty) {
+	c, early := d.claimant.GetClaim(), d.votes[protocol.SlotEarly]
+	claim := fmt.Sprintf("Claim %d, by %s", c.GetIndex(), who(d.claimant.GetName(), d.claimant.GetKey()))
+	switch {
+	case d.sat():
+		t.say("%s, %s committee, %s: %s. %s", claim, roundName(d.round), count(d.slots, "slot"), d.conduct(), d.sequel(epoch))
+	case early == 0:
+	case c.GetVerdict() == nil:
+		t.say("%s, is not opened yet. It has voted there with %s, which will count only if that happens by the midpoint.", claim, count(early, "slot"))
+	default:
+		t.say("%s, was not opened by the midpoint, so no first committee sat. Its vote there, with %s, is void and was not owed.", claim, count(early, "slot"))
+	}
+}
+
+// refusedVotes tells each refusal once, however many slots it was for.
+func (t *text) refusedVotes(epoch *pb.Epoch, refused []*pb.RefusedVote) {
+	for _, r := range refused {
+		line := fmt.Sprintf("A %s-committee vote on claim %d did not count: %s.", roundName(r.GetRound()), r.GetClaim(), fate(epoch, r.GetFate()))
+		if !slices.Contains(*t, line) {
+			*t = append(*t, line)
+		}
+	}
 }
 
 var fates = map[pb.Fate]string{
@@ -97,9 +124,17 @@ func (d duty) sequel(epoch *pb.Epoch) string {
 	switch windows := hasWindows(epoch); {
 	case windows && c.GetRuledFalse():
 		return ending + " Slots on a false claim are neither owed nor paid."
+	case windows && Outcome(c) == pb.Outcome_OUTCOME_ABANDONED:
+		return ending + " Slots on an abandoned claim are neither owed nor paid."
+	case windows && d.round == protocol.SecondRound && c.GetCalledAt() > protocol.LastOwedCall(epoch):
+		return ending + " That committee was called too late for its slots to be owed or paid."
+	case windows && d.votes[protocol.SlotInvalid] > 0 && epoch.GetDutiesExcused():
+		return ending + " An invalid vote does not match the opening. It is no offence, and its slot is excused."
 	case windows && d.votes[protocol.SlotInvalid] > 0:
 		return ending + " An invalid vote does not match the opening. It is no offence, but its slot is not paid."
 	case windows:
+	case epoch.GetInheritedVotes():
+		return ending + " The rules were upgraded during the voting, so no slot is owed and no vote is an offence."
 	case d.votes[protocol.SlotValid] > 0 && c.GetRuledFalse():
 		return ending + " Keepers ruled the claim false, so this vote is an offence."
 	case d.votes[protocol.SlotSilent] > 0 && d.round == protocol.SecondRound:

@@ -81,21 +81,27 @@ func absentHost(ctx context.Context, api API, number uint64, name string, notFou
 	if epoch.GetSeal() == nil {
 		return nil, notFound // the open epoch is now a later one
 	}
+	host, err := Absent(ctx, api, epoch, name, notFound)
+	if err != nil {
+		return nil, err
+	}
+	reasons, err := Score(ctx, api, epoch, host)
+	return &Explanation{
+		Epoch: epoch.GetNumber(), Key: hex.EncodeToString(host.GetKey()), Name: host.GetName(),
+		Claim:      append(Claim(epoch, host, nil, nil), reasons...),
+		Duties:     []string{"It has no weight, so it sits on no committee."},
+		Settlement: Settlement(epoch, host),
+	}, err
+}
+
+// Absent returns the key and name of a host that has no part in a sealed epoch, if it had held funds by then. Otherwise it wraps notFound.
+func Absent(ctx context.Context, api ScoreAPI, epoch *pb.Epoch, name string, notFound error) (*pb.HostRecord, error) {
 	ask := &pb.ListStatementRequest{Host: name, LastEpoch: epoch.GetNumber(), PageSize: 1}
 	for last, err := range client.StatementPages(ctx, ask, api.ListStatement) {
 		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
 			break
-		} else if err != nil {
-			return nil, err
 		}
-		host := &pb.HostRecord{Key: last.GetHost(), Name: last.GetName()}
-		reasons, err := Score(ctx, api, epoch, host)
-		return &Explanation{
-			Epoch: epoch.GetNumber(), Key: hex.EncodeToString(host.GetKey()), Name: host.GetName(),
-			Claim:      append(Claim(epoch, host, nil, nil), reasons...),
-			Duties:     []string{"It has no weight, so it sits on no committee."},
-			Settlement: []string{"With neither weight nor a claim, it pays no fee and earns no reward."},
-		}, err
+		return &pb.HostRecord{Key: last.GetHost(), Name: last.GetName()}, err
 	}
 	return nil, fmt.Errorf("%w, and had never been given the funds that a claim needs", notFound)
 }

@@ -37,7 +37,7 @@ func Fact(f *pb.Fact) string {
 	case basis == pb.Basis_BASIS_FAILED_UNIT:
 		return outcome + ". Every sample was right, but the module had failed on at least one. That is for the operator to mend."
 	case f.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED && basis == pb.Basis_BASIS_RULING:
-		return "abandoned. The time for escalation ran out, and a keeper could not decide it."
+		return "abandoned. The time for escalation ran out, and keepers had not been able to decide it."
 	case f.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED:
 		return "abandoned. It was still unopened when the time for escalation ran out."
 	case basis == pb.Basis_BASIS_UNOPENED:

@@ -11,6 +11,10 @@ import (
 func Settlement(epoch *pb.Epoch, host *pb.HostRecord) []string {
 	var t text
 	p, c := host.GetPayout(), host.GetClaim()
+	if p == nil && c == nil && host.GetSeat() == nil {
+		t.say("With neither weight nor a claim, it pays no fee and earns no reward.")
+		return t
+	}
 	if p == nil {
 		t.say("Epoch %d is not settled yet, so nothing has been paid or burnt.", epoch.GetNumber())
 		return t
@@ -21,17 +25,17 @@ func Settlement(epoch *pb.Epoch, host *pb.HostRecord) []string {
 	}
 	t.fee(epoch, c, p)
 	if p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
-		t.offence(epoch, p)
+		t.offence(epoch, c, p)
 	} else {
 		reward(epoch, host)
 	}
 	if p.GetBackPay() > 0 {
 		t.say("The upgrade to rules 3 also paid it %d, which earlier epochs had left unpaid.", p.GetBackPay())
 	}
-	t.say("Its weight in epoch %d is %d; in this one it was %d. It is left with %d free and %d in bond.",
+	t.say("Its weight in epoch %d is %d; in this one it was %d. That left it with %d free and %d in bond, before any sweep to an owner.",
 		epoch.GetNumber()+1, p.GetNextWeight(), host.GetSeat().GetWeight(), p.GetBalance(), p.GetBond())
 	if p.GetLeft() {
-		t.say("It said goodbye, so its bonds are free.")
+		t.say("It said goodbye, so it keeps no bond locked.")
 	} else {
 		nextWeight(epoch, host)
 	}
@@ -61,13 +65,15 @@ func (t *text) fee(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
 	}
 }
 
-func (t *text) offence(epoch *pb.Epoch, p *pb.Payout) {
+func (t *text) offence(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
 	const claimBond, allBonds = "so the claim's bond of %d was burnt and it earned nothing.", "So all its bonds, %d, were burnt and it earned nothing."
 	switch offence := p.GetOffence(); {
+	case offence == pb.Offence_OFFENCE_FORFEIT, offence == pb.Offence_OFFENCE_BAD_CLAIM && protocol.Accepted(Outcome(c)):
+		t.say("Its claim was accepted and then ruled false, "+claimBond, p.GetBurnt())
+	case offence == pb.Offence_OFFENCE_BAD_CLAIM && c.GetRuledFalse():
+		t.say("Its claim was false, "+claimBond, p.GetBurnt())
 	case offence == pb.Offence_OFFENCE_BAD_CLAIM:
 		t.say("Its claim was not accepted, "+claimBond, p.GetBurnt())
-	case offence == pb.Offence_OFFENCE_FORFEIT:
-		t.say("Its claim was accepted and then ruled false, "+claimBond, p.GetBurnt())
 	case offence == pb.Offence_OFFENCE_FALSE_ACCUSATION:
 		t.say("It accused a sample of claim %d, which keepers ruled right. "+allBonds, p.GetOffenceClaim(), p.GetBurnt())
 	case hasWindows(epoch):
@@ -83,7 +89,10 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 	pace, weight, done, owed := p.GetPace(), p.GetWeight(), p.GetSlotsDone(), p.GetSlotsOwed()
 	if pace == 0 {
 		t.say("It lost no bond. With no accepted claim it was paid nothing, for work or for votes.")
-		t.workShortfall(rate, pace, weight)
+		// Weights that stand may be in another puzzle's units.
+		if host.GetClaim() == nil && epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
+			t.workShortfall(rate, pace, weight)
+		}
 		return
 	}
 	if score := host.GetClaim().GetScore(); pace != score {
@@ -121,7 +130,7 @@ func (t *text) workShortfall(rate, pace, weight uint64) {
 
 func (t *text) excuse(epoch *pb.Epoch) {
 	if epoch.GetDutiesExcused() {
-		t.say("The duties that it did not do were excused, since an outage, an overload, an upgrade or the operator cut into the window.")
+		t.say("Any duties that it did not do were excused, since an outage, an overload, an upgrade or the operator cut into the window.")
 	}
 }
 
@@ -159,6 +168,6 @@ func (t *text) nextWeight(epoch *pb.Epoch, host *pb.HostRecord) {
 	case p.GetNextWeight() == 0:
 		t.say("With no accepted claim, so small a weight ends.")
 	default:
-		t.say("An accepted claim keeps a weight of at least 1.")
+		t.say("A key with a pace keeps a weight of at least 1.")
 	}
 }

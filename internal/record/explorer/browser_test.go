@@ -297,7 +297,7 @@ func TestBrowserSaysWhatIsWrongAndOpensSettledEpochsWithoutAQuorum(t *testing.T)
 	b := openPhone(t, keepertest.Options{Keepers: 3, Hosts: 12})
 	b.playTroubled(12)
 	b.visit("/")
-	b.shows("#health", "Not all is well")
+	b.shows("#health", "Not all was well in epoch 1")
 	b.shows("#health", "In epoch 1, 2 of 12 claims had to be escalated")
 
 	// Shortening the window excuses the duties of epoch 2.

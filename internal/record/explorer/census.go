@@ -41,7 +41,16 @@ type member struct {
 	claim uint32
 	// Slots are its first-committee slots, of which it has voted Voted.
 	Slots, Voted uint32
-	Offence      pb.Offence
+	// Owed and Done are the slots that the settlement counted, if Settled.
+	Owed, Done uint64
+	Settled    bool
+	Offence    pb.Offence
+}
+
+// PaidOtherwise reports whether the settlement counted other slots than those voted: it leaves out invalid votes and
+// claims that were not accepted, and adds second committees.
+func (m *member) PaidOtherwise() bool {
+	return m.Settled && (m.Done != uint64(m.Voted) || m.Owed != uint64(m.Slots) && m.Owed != m.Done)
 }
 
 // census is one pass over all of an epoch's hosts.
@@ -119,6 +128,7 @@ func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 		m := member{
 			Key: h.GetKey(), Name: h.GetName(), Weight: h.GetSeat().GetWeight(),
 			Score: claim.GetScore(), claim: claim.GetIndex(), Offence: h.GetPayout().GetOffence(),
+			Owed: h.GetPayout().GetSlotsOwed(), Done: h.GetPayout().GetSlotsDone(), Settled: h.GetPayout() != nil,
 		}
 		c.members = append(c.members, m)
 		if claim == nil {

@@ -100,10 +100,13 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 		return page{}, err
 	}
 	found, err := call(ctx, x.record, (*client.Client).GetHost, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: name})
+	host := found.GetHost()
+	if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+		host, err = explain.Absent(ctx, recordAPI{x.record}, e, name, err)
+	}
 	if err != nil {
 		return page{}, err
 	}
-	host := found.GetHost()
 	view := claimView{Epoch: e, Host: host, Story: explain.Claim(e, host, nil, nil), Settlement: explain.Settlement(e, host)}
 	reasons, err := explain.Score(ctx, recordAPI{x.record}, e, host)
 	if err != nil {

@@ -45,7 +45,7 @@ func (x *Explorer) orDecided(read pageReader) pageReader {
 }
 
 func (r *record) decided(ctx context.Context, e *pb.Epoch) decidedView {
-	if r.source.Load().lone != 0 {
+	if r.source.Load().lone {
 		_, _ = r.facts(ctx, e) // if that keeper fails too, those that were read before are shown
 	}
 	d := r.detail(e)

@@ -23,8 +23,8 @@ type epochView struct {
 	// Status is a keeper's view, for the open epoch only.
 	Status *pb.GetStatusResponse
 	Steps  []step
-	// Troubles is empty if all is well.
-	Troubles []trouble
+	// Troubles is empty if all is well. Earlier are those of the epoch before, if its results are shown.
+	Troubles, Earlier []trouble
 	// Awaits is what comes next, in LeftMs if that is above 0.
 	Awaits string
 	LeftMs int64
@@ -99,7 +99,11 @@ func (x *Explorer) epochPage(ctx context.Context, e *pb.Epoch, h head, shown *pb
 	view.Awaits, view.LeftMs = awaited(e, h.status.GetNow())
 	view.Troubles = keeperTroubles(h)
 	if shown.GetSeal() != nil {
-		view.Troubles = append(view.Troubles, epochTroubles(shown)...)
+		if shown.GetNumber() == e.GetNumber() {
+			view.Troubles = append(view.Troubles, epochTroubles(e)...)
+		} else {
+			view.Earlier = epochTroubles(shown)
+		}
 		if err := x.record.study(ctx, shown, func(s *sealed) { view.Results = s.resultsAt(shown) }); err != nil {
 			return page{}, err
 		}
@@ -148,9 +152,21 @@ func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
 	case pb.Phase_PHASE_VALIDATION:
 		return until(e.GetDeadline(), "to the deadline", "Voting is closed")
 	case pb.Phase_PHASE_ESCALATION:
-		return until(e.GetSecondDeadline(), "at most for second committees", "Keepers are running what is left")
+		return awaitedInEscalation(e, now)
 	}
 	return "", 0
+}
+
+func awaitedInEscalation(e *pb.Epoch, now int64) (what string, leftMs int64) {
+	n := e.GetCounts()
+	open := n.GetClaims() - n.GetPassed() - n.GetUpheld() - refused(n)
+	switch {
+	case n.GetCalled() > 0 && e.GetSecondDeadline() > now && (open > 0 || !e.GetDutiesExcused()):
+		return "at most for second committees", e.GetSecondDeadline() - now
+	case open > 0:
+		return count(open, "claim") + " still to be opened or checked", 0
+	}
+	return "Every claim is decided. After an outage, the settlement gives hosts time to come back", 0
 }
 
 // resultsAt adds to the results what can change without a new fact or census.

@@ -143,7 +143,7 @@ func TestSearchAndBadAddresses(t *testing.T) {
 
 	for query, want := range map[string]string{
 		"host-2": "Epoch 1 ✓ passed", fmt.Sprintf("%X", s.Hosts[2].Public()): "host-2", "Epoch 1": "Epoch 1 settled",
-		"OST-": "1 to 4 of 4", "nobody": "No host matches", "99": "No host matches", "\x00\xff": "No host matches",
+		"OST-": "1 to 4 of 4", "nobody": "No host of a sealed epoch matches", "99": "No host of a sealed epoch matches", "\x00\xff": "No host of a sealed epoch matches",
 	} {
 		s.expect("/search?q="+url.QueryEscape(query), http.StatusOK, want)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/record/explain"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -25,7 +26,8 @@ var functions = template.FuncMap{
 	"word": word, "mark": markOf, "label": label, "hex": hex.EncodeToString, "chance": chance, "keeperState": client.KeeperState,
 	"settled": isSettled, "accepted": accepted, "refused": refused, "unresolved": unresolved, "phrases": phrases,
 	"outcome": explain.Outcome, "lineKind": explain.LineKind, "signed": signed, "isPayout": isPayout, "total": protocol.Total,
-	"list": func(items ...any) []any { return items },
+	"locked": func(a *pb.Account) uint64 { return owner.Sum(a).Locked },
+	"list":   func(items ...any) []any { return items },
 }
 
 // integer takes any of the record's integers, which all fit in an int64.

@@ -54,7 +54,7 @@ func epochTroubles(e *pb.Epoch) (found []trouble) {
 		report("all", "%s found no place.", count(n.GetDisplaced(), "claim"))
 	}
 	if unbacked := e.GetStayingWeight() - e.GetBackedWeight(); share(unbacked, e.GetStayingWeight()) > muchUnbacked {
-		report("all", "%s of the weight had no accepted work behind it.", percent(unbacked, e.GetStayingWeight()))
+		report("all", "the accepted work backed only %s of the weight.", percent(e.GetBackedWeight(), e.GetStayingWeight()))
 	}
 	return found
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/record/explain"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -76,6 +77,13 @@ func (x *Explorer) history(ctx context.Context, r *http.Request) (page, error) {
 		view.Name = view.Epochs[0].GetName()
 	case view.Older == "" && view.From == 0:
 		return page{}, noAccount
+	case view.Older == "" && !view.NoQuorum:
+		// It may have had an account in later epochs than this page's.
+		last, err := explain.Absent(ctx, recordAPI{x.record}, h.open, hex.EncodeToString(view.Key), noAccount)
+		if err != nil {
+			return page{}, err
+		}
+		view.Name = last.GetName()
 	}
 	return page{template: "history", Title: label(view.Name, view.Key), Section: "Hosts", Data: view, Live: view.From == 0}, nil
 }

@@ -42,7 +42,11 @@ func (x *Explorer) owner(ctx context.Context, r *http.Request) (page, error) {
 	if key := view.Account.GetOwner(); len(key) > 0 {
 		return page{redirect: fmt.Sprint("/owners/", hex.EncodeToString(key))}, nil
 	}
+	title := label(view.Account.GetName(), view.Account.GetKey())
+	if view.Account.GetNonce() == 0 {
+		return page{template: "noOwner", Title: title, Section: "Hosts", Data: view.Account, Live: true}, nil
+	}
 	view.Sums = owner.Sum(view.Machines...)
 	view.Machines, view.pager = turnTo(r, number, view.Machines)
-	return page{template: "owner", Title: label(view.Account.GetName(), view.Account.GetKey()), Section: "Hosts", Data: view, Live: true}, nil
+	return page{template: "owner", Title: title, Section: "Hosts", Data: view, Live: true}, nil
 }

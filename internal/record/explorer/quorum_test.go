@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAShownVerdictOutlastsTheQuorum(t *testing.T) {
@@ -69,11 +70,11 @@ func (f *freezer) dial(ctx context.Context, network, address string) (net.Conn, 
 		_, frozen := f.frozen.Load(address)
 		return frozen
 	}
-	if hangs() {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil && hangs() {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -106,4 +107,39 @@ func TestSettledPagesOpenWhileMostKeepersHang(t *testing.T) {
 	s.expect("/epochs/1", http.StatusOK, "4 passed")
 	s.expect(fmt.Sprintf("/hosts/%x", s.Hosts[0].Public()), http.StatusOK, "Epoch 1 ✓ passed")
 	s.expect("/search?q=host-0", http.StatusOK, "1 to 1 of 1")
+}
+
+// choice returns the address of the keeper that a client with these options asks, if one address is down.
+func (s *site) choice(options client.Options, down string) string {
+	options.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == down {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	c, err := client.New(s.Network, options)
+	s.must(c, err)
+	defer c.Close()
+	status, err := c.GetStatus(s.t.Context(), new(pb.GetStatusRequest))
+	s.must(status, err)
+	return protocol.FindKeeper(c.Keepers(), status.GetKeeper()).GetAddress()
+}
+
+func TestTheOpenEpochIsShownWhileTwoOfFiveKeepersHang(t *testing.T) {
+	t.Parallel()
+	s, f := newSite(t, keepertest.Options{Keepers: 5}), new(freezer)
+	options := client.Options{Patience: patience, Spread: []byte("explorer"), Dial: f.dial}
+	first := s.choice(options, "")
+	second := s.choice(options, first)
+	c, err := client.New(s.Network, options)
+	s.must(c, err)
+	defer c.Close()
+	s.x = New(t.Context(), c)
+	s.x.record.client = c
+	s.expect("/", http.StatusOK, "Epoch 1")
+	// Its own keeper hangs, and so does the one that it would move to.
+	f.frozen.Store(first, true)
+	f.frozen.Store(second, true)
+	s.expect("/", http.StatusOK, "Epoch 1")
+	s.expect("/hosts/host-0", http.StatusOK, "held in all")
 }

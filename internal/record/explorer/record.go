@@ -67,7 +67,7 @@ func newRecord(ctx context.Context, c *client.Client) *record {
 		budget: newBudget(), scanning: semaphore.NewWeighted(1), studying: semaphore.NewWeighted(studiesAtOnce),
 	}
 	r.heads.gap = headGap
-	r.source.Store(newSource(0))
+	r.source.Store(newSource(0, false))
 	r.directory.places = map[protocol.Key]int{}
 	// These fail only for a size below 1.
 	r.summaries, _ = lru.New[uint64, *pb.Epoch](keptSummaries)
@@ -97,11 +97,11 @@ func (r *record) head() head {
 func (r *record) readHead() (h head) {
 	ctx, cancel := context.WithTimeout(r.ctx, headTimeout)
 	defer cancel()
-	if r.source.Load().lone != 0 {
+	if r.source.Load().lone {
 		r.chooseSource()
 	}
 	h.err = r.fromSource(ctx, func(ctx context.Context, c *client.Client) (err error) {
-		if h.status, err = c.GetStatus(ctx, new(pb.GetStatusRequest)); err != nil || c != r.client {
+		if h.status, err = c.GetStatus(ctx, new(pb.GetStatusRequest)); err != nil || r.source.Load().lone {
 			return err
 		}
 		answer, err := c.GetEpoch(ctx, new(pb.GetEpochRequest))

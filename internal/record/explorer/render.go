@@ -94,7 +94,7 @@ func problem(err error) page {
 		view.Advice = "Voting comes first. This page will try again."
 	case lacksQuorum(err):
 		p.status, view.Title = http.StatusServiceUnavailable, "No quorum"
-		view.Advice = "A majority of keepers cannot be reached, so nobody can say what has been decided lately. " +
+		view.Advice = "This explorer cannot reach a majority of keepers, or the relays to them, so it cannot say what has been decided lately. " +
 			"Settled epochs can be read while any keeper answers. This page will try again."
 	default:
 		p.status, view.Title = http.StatusBadGateway, "The keepers' answer makes no sense"

@@ -21,7 +21,8 @@ type searchView struct {
 	Hosts []entry
 	// Searched of the Sealed epochs have been read.
 	Searched, Sealed uint64
-	NoQuorum         bool
+	// NamesUnknown is set if the text could not be looked up as a whole name.
+	NoQuorum, NamesUnknown bool
 }
 
 // search leads to the host or the epoch that the text names, or else lists the hosts that it is part of.
@@ -35,7 +36,8 @@ func (x *Explorer) search(ctx context.Context, r *http.Request) (page, error) {
 		return page{redirect: fmt.Sprintf("/hosts/%x", key)}, nil
 	}
 	h := x.record.head()
-	if address := x.addressOf(ctx, h, text); address != "" {
+	address, namesUnknown := x.addressOf(ctx, h, r.URL.Query().Get("q"))
+	if address != "" {
 		return page{redirect: address}, nil
 	}
 	newest, err := x.record.lastSealed(ctx, h)
@@ -56,26 +58,34 @@ func (x *Explorer) search(ctx context.Context, r *http.Request) (page, error) {
 		}
 		return bytes.Compare(a.Key, b.Key)
 	})
-	view := searchView{Query: text, Searched: searched, Sealed: newest.GetNumber(), NoQuorum: h.err != nil}
+	view := searchView{Query: text, Searched: searched, Sealed: newest.GetNumber(), NoQuorum: h.err != nil, NamesUnknown: namesUnknown}
 	view.Hosts, view.pager = turnTo(r, number, found)
 	return page{template: "search", Title: "Search", Section: "Hosts", Data: view, Live: searched < view.Sealed}, nil
 }
 
-// addressOf returns the page of the epoch or the account that has, or had, exactly this name, or "".
-func (x *Explorer) addressOf(ctx context.Context, h head, text string) string {
-	number, err := positive(strings.TrimPrefix(strings.ToLower(text), "epoch "), "")
-	if err == nil && number <= max(h.open.GetNumber(), x.record.settled.Load()) {
-		return fmt.Sprint("/epochs/", number)
+// addressOf returns the page of the account that has, or had, exactly this name, or else of the epoch, or "".
+// It reports whether it could not tell if there is such an account.
+func (x *Explorer) addressOf(ctx context.Context, h head, text string) (address string, namesUnknown bool) {
+	digits, saysEpoch := strings.CutPrefix(strings.ToLower(strings.TrimSpace(text)), "epoch ")
+	if number, err := positive(digits, ""); err == nil && number <= max(h.open.GetNumber(), x.record.settled.Load()) {
+		address = fmt.Sprint("/epochs/", number)
 	}
-	if h.err != nil || protocol.CheckName(text) != nil {
-		return ""
+	if h.err != nil || saysEpoch && address != "" {
+		return address, true
 	}
-	// A statement also knows the names of accounts that are gone.
-	found, err := recordAPI{x.record}.ListStatement(ctx, &pb.ListStatementRequest{Host: text, PageSize: 1})
-	if err != nil {
-		return ""
+	// A name from an earlier release may end in a space.
+	for _, name := range slices.Compact([]string{text, strings.TrimSpace(text)}) {
+		if protocol.CheckName(protocol.CanonicalHost(name)) != nil {
+			continue
+		}
+		// A statement also knows the names of accounts that are gone.
+		found, err := recordAPI{x.record}.ListStatement(ctx, &pb.ListStatementRequest{Host: name, PageSize: 1})
+		if err == nil {
+			return fmt.Sprintf("/hosts/%x", found.GetHost()), false
+		}
+		namesUnknown = namesUnknown || pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND
 	}
-	return fmt.Sprintf("/hosts/%x", found.GetHost())
+	return address, namesUnknown
 }
 
 // matcher finds the hosts whose names hold the text, in any case, or whose keys start with it.

@@ -2,32 +2,35 @@ package explorer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 var errNoQuorum = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper that answers has a quorum")
 
-// source says whom the explorer asks. A client leaves any keeper that lacks a quorum, even
-// for one that hangs. So while none has a quorum, calls go to one that is known to answer.
+// source says whom the explorer asks. A client leaves any keeper that lacks a quorum, even for one that hangs,
+// and takes longer to get past two that hang than a page may. So in such times calls go to one that is known to answer.
 type source struct {
-	// lone is that keeper, or 0 if the client chooses.
-	lone uint64
+	// keeper is that one, or 0 if the client chooses. It is lone if no keeper has a quorum.
+	keeper uint64
+	lone   bool
 	// current ends when another source takes over.
 	current context.Context
 	replace context.CancelFunc
 }
 
-func newSource(lone uint64) *source {
-	s := &source{lone: lone}
+func newSource(keeper uint64, lone bool) *source {
+	s := &source{keeper: keeper, lone: lone}
 	s.current, s.replace = context.WithCancel(context.Background())
 	return s
 }
 
-// chooseSource asks all keepers at once how they stand. Without a quorum it takes the one that has most of the record.
+// chooseSource asks all keepers at once how they stand.
 func (r *record) chooseSource() {
 	old := r.source.Load()
 	survey, err := r.survey()
@@ -35,19 +38,31 @@ func (r *record) chooseSource() {
 		return
 	}
 	r.unserved.Store(!survey.GetReady())
+	keeper := old.successor(survey)
+	lone := keeper != 0 && !survey.GetReady()
+	if (keeper != old.keeper || lone != old.lone) && r.source.CompareAndSwap(old, newSource(keeper, lone)) {
+		old.replace()
+	}
+}
+
+// successor returns the keeper to ask next. That is none while all answer and there is a quorum, and
+// the same one while it serves. Otherwise it is the one that has most of the record, with a quorum if any has.
+func (s *source) successor(survey *pb.NetworkStatus) uint64 {
+	silent := func(r *pb.NetworkStatus_Report) bool { return r.GetStatus() == nil }
+	if survey.GetReady() && !slices.ContainsFunc(survey.GetKeepers(), silent) {
+		return 0
+	}
 	var furthest *pb.NetworkStatus_Report
 	for _, report := range survey.GetKeepers() {
-		if report.GetStatus() != nil && (furthest == nil || report.GetStatus().GetApplied() > furthest.GetStatus().GetApplied()) {
+		switch serves := client.Serves(report.GetStatus()); {
+		case silent(report) || survey.GetReady() && !serves:
+		case serves && report.GetKeeper() == s.keeper:
+			return s.keeper
+		case furthest == nil || report.GetStatus().GetApplied() > furthest.GetStatus().GetApplied():
 			furthest = report
 		}
 	}
-	lone := furthest.GetKeeper()
-	if survey.GetReady() {
-		lone = 0
-	}
-	if lone != old.lone && r.source.CompareAndSwap(old, newSource(lone)) {
-		old.replace()
-	}
+	return furthest.GetKeeper()
 }
 
 // fromSource runs a read, and runs it again if its lateness or its failure leads to another source.
@@ -74,8 +89,14 @@ func (r *record) try(ctx context.Context, s *source, read func(context.Context, 
 		}
 	})
 	defer late.Stop()
-	if s.lone != 0 {
-		return read(ctx, r.client.Via(s.lone))
+	if s.lone {
+		return read(ctx, r.client.Via(s.keeper))
+	}
+	if protocol.FindKeeper(r.client.Keepers(), s.keeper) != nil {
+		// One keeper is asked once, so it takes the client to sit out an election or an overload.
+		if err := read(ctx, r.client.Via(s.keeper)); !client.Retryable(err) {
+			return err
+		}
 	}
 	return read(ctx, r.client)
 }
