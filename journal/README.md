@@ -310,6 +310,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 51a | [Without a quorum the explorer hid verdicts that it had shown](bug-51a-explorer-hid-verdicts.md) |
 | 51b | [Settled epochs did not open while most keepers hung](bug-51b-explorer-and-hung-keepers.md) |
 | 51c | [With relays listed, nothing could be read without a quorum](bug-51c-relays-hid-settled-epochs.md) |
+| 52 | [The explorer and `explain` said things that were not so](bug-52-false-sentences.md) |
+| 53 | [Alerts flapped, never fired, or fired for good](bug-53-alerts.md) |
 | 55a | [A claim that was sent again after a raise was refused](bug-55a-claim-repeated-after-a-raise.md) |
 | 54a | [Commands exited 0 when their result was not written](bug-54a-lost-output.md) |
 | 54b | [The release archive lacked the upgrade notes and the scenarios' modules](bug-54b-release-archive.md) |
@@ -332,6 +334,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |
 |  | [One start with another network's file erased what a host had followed](bug-new-followed-file-erased.md) |
 |  | [The explorer counted the keepers that were ordered, and not those that vote](bug-new-explorer-counts-the-wrong-keepers.md) |
+|  | [The explorer said "No quorum" while two of five keepers hung](bug-new-explorer-and-two-hung-keepers.md) |
 |  | [The API's port computed handshakes for clients that had gone](bug-new-handshakes-for-clients-that-left.md) |
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
