@@ -47,7 +47,7 @@ type post struct {
 // nextPost returns the record time of the next planned post, and whether it is an early one.
 func (c *claimant) nextPost(v *view) (at int64, early bool) {
 	plan := postPlan{
-		epoch: v.epoch, postTimes: c.times, building: c.last.building,
+		epoch: v.epoch, postTimes: c.times, building: c.last.building, afterEarly: c.last.early && c.posting == nil,
 		// Machines with one key share its limit on posts, so they save it for the last ones.
 		skipEarly: c.host.twinEpoch.Load() == v.epoch.GetNumber() && c.score.Load() > 0,
 	}

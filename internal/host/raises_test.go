@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -78,6 +79,45 @@ func TestOneWrongReadingOfTheTimeCostsNoRaise(t *testing.T) {
 					t.Errorf("the host claimed %.0f%% of its work", 100*share)
 				}
 			})
+		})
+	}
+}
+
+func TestALongWaitForTheFirstPostCostsNoRaise(t *testing.T) {
+	for _, wait := range []time.Duration{3 * time.Second, 5 * time.Second, 20 * time.Second, 35 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			r := timedRecord(t)
+			r.until(working)
+			left := wait
+			r.start(0, steadyPlan(), oneCore, func(c *Config) {
+				c.API = aroundClaim{c.API, func(post func() error) error {
+					time.Sleep(left)
+					left = 0
+					return post()
+				}}
+			})
+			if share := r.shareOfPossible(r.settle()); share < 0.99 {
+				t.Errorf("after a wait of %v, %.3f of the work was accepted", wait, share)
+			}
+		})
+	}
+}
+
+func TestARestartedHostMakesUpItsSafeRaise(t *testing.T) {
+	// The safe raise is due 1.5 s before the seal.
+	for _, backBeforeSealMs := range []int64{1550, 1400, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir := timedRecord(t), memdisk.New()
+			sealAt := r.until(working).GetSealAt()
+			far := distant{delay: func() time.Duration { return 140 * time.Millisecond }}
+			h := r.start(0, steadyPlan(), oneCore, onDisk(dir), far.install)
+			r.sleepUntil(sealAt - 2700)
+			h.stop()
+			r.sleepUntil(sealAt - backBeforeSealMs - 140)
+			r.start(0, steadyPlan(), oneCore, onDisk(dir), far.install)
+			if share := r.shareOfPossible(r.settle()); share < 0.94 {
+				t.Errorf("back %d ms before the seal, %.3f of the work was accepted", backBeforeSealMs, share)
+			}
 		})
 	}
 }

@@ -15,7 +15,8 @@ func (c *claimant) resume(v *view) {
 	c.sent = score
 	c.score.Store(score)
 	if score > 0 {
-		c.postedAt = v.clock.now()
+		// Early posts that were missed are not made up, but the safe one is.
+		c.postedAt = min(v.clock.now(), postPlan{epoch: v.epoch}.earlyUntil())
 		c.log.Info("resumed a claim", "score", score)
 	}
 	// Only a process's first claim can have been begun by another.

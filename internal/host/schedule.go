@@ -53,6 +53,8 @@ type postPlan struct {
 	// building is how long the claim's tree takes.
 	building  time.Duration
 	skipEarly bool
+	// afterEarly is set if the newest post was an early one.
+	afterEarly bool
 }
 
 // margins returns how long before the seal the safe and the closing post are made.
@@ -70,21 +72,37 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 	return safeMs, closingMs
 }
 
+// gapMs is the least time between two of the last posts. The margins shift a little with each post, which must not make it due again.
+func (p postPlan) gapMs() int64 {
+	safeMs, closingMs := p.margins()
+	if closingMs < safeMs {
+		return min(closingMs, (safeMs-closingMs)/2)
+	}
+	return safeMs / 2
+}
+
+// earlyUntil returns the time from which a post would take the place of the safe one, if posts took no time.
+func (p postPlan) earlyUntil() int64 {
+	unmeasured := postPlan{epoch: p.epoch}
+	safeMs, _ := unmeasured.margins()
+	return p.epoch.GetSealAt() - safeMs - unmeasured.gapMs()
+}
+
 // next returns the time of the post that follows one made at the given time, and
 // whether it is an early one. After the last, it is a work phase past the seal.
 func (p postPlan) next(after int64) (at int64, early bool) {
-	safeMs, closingMs := p.margins()
 	sealAt, length := p.epoch.GetSealAt(), p.epoch.GetParams().GetWorkMs()
-	// The margins shift a little with each post, which must not make it due again.
-	gapMs := safeMs / 2
-	if closingMs < safeMs {
-		gapMs = min(closingMs, (safeMs-closingMs)/2)
-	}
+	// A long first wait does not cancel the second post, which may show that it was an outage.
 	for _, percent := range [...]int64{firstPostPercent, secondPostPercent} {
 		at := p.epoch.GetWorkAt() + length*percent/100
-		if at > after && at < sealAt-safeMs-gapMs && !p.skipEarly {
+		if at > after && at < p.earlyUntil() && !p.skipEarly {
 			return at, true
 		}
+	}
+	safeMs, closingMs := p.margins()
+	gapMs := p.gapMs()
+	if p.afterEarly {
+		gapMs = 1
 	}
 	for _, at := range [...]int64{sealAt - safeMs, sealAt - closingMs} {
 		if at >= after+gapMs {

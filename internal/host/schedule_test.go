@@ -43,7 +43,7 @@ func playPosts(hosts int, perSecond float64) (posts, late int, meanShare, leastS
 	link := func() float64 { return 10 + 50*random.Float64() }
 	var waiting posters
 	plan := func(p *poster, free float64) {
-		p.due, p.early = postPlan{epoch: e, postTimes: p.postTimes}.next(p.due)
+		p.due, p.early = postPlan{epoch: e, postTimes: p.postTimes, afterEarly: p.early}.next(p.due)
 		if p.due = max(p.due, int64(free)); p.due < e.GetSealAt() {
 			p.arrives = float64(p.due) + link()
 			heap.Push(&waiting, p)
