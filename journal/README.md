@@ -321,6 +321,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 55c | [A ballot that was sent again after the settlement got no receipt](bug-55c-ballot-repeated-after-the-settlement.md) |
 | 56a | [Two tests of modules failed on a busy machine](bug-56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](bug-56b-cut-before-the-seed.md) |
+|  | [One slow post cost a host a quarter of its pay](bug-new-one-slow-post-cost-a-quarter.md) |
+|  | [A restart near the seal cost a far host a fifth of its pay](bug-new-restart-skips-the-safe-post.md) |
 |  | [A common kind of improper vote hid a rare one, and failed CI by chance](bug-new-a-common-violation-hid-a-rare-one.md) |
 | 57 | [Tests had been loosened, and the fault check missed whole kinds of fault](bug-57-tests-that-were-loosened.md) |
 | 58a | [A crash left a hidden copy of a secret](bug-58a-drafts-of-secrets.md) |
