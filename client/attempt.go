@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -46,6 +47,8 @@ type attempt struct {
 	wait, patience time.Duration
 	// stream is set if the answer may go on for ever.
 	stream bool
+	// overHTTP is set once the request is on a connection of HTTP, or waits for one.
+	overHTTP atomic.Bool
 
 	timer       *time.Timer
 	stopLeaving func() bool
@@ -113,8 +116,8 @@ func (a *attempt) monitor() error {
 		e.cluster.catchUp(e) // a stream may be its client's only call
 		awaitOwnBacklog(ctx, time.Now())
 		// On a slow link a probe would wait behind other answers, so any byte is a sign of life.
-		quiet := e.quietFor()
-		if quiet < lateAfter && e.connected() {
+		quiet := a.lane().quietFor()
+		if quiet < lateAfter && a.lane().connected() {
 			sleep(ctx, max(lateAfter-quiet, time.Until(due)))
 			continue
 		}
@@ -151,17 +154,17 @@ func (a *attempt) checkEndpoint(ctx context.Context) error {
 		start := time.Now()
 		limited, cancel := context.WithTimeout(ctx, silenceLimit)
 		defer cancel()
-		_ = e.examine(limited) // a call to one keeper may be for one that is not ready
-		if ctx.Err() == nil && e.quietFor() >= silenceLimit && time.Since(start) >= silenceLimit {
+		_ = a.lane().examine(limited) // a call to one keeper may be for one that is not ready
+		if ctx.Err() == nil && a.lane().quietFor() >= silenceLimit && time.Since(start) >= silenceLimit {
 			return errSilent
 		}
 		return nil
 	}
 	if !e.comparing.TryLock() {
-		return nil // the call that has the lock hangs up on a silent endpoint, which ends this one too
+		return nil // the call that has the lock hangs up on a silent endpoint, which ends this one too, or the next check has its turn
 	}
 	defer e.comparing.Unlock()
-	return a.client.route.leaveIfSilent(ctx, e)
+	return a.client.route.leaveIfSilent(ctx, a.lane)
 }
 
 func sleep(ctx context.Context, d time.Duration) { wake.Sleep(ctx, d, nil) }

@@ -24,23 +24,24 @@ const (
 	fasterFactor = 3
 )
 
-// leaveIfSilent tells a silent endpoint from a slow one by comparison. It examines e, then probes ever more
-// rivals, and moves to a rival that answers while e has still sent nothing. It then returns errSilent.
+// leaveIfSilent tells a silent endpoint from a slow one by comparison. It examines a call's lane, then probes ever more
+// rivals, and moves to a rival that answers while that lane has still carried nothing. It then returns errSilent.
 //
 // No timeout could do this. If all keepers are overloaded, or this process is short of
-// cores, a rival needs a handshake as well as an answer, and so e comes first.
-func (r *route) leaveIfSilent(ctx context.Context, e *endpoint) error {
+// cores, a rival needs a handshake as well as an answer, and so the call's endpoint comes first.
+func (r *route) leaveIfSilent(ctx context.Context, own func() lane) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	e := own().endpoint
 	start, rivals := time.Now(), r.others(e)
-	heard := func() bool { return e.quietFor() < time.Since(start) && e.connected() }
+	heard := func() bool { return own().heardSince(start) }
 	defer func() {
 		if heard() {
 			r.noteSlowAnswer(time.Since(start))
 		}
 	}()
 	examined := make(chan error, 1)
-	go func() { examined <- e.examine(ctx) }()
+	go func() { examined <- own().examine(ctx) }()
 
 	answered, down := make(chan *endpoint, len(rivals)), make(chan struct{}, len(rivals))
 	gap := r.cluster.slowdown() * headStart
@@ -56,7 +57,7 @@ func (r *route) leaveIfSilent(ctx context.Context, e *endpoint) error {
 			}
 			r.move(e, winner)
 			e.silentAt.Store(new(time.Now()))
-			e.hangUp() // this ends its other calls, long polls too
+			own().hangUp(start) // this ends its other calls, long polls too
 			return errSilent
 		case due := <-next.C:
 			awaitOwnBacklog(ctx, due)

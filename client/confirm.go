@@ -50,32 +50,58 @@ func (c *Client) confirmRoster(ctx context.Context) error {
 	select {
 	case <-checks.done:
 		return nil
+	default:
+	}
+	select {
+	case <-checks.done:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if home := c.route.current(); home.avoided() {
+		c.route.leave(home)
+	}
+	return nil
 }
 
 // askAll closes done without the keepers that are slow. What they say later still counts.
 func askAll(keepers []*endpoint, done chan<- struct{}) {
 	defer close(done)
-	answers := make(chan bool, len(keepers))
+	type answer struct {
+		from *endpoint
+		ok   bool
+	}
+	answers := make(chan answer, len(keepers))
 	for _, e := range keepers {
-		go func() { answers <- e.askForRoster() }()
+		go func() { answers <- answer{e, e.askForRoster()} }()
 	}
 	limit := time.NewTimer(confirmLimit)
 	defer limit.Stop()
-	answered := 0
-	for range keepers {
+	var answeredAt []time.Time
+	for pending := slices.Clone(keepers); len(pending) > 0; {
 		select {
-		case ok := <-answers:
-			if !ok {
+		case a := <-answers:
+			pending = slices.DeleteFunc(pending, func(e *endpoint) bool { return e == a.from })
+			if !a.ok {
 				continue
 			}
-			if answered++; answered == protocol.Majority(len(keepers)) {
+			if answeredAt = append(answeredAt, time.Now()); len(answeredAt) == protocol.Majority(len(keepers)) {
 				limit.Reset(confirmGrace)
 			}
 		case <-limit.C:
+			if len(answeredAt) > 0 && time.Since(answeredAt[0]) >= headStart {
+				noteSilent(pending)
+			}
 			return
+		}
+	}
+}
+
+// noteSilent spares the first call a second wait for keepers that are far behind another with their answers.
+// One whose handshake is pending may only have a queue.
+func noteSilent(keepers []*endpoint) {
+	for _, e := range keepers {
+		if e.quietFor() >= headStart && !e.inHandshake() {
+			e.silentAt.Store(new(time.Now()))
 		}
 	}
 }

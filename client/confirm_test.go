@@ -9,17 +9,8 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// newConfirmedClient is newClient, for a test that counts what a client does once it has asked all keepers for the roster.
-func newConfirmedClient(t *testing.T, network *pb.Network, mocks []*mock, options Options) (c *Client, preferred []*mock) {
-	c, preferred = newClient(t, network, mocks, options)
-	checks := &c.cluster.confirmation
-	checks.first.Do(func() {
-		checks.done = make(chan struct{})
-		checks.nextAt.Store(new(time.Now().Add(reconfirmEvery)))
-		close(checks.done)
-	})
-	return c, preferred
-}
+// dialsBesideRoster counts a client's dials, but for the one to each other keeper that asks for the roster.
+func dialsBesideRoster(mocks []*mock) int32 { return total(mocks, dialsOf) - int32(len(mocks)-1) }
 
 // remove has the keepers that stay show a roster without the others.
 func remove(network *pb.Network, staying []*mock) {

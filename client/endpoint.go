@@ -98,7 +98,11 @@ func (e *endpoint) unary() envelope.Caller {
 type boundEndpoint struct{}
 
 func (boundEndpoint) Do(r *http.Request) (*http.Response, error) {
-	return endpointOf(r.Context()).Do(r)
+	e := endpointOf(r.Context())
+	if a, bound := r.Context().Value(boundAttempt{}).(*attempt); bound && a.endpoint == e {
+		a.overHTTP.Store(true)
+	}
+	return e.Do(r)
 }
 
 func endpointOf(ctx context.Context) *endpoint { return ctx.Value(boundEndpoint{}).(*endpoint) }
@@ -109,24 +113,14 @@ func (e *endpoint) bind(ctx context.Context) context.Context {
 
 // probe asks for the endpoint's status, which it gives without the log. An error means that no answer came.
 func (e *endpoint) probe(ctx context.Context) (ready bool, err error) {
-	status, err := callPlainly.GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
+	return e.probeBy(ctx, callPlainly)
+}
+
+func (e *endpoint) probeBy(ctx context.Context, caller envelope.Caller) (ready bool, err error) {
+	status, err := caller.GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
 	if isRefusal(err) {
 		return pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED, nil
 	}
 	e.cluster.learn(status.GetRoster())
 	return Serves(status), err
-}
-
-// examine returns once the endpoint has answered or failed, with errNotReady if it says so.
-// Of one that is being dialled it asks no more than the handshake.
-func (e *endpoint) examine(ctx context.Context) error {
-	if !e.connected() {
-		_, _ = e.open(ctx) // a failed dial fails the call by itself
-		return nil
-	}
-	ready, err := e.probe(ctx)
-	if err == nil && !ready {
-		return errNotReady
-	}
-	return nil
 }

@@ -56,7 +56,7 @@ func TestLongPollDoesNotWaitOutASecondKeeperThatIsGone(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		const wait = 5 * time.Second
 		network, mocks := startMocks(t, 3)
-		c, preferred := newConfirmedClient(t, network, mocks, Options{})
+		c, preferred := newClient(t, network, mocks, Options{})
 		for _, m := range preferred[:2] {
 			must[*pb.GetStatusResponse](t)(c.At(m.id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
 			m.paused.Store(true)
@@ -98,7 +98,7 @@ func TestCallStaysWithASlowKeeperWhenThereIsNoOther(t *testing.T) {
 func TestOverloadedKeepersAreLeftForOneThatIsFree(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)
-		c, preferred := newConfirmedClient(t, network, mocks, Options{Patience: time.Minute})
+		c, preferred := newClient(t, network, mocks, Options{Patience: time.Minute})
 		preferred[0].onClaim, preferred[1].onClaim = overload, overload
 		start := time.Now()
 		for range 3 {
@@ -106,11 +106,12 @@ func TestOverloadedKeepersAreLeftForOneThatIsFree(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if preferred[2].claims.Load() != 3 || total(mocks, dialsOf) != 3 {
-			t.Errorf("the free keeper got %d posts, after %d dials", preferred[2].claims.Load(), total(mocks, dialsOf))
+		if preferred[2].claims.Load() != 3 || dialsBesideRoster(mocks) != 3 {
+			t.Errorf("the free keeper got %d posts, after %d dials", preferred[2].claims.Load(), dialsBesideRoster(mocks))
 		}
-		// It stays for 4 s and then for 8 s, and leaves each keeper at its next refusal.
-		if took := time.Since(start); took > 16*time.Second || total(mocks, claimsOf) > 17 {
+		// It stays for 4 s and then for 8 s, and leaves each keeper at its next refusal. Those two
+		// refusals, and the post to the free keeper, each come after a pause of up to 1.5 s.
+		if took := time.Since(start); took > 16500*time.Millisecond || total(mocks, claimsOf) > 17 {
 			t.Errorf("it took %d posts and %v of virtual time", total(mocks, claimsOf), took)
 		}
 	})
@@ -162,10 +163,11 @@ func TestNothingIsSentTwiceToKeepersThatAreSlowButAlive(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
 				network, mocks := startMocks(t, 5)
+				c, preferred := newClient(t, network, mocks, Options{})
+				must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest))) // the first call dials every keeper
 				for _, m := range mocks {
 					slow(m)
 				}
-				c, preferred := newConfirmedClient(t, network, mocks, Options{})
 				var dials []int32
 				for range 10 {
 					if err := claim(t, c); err != nil {

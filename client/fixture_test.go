@@ -33,6 +33,7 @@ type mock struct {
 	assayv1connect.UnimplementedNodeServiceHandler
 	assayv1connect.UnimplementedRecordServiceHandler
 	assayv1connect.UnimplementedUplinkServiceHandler
+	assayv1connect.UnimplementedOperatorServiceHandler
 	id          uint64
 	signer      protocol.Signer
 	server      *http.Server
@@ -111,6 +112,7 @@ func (m *mock) serve(t testing.TB, certificate tls.Certificate) {
 	mux.Handle(assayv1connect.NewRecordServiceHandler(m))
 	mux.Handle(assayv1connect.NewRelayServiceHandler(m))
 	mux.Handle(assayv1connect.NewUplinkServiceHandler(m))
+	mux.Handle(assayv1connect.NewOperatorServiceHandler(m))
 	m.certificate = certificate
 	m.server = &http.Server{
 		TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}},
@@ -214,6 +216,10 @@ func (m *mock) Watch(ctx context.Context, _ *pb.WatchRequest) (*pb.WatchResponse
 		<-ctx.Done()
 	}
 	return &pb.WatchResponse{Roster: m.roster, Relays: m.relays}, nil
+}
+
+func (m *mock) GetSettings(context.Context, *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
+	return new(pb.GetSettingsResponse), nil
 }
 
 func (m *mock) OfferRelays(context.Context, *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {

@@ -33,6 +33,8 @@ func (m *mock) speakFrames(t testing.TB) {
 	}
 }
 
+func (m *mock) speaksFrames() bool { return m.server.TLSNextProto[frames.Protocol] != nil }
+
 func (m *mock) serveFrames(t testing.TB, conn *tls.Conn, methods frames.Methods) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -73,7 +75,7 @@ func TestOnlyAStreamNeedsASecondConnectionAndIdleOnesClose(t *testing.T) {
 		c, _ := newClient(t, network, mocks, Options{})
 		must[*pb.GetStatusResponse](t)(c.GetStatus(t.Context(), new(pb.GetStatusRequest)))
 		framed := must[*frames.Client](t)(c.route.current().open(t.Context())) != nil
-		if speaks := mocks[0].server.TLSNextProto[frames.Protocol] != nil; framed != speaks {
+		if speaks := mocks[0].speaksFrames(); framed != speaks {
 			t.Errorf("the keeper speaks frames: %v; the client does: %v", speaks, framed)
 		}
 		for range 2 {

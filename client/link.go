@@ -39,9 +39,9 @@ type dialFunc = tcp.Func
 type link struct {
 	target
 	cluster *cluster
-	// heardAt is when the last byte arrived, counted from born.
-	born    time.Time
-	heardAt atomic.Int64
+	// heardFrames and heardHTTP are when the last byte arrived on each lane, counted from born.
+	born                   time.Time
+	heardFrames, heardHTTP atomic.Int64
 	// hasStranger is set if the last dial found a server with another key at a relay's address.
 	hasStranger atomic.Bool
 
@@ -86,16 +86,26 @@ func (l *link) hangUp() {
 }
 
 func (l *link) hangUpLocked() {
+	l.closeHTTPLocked()
+	l.closeFramesLocked()
+}
+
+// closeHTTPLocked ends the dial too: beside a connection of frames, that is one of HTTP.
+func (l *link) closeHTTPLocked() {
 	if l.dialling != nil {
 		l.dialling.cancel()
 	}
 	for _, connection := range l.connections {
 		go connection.Close() // which may wait for a full socket
 	}
+	l.connections, l.dialling = nil, nil
+}
+
+func (l *link) closeFramesLocked() {
 	if l.framed != nil {
 		l.framed.Close()
 	}
-	l.framed, l.connections, l.dialling = nil, nil, nil
+	l.framed = nil
 }
 
 // closeIfIdle hangs up unless a call is under way on a connection.
@@ -132,7 +142,14 @@ func (l *link) inHandshake() bool {
 
 // quietFor returns how long nothing has arrived.
 func (l *link) quietFor() time.Duration {
-	return time.Since(l.born) - time.Duration(l.heardAt.Load())
+	return time.Since(l.born) - time.Duration(max(l.heardFrames.Load(), l.heardHTTP.Load()))
+}
+
+func (l *link) heardAt(overHTTP bool) *atomic.Int64 {
+	if overHTTP {
+		return &l.heardHTTP
+	}
+	return &l.heardFrames
 }
 
 // Do sends a request to the link's address, whatever its URL says.
@@ -221,13 +238,15 @@ func (l *link) connect(ctx context.Context, dial *pendingDial, protocols []strin
 
 // handshake returns a new connection, of frames or of HTTP. The HTTP transport makes both, since it knows proxies.
 func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []string) (framed *frames.Client, _ *http.ClientConn, _ error) {
+	overHTTP := new(atomic.Bool)
+	overHTTP.Store(!slices.Contains(protocols, frames.Protocol))
 	dialMetered := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := tcp.Promptly(ctx, l.cluster.dial, l.cluster.slowdown(), network, address)
 		if err != nil {
 			return nil, err
 		}
 		dial.accepted.Store(true)
-		return meteredConn{Conn: conn, link: l}, nil
+		return meteredConn{Conn: conn, link: l, overHTTP: overHTTP}, nil
 	}
 	takeOver := func(_ string, conn *tls.Conn) http.RoundTripper {
 		framed = frames.NewClient(conn, frames.Timeouts{Ping: pingAfter, Idle: idleLimit})
@@ -248,6 +267,9 @@ func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []str
 	if framed != nil {
 		return framed, nil, nil // the transport's error says only that it has no use for the connection
 	}
+	if err == nil && !overHTTP.Swap(true) {
+		l.heardHTTP.Store(l.heardFrames.Load())
+	}
 	return nil, connection, err
 }
 
@@ -259,13 +281,14 @@ func (takenOver) RoundTrip(*http.Request) (*http.Response, error) { return nil, 
 // meteredConn tells its link when bytes arrive.
 type meteredConn struct {
 	net.Conn
-	link *link
+	link     *link
+	overHTTP *atomic.Bool
 }
 
 func (c meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
-		c.link.heardAt.Store(int64(time.Since(c.link.born)))
+		c.link.heardAt(c.overHTTP.Load()).Store(int64(time.Since(c.link.born)))
 	}
 	return n, err
 }

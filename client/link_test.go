@@ -48,9 +48,9 @@ func TestSlowHandshakesLeadToFewOthers(t *testing.T) {
 		for _, m := range mocks {
 			m.handshake = 8 * time.Second
 		}
-		c, _ := newConfirmedClient(t, network, mocks, Options{})
-		if err := claim(t, c); err != nil || total(mocks, dialsOf) > 2 {
-			t.Errorf("after %d dials: %v", total(mocks, dialsOf), err)
+		c, _ := newClient(t, network, mocks, Options{})
+		if err := claim(t, c); err != nil || dialsBesideRoster(mocks) > 2 {
+			t.Errorf("after %d dials: %v", dialsBesideRoster(mocks), err)
 		}
 	})
 }
@@ -159,18 +159,20 @@ func TestLongPollLeavesADeadConnectionBehindAProxyOnceAPingIsLost(t *testing.T) 
 func TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
-		var conn net.Conn
-		dial := func(ctx context.Context, _, address string) (_ net.Conn, err error) {
-			conn, err = dialMocks(mocks)(ctx, "tcp", address)
+		var conns sync.Map
+		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+			conn, err := dialMocks(mocks)(ctx, "tcp", address)
+			conns.Store(address, conn)
 			return conn, err
 		}
-		c, preferred := newConfirmedClient(t, network, mocks, Options{Dial: dial})
+		c, preferred := newClient(t, network, mocks, Options{Dial: dial})
 		err := claim(t, c)
 		preferred[0].onClaim = answerAfter(time.Second)
-		time.AfterFunc(time.Second/2, func() { _ = conn.Close() })
+		conn, _ := conns.Load(preferred[0].address())
+		time.AfterFunc(time.Second/2, func() { _ = conn.(net.Conn).Close() })
 		err = errors.Join(err, claim(t, c))
-		if err != nil || preferred[0].dials.Load() != 2 || total(mocks, dialsOf) != 2 {
-			t.Errorf("its own keeper got %d of %d dials: %v", preferred[0].dials.Load(), total(mocks, dialsOf), err)
+		if err != nil || preferred[0].dials.Load() != 2 || dialsBesideRoster(mocks) != 2 {
+			t.Errorf("its own keeper got %d of %d dials: %v", preferred[0].dials.Load(), dialsBesideRoster(mocks), err)
 		}
 	})
 }
@@ -200,17 +202,22 @@ func TestSlowLinkThatCarriesBytesIsNotLeft(t *testing.T) {
 		for _, m := range mocks {
 			m.bytesPerSecond, m.padding = 1_000_000/8, 250_000
 		}
-		c, preferred := newConfirmedClient(t, network, mocks, Options{})
+		c, preferred := newClient(t, network, mocks, Options{})
 		claimed := make(chan error)
 		time.AfterFunc(time.Second, func() { claimed <- claim(t, c) })
 		items, err := countExport(t, c)
 		if err = errors.Join(err, <-claimed); items != 10 || err != nil {
 			t.Errorf("got %d items: %v", items, err)
 		}
-		if preferred[0].dials.Load() != 1 || preferred[1].dials.Load() != 0 {
+		// Each keeper is asked for the roster, with a probe. If that is done in frames, the export needs a second connection.
+		connections := int32(1)
+		if preferred[0].speaksFrames() {
+			connections++
+		}
+		if preferred[0].dials.Load() != connections || preferred[1].dials.Load() != 1 {
 			t.Errorf("the keepers were dialled %d and %d times", preferred[0].dials.Load(), preferred[1].dials.Load())
 		}
-		if probes := preferred[0].probes.Load(); probes > 0 {
+		if probes := preferred[0].probes.Load() - 1; probes != 0 {
 			t.Errorf("a keeper that kept sending was probed %d times", probes)
 		}
 	})

@@ -36,11 +36,11 @@ func TestCallStaysThroughAShortElection(t *testing.T) {
 func TestClientsOfADeadKeeperWaitForOneHandshake(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
-		c, preferred := newConfirmedClient(t, network, mocks, Options{})
+		c, preferred := newClient(t, network, mocks, Options{})
 		preferred[0].stop()
 		preferred[1].handshake = 4 * time.Second
-		if err := claim(t, c); err != nil || preferred[2].dials.Load() > 0 {
-			t.Errorf("a third keeper got %d dials: %v", preferred[2].dials.Load(), err)
+		if err := claim(t, c); err != nil || preferred[2].dials.Load() != 1 || preferred[1].claims.Load() != 1 {
+			t.Errorf("a third keeper got %d dials, of which one asks for the roster: %v", preferred[2].dials.Load(), err)
 		}
 	})
 }
@@ -89,9 +89,9 @@ func TestLongOverloadLeadsToFewMoves(t *testing.T) {
 		for _, m := range mocks {
 			m.onClaim = overload
 		}
-		c, _ := newConfirmedClient(t, network, mocks, Options{Patience: time.Minute})
-		if err := claim(t, c); !Retryable(err) || total(mocks, dialsOf) > 5 {
-			t.Errorf("after %d dials in a minute: %v", total(mocks, dialsOf), err)
+		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute})
+		if err := claim(t, c); !Retryable(err) || dialsBesideRoster(mocks) > 5 {
+			t.Errorf("after %d dials in a minute: %v", dialsBesideRoster(mocks), err)
 		}
 	})
 }

@@ -39,6 +39,8 @@ type wire struct {
 	// cut loses every packet. A connection that has lost one stays silent, as when a router
 	// forgets it. No kernel gives it up, as none would behind a proxy.
 	cut atomic.Bool
+	// stuck is the number of the one connection that loses every packet, counted from 1.
+	stuck atomic.Int32
 }
 
 func newWire() *wire {
@@ -80,18 +82,18 @@ func (w *wire) dial(ctx context.Context) (net.Conn, error) {
 	case <-w.closed:
 		return nil, syscall.ECONNREFUSED
 	}
-	w.connections.Add(1)
+	number := w.connections.Add(1)
 	w.live.Add(1)
 	go func() {
-		w.carry(nearEnd, farEnd, w.handshake, 0)
+		w.carry(number, nearEnd, farEnd, w.handshake, 0)
 		w.live.Add(-1)
 	}()
-	go w.carry(farEnd, nearEnd, 0, w.bytesPerSecond)
+	go w.carry(number, farEnd, nearEnd, 0, w.bytesPerSecond)
 	return near, nil
 }
 
 // carry copies one direction, with a buffer so large that no sender waits.
-func (w *wire) carry(from, to net.Conn, delay time.Duration, bytesPerSecond int) {
+func (w *wire) carry(number int32, from, to net.Conn, delay time.Duration, bytesPerSecond int) {
 	packets := make(chan []byte, 1<<12)
 	go func() {
 		defer close(packets)
@@ -111,7 +113,7 @@ func (w *wire) carry(from, to net.Conn, delay time.Duration, bytesPerSecond int)
 		if bytesPerSecond > 0 {
 			time.Sleep(time.Duration(len(packet)) * time.Second / time.Duration(bytesPerSecond))
 		}
-		lost = lost || w.cut.Load()
+		lost = lost || w.cut.Load() || w.stuck.Load() == number
 		if !lost {
 			_, _ = to.Write(packet) // the other direction notices a closed end
 		}

@@ -340,7 +340,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [The API's port computed handshakes for clients that had gone](bug-new-handshakes-for-clients-that-left.md) |
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
-|  | [Probes on one connection hide that the other is stuck (open)](bug-new-probes-hide-a-stuck-connection.md) |
+|  | [Probes on one connection hid that the other was stuck](bug-new-probes-hide-a-stuck-connection.md) |
 |  | [After clocks are put back, an outage splits record time between keepers (open)](bug-new-outage-splits-record-time.md) |
 |  | [A runner whose latency varies earns little (open)](bug-new-uneven-latency.md) |
 |  | [A lying relay delays a module (open)](bug-new-relay-stretches-a-module.md) |
