@@ -5,10 +5,12 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
@@ -23,11 +25,30 @@ type outgrown struct {
 	data     *memdisk.Disk
 	network  atomic.Pointer[pb.Network]
 	credited string
+	// trusting makes the others take every member to work, as they do for a moment after one has stopped.
+	trusting atomic.Bool
+}
+
+type trustingReplica struct {
+	keeper.Replica
+	trusting *atomic.Bool
+}
+
+func (r trustingReplica) Status() replica.Status {
+	s := r.Replica.Status()
+	if r.trusting.Load() {
+		s.Working = s.Members
+	}
+	return s
 }
 
 func outgrow(t *testing.T, copyWhileAwaited bool) *outgrown {
 	o, oldKeys := new(outgrown), t.TempDir()
 	c := keepertest.New(t, keepertest.Options{Configure: func(id uint64, config *keeper.Config) {
+		config.NewReplica = func(config replica.Config) (keeper.Replica, error) {
+			r, err := replica.NewRunner(config)
+			return trustingReplica{r, &o.trusting}, err
+		}
 		if id == 1 && o.credited != "" {
 			config.Data, config.Network, config.Keys = o.data, o.network.Load(), keys.Folder(oldKeys)
 			config.OnRoster = func(r *pb.Roster) error {
@@ -83,6 +104,23 @@ func TestTheFirstKeepersOldDiskStopsAndIsRefilled(t *testing.T) {
 	t.Parallel()
 	o := outgrow(t, false)
 	o.Start(1)
+	o.expectStopAndRefill(t)
+}
+
+func TestTheFirstKeepersOldDiskIsStoppedBeforeTheOthersMissIt(t *testing.T) {
+	t.Parallel()
+	o := outgrow(t, false)
+	credited := o.credited
+	o.credited = "" // so its true disk starts once more
+	o.trusting.Store(true)
+	o.Start(1)
+	o.Until("it is back", func() bool { return o.Status(1).GetReady() })
+	time.Sleep(time.Second) // for the others to show it their roster; if they are slower, the test is only weaker
+	o.Stop(1)
+	o.credited = credited
+	o.Start(1)
+	o.Until("the old disk's keeper stops", func() bool { return o.Status(1) == nil })
+	o.trusting.Store(false)
 	o.expectStopAndRefill(t)
 }
 

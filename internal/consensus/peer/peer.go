@@ -85,6 +85,7 @@ type Transport struct {
 	workers sync.WaitGroup
 	// introducing is held during a call of Introduced.
 	introducing sync.Mutex
+	connections atomic.Uint64
 
 	mu      sync.RWMutex
 	members map[uint64]*member
@@ -97,10 +98,12 @@ type member struct {
 	address string
 	// foundAt is the IP address and port at which a lane last connected.
 	foundAt atomic.Pointer[string]
-	ctx     context.Context
-	cancel  context.CancelFunc
-	lanes   map[laneKind]*queue
-	inbound sync.Map // laneKind to the *reception that holds it
+	// connection numbers that of the urgent lane, and is zero while there is none.
+	connection atomic.Uint64
+	ctx        context.Context
+	cancel     context.CancelFunc
+	lanes      map[laneKind]*queue
+	inbound    sync.Map // laneKind to the *reception that holds it
 }
 
 // New returns a Transport with no members. It must be closed, by Close or by

@@ -31,7 +31,7 @@ func (t *Transport) runLane(m *member, q *queue) {
 				log.Info("peer reached")
 			}
 			pauses.Reset()
-			err = stream(m.ctx, conn, q)
+			err = t.hold(m, conn, q)
 		}
 		if m.ctx.Err() == nil && (q.setDown(true) || time.Since(warned) > warnEvery) {
 			log.Warn("peer unreachable", "error", err)
@@ -39,6 +39,23 @@ func (t *Transport) runLane(m *member, q *queue) {
 		}
 		wake.Sleep(m.ctx, pauses.NextBackOff(), nil)
 	}
+}
+
+func (t *Transport) hold(m *member, conn *tls.Conn, q *queue) error {
+	if q.kind == urgentLane {
+		m.connection.Store(t.connections.Add(1))
+		defer m.connection.Store(0)
+	}
+	return stream(m.ctx, conn, q)
+}
+
+// Connection returns a number for the connection on which a member admits this keeper, or zero if there is none.
+// No number outlasts a restart of that member.
+func (t *Transport) Connection(to uint64) uint64 {
+	if m := t.member(to); m != nil {
+		return m.connection.Load()
+	}
+	return 0
 }
 
 // connect waits for the first pulse, because in TLS 1.3 a client learns only

@@ -13,7 +13,8 @@ const (
 	// hurryTicks are what is left of the wait when there is surely no leader.
 	hurryTicks = 2
 	// listenTicks are added to the wait of a lone keeper that has restarted. If its disk is from before others joined, they say so meanwhile.
-	listenTicks = 12
+	// That takes them up to a fifth of a second and three round trips.
+	listenTicks = 2 * ticksASecond
 	// leaseTicks after hearing from a leader, a keeper helps nobody depose it.
 	leaseTicks = electionTicks - hurryTicks
 	// The first linearBackoffs failed elections each add electionTicks to the wait. Each further one

@@ -163,3 +163,13 @@ func TestDistantKeepersThatNeedEveryVoteSoonStopSplittingThem(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneKeeperListensForTwoSecondsAfterARestart(t *testing.T) {
+	c := running(t, 1)
+	c.commit(1)
+	c.start(1)
+	if c.run(2 * time.Second); c.leads(1) {
+		t.Error("it leads before a distant keeper could tell it that its disk is old")
+	}
+	c.commit(1)
+}

@@ -18,7 +18,7 @@ import (
 )
 
 // A lone keeper's whole disk, put back after others have joined, knows nothing of them and would lead a record
-// of its own. So each voter shows its roster to any other that is not working, or has only just come back.
+// of its own. So each voter shows its roster to any other that is not working, and again whenever their connection breaks.
 
 // showInterval lets a roster be shown several times while a lone keeper listens after its start.
 const showInterval = 200 * time.Millisecond
@@ -38,19 +38,22 @@ func (g *Group) showRosters(ctx context.Context) {
 }
 
 func (g *Group) showRoster(ctx context.Context, to uint64) {
-	for shown := false; wake.Sleep(ctx, showInterval, nil); {
-		status, roster := g.Replica.Status(), g.Latest.State().Roster
+	for shownOn := uint64(0); wake.Sleep(ctx, showInterval, nil); {
+		status, roster, connection := g.Replica.Status(), g.Latest.State().Roster, g.Peers.Connection(to)
 		// An empty disk gives the network file's keepers as its members.
 		votes := status.Disk.Index > 0 && slices.Contains(status.Members, g.ID)
-		works := slices.Contains(status.Working, to)
-		if shown && works || !votes || !slices.Contains(status.Members, to) || roster.GetGeneration() <= g.FirstRoster.GetGeneration() {
+		// A keeper still counts as working for a second after it has stopped, and may be back by then.
+		works := connection != 0 && slices.Contains(status.Working, to)
+		if works && connection == shownOn || !votes || !slices.Contains(status.Members, to) || roster.GetGeneration() <= g.FirstRoster.GetGeneration() {
 			continue
 		}
 		message, err := proto.Marshal(roster)
 		if err == nil {
 			err = g.Peers.Introduce(ctx, to, message)
 		}
-		shown = err == nil && works
+		if shownOn = 0; err == nil && works {
+			shownOn = connection
+		}
 	}
 }
 
