@@ -50,8 +50,8 @@ func (c *peerClock) echo(monoMs int64) int64 {
 // late votes as timely.
 func (c *peerClock) take(b beat, monoMs int64) {
 	c.heard, c.echoMs = true, b.sentMs-monoMs
-	trip := max(monoMs-b.echoMs, 0) // guard: reading-age
-	if b.echoMs < 0 || trip > longestTripMs {
+	trip, prompt := b.age(monoMs)
+	if !prompt {
 		return
 	}
 	if age := b.echoMs - c.readMs; !c.read || trip <= c.tripMs+age/ageDivisor || age > keepMs {

@@ -70,3 +70,103 @@ func TestRecordTimeComesBackToTheClocks(t *testing.T) {
 		c.expectTrueStamp(id)
 	}
 }
+
+// expectOneTime checks that every keeper's time is that of a new stamp.
+func (c *cluster) expectOneTime() {
+	c.Helper()
+	stamp := c.commit(1).Stamp
+	for _, id := range c.ids {
+		if off := c.keepers[id].Now() - stamp; max(off, -off) > MaxClockErrorMs {
+			c.Errorf("the time of keeper %d is %d ms from the log's", id, off)
+		}
+	}
+}
+
+func (c *cluster) skewAll(skew time.Duration) {
+	for _, k := range c.keepers {
+		k.skewMs = skew.Milliseconds()
+	}
+}
+
+// outage stops all keepers but the last for a time, and has the first lead afterwards.
+func (c *cluster) outage(length time.Duration) {
+	most := c.ids[:len(c.ids)-1]
+	c.stop(most...)
+	c.run(length)
+	c.start(most...)
+	c.until("the first keeper to lead", func() bool { return c.leads(1) })
+}
+
+func TestAKeeperThatStaysUpMeasuresAnOutageForAll(t *testing.T) {
+	for _, length := range []time.Duration{2 * time.Second, 25 * time.Second} {
+		for _, ahead := range []time.Duration{20 * time.Second, time.Hour} {
+			t.Run(fmt.Sprint(length, " while ", ahead, " ahead"), func(t *testing.T) {
+				c := leading(t, 5, ahead)
+				c.expectPace(1, func() { c.outage(length) })
+				c.expectOneTime()
+				c.expectPace(1, func() { c.campaign(5) })
+			})
+		}
+	}
+}
+
+func TestANewLeaderWaitsAMomentForAKeeperThatStayedUp(t *testing.T) {
+	c := leading(t, 5, time.Hour)
+	c.expectPace(1, func() {
+		c.partition([]uint64{5})
+		c.outage(25 * time.Second)
+		c.propose(1, "at once")
+		c.sides = nil
+	})
+}
+
+func TestAnOutageIsMeasuredIfClocksArePutBackDuringIt(t *testing.T) {
+	c := running(t, 5)
+	c.run(time.Second)
+	c.expectPace(1, func() {
+		c.stop(1, 2, 3, 4)
+		c.run(20 * time.Second)
+		c.skewAll(-time.Hour)
+		c.outage(5 * time.Second)
+	})
+	c.expectOneTime()
+}
+
+func TestAKeeperThatWasCutOffThroughAnOutageTakesTheLogsTime(t *testing.T) {
+	for _, ahead := range []time.Duration{20 * time.Second, time.Hour} {
+		for _, hearsLeader := range []bool{true, false} {
+			t.Run(fmt.Sprint(ahead, " ahead, hears the leader: ", hearsLeader), func(t *testing.T) {
+				c := leading(t, 5, ahead)
+				c.partition([]uint64{5})
+				c.outage(25 * time.Second)
+				c.expectPace(1, func() {
+					c.sides = nil
+					c.divert = func(m Message) bool { return !hearsLeader && m.kind == kindBeat && m.From == 1 && m.To == 5 }
+					c.run(time.Second)
+					c.expectOneTime()
+					if c.campaign(5); !c.leads(5) {
+						t.Fatal("it does not lead")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAStampThatWasNeverCommittedLeavesNoKeeperAhead(t *testing.T) {
+	c := running(t, 3)
+	c.divert = func(m Message) bool { return !m.Urgent() }
+	c.skewAll(time.Hour)
+	c.run(time.Second)
+	c.propose(1, "lost")
+	c.partition([]uint64{1})
+	c.skewAll(0)
+	c.divert = nil
+	c.run(4 * time.Second)
+	c.commit(2)
+	c.sides = nil
+	c.run(2 * time.Second)
+	c.expectOneTime()
+	c.campaign(1)
+	c.expectTrueStamp(1)
+}

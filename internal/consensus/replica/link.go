@@ -123,7 +123,7 @@ func (n *Node) sendBeat(to *link) {
 	wall, mono := n.cfg.Clock()
 	n.send(to.id, Message{kind: kindBeat, beat: beat{
 		wallMs: wall, recordMs: mono + n.time.offsetMs, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
-		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to),
+		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to), count: n.countAt(mono),
 	}})
 }
 
@@ -132,6 +132,7 @@ func (n *Node) takeBeat(from *link, b beat) {
 	first := !from.clock.heard
 	from.clock.take(b, mono)
 	from.path.take(b, n.ticks, mono)
+	n.followCount(from, b, mono)
 	from.progress.pace, from.progress.toldMs = b.pace, b.echoMs
 	from.wantsWhole = b.wantsWhole // guard: wants-whole
 	if first {

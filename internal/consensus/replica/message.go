@@ -24,7 +24,7 @@ const (
 const (
 	// headerSize covers the version, kind, standing and both incarnations.
 	headerSize = 3 + 8 + 8
-	beatSize   = 8 * 8
+	beatSize   = 10 * 8
 	// maxUrgentBytes of small proposals in one message may pass bulk data.
 	maxUrgentBytes = 64 << 10
 )
@@ -50,7 +50,7 @@ type Message struct {
 // beat is what every keeper regularly tells every other.
 type beat struct {
 	wallMs   int64 // the sender's wall clock
-	recordMs int64 // its record time, unless its pace is clockless
+	recordMs int64 // the time on which its clocks agree, unless its pace is clockless
 	sentMs   int64 // the sender's monotonic clock
 	// echoMs is the sentMs of the receiver's latest beat plus the time for
 	// which the sender has held it, or negative if there was none.
@@ -59,6 +59,13 @@ type beat struct {
 	receives   bool      // both of the receiver's lanes reach the sender
 	wantsWhole keeperSet // those whose copies it has lately lacked
 	pace       pace
+	count      count
+}
+
+// age bounds how long ago the beat was made. It is prompt if that is close enough to tell the time by.
+func (b beat) age(monoMs int64) (ms int64, prompt bool) {
+	ms = max(monoMs-b.echoMs, 0) // guard: reading-age
+	return ms, b.echoMs >= 0 && ms <= longestTripMs
 }
 
 func (b beat) appendTo(data []byte) []byte {
@@ -69,18 +76,22 @@ func (b beat) appendTo(data []byte) []byte {
 		}
 	}
 	return appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bits, b.pace.applied, uint64(b.pace.lostMs),
-		uint64(b.wantsWhole), uint64(b.recordMs))
+		uint64(b.wantsWhole), uint64(b.recordMs), uint64(b.count.ms), b.count.term)
 }
 
 // flags lists what a beat sends as the bits of one word, lowest first.
 func (b *beat) flags() []*bool {
-	return []*bool{&b.installing, &b.receives, &b.pace.lagging, &b.pace.backlogged, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless}
+	return []*bool{
+		&b.installing, &b.receives, &b.pace.lagging, &b.pace.backlogged, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless,
+		&b.count.ahead,
+	}
 }
 
 func decodeBeat(body []byte) beat {
 	b := beat{
 		wallMs: int64(word(body, 0)), sentMs: int64(word(body, 1)), echoMs: int64(word(body, 2)),
 		pace: pace{applied: word(body, 4), lostMs: int64(word(body, 5))}, wantsWhole: keeperSet(word(body, 6)), recordMs: int64(word(body, 7)),
+		count: count{ms: int64(word(body, 8)), term: word(body, 9)},
 	}
 	for i, flag := range b.flags() {
 		*flag = word(body, 3)&(1<<i) != 0

@@ -160,7 +160,7 @@ func (n *Node) load() error {
 	n.resetMembers(snapshot)
 	n.out.Batches = append(n.out.Batches, Batch{snapshot: snapshot})
 	n.disk, err = readDiskEnd(log, snapshot)
-	n.stamp, n.lead.loadedStamp = n.disk.Stamp, n.disk.Stamp
+	n.stamp = n.disk.Stamp
 	return err
 }
 
@@ -380,7 +380,7 @@ func (n *Node) queueAppend(m *pb.Message, promise bool) {
 	}
 	for _, e := range w.entries {
 		if entry, ok := proposalOf(e); ok {
-			n.stamp = max(n.stamp, entry.Stamp)
+			n.stamp = entry.Stamp // it can be earlier than that of an entry which it replaces
 		}
 	}
 	for _, r := range m.GetResponses() {

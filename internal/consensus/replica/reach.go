@@ -39,7 +39,7 @@ func newPath(tick int64) path {
 
 func (p *path) take(b beat, tick, monoMs int64) {
 	p.beatTick, p.receivesOurs = tick, b.receives
-	if b.echoMs >= 0 && monoMs-b.echoMs <= longestTripMs {
+	if _, prompt := b.age(monoMs); prompt {
 		p.promptTick = tick
 	}
 }

@@ -131,17 +131,17 @@ func (n *Node) stampHeld() {
 	}
 	for n.lagMs() <= maxLagMs && in.nextBacklog() != nil { // guard: commits-keep-up
 		now, agreed := n.readClocks()
-		if !agreed {
+		if !agreed || n.awaitsCount() {
 			return
 		}
-		now += n.unmeasuredOutageMs()
+		stamp := n.nextStamp(now)
 		b := in.nextBacklog()
 		next := b.held[0]
 		b.held[0] = held{}
 		b.held = b.held[1:]
 		in.heldBytes -= sizeOf(next.entries)
 		for _, p := range next.entries {
-			setStamp(p, max(now, n.stamp)) // guard: stamps-rise
+			setStamp(p, stamp)
 		}
 		in.stamping = next
 		_, n.pause.stampedMs = n.cfg.Clock()
