@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"iter"
@@ -11,8 +12,12 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// pageSize is large enough that round trips do not set the pace.
-const pageSize = 1000
+const (
+	// pageSize is large enough that round trips do not set the pace.
+	pageSize = 1000
+	// listingTries bounds how often a list of accounts is begun, in case epochs are shorter than it takes.
+	listingTries = 10
+)
 
 // Hosts yields every host of a sealed epoch in order of key. Epoch 0 is the one
 // that is open at the first page. An error ends it.
@@ -61,19 +66,39 @@ func (c *Client) WeightedAccounts(ctx context.Context) ([]*pb.Account, error) {
 	return c.Accounts(ctx, new(pb.ListAccountsRequest))
 }
 
-// Accounts returns all pages of the accounts that a request selects, in order of key.
-func (c *Client) Accounts(ctx context.Context, which *pb.ListAccountsRequest) (accounts []*pb.Account, _ error) {
+// Accounts returns all pages of the accounts that a request selects, in order of key. They show the same orders and settlements.
+func (c *Client) Accounts(ctx context.Context, which *pb.ListAccountsRequest) ([]*pb.Account, error) {
+	all, err := c.AllAccounts(ctx, which)
+	return all.GetAccounts(), err
+}
+
+// AllAccounts is Accounts with the owner, if the request names one. It starts again if an epoch is settled meanwhile.
+func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest) (all *pb.ListAccountsResponse, err error) {
+	for range listingTries {
+		if all, err = c.listAccounts(ctx, which); pb.ReasonOf(err) != pb.Reason_REASON_TOO_LATE {
+			break
+		}
+	}
+	return all, err
+}
+
+func (c *Client) listAccounts(ctx context.Context, which *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+	all := new(pb.ListAccountsResponse)
 	get := func(token string) (*pb.ListAccountsResponse, error) {
-		r := &pb.ListAccountsRequest{PageSize: pageSize, PageToken: token, Owner: which.GetOwner(), WithEarnings: which.GetWithEarnings()}
-		return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListAccountsResponse, error) {
+		r := &pb.ListAccountsRequest{
+			PageSize: cmp.Or(which.GetPageSize(), pageSize), PageToken: token, Owner: which.GetOwner(), WithEarnings: which.GetWithEarnings(),
+		}
+		page, err := call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListAccountsResponse, error) {
 			return e.operator().ListAccounts(ctx, r)
 		})
+		all.Owner = page.GetOwner()
+		return page, err
 	}
 	for account, err := range paging.Items((*pb.ListAccountsResponse).GetAccounts, get) {
 		if err != nil {
 			return nil, err
 		}
-		accounts = append(accounts, account)
+		all.Accounts = append(all.Accounts, account)
 	}
-	return accounts, nil
+	return all, nil
 }

@@ -2,6 +2,7 @@ package examples_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"math"
 	"net/http"
 	"strings"
@@ -192,6 +193,7 @@ func (r refusals) ofVotes(ballot *pb.Ballot) {
 func (r refusals) afterSettlement(claim *pb.Claim, opening *pb.Opening, ballot *pb.Ballot) {
 	r.c.RunTo(4, pb.Phase_PHASE_WORK)
 	r.expect("TOO_LATE", r.inEpoch(1, claim, opening, ballot)...)
+	r.expect("TOO_LATE", &pb.ListAccountsRequest{PageToken: fmt.Sprintf("%x-1-1", r.member.Public())})
 	export := &pb.ExportRequest{Epoch: 1}
 	r.c.Until("the first openings are pruned", func() bool { return r.call(connectJSON, export).failure().Code != "" })
 	r.expect("NOT_FOUND", export)

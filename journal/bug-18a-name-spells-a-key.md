@@ -13,4 +13,4 @@ A rule of the log was the first idea. It would have made replay depend on the ve
 
 **Tests.** `TestNoAccountGetsANameThatReadsAsSomethingElse` and `TestAnOldNameThatSpellsAKeyIsAmbiguous` in `cmd/assay`; `TestNoOrderIsLoggedThatGivesANameWhichReadsAsAnother` in `internal/ledger`.
 
-**Cost.** No format changes. An account that already has a decomposed or space-ended name should be given by key.
+**Cost.** No format changes. [Old names of that kind](bug-18h-old-untidy-names.md) were mended later.

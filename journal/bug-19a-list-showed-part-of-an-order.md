@@ -10,4 +10,4 @@
 
 **Tests.** `TestAListingShowsNoPartOfAnOrder` in `internal/ledger`. As a known issue it gave the order a minute to get in between two accounts. Now the order waits for the list, so that is 200 ms.
 
-**Cost.** Those reads wait while an order is applied, and an order waits for a page that is being built. Two pages can still lie on either side of an order.
+**Cost.** Those reads wait while an order is applied, and an order waits for a page that is being built. [Two pages](bug-19d-pages-around-an-order.md) were mended later.

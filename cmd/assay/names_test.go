@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/csv"
 	"encoding/hex"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -241,4 +243,34 @@ func TestAReusedNameHasOnlyItsNewKeysHistory(t *testing.T) {
 	if rows != 0 {
 		t.Errorf("the results of the name's new key have %d rows of its former one (%v)", rows, err)
 	}
+}
+
+func TestOldNamesThatAreNotTidyMeanTheirAccounts(t *testing.T) {
+	t.Parallel()
+	const spaced, decomposed = "lab ", "Zoe\u0308"
+	old := proto.CloneOf(keepertest.New(t, keepertest.Options{}).Genesis)
+	for _, a := range old.GetAccounts() {
+		a.Name = cmp.Or(map[string]string{"host-0": spaced, "host-1": decomposed}[a.GetName()], a.GetName())
+	}
+	c := keepertest.New(t, keepertest.Options{From: old})
+	for i, name := range []string{spaced, decomposed} {
+		key := hex.EncodeToString(c.Hosts[i].Public())
+		before, byName := balanceOf(t, c, key), fileHolding(t, "name,amount\n"+name+",10\n")
+		expectOn(t, c, accountCommand(), 0, key, name)
+		expectOn(t, c, creditCommand(), 0, "1 credited", "--id", key+"a", name, "1")
+		expectOn(t, c, creditCommand(), 0, "1 credited", "--id", key+"b", "--csv", byName)
+		expectOn(t, c, creditCommand(), 0, "1 already", "--id", key+"b", "--csv", byName)
+		expectOn(t, c, creditCommand(), 0, "1 credited", "--id", key+"c", "--csv", fileHolding(t, "key,name,amount\n"+key+","+name+",100\n"))
+		expectOn(t, c, statementCommand(), 0, "+100", name)
+
+		tidy := weights.Name(strings.TrimSpace(name))
+		openAccount(t, c, tidy, tidy, "5")
+		if _, err := tryOn(c, creditCommand(), "--id", key+"d", "--csv", byName); pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED {
+			t.Errorf("the row of %+q gives %v once %+q has an account", name, err, tidy)
+		}
+		if gained, twins := balanceOf(t, c, key)-before, balanceOf(t, c, tidy); gained != 111 || twins != 5 {
+			t.Errorf("%+q has gained %d of 111, and its twin has %d of 5", name, gained, twins)
+		}
+	}
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "padded", "--csv", fileHolding(t, "name,amount\nhost-2 ,1\n"))
 }

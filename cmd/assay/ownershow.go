@@ -37,7 +37,7 @@ func ownerShowCommand(f *ownerFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		machines, err := owner.Machines(cmd.Context(), c, account)
+		account, machines, err := owner.Machines(cmd.Context(), c, account)
 		if err != nil {
 			return err
 		}

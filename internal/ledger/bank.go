@@ -33,6 +33,8 @@ type account struct {
 	// uncoveredLoss is what its fee and burn exceed its earnings by. The settlement sets it.
 	uncoveredLoss uint64
 	holding       atomic.Pointer[holding]
+	// earlier has it as it was before each of this epoch's orders, oldest first. The bank's lock guards it.
+	earlier []earlier
 }
 
 // holding is the part of an account that commands change. It is replaced whole.

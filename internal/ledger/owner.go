@@ -197,11 +197,13 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 	l.bank.transferring.Lock()
 	defer l.bank.transferring.Unlock()
 	fee := l.ownersFee(o, owner)
+	l.remember(owner)
 	owner.changeTies(func(t *ties) {
 		t.nonce, t.ordersGiven = o.GetNonce(), t.ordersGiven+1
 		t.lastOrders = append(t.lastOrders, hash)
 	})
 	machine := l.bank.open(o.GetMachine())
+	l.remember(machine)
 	if o.GetName() != "" {
 		machine.change(func(h *holding) { h.name = o.GetName() })
 		l.bank.byName.add(o.GetName(), machine)

@@ -33,6 +33,7 @@ func (l *Ledger) recall(r *pb.Recall) {
 	defer l.bank.transferring.Unlock()
 	for _, e := range r.GetEarnings() {
 		if a := l.bank.of(e.GetHost()); a != nil {
+			l.remember(a)
 			a.change(func(h *holding) { h.earnings = netEarnings(h.earnings, min(e.GetAmount(), maxSupply), 0) })
 		}
 	}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -90,46 +89,4 @@ func checkTies(accounts []*pb.Account) error {
 		}
 	}
 	return nil
-}
-
-// Machines yields an owner's machines in order of key, from a key on. The owner is given by name or by key in hex.
-// Orders wait until the loop ends, as they do for Earners and Validators, so its body must be quick and not call the View.
-func (v *View) Machines(owner string, from protocol.Key) iter.Seq[*pb.Account] {
-	return func(yield func(*pb.Account) bool) {
-		v.bank.transferring.RLock()
-		defer v.bank.transferring.RUnlock()
-		machines := v.bank.find(owner).readTies().machines
-		first, _ := slices.BinarySearchFunc(machines, from[:], byKey)
-		for _, a := range machines[first:] {
-			if !yield(a.message(a.read())) {
-				return
-			}
-		}
-	}
-}
-
-// Earners yields the accounts that have earnings, in order of key, from a key on. It leaves out those opened in this epoch.
-func (v *View) Earners(from protocol.Key) iter.Seq[*pb.Account] {
-	return v.accountsThat(from, func(a *account) bool { return a.read().earnings > 0 })
-}
-
-// Validators yields the accounts that hold weight, in order of key, from a key on.
-func (v *View) Validators(from protocol.Key) iter.Seq[*pb.Account] {
-	return v.accountsThat(from, func(a *account) bool { return a.weight > 0 })
-}
-
-// accountsThat yields, as they stand now, the last checkpoint's accounts that pass a test.
-func (v *View) accountsThat(from protocol.Key, pass func(*account) bool) iter.Seq[*pb.Account] {
-	stored := v.before.GetAccounts()
-	first, _ := slices.BinarySearchFunc(stored, from[:], storedByKey)
-	return func(yield func(*pb.Account) bool) {
-		v.bank.transferring.RLock()
-		defer v.bank.transferring.RUnlock()
-		for _, then := range stored[first:] {
-			a := v.bank.of(then.GetKey())
-			if pass(a) && !yield(a.message(a.read())) {
-				return
-			}
-		}
-	}
 }

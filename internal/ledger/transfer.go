@@ -20,6 +20,7 @@ func (l *Ledger) transfer(o *pb.Order, short []uint32) {
 			l.cutOff(openedSubject(t.GetHost()))
 		}
 		a := l.bank.open(t.GetHost())
+		l.remember(a)
 		a.change(func(h *holding) {
 			h.name = cmp.Or(h.name, t.GetName())
 			h.earnings = earningsAfter(h.earnings, o, t)

@@ -4,18 +4,58 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // lookups is how many names are looked up at once.
 const lookups = 256
+
+// withOldNames returns a copy of some rows, in which a name stays as it was typed if an account has just that
+// name. Earlier releases gave names with spaces at their ends, or with accents that are not composed.
+func (o Operator) withOldNames(ctx context.Context, given []weights.Amount) ([]weights.Amount, error) {
+	rows := slices.Clone(given)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lookups)
+	for i := range rows {
+		if protocol.CheckName(rows[i].Typed) == nil {
+			group.Go(func() error { return o.keepOldName(ctx, &rows[i]) })
+		}
+	}
+	return rows, group.Wait()
+}
+
+func (o Operator) keepOldName(ctx context.Context, row *weights.Amount) error {
+	nameOf := func(host string) (string, error) {
+		found, err := o.Client.GetAccount(ctx, &pb.GetAccountRequest{Host: host})
+		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+			return "", nil
+		}
+		return found.GetAccount().GetName(), err
+	}
+	if name, err := nameOf(cmp.Or(hex.EncodeToString(row.Key), row.Typed)); name != row.Typed {
+		return err
+	}
+	if row.Key == nil {
+		switch twin, err := nameOf(row.Name); {
+		case err != nil:
+			return err
+		case twin != "":
+			return pb.Refuse(pb.Reason_REASON_MALFORMED, "%q and %q are the names of two accounts: give the key of the one that you mean", row.Typed, twin)
+		}
+	}
+	row.Name = row.Typed
+	return nil
+}
 
 // withKeys returns a copy of some transfers in which each host that is given by name alone has the key that has that name now.
 func (o Operator) withKeys(ctx context.Context, given []*pb.Transfer) ([]*pb.Transfer, error) {
@@ -141,6 +181,8 @@ func standsFor(given, ordered *pb.Transfer) bool {
 		return proto.Equal(given, ordered)
 	}
 	host := protocol.CanonicalHost(given.GetName())
-	sameHost := host == fmt.Sprintf("%x", ordered.GetHost()) || host == ordered.GetName()
+	// A name from an earlier release reads as a tidy one once its account has closed.
+	sameName := slices.Contains([]string{ordered.GetName(), weights.Name(strings.TrimSpace(ordered.GetName()))}, host)
+	sameHost := host == fmt.Sprintf("%x", ordered.GetHost()) || sameName || given.GetName() == ordered.GetName()
 	return sameHost && given.GetCredit() == ordered.GetCredit() && given.GetDebit() == ordered.GetDebit()
 }

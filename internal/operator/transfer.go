@@ -60,6 +60,10 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 	if err := protocol.CheckName(id); err != nil {
 		return nil, fmt.Errorf("the ID: %w", err)
 	}
+	rows, err := o.withOldNames(ctx, rows)
+	if err != nil {
+		return nil, err
+	}
 	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
 		before := len(parts) * protocol.MaxTransfers
 		order := &pb.Order{

@@ -2,6 +2,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/hex"
@@ -65,11 +66,12 @@ func Find(ctx context.Context, c *client.Client, who string) (*pb.Account, error
 	return account, err
 }
 
-// Machines returns the accounts of an owner's machines, in order of name.
-func Machines(ctx context.Context, c *client.Client, owner *pb.Account) ([]*pb.Account, error) {
-	machines, err := c.Accounts(ctx, &pb.ListAccountsRequest{Owner: hex.EncodeToString(owner.GetKey())})
+// Machines returns an owner's account afresh, and its machines' in order of name, all as of the same orders.
+func Machines(ctx context.Context, c *client.Client, owner *pb.Account) (now *pb.Account, machines []*pb.Account, _ error) {
+	all, err := c.AllAccounts(ctx, &pb.ListAccountsRequest{Owner: hex.EncodeToString(owner.GetKey())})
+	machines = all.GetAccounts()
 	slices.SortStableFunc(machines, func(a, b *pb.Account) int { return strings.Compare(a.GetName(), b.GetName()) })
-	return machines, err
+	return cmp.Or(all.GetOwner(), owner), machines, err
 }
 
 // Sums are what some machines have together. Locked is the part of Held that is bonded or staked.

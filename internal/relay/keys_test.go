@@ -35,7 +35,7 @@ func TestAnOwnerBehindARelayReplacesAKeyBetweenTheClaimAndTheOpening(t *testing.
 	})
 	n.play(players, func() {})
 	own := get(owner.Find(ctx, machine.Client, acme.Name))
-	machines, err := owner.Machines(ctx, machine.Client, own)
+	own, machines, err := owner.Machines(ctx, machine.Client, own)
 	if err != nil || len(machines) != 1 || own.GetEarnings() == 0 {
 		t.Errorf("the owner is {%v}, with the machines %v (%v)", own, machines, err)
 	}

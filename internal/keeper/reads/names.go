@@ -20,17 +20,36 @@ func (s *Service) parseHost(text string) (string, error) {
 		if err := protocol.CheckName(host); err != nil {
 			return "", pb.Refuse(pb.Reason_REASON_MALFORMED, "give a host's name or its key in hex or base64: %v", err)
 		}
-		return host, nil
+		return s.oldSpelling(text, host)
 	}
-	if host == text {
-		return host, nil
-	}
-	// Earlier releases let a name spell a key in base64. No account gets such a name now, so this needs no quorum.
-	if named := s.Core.View().Account(text); named != nil && hex.EncodeToString(named.GetKey()) != host {
+	// Earlier releases let a name spell a key in base64.
+	if named := s.oddlyNamed(text, host); named != nil && hex.EncodeToString(named.GetKey()) != host {
 		return "", pb.Refuse(pb.Reason_REASON_MALFORMED, "%q is both the name of key %x, and key %s in base64: give the one that you mean in hex",
 			text, named.GetKey(), host)
 	}
 	return host, nil
+}
+
+// oddlyNamed returns the account whose name is a text that is not in its canonical form, or nil.
+// No account gets such a name now, so this needs no quorum.
+func (s *Service) oddlyNamed(text, canonical string) *pb.Account {
+	if view := s.Core.View(); text != canonical && !view.Upgrading() {
+		return view.Account(text)
+	}
+	return nil
+}
+
+// oldSpelling returns a name with composed accents, unless an earlier release gave an account the name as it is typed.
+func (s *Service) oldSpelling(text, composed string) (string, error) {
+	named := s.oddlyNamed(text, composed)
+	if named == nil {
+		return composed, nil
+	}
+	if twin := s.Core.View().Account(composed); twin != nil {
+		return "", pb.Refuse(pb.Reason_REASON_MALFORMED, "%q is the name of key %x, and with its accents composed that of key %x: give the key that you mean",
+			text, named.GetKey(), twin.GetKey())
+	}
+	return text, nil
 }
 
 // keyOf returns the key that a host stands for. A name whose account is gone stands for the key that had it last.

@@ -29,42 +29,6 @@ func pageKey(token string) (protocol.Key, error) {
 
 func pageSize(asked uint32) int { return int(min(cmp.Or(asked, defaultPageSize), serve.MaxPageSize)) }
 
-// ListAccounts uses the next account's key as the page token.
-func (s *Service) ListAccounts(
-	ctx context.Context, r *pb.ListAccountsRequest,
-) (*pb.ListAccountsResponse, error) {
-	from, err := pageKey(r.GetPageToken())
-	if err != nil {
-		return nil, err
-	}
-	view, err := s.Health.ConfirmedView(ctx)
-	if err != nil {
-		return nil, err
-	}
-	accounts := view.Validators(from)
-	switch {
-	case r.GetOwner() != "" && r.GetWithEarnings():
-		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for an owner's machines or for earnings, not both: a machine's earnings are its owner's")
-	case r.GetOwner() != "":
-		owner, err := s.parseHost(r.GetOwner())
-		if err != nil {
-			return nil, err
-		}
-		accounts = view.Machines(owner, from)
-	case r.GetWithEarnings():
-		accounts = view.Earners(from)
-	}
-	answer := new(pb.ListAccountsResponse)
-	for a := range accounts {
-		if len(answer.Accounts) == pageSize(r.GetPageSize()) {
-			answer.NextPageToken = hex.EncodeToString(a.GetKey())
-			break
-		}
-		answer.Accounts = append(answer.Accounts, a)
-	}
-	return answer, nil
-}
-
 // ListHosts uses the next host's key as the page token.
 func (s *Service) ListHosts(ctx context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
 	if len(r.GetClaims()) > 0 {

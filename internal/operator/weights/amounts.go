@@ -16,6 +16,8 @@ type Amount struct {
 	Name   string
 	Key    []byte
 	Amount uint64
+	// Typed is the name as it was given, if it had spaces around it or accents that are not composed.
+	Typed string
 	// Earnings is set if the amount is added to the account's earnings, or taken from those alone. All rows of a file agree on it.
 	Earnings bool
 	// Deposit is set, in all rows or none, if a debit leaves the earnings alone.
@@ -43,6 +45,7 @@ func ReadAmounts(r io.Reader, debit bool) (rows []Amount, ignored Ignored, err e
 		if plain := formula.Unescape(record.name); record.key == "" && plain != record.name {
 			err = cmp.Or(err, fmt.Errorf("name %.80q may also be %.80q, as Assay writes it for spreadsheets: give the account's key", record.name, plain))
 		}
+		row.noteTyped(record.untrimmed)
 		row.Earnings = record.earnings != ""
 		rows = append(rows, row)
 		if row.Earnings != rows[0].Earnings || row.Earnings && record.earnings != EarningsMark {
@@ -96,9 +99,16 @@ func ParseReceipt(text []byte) (rows []Amount, ok bool) {
 	return rows, bytes.Equal(FormatAmounts(rows), text)
 }
 
+func (a *Amount) noteTyped(text string) {
+	if a.Name != "" && text != a.Name {
+		a.Typed = text
+	}
+}
+
 // ParseAmount reads the cells of one row.
 func ParseAmount(name, key, amount string) (row Amount, err error) {
 	row.Name = Name(name)
+	row.noteTyped(name)
 	if name == "" && key == "" {
 		return Amount{}, errors.New("the row has no name and no key: delete it if it is a totals row")
 	}

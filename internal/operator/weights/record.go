@@ -17,6 +17,8 @@ import (
 // A record is the text of one row's cells. A missing cell is empty.
 type record struct {
 	name, weight, key, balance, amount, earnings string
+	// untrimmed is the name's cell with its spaces.
+	untrimmed string
 }
 
 func (r record) parse() (row Row, err error) {

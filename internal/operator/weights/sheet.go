@@ -120,6 +120,10 @@ func (s *sheet) next() (record, int, error) {
 		if err != nil {
 			return record{}, 0, err
 		}
+		var untrimmed string
+		if i, found := s.positions["name"]; found && i < len(cells) {
+			untrimmed = cells[i]
+		}
 		cells = trim(cells)
 		if len(cells) == 0 {
 			continue
@@ -139,11 +143,11 @@ func (s *sheet) next() (record, int, error) {
 		// Only beside a key can a wrong guess at an apostrophe move no funds.
 		name := cell("name")
 		if s.escaped && cell("key") != "" {
-			name = strings.TrimSpace(formula.Unescape(name))
+			name, untrimmed = strings.TrimSpace(formula.Unescape(name)), formula.Unescape(untrimmed)
 		}
 		return record{
 			name: name, weight: cell("weight"), key: cell("key"), balance: cell("balance"),
-			amount: cell("amount"), earnings: cell(EarningsColumn),
+			amount: cell("amount"), earnings: cell(EarningsColumn), untrimmed: untrimmed,
 		}, line, nil
 	}
 }

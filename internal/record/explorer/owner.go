@@ -33,7 +33,7 @@ func (x *Explorer) owner(ctx context.Context, r *http.Request) (page, error) {
 		if view.Account, err = owner.Account(ctx, c, who); err != nil {
 			return err
 		}
-		view.Machines, err = owner.Machines(ctx, c, view.Account)
+		view.Account, view.Machines, err = owner.Machines(ctx, c, view.Account)
 		return err
 	})
 	if err != nil {

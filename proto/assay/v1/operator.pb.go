@@ -318,9 +318,12 @@ func (x *ListAccountsRequest) GetWithEarnings() bool {
 }
 
 type ListAccountsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Accounts []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// Later pages leave out the orders that came after the first. The token lasts until the epoch is settled.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// With a list of machines, their owner as of the same orders.
+	Owner         *Account `protobuf:"bytes,60,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +370,13 @@ func (x *ListAccountsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListAccountsResponse) GetOwner() *Account {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
 }
 
 type ReshareRequest struct {
@@ -1061,10 +1071,11 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x14\n" +
 	"\x05owner\x18< \x01(\tR\x05owner\x12#\n" +
-	"\rwith_earnings\x18= \x01(\bR\fwithEarnings\"m\n" +
+	"\rwith_earnings\x18= \x01(\bR\fwithEarnings\"\x96\x01\n" +
 	"\x14ListAccountsResponse\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x85\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
+	"\x05owner\x18< \x01(\v2\x11.assay.v1.AccountR\x05owner\"\x85\x01\n" +
 	"\x0eReshareRequest\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12+\n" +
@@ -1164,38 +1175,39 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	19, // 5: assay.v1.GetSettingsResponse.next_roster:type_name -> assay.v1.Roster
 	23, // 6: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
 	24, // 7: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	19, // 8: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	25, // 9: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
-	0,  // 10: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	26, // 11: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	27, // 12: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	19, // 13: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	28, // 14: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	29, // 15: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 16: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	1,  // 17: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 18: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 19: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 20: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 21: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	11, // 22: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	13, // 23: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	15, // 24: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	17, // 25: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 26: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 27: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 28: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 29: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 30: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	12, // 31: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	14, // 32: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	16, // 33: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	18, // 34: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	24, // 8: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
+	19, // 9: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	25, // 10: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 11: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	26, // 12: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	27, // 13: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	19, // 14: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	28, // 15: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	29, // 16: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 17: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	1,  // 18: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 19: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 20: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 21: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 22: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	11, // 23: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	13, // 24: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	15, // 25: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	17, // 26: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 27: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 28: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 29: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 30: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 31: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	12, // 32: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	14, // 33: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	16, // 34: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	18, // 35: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

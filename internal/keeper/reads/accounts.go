@@ -1,0 +1,72 @@
+package reads
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// bookmark is a page token of ListAccounts: the next account's key, and the epoch and entry of the first page.
+type bookmark struct {
+	from         protocol.Key
+	epoch, index uint64
+}
+
+func (b bookmark) String() string { return fmt.Sprintf("%x-%d-%d", b.from[:], b.epoch, b.index) }
+
+// parseBookmark returns one of epoch 0 for the first page.
+func parseBookmark(token string) (b bookmark, err error) {
+	key, place, _ := strings.Cut(token, "-")
+	if b.from, err = pageKey(key); err != nil || token == "" {
+		return b, err
+	}
+	if _, err := fmt.Sscanf(place, "%d-%d", &b.epoch, &b.index); err != nil || b.epoch == 0 || b.String() != token {
+		return b, errPageToken
+	}
+	return b, nil
+}
+
+// ListAccounts shows the same orders on every page, whichever keeper serves it.
+func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+	at, err := parseBookmark(r.GetPageToken())
+	if err != nil {
+		return nil, err
+	}
+	view, err := s.Health.ConfirmedView(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case at.epoch == 0:
+		at.epoch, at.index = view.Number(), view.Index()
+	case at.epoch < view.Number():
+		return nil, pb.Refuse(pb.Reason_REASON_TOO_LATE, "epoch %d has been settled since the first page of this list; ask for that page again", at.epoch)
+	case at.epoch > view.Number() || at.index > view.Index():
+		return nil, errPageToken
+	}
+	view = view.ListedAt(at.index)
+	answer, accounts := new(pb.ListAccountsResponse), view.Validators(at.from)
+	switch {
+	case r.GetOwner() != "" && r.GetWithEarnings():
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for an owner's machines or for earnings, not both: a machine's earnings are its owner's")
+	case r.GetOwner() != "":
+		owner, err := s.parseHost(r.GetOwner())
+		if err != nil {
+			return nil, err
+		}
+		answer.Owner, accounts = view.Owner(owner), view.Machines(owner, at.from)
+	case r.GetWithEarnings():
+		accounts = view.Earners(at.from)
+	}
+	for a := range accounts {
+		if len(answer.Accounts) == pageSize(r.GetPageSize()) {
+			at.from = protocol.Key(a.GetKey())
+			answer.NextPageToken = at.String()
+			break
+		}
+		answer.Accounts = append(answer.Accounts, a)
+	}
+	return answer, nil
+}
