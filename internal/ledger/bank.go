@@ -101,6 +101,8 @@ type bank struct {
 	// all is for the applying goroutine alone. It is in order of key unless accounts have been added.
 	all      []*account
 	unsorted bool
+	// newEarners are the accounts opened in this epoch that have had earnings, in order of key. transferring guards it.
+	newEarners []*account
 	// transferring is locked while an order changes balances, so that a View shows all of it or none. No reader takes it twice.
 	transferring sync.RWMutex
 }

@@ -124,3 +124,19 @@ func TestLostRewardsPayoutsAndAdoptionsInAnyOrderNeverLeaveTooMuchEarned(t *test
 		}
 	}
 }
+
+func TestEarningsOfAnAccountOpenedInTheEpochAreListedInOrder(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000, 1000, 1000}})
+	order := &pb.Order{Id: "make-good", Earnings: true}
+	for _, h := range slices.Concat(n.Hosts, []*ledgertest.Host{n.NewHost("a"), n.NewHost("b"), n.NewHost("c")}) {
+		order.Transfers = append(order.Transfers, &pb.Transfer{Host: h.Public(), Credit: 3}, &pb.Transfer{Host: h.Public(), Credit: 4})
+	}
+	before := n.Open().Index()
+	accept(t, n.Order(order))
+	equal(t, "the earnings", listedEarnings(n), 6*7)
+	all := slices.Collect(n.Open().Earners(protocol.Key{}))
+	for i, a := range all {
+		equal(t, "the earners from a key on", len(slices.Collect(n.Open().Earners(protocol.Key(a.GetKey())))), len(all)-i)
+	}
+	equal(t, "the earners before the order", len(slices.Collect(n.Open().ListedAt(before).Earners(protocol.Key{}))), 0)
+}

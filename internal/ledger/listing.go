@@ -23,6 +23,17 @@ func (l *Ledger) remember(a *account) {
 	}
 }
 
+// noteEarner lets Earners find an account that the checkpoint lacks, once an order has changed it. The bank must be locked.
+func (l *Ledger) noteEarner(a *account) {
+	if a.read().earnings == 0 {
+		return
+	}
+	_, stored := slices.BinarySearchFunc(l.before.GetAccounts(), a.key[:], storedByKey)
+	if at, noted := slices.BinarySearchFunc(l.bank.newEarners, a.key[:], byKey); !stored && !noted {
+		l.bank.newEarners = slices.Insert(l.bank.newEarners, at, a)
+	}
+}
+
 // ListedAt returns a View whose lists show the orders up to an earlier entry of the open epoch, and no later one.
 func (v *View) ListedAt(index uint64) *View {
 	then := *v
@@ -65,7 +76,7 @@ func (v *View) Machines(owner string, from protocol.Key) iter.Seq[*pb.Account] {
 	}
 }
 
-// Earners yields the accounts that have earnings, in order of key, from a key on. It leaves out those opened in this epoch.
+// Earners yields the accounts that have earnings, in order of key, from a key on.
 func (v *View) Earners(from protocol.Key) iter.Seq[*pb.Account] {
 	return v.accountsThat(from, func(_, earnings uint64) bool { return earnings > 0 })
 }
@@ -75,15 +86,21 @@ func (v *View) Validators(from protocol.Key) iter.Seq[*pb.Account] {
 	return v.accountsThat(from, func(weight, _ uint64) bool { return weight > 0 })
 }
 
-// accountsThat yields, as they are listed now, the last checkpoint's accounts that pass a test.
+// accountsThat yields, as they are listed now, the accounts that pass a test, among the last checkpoint's and the new earners.
 func (v *View) accountsThat(from protocol.Key, pass func(weight, earnings uint64) bool) iter.Seq[*pb.Account] {
 	stored := v.before.GetAccounts()
 	first, _ := slices.BinarySearchFunc(stored, from[:], storedByKey)
 	return func(yield func(*pb.Account) bool) {
 		v.bank.transferring.RLock()
 		defer v.bank.transferring.RUnlock()
-		for _, then := range stored[first:] {
-			a := v.bank.of(then.GetKey())
+		next, _ := slices.BinarySearchFunc(v.bank.newEarners, from[:], byKey)
+		for old, opened := stored[first:], v.bank.newEarners[next:]; len(old)+len(opened) > 0; {
+			var a *account
+			if len(old) == 0 || len(opened) > 0 && byKey(opened[0], old[0].GetKey()) < 0 {
+				a, opened = opened[0], opened[1:]
+			} else {
+				a, old = v.bank.of(old[0].GetKey()), old[1:]
+			}
 			if len(a.earlier) == 0 && !pass(a.weight, a.read().earnings) {
 				continue // most are passed over with no message made
 			}

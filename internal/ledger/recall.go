@@ -35,6 +35,7 @@ func (l *Ledger) recall(r *pb.Recall) {
 		if a := l.bank.of(e.GetHost()); a != nil {
 			l.remember(a)
 			a.change(func(h *holding) { h.earnings = netEarnings(h.earnings, min(e.GetAmount(), maxSupply), 0) })
+			l.noteEarner(a)
 		}
 	}
 	for _, o := range r.GetOrders() {

@@ -26,6 +26,7 @@ func (l *Ledger) transfer(o *pb.Order, short []uint32) {
 			h.earnings = earningsAfter(h.earnings, o, t)
 		})
 		l.bookTransfer(a, t, o.GetId())
+		l.noteEarner(a)
 		if t.GetName() != "" {
 			l.bank.byName.add(t.GetName(), a)
 		}
