@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -18,6 +19,8 @@ import (
 type busyKeepers struct {
 	// claim has the epoch and the index of that claim, if there is one yet.
 	claim atomic.Pointer[pb.Fact]
+	// unfunded has the next claim of that score refused, as if a debit had come just before it.
+	unfunded atomic.Uint64
 }
 
 func (b *busyKeepers) configure(_ uint64, config *keeper.Config) {
@@ -37,6 +40,9 @@ func (l busyLog) Propose(data []byte) error {
 	batch, claim := new(pb.Batch), l.claim.Load()
 	get(0, proto.Unmarshal(data, batch))
 	for _, command := range batch.GetCommands() {
+		if c := command.GetClaim(); c != nil && l.unfunded.CompareAndSwap(c.GetScore(), 0) {
+			c.Score = puzzle.MaxScore
+		}
 		r := command.GetRuling()
 		if r == nil || r.GetEpoch() != claim.GetEpoch() || r.GetClaim() != claim.GetClaim() {
 			continue

@@ -2,7 +2,7 @@
 import { setImmediate as letOthersRun } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { NodeService } from "../verifier/gen/assay/v1/api_pb.js";
-import { ClaimSchema, OpeningSchema, Phase } from "../verifier/gen/assay/v1/record_pb.js";
+import { ClaimSchema, OpeningSchema, Phase, Reason } from "../verifier/gen/assay/v1/record_pb.js";
 import { stakeOf } from "../verifier/src/claims.js";
 import { saltOf } from "../verifier/src/compact.js";
 import { same } from "../verifier/src/frame.js";
@@ -38,9 +38,10 @@ export class Claimant {
       const score = Math.min(this.outputs.length, goal);
       const due = score === goal || watcher.now() >= this.nextPostAt(postedAt);
       if (due && score > posted && score >= params.minScore) {
-        posted = score;
         postedAt = watcher.now();
-        await this.post(score);
+        // After a debit, the next answer says what the funds cover.
+        if ((await this.post(score)) === Reason.UNFUNDED) await watcher.next(signal);
+        else posted = score;
       } else if (score < goal) {
         await this.work(goal);
       } else {
@@ -110,7 +111,8 @@ export class Claimant {
     await letOthersRun(undefined, { signal });
   }
 
-  private async post(score: number): Promise<void> {
+  /** Returns the reason if the claim is refused. */
+  private async post(score: number): Promise<Reason | undefined> {
     const { keepers, key, epoch, challenge, signal } = this.attempt;
     const { root } = this.tree(score);
     const claim = create(ClaimSchema, { epoch, challenge, host: key.public, score: BigInt(score), root });
@@ -118,10 +120,12 @@ export class Claimant {
     try {
       await keepers.call(NodeService.method.postClaim, { claim }, { signal });
       console.log(`epoch ${epoch}: claimed a score of ${score}`);
+      return undefined;
     } catch (error) {
       // An earlier post still stands, and has to be opened.
       if (!(error instanceof Refused)) throw error;
       console.error(`epoch ${epoch}: ${error.message}`);
+      return error.refusal.reason;
     }
   }
 }

@@ -101,6 +101,18 @@ func TestTheExampleHostRunsAModule(t *testing.T) {
 	}
 }
 
+func TestTheExampleHostClaimsAgainAfterAnUnfundedRefusal(t *testing.T) {
+	m := newMarket(t)
+	m.run(m.example("credit", "--operator-key", m.Layout.OperatorKey(), "--id", "first", m.key, fmt.Sprint(credit)))
+	m.busy.unfunded.Store(score)
+	m.start(m.example("host", "--dir", m.dir, "--max-score", fmt.Sprint(score)))
+	m.Until("its whole score is refused", func() bool { return m.busy.unfunded.Load() == 0 })
+	m.Until("it has claimed that again", func() bool {
+		watch := &pb.WatchRequest{Host: m.account().GetKey(), Rules: protocol.HostRules}
+		return get(m.Client.Watch(t.Context(), watch)).GetStanding().GetScore() == score
+	})
+}
+
 var buildExamples = sync.OnceValues(func() ([]byte, error) {
 	if output, err := exec.Command("../verifier/node_modules/.bin/tsc", "-p", ".").CombinedOutput(); err != nil {
 		return output, err

@@ -17,6 +17,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -188,5 +189,19 @@ func TestUnavailableNetworkHasItsOwnExitCode(t *testing.T) {
 	}
 	if code := exitCode(pb.Refuse(pb.Reason_REASON_NOT_FOUND, "no such host")); code != exitBadInput {
 		t.Errorf("a refusal exits with %d", code)
+	}
+}
+
+func TestAHostsSelfTestGoesByTheSettingsThatAreOrdered(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Seal(c.Hosts...)
+	expectOn(t, c, paramsCommand(), 0, "", "--bond-fixed", "54321", "--bond-per-unit", "0", "--force")
+	dir, _ := initHost(t)
+	// Whether this machine keeps up decides the exit code, and is no matter here.
+	out, err := outputOf(hostCommand(), "test", "--json", "--for", "10ms", "--dir", dir, "--network", c.Layout.Network())
+	var forecast host.Forecast
+	if json.NewDecoder(strings.NewReader(out)).Decode(&forecast) != nil || forecast.Bond != 54321 {
+		t.Errorf("the self-test gave %s, %v", out, err)
 	}
 }

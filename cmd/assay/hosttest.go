@@ -19,8 +19,8 @@ func hostTestCommand(f *hostFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "test",
 		Short: "Say what score to expect, what funds it needs, and whether this machine keeps up",
-		Long: `Times the network's puzzle on this machine. Exits with 1 if the machine cannot reach the
-minimum score, would lose more than --max-loss, or cannot keep up with its duties.`,
+		Long: `Times the network's puzzle on this machine, under the next epoch's settings. Exits with 1 if it
+cannot reach the minimum score, would lose more than --max-loss, or cannot keep up.`,
 		Args: cobra.NoArgs,
 	}
 	asJSON := jsonFlag(cmd)
@@ -73,11 +73,17 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 		}
 		seal = last.GetEpoch().GetSeal()
 	}
-	pace, err := host.MeasurePace(ctx, epoch.GetParams(), m.client.Module, m.pool, m.runner, length)
+	// The forecast is for every epoch to come, so an ordered change counts.
+	settings, err := m.client.GetSettings(ctx, new(pb.GetSettingsRequest))
 	if err != nil {
 		return host.Forecast{}, nil, err
 	}
-	forecast := host.NewForecast(epoch.GetParams(), pace, f.limits, now.GetStanding().GetAccount(), seal)
+	params := cmp.Or(settings.GetNextParams(), epoch.GetParams())
+	pace, err := host.MeasurePace(ctx, params, m.client.Module, m.pool, m.runner, length)
+	if err != nil {
+		return host.Forecast{}, nil, err
+	}
+	forecast := host.NewForecast(params, pace, f.limits, now.GetStanding().GetAccount(), seal)
 	return forecast, cmp.Or(now.GetStanding().GetAccount(), &pb.Account{Key: m.signer.Public()}), nil
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -47,7 +48,7 @@ func keeperCommand() *cobra.Command {
 A keeper whose data folder is empty is refilled by the others. One that finds its
 state or its disk at fault says why and exits with code 1.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		RunE: func(cmd *cobra.Command, _ []string) error { return badIfDiskFails(f.run(cmd)) },
 	}
 	f.network, f.logs = networkFlag(cmd), logFlags(cmd)
 	flags := cmd.Flags()
@@ -65,6 +66,15 @@ state or its disk at fault says why and exits with code 1.`,
 	cmd.AddCommand(keeperInitCommand(), keeperBackupCommand(f.network), keeperRestoreCommand(f.network))
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("keys"), cmd.MarkFlagRequired("data")))
 	return cmd
+}
+
+// badIfDiskFails gives a disk that fails during the start the exit code that it has later.
+func badIfDiskFails(err error) error {
+	faults := []error{syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS}
+	if slices.ContainsFunc(faults, func(fault error) bool { return errors.Is(err, fault) }) {
+		return exitError{exitBadAnswer, err}
+	}
+	return err
 }
 
 func (f *keeperFlags) run(cmd *cobra.Command) error {
@@ -89,11 +99,11 @@ func (f *keeperFlags) run(cmd *cobra.Command) error {
 		return badIfDamaged(err)
 	}
 	listed := k.Listing()
-	api, err := net.Listen("tcp", cmp.Or(f.listen, listed.GetAddress()))
+	api, err := listen.At(cmd.Context(), f.listen, listed.GetAddress())
 	if err != nil {
 		return errors.Join(err, k.Close())
 	}
-	peers, err := net.Listen("tcp", cmp.Or(f.peerListen, listed.GetPeerAddress()))
+	peers, err := listen.At(cmd.Context(), f.peerListen, listed.GetPeerAddress())
 	if err != nil {
 		return errors.Join(err, api.Close(), k.Close())
 	}

@@ -3,13 +3,13 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/listen"
 )
 
 func keeperInitCommand() *cobra.Command {
@@ -43,7 +43,7 @@ keys never leave this machine, and those that the folder already has are kept.`,
 		if err := home.CheckKeys(); err != nil {
 			return err
 		}
-		listener, err := net.Listen("tcp", cmp.Or(home.Listen, at.API))
+		listener, err := listen.At(cmd.Context(), home.Listen, at.API)
 		if err != nil {
 			return err
 		}

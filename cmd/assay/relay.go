@@ -1,14 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
-	"net"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/relay"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/listen"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -57,7 +56,7 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 	if err := serveProfiler(cmd.Context(), f.pprof); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", cmp.Or(f.listen, protocol.FindRelay(config.Network.GetRelays(), r.ID()).GetAddress()))
+	listener, err := listen.At(cmd.Context(), f.listen, protocol.FindRelay(config.Network.GetRelays(), r.ID()).GetAddress())
 	if err != nil {
 		return err
 	}

@@ -73,3 +73,16 @@ func TestAPayoutsFileIsMadeDurableBeforeItIsDebited(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeeperWhoseDiskFailsAsItStartsExitsAsItWouldLater(t *testing.T) {
+	dir, program := t.TempDir(), builtProgram(t)
+	_, err := outputOf(initCommand(), "--dir", dir, "--hosts", fileHolding(t, "name,weight\na,70000\n"), "--deal", "127.0.0.1:7410")
+	noError(t, err)
+	for _, fault := range []string{"EIO", "ENOSPC"} {
+		start := exec.CommandContext(t.Context(), "strace", "-f", "-o", os.DevNull, "-e", "trace=fsync", "-e", "inject=fsync:error="+fault,
+			program, "keeper", "--config", filepath.Join(dir, "keeper-1", "keeper.toml"))
+		if out, err := start.CombinedOutput(); start.ProcessState.ExitCode() != exitBadAnswer || !strings.Contains(string(out), "assay: sync") {
+			t.Errorf("with %s it says %q (%v)", fault, out, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -13,6 +14,29 @@ import (
 
 // recalledID is that of the order that ends a recall. The record knows by it that none is due, so it must never change.
 const recalledID = "assay recall"
+
+// endOfRecall returns the ID that has ended the recall, or else is free to. Any debit may have taken recalledID,
+// so the end is known by its content, and has the first of a row of IDs that no other order took.
+func endOfRecall(find func(id string) (*pb.PastOrder, error)) (id string, ended bool, _ error) {
+	for n := 1; ; n++ {
+		if id = recalledID; n > 1 {
+			id = fmt.Sprint(recalledID, " ", n)
+		}
+		past, err := find(id)
+		if err != nil || past == nil || hasContentOf(&pb.Order{Recall: new(pb.Recall)}, past) {
+			return id, err == nil && past != nil, err
+		}
+	}
+}
+
+// pastOrders finds orders on the record, and notes the open epoch.
+func pastOrders(ctx context.Context, c *client.Client, open *uint64) func(id string) (*pb.PastOrder, error) {
+	return func(id string) (*pb.PastOrder, error) {
+		now, err := c.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
+		*open = now.GetEpoch().GetNumber()
+		return now.GetOrder(), err
+	}
+}
 
 // Recalled counts what a call to Recall has put back.
 type Recalled struct {
@@ -63,7 +87,11 @@ func (o Operator) Recall(ctx context.Context) (count Recalled, _ error) {
 		}
 		count.Orders += len(orders)
 	}
-	return count, give(recalledID, new(pb.Recall))
+	end, _, err := endOfRecall(pastOrders(ctx, o.Client, &open))
+	if err != nil {
+		return count, err
+	}
+	return count, give(end, new(pb.Recall))
 }
 
 func recallID(part int) string { return fmt.Sprintf("%s, part %d", recalledID, part) }
@@ -79,12 +107,24 @@ func (o Operator) nextRecall(ctx context.Context) (int, error) {
 
 // recallIsDue reports whether epochs have settled under rules 1 to 3, and no recall has ended since. It also returns the open epoch.
 func recallIsDue(ctx context.Context, c *client.Client) (open uint64, due bool, _ error) {
-	now, err := c.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: recalledID})
-	if err != nil || now.GetOrder() != nil || now.GetEpoch().GetNumber() == 1 {
+	_, ended, err := endOfRecall(pastOrders(ctx, c, &open))
+	if err != nil || ended || open == 1 {
 		return 0, false, err
 	}
 	due, err = archiveOf{c}.forgets(ctx, 1)
-	return now.GetEpoch().GetNumber(), due, err
+	return open, due, err
+}
+
+// refuseDepositBeforeRecall keeps a debit that is to leave the earnings from taking those that are yet to be recalled.
+func (o Operator) refuseDepositBeforeRecall(ctx context.Context, order *pb.Order) error {
+	if !order.GetDeposit() {
+		return nil
+	}
+	_, due, err := recallIsDue(ctx, o.Client)
+	if due {
+		return errors.New("a debit of the deposit would take earnings that earlier rules forgot: run `assay recall`, and then repeat this")
+	}
+	return err
 }
 
 // refuseIfForgotten keeps an order whose ID the record lacks from being carried out again before the recall.

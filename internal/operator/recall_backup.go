@@ -19,12 +19,13 @@ type History interface {
 // Recall does for a network that succeeds another what Operator.Recall would have done for that one. The new network
 // has no old epochs, so it cannot be done later. last is the checkpoint that it starts from. An error leaves it as it was.
 func (s *Start) Recall(ctx context.Context, h History, last *pb.Checkpoint) error {
-	open, kept := last.GetEpoch(), map[string]bool{}
+	open, kept := last.GetEpoch(), map[string]*pb.PastOrder{}
 	for _, o := range last.GetOrders() {
-		kept[o.GetId()] = true
+		kept[o.GetId()] = o
 	}
-	if open == 1 || kept[recalledID] {
-		return nil
+	_, ended, err := endOfRecall(func(id string) (*pb.PastOrder, error) { return kept[id], nil })
+	if open == 1 || ended {
+		return err
 	}
 	if due, err := (archiveIn{h}).forgets(ctx, 1); !due {
 		return err
@@ -35,8 +36,8 @@ func (s *Start) Recall(ctx context.Context, h History, last *pb.Checkpoint) erro
 			return err
 		}
 		for _, o := range some {
-			if !kept[o.GetId()] {
-				kept[o.GetId()], orders = true, append(orders, inherited(o))
+			if kept[o.GetId()] == nil {
+				kept[o.GetId()], orders = o, append(orders, inherited(o))
 			}
 		}
 	}

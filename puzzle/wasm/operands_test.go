@@ -49,3 +49,19 @@ func TestWazeroReadsEveryOperandAsTheMeterDoes(t *testing.T) {
 		t.Errorf("only %d modules were accepted", tried)
 	}
 }
+
+func TestAPaddedOpcodeOfBulkMemoryOrConversionRunsAsTheShortOne(t *testing.T) {
+	fill := []byte{0x41, 0, 0x43, 0, 0, 0xe0, 0x40, 0xfc, 0x80, 0, 0x41, 2, 0xfc, 0x8b, 0x80, 0x80, 0x80, 0, 0} // two bytes of 7.0
+	if err := wasm.Admit(running(fill...)); err != nil {
+		t.Fatal(err)
+	}
+	compiled, err := wasm.Load(t.Context(), running(fill...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for engine := range wasm.Engines {
+		if got := run(compiled.With(engine), 0, 1); !bytes.HasPrefix(got.Output[:], []byte{7, 7, 0}) {
+			t.Errorf("engine %v gives %+v", engine, got)
+		}
+	}
+}

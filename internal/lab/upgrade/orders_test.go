@@ -95,6 +95,15 @@ func TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce(t *testing.T) {
 				}
 				return rows
 			}
+			first := expectListed(true)[0]
+			first.Amount, first.Earnings, first.Deposit = 1, false, true
+			if _, err := o.Transfer(n.ctx, "take back", []weights.Amount{first}, operator.Debit); err == nil || !strings.Contains(err.Error(), "assay recall") {
+				t.Errorf("a debit of the deposit before the recall gives %v", err)
+			}
+			// No other order ends the recall by taking its ID.
+			for _, id := range []string{"assay recall", "assay recall 2"} {
+				get(o.Transfer(n.ctx, id, []weights.Amount{{Key: first.Key, Amount: 1}}, operator.Debit))
+			}
 			expectListed(true)
 			if count := get(o.Recall(n.ctx)); count.Earnings == 0 {
 				t.Errorf("the recall gives %+v", count)
@@ -106,6 +115,7 @@ func TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce(t *testing.T) {
 			if left := expectListed(false); len(left) > 0 {
 				t.Errorf("the payout leaves %v", left)
 			}
+			get(o.Transfer(n.ctx, "take back", []weights.Amount{first}, operator.Debit))
 			n.settleWithoutHosts(openEpoch)
 			cleanAudit(t, n.saveExports(openEpoch, true), audit.Options{Network: n.Network, Proofs: s.seen})
 		})

@@ -152,6 +152,11 @@ func (r *reader) instruction() instruction {
 		r.fail(unsupported(fmt.Sprintf("instruction 0x%02x (of exceptions, tail calls, references or tables)", op)))
 	}
 	i.bytes = r.since(before)
+	if i.op == opBulk && r.err == nil && i.bytes[1]&lebMore != 0 {
+		// The opcode is padded, which is valid, but wazero reads only its first byte.
+		_, size := binary.Uvarint(i.bytes[1:])
+		i.bytes = append([]byte{opBulk, byte(i.operand)}, i.bytes[1+size:]...)
+	}
 	return i
 }
 

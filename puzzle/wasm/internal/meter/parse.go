@@ -160,8 +160,28 @@ func (m *Module) checkExports() error {
 	return nil
 }
 
-// Plain returns the module as it was, without its custom sections.
-func (m *Module) Plain() []byte { return assemble(m.sections) }
+// Plain returns the module as it was, without its custom sections or padding in its opcodes.
+func (m *Module) Plain() []byte {
+	return m.withInstructions(func(i instruction) []byte { return i.bytes })
+}
+
+// withInstructions returns the module with other bytes for each instruction.
+func (m *Module) withInstructions(encode func(instruction) []byte) []byte {
+	var section writer
+	section.uint(uint32(len(m.functions)))
+	for _, f := range m.functions {
+		var body writer
+		body.uint(f.declared)
+		body.put(f.declarations...)
+		for r := (reader{rest: f.code}); r.more(); {
+			body.put(encode(r.instruction())...)
+		}
+		section.sized(body)
+	}
+	sections := m.sections
+	sections[sectionCode] = section
+	return assemble(sections)
+}
 
 func assemble(sections [sectionKinds][]byte) []byte {
 	w := writer(header)

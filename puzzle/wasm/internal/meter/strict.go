@@ -9,22 +9,11 @@ func (m *Module) Strict() ([]byte, error) {
 	for _, first := range m.firstValues {
 		problems.checkNumber(first)
 	}
-	var section writer
-	section.uint(uint32(len(m.functions)))
-	for _, f := range m.functions {
-		var body writer
-		body.uint(f.declared)
-		body.put(f.declarations...)
-		for r := (reader{rest: f.code}); r.more(); {
-			i := r.instruction()
-			problems.checkNumber(i)
-			body.put(strictly(i)...)
-		}
-		section.sized(body)
-	}
-	sections := m.sections
-	sections[sectionCode] = section
-	return assemble(sections), problems.err
+	strict := m.withInstructions(func(i instruction) []byte {
+		problems.checkNumber(i)
+		return strictly(i)
+	})
+	return strict, problems.err
 }
 
 // checkNumber refuses an integer constant whose last byte has spare bits that are not copies of its sign.
