@@ -45,6 +45,8 @@ type members struct {
 	relays *pb.RelayList
 	// signedRoster is the roster as the operator signed it, or nil if it is the network file's.
 	signedRoster *pb.Roster
+	// formerRelays are the addresses of the last relays, while the list is empty. The keepers' ports may still be private.
+	formerRelays []string
 	// direct are the keepers' endpoints. Calls are routed among endpoints: the relays', or else the same.
 	direct, endpoints []*endpoint
 }
@@ -122,6 +124,12 @@ func (c *cluster) membersOf(roster *pb.Roster, relays *pb.RelayList, old *member
 	}
 	for _, keeper := range roster.GetKeepers() {
 		next.direct = append(next.direct, keepOrMake(target{id: keeper.GetId(), address: keeper.GetAddress(), key: keeper.GetKey()}))
+	}
+	if !c.direct && len(relays.GetRelays()) == 0 {
+		next.formerRelays = slices.Clone(old.formerRelays)
+		for _, relay := range old.relays.GetRelays() {
+			next.formerRelays = append(next.formerRelays, relay.GetAddress())
+		}
 	}
 	if c.direct || len(relays.GetRelays()) == 0 {
 		next.endpoints = next.direct

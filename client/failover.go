@@ -90,7 +90,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 			continue
 		}
 		if failed.over() {
-			unserved := e.relay && pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE
+			unserved := c.cluster.mayBeOutdated(e) && pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE
 			if !unserved || !c.cluster.foundOtherRelays(ctx, relays) {
 				return err
 			}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -16,11 +17,25 @@ const catchUpEvery = 30 * time.Second
 func (c *Client) Followed() (*pb.Followed, <-chan struct{}) {
 	changed := c.cluster.onChange.Wait()
 	now := c.cluster.members.Load()
-	return &pb.Followed{Roster: now.signedRoster, Relays: now.relays}, changed
+	return &pb.Followed{Roster: now.signedRoster, Relays: now.relays, FormerRelays: slices.Clone(now.formerRelays)}, changed
 }
 
 // Follow takes up a roster and a list of relays, each if it is later than the client's and the operator has signed it.
-func (c *Client) Follow(followed *pb.Followed) { c.cluster.followAll(followed) }
+func (c *Client) Follow(followed *pb.Followed) {
+	c.cluster.followAll(followed)
+	c.cluster.addFormerRelays(followed.GetFormerRelays())
+}
+
+// addFormerRelays needs no signature, since nothing is taken from those addresses but what the operator has signed.
+func (c *cluster) addFormerRelays(addresses []string) {
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	next := *c.members.Load()
+	if len(addresses) > 0 && !c.direct && !next.relayed() {
+		next.formerRelays = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.formerRelays, addresses))))
+		c.members.Store(&next)
+	}
+}
 
 // KeepUp holds a poll open until ctx ends, so that a program which may be idle for long still hears of each roster and list of relays.
 func (c *Client) KeepUp(ctx context.Context) {

@@ -33,13 +33,19 @@ type seeker struct {
 	done chan struct{}
 }
 
+// mayBeOutdated reports whether a later list of relays could explain an endpoint's failure. It could for
+// a keeper that cannot be reached if the last relay has been removed, since another may have been added since.
+func (c *cluster) mayBeOutdated(e *endpoint) bool {
+	return e.relay || len(c.members.Load().formerRelays) > 0 && !e.connected()
+}
+
 // noteOutcome starts a search once relays have failed for long enough, however short each call's deadline is.
 func (c *cluster) noteOutcome(e *endpoint, err error) {
 	c.askIfStranger(e)
 	since, reason := c.seeker.unservedAt.Load(), pb.ReasonOf(err)
 	silent := errors.Is(err, context.DeadlineExceeded) && !e.connected()
 	switch {
-	case !e.relay || !silent && reason != pb.Reason_REASON_UNAVAILABLE || errors.Is(err, errKeeperGone):
+	case !c.mayBeOutdated(e) || !silent && reason != pb.Reason_REASON_UNAVAILABLE || errors.Is(err, errKeeperGone):
 		if since != nil {
 			c.seeker.unservedAt.Store(nil)
 		}
@@ -67,10 +73,10 @@ func (t target) asStranger() target {
 	return target{id: t.id, relay: true, address: t.address, stranger: true}
 }
 
-// seekIfSilent starts a search if nothing comes from a relay that is late, unless it is stopped first.
+// seekIfSilent starts a search if nothing comes from an endpoint that is late, unless it is stopped first.
 func (c *cluster) seekIfSilent(e *endpoint) *time.Timer {
 	return time.AfterFunc(seekAfter, func() {
-		if e.relay && e.quietFor() >= seekAfter {
+		if c.mayBeOutdated(e) && e.quietFor() >= seekAfter {
 			c.seek()
 		}
 	})
@@ -117,10 +123,10 @@ func (c *cluster) search(release func()) {
 	}
 	defer time.AfterFunc(seekWait, release).Stop()
 	asking.Wait()
-	// Calls that hang at a relay which is no longer listed can now go elsewhere.
+	// Calls that hang at a relay which is no longer listed, or at a keeper's private port, can now go elsewhere.
 	staying := c.members.Load().endpoints
 	for _, e := range before.endpoints {
-		if e.relay && !slices.Contains(staying, e) {
+		if (e.relay || !e.connected()) && !slices.Contains(staying, e) {
 			e.hangUp()
 		}
 	}
@@ -128,6 +134,7 @@ func (c *cluster) search(release func()) {
 
 // sourcesOfRelays returns any stranger at the address of a relay, and then the keepers, whose ports may
 // well be closed. A stranger may be a relay which was listed there later, and the list that it gives is signed.
+// The former relays come last. One of those may still run, or have a successor at its address.
 func (m *members) sourcesOfRelays() (sources []target) {
 	for _, e := range m.endpoints {
 		if e.hasStranger.Load() {
@@ -136,6 +143,9 @@ func (m *members) sourcesOfRelays() (sources []target) {
 	}
 	for _, i := range rand.Perm(len(m.direct)) {
 		sources = append(sources, m.direct[i].target)
+	}
+	for _, i := range rand.Perm(len(m.formerRelays)) {
+		sources = append(sources, target{address: m.formerRelays[i]}.asStranger())
 	}
 	return sources
 }

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -148,4 +150,41 @@ func TestASubscriberHearsOfARosterBeforeItsOnlyKeeperGoes(t *testing.T) {
 			t.Errorf("the subscriber never called the new keeper, and knows of %v", c.Keepers())
 		}
 	})
+}
+
+func TestAClientFindsTheRelayThatFollowsAnEmptyList(t *testing.T) {
+	closed := func(context.Context) error { return syscall.ECONNREFUSED }
+	for name, private := range map[string]func(context.Context) error{"closed ports": closed, "lost packets": dropCall} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, restart %v", name, restart), func(t *testing.T) {
+				virtual(t, func(t *testing.T) {
+					network, relays := startRelays(t, 1)
+					operator := protocol.Signer{Network: protocol.NetworkID(network), Key: operatorKey}
+					relay := network.GetRelays().GetRelays()[0]
+					relay.TokenHash = make([]byte, 32)
+					// The network file is older than the first relay.
+					network.Relays, network.Keepers[0].Address = nil, "private.invalid:7400"
+					options := Options{Patience: time.Minute, Dial: func(ctx context.Context, kind, address string) (net.Conn, error) {
+						if address != relay.GetAddress() {
+							return nil, private(ctx)
+						}
+						return dialMocks(relays)(ctx, kind, address)
+					}}
+					c := must[*Client](t)(New(network, options))
+					c.Follow(&pb.Followed{Relays: operator.Relays(&pb.RelayList{Generation: 1, Relays: []*pb.Relay{relay}})})
+					c.Follow(&pb.Followed{Relays: operator.Relays(&pb.RelayList{Generation: 2})})
+					if stored, _ := c.Followed(); restart {
+						c = must[*Client](t)(New(network, options))
+						c.Follow(stored)
+					}
+					defer c.Close()
+					relays[0].relays = operator.Relays(&pb.RelayList{Generation: 3, Relays: []*pb.Relay{relay}})
+					start := time.Now()
+					if err := claim(t, c); err != nil || time.Since(start) > 2*seekAfter {
+						t.Errorf("after %v of virtual time: %v", time.Since(start), err)
+					}
+				})
+			})
+		}
+	}
 }

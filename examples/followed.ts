@@ -15,6 +15,8 @@ export class Followed {
   readonly networkId: Uint8Array;
   members: readonly Keeper[];
   relays: readonly Relay[];
+  /** The last relays that were listed. While the list is empty, their addresses may be the only ones that answer. */
+  lastRelays: readonly Relay[];
   /** The generations that a request names, so that the answer has any later roster or list. */
   readonly known: { knownGeneration: bigint; knownRelays: bigint };
   /** The replacements of the operator's key, and how many of them the roster has. */
@@ -26,6 +28,7 @@ export class Followed {
     this.networkId = networkId(network);
     this.members = keepers;
     this.relays = relays?.relays ?? [];
+    this.lastRelays = this.relays;
     this.known = { knownGeneration: generation || 1n, knownRelays: relays?.generation ?? 0n };
     this.successions = relays && relays.successions.length > successions.length ? relays.successions : successions;
     this.rosterSuccessions = successions.length;
@@ -57,6 +60,7 @@ export class Followed {
     this.successions = successions;
     this.known.knownRelays = generation;
     this.relays = relays;
+    if (relays.length > 0) this.lastRelays = relays;
   }
 
   /** Whether the successions go on from the known ones to the key that signed. */

@@ -85,7 +85,7 @@ export class Keepers extends Followed {
         waitMs += Number(refusal?.retryAfterMs ?? 0);
         // Several calls may fail on one server, and must together move on by only one.
         if (this.turn === turn) this.turn++;
-        if (server.isRelay && !refusal) this.seekIfUnserved();
+        if (this.lastRelays.length > 0 && !refusal) this.seekIfUnserved();
         console.error(`${server.name}: ${reason(error)}`);
       }
       await sleep(waitMs + randomInt(waitMs), undefined, { signal });
@@ -129,7 +129,7 @@ export class Keepers extends Followed {
     const { watch } = NodeService.method;
     void Promise.allSettled([
       ...this.members.map(async (keeper) => this.learn(await this.send(serverOf(keeper), watch, this.known, {}))),
-      ...this.relays.map(({ address }) => this.putQuestion({ address, isRelay: true }, undefined, {})),
+      ...this.lastRelays.map(({ address }) => this.putQuestion({ address, isRelay: true }, undefined, {})),
     ]);
   }
 

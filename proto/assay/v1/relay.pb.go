@@ -882,11 +882,13 @@ func (x *OfferRelaysResponse) GetStale() bool {
 	return false
 }
 
-// What a client has learnt since its network file was written. The operator has signed each part.
+// What a client has learnt since its network file was written. The operator has signed the roster and the list.
 type Followed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Roster        *Roster                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
-	Relays        *RelayList             `protobuf:"bytes,2,opt,name=relays,proto3" json:"relays,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Roster *Roster                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	Relays *RelayList             `protobuf:"bytes,2,opt,name=relays,proto3" json:"relays,omitempty"`
+	// While the list is empty, the addresses of the last relays. A client that reaches no keeper asks there for a later list.
+	FormerRelays  []string `protobuf:"bytes,3,rep,name=former_relays,json=formerRelays,proto3" json:"former_relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +933,13 @@ func (x *Followed) GetRoster() *Roster {
 func (x *Followed) GetRelays() *RelayList {
 	if x != nil {
 		return x.Relays
+	}
+	return nil
+}
+
+func (x *Followed) GetFormerRelays() []string {
+	if x != nil {
+		return x.FormerRelays
 	}
 	return nil
 }
@@ -1071,10 +1080,11 @@ const file_assay_v1_relay_proto_rawDesc = "" +
 	"\x13OfferRelaysResponse\x12+\n" +
 	"\x06relays\x18\x01 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x1a\n" +
 	"\breserved\x18\x02 \x01(\x04R\breserved\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"a\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\x86\x01\n" +
 	"\bFollowed\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12+\n" +
-	"\x06relays\x18\x02 \x01(\v2\x13.assay.v1.RelayListR\x06relays2B\n" +
+	"\x06relays\x18\x02 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12#\n" +
+	"\rformer_relays\x18\x03 \x03(\tR\fformerRelays2B\n" +
 	"\fRelayService\x122\n" +
 	"\x03Ask\x12\x14.assay.v1.AskRequest\x1a\x15.assay.v1.AskResponse2\xdc\x01\n" +
 	"\rUplinkService\x12@\n" +
