@@ -16,6 +16,8 @@ const (
 	modulePart = 64 << 10
 	// partWait is how much longer than any other answer a relay may take over a part.
 	partWait = 15 * time.Second
+	// challengeAfter is how long relays may take over a module before another is tried. It doubles with each try.
+	challengeAfter = 5 * time.Second
 	// mostDownloads is how many unfinished modules are kept. A host needs the open epoch's and the next one's.
 	mostDownloads = 4
 )
@@ -23,6 +25,7 @@ const (
 var (
 	// callForModule leaves room for the encoding around the largest module, which a server of an earlier release sends whole.
 	callForModule  = plainCaller(2 * puzzle.MaxModuleSize)
+	errDown        = errors.New("it cannot be reached")
 	errOtherPart   = errors.New("it sent another part of the module than was asked for")
 	errOtherModule = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the module that arrived does not have the hash that was asked for")
 )
@@ -40,6 +43,15 @@ type download struct {
 	// size is that of the whole, and sources are the endpoints that have sent a part, the latest last.
 	size    int
 	sources []*endpoint
+	// spent is the time that parts have taken since the last of the challenges, and slowest the most that one took.
+	spent, slowest        time.Duration
+	challenges, nextRival int
+}
+
+func (d *download) complete() bool { return d.size > 0 && len(d.arrived) >= d.size }
+
+func (d *download) nextPart(kind string) *pb.GetModuleRequest {
+	return &pb.GetModuleRequest{Puzzle: kind, Offset: uint32(len(d.arrived)), Length: modulePart}
 }
 
 func (d *downloads) of(kind string) *download {
@@ -72,10 +84,12 @@ func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
 		return nil, ctx.Err()
 	}
 	for range 2 * len(c.cluster.members.Load().endpoints) {
-		for d.size == 0 || len(d.arrived) < d.size {
+		for !d.complete() {
+			start := time.Now()
 			if err := c.fetchPart(ctx, kind, d); err != nil {
 				return nil, err
 			}
+			c.challengeIfSlow(ctx, kind, d, time.Since(start))
 		}
 		if puzzle.ModuleKind(d.arrived) == kind {
 			c.cluster.downloads.forget(kind)
@@ -90,28 +104,89 @@ func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
 	return nil, errOtherModule
 }
 
+// challengeIfSlow tries another relay once a download has been slow for long, given what its last part took.
+// A relay could otherwise claim the largest size, and take nearly all the time allowed over each part.
+func (c *Client) challengeIfSlow(ctx context.Context, kind string, d *download, took time.Duration) {
+	d.spent, d.slowest = d.spent+took, max(d.slowest, took)
+	source := d.sources[len(d.sources)-1]
+	if !source.relay || d.complete() || d.spent < c.cluster.slowdown()*challengeAfter<<d.challenges {
+		return
+	}
+	rivals := c.route.others(source)
+	for range rivals {
+		rival := rivals[d.nextRival%len(rivals)]
+		d.nextRival++
+		whole, err := c.fetchQuickly(ctx, rival, kind, d.slowest/fasterFactor)
+		if err == nil {
+			d.arrived, d.size = whole, len(whole)
+			c.route.move(source, rival)
+			c.route.demote(source)
+		}
+		// A rival that is down holds up no other.
+		if !errors.Is(err, errDown) {
+			break
+		}
+	}
+	d.spent, d.slowest, d.challenges = 0, 0, d.challenges+1
+}
+
+// fetchQuickly returns a whole module from one relay, if each part takes less than a limit. It starts from
+// nothing and adds to no other download, so a rival that lies cannot spoil what a slow link has brought.
+func (c *Client) fetchQuickly(ctx context.Context, e *endpoint, kind string, limit time.Duration) ([]byte, error) {
+	e.use()
+	defer e.release()
+	var d download
+	for !d.complete() {
+		r := d.nextPart(kind)
+		limited, cancel := context.WithTimeout(ctx, limit)
+		answer, err := callOnce(limited, c, e, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetModuleResponse, error) {
+			return getPart(ctx, e, r)
+		})
+		cancel()
+		if Retryable(err) && !e.connected() {
+			return nil, errDown
+		} else if err != nil {
+			return nil, err
+		}
+		d.add(answer, e)
+	}
+	if puzzle.ModuleKind(d.arrived) != kind {
+		return nil, errOtherModule
+	}
+	return d.arrived, nil
+}
+
 // fetchPart adds a module's next part.
 func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error {
-	r := &pb.GetModuleRequest{Puzzle: kind, Offset: uint32(len(d.arrived)), Length: modulePart}
+	r := d.nextPart(kind)
 	var source *endpoint
-	answer, err := call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (answer *pb.GetModuleResponse, err error) {
+	answer, err := call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetModuleResponse, error) {
 		source = e
-		if e.relay {
-			answer, err = callRelay(ctx, attemptOf(ctx), partWait, callForModule.GetModule, r)
-		} else {
-			answer, err = callForModule.GetModule(ctx, r)
-		}
-		if err == nil && !answersInFull(answer, r) {
-			return nil, attemptOf(ctx).rejectRelay(errOtherPart)
-		}
-		return answer, err
+		return getPart(ctx, e, r)
 	})
+	if err == nil {
+		d.add(answer, source)
+	}
+	return err
+}
+
+func getPart(ctx context.Context, e *endpoint, r *pb.GetModuleRequest) (answer *pb.GetModuleResponse, err error) {
+	if e.relay {
+		answer, err = callRelay(ctx, attemptOf(ctx), partWait, callForModule.GetModule, r)
+	} else {
+		answer, err = callForModule.GetModule(ctx, r)
+	}
+	if err == nil && !answersInFull(answer, r) {
+		return nil, attemptOf(ctx).rejectRelay(errOtherPart)
+	}
+	return answer, err
+}
+
+func (d *download) add(answer *pb.GetModuleResponse, source *endpoint) {
 	switch part, size := answer.GetModule(), int(answer.GetSize()); {
-	case err != nil:
-		return err
 	case size == 0:
 		d.arrived, d.size, d.sources = part, len(part), []*endpoint{source}
-		return nil
+		return
 	case d.size == 0:
 		d.size = size
 	case d.size != size:
@@ -119,7 +194,6 @@ func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error 
 	}
 	d.arrived = append(d.arrived, answer.GetModule()...)
 	d.sources = append(slices.DeleteFunc(d.sources, func(e *endpoint) bool { return e == source }), source)
-	return nil
 }
 
 // answersInFull reports whether an answer has the whole module, or all of the part that was asked for.

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -92,6 +93,58 @@ func TestOneRelayCannotSpoilOrStretchADownload(t *testing.T) {
 				c, preferred := newClient(t, network, mocks, Options{})
 				preferred[0].serveModule = serve
 				wantLargestModule(t, c)
+			})
+		})
+	}
+}
+
+// servesSlowly has a mock take a time over each part of a module, which need not be the one asked for.
+func servesSlowly(module []byte, each time.Duration) func(*pb.GetModuleRequest) *pb.GetModuleResponse {
+	return func(r *pb.GetModuleRequest) *pb.GetModuleResponse {
+		time.Sleep(each)
+		return protocol.ModulePart(module, r)
+	}
+}
+
+func TestARelayCannotStretchAModuleBesideAPromptOne(t *testing.T) {
+	for _, size := range []int{200, puzzle.MaxModuleSize} {
+		for _, each := range []time.Duration{time.Second, 14 * time.Second} {
+			t.Run(fmt.Sprint(size, each), func(t *testing.T) {
+				virtual(t, func(t *testing.T) {
+					module := largestModule()[:size]
+					network, mocks := startRelays(t, 3)
+					c, preferred := newClient(t, network, mocks, Options{})
+					preferred[0].serveModule = servesSlowly(largestModule(), each)
+					preferred[1].stop()
+					preferred[2].serveModule = servesSlowly(module, time.Second/10)
+					start := time.Now()
+					got, err := c.Module(t.Context(), puzzle.ModuleKind(module))
+					if !bytes.Equal(got, module) || time.Since(start) > max(challengeAfter, each)+2*time.Second {
+						t.Errorf("got %d bytes after %v of virtual time: %v", len(got), time.Since(start), err)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestASlowHonestRelayIsNotHeldUpByOthers(t *testing.T) {
+	const each, whole = 18 * time.Second, 18 * time.Second * puzzle.MaxModuleSize / modulePart
+	for name, rival := range map[string]func(*pb.GetModuleRequest) *pb.GetModuleResponse{
+		"as slow":         servesSlowly(largestModule(), each),
+		"a short lie":     servesSlowly([]byte("no module"), 0),
+		"the largest lie": servesSlowly(make([]byte, puzzle.MaxModuleSize), 0),
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startRelays(t, 2)
+				c, preferred := newClient(t, network, mocks, Options{})
+				preferred[0].serveModule, preferred[1].serveModule = servesSlowly(largestModule(), each), rival
+				start := time.Now()
+				wantLargestModule(t, c)
+				if took := time.Since(start); took > whole+whole/8 || total(mocks, dialsOf) > 7 {
+					t.Errorf("it took %d dials and %v of virtual time, where the parts need %v", total(mocks, dialsOf), took, whole)
+				}
 			})
 		})
 	}
