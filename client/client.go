@@ -69,6 +69,8 @@ type Client struct {
 	patient bool
 	// named is the one keeper that relays are to ask, or 0 for any.
 	named uint64
+	// byFile is set if that one keeper may be any of the network file's, whatever the roster says.
+	byFile bool
 }
 
 // Open returns a client for the network file at path.
@@ -144,4 +146,5 @@ func (c *Client) Close() {
 		e.closeIfIdle()
 	}
 	c.cluster.leaving.members().closeAllBut(new(members))
+	c.cluster.listed.closeAllBut(new(members))
 }

@@ -33,6 +33,8 @@ type cluster struct {
 	changing sync.Mutex
 	onChange wake.Signal
 	leaving  leavers
+	// listed is the members of the network file.
+	listed *members
 
 	confirmation confirmation
 
@@ -59,7 +61,8 @@ func newCluster(network *pb.Network, options Options) *cluster {
 	c.watchedAt.Store(new(time.Now()))
 	c.successions.Store(new(protocol.Longest(network.GetSuccessions(), network.GetRelays().GetSuccessions())))
 	roster := &pb.Roster{Generation: max(network.GetGeneration(), 1), Keepers: network.GetKeepers(), Successions: network.GetSuccessions()}
-	c.members.Store(c.membersOf(roster, network.GetRelays(), new(members)))
+	c.listed = c.membersOf(roster, network.GetRelays(), new(members))
+	c.members.Store(c.listed)
 	return c
 }
 

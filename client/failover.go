@@ -76,7 +76,10 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		if err == nil {
 			c.route.noteAnswer(e)
 		}
-		if !Retryable(err) || c.asksOnce(e) || errors.Is(err, errKeeperGone) {
+		if errors.Is(err, errKeeperGone) {
+			return c.askOtherRelays(ctx, e, try)
+		}
+		if !Retryable(err) || c.asksOnce(e) {
 			return err
 		}
 		if failed == nil || progress || c.Relays() != relays {
@@ -119,6 +122,9 @@ func (c *Client) next() *endpoint {
 	}
 	keeper := cmp.Or(c.only, c.named)
 	e := cmp.Or(c.cluster.members.Load().find(keeper), c.cluster.leaving.members().find(c.only))
+	if e == nil && c.byFile {
+		e = c.cluster.listed.find(keeper)
+	}
 	if e != nil {
 		e.kept.Do(e.use)
 	}

@@ -52,7 +52,9 @@ type mock struct {
 	roster    *pb.Roster
 	relays    *pb.RelayList
 	// onWatch gives a relay's answer to Watch.
-	onWatch        func(context.Context) *pb.WatchResponse
+	onWatch func(context.Context) *pb.WatchResponse
+	// denies, if set, reports whether a relay says that the keeper named in a question is gone.
+	denies         func() bool
 	claims, probes atomic.Int32
 	open           atomic.Uint64
 }
@@ -230,6 +232,9 @@ func (m *mock) OfferRelays(context.Context, *pb.OfferRelaysRequest) (*pb.OfferRe
 func (m *mock) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskResponse, error) {
 	if r.GetQuestion() == nil {
 		return &pb.AskResponse{Relays: m.relays}, nil
+	}
+	if r.GetQuestion().GetKeeper() != 0 && m.denies != nil && m.denies() {
+		return &pb.AskResponse{KeeperGone: true}, nil
 	}
 	attestation := &pb.Attestation{Keeper: m.id}
 	if r.GetQuestion().GetProcedure() != assayv1connect.NodeServiceWatchProcedure {

@@ -47,19 +47,14 @@ var (
 	errNoOpener   = errors.New("it reaches no keeper to which an opening can be sealed")
 )
 
-// Via is At for a caller that may not reach the keepers' ports: if the network has relays, its
-// calls go through those. A keeper that is not ready then cannot be told from one that is down.
-func (c *Client) Via(keeper uint64) *Client {
-	if !c.cluster.members.Load().relayed() {
-		return c.At(keeper)
-	}
-	via := *c
-	via.named = keeper
-	return &via
-}
-
 // askSealed seals a question to one keeper after another, in random order, until the relay reaches one.
 func (a *attempt) askSealed(ctx context.Context, question *pb.Question, response proto.Message) error {
+	// All tries share one patience, or a relay could deny each keeper in turn, just in time.
+	ctx, answered, err := a.timeRelay(ctx, 0)
+	if err != nil {
+		return err
+	}
+	defer answered()
 	keepers := a.client.Keepers()
 	for _, i := range rand.Perm(len(keepers)) {
 		if !a.endpoint.relay && keepers[i].GetId() != a.endpoint.id {
@@ -103,15 +98,11 @@ func (a *attempt) ask(ctx context.Context, question *pb.Question, wait time.Dura
 // callRelay makes a call that a relay may hold for wait. Once that has taken a patience longer, the client looks for a
 // faster relay, since nothing tells a dropped call from a slow one. No error that it returns is final, as none is signed.
 func callRelay[Q, R any](ctx context.Context, a *attempt, wait time.Duration, send func(context.Context, Q) (R, error), request Q) (none R, _ error) {
-	// The time runs from the handshake on: if that is slow, a further one at another relay would only add to the cause.
-	if _, err := a.endpoint.open(ctx); err != nil {
+	ctx, answered, err := a.timeRelay(ctx, wait)
+	if err != nil {
 		return none, err
 	}
-	ctx, answered := context.WithCancel(ctx)
 	defer answered()
-	if a.endpoint.relay {
-		defer time.AfterFunc(wait+a.patience+a.uploadTime(), func() { a.leaveIfSlow(ctx) }).Stop()
-	}
 	response, err := send(ctx, request)
 	if err == nil {
 		return response, nil
@@ -125,6 +116,26 @@ func callRelay[Q, R any](ctx context.Context, a *attempt, wait time.Duration, se
 	}
 	refusal.RetryAfterMs = min(refusal.GetRetryAfterMs(), a.client.signed.patience().Milliseconds())
 	return none, refusal
+}
+
+// timed is the key that marks a context whose calls are timed already.
+type timed struct{}
+
+// timeRelay starts the time that a relay has for the calls of the returned context. It runs from
+// the handshake on: if that is slow, a further one at another relay would only add to the cause.
+func (a *attempt) timeRelay(ctx context.Context, wait time.Duration) (_ context.Context, answered func(), _ error) {
+	if _, err := a.endpoint.open(ctx); err != nil {
+		return nil, nil, err
+	}
+	if !a.endpoint.relay || ctx.Value(timed{}) != nil {
+		return ctx, func() {}, nil
+	}
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, timed{}, true))
+	late := time.AfterFunc(wait+a.patience+a.uploadTime(), func() { a.leaveIfSlow(ctx) })
+	return ctx, func() {
+		late.Stop()
+		cancel()
+	}, nil
 }
 
 // leaveIfSlow gives the attempt up if a faster relay is found before ctx ends.
