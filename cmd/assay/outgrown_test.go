@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
@@ -94,6 +95,10 @@ func (o *outgrown) expectStopAndRefill(t *testing.T) {
 		t.Fatalf("its next start gives: %v", err)
 	}
 	o.data = memdisk.New()
+	o.expectRefill(t)
+}
+
+func (o *outgrown) expectRefill(t *testing.T) {
 	o.Start(1)
 	expectOn(t, o.Cluster, statusCommand(), 0, "follower", "--wait", "2m")
 	_, err := o.Client.At(1).GetAccount(t.Context(), &pb.GetAccountRequest{Host: o.credited})
@@ -167,4 +172,15 @@ func TestStatusFailsOnTwoHistories(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestTheFirstKeeperIsRefilledFromAnEmptyDiskAndItsFirstNetworkFile(t *testing.T) {
+	t.Parallel()
+	o := outgrow(t, false)
+	o.data = memdisk.New()
+	o.Start(1)
+	if err := o.Halt(1); !errors.Is(err, members.ErrOldFile) {
+		t.Fatalf("it ended with: %v", err)
+	}
+	o.expectRefill(t)
 }

@@ -20,6 +20,10 @@ import (
 // A lone keeper's whole disk, put back after others have joined, knows nothing of them and would lead a record
 // of its own. So each voter shows its roster to any other that is not working, and again whenever their connection breaks.
 
+// ErrOldFile is why a keeper with an empty disk stops, if its network file is from the time when it was alone.
+var ErrOldFile = errors.New("the network file was from before other keepers joined, and is being replaced; " +
+	"start again, and they will refill this one")
+
 // showInterval lets a roster be shown several times while a lone keeper listens after its start.
 const showInterval = 200 * time.Millisecond
 
@@ -59,9 +63,10 @@ func (g *Group) showRoster(ctx context.Context, to uint64) {
 
 // Introduced halts a keeper that takes itself for the only voter, if a keeper of a later roster says that it votes.
 // A lone keeper's disk has every roster that came into force before another voted, so this one's is old.
+// If its disk is empty, only its network file is old, by which it would refuse for ever those that could fill it.
 func (g *Group) Introduced(i peer.Introduction) {
 	status, own := g.Replica.Status(), g.Latest.State().Roster
-	if !g.TrustsLoneDisk || status.Disk.Index == 0 || status.Applied < status.Commit || !slices.Equal(status.Members, []uint64{g.ID}) {
+	if !g.TrustsLoneDisk || status.Applied < status.Commit || !slices.Equal(status.Members, []uint64{g.ID}) {
 		return
 	}
 	shown := new(pb.Roster)
@@ -72,10 +77,13 @@ func (g *Group) Introduced(i peer.Introduction) {
 	if i.CheckSender(keyOf) != nil || protocol.CheckRoster(g.Network, shown) != nil {
 		return
 	}
-	// Its log may have entries of its own under the others' terms, so no leader could mend it.
-	err := setup.MarkOutgrown(g.Data)
+	why, err := ErrOldFile, error(nil)
+	if status.Disk.Index > 0 {
+		// Its log may have entries of its own under the others' terms, so no leader could mend it.
+		why, err = setup.ErrOutgrown, setup.MarkOutgrown(g.Data)
+	}
 	if err == nil && g.OnRoster != nil && keyOf(g.ID) != nil {
 		err = g.OnRoster(shown)
 	}
-	g.Health.Halt(errors.Join(setup.ErrOutgrown, err))
+	g.Health.Halt(errors.Join(why, err))
 }
