@@ -16,7 +16,7 @@ const (
 	longestPause = 3 * time.Second
 	// pauseGrowth keeps a pause near a quarter of the trouble so far, so hosts are back soon after a short outage.
 	pauseGrowth = 1.25
-	// overloadLimit is how long a call is refused as overloaded before the client tries another keeper.
+	// overloadLimit is how long a call is refused as overloaded before the client tries another keeper, or half its patience if that is less.
 	// All keepers feed one log, so as a rule the others are as busy.
 	overloadLimit = 4 * time.Second
 )
@@ -40,7 +40,7 @@ type failures struct {
 
 func newFailures(patience time.Duration) *failures {
 	return &failures{
-		giveUpAt: time.Now().Add(patience), leaveAt: time.Now().Add(overloadLimit),
+		giveUpAt: time.Now().Add(patience), leaveAt: time.Now().Add(min(overloadLimit, patience/2)),
 		pauses: retry.Pauses{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: pauseGrowth},
 	}
 }

@@ -117,6 +117,17 @@ func TestOverloadedKeepersAreLeftForOneThatIsFree(t *testing.T) {
 	})
 }
 
+func TestAnImpatientClientAlsoLeavesAnOverloadedKeeper(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{Patience: 1500 * time.Millisecond})
+		preferred[0].onClaim = overload
+		if err := claim(t, c); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestOverloadOfTheOnlyKeeperIsWaitedOutFromTheFirstRefusal(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 1)

@@ -38,7 +38,9 @@ type downloads struct {
 
 // download is what has arrived of a module. It outlasts the calls that wait for it, which take turns at adding to it.
 type download struct {
-	turn    chan struct{}
+	turn chan struct{}
+	// calls counts those that wait for it. The lock of downloads guards that.
+	calls   int
 	arrived []byte
 	// size is that of the whole, and sources are the endpoints that have sent a part, the latest last.
 	size    int
@@ -54,29 +56,48 @@ func (d *download) nextPart(kind string) *pb.GetModuleRequest {
 	return &pb.GetModuleRequest{Puzzle: kind, Offset: uint32(len(d.arrived)), Length: modulePart}
 }
 
-func (d *downloads) of(kind string) *download {
+// join returns a module's download. The caller must leave it.
+func (d *downloads) join(kind string) *download {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.byKind == nil {
+		d.byKind = map[string]*download{}
+	}
 	if d.byKind[kind] == nil {
-		if d.byKind == nil || len(d.byKind) >= mostDownloads {
-			d.byKind = map[string]*download{}
-		}
 		d.byKind[kind] = &download{turn: make(chan struct{}, 1)}
 	}
+	d.byKind[kind].calls++
 	return d.byKind[kind]
 }
 
-func (d *downloads) forget(kind string) {
+// leave keeps a download only if it is half done. So a name of which nothing arrives, as any stranger can give a relay, displaces none.
+func (d *downloads) leave(kind string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.byKind, kind)
+	left := d.byKind[kind]
+	if left.calls--; left.calls > 0 {
+		return
+	}
+	if len(left.arrived) == 0 || left.complete() {
+		delete(d.byKind, kind)
+		return
+	}
+	kept := 1
+	for name, other := range d.byKind {
+		if other != left && other.calls == 0 {
+			if kept++; kept > mostDownloads {
+				delete(d.byKind, name)
+			}
+		}
+	}
 }
 
 // Module returns the module of the open or the next epoch's puzzle, given its name in the settings.
 // It is checked against the hash in that name, so a relay can serve its own copy. It comes
 // in parts, and a call goes on from where any earlier one failed or was cancelled.
 func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
-	d := c.cluster.downloads.of(kind)
+	d := c.cluster.downloads.join(kind)
+	defer c.cluster.downloads.leave(kind)
 	select {
 	case d.turn <- struct{}{}:
 		defer func() { <-d.turn }()
@@ -92,7 +113,6 @@ func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
 			c.challengeIfSlow(ctx, kind, d, time.Since(start))
 		}
 		if puzzle.ModuleKind(d.arrived) == kind {
-			c.cluster.downloads.forget(kind)
 			return slices.Clone(d.arrived), nil
 		}
 		// The last of several may have only finished another's lie. It gets a try of its own.

@@ -68,6 +68,26 @@ func TestADownloadGoesOnWhereACancelledOneStopped(t *testing.T) {
 	})
 }
 
+// A relay asks for whatever name a stranger gives it.
+func TestCallsForOtherNamesCostADownloadNoProgress(t *testing.T) {
+	overSlowLink(t, 50, func(t *testing.T, c *Client) {
+		for range 10 {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			_, err := c.Module(ctx, puzzle.ModuleKind(largestModule()))
+			if cancel(); err == nil {
+				if left := len(c.cluster.downloads.byKind); left > 0 {
+					t.Errorf("%d downloads are kept", left)
+				}
+				return
+			}
+			for other := range byte(2 * mostDownloads) {
+				_, _ = c.Module(ctx, puzzle.ModuleKind([]byte{other}))
+			}
+		}
+		t.Error("ten calls of 10 s did not fetch it")
+	})
+}
+
 func TestOneRelayCannotSpoilOrStretchADownload(t *testing.T) {
 	inPart := func(spoil func(*pb.GetModuleResponse)) func(*pb.GetModuleRequest) *pb.GetModuleResponse {
 		return func(r *pb.GetModuleRequest) *pb.GetModuleResponse {
