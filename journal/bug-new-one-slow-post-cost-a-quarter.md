@@ -14,6 +14,10 @@ post that would have corrected it.
 **What we weighed.** Without that second rule, a host that really is last in a long queue would claim 75% where it claimed up to 83%. In the model of
 crowded keepers, the figures of [that page](seal-margin.md) are the same to three places.
 
-**Test.** `TestALongWaitForTheFirstPostCostsNoRaise` gave 0.750 before. The tester's case on real programs now gives 0.997.
+**A second case.** A host that was restarted between the early posts has only the second to go by, and a wait of a fifteenth of the phase there cost it 14 to 18%. One wait of two
+is now not taken for a queue, and the safe post that follows it is made even if overdue, which measures the link again. Our first form of that would have made an owner's
+machine with nothing to post look at the record every millisecond; we saw that by reading, before it was committed.
 
-**Cost.** One more post from a host whose first wait was long. A key that runs on several machines drops its early posts once it has seen its twin, and can still lose this way.
+**Test.** `TestALongWaitForARestartedHostsOnlyEarlyPostCostsNoRaise`, and `TestALongWaitForTheFirstPostCostsNoRaise` gave 0.750 before. The tester's case on real programs now gives 0.997.
+
+**Cost.** One more post from a host whose first wait was long. A restarted host plans as if keepers had no queue, so where they have a long one its last posts can be late, and its claim stays at about 75%.

@@ -235,8 +235,8 @@ func (l leaver) awaitFunds(ctx context.Context, now *pb.WatchResponse) error {
 				toldOfSeal = true
 				fmt.Fprint(l.out, claimMayLand)
 			}
-		// The last validator of a network keeps its weight, but not its bond.
-		case departure.Done || departure.Locked == 0 && now.GetEpoch().GetNumber() > first:
+		// The last validator of a network keeps its weight, but not its bond or allowance.
+		case departure.Done || departure.Locked == 0 && now.GetStanding().GetAccount().GetAllowance() == 0 && now.GetEpoch().GetNumber() > first:
 			l.printGone(now)
 			return nil
 		case departure.Epoch != told:

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -122,4 +124,24 @@ func TestLeaveWaitsOutAnOutage(t *testing.T) {
 	leave.await(t, c, "waits for them")
 	c.Start(1)
 	leave.await(t, c, "leaves when epoch 1 settles")
+}
+
+func TestLeaveWaitsForTheGoodbyeOfAMachineWithNoBond(t *testing.T) {
+	t.Parallel()
+	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
+	ownerKey := "--owner-key=" + filepath.Join(t.TempDir(), "owner.key")
+	word := func(cmd *cobra.Command, args ...string) string {
+		return strings.TrimSpace(expectOn(t, c, cmd, 0, "", args...))
+	}
+	word(creditCommand(), "--id", "a", "--name", "acme", word(ownerCommand(), ownerKey, "init"), "100000")
+	word(hostCommand(), "init", "--dir", dir)
+	word(ownerCommand(), ownerKey, "add", word(hostCommand(), "consent", "--dir", dir, "acme"), "5000")
+	// While the folder is held, nobody says goodbye.
+	lock, err := disk.TryLock(dir)
+	noError(t, err)
+	defer lock.Close()
+	leave := runHostOn(t, c, "leave", "--dir", dir)
+	leave.await(t, c, "leaves when epoch 1 settles")
+	c.Play()
+	leave.await(t, c, "leaves when epoch 2 settles")
 }

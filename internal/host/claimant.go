@@ -126,7 +126,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	// A post is made early if one more chunk of work would make it late.
 	untilPost := millis(next-now) - c.work.chunkTime
 	if c.wantsPost(v, score, score == goal, untilPost <= 0) && c.reserveClaim() {
-		c.postedAt = now
+		c.postedAt, c.postedEarly = now, early
 		if untilPost <= 0 {
 			c.postedAt = max(now, next)
 		}

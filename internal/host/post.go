@@ -16,7 +16,8 @@ type posts struct {
 	posting chan post
 	last    post
 	// postedAt is when the newest post began, or was planned for if that is later, in record time.
-	postedAt int64
+	postedAt    int64
+	postedEarly bool
 	// plannedAt is the record time at which the next post was last planned.
 	plannedAt int64
 	// scoredAt is when the claimant last learnt that the record had taken a score.
@@ -47,7 +48,7 @@ type post struct {
 // nextPost returns the record time of the next planned post, and whether it is an early one.
 func (c *claimant) nextPost(v *view) (at int64, early bool) {
 	plan := postPlan{
-		epoch: v.epoch, postTimes: c.times, building: c.last.building, afterEarly: c.last.early && c.posting == nil,
+		epoch: v.epoch, postTimes: c.times, building: c.last.building, afterEarly: c.postedEarly,
 		// Machines with one key share its limit on posts, so they save it for the last ones.
 		skipEarly: c.host.twinEpoch.Load() == v.epoch.GetNumber() && c.score.Load() > 0,
 	}
@@ -85,7 +86,7 @@ func (c *claimant) mayHaveMissedNews(v *view) bool {
 
 // lookAgain takes the place of a planned post.
 func (c *claimant) lookAgain(ctx context.Context, plannedFor int64) {
-	c.postedAt = plannedFor
+	c.postedAt, c.postedEarly = plannedFor, false
 	c.host.running.Go(func() { _ = c.host.watch(ctx, 0, 0) }) // if it fails, the poll will tell
 }
 

@@ -88,14 +88,7 @@ func TestALongWaitForTheFirstPostCostsNoRaise(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			r := timedRecord(t)
 			r.until(working)
-			left := wait
-			r.start(0, steadyPlan(), oneCore, func(c *Config) {
-				c.API = aroundClaim{c.API, func(post func() error) error {
-					time.Sleep(left)
-					left = 0
-					return post()
-				}}
-			})
+			r.start(0, steadyPlan(), oneCore, slowFirstPost(wait))
 			if share := r.shareOfPossible(r.settle()); share < 0.99 {
 				t.Errorf("after a wait of %v, %.3f of the work was accepted", wait, share)
 			}
@@ -119,5 +112,31 @@ func TestARestartedHostMakesUpItsSafeRaise(t *testing.T) {
 				t.Errorf("back %d ms before the seal, %.3f of the work was accepted", backBeforeSealMs, share)
 			}
 		})
+	}
+}
+
+func TestALongWaitForARestartedHostsOnlyEarlyPostCostsNoRaise(t *testing.T) {
+	for _, wait := range []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir := timedRecord(t), memdisk.New()
+			e := r.until(working)
+			h := r.start(0, steadyPlan(), oneCore, onDisk(dir))
+			r.sleepUntil(e.GetWorkAt() + e.GetParams().GetWorkMs()*2/5)
+			h.stop()
+			r.start(0, steadyPlan(), oneCore, onDisk(dir), slowFirstPost(wait))
+			if share := r.shareOfPossible(r.settle()); share < 0.99 {
+				t.Errorf("after a wait of %v, %.3f of the work was accepted", wait, share)
+			}
+		})
+	}
+}
+
+func slowFirstPost(wait time.Duration) func(*Config) {
+	return func(c *Config) {
+		c.API = aroundClaim{c.API, func(post func() error) error {
+			time.Sleep(wait)
+			wait = 0
+			return post()
+		}}
 	}
 }

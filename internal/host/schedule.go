@@ -26,6 +26,7 @@ const (
 type postTimes struct {
 	// crowded is from the early posts, which all hosts make at the same moment, and quickest from any.
 	crowded, quickest time.Duration
+	earlyPosts        int
 }
 
 // note takes in how long a post took.
@@ -38,7 +39,7 @@ func (t *postTimes) note(took time.Duration, early bool) {
 	}
 	t.quickest = least(t.quickest)
 	if early {
-		t.crowded = least(t.crowded)
+		t.crowded, t.earlyPosts = least(t.crowded), t.earlyPosts+1
 	}
 }
 
@@ -64,6 +65,9 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 	spareMs := max(length/safeParts, changeKeeperMs)
 	aloneMs := (p.building + p.quickest).Milliseconds()
 	queuedMs := max(p.crowded-p.quickest, 0).Milliseconds()
+	if p.inDoubt() {
+		queuedMs = 0
+	}
 	safeMs = min(spareMs+queueFactor*(aloneMs+queuedMs), length/quarters)
 	closingMs = closingSlackMs + aloneMs + aloneMs/2 + queueFactor*queuedMs
 	if queueFactor*queuedMs >= spareMs || closingMs+aloneMs >= safeMs {
@@ -81,6 +85,15 @@ func (p postPlan) gapMs() int64 {
 	return safeMs / 2
 }
 
+// inDoubt reports whether the host has timed just one of two early posts, whose wait may have been an outage.
+func (p postPlan) inDoubt() bool {
+	return p.earlyPosts == 1 && p.earlyAt(secondPostPercent) < p.earlyUntil()
+}
+
+func (p postPlan) earlyAt(percent int64) int64 {
+	return p.epoch.GetWorkAt() + p.epoch.GetParams().GetWorkMs()*percent/100
+}
+
 // earlyUntil returns the time from which a post would take the place of the safe one, if posts took no time.
 func (p postPlan) earlyUntil() int64 {
 	unmeasured := postPlan{epoch: p.epoch}
@@ -94,7 +107,7 @@ func (p postPlan) next(after int64) (at int64, early bool) {
 	sealAt, length := p.epoch.GetSealAt(), p.epoch.GetParams().GetWorkMs()
 	// A long first wait does not cancel the second post, which may show that it was an outage.
 	for _, percent := range [...]int64{firstPostPercent, secondPostPercent} {
-		at := p.epoch.GetWorkAt() + length*percent/100
+		at := p.earlyAt(percent)
 		if at > after && at < p.earlyUntil() && !p.skipEarly {
 			return at, true
 		}
@@ -103,6 +116,9 @@ func (p postPlan) next(after int64) (at int64, early bool) {
 	gapMs := p.gapMs()
 	if p.afterEarly {
 		gapMs = 1
+		if p.inDoubt() { // the safe post measures again, so it is made even if it is overdue
+			return max(sealAt-safeMs, after+gapMs), false
+		}
 	}
 	for _, at := range [...]int64{sealAt - safeMs, sealAt - closingMs} {
 		if at >= after+gapMs {

@@ -129,13 +129,13 @@ func (n *network) connect() *client.Client {
 }
 
 // await polls the open epoch until it meets a condition.
-func (n *network) await(what string, holds func(*pb.GetStatusResponse) bool) *pb.Epoch {
+func (n *network) await(what string, holds func(*pb.GetStatusResponse) bool) {
 	n.t.Helper()
 	giveUp := time.Now().Add(patience)
 	for {
 		status, err := n.client.GetStatus(n.ctx, new(pb.GetStatusRequest))
 		if err == nil && status.GetReady() && holds(status) {
-			return status.GetEpoch()
+			return
 		}
 		if time.Now().After(giveUp) {
 			n.t.Fatalf("gave up waiting until %s: %v, %v", what, status, err)

@@ -1,0 +1,12 @@
+# Tests that failed by chance
+
+**Found by** running the whole of `go test ./...` again and again on an overloaded machine, after [one such failure](bug-new-a-common-violation-hid-a-rare-one.md) had held back a merge.
+In each the test raced the system, and the system was right. No limit, workload or assertion was loosened.
+
+| test | cause | fix |
+| --- | --- | --- |
+| `TestABodyOfUnstatedLengthIsDroppedPastItsLimit` | It takes HTTP/2's window for a sign that bodies are held. Bytes that arrive between the handler's read and its close are dropped, but Go gives their window back only when the stream ends. Our first guess, a handler that starts late, did not reproduce it; a pause before the close did, every time. | The bulk is sent after the answer's head. It still fails without `readAhead`. |
+| `TestAnOpenEpochFinishesAfterAnUpgrade` | It took the first status under the new rules for the upgraded epoch, which could have settled by then. | It reads that epoch by its number, and checks its rules. |
+| `TestAReleasedBackupRestoresAKeeper` | It asked a keeper that was still starting, once. | It waits for the keeper's first answer. |
+
+**Cost.** None.
