@@ -88,3 +88,20 @@ func TestAnOwnerAndItsMachinesAreListedAsOfTheSameOrders(t *testing.T) {
 		t.Errorf("the owner was {%v} (%v), and the list is %v", before, err, all)
 	}
 }
+
+func TestAPageSearchesOnlySomeOfManyAccounts(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Newcomers: 4200})
+	pages := 0
+	reader := c.Client.Share(client.Options{Observe: func(a client.Attempt) {
+		if _, isPage := a.Response.(*pb.ListAccountsResponse); isPage {
+			pages++
+		}
+	}})
+	if earners, err := reader.Accounts(t.Context(), &pb.ListAccountsRequest{WithEarnings: true}); err != nil || len(earners) > 0 || pages != 2 {
+		t.Errorf("with no earner among thousands, %d pages list %v (%v)", pages, earners, err)
+	}
+	if all, err := c.Client.WeightedAccounts(t.Context()); err != nil || len(all) != 4 {
+		t.Errorf("of 4 accounts with weight, %d are listed (%v)", len(all), err)
+	}
+}

@@ -33,8 +33,8 @@ type account struct {
 	// uncoveredLoss is what its fee and burn exceed its earnings by. The settlement sets it.
 	uncoveredLoss uint64
 	holding       atomic.Pointer[holding]
-	// earlier has it as it was before each of this epoch's orders, oldest first. The bank's lock guards it.
-	earlier []earlier
+	// earlier has it as it was before each of this epoch's orders, oldest first. It is only added to.
+	earlier atomic.Pointer[[]earlier]
 }
 
 // holding is the part of an account that commands change. It is replaced whole.
@@ -101,9 +101,10 @@ type bank struct {
 	// all is for the applying goroutine alone. It is in order of key unless accounts have been added.
 	all      []*account
 	unsorted bool
-	// newEarners are the accounts opened in this epoch that have had earnings, in order of key. transferring guards it.
-	newEarners []*account
+	// newEarners are the accounts opened in this epoch that have had earnings, in order of key. It is replaced whole.
+	newEarners atomic.Pointer[[]*account]
 	// transferring is locked while an order changes balances, so that a View shows all of it or none. No reader takes it twice.
+	// The log waits for its readers, so they may hold it only for a few accounts.
 	transferring sync.RWMutex
 }
 

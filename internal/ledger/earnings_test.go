@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -20,7 +21,7 @@ func claimAndSettle(n *ledgertest.Net, h *ledgertest.Host, done uint64) int64 {
 }
 
 func listedEarnings(n *ledgertest.Net) (sum int64) {
-	for a := range n.Open().Earners(protocol.Key{}) {
+	for a := range n.Open().Earners(ledger.Range{}) {
 		sum += int64(protocol.Payable(a))
 	}
 	return sum
@@ -134,9 +135,9 @@ func TestEarningsOfAnAccountOpenedInTheEpochAreListedInOrder(t *testing.T) {
 	before := n.Open().Index()
 	accept(t, n.Order(order))
 	equal(t, "the earnings", listedEarnings(n), 6*7)
-	all := slices.Collect(n.Open().Earners(protocol.Key{}))
+	all := slices.Collect(n.Open().Earners(ledger.Range{}))
 	for i, a := range all {
-		equal(t, "the earners from a key on", len(slices.Collect(n.Open().Earners(protocol.Key(a.GetKey())))), len(all)-i)
+		equal(t, "the earners from a key on", len(slices.Collect(n.Open().Earners(ledger.Range{From: protocol.Key(a.GetKey())}))), len(all)-i)
 	}
-	equal(t, "the earners before the order", len(slices.Collect(n.Open().ListedAt(before).Earners(protocol.Key{}))), 0)
+	equal(t, "the earners before the order", len(slices.Collect(n.Open().ListedAt(before).Earners(ledger.Range{}))), 0)
 }

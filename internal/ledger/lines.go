@@ -89,13 +89,14 @@ func (v *View) Booked() iter.Seq[[]*pb.Line] {
 // Lines returns an account's lines of this epoch so far, oldest first. Later calls return more, never others.
 func (v *View) Lines(key protocol.Key) []*pb.Line {
 	v.bank.transferring.RLock()
-	defer v.bank.transferring.RUnlock()
 	a := v.bank.of(key[:])
+	booked := a.read().lines
+	v.bank.transferring.RUnlock()
 	var settled *pb.HostRecord
 	if a != nil && v.payouts != nil && a.position != absent {
 		settled = &pb.HostRecord{Epoch: v.number(), Key: a.key[:], Name: v.Name(a.key[:]), Payout: v.payouts[a.position]}
 	}
-	return JoinLines(v.bookedOf(a), settled, v.summary)
+	return JoinLines(slices.Concat(booked, v.settlementLines[key]), settled, v.summary)
 }
 
 // JoinLines returns all of an account's lines in an epoch, with their indexes, given those that were booked and its record, if it has one.

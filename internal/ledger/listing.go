@@ -10,27 +10,43 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
+// Lists take no lock, so that no reader holds up the log. They leave out later orders instead of waiting for them.
+
 // earlier is an account as it stood before the orders of one entry changed it.
 type earlier struct {
 	index   uint64
 	account *pb.Account
 }
 
-// remember lets a listing that is under way leave out the order that is about to change an account. The bank must be locked.
+// remember lets a list leave out the order that is about to change an account.
 func (l *Ledger) remember(a *account) {
-	if len(a.earlier) == 0 || a.earlier[len(a.earlier)-1].index != l.index {
-		a.earlier = append(a.earlier, earlier{l.index, a.message(a.read())})
+	if past := loaded(a.earlier.Load()); len(past) == 0 || past[len(past)-1].index != l.index {
+		a.earlier.Store(new(append(past, earlier{l.index, a.message(a.read())})))
 	}
 }
 
-// noteEarner lets Earners find an account that the checkpoint lacks, once an order has changed it. The bank must be locked.
-func (l *Ledger) noteEarner(a *account) {
-	if a.read().earnings == 0 {
-		return
+func loaded[T any](list *[]T) []T {
+	if list == nil {
+		return nil
 	}
-	_, stored := slices.BinarySearchFunc(l.before.GetAccounts(), a.key[:], storedByKey)
-	if at, noted := slices.BinarySearchFunc(l.bank.newEarners, a.key[:], byKey); !stored && !noted {
-		l.bank.newEarners = slices.Insert(l.bank.newEarners, at, a)
+	return *list
+}
+
+// noteEarners lets Earners find the accounts that the checkpoint lacks, among those that an order has changed.
+func (l *Ledger) noteEarners(changed ...*account) {
+	known := loaded(l.bank.newEarners.Load())
+	found := slices.DeleteFunc(changed, func(a *account) bool {
+		if a.read().earnings == 0 {
+			return true
+		}
+		_, stored := slices.BinarySearchFunc(l.before.GetAccounts(), a.key[:], storedByKey)
+		_, noted := slices.BinarySearchFunc(known, a.key[:], byKey)
+		return stored || noted
+	})
+	if len(found) > 0 {
+		all := slices.Concat(known, found)
+		slices.SortFunc(all, func(a, b *account) int { return byKey(a, b.key[:]) })
+		l.bank.newEarners.Store(new(slices.Compact(all)))
 	}
 }
 
@@ -41,18 +57,19 @@ func (v *View) ListedAt(index uint64) *View {
 	return &then
 }
 
-// listed returns an account without the orders after the View's entry. A stake may be of a later claim. The bank must be locked.
+// listed returns an account without the orders after the View's entry. A stake may be of a later claim.
 func (v *View) listed(a *account) *pb.Account {
-	if later := sort.Search(len(a.earlier), func(i int) bool { return a.earlier[i].index > v.index }); later < len(a.earlier) {
-		return a.earlier[later].account
+	// An order remembers an account before it changes it. So if this shows a change, the next line finds what was before.
+	now := a.message(a.read())
+	past := loaded(a.earlier.Load())
+	if later := sort.Search(len(past), func(i int) bool { return past[i].index > v.index }); later < len(past) {
+		return past[later].account
 	}
-	return a.message(a.read())
+	return now
 }
 
 // Owner returns the account of an owner as Machines sees it, or nil. It is given by name or by key in hex.
 func (v *View) Owner(owner string) *pb.Account {
-	v.bank.transferring.RLock()
-	defer v.bank.transferring.RUnlock()
 	if a := v.bank.find(owner); a != nil {
 		return v.listed(a)
 	}
@@ -60,11 +77,8 @@ func (v *View) Owner(owner string) *pb.Account {
 }
 
 // Machines yields an owner's machines in order of key, from a key on. The owner is given by name or by key in hex.
-// Orders wait until the loop ends, as they do for Earners and Validators, so its body must be quick and not call the View.
 func (v *View) Machines(owner string, from protocol.Key) iter.Seq[*pb.Account] {
 	return func(yield func(*pb.Account) bool) {
-		v.bank.transferring.RLock()
-		defer v.bank.transferring.RUnlock()
 		own := v.bank.find(owner)
 		machines := own.readTies().machines
 		first, _ := slices.BinarySearchFunc(machines, from[:], byKey)
@@ -76,33 +90,56 @@ func (v *View) Machines(owner string, from protocol.Key) iter.Seq[*pb.Account] {
 	}
 }
 
-// Earners yields the accounts that have earnings, in order of key, from a key on.
-func (v *View) Earners(from protocol.Key) iter.Seq[*pb.Account] {
-	return v.accountsThat(from, func(_, earnings uint64) bool { return earnings > 0 })
+// Range is the keys from one on, and before Until if that is set. The zero Range has all keys.
+type Range struct {
+	From  protocol.Key
+	Until []byte
 }
 
-// Validators yields the accounts that hold weight, in order of key, from a key on.
-func (v *View) Validators(from protocol.Key) iter.Seq[*pb.Account] {
-	return v.accountsThat(from, func(weight, _ uint64) bool { return weight > 0 })
-}
-
-// accountsThat yields, as they are listed now, the accounts that pass a test, among the last checkpoint's and the new earners.
-func (v *View) accountsThat(from protocol.Key, pass func(weight, earnings uint64) bool) iter.Seq[*pb.Account] {
+// RangeFrom returns the range that holds at most so many of the last checkpoint's accounts, and how many it holds.
+func (v *View) RangeFrom(from protocol.Key, most int) (_ Range, accounts int) {
 	stored := v.before.GetAccounts()
 	first, _ := slices.BinarySearchFunc(stored, from[:], storedByKey)
+	if rest := stored[first:]; len(rest) > most {
+		return Range{from, rest[most].GetKey()}, most
+	}
+	return Range{From: from}, len(stored) - first
+}
+
+// within returns the part of a list, which is in order of key, that lies in a range.
+func within[T any](list []T, r Range, compare func(T, []byte) int) []T {
+	if r.Until != nil {
+		end, _ := slices.BinarySearchFunc(list, r.Until, compare)
+		list = list[:end]
+	}
+	first, _ := slices.BinarySearchFunc(list, r.From[:], compare)
+	return list[first:]
+}
+
+// Earners yields the accounts of a range that have earnings, in order of key.
+func (v *View) Earners(r Range) iter.Seq[*pb.Account] {
+	return v.accountsThat(r, func(_, earnings uint64) bool { return earnings > 0 })
+}
+
+// Validators yields the accounts of a range that hold weight, in order of key.
+func (v *View) Validators(r Range) iter.Seq[*pb.Account] {
+	return v.accountsThat(r, func(weight, _ uint64) bool { return weight > 0 })
+}
+
+// accountsThat yields, as they are listed, the accounts that pass a test, among the last checkpoint's and the new earners.
+func (v *View) accountsThat(r Range, pass func(weight, earnings uint64) bool) iter.Seq[*pb.Account] {
 	return func(yield func(*pb.Account) bool) {
-		v.bank.transferring.RLock()
-		defer v.bank.transferring.RUnlock()
-		next, _ := slices.BinarySearchFunc(v.bank.newEarners, from[:], byKey)
-		for old, opened := stored[first:], v.bank.newEarners[next:]; len(old)+len(opened) > 0; {
+		old, opened := within(v.before.GetAccounts(), r, storedByKey), within(loaded(v.bank.newEarners.Load()), r, byKey)
+		for len(old)+len(opened) > 0 {
 			var a *account
 			if len(old) == 0 || len(opened) > 0 && byKey(opened[0], old[0].GetKey()) < 0 {
 				a, opened = opened[0], opened[1:]
 			} else {
 				a, old = v.bank.of(old[0].GetKey()), old[1:]
 			}
-			if len(a.earlier) == 0 && !pass(a.weight, a.read().earnings) {
-				continue // most are passed over with no message made
+			// Most are passed over with no message made. These two are read in the same order as in listed.
+			if !pass(a.weight, a.read().earnings) && a.earlier.Load() == nil {
+				continue
 			}
 			if listed := v.listed(a); pass(listed.GetWeight(), listed.GetEarnings()) && !yield(listed) {
 				return

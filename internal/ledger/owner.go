@@ -221,8 +221,7 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 		l.setAllowance(owner, machine, o.GetAllowance())
 	}
 	owner.change(func(h *holding) { l.chargeEarnings(h, fee) })
-	l.noteEarner(owner)
-	l.noteEarner(machine)
+	l.noteEarners(owner, machine)
 }
 
 func adopt(owner, machine *account) {

@@ -251,7 +251,7 @@ func TestEarningsAreRewardsLessFeesAndDebits(t *testing.T) {
 	accept(t, n.Hosts[0].Open())
 	n.Settle()
 	equal(t, "the earnings after a burn", n.AccountOf(key).GetEarnings(), 0)
-	equal(t, "the accounts with earnings", len(slices.Collect(n.Open().Earners(protocol.Key{}))), 1)
+	equal(t, "the accounts with earnings", len(slices.Collect(n.Open().Earners(ledger.Range{}))), 1)
 }
 
 func TestShortRowsAreLeftOutAndStaySoInEveryRepeat(t *testing.T) {

@@ -11,34 +11,27 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-func TestAListingShowsNoPartOfAnOrder(t *testing.T) {
-	// A listing that holds orders back ends this wait, and not the order.
-	const patience = 200 * time.Millisecond
+func TestAListingShowsNoPartOfAnOrderAndHoldsNoneUp(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score}})
 	order, before := &pb.Order{Id: "both"}, n.AccountOf(n.Hosts[0].Public()).GetBalance()
 	for _, h := range n.Hosts {
 		order.Transfers = append(order.Transfers, &pb.Transfer{Host: h.Public(), Credit: 7})
 	}
 	var credits []uint64
-	var result ledger.Result
-	applied := make(chan struct{})
-	for account := range n.Open().Validators(protocol.Key{}) {
-		credits = append(credits, account.GetBalance()-before)
-		if len(credits) > 1 {
+	for account := range n.Open().Validators(ledger.Range{}) {
+		if credits = append(credits, account.GetBalance()-before); len(credits) > 1 {
 			continue
 		}
-		go func() {
-			defer close(applied)
-			result = n.Order(order)
-		}()
+		applied := make(chan ledger.Result, 1)
+		go func() { applied <- n.Order(order) }()
 		select {
-		case <-applied:
-		case <-time.After(patience):
+		case result := <-applied:
+			accept(t, result)
+		case <-time.After(time.Minute):
+			t.Fatal("an order waits for a reader")
 		}
 	}
-	<-applied
-	accept(t, result)
-	if credits[0] != credits[1] {
+	if len(credits) != 2 || credits[0] != credits[1] {
 		t.Errorf("of an order that credits each host with 7, one listing shows %v", credits)
 	}
 }

@@ -29,15 +29,20 @@ func checkRecallShape(r *pb.Recall) error {
 
 // recall skips a key that has no account, and an ID that is kept.
 func (l *Ledger) recall(r *pb.Recall) {
+	if r == nil {
+		return
+	}
 	l.bank.transferring.Lock()
 	defer l.bank.transferring.Unlock()
+	var changed []*account
 	for _, e := range r.GetEarnings() {
 		if a := l.bank.of(e.GetHost()); a != nil {
 			l.remember(a)
 			a.change(func(h *holding) { h.earnings = netEarnings(h.earnings, min(e.GetAmount(), maxSupply), 0) })
-			l.noteEarner(a)
+			changed = append(changed, a)
 		}
 	}
+	l.noteEarners(changed...)
 	for _, o := range r.GetOrders() {
 		if l.ordersByID.get(o.GetId()) == nil {
 			past := &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Epoch: o.GetEpoch(), Short: o.GetShort()}

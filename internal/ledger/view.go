@@ -98,8 +98,11 @@ func (v *View) Preview(cmd *pb.Command) Result {
 	if b := cmd.GetBallot(); b != nil {
 		return v.previewBallot(b)
 	}
-	v.bank.transferring.RLock()
-	defer v.bank.transferring.RUnlock()
+	// These could be refused for part of an order. The operator's orders can be long, and the log decides whether funds cover them.
+	if cmd.GetClaim() != nil || cmd.GetGoodbye() != nil || cmd.GetOwnerOrder() != nil {
+		v.bank.transferring.RLock()
+		defer v.bank.transferring.RUnlock()
+	}
 	change, err := v.plan(cmd, found{})
 	result := v.result(cmd, change, err)
 	if !result.NeedsEntry() {

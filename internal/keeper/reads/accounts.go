@@ -4,9 +4,18 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
+	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+)
+
+// A page searches only so many accounts, so it may be short, or empty, and still have a next one.
+// A client is charged for each. docs/limits.md states these.
+const (
+	searchedAPage = 4096
+	accountWork   = 400 * time.Nanosecond
 )
 
 // bookmark is a page token of ListAccounts: the next account's key, and the epoch and entry of the first page.
@@ -46,27 +55,41 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 	case at.epoch > view.Number() || at.index > view.Index():
 		return nil, errPageToken
 	}
-	view = view.ListedAt(at.index)
-	answer, accounts := new(pb.ListAccountsResponse), view.Validators(at.from)
+	var owner string
 	switch {
 	case r.GetOwner() != "" && r.GetWithEarnings():
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for an owner's machines or for earnings, not both: a machine's earnings are its owner's")
 	case r.GetOwner() != "":
-		owner, err := s.parseHost(r.GetOwner())
-		if err != nil {
+		if owner, err = s.parseHost(r.GetOwner()); err != nil {
 			return nil, err
 		}
+	}
+	view = view.ListedAt(at.index)
+	answer := new(pb.ListAccountsResponse)
+	keys, searched := view.RangeFrom(at.from, searchedAPage)
+	accounts := view.Validators(keys)
+	switch {
+	case owner != "":
+		keys.Until, searched = nil, protocol.MaxMachines
 		answer.Owner, accounts = view.Owner(owner), view.Machines(owner, at.from)
 	case r.GetWithEarnings():
-		accounts = view.Earners(at.from)
+		accounts = view.Earners(keys)
 	}
-	for a := range accounts {
-		if len(answer.Accounts) == pageSize(r.GetPageSize()) {
-			at.from = protocol.Key(a.GetKey())
-			answer.NextPageToken = at.String()
-			break
+	next, err := readInTurn(ctx, s, func() ([]byte, error) {
+		for a := range accounts {
+			if len(answer.Accounts) == pageSize(r.GetPageSize()) {
+				return a.GetKey(), nil
+			}
+			answer.Accounts = append(answer.Accounts, a)
 		}
-		answer.Accounts = append(answer.Accounts, a)
+		return keys.Until, nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	return answer, nil
+	if next != nil {
+		at.from = protocol.Key(next)
+		answer.NextPageToken = at.String()
+	}
+	return answer, serve.Spend(ctx, time.Duration(searched)*accountWork)
 }

@@ -107,6 +107,9 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
+	if host.GetClaim() != nil && host.GetName() != "" && !isSettled(e) {
+		x.record.detail(e).named.Store(host.GetName(), protocol.Key(host.GetKey()))
+	}
 	view := claimView{Epoch: e, Host: host, Story: explain.Claim(e, host, nil, nil), Settlement: explain.Settlement(e, host)}
 	reasons, err := explain.Score(ctx, recordAPI{x.record}, e, host)
 	if err != nil {

@@ -58,7 +58,7 @@ func New(ctx context.Context, c *client.Client) *Explorer {
 		"/epochs/{epoch}":                x.orDecided(x.epoch),
 		"/epochs/{epoch}/hosts":          x.orDecided(x.hosts),
 		"/epochs/{epoch}/hosts/{host}":   x.orDecided(x.claim),
-		"/epochs/{epoch}/claims/{claim}": x.claimByIndex,
+		"/epochs/{epoch}/claims/{claim}": x.orDecided(x.claimByIndex),
 		"/hosts":                         x.latestHosts("all"),
 		"/escalations":                   x.latestHosts("escalated"),
 		"/hosts/{host}":                  x.history,

@@ -46,6 +46,8 @@ type factLog struct {
 	facts    []fact
 	soFar    progress
 	accepted protocol.Bitmap
+	// claimants has the key of each claim that has a fact.
+	claimants []protocol.Key
 }
 
 // facts returns exactly the facts that a summary counts, so they are as
@@ -82,6 +84,7 @@ func fetchFacts(ctx context.Context, c *client.Client, e *pb.Epoch, log *factLog
 			return fmt.Errorf("fact %d is not of a claim of epoch %d", f.GetSeq(), e.GetNumber())
 		}
 		log.add(e, newFact(e, f))
+		copy(log.claimants[f.GetClaim()][:], f.GetHost())
 		if len(log.facts) == most || log.soFar.reaches(want) {
 			break
 		}
@@ -92,6 +95,7 @@ func fetchFacts(ctx context.Context, c *client.Client, e *pb.Epoch, log *factLog
 func (l *factLog) add(e *pb.Epoch, f fact) {
 	if l.accepted == nil {
 		l.accepted = protocol.NewBitmap(int(e.GetSeal().GetClaims()))
+		l.claimants = make([]protocol.Key, e.GetSeal().GetClaims())
 	}
 	if f.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
 		l.soFar.outcomes++

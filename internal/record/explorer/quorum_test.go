@@ -34,6 +34,29 @@ func TestAShownVerdictOutlastsTheQuorum(t *testing.T) {
 	s.expect("/epochs/1", http.StatusServiceUnavailable, "Decided in epoch 1", "3 passed")
 }
 
+func TestAFinalOutcomeOpensByIndexAndBeforeItsVerdictWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	const page = "/epochs/1/hosts/host-0"
+	s := newSite(t, keepertest.Options{Keepers: 3})
+	e := s.Seal(s.Hosts...)
+	s.Open(e, s.Hosts...)
+	// With no vote on it, keepers run its samples after the midpoint.
+	s.voteAllBut(e, s.Hosts[0], s.Hosts...)
+	s.RunPast(e.GetMidpoint())
+	s.Until("it is accepted", func() bool { return strings.Contains(textOf(s.fetch(page)), "verdict to come") })
+	s.Until("all outcomes are read", func() bool { return strings.Contains(textOf(s.fetch("/")), " 4 accepted") })
+	accepted, passed := s.record(1, s.Hosts[0]).GetClaim().GetIndex(), s.record(1, s.Hosts[1]).GetClaim().GetIndex()
+	survivor := s.Leader().GetKeeper()
+	s.Stop(survivor%3 + 1)
+	s.Stop((survivor+1)%3 + 1)
+	s.Until("the quorum is missed", func() bool { return strings.Contains(textOf(s.fetch("/")), "No quorum") })
+	s.expect(fmt.Sprint("/epochs/1/claims/", passed), http.StatusOK, "No quorum", "✓ passed", fmt.Sprintf("%x", s.Hosts[1].Public()))
+	for _, path := range []string{page, fmt.Sprint("/epochs/1/claims/", accepted), fmt.Sprintf("/epochs/1/hosts/%x", s.Hosts[0].Public())} {
+		s.expect(path, http.StatusOK, "No quorum", "It is accepted", fmt.Sprintf("%x", s.Hosts[0].Public()))
+	}
+	s.expect("/epochs/1/claims/4", http.StatusServiceUnavailable)
+}
+
 // freezer lets connections to some addresses hang, as those of a paused process do.
 type freezer struct{ frozen sync.Map }
 

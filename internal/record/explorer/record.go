@@ -3,6 +3,7 @@ package explorer
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,8 @@ type record struct {
 type detail struct {
 	facts  factLog
 	census censusTaker
+	// named has the key of each claimant whose page was shown while the epoch was open, by name.
+	named sync.Map
 }
 
 func newRecord(ctx context.Context, c *client.Client) *record {
