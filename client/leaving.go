@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -20,9 +21,20 @@ func (c *cluster) noteLeaving(keepers []*pb.Keeper) {
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	old := c.leaving.members()
+	// Keepers that have come unequally far name different ones.
+	if all := union(keepers, old.roster.GetKeepers()); len(all) <= protocol.MaxKeepers {
+		keepers = all
+	}
 	next := c.membersOf(&pb.Roster{Keepers: WithRoster(c.network, &pb.Roster{Keepers: keepers}).GetKeepers()}, nil, old)
 	c.leaving.Store(next)
 	old.closeAllBut(next)
+}
+
+// union returns the first keepers and any further ones of the second, in order of ID.
+func union(first, second []*pb.Keeper) []*pb.Keeper {
+	all := slices.Concat(first, protocol.KeepersNotIn(second, first))
+	slices.SortFunc(all, func(a, b *pb.Keeper) int { return cmp.Compare(a.GetId(), b.GetId()) })
+	return all
 }
 
 func (l *leavers) members() *members { return cmp.Or(l.Load(), new(members)) }

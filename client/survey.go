@@ -28,10 +28,26 @@ func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkS
 		}
 	}
 	status.Epoch, status.Now = furthest.GetEpoch(), furthest.GetNow()
-	if leaving := protocol.KeepersNotIn(furthest.GetLeaving(), keepers); len(leaving) > 0 {
+	counted := countedBy(furthest)
+	if !status.GetReady() {
+		// Without a quorum, each waits for the keepers that its own disk names.
+		for _, report := range status.GetKeepers() {
+			counted = union(counted, countedBy(report.GetStatus()))
+		}
+	}
+	if leaving := protocol.KeepersNotIn(counted, keepers); len(leaving) > 0 {
+		c.cluster.noteLeaving(leaving)
 		status.Leaving = report(ctx, leaving, timeout, c.At)
 	}
 	return status
+}
+
+// countedBy returns the keepers that count for one keeper. After a restart it may not have applied the order by which one is leaving.
+func countedBy(s *pb.GetStatusResponse) []*pb.Keeper {
+	voters := slices.DeleteFunc(slices.Clone(s.GetRoster().GetKeepers()), func(k *pb.Keeper) bool {
+		return s.GetDiskIndex() == 0 || !slices.Contains(s.GetMembers(), k.GetId())
+	})
+	return union(s.GetLeaving(), voters)
 }
 
 // report asks some keepers for their statuses at once.
