@@ -16,4 +16,4 @@ If an index on the way is missing or damaged, the earlier epochs are taken at th
 
 **Tests.** `TestAnotherHistorysOlderEpochsAreNeverServed`, which fails without the fix, and `TestOnlyEpochsThatLeadToTheLogAreRead`, for both kinds of link.
 
-**Cost.** Some 45 bytes in each index; earlier releases ignore the row. After a start, the first look-up of an old epoch opens every later index once, and for those of rules 1 to 3 reads their facts and endings. We did not time that on a year's archive.
+**Cost.** Some 45 bytes in each index; earlier releases ignore the row. After a start, the first look-up of an old epoch opens every later index once, and for those of rules 1 to 3 reads their facts and endings. That [took minutes](bug-new-first-look-up-walks-the-archive.md), so the marks are now saved.

@@ -25,8 +25,6 @@ const (
 	wholeEvery  = 8
 )
 
-const factsAnEpoch = yearHosts + 1
-
 // age gives the stopped keeper epochs up to last, as renumbered copies of the
 // index of epoch 1 with empty logs. It returns those that are whole.
 func (m *market) age(last uint64) (whole []uint64) {
@@ -36,6 +34,7 @@ func (m *market) age(last uint64) (whole []uint64) {
 	for row, err := range store.Scan(1, nil) {
 		rows = append(rows, must(row, err))
 	}
+	facts := countFacts(rows)
 	for epoch := uint64(1); epoch <= last; epoch++ {
 		if epoch%wholeEvery == 1 || epoch+wholeNewest > last {
 			whole = append(whole, epoch)
@@ -43,14 +42,14 @@ func (m *market) age(last uint64) (whole []uint64) {
 	}
 	const writers = 8
 	each(writers, func(writer int) {
-		copier := newCopier(rows)
+		copier := newCopier(rows, facts)
 		for epoch := uint64(writer) + 2; epoch <= last; epoch += writers {
 			earlier, isWhole := slices.BinarySearch(whole, epoch)
 			copier.write(store, epoch, isWhole, uint64(earlier))
 		}
 	})
 	check(store.Prune(math.MaxUint64))
-	advanceCheckpoint(data, last)
+	advanceCheckpoint(data, last, facts)
 	check(data.Log.Close())
 
 	var size int64
@@ -61,19 +60,30 @@ func (m *market) age(last uint64) (whole []uint64) {
 	return whole
 }
 
+// countFacts counts an index's facts. A claim that passed before it was accepted has two.
+func countFacts(rows []archive.Row) (count uint64) {
+	for _, row := range rows {
+		if row.Key[0] == 'f' {
+			count++
+		}
+	}
+	return count
+}
+
 // copier holds the rows of epoch 1, with those that name their epoch decoded.
 type copier struct {
 	rows    []archive.Row
 	decoded []proto.Message
+	facts   uint64
 	// earlier is how many epochs' gains have been added to the decoded balances.
 	earlier uint64
 }
 
-func newCopier(rows []archive.Row) copier {
-	c := copier{rows: rows, decoded: make([]proto.Message, len(rows))}
+func newCopier(rows []archive.Row, facts uint64) copier {
+	c := copier{rows: rows, facts: facts, decoded: make([]proto.Message, len(rows))}
 	for i, row := range rows {
 		// Package epochs names these sections.
-		kind := map[byte]proto.Message{'e': new(pb.Epoch), 'f': new(pb.Fact), 'h': new(pb.HostRecord)}[row.Key[0]]
+		kind := map[byte]proto.Message{'e': new(pb.Epoch), 'f': new(pb.Fact), 'h': new(pb.HostRecord), 'p': new(pb.Checkpoint)}[row.Key[0]]
 		c.decoded[i] = kind
 		if kind != nil {
 			check(proto.Unmarshal(row.Value, kind))
@@ -84,12 +94,13 @@ func newCopier(rows []archive.Row) copier {
 
 // write stores one epoch. If it is whole, its balances have the gains of as many whole ones as came earlier.
 func (c *copier) write(store *archive.Archive, epoch uint64, whole bool, earlier uint64) {
-	w, first := must(store.Begin(epoch)), (epoch-1)*factsAnEpoch
+	w, first := must(store.Begin(epoch)), (epoch-1)*c.facts
 	defer w.Discard()
-	renumber := func(f *pb.Fact) { f.Epoch, f.Seq = epoch, first+f.GetSeq()%factsAnEpoch }
+	renumber := func(f *pb.Fact) { f.Epoch, f.Seq = epoch, first+f.GetSeq()%c.facts }
+	var summary *pb.Epoch
 	for i, row := range c.rows {
 		section := row.Key[0]
-		if section == 'l' || !whole && section != 'e' && section != 'f' {
+		if section == 'l' || !whole && section != 'e' && section != 'f' && section != 'p' {
 			continue
 		}
 		if section == 'n' && c.rows[i-1].Key[0] != 'n' {
@@ -97,7 +108,10 @@ func (c *copier) write(store *archive.Archive, epoch uint64, whole bool, earlier
 		}
 		switch value := c.decoded[i].(type) {
 		case *pb.Epoch:
-			value.Number, value.FirstFact = epoch, first
+			value.Number, value.FirstFact, summary = epoch, first, value
+		case *pb.Checkpoint:
+			// It names the epoch before, which is a copy too.
+			value.Stamp, value.PreviousHash = summary.GetSettledAt(), summary.GetSeal().GetCheckpointHash()
 		case *pb.Fact:
 			renumber(value)
 			row.Key = binary.BigEndian.AppendUint64([]byte{'f'}, value.GetSeq())
@@ -119,14 +133,14 @@ func (c *copier) write(store *archive.Archive, epoch uint64, whole bool, earlier
 }
 
 // advanceCheckpoint replaces the log with the checkpoint that follows epoch last.
-func advanceCheckpoint(data *setup.Data, last uint64) {
+func advanceCheckpoint(data *setup.Data, last, facts uint64) {
 	// The replica puts a format byte and a stamp before the state.
 	const prefix = 9
 	snapshot, checkpoint := proto.CloneOf(must(data.Log.Snapshot())), new(pb.Checkpoint)
 	check(proto.Unmarshal(snapshot.GetData()[prefix:], checkpoint))
-	expect(checkpoint.GetFactCount() == factsAnEpoch, checkpoint.GetFactCount())
+	expect(checkpoint.GetFactCount() == facts, checkpoint.GetFactCount())
 	index := must(data.Log.LastIndex()) + 1
-	checkpoint.Epoch, checkpoint.Index, checkpoint.FactCount = last+1, index, last*factsAnEpoch
+	checkpoint.Epoch, checkpoint.Index, checkpoint.FactCount = last+1, index, last*facts
 	snapshot.Data, snapshot.Metadata.Index = slices.Concat(snapshot.GetData()[:prefix], must(proto.Marshal(checkpoint))), &index
 	check(data.Log.Install(snapshot, new(raftpb.HardState)))
 }

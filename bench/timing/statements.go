@@ -64,7 +64,8 @@ func (m *market) awaitStatementIndex(epochs uint64) {
 }
 
 // timeStatements times pages from the API and from the explorer. Each cold one starts with nothing in the page cache.
-func (m *market) timeStatements(last uint64) {
+func (m *market) timeStatements(whole []uint64) {
+	last := whole[len(whole)-1]
 	if last < idleFirst {
 		return
 	}
@@ -77,15 +78,20 @@ func (m *market) timeStatements(last uint64) {
 	}
 	x := m.explore()
 	defer x.stop()
-	// Each start has a full page before it, and they spread over the year.
+	// A busy host has a reward and a fee in each whole epoch, and one more line in the first.
+	linesUpTo := func(epoch uint64) int {
+		count, _ := slices.BinarySearch(whole, epoch+1)
+		return min(2*count+1, pageLines)
+	}
+	// The starts spread over the year.
 	start := func(i int) uint64 { return last - last*9/10*uint64(i)/pagesTimed }
 	for _, kind := range []struct {
 		name string
 		read func(i int)
 	}{
-		{"ListStatement, a busy host's newest 100 lines", func(i int) { list(&pb.ListStatementRequest{Host: m.pick(i).name}, pageLines) }},
+		{"ListStatement, a busy host's newest 100 lines", func(i int) { list(&pb.ListStatementRequest{Host: m.pick(i).name}, linesUpTo(last)) }},
 		{"ListStatement, 100 lines from all over the year", func(i int) {
-			list(&pb.ListStatementRequest{Host: m.pick(i).name, LastEpoch: start(i)}, pageLines)
+			list(&pb.ListStatementRequest{Host: m.pick(i).name, LastEpoch: start(i)}, linesUpTo(start(i)))
 		}},
 		{"ListStatement, an idle account's year", func(int) { list(&pb.ListStatementRequest{Host: idleName}, idleLines) }},
 		{"explorer, a busy host's newest page", func(i int) { x.page("/hosts/"+m.pick(i).name, fmt.Sprintf(`id="line-%d-1"`, last)) }},

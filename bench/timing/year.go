@@ -66,7 +66,7 @@ func (m *market) timeHistory(epochs []uint64) {
 			}
 		})
 	}
-	m.timeStatements(last)
+	m.timeStatements(epochs)
 	m.prove(last, m.heaviest)
 	m.evict()
 	for _, state := range []string{"cold", "warm"} {

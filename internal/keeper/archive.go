@@ -1,13 +1,18 @@
 package keeper
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/keeper/mend"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/support/wake"
 )
+
+const lineagePause = 250 * time.Millisecond
 
 // openMender makes the part that keeps the archive whole. It asks no other keeper until this one runs.
 func (k *Keeper) openMender() {
@@ -20,6 +25,16 @@ func (k *Keeper) openMender() {
 		},
 	})
 	k.health.Storage = storage{k}
+}
+
+// keepLineage checks ahead of look-ups that the archive's epochs lead to the log.
+func (k *Keeper) keepLineage(ctx context.Context) error {
+	for pause := time.Duration(0); wake.Sleep(ctx, pause, nil); pause = lineagePause {
+		if err := k.core.Store().KeepLineage(ctx); err != nil {
+			k.log.Warn("cannot save which epochs lead to the log", "reason", err)
+		}
+	}
+	return nil
 }
 
 // others returns the other keepers that vote or are in the roster, and those of them that are heard from.

@@ -25,11 +25,24 @@ func (e stored) mark() mark {
 	return newMark(e.summary.GetSeal().GetCheckpointHash(), e.summary.GetSettledAt())
 }
 
+// longestWalk is how many epochs a read may go back by itself. One of rules 1 to 3 takes some 17 ms at 4,000 hosts.
+const longestWalk = 256
+
+// errUnchecked does not last: KeepLineage is on its way.
+var errUnchecked = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is still checking that its older epochs lead to its log")
+
 // lineage holds, by epoch, the marks that are known to lead to a keeper's log.
 type lineage struct {
-	end   func() *pb.Checkpoint
+	end func() *pb.Checkpoint
+	// stepping is held for one step back, so that all walks share their work.
+	stepping sync.Mutex
+
 	mu    sync.Mutex
 	marks []mark
+	// recalled led to the log of an earlier run. Once one of them is known to be right, so are all before it.
+	recalled []mark
+
+	file lineageFile
 }
 
 // LeadTo makes every read refuse an epoch that does not lead to the trusted checkpoint which end returns.
@@ -41,6 +54,17 @@ func (l *lineage) learn(number uint64, m mark) {
 	defer l.mu.Unlock()
 	l.marks = append(l.marks, make([]mark, max(int(number)+1-len(l.marks), 0))...)
 	l.marks[number] = m
+	if number > 0 && number < uint64(len(l.recalled)) && l.recalled[number] == m {
+		copy(l.marks, l.recalled[:number])
+		l.recalled = nil
+	}
+}
+
+// learnEnd returns the last epoch that is known, or 0.
+func (l *lineage) learnEnd() uint64 {
+	end := l.end()
+	l.learn(end.GetEpoch()-1, markBefore(end))
+	return end.GetEpoch() - 1
 }
 
 // firstKnown returns the first epoch from number on whose mark is known. There must be one.
@@ -53,29 +77,51 @@ func (l *lineage) firstKnown(number uint64) (uint64, mark) {
 	return number, l.marks[number]
 }
 
+// stepsTo returns how many steps back are likely to be left until an epoch's mark is known.
+func (l *lineage) stepsTo(number uint64) uint64 {
+	known, _ := l.firstKnown(number)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if count := uint64(len(l.recalled)); number < count && count <= known {
+		return known - count + 1
+	}
+	return known - number
+}
+
+// stepBack learns one more mark on the way to an epoch, unless that is known.
+func (s *Store) stepBack(to uint64) error {
+	l := s.lineage
+	l.stepping.Lock()
+	defer l.stepping.Unlock()
+	number, own := l.firstKnown(to)
+	if number == to {
+		return nil
+	}
+	previous, err := s.markOfPrevious(number, own)
+	if err == nil {
+		l.learn(number-1, previous)
+	}
+	return err
+}
+
 // checkLineage goes back to the epoch from the nearest later one that is known to be right. The
 // error names the latest file that does not fit. If one on the way cannot be read, the epoch is taken at its word.
 func (e stored) checkLineage() error {
 	l := e.store.lineage
-	if l == nil {
+	if l == nil || e.number > l.learnEnd() {
 		return nil
 	}
-	end := l.end()
-	if e.number >= end.GetEpoch() {
-		return nil
-	}
-	l.learn(end.GetEpoch()-1, markBefore(end))
-	number, want := l.firstKnown(e.number)
-	for ; number > e.number; number-- {
-		var err error
-		if want, err = e.store.markOfPrevious(number, want); IsForeign(err) {
+	for l.stepsTo(e.number) > 0 {
+		switch err := e.store.stepBack(e.number); {
+		case IsForeign(err):
 			return err
-		} else if err != nil {
+		case err != nil:
 			return nil //nolint:nilerr // One lost file must not hide all earlier epochs.
+		case l.stepsTo(e.number) > longestWalk:
+			return errUnchecked
 		}
-		l.learn(number-1, want)
 	}
-	if e.mark() != want {
+	if _, want := l.firstKnown(e.number); e.mark() != want {
 		return e.ofAnotherHistory(archive.Index)
 	}
 	return nil
