@@ -283,6 +283,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 42e | [The verifiers differed on a false ruling that did not count](bug-42e-a-ruling-that-did-not-count.md) |
 | 42f | [The second verifier skipped files without a word](bug-42f-files-that-were-skipped.md) |
 | 42g | [The table of trust understated what one keeper can do](bug-42g-what-one-keeper-can-do.md) |
+| new | [One keeper could forge an order](bug-new-one-keeper-forges-an-order.md) |
 | 42h | [Invalid WebAssembly was accepted](bug-42h-invalid-modules.md) |
 | 43a | [A relay that forged briefs had the honest one blamed](bug-43a-the-wrong-relay-was-blamed.md) |
 | 43b | [A relay could hold an export for ever, or cut it short with no error](bug-43b-a-relay-held-an-export.md) |
@@ -388,5 +389,5 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | new | [A claim whose samples failed slowly held an epoch open at no cost](bug-new-slow-failures-hold-an-epoch.md) |
 |  | [Distant keepers split their votes for a minute](bug-new-split-votes-for-a-minute.md) |
 | new | [A thief with a host's key could leave, become an owner, and move the funds](bug-new-stolen-key-becomes-an-owner.md) |
-| new | [A signer with no owner split the two verifiers](bug-new-signer-with-no-owner.md) |
+| new | [Keepers took a signer with no owner, which both verifiers refuse](bug-new-signer-with-no-owner.md) |
 | new | [A retried ballot could get a receipt of duplicates](bug-new-retry-got-a-receipt-of-duplicates.md) |

@@ -9,7 +9,7 @@ outputs. One forged vote that backs a fake burns its validator's bond, and a for
 
 **Fix.** The row now says so. The rules are unchanged, and keepers are still trusted not to lie. What
 set [the false brief](bug-11-a-false-brief.md) apart is that no audit saw it; each of these fails both verifiers. To prevent them, every keeper would have to
-check every signature before it applies an entry, and hold every opening's proof. We did not try that.
+check every signature before it applies an entry, and hold every opening's proof. That is now done [for orders](bug-new-one-keeper-forges-an-order.md).
 
 | row | tests |
 | --- | --- |

@@ -1,6 +1,10 @@
 package ledger
 
 import (
+	"cmp"
+	"iter"
+
+	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -51,7 +55,7 @@ func (s *state) backlogWordMs() int64 { return min(s.windows.validationMs, longe
 
 // backlogEnd returns the end of the backlog that a keeper's word at a stamp asks for, or 0 if it cannot count.
 func (s *state) backlogEnd(keeper uint64, stamp int64) int64 {
-	if s.rules() < protocol.Version4 || s.phase() < pb.Phase_PHASE_VALIDATION || s.clock.pastAbandon || !s.isKeeper(keeper) {
+	if s.rules() < protocol.Version4 || s.phase() < pb.Phase_PHASE_VALIDATION || !s.isKeeper(keeper) {
 		return 0
 	}
 	latest := max(s.summary.GetDeadline(), s.clock.abandonAt) + congestedWindows*(s.windows.validationMs+s.windows.escalationMs)
@@ -60,7 +64,7 @@ func (s *state) backlogEnd(keeper uint64, stamp int64) int64 {
 
 // WantedBacklog returns the word of a keeper for which posts wait, or nil if it would add little.
 func (v *View) WantedBacklog(keeper uint64) *pb.Backlog {
-	if v.backlogEnd(keeper, v.now) <= max(v.summary.GetDeadline(), v.clock.backlogUntil+v.backlogWordMs()/renewalDivisor) {
+	if v.backlogEnd(keeper, v.now) <= max(v.summary.GetDeadline(), v.clock.wordUntil+v.backlogWordMs()/renewalDivisor) {
 		return nil
 	}
 	return &pb.Backlog{Epoch: v.number(), Keeper: keeper}
@@ -71,8 +75,58 @@ func (s *state) planBacklog(b *pb.Backlog) (change, error) {
 		return nil, err
 	}
 	end := s.backlogEnd(b.GetKeeper(), s.now)
-	if end <= s.clock.backlogUntil {
+	if end <= s.clock.wordUntil {
 		return nil, nil
 	}
-	return func(l *Ledger) { l.clock.backlogUntil = end }, nil
+	return func(l *Ledger) {
+		l.clock.wordUntil, l.clock.backlogUntil = end, max(l.clock.backlogUntil, end)
+		l.summary.BackloggedAt = cmp.Or(l.summary.GetBackloggedAt(), l.now)
+	}, nil
+}
+
+// A vote that a backlog has made late never counts, but costs no pay. It must be valid, so nobody is spared its checks.
+
+// lateSlot is a key of voting.delayed.
+type lateSlot struct {
+	round uint32
+	committee.Place
+}
+
+// newlyDelayed yields those of a judged ballot's votes that are the first late ones of their slots in a backlog.
+func (s *state) newlyDelayed(b *ballot) iter.Seq2[int, lateSlot] {
+	return func(yield func(int, lateSlot) bool) {
+		if s.summary.GetBackloggedAt() == 0 {
+			return
+		}
+		for i, fate := range b.fates {
+			if fate != pb.Fate_FATE_LATE {
+				continue
+			}
+			slot := lateSlot{b.round.Number, b.place(i)}
+			if _, noted := s.voting.delayed.Load(slot); !noted && !yield(i, slot) {
+				return
+			}
+		}
+	}
+}
+
+func (s *state) hasNewlyDelayed(b *ballot) bool {
+	for range s.newlyDelayed(b) {
+		return true
+	}
+	return false
+}
+
+func (l *Ledger) noteDelayed(b *ballot) (votes int) {
+	for i, slot := range l.newlyDelayed(b) {
+		l.voting.delayed.Store(slot, b.marks[i])
+		votes++
+	}
+	return votes
+}
+
+// excusedAsDelayed reports whether a slot's first late vote in a backlog was valid.
+func (v *voting) excusedAsDelayed(round uint32, p committee.Place) bool {
+	m, noted := v.delayed.Load(lateSlot{round, p})
+	return noted && m == valid
 }

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/vote"
 )
 
 // sealedQueue returns a network of equal hosts whose claims are sealed, and their openings.
@@ -118,5 +119,42 @@ func TestAKeepersWordPutsOffAbandonmentOnlySoFar(t *testing.T) {
 		}
 		e := recordOf(n, 1)
 		equal(t, name+" delay", n.Hosts[1].In(e).GetClaim().GetResolution().GetStamp()-e.Summary().GetSecondDeadline(), c.late)
+	}
+}
+
+func TestALateVoteInABacklogNeverCountsAndCostsNoPayIfItIsValid(t *testing.T) {
+	for _, backlog := range []bool{false, true} {
+		n, queue := sealedQueue(t, 4)
+		n.Log(queue...)
+		n.Rule()
+		timely, delayed, lazy, silent := n.Hosts[0], n.Hosts[1], n.Hosts[2], n.Hosts[3]
+		n.Vote(n.Hosts[:1], first, n.Honest)
+		deadline := n.Open().Summary().GetDeadline()
+		if n.RunTo(deadline - 1000); backlog {
+			report(n)
+		}
+		// One ballot for each vote fills the validator's record of refusals.
+		var late []*pb.Command
+		for _, v := range delayed.Votes(first, n.Honest) {
+			late = append(late, delayed.BallotCommand(delayed.BallotOf(first, v)))
+		}
+		guesses := lazy.Votes(first, n.Honest)
+		for i := range guesses {
+			guesses[i].Tag[0]++
+		}
+		late = append(late, lazy.BallotCommand(lazy.BallotOf(first, guesses...)), lazy.BallotCommand(lazy.Draft(first, n.Honest)))
+		n.RunTo(deadline + 20_000)
+		equal(t, "the settlement waits", n.Open().Number() == 1, backlog)
+		for _, ballot := range late {
+			if result := n.Post(ballot); backlog {
+				wantFates(t, result, slices.Repeat([]pb.Fate{pb.Fate_FATE_LATE}, len(ballot.GetBallot().GetVotes())/vote.Size)...)
+			}
+		}
+		n.RunTo(deadline + 30_000)
+		e := recordOf(n, 1)
+		equal(t, "slots voted", e.Summary().GetCounts().GetSlotsVoted(), timely.In(e).GetPayout().GetSlotsDone())
+		for h, paid := range map[*ledgertest.Host]bool{timely: true, delayed: backlog, lazy: false, silent: false} {
+			equal(t, h.Name+" is paid in full", h.In(e).GetPayout().GetReward() == full, paid)
+		}
 	}
 }

@@ -254,8 +254,8 @@ func (s *state) notWorthLogging(b *ballot) *pb.Receipt {
 
 // logBallot notes a ballot whose votes have been judged and counted.
 func (l *Ledger) logBallot(b *ballot) Result {
-	counted := b.counted()
-	if counted == 0 {
+	counted, delayed := b.counted(), l.noteDelayed(b)
+	if counted+delayed == 0 {
 		if receipt := l.notWorthLogging(b); receipt != nil {
 			return Result{Receipt: receipt}
 		}
@@ -264,7 +264,7 @@ func (l *Ledger) logBallot(b *ballot) Result {
 	if refused > 0 {
 		logged.fates = slices.Clone(b.fates)
 		voter.noteRefused(b)
-		refused -= voter.excuseUncalled(b)
+		refused -= voter.excuseUncalled(b) + delayed
 	}
 	voter.present.Store(true)
 	voter.junk.Add(int64(refused - counted))
@@ -294,8 +294,9 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 			break
 		}
 	}
-	// Its votes may have been judged duplicates of their own copy, which is being applied. The log then gives that one's receipt.
-	if slices.Contains(b.fates, pb.Fate_FATE_DUPLICATE) {
+	// Its votes may have been judged by what their own copy did, which is being applied. The log then gives that one's receipt.
+	counted, delayed := b.counted(), v.hasNewlyDelayed(b)
+	if slices.Contains(b.fates, pb.Fate_FATE_DUPLICATE) || slices.Contains(b.fates, pb.Fate_FATE_LATE) {
 		if v.voting.ballots.isArriving(&b.hash) {
 			return Result{Changes: true}
 		}
@@ -303,8 +304,7 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 			return Result{Receipt: receipt}
 		}
 	}
-	counted := b.counted()
-	if counted == 0 {
+	if counted == 0 && !delayed {
 		if receipt := v.notWorthLogging(b); receipt != nil {
 			return Result{Receipt: receipt}
 		}

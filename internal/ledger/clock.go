@@ -16,6 +16,8 @@ type clock struct {
 	// backlogUntil is how long late openings and keepers' words make abandonment wait. Openings are worth more if the epoch is congested.
 	backlogUntil int64
 	congested    bool
+	// wordUntil is the words' part of that, for which the settlement waits too.
+	wordUntil int64
 	// Each is set once its moment has been dealt with.
 	pastMidpoint, pastSecondDeadline, pastAbandon bool
 	// announced is Counts.Called when hosts were last woken for it, at announcedAt.
@@ -57,7 +59,7 @@ func (v *View) NextTick() (stamp int64, wanted bool) {
 	// A phase that waits for shares needs ticks too. The next begins a round trip before the leader knows of it.
 	stamp = v.now + TickMs(v.params())
 	e, c := v.summary, &v.clock
-	for _, due := range []int64{e.GetSealAt(), e.GetMidpoint() + 1, e.GetDeadline() + 1, e.GetSecondDeadline() + 1, c.abandonAt, c.graceUntil, c.backlogUntil} {
+	for _, due := range []int64{e.GetSealAt(), e.GetMidpoint() + 1, e.GetDeadline() + 1, e.GetSecondDeadline() + 1, c.abandonAt, c.graceUntil, c.backlogUntil, c.wordUntil} {
 		if due > v.now {
 			stamp = min(stamp, due)
 		}

@@ -69,7 +69,7 @@ type Applied struct {
 
 // New returns the ledger at a checkpoint.
 func New(network *pb.Network, from *pb.Checkpoint, combine Combine) (*Ledger, error) {
-	l := &Ledger{state: state{network: protocol.NetworkID(network), firstOperator: network.GetOperatorKey()}, combine: combine}
+	l := &Ledger{state: state{network: protocol.NetworkID(network), firstOperator: network.GetOperatorKey(), verifier: NewVerifier(network)}, combine: combine}
 	err := cmp.Or(checkCheckpoint(from), protocol.CheckModule(from.GetParams().GetPuzzle(), from.GetModule()))
 	switch {
 	case err != nil:
@@ -101,7 +101,8 @@ func (l *Ledger) publish() {
 
 // Apply runs one entry: first the upgrade, if its version is a later one, then what
 // its stamp brings about, then its commands with the ballots last, then the review of the claims
-// that they touched, then the settlement if one is due. The commands must have passed Verify.
+// that they touched, then the settlement if one is due. The commands must have passed Verify,
+// which is done again only for orders and goodbyes.
 // After an error the ledger must not be used.
 func (l *Ledger) Apply(entry *pb.Entry) (Applied, error) { return l.ApplyRead(l.View().Read(entry)) }
 
@@ -163,6 +164,10 @@ func (l *Ledger) run(entry *Reading) []Result {
 	for i, cmd := range commands {
 		if cmd.GetBallot() != nil {
 			ballots = append(ballots, i)
+			continue
+		}
+		if err := entry.forged[i]; err != nil && l.rules() >= protocol.Version4 {
+			results[i].Err = err
 			continue
 		}
 		change, err := l.plan(cmd, l.foundIn(entry, i))

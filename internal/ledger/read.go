@@ -18,6 +18,8 @@ type Reading struct {
 	voting *voting
 	// found has an item for each command, unless voting is nil.
 	found []found
+	// forged holds, by place, why an order or a goodbye fails Verify.
+	forged map[int]error
 }
 
 // found is what reading has shown of a command. It is empty if the command was refused, or is of another kind.
@@ -32,6 +34,7 @@ var markerPool = sync.Pool{New: func() any { return new(marker) }}
 // Read prepares an entry for ApplyRead. Which View reads it has no effect on the outcome, but a later one leaves less to do.
 func (v *View) Read(entry *pb.Entry) *Reading {
 	r, commands := &Reading{Entry: entry, voting: v.voting}, entry.GetBatch().GetCommands()
+	r.forged = v.findForged(entry.GetBatch())
 	if v.voting == nil {
 		return r
 	}
@@ -45,6 +48,25 @@ func (v *View) Read(entry *pb.Entry) *Reading {
 		markerPool.Put(m)
 	})
 	return r
+}
+
+// findForged checks again the commands that move funds at once or change who may, so that no one keeper can make them up.
+func (v *View) findForged(batch *pb.Batch) (forged map[int]error) {
+	if batch.GetVersion() < protocol.Version3 {
+		return nil // later rules refuse all its commands
+	}
+	for i, cmd := range batch.GetCommands() {
+		if cmd.GetOrder() == nil && cmd.GetOwnerOrder() == nil && cmd.GetGoodbye() == nil {
+			continue
+		}
+		if _, err := v.verifier.Verify(cmd); err != nil {
+			if forged == nil {
+				forged = map[int]error{}
+			}
+			forged[i] = err
+		}
+	}
+	return forged
 }
 
 // readCommand drops refusals, because only the state in which the entry is applied can give the right one.

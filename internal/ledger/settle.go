@@ -17,7 +17,7 @@ func (s *state) readyToSettle() bool {
 }
 
 func (s *state) hostsHadTheirTime() bool {
-	return s.now >= s.clock.graceUntil && !s.awaitsSecondRound()
+	return s.now >= max(s.clock.graceUntil, s.clock.wordUntil) && !s.awaitsSecondRound()
 }
 
 // awaitsSecondRound reports whether validators may owe second-round votes, and still have time for them.
@@ -140,6 +140,7 @@ func (s *state) assessVotes(p *pb.Payout, round *vote.Round, places []committee.
 		checks, isValid := round.Checks(place.Slot, listed), votes.has(round.Position(place.Slot), valid)
 		switch {
 		case checks.Empty():
+		case dues[place.Claim] == voteDue && !isValid && s.voting.excusedAsDelayed(round.Number, place):
 		case dues[place.Claim] == voteDue:
 			p.SlotsOwed++
 			if isValid {

@@ -189,10 +189,28 @@ func FuzzCommand(f *testing.F) {
 			return
 		}
 		n := start(t)
-		if _, err := ledger.NewVerifier(n.Network).Verify(cmd); err != nil && pb.ReasonOf(err) == pb.Reason_REASON_UNSPECIFIED {
-			t.Fatalf("an error with no reason: %v", err)
+		// The log checks these again, so they reach the rules only if they are signed.
+		switch kind := cmd.GetKind().(type) {
+		case *pb.Command_Order:
+			if roster := kind.Order.GetRoster(); roster != nil {
+				roster.Signature = n.Operator.Sign(protocol.OrderedRosterHash(n.Operator.Network, roster))
+			}
+			n.Operator.Order(kind.Order)
+		case *pb.Command_Goodbye:
+			n.Hosts[0].Goodbye(kind.Goodbye)
+		case *pb.Command_OwnerOrder:
+			n.Hosts[0].OwnerOrder(kind.OwnerOrder)
 		}
-		logAsPreviewed(t, n, cmd)
+		_, err := ledger.NewVerifier(n.Network).Verify(cmd)
+		switch {
+		case err != nil && pb.ReasonOf(err) == pb.Reason_REASON_UNSPECIFIED:
+			t.Fatalf("an error with no reason: %v", err)
+		case err != nil && (cmd.GetOrder() != nil || cmd.GetOwnerOrder() != nil):
+			n.Open().Preview(cmd)
+			wantRefusal(t, n.Log(cmd)[0], pb.ReasonOf(err))
+		default:
+			logAsPreviewed(t, n, cmd)
+		}
 		n.Settle()
 	})
 }

@@ -15,6 +15,7 @@ type state struct {
 	network []byte
 	// firstOperator is the operator's key in the network file.
 	firstOperator []byte
+	verifier      Verifier
 	index         uint64
 	now           int64
 	// upgrading is set in a View of rules 1 or 2, which has little more than the summary.
@@ -84,7 +85,7 @@ func (l *Ledger) load(before *pb.Checkpoint, accounts []*pb.Account, sums *pb.To
 		return err
 	}
 	l.state = state{
-		network: l.network, firstOperator: l.firstOperator, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
+		network: l.network, firstOperator: l.firstOperator, verifier: l.verifier, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
 		table: table, bank: newBank(accounts), totals: totalsOf(sums), ordersByID: newLookup[string, *pb.PastOrder](len(orders)),
 	}
 	l.cutoffs, l.cutoffsBySubject = nil, newLookup[string, *pb.Cutoff](0)

@@ -33,7 +33,7 @@ func (l *Ledger) replay(entry *pb.Entry) (Applied, error) {
 func (l *Ledger) oldView() *View {
 	e := l.old.Open()
 	return &View{state{
-		network: l.network, index: l.index, now: l.now, upgrading: true, roster: l.old.Roster(), bank: newBank(nil),
+		network: l.network, verifier: l.verifier, index: l.index, now: l.now, upgrading: true, roster: l.old.Roster(), bank: newBank(nil),
 		summary: e.Summary(), before: e.Before(), table: e.Table(), facts: e.Facts(),
 	}}
 }

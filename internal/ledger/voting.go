@@ -3,6 +3,7 @@ package ledger
 import (
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
@@ -25,6 +26,8 @@ type voting struct {
 	// voters is by row of the weight table.
 	voters  []voter
 	ballots loggedBallots
+	// delayed holds a mark for each lateSlot that has voted in a backlog.
+	delayed sync.Map
 }
 
 // claim is the part of a claim that votes touch. It fills one cache line.

@@ -34,14 +34,23 @@ export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array): void
     demand(overtaken, "it rests on briefs that the record never had");
     if (court.sealed.books.rules >= 4) return;
   }
-  const taken = court.sealed.takeBallot(hash, row, round.number, votes);
+  const committeeOf = ({ claim }: Vote) => court.trials[claim]?.[round.number === 1 ? "first" : "second"];
+  const delayed = votes.filter(
+    (vote) =>
+      court.sealed.deadlines.backloggedAt > 0n && vote.fate === Fate.LATE && !committeeOf(vote)?.delayed.has(vote.slot),
+  );
+  const taken = court.sealed.takeBallot(hash, row, round.number, votes, delayed.length);
   if (!taken) return;
 
   const key = round.key(ballot.validator);
+  for (const vote of delayed) {
+    const { opened } = at(court.trials, vote.claim);
+    committeeOf(vote)?.noteDelayed(vote, key, opened?.outputs);
+  }
   for (const vote of votes.filter(({ fate }) => fate === Fate.COUNTED)) {
     const trial = at(court.trials, vote.claim);
     if (trial.opened) {
-      (round.number === 1 ? trial.first : trial.second)?.mark(vote, key, trial.opened.outputs);
+      committeeOf(vote)?.mark(vote, key, trial.opened.outputs);
       court.changed.add(trial);
     } else {
       trial.first.votes[vote.slot] = UNMARKED;

@@ -11,11 +11,14 @@ export class Deadlines {
   deadline: bigint;
   /** 0 until the deadline has passed. */
   secondDeadline = 0n;
+  /** 0 until a keeper's word has counted. */
+  backloggedAt = 0n;
   passed = { midpoint: false, deadline: false, secondDeadline: false, abandonment: false };
   private abandonAt = 0n;
   private lost = 0n;
   private firstCalledAt?: bigint;
   private backlogEnd = 0n;
+  private wordEnd = 0n;
   private congested = false;
 
   constructor(
@@ -29,7 +32,8 @@ export class Deadlines {
 
   /** Whether only open claims can still keep the epoch from settling. */
   get allowSettlement(): boolean {
-    return this.passed.deadline && this.books.now >= this.books.timetable.graceEnd && !this.secondRoundIsAwaited;
+    const end = greatest(this.books.timetable.graceEnd, this.wordEnd);
+    return this.passed.deadline && this.books.now >= end && !this.secondRoundIsAwaited;
   }
 
   /** The slots of a second committee that is called after this stamp are not owed. */
@@ -61,7 +65,11 @@ export class Deadlines {
   noteBacklog(): void {
     const { now, timetable } = this.books;
     const latest = greatest(this.deadline, this.abandonAt) + 2n * (timetable.validationMs + timetable.escalationMs);
-    this.backlogEnd = greatest(this.backlogEnd, least(now + least(timetable.validationMs, MAX_BACKLOG_MS), latest));
+    const end = least(now + least(timetable.validationMs, MAX_BACKLOG_MS), latest);
+    if (end <= this.wordEnd) return;
+    this.wordEnd = end;
+    this.backlogEnd = greatest(this.backlogEnd, end);
+    this.backloggedAt ||= now;
   }
 
   /** Whether a round's deadline has passed. */

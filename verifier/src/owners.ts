@@ -49,8 +49,7 @@ export class Owners {
     private readonly books: Books,
     private readonly pool: Pool,
   ) {
-    for (const { key, owner, nonce, signer, allowance, lastOrder } of books.accounts.values()) {
-      demand(owner.length > 0 || (signer.length === 0 && allowance === 0n), "a signer or an allowance has no owner");
+    for (const { key, owner, nonce, lastOrder } of books.accounts.values()) {
       demand(nonce > 0n || lastOrder.length === 0, "an account has a last order and no nonce");
       if (nonce > 0n) this.firstNonces.set(hex(key), nonce);
       if (owner.length === 0) continue;

@@ -412,14 +412,14 @@ export class Replay {
   private finish(court: AnyCourt): void {
     const { books, summary } = this;
     const { seal, deadlines } = court.sealed;
-    const { seedAt, midpoint, deadline, secondDeadline, dutiesExcused } = deadlines;
+    const { seedAt, midpoint, deadline, secondDeadline, dutiesExcused, backloggedAt } = deadlines;
     // Under rules 1 `seal_at` never moves, so every pace is the score.
     const settlement = court.settle(summary.sealAt - summary.workAt, summary.wideOpenings);
     const { hosts } = settlement;
     books.origin = settlement.origin;
     const epoch: pb.Epoch = {
       ...summary,
-      ...{ seal, seedAt, midpoint, deadline, secondDeadline, dutiesExcused },
+      ...{ seal, seedAt, midpoint, deadline, secondDeadline, dutiesExcused, backloggedAt },
       ...settlement.summary,
       phase: pb.Phase.SETTLED,
       revision: books.index,

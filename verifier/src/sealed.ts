@@ -126,12 +126,13 @@ export class Sealed {
     row: number,
     round: number,
     votes: { claim: number | bigint; fate: pb.Fate }[],
+    delayed = 0,
   ): boolean {
     const refusals = at(this.refusals, row);
     const refused = votes.filter(({ fate }) => fate !== pb.Fate.COUNTED);
     const counted = votes.length - refused.length;
     if (this.ballots.has(hex(hash))) return false;
-    if (counted === 0 && refusals.noted.length >= MAX_NOTED) return false;
+    if (counted + delayed === 0 && refusals.noted.length >= MAX_NOTED) return false;
     if (this.books.rules < 3 && refused.length > 0 && refusals.excess > MAX_REFUSED_LESS_COUNTED) return false;
     this.ballots.add(hex(hash));
     refusals.excess += refused.length - counted;

@@ -98,7 +98,7 @@ function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct[] {
         const [holder, checks, valid] = [at(conduct, row), committee.checks(slot), committee.votes[slot] === VALID];
         if (wrongSample !== undefined) {
           if (valid && checks.includes(wrongSample)) holder.backed ??= index;
-        } else if (owed && checks.length > 0) {
+        } else if (owed && checks.length > 0 && !committee.delayed.get(slot)) {
           holder.owed++;
           holder.done += Number(valid);
         }

@@ -13,6 +13,8 @@ export const UNMARKED = 253;
 
 /** The slots of one round, and their votes. */
 export class Committee {
+  /** Whether each delayed vote was valid, by slot. */
+  readonly delayed = new Map<number, boolean>();
   readonly votes: Uint8Array;
   valid = 0;
   invalid = 0;
@@ -41,17 +43,25 @@ export class Committee {
   }
 
   /** Marks a vote, which was made with the given key, against the opened outputs. */
-  mark({ claim, slot, tag }: Vote, key: Uint8Array, opened: Uint8Array): void {
-    const samples = this.checks(slot);
-    const outputs = samples.map((sample) => shortOutput(opened, sample));
-    if (!same(tag, this.round.tag(key, claim, slot, outputs))) {
+  mark(vote: Vote, key: Uint8Array, opened: Uint8Array): void {
+    const { slot } = vote;
+    if (!this.isValid(vote, key, opened)) {
       this.votes[slot] = INVALID;
       this.invalid++;
       return;
     }
     this.votes[slot] = VALID;
     this.valid++;
-    for (const sample of samples) this.support[sample] = at(this.support, sample) + 1;
+    for (const sample of this.checks(slot)) this.support[sample] = at(this.support, sample) + 1;
+  }
+
+  noteDelayed(vote: Vote, key: Uint8Array, opened?: Uint8Array): void {
+    this.delayed.set(vote.slot, opened !== undefined && this.isValid(vote, key, opened));
+  }
+
+  private isValid({ claim, slot, tag }: Vote, key: Uint8Array, opened: Uint8Array): boolean {
+    const outputs = this.checks(slot).map((sample) => shortOutput(opened, sample));
+    return same(tag, this.round.tag(key, claim, slot, outputs));
   }
 }
 

@@ -9,7 +9,7 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// This file makes a player's commands without doing its work. They have no signature or
+// This file makes a player's commands without doing its work. Apart from goodbyes they have no signature or
 // proof, which keepers check before they log a command and the rules never read.
 
 var (
@@ -52,5 +52,5 @@ func (p *player) ballot(round uint32, votes []vote.Vote) *pb.Command {
 }
 
 func (p *player) goodbye(epoch uint64) *pb.Command {
-	return &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: &pb.Goodbye{Epoch: epoch, Host: p.Public()}}}
+	return &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: p.Goodbye(&pb.Goodbye{Epoch: epoch})}}
 }

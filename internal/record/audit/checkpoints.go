@@ -27,11 +27,6 @@ func checkStart(network *pb.Network, x export, before *pb.Checkpoint, previous *
 	if err := protocol.CheckSuccessions(network, before.GetRoster().GetSuccessions()); err != nil {
 		return discrepancy("its first checkpoint names an operator's key that was not duly appointed: %v", err)
 	}
-	for _, a := range before.GetAccounts() {
-		if len(a.GetOwner()) == 0 && (len(a.GetSigner()) > 0 || a.GetAllowance() > 0) {
-			return discrepancy("in its first checkpoint, key %.32x has a signer or an allowance, but no owner", a.GetKey())
-		}
-	}
 	return nil
 }
 

@@ -71,6 +71,9 @@ func (h history) forge(t *testing.T, c forgery, most evidence) {
 	}
 	c.plant(f)
 	must(0, f.reforge(f.file))
+	if f.afterwards != nil {
+		f.afterwards()
+	}
 	if !c.took(f) {
 		t.Fatal("the forgery had no effect")
 	}

@@ -42,6 +42,8 @@ type forger struct {
 	// own is a key of the forger's, and known the network file.
 	own   protocol.Signer
 	known *pb.Network
+	// afterwards makes a change that the rules would not replay.
+	afterwards func()
 }
 
 // as returns the forger's key, posing as the first key of a host or of the operator.
@@ -124,6 +126,9 @@ func (f *forger) sayGoodbye() *pb.Goodbye {
 
 func left(f *forger) bool { return f.host(1).GetPayout().GetLeft() }
 
+// not is for a forgery that the rules refuse. The audit must report it all the same.
+func not(took func(*forger) bool) func(*forger) bool { return func(f *forger) bool { return !took(f) } }
+
 // forgeries has the rows of "What a forger can do" in docs/verify.md. TestEachPlantedChangeIsNamed has the first.
 var forgeries = map[string]forgery{
 	// This one and the next four take only one keeper, which logs the command unchecked.
@@ -155,8 +160,8 @@ var forgeries = map[string]forgery{
 		opening.Host, opening.Root = f.Hosts[absent].Public(), f.host(absent).GetClaim().GetRoot()
 		f.log(func(c *pb.Command) bool { return c.GetOpening() != nil }, &pb.Command{Kind: &pb.Command_Opening{Opening: opening}})
 	}, func(f *forger) bool { return f.host(absent).GetClaim().GetOpenedAt() != 0 }, prunedExport, "the opening of host"},
-	"a goodbye that its host did not sign":    {func(f *forger) { f.sayGoodbye().Signer = nil }, left, prunedExport, "signature"},
-	"an order that the operator did not sign": {func(f *forger) { f.creditItself().Signer = nil }, credited, prunedExport, "signature"},
+	"a goodbye that its host did not sign":    {func(f *forger) { f.sayGoodbye().Signer = nil }, not(left), prunedExport, "signature"},
+	"an order that the operator did not sign": {func(f *forger) { f.creditItself().Signer = nil }, not(credited), prunedExport, "signature"},
 
 	"a false ruling against an honest claim": {(*forger).accuse, burnt, prunedExport, "re-run finds it right"},
 	"a false ruling for a fake": {func(f *forger) {
@@ -189,8 +194,7 @@ var forgeries = map[string]forgery{
 		f.creditItself()
 	}, credited, networkFile, "than the network file says"},
 	"a signer with no owner": {func(f *forger) {
-		f.account(1).Signer = f.own.Public()
-		f.startAnew()
+		f.afterwards = func() { f.account(1).Signer = f.own.Public() }
 	}, startsElsewhere, prunedExport, "no owner"},
 	"a host's owner and signer": {func(f *forger) {
 		f.account(1).Owner, f.account(1).Signer = f.own.Public(), f.own.Public()

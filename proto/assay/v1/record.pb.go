@@ -2702,7 +2702,7 @@ func (x *Join) GetGeneration() uint64 {
 	return 0
 }
 
-// A keeper's word that known hosts' posts wait for it, which puts off the abandonment of claims.
+// A keeper's word that known hosts' posts wait for it, which puts off abandonment and the settlement.
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -4880,7 +4880,9 @@ type Epoch struct {
 	// The version of the rules that it runs and settles under, if that is later than `rules`.
 	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	// Set at a settlement that scaled weights, if a pace counted for at most a tenth more than its key's weight.
-	PacesCapped   bool `protobuf:"varint,31,opt,name=paces_capped,json=pacesCapped,proto3" json:"paces_capped,omitempty"`
+	PacesCapped bool `protobuf:"varint,31,opt,name=paces_capped,json=pacesCapped,proto3" json:"paces_capped,omitempty"`
+	// The stamp of the first Backlog that counted. From then on, a slot whose vote is late but valid is not owed.
+	BackloggedAt  int64 `protobuf:"varint,32,opt,name=backlogged_at,json=backloggedAt,proto3" json:"backlogged_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5130,6 +5132,13 @@ func (x *Epoch) GetPacesCapped() bool {
 		return x.PacesCapped
 	}
 	return false
+}
+
+func (x *Epoch) GetBackloggedAt() int64 {
+	if x != nil {
+		return x.BackloggedAt
+	}
+	return 0
 }
 
 // The detail of every API error.
@@ -5610,7 +5619,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0ekeeper_samples\x18\r \x01(\x04R\rkeeperSamples\x12\x1c\n" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
 	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
-	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xfe\a\n" +
+	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xa3\b\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -5649,7 +5658,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rwide_openings\x18\x1c \x01(\bR\fwideOpenings\x12'\n" +
 	"\x0finherited_votes\x18\x1d \x01(\bR\x0einheritedVotes\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12!\n" +
-	"\fpaces_capped\x18\x1f \x01(\bR\vpacesCapped\"s\n" +
+	"\fpaces_capped\x18\x1f \x01(\bR\vpacesCapped\x12#\n" +
+	"\rbacklogged_at\x18  \x01(\x03R\fbackloggedAt\"s\n" +
 	"\aRefusal\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.assay.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

@@ -12,7 +12,7 @@ import { inheritVotes } from "../../src/upgrade.js";
 import * as hosts from "./hosts.js";
 import * as keepers from "./keepers.js";
 import { Keyring } from "./keyring.js";
-import { order, orderAtOnce, release } from "./operator.js";
+import { order, orderAtOnce, release, rosterInBreach } from "./operator.js";
 import { PHASES, Reach, phaseOf, type Phase } from "./reach.js";
 import { Scene, type Kind } from "./scene.js";
 import * as voting from "./voting.js";
@@ -172,6 +172,7 @@ export class Invention {
     // Phases that last only a few entries get orders more often. Those also end holds, and replace keepers
     // whose damaged shares rules 1 keep.
     const brief = stage.phase !== "work" && stage.phase !== "court";
+    if (scene.version >= 4) fresh.push(rosterInBreach(scene));
     if (dice.oneIn(brief ? 2 : odds.order)) fresh.push(order(scene));
     if (scene.version >= 4 && scene.books.nextRoster && dice.oneIn(odds.join)) fresh.push(keepers.join(scene));
     const sealed = stage.phase === "sealed" || stage.phase === "court";
@@ -203,7 +204,9 @@ export class Invention {
       court instanceof Court ? voting.ruling(scene, court, this.plan.falseRulings) : voting2.ruling(scene, court);
     const fresh: (Kind | undefined)[] = [];
     const { epoch, index } = scene.books;
-    if (version >= 4 && epoch % 3n === 0n && index % (epoch % 2n ? 4n : 61n) === 0n) fresh.push(keepers.backlog(scene));
+    // A long backlog takes many entries, so only short windows get one.
+    const gap = court.sealed.books.params.validationMs < 1000n ? 4n : 101n;
+    if (version >= 4 && epoch % 3n === 0n && index % gap === 0n) fresh.push(keepers.backlog(scene));
     for (let n = 0; n < 2; n++) {
       const opens = odds.congested ? court.sealed.deadlines.isOver(1) && dice.oneIn(4) : dice.oneIn(odds.opening);
       if (opens) fresh.push(hosts.opening(scene, court.sealed));

@@ -2,6 +2,7 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { ORDER_EPOCHS } from "../../src/books.js";
+import { KEEPERS } from "../../src/cutoffs.js";
 import { EMPTY, greatest } from "../../src/frame.js";
 import { orderHash, orderedRosterHash, paramsHash } from "../../src/hashes.js";
 import { nextGeneration } from "../../src/rosters.js";
@@ -82,4 +83,24 @@ export function signOrder(scene: Scene, unsigned: pb.Order, seen = seenIndex(sce
   const { operator, books } = scene;
   const value = { ...unsigned, seenIndex: seen };
   return { case: "order", value: { ...value, signature: operator.sign(orderHash(books.networkId, value)) } };
+}
+
+/** Sometimes an order that is sound but for one rule on rosters. It throws no dice. */
+export function rosterInBreach(scene: Scene): Kind | undefined {
+  const { books, operator } = scene;
+  const { epoch, index } = books;
+  const roster = { ...books.roster, generation: nextGeneration(books), signature: EMPTY };
+  if (books.cutoffs.get(KEEPERS)?.index === index) {
+    const proposal = { ...roster, commits: [] };
+    return signOrder(scene, create(pb.OrderSchema, { id: `overtaken-${index}`, epoch, roster: proposal }), index - 1n);
+  }
+  if (index % 89n !== 0n || roster.successions.length > 0) return undefined;
+  const moves = index % 2n === 0n;
+  roster.keepers = roster.keepers.map((k) => (moves ? { ...k, address: `x${k.address}` } : { ...k, id: k.id + 100n }));
+  roster.signature = operator.sign(orderedRosterHash(books.networkId, roster));
+  return signOrder(
+    scene,
+    create(pb.OrderSchema, { id: `${moves ? "moved" : "swapped"}-${index}`, epoch, roster }),
+    index,
+  );
 }

@@ -92,6 +92,11 @@ const IN_A_CHANGE_OF_KEEPERS: Record<string, (step: Step) => unknown> = {
   "a roster that waits across a checkpoint": ({ books }) => books.start.nextRoster?.keepers.length,
   "a join that counts": ({ commands, books }) =>
     commands.some(({ case: kind, value }) => kind === "join" && value.generation === books.roster.generation),
+  "a roster that a join has overtaken": isVoidOn(({ id }) => (id.startsWith("overtaken-") ? "keepers" : undefined)),
+  "a roster in which keepers move": ({ books }) => books.cutoffs.has(`id moved-${books.index - 1n}`),
+  "a roster of other keepers": ({ books }) => books.cutoffs.has(`id swapped-${books.index - 1n}`),
+  "a delayed vote that is valid": (step) => anyTrial(step, ({ first }) => [...first.delayed.values()].includes(true)),
+  "a delayed vote that is not": (step) => anyTrial(step, ({ first }) => [...first.delayed.values()].includes(false)),
   "a join that does not": ({ commands, books }) => books.nextRoster && commands.some((c) => c.case === "join"),
 };
 
@@ -199,6 +204,10 @@ const UNDER_RULES_4: Situations = {
   ),
   "overtime that a claim did not use": anyHost(({ claim, payout }) => claim?.unusedOvertimeMs && payout?.pace),
   "an opening past the second deadline": anyClaim((c, e) => c.openedAt > e.secondDeadline),
+  "a settlement that words put off as far as they can": ({ epoch: e }) =>
+    e.backloggedAt &&
+    e.params &&
+    e.settledAt === e.secondDeadline + 2n * (e.params.validationMs + e.params.escalationMs),
   "a capped pace": ({ epoch, hosts }) =>
     epoch.pacesCapped && hosts.some(({ payout: p }) => p && p.pace > 2n * p.weight),
   "shares with no cap": ({ epoch }) => epoch.tableRule === pb.TableRule.BLEND_SHARES && !epoch.pacesCapped,

@@ -111,7 +111,7 @@ func (e *epoch) tag(p place, from *outputs) []byte {
 // judgeVotes draws the committees and counts the log anew. Each slot must show its holder's first timely vote.
 func (j *judge) judgeVotes(e *epoch) {
 	e.committees, e.positions = map[panel][]string{}, map[uint32][]int{}
-	e.votes, e.receipts = map[place]vote{}, map[string]*pb.Receipt{}
+	e.votes, e.receipts, e.delayed = map[place]vote{}, map[string]*pb.Receipt{}, nil
 	for round, size := range slotsOf {
 		e.positions[round] = e.shuffle(round)
 		for claim, keys := range e.draw(round, uint64(size)) {
@@ -120,6 +120,9 @@ func (j *judge) judgeVotes(e *epoch) {
 	}
 	refused, seen := map[string]int{}, map[string]bool{}
 	for _, entry := range e.entries {
+		if e.delayed == nil && slices.ContainsFunc(entry.GetBatch().GetCommands(), func(c *pb.Command) bool { return c.GetBacklog().GetEpoch() == e.GetNumber() }) {
+			e.delayed = map[place]bool{}
+		}
 		for _, command := range entry.GetBatch().GetCommands() {
 			ballot := command.GetBallot()
 			switch {
@@ -154,6 +157,9 @@ func (j *judge) count(e *epoch, entry *pb.Entry, ballot *pb.Ballot, refused map[
 		p := place{panel{ballot.GetRound(), uint64(number / size)}, number % size}
 		fate := e.fate(entry, key, p, tag)
 		receipt.Fates = append(receipt.Fates, fate)
+		if _, again := e.delayed[p]; fate == pb.Fate_FATE_LATE && e.delayed != nil && !again {
+			e.delayed[p], noted = bytes.Equal(tag, e.tag(p, &e.claims[p.claim].opened)), true
+		}
 		if fate != pb.Fate_FATE_COUNTED {
 			refused[key]++
 			continue

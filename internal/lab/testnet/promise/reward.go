@@ -14,6 +14,8 @@ const noticeDivisor = 4
 // duties counts the slots that one validator owed, and those of them that voted valid.
 type duties struct {
 	owed, done atomic.Uint32
+	// delayed counts those that it did not do, but for which it sent a valid vote that may have been late in a backlog.
+	delayed atomic.Uint32
 	// backed says that it voted valid over the wrong sample of a false claim.
 	backed atomic.Bool
 }
@@ -38,6 +40,20 @@ func (h *hearing) countDuties() {
 			if valid || !h.summary.GetDutiesExcused() && !s.Checks(uint16(slot), s.listed).Empty() {
 				h.duties[row].owed.Add(1)
 			}
+		}
+		if h.summary.GetBackloggedAt() != 0 && !h.summary.GetDutiesExcused() {
+			h.countDelayed(s)
+		}
+	}
+}
+
+func (h *hearing) countDelayed(s *sitting) {
+	delayed := map[uint16]bool{}
+	for _, v := range s.votes {
+		late := v.fate == pb.Fate_FATE_LATE || v.fate == pb.Fate_FATE_UNSPECIFIED
+		if late && v.holder && v.due == protocol.SlotValid && s.mark(int(v.Slot)) == protocol.SlotSilent && !delayed[v.Slot] {
+			delayed[v.Slot] = true
+			h.duties[s.rows[v.Slot]].delayed.Add(1)
 		}
 	}
 }
@@ -80,6 +96,8 @@ func checkRewards(r *run, rec *record, result *Result) {
 		var owed, done uint64
 		if row, seated := rec.table.Find(h.GetKey()); seated {
 			owed, done = uint64(rec.duties[row].owed.Load()), uint64(rec.duties[row].done.Load())
+			// A host may lack the receipt that would say whether such a vote was logged.
+			owed = min(max(payout.GetSlotsOwed(), owed-min(owed, uint64(rec.duties[row].delayed.Load()))), owed)
 		}
 		share, pace := 1.0, rec.pace(h)
 		if owed > 0 {
