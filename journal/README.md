@@ -375,6 +375,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A debit that the command itself refused was carried out by its first try](bug-new-refusal-that-no-keeper-saw.md) |
 |  | [A delayed `assay params` undid a later one](bug-new-params-signs-again.md) |
 |  | [Three tests had become less strict](bug-new-three-tests-went-slack.md) |
+| new | [More tests had become less strict under version 4](bug-new-more-tests-went-slack.md) |
 | new | [A refounding forgot the units of the weights](bug-new-refounding-rescales-weights.md) |
 | new | [One wrong reading of the time cost a host its raises](bug-new-one-wrong-reading-of-the-time.md) |
 |  | [A join overtook the order that was to undo it](bug-new-a-join-overtakes-its-undoing.md) |

@@ -1,11 +1,14 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -48,4 +51,40 @@ func TestClaimsOfSlowUnitsCostAValidatorNoOtherVote(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The rest of such a claim could be as slow to fail. It is still checked, as its host keeps its weight only then.
+func TestACheckThatMeetsAFailedSampleIsSetAsideAndThenFinished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Two claims in five sample the failing unit, and with half the weight host 0 checks nearly all their samples.
+		weights := equalWeights(32)
+		weights[0] *= uint64(len(weights))
+		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: weights, Module: wasmtest.TrapsOn(0)}))
+		r.startFrom(1, honest)
+		// A claim is set aside if another's sample follows its first failed one.
+		failed, setAside, resumed := map[protocol.Key]bool{}, map[protocol.Key]bool{}, 0
+		var justFailed protocol.Key
+		r.start(0, honest, oneCore, afterStep(func(ctx context.Context, checks []vote.Check) error {
+			check := checks[0]
+			if setAside[check.Host] {
+				resumed++
+			}
+			setAside[justFailed], justFailed = check.Host != justFailed, protocol.Key{}
+			for sample := range check.Samples.Each() {
+				if puzzle.Failed(check.Into.At(sample)) && !failed[check.Host] && check.Samples.Len() == 1 {
+					failed[check.Host], justFailed = true, check.Host
+				}
+			}
+			return sleep(ctx, time.Millisecond)
+		}))
+		e := r.settle()
+		for _, h := range r.net.Hosts {
+			if votes := h.In(e).GetClaim().GetFirstVotes(); bytes.Count(votes, []byte{protocol.SlotValid}) != committee.Slots {
+				t.Errorf("the claim of %s has the votes %v", h.Name, votes)
+			}
+		}
+		if resumed == 0 {
+			t.Error("no check was set aside at a failed sample, and taken up again")
+		}
+	})
 }

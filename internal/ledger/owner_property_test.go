@@ -41,7 +41,7 @@ func TestMoneyIsConservedAndOwnersLoseOnlyByOrdersWhateverKeysDo(t *testing.T) {
 			m.checkAgainstTwin(map[fmt.Stringer]int{})
 		})
 	}
-	for _, want := range []string{"adoption", "allowance", "replacement", "payout", "short row", "machine's burn", "owner's earnings"} {
+	for _, want := range []string{"adoption", "allowance", "replacement", "payout", "short row", "machine's burn", "owner's earnings", "exact earnings"} {
 		if seen[want] == 0 {
 			t.Errorf("no seed led to any %s", want)
 		}
@@ -141,12 +141,57 @@ func (m *ownedChaos) checkMoney(e ledger.Record) {
 			m.checkOwner(e.(*ledger.View), a)
 		}
 	}
+	m.checkEarnings(e.(*ledger.View))
 	t := e.After().GetTotals()
 	if earnings > t.GetRewarded() {
 		m.t.Fatalf("the accounts have earnings of %d, and %d was ever rewarded", earnings, t.GetRewarded())
 	}
 	equal(m.t, "all that is held", held, t.GetCredited()+t.GetRewarded()-t.GetDebited()-t.GetFees()-t.GetBurnt())
 	equal(m.t, "all that was credited", t.GetCredited(), m.Genesis.GetTotals().GetCredited()+4*allowance)
+}
+
+// checkEarnings works out from the lines what each owner with its machines, and each other host, has earned and not been paid.
+func (m *ownedChaos) checkEarnings(e *ledger.View) {
+	type sums struct {
+		before, after, gained, lost uint64
+		// cushion is the payee's own earnings before the epoch. Losses up to that are all taken from earnings.
+		cushion uint64
+		// A machine's debit may be of its allowance.
+		machineDebited bool
+	}
+	before, payees := map[string]uint64{}, map[string]sums{}
+	for _, a := range e.Before().GetAccounts() {
+		before[string(a.GetKey())] = a.GetEarnings()
+	}
+	for _, a := range e.After().GetAccounts() {
+		payee := string(protocol.SigningKey(a.GetKey(), a.GetOwner()))
+		s := payees[payee]
+		s.before, s.after, s.cushion = s.before+before[string(a.GetKey())], s.after+a.GetEarnings(), before[payee]
+		for _, line := range e.Lines(protocol.Key(a.GetKey())) {
+			switch line.GetKind() {
+			case pb.LineKind_LINE_KIND_REWARD, pb.LineKind_LINE_KIND_BACK_PAY:
+				s.gained += uint64(line.GetAmount())
+			case pb.LineKind_LINE_KIND_FEE, pb.LineKind_LINE_KIND_BURN:
+				s.lost += uint64(-line.GetAmount())
+			case pb.LineKind_LINE_KIND_DEBIT:
+				s.lost += uint64(-line.GetAmount())
+				s.machineDebited = s.machineDebited || string(a.GetKey()) != payee
+			default:
+			}
+		}
+		payees[payee] = s
+	}
+	for payee, s := range payees {
+		most := s.before + s.gained
+		least := most - min(most, s.lost)
+		if s.lost <= s.cushion && !s.machineDebited {
+			most = least
+			m.seen["exact earnings"] += int(min(s.lost, 1))
+		}
+		if s.after < least || s.after > most {
+			m.t.Fatalf("%.4x has earnings of %d, and its lines give %d to %d: %+v", payee, s.after, least, most, s)
+		}
+	}
 }
 
 // checkOwner fails if a settlement took from an owner, or if it dealt with a host that is not its machine.

@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"cmp"
 	"flag"
 	"os"
 	"path/filepath"
@@ -182,6 +183,25 @@ func isAccepted(claim *pb.ClaimRecord) bool {
 	return protocol.Accepted(claim.GetVerdict().GetOutcome()) || protocol.Accepted(claim.GetResolution().GetOutcome())
 }
 
+// workedMs returns how long each claim of a settled epoch had to work, by the log.
+func (n *network) workedMs(e *pb.Epoch) func(*pb.ClaimRecord) uint64 {
+	loggedAt := map[string]int64{}
+	if e.GetVersion() >= protocol.Version4 && !e.GetWideOpenings() {
+		for item, err := range n.client.ExportWithoutOpenings(n.ctx, e.GetNumber()) {
+			check(n.t, err)
+			entry := item.GetEntry()
+			for _, command := range entry.GetBatch().GetCommands() {
+				if root := string(command.GetClaim().GetRoot()); root != "" {
+					loggedAt[root] = cmp.Or(loggedAt[root], entry.GetStamp())
+				}
+			}
+		}
+	}
+	return func(claim *pb.ClaimRecord) uint64 {
+		return uint64(max(cmp.Or(loggedAt[string(claim.GetRoot())], e.GetSealAt())-e.GetWorkAt(), e.GetParams().GetWorkMs()))
+	}
+}
+
 // expectAllAccepted wants every running host to keep its bond, to get its full pay and weight
 // in a settled epoch, and to pay no more than the usual fee.
 func (n *network) expectAllAccepted(number uint64) {
@@ -189,7 +209,7 @@ func (n *network) expectAllAccepted(number uint64) {
 	accepted := 0
 	e := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: number})).GetEpoch()
 	// The time for hosts to come back can lengthen the work phase, and a pace is for its usual length.
-	usualMs, workedMs := uint64(e.GetParams().GetWorkMs()), uint64(e.GetSealAt()-e.GetWorkAt())
+	usualMs, workedMs := uint64(e.GetParams().GetWorkMs()), n.workedMs(e)
 	for h, err := range n.client.Hosts(n.ctx, number) {
 		check(n.t, err)
 		claim, p := h.GetClaim(), h.GetPayout()
@@ -197,7 +217,7 @@ func (n *network) expectAllAccepted(number uint64) {
 		if isAccepted(claim) {
 			accepted, fee = accepted+1, e.GetParams().GetFee()
 		}
-		pace, weight := claim.GetScore()*usualMs/(workedMs-uint64(claim.GetUnusedOvertimeMs())), h.GetSeat().GetWeight()
+		pace, weight := claim.GetScore()*usualMs/workedMs(claim), h.GetSeat().GetWeight()
 		if e.GetTableRule() == pb.TableRule_TABLE_RULE_BLEND_SHARES {
 			weight = p.GetWeight()
 		}

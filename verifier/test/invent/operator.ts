@@ -94,7 +94,7 @@ export function rosterInBreach(scene: Scene): Kind | undefined {
     const proposal = { ...roster, commits: [] };
     return signOrder(scene, create(pb.OrderSchema, { id: `overtaken-${index}`, epoch, roster: proposal }), index - 1n);
   }
-  if (index % 89n !== 0n || roster.successions.length > 0) return undefined;
+  if (index % 97n !== 0n || roster.successions.length > 0) return undefined;
   const moves = index % 2n === 0n;
   roster.keepers = roster.keepers.map((k) => (moves ? { ...k, address: `x${k.address}` } : { ...k, id: k.id + 100n }));
   roster.signature = operator.sign(orderedRosterHash(books.networkId, roster));

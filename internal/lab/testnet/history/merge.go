@@ -52,6 +52,8 @@ type Epoch struct {
 	Received, KeeperUsages  []*Event
 	Ballots                 []*Ballot
 	Checks, Samples         uint64
+	// ClaimStamps holds when each root was logged. It is nil unless the work phase was lengthened and its export is at hand.
+	ClaimStamps map[string][]int64
 	// Observers are kept apart because their clocks cannot be compared.
 	Observers []*Observed
 }

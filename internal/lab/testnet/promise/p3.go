@@ -70,12 +70,14 @@ func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool
 	switch {
 	case fact.GetBasis() == pb.Basis_BASIS_FAILED_UNIT:
 		_, bare := h.uncoveredAt(fact.GetStamp())
-		return "a module, every sample covered and no acceptance",
-			puzzle.IsModule(h.summary.GetParams().GetPuzzle()) && !bare && !c.GetRuledFalse() && !protocol.Accepted(outcome)
+		return "a failed sample, every sample covered and no acceptance",
+			h.openedAFailedUnit() && !bare && !c.GetRuledFalse() && !protocol.Accepted(outcome)
 	case outcome == pb.Outcome_OUTCOME_PASSED && !overTwoThirds(told.valid):
 		return "over two thirds valid", false
 	case protocol.Accepted(outcome) && c.GetRuledFalse():
 		return "not to be ruled false", false
+	case protocol.Accepted(outcome) && h.outputs != nil && h.openedAFailedUnit():
+		return "no failed sample", false
 	case protocol.Accepted(outcome) && h.givenUp():
 		return "not to be given up", false
 	case protocol.Accepted(outcome):
@@ -94,11 +96,20 @@ func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool
 	return "", true
 }
 
+// openedAFailedUnit goes by what the claimant sent. If the history lacks that, any claim under a module may have.
+func (h *hearing) openedAFailedUnit() bool {
+	failed := h.outputs == nil
+	for output := range slices.Chunk(h.outputs, puzzle.ShortSize) {
+		failed = failed || [puzzle.ShortSize]byte(output) == [puzzle.ShortSize]byte{}
+	}
+	return failed && puzzle.IsModule(h.summary.GetParams().GetPuzzle())
+}
+
 // givenUp reports whether a keeper has said that it cannot decide the claim.
 func (h *hearing) givenUp() bool {
 	// Under a module, the rules give up a claim with a failed sample that is not covered in time.
 	ended := h.claim.GetResolution()
-	byRules := puzzle.IsModule(h.summary.GetParams().GetPuzzle()) && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED &&
+	byRules := h.openedAFailedUnit() && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED &&
 		ended.GetBasis() == pb.Basis_BASIS_RULING && ended.GetStamp() >= h.summary.GetSecondDeadline()
 	return byRules || slices.ContainsFunc(h.claim.GetRulings(), (*pb.Ruling).GetGivesUp)
 }

@@ -45,6 +45,7 @@ func rightOutcomes(r *run, result *Result) {
 	for rec := range r.settled(new(Result)) {
 		checkNextTable(r, rec, result)
 		checkOffences(r, rec, result)
+		checkOvertime(r, rec, result)
 		checkRewards(r, rec, result)
 	}
 	checkSecrecy(r, result)

@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/promise"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -397,4 +398,23 @@ func TestTooLittleObservedDoesNotPass(t *testing.T) {
 		{"one keeper is read back", want, func(p patient) { p.Readbacks = p.Readbacks[:protocol.Majority(historytest.Keepers)-1] }},
 		{"the stream stops short", want, func(p patient) { p.Streamed = p.Streamed[:5] }},
 	})
+}
+
+func TestTheRecordsWordOnOvertimeAndFailedUnitsIsNotTaken(t *testing.T) {
+	expect(t, "P8", []ailment{
+		{"overtime that there was not", "overtime unused", func(p patient) { p.claim(2).UnusedOvertimeMs = 1 }},
+		{"overtime that the claim used", "overtime unused", func(p patient) {
+			p.summary.WorkAt = p.summary.GetSealAt() - p.summary.GetParams().GetWorkMs() - 100
+			p.ClaimStamps = map[string][]int64{}
+			for _, h := range p.hosts {
+				p.ClaimStamps[string(h.GetClaim().GetRoot())] = []int64{p.summary.GetSealAt()}
+			}
+			p.claim(2).UnusedOvertimeMs = 50
+		}},
+	})
+	expect(t, "P3", []ailment{{"a failed unit that was not opened", "a failed sample", func(p patient) {
+		p.summary.Params.Puzzle = puzzle.ModuleKind([]byte("module"))
+		verdict := p.claim(2).GetVerdict()
+		verdict.Outcome, verdict.Basis = pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_FAILED_UNIT
+	}}})
 }

@@ -2,6 +2,7 @@ package promise
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -81,6 +82,19 @@ func checkOffences(r *run, rec *record, result *Result) {
 			result.broken(rec.Number, "%s has %v, where %v is due", r.label(h.GetKey()), payout.GetOffence(), due)
 		case due != pb.Offence_OFFENCE_UNSPECIFIED && (payout.GetReward() > 0 || payout.GetNextWeight() > 0 && !rec.stands()):
 			result.broken(rec.Number, "%s has %v, and keeps a reward or a weight", r.label(h.GetKey()), due)
+		}
+	}
+}
+
+// checkOvertime holds the time that a claim is said not to have used against the work phase, and the log if that is at hand.
+func checkOvertime(r *run, rec *record, result *Result) {
+	sealAt, usualSeal := rec.summary.GetSealAt(), rec.summary.GetWorkAt()+rec.summary.GetParams().GetWorkMs()
+	for _, h := range rec.claims {
+		unused := h.GetClaim().GetUnusedOvertimeMs()
+		follows := func(logged int64) bool { return unused == sealAt-max(logged, usualSeal) }
+		if unused < 0 || unused > max(sealAt-usualSeal, 0) ||
+			rec.ClaimStamps != nil && !slices.ContainsFunc(rec.ClaimStamps[string(h.GetClaim().GetRoot())], follows) {
+			result.broken(rec.Number, "%s is said to have left %d ms of overtime unused", r.label(h.GetKey()), unused)
 		}
 	}
 }
