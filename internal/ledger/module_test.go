@@ -196,3 +196,24 @@ func TestNoEpochWaitsForFailedSamplesAndNoValidatorOwesThem(t *testing.T) {
 		equal(t, "slots owed", n.Hosts[1].In(n.Settled).GetPayout().GetSlotsOwed(), 0)
 	}
 }
+
+func TestAFakeWithZerosThatOpensTooLateToBeCheckedPaysAsIfItHadNot(t *testing.T) {
+	const claimed = 16 * score
+	params := ledgertest.Params()
+	for late, fee := range map[bool]uint64{true: protocol.UnopenedFee(params, claimed), false: params.GetFee()} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, 2), Module: wasmtest.Mix()})
+		n.Stalled = true
+		accept(t, n.Hosts[0].Claim(claimed, 0))
+		n.Seal()
+		opening := n.Hosts[0].OpeningCommand()
+		clear(opening.GetOpening().GetOutputs()[:puzzle.ShortSize])
+		if late {
+			n.RunTo(n.Open().Summary().GetDeadline() + window/2 - 1000)
+		}
+		accept(t, n.Log(opening)[0])
+		equal(t, "its fee", n.Hosts[0].In(n.Settle()).GetPayout().GetFee(), fee)
+	}
+	if protocol.UnopenedFee(params, claimed) <= params.GetFee() {
+		t.Error("the claim is too small to tell the fees apart")
+	}
+}

@@ -56,9 +56,11 @@ func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
 
 // feeOf returns a sealed claim's fee, given what was staked for it beside its bond.
 func (s *state) feeOf(claim uint32, staked uint64) uint64 {
-	switch {
-	case s.voting.status(claim).spoilt:
+	switch known := s.voting.status(claim); {
+	case known.spoilt:
 		return 0
+	case known.givenUp && known.hasFailedSample && !s.hasCommittee(claim):
+		return staked // or a fake would add zeros, and open too late to be checked
 	case s.voting.opened(claim):
 		return s.params().GetFee()
 	case s.summary.GetWideOpenings():

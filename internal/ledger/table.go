@@ -130,11 +130,14 @@ func (s *state) conversion(was *pb.Params) (convert func(weight uint64) uint64, 
 	paced = max(paced, s.table.Total()/leastShareDivisor, 1)
 	// A cartel that alone gets through could otherwise claim so little that rounding takes the others' weights.
 	leastTotal := now.GetMinScore() * uint64(s.table.Len())
-	limit := s.scaleLimit()
+	floor, limit := s.scaleBounds()
 	return func(weight uint64) uint64 {
 		byPace := protocol.MulDiv(weight, pace, paced)
 		if limit.weight > 0 {
 			byPace = min(byPace, protocol.MulDiv(weight, limit.pace, limit.weight))
+		}
+		if floor.weight > 0 {
+			byPace = max(byPace, fourFifthsOf(weight, floor))
 		}
 		return bounded(weight, max(byPace, protocol.MulDiv(weight, leastTotal, s.table.Total())))
 	}, pb.TableRule_TABLE_RULE_BLEND_SHARES
@@ -143,11 +146,14 @@ func (s *state) conversion(was *pb.Params) (convert func(weight uint64) uint64, 
 // showing is a key's pace beside its weight in the table.
 type showing struct{ pace, weight uint64 }
 
-// scaleLimit returns the showing that two thirds of the scoring weight do not exceed, if paces are capped. Keys that joined
-// lately have little weight for their pace, and would inflate the mean. A cartel could set a median, with token claims.
-func (s *state) scaleLimit() showing {
+// scaleBounds returns two showings that bound the scale, if paces are capped. Either may be zero.
+//
+// Keys that joined lately have little weight for their pace, and would inflate the mean. So the limit is what two thirds of the scoring weight do not exceed.
+// A cartel's token claims would shrink the table, and the next epoch's paces would then make most of it. So the floor is
+// the middle showing of what is left once half of the table is taken from below, which no cartel can lower.
+func (s *state) scaleBounds() (floor, limit showing) {
 	var all []showing
-	var total, below uint64
+	var total uint64
 	for i, p := range s.payouts {
 		if weight := s.snapshot.members[i].weight; s.summary.GetPacesCapped() && weight > 0 && p.GetPace() > 0 {
 			all, total = append(all, showing{p.GetPace(), weight}), total+weight
@@ -158,10 +164,19 @@ func (s *state) scaleLimit() showing {
 		bHigh, bLow := bits.Mul64(b.pace, a.weight)
 		return cmp.Or(cmp.Compare(aHigh, bHigh), cmp.Compare(aLow, bLow))
 	})
-	for _, one := range all {
-		if below += one.weight; below > protocol.MulDiv(total, 2, 3) {
-			return one
+	firstOver := func(mark uint64) showing {
+		var below uint64
+		for _, one := range all {
+			if below += one.weight; below > mark {
+				return one
+			}
 		}
+		return showing{}
 	}
-	return showing{}
+	return firstOver((s.table.Total()/2 + total) / 2), firstOver(protocol.MulDiv(total, 2, 3))
+}
+
+// fourFifthsOf returns four fifths of a weight at a showing. The fifth leaves the mean alone where machines merely differ.
+func fourFifthsOf(weight uint64, at showing) uint64 {
+	return protocol.MulDiv(protocol.MulDiv(weight, at.pace, at.weight), 4, 5)
 }

@@ -248,3 +248,30 @@ func TestATableThatEveryValidatorLeavesStandsAndThenCountsAsZero(t *testing.T) {
 	equal(t, "weights", [3]uint64{m.weight(m.Hosts[0]), m.weight(m.Hosts[1]), m.weight(m.newcomer())}, [3]uint64{0, score / 5, score / 5})
 	equal(t, "carried epochs", m.Open().Summary().GetCarriedEpochs(), 0)
 }
+
+// Absence is much like a flood, so the bound is what the same absence and flood give in ordinary epochs.
+func TestACartelsLowClaimsInEpoch1DoNotMakeTheNextFloodWorse(t *testing.T) {
+	const least = 4
+	// shareAfter plays an epoch with low claims and then a flood. One small honest host is as slow as can be.
+	shareAfter := func(ordinary bool, absent, claimed uint64) float64 {
+		weights := []uint64{4980, 5000 - 10*absent, 40, max(10*absent, least)}
+		m := &market{ledgertest.New(t, ledgertest.Config{Weights: weights, Tune: func(p *pb.Params) { p.MinScore = least }}), t}
+		cartel, honest, slow := m.Hosts[0], m.Hosts[1], m.Hosts[2]
+		if ordinary {
+			m.playScores(map[*ledgertest.Host]uint64{cartel: weights[0], honest: weights[1], slow: weights[2], m.Hosts[3]: weights[3]})
+		}
+		m.playScores(map[*ledgertest.Host]uint64{cartel: max(claimed*weights[0]/100, least), honest: weights[1], slow: least})
+		m.playScores(map[*ledgertest.Host]uint64{cartel: weights[0]})
+		return m.share(cartel)
+	}
+	for _, absent := range []uint64{0, 100, 300, 400} {
+		bound := shareAfter(true, absent, 100) + 0.01
+		for _, claimed := range []uint64{0, 25, 50, 70, 85, 100} {
+			if share := shareAfter(false, absent, claimed); share > bound {
+				t.Errorf("with %d in 1,000 absent, claims of %d%% give %.3f, and the bound is %.3f", absent, claimed, share, bound)
+			} else {
+				t.Logf("%d %d %.3f %.3f", absent, claimed, share, bound)
+			}
+		}
+	}
+}

@@ -49,8 +49,9 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     const pace = trial ? paceOf(trial.claim.score, params.workMs, workedMs - unusedOvertime(trial)) : 0n;
     if (innocent && trial?.accepted) payout.pace = pace;
     const spoiltPace = trial?.spoilt ? pace : 0n;
-    if (trial?.opened) payout.fee = trial.spoilt ? 0n : params.fee;
-    else if (trial && !wideOpenings) payout.fee = unopenedFee(params, trial.claim.score);
+    const tooLateToCheck = trial?.givenUp && trial.hasFailedSample && !trial.hasFirstCommittee;
+    if (trial?.opened && !tooLateToCheck) payout.fee = trial.spoilt ? 0n : params.fee;
+    else if (trial && (trial.opened || !wideOpenings)) payout.fee = unopenedFee(params, trial.claim.score);
     return {
       ...member,
       trial,

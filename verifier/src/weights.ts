@@ -31,7 +31,7 @@ export function weigh(books: Books, all: readonly Standing[]): Omit<Settlement, 
   const was = scoredUnderRules1 ? start.params : origin.params;
   const pacesCapped = rules >= 4 && was?.puzzle !== params.puzzle && origin.carriedEpochs === 0 && needsNoNewcomer(all);
   const scalingPace = sum(all, ({ tableWeight, payout }) => (pacesCapped && tableWeight === 0n ? 0n : payout.pace));
-  const [rule, convert] = conversion(params, was, all, scalingPace, pacesCapped ? limitingKey(all) : undefined);
+  const [rule, convert] = conversion(params, was, all, scalingPace, pacesCapped ? boundingKeys(all) : {});
   const blends = rule !== TableRule.STANDS;
   const cap = least(MAX_SCORE, MAX_BLENDED_TOTAL / BigInt(all.length));
   const dust = rule === TableRule.BLEND ? params.minScore / DUST_PARTS : 0n;
@@ -61,12 +61,21 @@ export function weigh(books: Books, all: readonly Standing[]): Omit<Settlement, 
   };
 }
 
-function limitingKey(all: readonly Standing[]): Standing | undefined {
+interface Bounds {
+  floor?: Standing;
+  limit?: Standing;
+}
+
+function boundingKeys(all: readonly Standing[]): Bounds {
   const scoring = all.filter(({ tableWeight, payout }) => tableWeight > 0n && payout.pace > 0n);
   scoring.sort((a, b) => Number(a.payout.pace * b.tableWeight - b.payout.pace * a.tableWeight));
   const total = sum(scoring, ({ tableWeight }) => tableWeight);
-  let soFar = 0n;
-  return scoring.find(({ tableWeight }) => 3n * (soFar += tableWeight) > 2n * total);
+  const firstOver = (mark: bigint) => {
+    let soFar = 0n;
+    return scoring.find(({ tableWeight }) => (soFar += tableWeight) > mark);
+  };
+  const half = sum(all, ({ tableWeight }) => tableWeight) / 2n;
+  return { floor: firstOver((half + total) / 2n), limit: firstOver((2n * total) / 3n) };
 }
 
 function needsNoNewcomer(all: readonly Standing[]): boolean {
@@ -81,7 +90,7 @@ function conversion(
   was: Params | undefined,
   all: readonly Standing[],
   totalPace: bigint,
-  limit?: Standing,
+  { floor, limit }: Bounds,
 ): [TableRule, (weight: bigint) => bigint] {
   if (was?.puzzle === params.puzzle) {
     const atThisCost = (weight: bigint) => least((weight * BigInt(was.cost)) / BigInt(params.cost), MAX_UINT64);
@@ -92,8 +101,9 @@ function conversion(
   const total = sum(all, ({ tableWeight }) => tableWeight);
   const worth = greatest(greatest(paced, total / WORTH_PARTS), 1n);
   const leastTotal = sum(all, ({ tableWeight }) => (tableWeight > 0n ? params.minScore : 0n));
+  const at = (weight: bigint, key: Standing) => least((weight * key.payout.pace) / key.tableWeight, MAX_UINT64);
   const limited = (weight: bigint, scaled: bigint) =>
-    limit ? least(scaled, (weight * limit.payout.pace) / limit.tableWeight) : scaled;
+    greatest(limit ? least(scaled, at(weight, limit)) : scaled, floor ? (at(weight, floor) * 4n) / 5n : 0n);
   return [
     TableRule.BLEND_SHARES,
     (weight) => greatest(limited(weight, (weight * totalPace) / worth), (weight * leastTotal) / total),

@@ -107,13 +107,22 @@ func (e *epoch) conversion(duties map[string]*duty, capped bool) (convert func(u
 			pace, scored = pace+d.pace, scored+w
 		}
 	}
+	var floorOver, floorUnder uint64
 	over, under := pace, max(scored, total/128, 1)
 	for key, d := range duties {
 		if w := e.hosts[key].GetSeat().GetWeight(); capped && w > 0 && d.pace*under < over*w && 3*e.weightUpTo(duties, d.pace, w) > 2*scored {
 			over, under = d.pace, w
 		}
 	}
-	return func(w uint64) uint64 { return max(w*over/under, w*least*rows/total, min(w, 1)) }, 1
+	for key, d := range duties {
+		w := e.hosts[key].GetSeat().GetWeight()
+		if capped && w > 0 && d.pace > 0 && e.weightUpTo(duties, d.pace, w) > (total/2+scored)/2 && (floorUnder == 0 || d.pace*floorUnder < floorOver*w) {
+			floorOver, floorUnder = d.pace, w
+		}
+	}
+	return func(w uint64) uint64 {
+		return max(w*over/under, w*floorOver/max(floorUnder, 1)*4/5, w*least*rows/total, min(w, 1))
+	}, 1
 }
 
 // weightUpTo returns the weight of the keys that scored, and at most at a pace for each weight.
@@ -177,6 +186,7 @@ func (e *epoch) fee(claim *pb.ClaimRecord) uint64 {
 	switch {
 	case e.spoilt(claim):
 		return 0
+	case claim.GetOpenedAt() > e.GetMidpoint() && finalOutcome(claim) == pb.Outcome_OUTCOME_ABANDONED && e.failedSamples(claim) > 0:
 	case claim.GetOpenedAt() != 0:
 		return params.GetFee()
 	case claim == nil || e.GetWideOpenings():

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/testnet/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // honestBondsStay checks P10. A host is honest in an epoch unless it cheats
@@ -49,7 +50,7 @@ func checkPayout(rec *record, role *history.Role, h *pb.HostRecord, before uint6
 	var fee uint64
 	if c, params := h.GetClaim(), rec.summary.GetParams(); c != nil && !spoilt(c) {
 		fee = params.GetFee()
-		if c.GetOpenedAt() == 0 {
+		if c.GetOpenedAt() == 0 || c.GetOpenedAt() > rec.summary.GetMidpoint() && c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED && puzzle.IsModule(params.GetPuzzle()) {
 			const tenth = 10
 			fee = max(fee, params.GetRewardPerUnit()*c.GetScore()/tenth)
 		}

@@ -418,3 +418,16 @@ func TestTheRecordsWordOnOvertimeAndFailedUnitsIsNotTaken(t *testing.T) {
 		verdict.Outcome, verdict.Basis = pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_FAILED_UNIT
 	}}})
 }
+
+func TestZerosInAnAnswerRevealNoFailedUnits(t *testing.T) {
+	p := newPatient(t)
+	for _, e := range p.Outputs {
+		clear(e.GetOutputs().GetOutputs()[:2*puzzle.ShortSize])
+	}
+	p.Received[0].GetReceived().Content = make([]byte, 16)
+	for _, result := range promise.Check(p.History) {
+		if details := strings.Join(result.Details, "\n"); strings.Contains(details, "revealed") {
+			t.Error(details)
+		}
+	}
+}

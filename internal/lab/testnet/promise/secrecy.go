@@ -81,7 +81,10 @@ func (r *run) secrets() secrets {
 		add := func(host []byte) {
 			claim, outputs := r.trueOutputs(rec, host)
 			for pair := range slices.Chunk(outputs, pairSize) {
-				sought[[pairSize]byte(pair)] = claim
+				// A failed unit's zeros are no secret, and most messages have some.
+				if !puzzle.Failed(pair[:puzzle.ShortSize]) && !puzzle.Failed(pair[puzzle.ShortSize:]) {
+					sought[[pairSize]byte(pair)] = claim
+				}
 			}
 		}
 		for _, e := range rec.Received {
@@ -144,7 +147,7 @@ func readings(content []byte) iter.Seq[[]byte] {
 func (r *run) loneOutput(rec *record, received *history.Received) (secret, bool) {
 	claim, outputs := r.trueOutputs(rec, received.GetClaimant())
 	for output := range slices.Chunk(outputs, puzzle.ShortSize) {
-		if bytes.Contains(received.GetContent(), output) && hasField(received.GetContent(), output, maxDepth) {
+		if !puzzle.Failed(output) && bytes.Contains(received.GetContent(), output) && hasField(received.GetContent(), output, maxDepth) {
 			return claim, true
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	leastShareDivisor = 128
 	// A host with no score is dropped once its weight is under the least score over this.
 	dustDivisor = 16
+	// A weight at the floor of the scale is rounded down twice: by under 0.8, and then by at most 0.8.
+	roundings = 1.6
 )
 
 // checkNextTable works out the weight that each honest host is owed.
@@ -43,7 +45,7 @@ func checkNextTable(r *run, rec *record, result *Result) {
 			result.broken(rec.Number, "honest %s was punished: it is said to have left, and did not", role.GetName())
 		case payout.GetLeft() && next > 0:
 			result.broken(rec.Number, "%s left, and still has weight %d", role.GetName(), next)
-		case known && math.Abs(scaled-float64(weight)) > 1:
+		case known && math.Abs(scaled-float64(weight)) > roundings:
 			result.broken(rec.Number, "the weight %d of %s counts as %d, and not as %.0f", h.GetSeat().GetWeight(), role.GetName(), weight, scaled)
 		case !payout.GetLeft() && next != due:
 			result.broken(rec.Number, "honest %s was punished: weight %d and pace %d made weight %d, and not %d", role.GetName(), weight, pace, next, due)
@@ -130,11 +132,14 @@ func (rec *record) firstScale() float64 {
 		return 1
 	}
 	least := float64(rec.summary.GetParams().GetMinScore()) * float64(rec.table.Len()) / float64(rec.table.Total())
-	return max(min(float64(pace)/float64(max(scored, rec.table.Total()/leastShareDivisor, 1)), rec.highestScale(scored)), least)
+	if floor := rec.scaleOver((rec.table.Total()/2 + scored) / 2); !math.IsInf(floor, 1) {
+		least = max(least, floor*4/5)
+	}
+	return max(min(float64(pace)/float64(max(scored, rec.table.Total()/leastShareDivisor, 1)), rec.scaleOver(2*scored/3)), least)
 }
 
-// highestScale returns the pace for each weight that over two thirds of the weight that scored do not exceed.
-func (rec *record) highestScale(scored uint64) float64 {
+// scaleOver returns the pace for each weight that over so much of the weight that scored do not exceed, or infinity.
+func (rec *record) scaleOver(mark uint64) float64 {
 	weightAt := map[float64]uint64{}
 	for _, h := range rec.hosts {
 		if weight := h.GetSeat().GetWeight(); rec.summary.GetPacesCapped() && weight > 0 && rec.pace(h) > 0 {
@@ -143,7 +148,7 @@ func (rec *record) highestScale(scored uint64) float64 {
 	}
 	var soFar uint64
 	for _, scale := range slices.Sorted(maps.Keys(weightAt)) {
-		if soFar += weightAt[scale]; 3*soFar > 2*scored {
+		if soFar += weightAt[scale]; soFar > mark {
 			return scale
 		}
 	}
