@@ -8,6 +8,6 @@
 
 **Fix.** If such a claim was opened after the midpoint, it pays the unopened fee. So opening late gains nothing over not opening, and risks the bond.
 
-**Test.** `TestAFakeWithZerosThatOpensTooLateToBeCheckedPaysAsIfItHadNot`.
+**Test.** `TestAClaimWithZerosThatOpensTooLateToBeCheckedPaysAsIfItHadNot`.
 
 **Cost.** An honest claim with a failed sample pays the larger fee too, if it opens after the midpoint and is not checked in time.

@@ -197,13 +197,13 @@ func TestNoEpochWaitsForFailedSamplesAndNoValidatorOwesThem(t *testing.T) {
 	}
 }
 
-func TestAFakeWithZerosThatOpensTooLateToBeCheckedPaysAsIfItHadNot(t *testing.T) {
+func TestAClaimWithZerosThatOpensTooLateToBeCheckedPaysAsIfItHadNot(t *testing.T) {
 	const claimed = 16 * score
 	params := ledgertest.Params()
 	for late, fee := range map[bool]uint64{true: protocol.UnopenedFee(params, claimed), false: params.GetFee()} {
 		n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, 2), Module: wasmtest.Mix()})
 		n.Stalled = true
-		accept(t, n.Hosts[0].Claim(claimed, 0))
+		accept(t, n.Hosts[0].Claim(claimed, claimed))
 		n.Seal()
 		opening := n.Hosts[0].OpeningCommand()
 		clear(opening.GetOpening().GetOutputs()[:puzzle.ShortSize])

@@ -269,8 +269,6 @@ func TestACartelsLowClaimsInEpoch1DoNotMakeTheNextFloodWorse(t *testing.T) {
 		for _, claimed := range []uint64{0, 25, 50, 70, 85, 100} {
 			if share := shareAfter(false, absent, claimed); share > bound {
 				t.Errorf("with %d in 1,000 absent, claims of %d%% give %.3f, and the bound is %.3f", absent, claimed, share, bound)
-			} else {
-				t.Logf("%d %d %.3f %.3f", absent, claimed, share, bound)
 			}
 		}
 	}

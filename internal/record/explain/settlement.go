@@ -53,6 +53,8 @@ func (t *text) fee(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
 	t.say("It paid the claim's fee of %d.", p.GetFee())
 	if usual := epoch.GetParams().GetFee(); p.GetFee() < usual {
 		t.say("The usual %d was waived, since an upgrade may have kept it from opening.", usual)
+	} else if p.GetFee() > usual && c.GetOpenedAt() != 0 {
+		t.say("That is %d more than the usual %d: a claim with a failed sample that is opened too late to be checked pays as an unopened one does.", p.GetFee()-usual, usual)
 	} else if p.GetFee() > usual {
 		t.say("That is %d more than the usual %d: an unopened claim costs a tenth of what its score would earn.", p.GetFee()-usual, usual)
 	}
