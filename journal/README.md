@@ -223,9 +223,11 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 18e | [A cut-off keeper gave the statement of a name's former key](bug-18e-cut-off-keeper-and-names.md) |
 | 18f | [A host's new name denied its earlier claims](bug-18f-new-name-denied-old-claims.md) |
 | 18g | [A reused name joined two hosts' histories](bug-18g-reused-name-joined-histories.md) |
+| 18h | [An old name with a space at its end, or decomposed accents, missed its account](bug-18h-old-untidy-names.md) |
 | 19a | [A list of accounts showed part of an order](bug-19a-list-showed-part-of-an-order.md) |
 | 19b | [A statement by order denied debits past row 10,000](bug-19b-statement-missed-later-rows.md) |
 | 19c | [A line of rules 1 or 2 could have the time of a refused try](bug-19c-old-line-had-the-wrong-time.md) |
+| 19d | [Two pages of one list fell on either side of an order](bug-19d-pages-around-an-order.md) |
 | 20a | [Too long a period outlasted its correction](bug-20a-long-period.md) |
 | 20b | [`assay params` let through a bond that locked out every host](bug-20b-bond-rise-locks-out.md) |
 | 20c | [Hosts that `assay init` funded were locked out from epoch 2](bug-20c-init-funds-too-little.md) |
@@ -311,6 +313,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 51a | [Without a quorum the explorer hid verdicts that it had shown](bug-51a-explorer-hid-verdicts.md) |
 | 51b | [Settled epochs did not open while most keepers hung](bug-51b-explorer-and-hung-keepers.md) |
 | 51c | [With relays listed, nothing could be read without a quorum](bug-51c-relays-hid-settled-epochs.md) |
+| 51d | [Without a quorum, some decided claims had no page](bug-51d-final-outcomes-without-a-quorum.md) |
 | 52 | [The explorer and `explain` said things that were not so](bug-52-false-sentences.md) |
 | 53 | [Alerts flapped, never fired, or fired for good](bug-53-alerts.md) |
 | 55a | [A claim that was sent again after a raise was refused](bug-55a-claim-repeated-after-a-raise.md) |
@@ -338,6 +341,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [One start with another network's file erased what a host had followed](bug-new-followed-file-erased.md) |
 |  | [The explorer counted the keepers that were ordered, and not those that vote](bug-new-explorer-counts-the-wrong-keepers.md) |
 |  | [The explorer said "No quorum" while two of five keepers hung](bug-new-explorer-and-two-hung-keepers.md) |
+|  | [A new account's earnings were not listed until the next epoch](bug-new-earnings-of-a-new-account.md) |
+|  | [One client that listed accounts held up the log](bug-new-a-list-held-up-the-log.md) |
 |  | [The API's port computed handshakes for clients that had gone](bug-new-handshakes-for-clients-that-left.md) |
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
