@@ -153,6 +153,28 @@ func TestARunnersZerosCostNothingAndAreNotBlamedOnTheModule(t *testing.T) {
 	}
 }
 
+// These zeros come after their answer has been checked, so only the host's check of its own samples can find them.
+func TestARunnerThatMakesUpFailedUnitsIsBlamedInPlaceOfTheModule(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := moduleRecord(t, wasmtest.Mix(), 1)
+		var answered []byte
+		played := &playedRunner{spoil: func(_ context.Context, first uint64, outputs []byte) error {
+			if first%4 == 1 {
+				clear(answered[:puzzle.OutputSize])
+			}
+			answered = outputs
+			return nil
+		}}
+		h := r.start(0, honest, played.install, oneCore)
+		settled := r.settle()
+		if counts := settled.Summary().GetCounts(); counts.GetAbandoned() != 1 || r.net.Hosts[0].In(settled).GetPayout().GetBurnt() > 0 {
+			t.Fatalf("the claim should be abandoned, with no bond burnt: %v", counts)
+		}
+		h.log.want(t, "the runner is no longer used")
+		r.wantPaid(r.settle(), 0, testScore)
+	})
+}
+
 func TestARunnerIsNotBlamedForTheModulesFailures(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, played := moduleRecord(t, wasmtest.TrapsOn(0), 1), new(playedRunner)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/puzzle"
@@ -34,8 +33,7 @@ type session struct {
 	copies  int
 	ctx     context.Context
 	end     context.CancelCauseFunc
-	// latency is the least time that a request has taken, or 0 before the first.
-	latency atomic.Int64
+	timings timings
 }
 
 // startSession starts and tests a runner. The caller closes its program.
@@ -48,14 +46,6 @@ func startSession(ctx context.Context, start runnerStarter, config runner.Config
 	s := &session{program: started, copies: config.Copies}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	return s, nil
-}
-
-// requestTime returns how long a request should take in a step of some length. That is a small part
-// of it, unless the runner's latency would then take most of the time, as a GPU's does.
-func (s *session) requestTime(step time.Duration) time.Duration {
-	const requestsPerStep, latencies, partOfSpare = 8, 8, 4
-	latency := time.Duration(s.latency.Load())
-	return max(step/requestsPerStep, min(latencies*latency, latency+(runnerPatience-latency)/partOfSpare))
 }
 
 // work has the runner fill outputs, given the puzzle that it stands in for. An error ends the session.
@@ -75,8 +65,8 @@ func (s *session) ask(ctx context.Context, job puzzle.Job, first uint64, outputs
 	defer cancel()
 	start := time.Now()
 	err := s.program.Work(ctx, job, first, outputs)
-	if took, least := max(int64(time.Since(start)), 1), s.latency.Load(); err == nil && len(outputs) > 0 && (least == 0 || took < least) {
-		s.latency.Store(took)
+	if err == nil && len(outputs) > 0 {
+		s.timings.add(timing{units: uint64(len(outputs) / puzzle.OutputSize), took: time.Since(start)})
 	}
 	return err
 }

@@ -1,0 +1,110 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+func TestARunnerWithUnevenLatencyGetsLargeRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const target = 4096
+		r := tunedRecord(t, func(*pb.Params) {}, equalWeights(3)...)
+		r.startFrom(1, honest)
+		var requests atomic.Int64
+		played := &playedRunner{spoil: func(ctx context.Context, _ uint64, _ []byte) error {
+			if requests.Add(1) == 1 {
+				return nil
+			}
+			return sleep(ctx, 300*time.Millisecond)
+		}}
+		r.start(0, Plan{Target: target}, played.install, oneCore)
+		if score := r.settledScore(); score != target {
+			t.Errorf("a runner that takes 300 ms for every request but the first scores %d of %d", score, target)
+		}
+	})
+}
+
+// timedProgram takes a time for each unit, and a latency for each request.
+type timedProgram struct {
+	perUnit  time.Duration
+	latency  latencyFunc
+	random   *rand.Rand
+	requests int
+}
+
+type latencyFunc func(random *rand.Rand, request, units int) time.Duration
+
+func (*timedProgram) Close() {}
+
+func (p *timedProgram) Work(ctx context.Context, _ puzzle.Job, _ uint64, outputs []byte) error {
+	units := len(outputs) / puzzle.OutputSize
+	for at := 0; at < len(outputs); at += puzzle.OutputSize {
+		outputs[at] = 1
+	}
+	p.requests++
+	return sleep(ctx, p.latency(p.random, p.requests, units)+time.Duration(units)*p.perUnit)
+}
+
+func TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes(t *testing.T) {
+	const perUnit, step, length, ms = time.Millisecond, time.Second, 10 * time.Minute, time.Millisecond
+	between := func(least, most time.Duration) latencyFunc {
+		return func(random *rand.Rand, _, _ int) time.Duration {
+			return least + time.Duration(random.Int64N(int64(most-least+1)))
+		}
+	}
+	either := func(rare func(request, units int) bool, then, otherwise time.Duration) latencyFunc {
+		return func(_ *rand.Rand, request, units int) time.Duration {
+			if rare(request, units) {
+				return then
+			}
+			return otherwise
+		}
+	}
+	sixth := func(request, _ int) bool { return request == 6 }
+	tenths := func(request, _ int) bool { return request%10 == 0 }
+	small := func(_, units int) bool { return units <= 8 }
+	for name, test := range map[string]struct {
+		latency latencyFunc
+		// share is the least part of the time that goes to work.
+		share float64
+	}{
+		"none":                        {between(0, 0), 0.99},
+		"300 ms":                      {between(300*ms, 300*ms), 0.6},
+		"10 to 300 ms":                {between(10*ms, 300*ms), 0.6},
+		"0 to 1.5 s":                  {between(0, 1500*ms), 0.15},
+		"110 ms, but once none":       {either(sixth, 0, 110*ms), 0.6},
+		"1.5 s, but once none":        {either(sixth, 0, 1500*ms), 0.1},
+		"300 ms, but none when small": {either(small, 0, 300*ms), 0.5},
+		"once 2.5 s":                  {either(sixth, 2500*ms, 0), 0.9},
+		"often 2.4 s":                 {either(tenths, 2400*ms, 10*ms), 0.2},
+	} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					s := &session{program: &timedProgram{perUnit: perUnit, latency: test.latency, random: rand.New(rand.NewPCG(seed, 1))}, copies: 1}
+					s.ctx, s.end = context.WithCancelCause(t.Context())
+					p, err := puzzle.New("sha256-chain", 1)
+					if err != nil {
+						t.Fatal(err)
+					}
+					w, start := &work{pool: NewPool(1), puzzle: p, session: s}, time.Now()
+					for time.Since(start) < length && s.ctx.Err() == nil {
+						w.step(s.ctx, puzzle.MaxScore, step)
+					}
+					share := float64(w.units()) * float64(perUnit) / float64(time.Since(start))
+					if share < test.share || s.ctx.Err() != nil {
+						t.Errorf("work took %.2f of %v, and the session's error is %v", share, time.Since(start), context.Cause(s.ctx))
+					}
+				})
+			})
+		}
+	}
+}
