@@ -5,13 +5,19 @@ export const networkOption = { network: { type: "string", default: "network.json
 
 /** Runs a program. An error is printed as one line, and the exit code is then 1. */
 export async function run(main: () => Promise<void>): Promise<never> {
+  // This ends the program at once, or a write inside a retry would pass for a server's failure.
+  process.stdout.on("error", fail);
   try {
     await main();
     process.exit(0);
   } catch (error) {
-    console.error(reason(error));
-    process.exit(1);
+    fail(error);
   }
+}
+
+function fail(error: unknown): never {
+  console.error(reason(error));
+  process.exit(1);
 }
 
 /** Reads a decimal number. BigInt alone would also take hex, a sign, and an empty string. */

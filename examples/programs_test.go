@@ -3,6 +3,7 @@
 package examples_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -40,6 +42,21 @@ type market struct {
 	busy busyKeepers
 	// assay is the program, dir the example host's folder, and key its key in hex.
 	assay, dir, key string
+}
+
+func TestTheFactsExampleEndsWhenItsOutputFails(t *testing.T) {
+	m := newMarket(t)
+	m.RunTo(2, pb.Phase_PHASE_WORK)
+	reader, writer, err := os.Pipe()
+	get(0, errors.Join(err, reader.Close()))
+	defer writer.Close()
+	facts, said := m.example("facts"), new(strings.Builder)
+	facts.Stdout, facts.Stderr = writer, said
+	get(0, facts.Start())
+	defer time.AfterFunc(time.Minute, func() { _ = facts.Process.Kill() }).Stop() // it only turns a hang into a failure
+	if err := facts.Wait(); facts.ProcessState.ExitCode() != 1 || !strings.Contains(said.String(), "EPIPE") {
+		t.Errorf("it ended with %v, and said %.300q", err, said)
+	}
 }
 
 func TestTheExamplesTakePartWhileKeepersAreReplaced(t *testing.T) {
