@@ -12,4 +12,6 @@
 
 **Cost.** Such a vouch or renewal takes up to 3 s longer while a keeper is silent.
 
-**What is left.** A keeper that reaches none that knows the new key takes the old one, and that vouch lasts until it restarts. A relay that missed the replacement has no others to ask about a renewal.
+**What is left.** A keeper that reaches none that knows the new key takes the old one, and that vouch lasts until it restarts.
+
+**Relays.** One that had missed the replacement took the old key's renewal. It now has a quorum confirm the operator's key first, and refuses if it reaches none: it then serves no host, so its certificate can wait. The test is `TestARelayThatMissedANewKeyTakesNoRenewalFromTheOld`.

@@ -1,10 +1,15 @@
 package relay_test
 
 import (
+	"context"
+	"net"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/relay"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -19,5 +24,33 @@ func TestOnlyTheOperatorRenewsARelaysCertificate(t *testing.T) {
 	}
 	if renewed := get(n.AsOperator().RenewRelays(t.Context(), n.Authority)); len(renewed) != 1 || stored() == old {
 		t.Errorf("the operator renewed %v", renewed)
+	}
+}
+
+func TestARelayThatMissedANewKeyTakesNoRenewalFromTheOld(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNetwork(t, keepertest.Options{}, 0), t.Context()
+	linked, cut := context.WithCancel(ctx)
+	defer cut()
+	n.addRelayAt(listen(), relay.Config{Dial: func(ctx context.Context, kind, address string) (net.Conn, error) {
+		if linked.Err() != nil {
+			return nil, net.ErrClosed
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, kind, address)
+		if err == nil {
+			context.AfterFunc(linked, func() { _ = conn.Close() })
+		}
+		return conn, err
+	}})
+	stored := func() string { return string(get(n.Layout.Relay(1).Relay()).CertPEM()) }
+	old, before := n.AsOperator(), stored()
+	cut()
+	n.Until("the relay is cut off", func() bool {
+		_, err := n.Client.ProbeRelay(ctx, n.list.GetRelays()[0])
+		return err != nil
+	})
+	get(old.HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), n.Network, nil)))
+	if renewed, err := old.RenewRelays(ctx, n.Authority); pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || stored() != before {
+		t.Errorf("the old key renewed %v: %v", renewed, err)
 	}
 }

@@ -49,10 +49,15 @@ func (s Renewer) GetCertificate(context.Context, *pb.GetCertificateRequest) (*pb
 	return &pb.GetCertificateResponse{CertificatePem: string(s.Identity.CertPEM())}, nil
 }
 
+// CheckRenewal is CheckOperator for a renewal.
+func (s Renewer) CheckRenewal(ctx context.Context, r *pb.RenewRequest) error {
+	hash := protocol.RenewalHash(protocol.NetworkID(s.Network), r.GetCertificatePem())
+	return s.CheckOperator(ctx, r.GetSuccessions(), hash, r.GetSignature())
+}
+
 // Renew stores a certificate that the operator has signed for, and uses it for new connections.
 func (s Renewer) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
-	hash := protocol.RenewalHash(protocol.NetworkID(s.Network), r.GetCertificatePem())
-	if err := s.CheckOperator(ctx, r.GetSuccessions(), hash, r.GetSignature()); err != nil {
+	if err := s.CheckRenewal(ctx, r); err != nil {
 		return nil, err
 	}
 	err := s.Identity.Renew([]byte(r.GetCertificatePem()), s.Save)
