@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,8 @@ type attempt struct {
 	start    time.Time
 	// wait is how long the endpoint may hold the request, and patience how much longer a relay may take.
 	wait, patience time.Duration
+	// upload is what the request may need on a slow link. It is worked out at once, as the caller may change the request later.
+	upload time.Duration
 	// stream is set if the answer may go on for ever.
 	stream bool
 	// overHTTP is set once the request is on a connection of HTTP, or waits for one.
@@ -62,7 +65,7 @@ func attemptOf(ctx context.Context) *attempt { return ctx.Value(boundAttempt{}).
 // begin starts an attempt. The caller must end it once.
 func (c *Client) begin(ctx context.Context, e *endpoint, request proto.Message, wait time.Duration, stream bool) *attempt {
 	e.use()
-	a := &attempt{client: c, endpoint: e, request: request, start: time.Now(), wait: wait, stream: stream}
+	a := &attempt{client: c, endpoint: e, request: request, start: time.Now(), wait: wait, upload: uploadTime(request), stream: stream}
 	a.ctx, a.cancel = context.WithCancelCause(context.WithValue(e.bind(ctx), boundAttempt{}, a))
 	c.cluster.catchUp(e)
 	if e.relay {
@@ -108,7 +111,7 @@ func (a *attempt) monitor() error {
 	if !a.stream {
 		// Two patiences leave time for two comparisons with other relays.
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadlineCause(ctx, due.Add(attemptLimit+2*a.patience+a.uploadTime()), errLate)
+		ctx, cancel = context.WithDeadlineCause(ctx, due.Add(attemptLimit+2*a.patience+a.upload), errLate)
 		defer cancel()
 	}
 	gaps, wasUnready, tested := retry.Doubling(lateAfter, longestProbeGap), false, false
@@ -124,7 +127,7 @@ func (a *attempt) monitor() error {
 		err := a.checkEndpoint(ctx)
 		// A keeper holds its calls through a short election, so it has to be unready twice.
 		unready := errors.Is(err, errNotReady)
-		if err != nil && (!unready || wasUnready) {
+		if err != nil && (!unready || wasUnready && a.leavesUnready(ctx)) {
 			return err
 		}
 		wasUnready = unready
@@ -139,9 +142,20 @@ func (a *attempt) monitor() error {
 	return context.Cause(ctx)
 }
 
+// leavesUnready reports whether to give up on an endpoint that is not ready. A relay needs only one keeper for
+// an export, and may be looking for one that does not hang. So it is left only for a relay that is ready.
+func (a *attempt) leavesUnready(ctx context.Context) bool {
+	if !a.stream || !a.endpoint.relay {
+		return true
+	}
+	route := a.client.route
+	others := route.others(a.endpoint)
+	return len(others) > 0 && route.moveIfPrompt(ctx, a.endpoint, others[rand.N(len(others))], silenceLimit) == nil
+}
+
 // uploadTime is what a large order may need on a slow link. The server shows meanwhile that it is alive.
-func (a *attempt) uploadTime() time.Duration {
-	if order, isOrder := a.request.(*pb.PostOrderRequest); isOrder {
+func uploadTime(request proto.Message) time.Duration {
+	if order, isOrder := request.(*pb.PostOrderRequest); isOrder {
 		return frames.UploadTime(int64(proto.Size(order)))
 	}
 	return 0

@@ -131,7 +131,7 @@ func (a *attempt) timeRelay(ctx context.Context, wait time.Duration) (_ context.
 		return ctx, func() {}, nil
 	}
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, timed{}, true))
-	late := time.AfterFunc(wait+a.patience+a.uploadTime(), func() { a.leaveIfSlow(ctx) })
+	late := time.AfterFunc(wait+a.patience+a.upload, func() { a.leaveIfSlow(ctx) })
 	return ctx, func() {
 		late.Stop()
 		cancel()

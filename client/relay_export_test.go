@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -109,5 +110,29 @@ func TestAFalseBriefIsBlamedOnItsSourceAndEndsTrustForTheEpoch(t *testing.T) {
 	}
 	if !sources.take(liar, 2, briefs) || len(sources.doubt(2, liar)) != 1 {
 		t.Error("in the next epoch it takes no briefs, or spares their only source")
+	}
+}
+
+// A relay without a quorum can still export a settled epoch, once it has found a keeper that does not hang.
+func TestAnExportLeavesARelayThatIsNotReadyOnlyForOneThatIs(t *testing.T) {
+	const search = 12 * time.Second
+	for otherIsReady, within := range map[bool]time.Duration{false: search, true: 4 * time.Second} {
+		t.Run(fmt.Sprint(otherIsReady), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startRelays(t, 2)
+				client, preferred := newClient(t, network, mocks, Options{})
+				for _, m := range preferred {
+					if m.behind.Store(m == preferred[0] || !otherIsReady); m.behind.Load() {
+						serveExport(m, pauseAt(1, search))
+					} else {
+						serveExport(m, pauseAt(0, 0))
+					}
+				}
+				start := time.Now()
+				if items, err := countExport(t, client); err != nil || items != relayedEntries+1 || time.Since(start) > within {
+					t.Errorf("after %v of virtual time, the export gives %d items and the error %v", time.Since(start), items, err)
+				}
+			})
+		})
 	}
 }

@@ -94,13 +94,13 @@ func TestACallWaitsUntilItsSearchHasAskedEveryKeeper(t *testing.T) {
 		}
 		var mu sync.Mutex
 		var asked []string
-		// Only the keeper that is asked last answers.
+		// No keeper answers until the last has been asked.
 		dial := func(ctx context.Context, kind, address string) (net.Conn, error) {
 			mu.Lock()
 			if address != gone && !slices.Contains(asked, address) {
 				asked = append(asked, address)
 			}
-			silent := address != gone && slices.Index(asked, address) < count-1
+			silent := address != gone && len(asked) < count
 			mu.Unlock()
 			if silent {
 				return nil, dropCall(ctx)
@@ -109,8 +109,8 @@ func TestACallWaitsUntilItsSearchHasAskedEveryKeeper(t *testing.T) {
 		}
 		c := must[*Client](t)(New(network, Options{Dial: dial}))
 		defer c.Close()
-		if err := claim(t, c); c.Relays().GetGeneration() != 9 {
-			t.Errorf("the call ended without the list: %v", err)
+		if err := claim(t, c); err != nil || c.Relays().GetGeneration() != 9 {
+			t.Errorf("the call ended with the list {%v}: %v", c.Relays(), err)
 		}
 		time.Sleep(attemptLimit)
 	})

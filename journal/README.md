@@ -348,11 +348,14 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
 |  | [Probes on one connection hid that the other was stuck](bug-new-probes-hide-a-stuck-connection.md) |
 |  | [After clocks are put back, an outage splits record time between keepers (open)](bug-new-outage-splits-record-time.md) |
-|  | [A runner whose latency varies earns little (open)](bug-new-uneven-latency.md) |
+|  | [A runner whose latency varied earned little](bug-new-uneven-latency.md) |
 |  | [A lying relay delayed a module](bug-new-relay-stretches-a-module.md) |
 |  | [Replacing the only relay stranded its hosts](bug-new-empty-list-strands-hosts.md) |
 |  | [`assay watch` ended at any change of keepers](bug-new-watch-ends-with-a-change.md) |
 |  | [A relay's word that a keeper is gone](bug-new-a-relays-word-that-a-keeper-is-gone.md) |
+|  | [Exports and watchers behind a relay without a quorum](bug-new-relays-without-a-quorum.md) |
+|  | [The facts example never ended when its output failed](bug-new-facts-example-never-ends.md) |
+|  | [The relays' tests under the race detector, and a race](bug-new-relays-tests-and-the-race-detector.md) |
 |  | [Exports of a larger past took a keeper beyond its memory limit](bug-new-exports-of-a-larger-past.md) |
 |  | [Under a sound module, unopened fakes were checked before paid claims](bug-new-unopened-fakes-went-first.md) |
 |  | [A relay of version 3 spoils large exports of version 4](bug-new-old-relay-spoils-exports.md) |

@@ -12,7 +12,7 @@
 | The test of a panic under HTTP was deleted. | It is back, beside the one for frames. |
 | A flood's callers left 16 answers unread, and not 64. | 64. |
 | Two planted bugs of the fault check were dropped. | They are `burns-abandoned` and `forgets-orders`, by guard comments, so a test shows that they still fit. |
-| The race detector never ran the tests of relays, the server, storage or the wire. | It runs all but the relays'. Those passed under it in four runs, with no race found. But it must run them on one thread, where they take up to 5 minutes, and in a fifth run a change of keepers failed for want of a confirmation. We did not trace that, and took them out again. |
+| The race detector never ran the tests of relays, the server, storage or the wire. | It does. [The relays' needed more than one thread](bug-new-relays-tests-and-the-race-detector.md). |
 | The frames' reader had no fuzz target. | `FuzzReader`. |
 
 `TestARelayThatSitsOnNewsIsLeft` keeps its extra patience. A client leaves a late relay only once it has found a prompt one, which ended [the dial storm](dial-storm.md), and the test checks both leaving and staying.

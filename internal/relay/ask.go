@@ -104,6 +104,9 @@ func (r *Relay) askWithoutQuorum(ctx context.Context, q *pb.Question) *pb.AskRes
 		u = r.uplinkTo(q.GetKeeper())
 	}
 	if u == nil || u.condition() == unreachable {
+		if q.GetKeeper() != 0 && r.leastBusy().condition() != unreachable {
+			return &pb.AskResponse{KeeperGone: true}
+		}
 		return nil
 	}
 	reply := u.batchers.of(ctx, envelope.LookUp).pass(ctx, q).reply

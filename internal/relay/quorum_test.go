@@ -38,6 +38,10 @@ func TestARelayServesWhatOneKeeperCan(t *testing.T) {
 			break
 		}
 	}
+	n.Until("the relay says that keeper 2 is gone, so that a watcher need not wait for it", func() bool {
+		_, err := reader.Via(2).GetHead(t.Context(), new(pb.GetHeadRequest))
+		return err != nil && strings.Contains(err.Error(), "cannot reach that keeper")
+	})
 	if _, err := reader.GetEpoch(t.Context(), new(pb.GetEpochRequest)); pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE {
 		t.Errorf("without a quorum, the open epoch gives: %v", err)
 	}
