@@ -335,6 +335,17 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 58d | [A power cut could lose a payout's file after its debit](bug-58d-payout-file-not-durable.md) |
 | 58e | [A damaged `backup.json` had the exit code of bad input](bug-58e-damaged-manifest.md) |
 | 58f | [A burn that a backup lacked could not be made good](bug-58f-a-lost-burn.md) |
+| 58 | [Bug 58: lost claims, a failed start, and the leads that nobody had run](bug-58-leads.md) |
+| 58g | [A debit could end the recall before it had run](bug-58g-a-debit-ended-the-recall.md) |
+| 58h | [A debit of the deposit took earnings that were yet to be recalled](bug-58h-deposit-before-the-recall.md) |
+| 58i | [On a stock Debian, a keeper listened where nobody could reach it](bug-58i-own-name-is-loopback.md) |
+| 58j | [`host test` ignored settings that were ordered](bug-58j-host-test-ignored-an-order.md) |
+| 58k | [A disk that failed during the start gave the exit code of bad input](bug-58k-disk-fails-at-the-start.md) |
+| 58l | [A valid module with a padded opcode was refused as invalid](bug-58l-padded-opcode.md) |
+| 58m | [The example host made no claim after an unfunded refusal](bug-58m-example-host-gave-up.md) |
+| 58n | [The first keeper was never refilled from an empty disk and its first network file](bug-58n-empty-disk-and-first-file.md) |
+| 58o | [A client with little patience never left an overloaded keeper](bug-58o-impatient-client-stays.md) |
+| 58p | [Calls for unknown modules made a relay's download start over](bug-58p-other-names-reset-a-download.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |
 |  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |

@@ -20,9 +20,9 @@ We played the fault check with 2,000 hosts and `--modules`, which orders a new m
 | 12f23fd | 3, 7 | one failing unit | about 155 | 2,000; 901 |
 | 12f23fd | 5 | none | 251 | 1,996 |
 
-So it came back. In each such epoch the outage had restarted the work phase, and the machine was overloaded. The recorded calls of epoch 7 at 3059baf and of epoch 2 at 12f23fd show where the claims went. Once the keepers were back, they took the claims as these came, at an even 100 or so a second, until the seal. The missing ones had not been sent.
+So it came back. In each such epoch the outage had restarted the work phase, and the machine was overloaded. The recorded calls of epoch 7 at 3059baf and of epoch 2 at 12f23fd show where the claims went. Once the keepers were back, they took the claims as these came, at an even 100 to 200 a second, until the seal. The missing ones had not been sent.
 
-The check plays 500 hosts in each process, on three threads, so they compute a module's units one host after another. The 48 hosts that had a process of their own all claimed in every one of those epochs. Both runs kept every promise.
+The check plays 500 hosts in each process, on three threads, so they compute a module's units one host after another. The 48 hosts that had a process of their own all logged a claim in every one of those epochs. Both runs kept every promise.
 
 Our guess had been the download of the module. In these runs it was the check's own lack of cores. The first event's record is gone, so that it had the same cause is an inference. Nothing was changed.
 
@@ -135,7 +135,7 @@ We matched each to the page of its fix, and did not run it again.
 | A lost certificate of a dealt keeper | [its page](bug-new-dealt-keeper-cannot-be-repaired.md) |
 | A refounding locks a larger bond | [its page](bug-new-refounding-raises-bonds.md) |
 | A leader that started among wrong clocks; an outage while record time is ahead | [its page](bug-new-keeper-without-record-time.md), [its page](bug-new-outage-splits-record-time.md) |
-| 16 terms with slow syncs; an election after a keeper's return | [its page](bug-new-slow-disks-elect-for-ever.md) |
+| 16 terms with slow syncs | [its page](bug-new-slow-disks-elect-for-ever.md) |
 | An undo that lands after the join; a cancelled change with no warning | [its page](bug-new-a-join-overtakes-its-undoing.md), [its page](bug-new-a-change-cancelled-in-silence.md) |
 | A read error erases `followed.bin`; `host init --for` ignores it | [its page](bug-new-followed-file-erased.md) |
 | `Ask` sends only a higher roster | [its page](bug-new-relay-keeps-a-cancelled-roster.md) |
@@ -155,5 +155,5 @@ We matched each to the page of its fix, and did not run it again.
 | Earnings that a refounding by an earlier release forgot | No recall can read them, as the old statements are not on the new record. The funds stay, as deposit. |
 | A refill under 2.5 MiB/s | With short epochs and a large state, it may never end. |
 | Four hosts with adjacent process IDs fell silent once | No log was kept, and two runs of that seed did not repeat it. |
-| A leader's link at 8 KB/s stopped the record for 7.6 s, once; a newcomer whose links fail in its first second | A short stall. |
+| A leader's link at 8 KB/s stopped the record for 7.6 s, once; an election after a keeper's return to slow disks, once; a newcomer whose links fail in its first second | A short stall. |
 | Not played at all | btrfs; a power cut in the founding ceremony; a refill across an upgrade; second committees with a module, across an upgrade or at scale; the recall's time on a long history; many newcomers behind one address; keepers that stall while they answer probes; the last release's TypeScript examples; the explorer on displaced claims and on epochs of rules 1 and 2. |
