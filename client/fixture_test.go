@@ -38,6 +38,7 @@ type mock struct {
 	signer      protocol.Signer
 	server      *http.Server
 	certificate tls.Certificate
+	framed      bool
 	*wire
 
 	paused, cutOff, behind, holdsWatch atomic.Bool

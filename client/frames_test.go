@@ -21,6 +21,7 @@ var mockProtocols = []string{"frames", onlyConnect}
 
 // speakFrames has a mock take its unary calls in frames too.
 func (m *mock) speakFrames(t testing.TB) {
+	m.framed = true
 	methods := frames.Methods{}
 	methods.Add(api.NodeServiceName, m)
 	methods.Add(api.RecordServiceName, m)
@@ -33,7 +34,7 @@ func (m *mock) speakFrames(t testing.TB) {
 	}
 }
 
-func (m *mock) speaksFrames() bool { return m.server.TLSNextProto[frames.Protocol] != nil }
+func (m *mock) speaksFrames() bool { return m.framed }
 
 func (m *mock) serveFrames(t testing.TB, conn *tls.Conn, methods frames.Methods) {
 	ctx, cancel := context.WithCancel(context.Background())
