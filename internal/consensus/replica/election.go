@@ -89,12 +89,15 @@ func (n *Node) mayCampaign() bool {
 	// Raft reads every unapplied entry before it campaigns, and after a start
 	// that is a whole epoch.
 	replaying := n.self.standing < current && n.applied < n.hard.GetCommit()
-	return n.leader == raft.None && n.self.standing > wiped && !replaying && n.isVoter(n.cfg.ID) && n.quorumLive()
+	return n.leader == raft.None && n.self.standing > wiped && !replaying && n.isVoter(n.cfg.ID) &&
+		!n.storesVote(n.self) && n.quorumLiveBut(n.storesVote)
 }
 
-func (n *Node) quorumLive() bool {
+func (n *Node) quorumLive() bool { return n.quorumLiveBut(func(*link) bool { return false }) }
+
+func (n *Node) quorumLiveBut(leftOut func(*link) bool) bool {
 	return n.quorate(func(l *link) standing {
-		if !n.live(l) {
+		if !n.live(l) || leftOut(l) {
 			return wiped
 		}
 		return l.standing

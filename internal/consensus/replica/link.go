@@ -31,12 +31,13 @@ type link struct {
 	grantsAs standing
 
 	// On a leader, for its term.
-	answerTick int64
-	acked      uint64 // the highest entry acknowledged
-	counted    uint64 // how much of that Raft has been told
-	rejoinTick int64  // no rejoin entry is proposed before this tick
-	resendTick int64  // no snapshot is given up before this tick
-	offerTick  int64  // after an offer of the lead to it, no other is made before this tick
+	answerTick   int64
+	acked        uint64 // the highest entry acknowledged
+	counted      uint64 // how much of that Raft has been told
+	rejoinTick   int64  // no rejoin entry is proposed before this tick
+	snapshotTick int64  // when the last snapshot was sent
+	resendTick   int64  // no snapshot is given up before this tick
+	offerTick    int64  // after an offer of the lead to it, no other is made before this tick
 }
 
 func (n *Node) link(id uint64) *link {
@@ -92,7 +93,7 @@ func (n *Node) sendRaft(m *pb.Message) {
 	}
 	to := n.link(m.GetTo())
 	if m.GetType() == pb.MsgSnap {
-		to.resendTick = n.ticks + snapshotPatience(m.GetSnapshot())
+		to.snapshotTick, to.resendTick = n.ticks, n.ticks+snapshotTicks
 	}
 	if m.GetType() == pb.MsgApp {
 		m.Entries = n.nameCopies(m.GetEntries(), to)
@@ -115,7 +116,7 @@ func (n *Node) sendBeats() {
 
 func (n *Node) sendProbes() {
 	for _, l := range n.peers() {
-		n.send(l.id, Message{kind: kindProbe})
+		n.send(l.id, Message{kind: kindProbe, probeTick: n.ticks})
 	}
 }
 
@@ -123,7 +124,7 @@ func (n *Node) sendBeat(to *link) {
 	wall, mono := n.cfg.Clock()
 	n.send(to.id, Message{kind: kindBeat, beat: beat{
 		wallMs: wall, recordMs: mono + n.time.offsetMs, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
-		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to), count: n.countAt(mono),
+		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to), count: n.countAt(mono), probeTick: to.path.probeTick,
 	}})
 }
 

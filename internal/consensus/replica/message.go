@@ -24,7 +24,7 @@ const (
 const (
 	// headerSize covers the version, kind, standing and both incarnations.
 	headerSize = 3 + 8 + 8
-	beatSize   = 10 * 8
+	beatSize   = 12 * 8
 	// maxUrgentBytes of small proposals in one message may pass bulk data.
 	maxUrgentBytes = 64 << 10
 )
@@ -43,6 +43,8 @@ type Message struct {
 	beat beat
 	raft *pb.Message
 	copy proposalCopy
+	// probeTick is the sender's tick, in a probe.
+	probeTick int64
 	// encoded is set on a copy that is being sent.
 	encoded []byte
 }
@@ -60,6 +62,7 @@ type beat struct {
 	wantsWhole keeperSet // those whose copies it has lately lacked
 	pace       pace
 	count      count
+	probeTick  int64 // that of the receiver's latest probe that has come
 }
 
 // age bounds how long ago the beat was made. It is prompt if that is close enough to tell the time by.
@@ -76,22 +79,23 @@ func (b beat) appendTo(data []byte) []byte {
 		}
 	}
 	return appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bits, b.pace.applied, uint64(b.pace.lostMs),
-		uint64(b.wantsWhole), uint64(b.recordMs), uint64(b.count.ms), b.count.term)
+		uint64(b.wantsWhole), uint64(b.recordMs), uint64(b.count.ms), b.count.term, uint64(b.pace.writeTicks), uint64(b.probeTick))
 }
 
 // flags lists what a beat sends as the bits of one word, lowest first.
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.installing, &b.receives, &b.pace.lagging, &b.pace.backlogged, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless,
-		&b.count.ahead,
+		&b.count.ahead, &b.pace.storesVote,
 	}
 }
 
 func decodeBeat(body []byte) beat {
 	b := beat{
 		wallMs: int64(word(body, 0)), sentMs: int64(word(body, 1)), echoMs: int64(word(body, 2)),
-		pace: pace{applied: word(body, 4), lostMs: int64(word(body, 5))}, wantsWhole: keeperSet(word(body, 6)), recordMs: int64(word(body, 7)),
-		count: count{ms: int64(word(body, 8)), term: word(body, 9)},
+		pace:       pace{applied: word(body, 4), lostMs: int64(word(body, 5)), writeTicks: int64(word(body, 10))},
+		wantsWhole: keeperSet(word(body, 6)), recordMs: int64(word(body, 7)),
+		count: count{ms: int64(word(body, 8)), term: word(body, 9)}, probeTick: int64(word(body, 11)),
 	}
 	for i, flag := range b.flags() {
 		*flag = word(body, 3)&(1<<i) != 0
@@ -116,7 +120,7 @@ func (m Message) Encode() ([]byte, error) {
 	case m.kind == kindRaft:
 		return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(m.header(proto.Size(m.raft)), m.raft)
 	case m.kind == kindProbe:
-		return append(m.header(probeBytes), make([]byte, probeBytes)...), nil
+		return append(appendWords(m.header(probeBytes), uint64(m.probeTick)), make([]byte, probeBytes-8)...), nil
 	}
 	return m.beat.appendTo(m.header(beatSize)), nil
 }
@@ -160,7 +164,8 @@ func (m *Message) decodeBody(body []byte) error {
 	case m.kind == kindBeat && len(body) == beatSize:
 		m.beat = decodeBeat(body)
 		return nil
-	case m.kind == kindProbe:
+	case m.kind == kindProbe && len(body) == probeBytes:
+		m.probeTick = int64(word(body, 0))
 		return nil
 	case m.kind == kindCopy && len(body) > prefixSize && body[0] == formatProposal:
 		m.copy = proposalCopy{number: word(body[1:], 0), data: bytes.Clone(body)}

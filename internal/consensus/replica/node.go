@@ -87,9 +87,8 @@ type Node struct {
 	applied uint64
 	stamp   int64 // no earlier than any stamp in the log
 
-	disk        DiskEnd
-	writing     int   // writes handed out and not yet durable
-	writtenTick int64 // when the disk last made progress or was idle
+	disk   DiskEnd
+	writes writes
 
 	election  election
 	tenure    tenure
@@ -178,9 +177,7 @@ func (n *Node) Tick() {
 	n.input(func() {
 		n.ticks++
 		n.self.heardTick = n.ticks
-		if n.writing == 0 {
-			n.writtenTick = n.ticks
-		} else if n.ticks-n.writtenTick > deadDiskTicks {
+		if n.writes.tick(n.ticks); n.ticks-n.writes.writtenTick > deadDiskTicks {
 			n.err = fmt.Errorf("the disk has finished no write for %v", deadDiskTicks*TickInterval)
 		}
 		_, n.time.agreed = n.readClocks()
@@ -227,6 +224,8 @@ func (n *Node) Step(m Message) {
 		switch m.kind {
 		case kindBeat:
 			n.takeBeat(from, m.beat)
+		case kindProbe:
+			from.path.probeTick = max(from.path.probeTick, m.probeTick)
 		case kindRaft:
 			n.route(from, m.standing, m.raft)
 		}
@@ -277,8 +276,7 @@ func (n *Node) propose(proposals []*pb.Entry) {
 func (n *Node) Written(writes []Write) {
 	for _, w := range writes {
 		n.input(func() {
-			n.writing--
-			n.writtenTick = n.ticks
+			n.writes.end(w, n.ticks)
 			n.disk.extend(w)
 			if w.install != nil {
 				n.snapshots.installing--
@@ -397,7 +395,7 @@ func (n *Node) queueAppend(m *pb.Message, promise bool) {
 
 func (n *Node) queueWrite(w Write) {
 	w.hard = n.hard
-	n.writing++
+	n.writes.begin(w)
 	n.out.Writes = append(n.out.Writes, w)
 }
 

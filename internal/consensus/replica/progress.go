@@ -59,6 +59,9 @@ type pace struct {
 	clockless bool
 	// fruitless is set by a leader that has long been unable to commit.
 	fruitless bool
+	// storesVote and writeTicks tell of a slow disk.
+	storesVote bool
+	writeTicks int64
 }
 
 // peerProgress is another keeper's pace, and how long it has been ahead of this one.
@@ -90,6 +93,7 @@ func (n *Node) pace() pace {
 		applied: n.applied, lostMs: p.lostMs, lagging: p.lag != "",
 		backlogged: n.stuckFor(stuckTicks) || n.ticks-p.markTick >= behindTicks,
 		cutOff:     n.reach.cutOff, noProofs: n.reach.noProofs, clockless: !n.time.agreed, fruitless: n.fruitlessFor(fruitlessTicks),
+		storesVote: n.storesVote(n.self), writeTicks: n.writeTicks(),
 	}
 }
 

@@ -30,6 +30,9 @@ type path struct {
 	beatTick, promptTick, bulkTick int64
 	// receivesOurs is what that keeper last said of this one's messages.
 	receivesOurs bool
+	// probeTick is that of its latest probe, by its own count. passedTick is that of the latest of this keeper's
+	// that it has had, so all that was sent earlier on the bulk lane has arrived or is lost.
+	probeTick, passedTick int64
 }
 
 // newPath takes a keeper that is first heard from to be well connected.
@@ -38,7 +41,7 @@ func newPath(tick int64) path {
 }
 
 func (p *path) take(b beat, tick, monoMs int64) {
-	p.beatTick, p.receivesOurs = tick, b.receives
+	p.beatTick, p.receivesOurs, p.passedTick = tick, b.receives, max(p.passedTick, b.probeTick)
 	if _, prompt := b.age(monoMs); prompt {
 		p.promptTick = tick
 	}

@@ -13,6 +13,8 @@ const (
 	quorumTicks    = 30
 	diskTicks      = 200
 	fruitlessTicks = 5 * ticksASecond
+	// Both limits grow by the time of slowWrites on a majority. An entry waits for one write, and takes another.
+	slowWrites = 3
 	// The next leader may do no better, if all disks or links are slow. So each resignation for
 	// lack of commits doubles that keeper's limit, up to maxDoublings times, until forgiveTicks pass without one.
 	maxDoublings = 4
@@ -80,11 +82,12 @@ func (n *Node) checkLeadership() {
 		}
 		return l.countsAs(l.standing)
 	})
-	stalled := n.ticks-n.writtenTick > diskTicks
+	slowTicks := slowWrites * n.quorumWriteTicks()
+	stalled := n.ticks-n.writes.writtenTick > diskTicks+slowTicks
 	blocked := n.electionWouldUnblock()
 	// It cannot hand over, since its heir would first need all of its entries.
 	cutOff := n.progress.lag == lagCutOff
-	fruitless := n.fruitlessFor(fruitlessTicks<<max(n.tenure.doublings, n.tenure.hardWon)) && slices.ContainsFunc(n.workingVoters(), couldLead) // guard: fruitless-leader
+	fruitless := n.fruitlessFor(fruitlessTicks<<max(n.tenure.doublings, n.tenure.hardWon)+slowTicks) && slices.ContainsFunc(n.workingVoters(), couldLead) // guard: fruitless-leader
 	if followed && !stalled && !blocked && !cutOff && !fruitless {
 		return
 	}

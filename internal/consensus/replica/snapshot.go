@@ -12,11 +12,6 @@ import (
 // snapshotTicks is how long a leader waits for news of a snapshot it sent.
 const snapshotTicks = 30
 
-// snapshotPatience allows for a slow link, of 2.5 MiB a second.
-func snapshotPatience(s *pb.Snapshot) int64 {
-	return snapshotTicks + int64(len(s.GetData())>>17)
-}
-
 type snapshots struct {
 	installing int   // received snapshots being prepared or written
 	failure    error // why the last transfer failed
@@ -81,10 +76,14 @@ func (n *Node) acceptSnapshot(s *pb.Snapshot) {
 func stampOf(s *pb.Snapshot) int64 { return int64(word(s.GetData()[1:], 0)) }
 
 // retrySnapshots gives up on snapshots of which there is no news, so that
-// Raft sends them again.
+// Raft sends them again. One that no later probe has passed is still on its way, however slow the link.
 func (n *Node) retrySnapshots() {
 	for _, l := range n.links {
-		if l.resendTick != 0 && n.ticks >= l.resendTick {
+		switch {
+		case l.resendTick == 0:
+		case l.path.passedTick <= l.snapshotTick:
+			l.resendTick = max(l.resendTick, n.ticks+snapshotTicks)
+		case n.ticks >= l.resendTick:
 			l.resendTick = 0
 			n.raft.ReportSnapshot(l.id, raft.SnapshotFailure)
 		}
