@@ -12,7 +12,7 @@
 
 **Set aside.** Taking epochs at their word until the walk reaches them would bring the first bug back for those minutes.
 
-**The year's benchmark** hung, because its copies of epoch 1 named the wrong epoch before. It also took the number of facts for fixed, though a claim that passes before it is accepted has two. And it wanted 100 lines from a history of 40 epochs.
+**The year's benchmark** hung, because its copies of epoch 1 named the wrong epoch before. It also took the number of facts for fixed, though a claim that is accepted before it passes has two. And it wanted 100 lines from a history of 40 epochs.
 
 **Tests.** `TestEpochsAreTracedToTheLogOnceAndNotAfterEachStart` and `TestALookUpLeavesALongWalkToTheBackground` count the files that are opened.
 

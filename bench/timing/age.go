@@ -60,7 +60,7 @@ func (m *market) age(last uint64) (whole []uint64) {
 	return whole
 }
 
-// countFacts counts an index's facts. A claim that passed before it was accepted has two.
+// countFacts counts an index's facts. A claim that was accepted before it passed has two.
 func countFacts(rows []archive.Row) (count uint64) {
 	for _, row := range rows {
 		if row.Key[0] == 'f' {
