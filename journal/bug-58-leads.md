@@ -143,6 +143,7 @@ We matched each to the page of its fix, and did not run it again.
 | A relay forges `keeper_gone`; `Via` takes it as final | [its page](bug-new-a-relays-word-that-a-keeper-is-gone.md) |
 | A retried ballot's receipt of duplicates | [its page](bug-new-retry-got-a-receipt-of-duplicates.md) |
 | A signer with no owner splits the verifiers | [its page](bug-new-signer-with-no-owner.md) |
+| A refill under 2.5 MiB/s never ends | [its page](bug-new-refill-over-a-slow-link.md) |
 
 ## Not tried
 
@@ -153,7 +154,6 @@ We matched each to the page of its fix, and did not run it again.
 | A cartel's invalid votes count as turnout | Keepers call second committees that cannot cover, and honest hosts owe those votes. No verdict changes. |
 | Calls ignore validators' backlog; a validator with 8 times too much work tries every check and ends none | Hosts that barely keep up lose more duties' pay than they need to. |
 | Earnings that a refounding by an earlier release forgot | No recall can read them, as the old statements are not on the new record. The funds stay, as deposit. |
-| A refill under 2.5 MiB/s | With short epochs and a large state, it may never end. |
 | Four hosts with adjacent process IDs fell silent once | No log was kept, and two runs of that seed did not repeat it. |
 | A leader's link at 8 KB/s stopped the record for 7.6 s, once; an election after a keeper's return to slow disks, once; a newcomer whose links fail in its first second | A short stall. |
 | Not played at all | btrfs; a power cut in the founding ceremony; a refill across an upgrade; second committees with a module, across an upgrade or at scale; the recall's time on a long history; many newcomers behind one address; keepers that stall while they answer probes; the last release's TypeScript examples; the explorer on displaced claims and on epochs of rules 1 and 2. |
