@@ -20,6 +20,27 @@ const (
 	mostCalled = 1 << 15
 )
 
+// timedJobs sums the jobs that a keeper has run in an epoch.
+type timedJobs struct{ all, slowest timedJob }
+
+type timedJob struct {
+	took    time.Duration
+	samples int
+}
+
+func (t *timedJobs) add(took time.Duration, samples int) {
+	t.all = timedJob{t.all.took + took, t.all.samples + samples}
+	if took > t.slowest.took {
+		t.slowest = timedJob{took, samples}
+	}
+}
+
+// usualSampleTime is the mean without the slowest job, or 0 if no other has run. A moment in which the machine was
+// busy says little of the seconds to come, and a call cannot be taken back.
+func (t *timedJobs) usualSampleTime() time.Duration {
+	return (t.all.took - t.slowest.took) / time.Duration(max(t.all.samples-t.slowest.samples, 1))
+}
+
 // callSecondCommittees hands this keeper's costliest claims to second committees, so that those
 // and the keeper finish together. A sample costs validators 64 times what it costs a keeper,
 // so it does that only if the keeper alone would take longer than the first round did.
@@ -30,7 +51,7 @@ func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
 	}
 	firstRound := float64(e.lastVotes) / float64(e.voted)
 	// These are the times that one sample adds. Every other keeper calls about as much as this one.
-	keeperCost := float64(e.sampleTime) / float64(p.config.Workers)
+	keeperCost := float64(min(e.sampleTime, e.timed.usualSampleTime())) / float64(p.config.Workers)
 	committeeCost := firstRound * secondCheckers * float64(max(len(now.Live), 1)) / (float64(e.voted) * committee.Slots * vote.Window)
 	keeperTime, committeeTime := 0.0, float64(callDelay)
 	for _, t := range e.queue {

@@ -148,9 +148,11 @@ func (j *Job) noteNoResult(t task) {
 
 func (j *Job) noteTime(took time.Duration, samples int) {
 	width := j.epoch.checker.Width()
-	each := max(took/time.Duration((samples+width-1)/width*width), 1)
+	samples = (samples + width - 1) / width * width
+	each := max(took/time.Duration(samples), 1)
 	j.planner.mu.Lock()
 	defer j.planner.mu.Unlock()
+	j.epoch.timed.add(took, samples)
 	if e := j.epoch; e.sampleTime == 0 {
 		e.sampleTime = each
 	} else {

@@ -85,6 +85,7 @@ type epoch struct {
 	idleAt uint64
 	// sampleTime is how long a sample has lately taken one worker. It is 0 until one has run.
 	sampleTime time.Duration
+	timed      timedJobs
 	// voted counts the claims that have had a vote, and votes their votes. lastVotes sums the times from the seed to the latest of each.
 	voted, votes int
 	lastVotes    time.Duration
