@@ -194,9 +194,11 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 7b | [A refill dropped proofs that were within retention](bug-07b-refill-drops-kept-proofs.md) |
 | 7c | [One lost proof failed `status --wait` for 48 epochs](bug-07c-lost-proof-blocks-status.md) |
 | 7d | [A change of keepers could leave a proof behind](bug-07d-proofs-in-a-change-of-keepers.md) |
+| 7e | [A successor took over before it had the leaving keeper's older proofs](bug-07e-successor-joined-without-the-openings.md) |
 | 8a | [The log did not notice that its newest segment was gone](bug-08a-missing-newest-segment.md) |
 | 8b | [Damage within the last sync was cut off as a torn tail](bug-08b-damage-in-the-last-sync.md) |
 | 9 | [The first keeper's old disk led a record of its own](bug-09-first-keepers-old-disk.md) |
+| 9b | [The first keeper's old disk still served if it was started at once](bug-09b-old-disk-restarted-at-once.md) |
 | 10a | [A bad archive file halted its keeper at every read, and nothing looked for one](bug-10a-bad-archive-files.md) |
 | 10b | [A refill never ended if the leader lacked a file, or the keeper's own disk was full](bug-10b-refill-has-one-source.md) |
 | 10c | [A bad sector in `openings/` halted the keeper at every start](bug-10c-bad-sector-in-openings.md) |
@@ -244,6 +246,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 25a | [A restart during a change forgot the leaving keeper](bug-25a-restart-forgot-the-leaving-keeper.md) |
 | 25b | [A leaving keeper could not be vouched for](bug-25b-no-vouch-for-a-leaving-keeper.md) |
 | 25c | [A lone keeper that restarted after `keepers add` never led again](bug-25c-lone-keeper-restart.md) |
+| 25d | [A leaving keeper was not found if the others had not applied the change](bug-25d-leaving-keeper-after-a-power-cut.md) |
 | 26a | [A leader with a slow or small-packet link kept the lead, and the record stopped](bug-26a-leader-with-a-bad-link.md) |
 | 26b | [One follower's slow paths held up the whole log](bug-26b-slow-copies.md) |
 | 26c | [A follower that received nothing kept the leader from discarding its log](bug-26c-deaf-follower-pins-the-log.md) |
@@ -268,6 +271,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 34b | [A suspended machine could stamp an old time](bug-34b-suspended-machine.md) |
 | 35 | [Relays and keepers gave up on a slow name server](bug-35-relays-and-keepers-dial-too-briefly.md) |
 | 36 | [A restarted keeper called needless second committees](bug-36-restart-called-needless-committees.md) |
+| 36b | [One slow job called needless second committees](bug-36b-a-busy-moment-called-committees.md) |
 | 37 | [The operator's key got the whole group key, off the record](bug-37-group-key-off-the-record.md) |
 | 38a | [One address stopped the record with frames that are no call](bug-38a-frames-that-are-no-call.md) |
 | 38b | [Eight addresses took all of a keeper's cores](bug-38b-strangers-together.md) |
@@ -358,7 +362,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Ordinary exports took a keeper and a relay past their memory limit](bug-new-exports-pass-the-memory-limit.md) |
 |  | [Readers that stalled held up every export at a keeper](bug-new-stalled-exports-hold-up-others.md) |
 |  | [Probes on one connection hid that the other was stuck](bug-new-probes-hide-a-stuck-connection.md) |
-|  | [After clocks are put back, an outage splits record time between keepers (open)](bug-new-outage-splits-record-time.md) |
+|  | [After clocks are put back, an outage splits record time between keepers](bug-new-outage-splits-record-time.md) |
 |  | [A runner whose latency varied earned little](bug-new-uneven-latency.md) |
 |  | [A lying relay delayed a module](bug-new-relay-stretches-a-module.md) |
 |  | [Replacing the only relay stranded its hosts](bug-new-empty-list-strands-hosts.md) |
@@ -385,6 +389,11 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A relay kept a roster that had been cancelled](bug-new-relay-keeps-a-cancelled-roster.md) |
 |  | [A relay whose disk hung froze, and said that it was ready](bug-new-relay-with-a-hung-disk.md) |
 |  | [With slow disks, no election ever ended](bug-new-slow-disks-elect-for-ever.md) |
+| new | [With syncs of 5 s, elections took minutes or never ended](bug-new-slower-disks-elect-for-minutes.md) |
+| new | [A refill over a slow link kept sending its snapshot again](bug-new-refill-over-a-slow-link.md) |
+| new | [After each start, the first look-up of an old epoch read every later one](bug-new-first-look-up-walks-the-archive.md) |
+| new | [`host leave` said "has left" of a machine that had said no goodbye](bug-new-left-with-no-goodbye.md) |
+| new | [Tests that failed by chance](bug-new-tests-that-failed-by-chance.md) |
 |  | [Undoing a transfer wiped the host's unpaid earnings](bug-new-undoing-a-transfer-wipes-earnings.md) |
 |  | [The upgrade burnt every honest bond on a module that the last release had miscompiled](bug-new-upgrade-burnt-bonds-on-a-module.md) |
 |  | [`assay watch` accused an honest keeper when the last relay was removed](bug-new-watch-accuses-an-honest-keeper.md) |

@@ -14,6 +14,6 @@
 
 **Tests.** `TestTheFirstKeepersOldDiskStopsAndIsRefilled`, `TestTheFirstKeepersOldDiskThatRanAloneStopsOnceItIsReached`, `TestOnlyAKeeperOfALaterSignedRosterStopsALoneKeeper` and `TestStatusFailsOnTwoHistories`. The simulation has the longer wait, but no transport, so it does not show rosters.
 
-**Cost.** A lone keeper's restart takes 0.6 s longer. Strangers can finish a handshake on the peer port and send 128 KiB. After a change of keepers, one that is down gets five more dials a second from each other.
+**Cost.** A lone keeper's restart took 0.6 s longer, and takes 2 s longer since [9b](bug-09b-old-disk-restarted-at-once.md). Strangers can finish a handshake on the peer port and send 128 KiB. After a change of keepers, one that is down gets five more dials a second from each other.
 
 **What is left.** While no other keeper can reach it, nothing can tell it from a sound lone keeper. And a copy that was taken while the second keeper was awaited knows that keeper: if it has led alone, it can send it entries in the moment before it is told.
