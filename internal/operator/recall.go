@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -113,6 +114,11 @@ func recallIsDue(ctx context.Context, c *client.Client) (open uint64, due bool, 
 	}
 	due, err = archiveOf{c}.forgets(ctx, 1)
 	return open, due, err
+}
+
+// refuseTooSoon refuses new transfers that would be wrong until what earlier rules left behind is put right.
+func (o Operator) refuseTooSoon(ctx context.Context, order *pb.Order, now *pb.GetSettingsResponse) error {
+	return cmp.Or(o.refuseIfForgotten(ctx, order.GetId(), now), o.refuseDepositBeforeRecall(ctx, order))
 }
 
 // refuseDepositBeforeRecall keeps a debit that is to leave the earnings from taking those that are yet to be recalled.

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -77,7 +76,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		}
 		if now.GetOrder() != nil {
 			err = o.makeRepeat(ctx, order, now)
-		} else if err = cmp.Or(o.refuseIfForgotten(ctx, order.GetId(), now), o.refuseDepositBeforeRecall(ctx, order)); err == nil {
+		} else if err = o.refuseTooSoon(ctx, order, now); err == nil {
 			order.Transfers, err = o.withKeys(ctx, order.GetTransfers())
 		}
 		if now.GetOrder() == nil && pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
