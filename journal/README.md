@@ -377,6 +377,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [The recall took old fees and burns out of later rewards](bug-new-recall-took-old-fees-from-later-rewards.md) |
 |  | [Two refusals of a repeat read as if nothing had been carried out](bug-new-refusals-of-repeats-misled.md) |
 |  | [The guard against subtotals refused plain credit files](bug-new-subtotal-guard-refused-credits.md) |
+| new | [A typed 2,500 credited 2](bug-new-a-comma-split-an-amount.md) |
 |  | [A keeper that did not know record time served its own clock, or led and stamped nothing](bug-new-keeper-without-record-time.md) |
 | new | [A later hold started a held epoch](bug-new-later-hold.md) |
 | new | [A sound module whose samples were slow to confirm lost every honest claim](bug-new-slow-samples-lost-honest-claims.md) |

@@ -41,7 +41,7 @@ func scan(r io.Reader, l layout, add func(record, int) error) (Ignored, error) {
 		case errors.Is(err, io.EOF) && rows == 0:
 			return Ignored{}, errors.New("there are no hosts below the header")
 		case errors.Is(err, io.EOF):
-			return Ignored{Columns: sheet.others, Lines: sheet.above - 1}, nil
+			return Ignored{Columns: sheet.others, Lines: sheet.above - 1}, sheet.splits.check()
 		case err != nil:
 			return Ignored{}, err
 		}
@@ -59,6 +59,9 @@ type sheet struct {
 	others    []string       // the titles of the rest
 	above     int            // lines that the reader did not see
 	escaped   bool           // as in a layout
+	own       bool           // the product wrote it
+	text      string         // that the reader reads
+	splits    splits
 }
 
 func openSheet(r io.Reader, l layout) (*sheet, error) {
@@ -75,7 +78,7 @@ func openSheet(r io.Reader, l layout) (*sheet, error) {
 		var line string
 		line, rest, _ = strings.Cut(rest, "\n")
 		if header, separator, ok := l.parseHeader(line); ok {
-			s := &sheet{reader: newReader(rest, separator), width: len(header), above: above + 1, escaped: l.escaped}
+			s := &sheet{reader: newReader(rest, separator), width: len(header), above: above + 1, escaped: l.escaped, text: rest}
 			if s.positions, s.others, err = l.locate(header); err != nil {
 				return nil, fmt.Errorf("line %d: %w", s.above, err)
 			}
@@ -98,7 +101,7 @@ func (s *sheet) findKeysUnderHost(h header, rows string) {
 	first, _, _ := trial.next() // the row's own turn reports any error
 	if key, _ := parseKey(first.key); key != nil {
 		s.positions["key"], s.others = trial.positions["key"], slices.DeleteFunc(s.others, isHost)
-		s.escaped = true
+		s.escaped, s.own = true, true
 	}
 }
 
@@ -113,6 +116,7 @@ func newReader(text string, separator rune) *csv.Reader {
 // next returns the next record that is not blank and its line, or io.EOF.
 func (s *sheet) next() (record, int, error) {
 	for {
+		from := s.reader.InputOffset()
 		cells, err := s.reader.Read()
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
 			return record{}, 0, fmt.Errorf("line %d: %w", s.above+syntax.StartLine, syntax.Err)
@@ -133,6 +137,9 @@ func (s *sheet) next() (record, int, error) {
 		if len(cells) > s.width {
 			return record{}, 0, fmt.Errorf("line %d: %.60q has no column: write numbers without separators, and quote a name that contains %q",
 				line, cells[len(cells)-1], s.reader.Comma)
+		}
+		if s.reader.Comma == ',' && !s.own {
+			s.splits.add(line, cells, s.text[from:s.reader.InputOffset()], s.positions)
 		}
 		cell := func(name string) string {
 			if i, found := s.positions[name]; found && i < len(cells) {

@@ -1,0 +1,76 @@
+package weights
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	firstGroup = regexp.MustCompile(`^\+?[1-9]\d{0,2}$`)
+	laterGroup = regexp.MustCompile(`^\d{3}(\.\d+)?$`)
+)
+
+// splits finds a number such as 2,500 that was typed without quotes, and so fills two cells. A row that can be read
+// both ways stands only if the others show that its cells are meant: some cannot be, and all have numbers in the same columns.
+type splits struct {
+	// doubt is about the first row that can be read both ways.
+	doubt error
+	// numeric says which cells of the first row are numbers, and mixed whether a later row differs in that.
+	numeric         []int
+	mixed, anyClear bool
+	rows            int
+}
+
+// add takes a row's cells, and its text as it is in the file.
+func (s *splits) add(line int, cells []string, text string, positions map[string]int) {
+	var numeric []int
+	for i, cell := range cells {
+		if name, named := positions["name"]; isDigits(cell) && (!named || i != name) {
+			numeric = append(numeric, i)
+		}
+	}
+	if s.rows++; s.rows == 1 {
+		s.numeric = numeric
+	}
+	s.mixed = s.mixed || !slices.Equal(numeric, s.numeric)
+	for i := range len(cells) - 1 {
+		if !firstGroup.MatchString(cells[i]) || !laterGroup.MatchString(cells[i+1]) {
+			continue
+		}
+		if number := cells[i] + "," + cells[i+1]; strings.Contains(text, number) && readsJoined(cells, i, positions) {
+			if s.doubt == nil {
+				s.doubt = fmt.Errorf("line %d: %s may be one number, which its comma splits into two cells: write it as %s or, if they are two, put a space after the comma",
+					line, number, cells[i]+cells[i+1])
+			}
+			return
+		}
+	}
+	s.anyClear = true
+}
+
+func (s *splits) check() error {
+	if s.anyClear && !s.mixed {
+		return nil
+	}
+	return s.doubt
+}
+
+func isDigits(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
+
+// readsJoined reports whether a row is whole, and has other figures, once a cell is joined with the next.
+func readsJoined(cells []string, at int, positions map[string]int) (differs bool) {
+	joined := slices.Concat(cells[:at], []string{cells[at] + cells[at+1]}, cells[at+2:], []string{""})
+	for column, i := range positions {
+		if i < at || i >= len(cells) || cells[i] == "" || column == "balance" && joined[i] == "" {
+			continue
+		}
+		isFigure := column == "amount" || column == "weight" || column == "balance"
+		if _, err := parseWhole(joined[i]); joined[i] == "" || isFigure && err != nil {
+			return false
+		}
+		differs = differs || isFigure
+	}
+	return differs
+}

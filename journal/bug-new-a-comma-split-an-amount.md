@@ -1,0 +1,15 @@
+# A typed 2,500 credited 2
+
+**Found by** a model's independent test of the operator's tools.
+
+**How it showed.** Under the header `name,amount,note`, the row `b,2,500` credited 2, with 500 as its note. Weights and balances were read in the same way.
+
+**Cause.** A comma in a number was caught only when the row grew wider than the header. A column that rows may leave empty hid it.
+
+**Fix.** A row is in doubt if it is still whole, and has other figures, once two such cells are joined. It stands only if the other rows show that its cells are meant: one is not in doubt, and all have numbers in the same columns. So a column of invoice numbers passes, and a lone numeric note does not.
+
+**A wrong guess.** One plain amount of four digits seemed proof that the typist groups no digits. But people mix `1000` and `2,500` in one file.
+
+**Test.** `TestANumberThatItsCommaSplitsIsRefusedByLine`, for all three readers. The other CSV readers take only files that programs wrote.
+
+**Cost.** An honest `b,2,500` needs a space after its comma, or quotes.
