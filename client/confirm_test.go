@@ -12,6 +12,22 @@ import (
 // dialsBesideRoster counts a client's dials, but for the one to each other keeper that asks for the roster.
 func dialsBesideRoster(mocks []*mock) int32 { return total(mocks, dialsOf) - int32(len(mocks)-1) }
 
+// skipRosterCheck makes a client one whose first call is long past. That call's dials to every keeper would hide others.
+func skipRosterCheck(c *Client) {
+	checks := &c.cluster.confirmation
+	checks.first.Do(func() {
+		checks.done = make(chan struct{})
+		checks.nextAt.Store(new(time.Now().Add(reconfirmEvery)))
+		close(checks.done)
+	})
+}
+
+// firstAndLater plays a test with a client's first call, which dials each other keeper for the roster, and with a later one.
+func firstAndLater(t *testing.T, test func(t *testing.T, prepare func(*Client), rosterDials int32)) {
+	t.Run("first call", func(t *testing.T) { virtual(t, func(t *testing.T) { test(t, func(*Client) {}, 1) }) })
+	t.Run("later call", func(t *testing.T) { virtual(t, func(t *testing.T) { test(t, skipRosterCheck, 0) }) })
+}
+
 // remove has the keepers that stay show a roster without the others.
 func remove(network *pb.Network, staying []*mock) {
 	var keepers []*pb.Keeper

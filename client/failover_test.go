@@ -99,8 +99,20 @@ func TestOverloadedKeepersAreLeftForOneThatIsFree(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)
 		c, preferred := newClient(t, network, mocks, Options{Patience: time.Minute})
-		preferred[0].onClaim, preferred[1].onClaim = overload, overload
+		// A keeper is left at its first refusal after the stay, so all its earlier ones lie within that.
 		start := time.Now()
+		since, refused := start, start
+		for i, stay := range []time.Duration{4 * time.Second, 8 * time.Second} {
+			preferred[i].onClaim = func(ctx context.Context) error {
+				if preferred[i].claims.Load() == 1 {
+					since = refused
+				} else if refused.Sub(since) > stay {
+					t.Errorf("choice %d is asked again after %v of refusals", i, refused.Sub(since))
+				}
+				refused = time.Now()
+				return overload(ctx)
+			}
+		}
 		for range 3 {
 			if err := claim(t, c); err != nil {
 				t.Fatal(err)
@@ -172,10 +184,10 @@ func TestNothingIsSentTwiceToKeepersThatAreSlowButAlive(t *testing.T) {
 		"on every call": func(m *mock) { m.delay.Store(int64(8 * time.Second)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			virtual(t, func(t *testing.T) {
+			firstAndLater(t, func(t *testing.T, prepare func(*Client), rosterDials int32) {
 				network, mocks := startMocks(t, 5)
 				c, preferred := newClient(t, network, mocks, Options{})
-				must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest))) // the first call dials every keeper
+				prepare(c)
 				for _, m := range mocks {
 					slow(m)
 				}
@@ -186,7 +198,8 @@ func TestNothingIsSentTwiceToKeepersThatAreSlowButAlive(t *testing.T) {
 					}
 					dials = append(dials, total(mocks, dialsOf))
 				}
-				if dials[9] != dials[0] {
+				// The check of the roster may carry bytes that hide a keeper's slowness from the first call.
+				if dials[9] != dials[rosterDials] || dials[9] > dials[0]+rosterDials {
 					t.Errorf("the client went on dialling once it knew its keeper to be slow: %v", dials)
 				}
 				time.Sleep(time.Second)

@@ -43,14 +43,15 @@ func TestSlowHandshakeIsNotAbandoned(t *testing.T) {
 }
 
 func TestSlowHandshakesLeadToFewOthers(t *testing.T) {
-	virtual(t, func(t *testing.T) {
+	firstAndLater(t, func(t *testing.T, prepare func(*Client), rosterDials int32) {
 		network, mocks := startMocks(t, 5)
 		for _, m := range mocks {
 			m.handshake = 8 * time.Second
 		}
 		c, _ := newClient(t, network, mocks, Options{})
-		if err := claim(t, c); err != nil || dialsBesideRoster(mocks) > 2 {
-			t.Errorf("after %d dials: %v", dialsBesideRoster(mocks), err)
+		prepare(c)
+		if err := claim(t, c); err != nil || total(mocks, dialsOf) > 2+4*rosterDials {
+			t.Errorf("after %d dials: %v", total(mocks, dialsOf), err)
 		}
 	})
 }

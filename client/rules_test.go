@@ -34,13 +34,14 @@ func TestCallStaysThroughAShortElection(t *testing.T) {
 }
 
 func TestClientsOfADeadKeeperWaitForOneHandshake(t *testing.T) {
-	virtual(t, func(t *testing.T) {
+	firstAndLater(t, func(t *testing.T, prepare func(*Client), rosterDials int32) {
 		network, mocks := startMocks(t, 3)
 		c, preferred := newClient(t, network, mocks, Options{})
+		prepare(c)
 		preferred[0].stop()
 		preferred[1].handshake = 4 * time.Second
-		if err := claim(t, c); err != nil || preferred[2].dials.Load() != 1 || preferred[1].claims.Load() != 1 {
-			t.Errorf("a third keeper got %d dials, of which one asks for the roster: %v", preferred[2].dials.Load(), err)
+		if err := claim(t, c); err != nil || preferred[2].dials.Load() != rosterDials || preferred[1].claims.Load() != 1 {
+			t.Errorf("a third keeper got %d dials: %v", preferred[2].dials.Load(), err)
 		}
 	})
 }

@@ -48,7 +48,7 @@ func (f *faults) configure(_ uint64, config *keeper.Config) {
 
 // moveClock returns once the first keeper's record time has moved forward.
 func (f *faults) moveClock(n *network, by time.Duration) {
-	due := n.Status(1).GetNow() + by.Milliseconds()/2
+	due := n.Answer(1).GetNow() + by.Milliseconds()/2
 	f.skewMs.Add(by.Milliseconds())
 	n.Until("record time has moved", func() bool { return n.Status(1).GetNow() > due })
 }

@@ -138,7 +138,7 @@ func refuseAdminCalls(t *testing.T, c *keepertest.Cluster, old operator.Operator
 		o, ctx := operator.Operator{Client: c.Client, Signer: key}, t.Context()
 		next := &pb.Roster{Generation: 2, Keepers: c.Network.GetKeepers()[:2], Successions: key.Successions}
 		proposal := key.Sign(protocol.ProposalHash(key.Network, next))
-		vouch := key.Sign(protocol.VouchHash(key.Network, 1, c.Status(1).GetStartId()))
+		vouch := key.Sign(protocol.VouchHash(key.Network, 1, c.Answer(1).GetStartId()))
 		var refusals [4]error
 		_, refusals[0] = o.Renew(ctx, c.Authority)
 		_, refusals[1] = c.Client.Reshare(ctx, &pb.ReshareRequest{Roster: next, Signature: proposal})

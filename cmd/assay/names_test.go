@@ -128,8 +128,18 @@ func TestAMachineIsToldToAskItsOwnerForFunds(t *testing.T) {
 	dir, _ := initHost(t)
 	_, err := asOwner("add", "--name", "1", consentOf(t, c, dir), "1")
 	noError(t, err)
-	test := []string{"test", "--dir", dir, "--for", "10ms", "--max-score", "1000"}
-	said := expectOn(t, c, hostCommand(), 0, "Funds", test...)
+	// A machine that stalls while it is timed seems too slow for this score, and needs other funds.
+	selfTest := func() (said string) {
+		c.Until("the machine is timed at its full score", func() bool {
+			said, err = tryOn(c, hostCommand(), "test", "--dir", dir, "--for", "10ms", "--max-score", "1000")
+			if exitCode(err) != exitBadAnswer {
+				noError(t, err)
+			}
+			return err == nil && strings.Contains(said, "about 1000 ")
+		})
+		return said
+	}
+	said := selfTest()
 	_, advice, _ := strings.Cut(said, "`assay owner ")
 	command, _, advised := strings.Cut(advice, "`")
 	if !advised {
@@ -138,7 +148,7 @@ func TestAMachineIsToldToAskItsOwnerForFunds(t *testing.T) {
 	_, err = asOwner(strings.Fields(command)...)
 	noError(t, err)
 	c.Play()
-	if said := expectOn(t, c, hostCommand(), 0, "Funds", test...); strings.Contains(said, "Ask") {
+	if said := selfTest(); !strings.Contains(said, "Funds") || strings.Contains(said, "Ask") {
 		t.Errorf("after the advice was followed, the machine is told:\n%s", said)
 	}
 }

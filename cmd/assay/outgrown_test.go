@@ -82,7 +82,7 @@ func outgrow(t *testing.T, copyWhileAwaited bool) *outgrown {
 	c.Until("all know it", func() bool { return len(c.Status(2).GetMembers()) == 3 && len(c.Status(3).GetMembers()) == 3 })
 	c.Stop(1)
 	o.credited = key
-	grown := client.WithRoster(c.Network, c.Status(2).GetRoster())
+	grown := client.WithRoster(c.Network, c.Answer(2).GetRoster())
 	noError(t, setup.WriteNetwork(c.Layout.Network(), grown, grown.GetKeepers()))
 	return o
 }
@@ -124,7 +124,7 @@ func TestTheFirstKeepersOldDiskIsStoppedBeforeTheOthersMissIt(t *testing.T) {
 	o.Stop(1)
 	o.credited = credited
 	o.Start(1)
-	o.Until("the old disk's keeper stops", func() bool { return o.Status(1) == nil })
+	o.Until("the old disk's keeper stops", func() bool { return o.Ended(1) })
 	o.trusting.Store(false)
 	o.expectStopAndRefill(t)
 }

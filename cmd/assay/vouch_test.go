@@ -79,7 +79,7 @@ func TestADiskThatStoppedWhileTheRecordWasIdleDoesNotLookOld(t *testing.T) {
 	c.RunTo(2, pb.Phase_PHASE_WAITING)
 	c.Until("keeper 1 has the epoch", func() bool { return c.Status(1).GetEpoch().GetNumber() == 2 })
 	const idle = 10 * time.Minute
-	settled := c.Status(1).GetDiskStamp()
+	settled := c.Answer(1).GetDiskStamp()
 	c.Advance(idle)
 	c.Until("its disk shows that it ran", func() bool { return c.Status(1).GetDiskStamp() > settled+(idle-core.IdleTick).Milliseconds() })
 	// From here on the clock stands still, so all three keepers stop at the same moment.

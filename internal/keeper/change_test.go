@@ -181,7 +181,7 @@ func TestAVoterThatOnlyTheArchiveNamesIsFoundAfterARestart(t *testing.T) {
 	for range 2 { // so that the logs start after keeper 4 joined and left
 		c.Play()
 	}
-	publish(c.Status(1).GetRoster())
+	publish(c.Answer(1).GetRoster())
 	c.Stop(5)
 	restart(c, 1, 2, 4)
 	c.Leader()
@@ -196,7 +196,7 @@ func TestALoneKeeperRestartsAtEachStepOfGettingCompany(t *testing.T) {
 	still.Store(true)
 	c, publish := withStillMembers(t, 1, &still)
 	c.Change(0, 2)
-	publish(c.Status(1).GetRoster())
+	publish(c.Answer(1).GetRoster())
 	restart(c, 1)
 	c.Play()
 
@@ -225,7 +225,7 @@ func TestALoneKeepersDiskFromDuringItsChangeDoesNotRunAlone(t *testing.T) {
 	c.Start(2)
 	awaitMembers(c, []uint64{1, 2}, 1, 2)
 	c.Play()
-	published = c.Status(1).GetRoster()
+	published = c.Answer(1).GetRoster()
 	c.Stop(1)
 	c.Stop(2)
 	c.Start(1)
@@ -252,7 +252,7 @@ func TestALoneKeeperRestartsBeforeItsFileShowsThatAChangeIsUndone(t *testing.T) 
 		}
 	}})
 	c.Change(0, 2)
-	published = c.Status(1).GetRoster()
+	published = c.Answer(1).GetRoster()
 	c.Change(2, 0)
 	c.Until("it has tried to write the file twice", func() bool { return tries.Load() > 1 })
 	restart(c, 1)

@@ -124,7 +124,7 @@ func TestOnlyFinalAnswersThatNameTheNetworkMayBeCachedAndAllFitTheirDescription(
 	c.Seal(c.Hosts...)
 	client, base := web(t, c, false)
 	description := describedBy(t, client, base)
-	own, other := "&network="+c.Status(1).GetNetworkId(), "&network="+strings.Repeat("0", 64)
+	own, other := "&network="+c.Answer(1).GetNetworkId(), "&network="+strings.Repeat("0", 64)
 	for path, final := range map[string]bool{
 		lookupPath(api.RecordServiceGetVerdictProcedure, `{"epoch":1,"host":"host-0"}`):   true,
 		lookupPath(api.RecordServiceGetCommitteeProcedure, `{"epoch":1,"host":"host-0"}`): true,

@@ -160,7 +160,7 @@ func TestOnlyTheOperatorVouchesAndOnlyForOneStart(t *testing.T) {
 		signature := ed25519.Sign(key, protocol.VouchHash(c.Operator.Network, id, startID))
 		return failure(c.Client.At(id).Vouch(t.Context(), &pb.VouchRequest{Signature: signature}))
 	}
-	earlier := c.Status(1).GetStartId()
+	earlier := c.Answer(1).GetStartId()
 	for id := uint64(1); id <= 3; id++ {
 		c.Stop(id)
 	}
@@ -168,12 +168,12 @@ func TestOnlyTheOperatorVouchesAndOnlyForOneStart(t *testing.T) {
 		c.Start(id)
 		c.Until("it says that it waits", func() bool { s := c.Status(id); return s.GetRecovering() && s.GetWaiting() != "" })
 	}
-	wantReason(t, pb.Reason_REASON_BAD_SIGNATURE, vouch(1, c.Hosts[0].Key, c.Status(1).GetStartId()))
+	wantReason(t, pb.Reason_REASON_BAD_SIGNATURE, vouch(1, c.Hosts[0].Key, c.Answer(1).GetStartId()))
 	wantReason(t, pb.Reason_REASON_BAD_SIGNATURE, vouch(1, c.Operator.Key, earlier))
 	if c.Status(1).GetReady() {
 		t.Fatal("two restarted keepers of three went on by themselves")
 	}
-	if err := errors.Join(vouch(1, c.Operator.Key, c.Status(1).GetStartId()), vouch(2, c.Operator.Key, c.Status(2).GetStartId())); err != nil {
+	if err := errors.Join(vouch(1, c.Operator.Key, c.Answer(1).GetStartId()), vouch(2, c.Operator.Key, c.Answer(2).GetStartId())); err != nil {
 		t.Fatal(err)
 	}
 	c.Leader()

@@ -48,7 +48,7 @@ func TestOnlyAKeeperOfALaterSignedRosterStopsALoneKeeper(t *testing.T) {
 	c.Start(1)
 	c.Until("it stops for a true one", func() bool {
 		_ = show(2, pkitest.KeyOf(2), c.Operator.Key) // a keeper that stops may not answer
-		return c.Status(1) == nil
+		return c.Ended(1)
 	})
 	if err := c.Halt(1); !errors.Is(err, setup.ErrOutgrown) {
 		t.Errorf("it ended with: %v", err)

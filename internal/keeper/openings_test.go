@@ -114,7 +114,7 @@ func TestAKeeperIsNotReadyWhileAnotherMayHaveTheLastCopyOfAProof(t *testing.T) {
 		loseProofs(c, id)
 		c.Start(id)
 		c.Until("it answers", func() bool { return c.Status(id) != nil })
-		signature := ed25519.Sign(c.Operator.Key, protocol.VouchHash(c.Operator.Network, id, c.Status(id).GetStartId()))
+		signature := ed25519.Sign(c.Operator.Key, protocol.VouchHash(c.Operator.Network, id, c.Answer(id).GetStartId()))
 		get(c.Client.At(id).Vouch(t.Context(), &pb.VouchRequest{Signature: signature}))
 	}
 	for id := uint64(2); id <= 3; id++ {

@@ -53,7 +53,7 @@ func TestAZeroedShareIsMadeAgain(t *testing.T) {
 	}
 	awaitMembers(c, []uint64{1, 2}, 1, 2)
 	for id := uint64(1); id <= 2; id++ {
-		get(c.Layout.Keys(id).Share(c.Status(id).GetRoster()))
+		get(c.Layout.Keys(id).Share(c.Answer(id).GetRoster()))
 	}
 	c.Play()
 }
@@ -77,7 +77,7 @@ func TestAFounderWhoseShareAndHandoverAreDamagedStarts(t *testing.T) {
 	}
 	c.Start(1)
 	c.Until("it has caught up", func() bool { return c.Status(1).GetReady() })
-	if c.Status(1).GetHoldsShare() {
+	if c.Answer(1).GetHoldsShare() {
 		t.Error("it says that it has a share")
 	}
 	// These keepers were dealt their shares, so there are no deals to fetch until the next change.

@@ -268,6 +268,19 @@ func (c *Cluster) Status(id uint64) *pb.GetStatusResponse {
 	return status
 }
 
+// Answer returns the view of a keeper that runs, however long it takes to give one.
+func (c *Cluster) Answer(id uint64) (status *pb.GetStatusResponse) {
+	c.t.Helper()
+	c.Until(fmt.Sprintf("keeper %d answers", id), func() bool {
+		status = c.Status(id)
+		return status != nil
+	})
+	return status
+}
+
+// Ended reports whether a keeper has stopped by itself. One that gives no status may only be slow.
+func (c *Cluster) Ended(id uint64) bool { return len(c.members[id].ended) > 0 }
+
 // Ignore lets the cluster go on while a running keeper is not ready.
 func (c *Cluster) Ignore(id uint64) { c.members[id].ignored = true }
 
@@ -277,7 +290,7 @@ func (c *Cluster) Leader() (leader *pb.GetStatusResponse) {
 	c.Until("every running keeper is ready", func() bool {
 		leader = nil
 		for id, m := range c.members {
-			if m.ended == nil || len(m.ended) > 0 {
+			if m.ended == nil || c.Ended(id) {
 				continue
 			}
 			status := c.Status(id)

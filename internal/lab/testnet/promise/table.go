@@ -16,8 +16,8 @@ const (
 	leastShareDivisor = 128
 	// A host with no score is dropped once its weight is under the least score over this.
 	dustDivisor = 16
-	// A weight at the floor of the scale is rounded down twice: by under 0.8, and then by at most 0.8.
-	roundings = 1.6
+	// A weight at the floor of the scale is rounded down twice: by under 0.8, and then by at most 0.8. Any other is rounded once.
+	lostAtFloor = 1.6
 )
 
 // checkNextTable works out the weight that each honest host is owed.
@@ -27,6 +27,10 @@ func checkNextTable(r *run, rec *record, result *Result) {
 		return
 	}
 	scale, known := r.scaleOf(rec)
+	lost := 1.0
+	if scale == rec.scaleFloor() {
+		lost = lostAtFloor
+	}
 	if capped := rec.summary.GetPacesCapped(); capped != rec.capsPaces() {
 		result.broken(rec.Number, "paces_capped is %v", capped)
 	}
@@ -45,7 +49,7 @@ func checkNextTable(r *run, rec *record, result *Result) {
 			result.broken(rec.Number, "honest %s was punished: it is said to have left, and did not", role.GetName())
 		case payout.GetLeft() && next > 0:
 			result.broken(rec.Number, "%s left, and still has weight %d", role.GetName(), next)
-		case known && math.Abs(scaled-float64(weight)) > roundings:
+		case known && (float64(weight) > scaled+1 || float64(weight) < scaled-lost):
 			result.broken(rec.Number, "the weight %d of %s counts as %d, and not as %.0f", h.GetSeat().GetWeight(), role.GetName(), weight, scaled)
 		case !payout.GetLeft() && next != due:
 			result.broken(rec.Number, "honest %s was punished: weight %d and pace %d made weight %d, and not %d", role.GetName(), weight, pace, next, due)
@@ -122,20 +126,31 @@ func (rec *record) capsPaces() bool {
 // firstScale returns the pace over the weight of the hosts that scored, or
 // what makes the mean weight the least score if that is more.
 func (rec *record) firstScale() float64 {
-	var pace, scored uint64
+	pace, scored := rec.scoring()
+	if pace == 0 {
+		return 1
+	}
+	least := float64(rec.summary.GetParams().GetMinScore()) * float64(rec.table.Len()) / float64(rec.table.Total())
+	return max(min(float64(pace)/float64(max(scored, rec.table.Total()/leastShareDivisor, 1)), rec.scaleOver(2*scored/3)), least, rec.scaleFloor())
+}
+
+// scoring returns the pace and the weight of the hosts that set the first scale.
+func (rec *record) scoring() (pace, scored uint64) {
 	for _, h := range rec.hosts {
 		if own := rec.pace(h); own > 0 && (h.GetSeat() != nil || !rec.summary.GetPacesCapped()) {
 			pace, scored = pace+own, scored+h.GetSeat().GetWeight()
 		}
 	}
-	if pace == 0 {
-		return 1
-	}
-	least := float64(rec.summary.GetParams().GetMinScore()) * float64(rec.table.Len()) / float64(rec.table.Total())
+	return pace, scored
+}
+
+// scaleFloor returns the first scale that half of the weight cannot lower, or 0 if there is none.
+func (rec *record) scaleFloor() float64 {
+	_, scored := rec.scoring()
 	if floor := rec.scaleOver((rec.table.Total()/2 + scored) / 2); !math.IsInf(floor, 1) {
-		least = max(least, floor*4/5)
+		return floor * 4 / 5
 	}
-	return max(min(float64(pace)/float64(max(scored, rec.table.Total()/leastShareDivisor, 1)), rec.scaleOver(2*scored/3)), least)
+	return 0
 }
 
 // scaleOver returns the pace for each weight that over so much of the weight that scored do not exceed, or infinity.
