@@ -16,6 +16,10 @@ func HasOwnersMark(key []byte) bool {
 	return len(key) == ed25519.PublicKeySize && key[31] == 0 && key[30]&0x0f == 0
 }
 
+// IsMarkedHost reports whether an account has been a host's, though its key has the owners' mark by chance.
+// Only the account keeps such a key from becoming an owner unapproved, so it must never be forgotten.
+func IsMarkedHost(a *pb.Account) bool { return a.GetWeightedEpoch() > 0 && HasOwnersMark(a.GetKey()) }
+
 // DeriveKey returns the first key that follows from a secret, and has the owners' mark or lacks it as asked.
 func DeriveKey(secret []byte, marked bool) ed25519.PrivateKey {
 	for try := uint64(0); ; try++ {

@@ -84,6 +84,31 @@ func TestAFundedKeyThatNeverWorkedBecomesAnOwnerOnlyByItsMarkOrAnApproval(t *tes
 	}
 }
 
+// formerHost returns a host that has worked and left. Its key may have the owners' mark, as one in 4,096 of an earlier release has.
+func formerHost(m *market, marked bool) *ledgertest.Host {
+	h := m.NewHost("former")
+	h.Key = protocol.DeriveKey([]byte("former"), marked)
+	credit(m.t, m.Net, h.Public(), ledgertest.Funds)
+	m.play([]*ledgertest.Host{m.Hosts[0], h})
+	accept(m.t, h.Leave())
+	m.play(m.Hosts[:1])
+	return h
+}
+
+func TestAFormerHostsKeyBecomesNoOwnerAfterItsAccountIsEmptied(t *testing.T) {
+	for _, marked := range []bool{false, true} {
+		m := steadyMarket(t, 1)
+		h := formerHost(m, marked)
+		accept(t, m.Order(&pb.Order{Id: "empty", Transfers: []*pb.Transfer{{Host: h.Public(), Debit: m.AccountOf(h.Public()).GetBalance()}}}))
+		for range protocol.RecentEpochs + 1 {
+			m.play(m.Hosts[:1])
+		}
+		equal(t, "the account is kept", m.AccountOf(h.Public()) != nil, marked)
+		credit(t, m.Net, h.Public(), ledgertest.Funds)
+		wantRefusal(t, adoptWithHostsKey(m.Net, h, false), wrongKey)
+	}
+}
+
 func TestACheckpointWithTiesOfAnAccountThatHasNoOwnerIsRefused(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
 	key := n.NewHost("other").Public()

@@ -15,8 +15,8 @@ import (
 )
 
 // Genesis returns the checkpoint that a new network starts from. Of each account it takes
-// all but the stake and the weighted epoch. If one with weight has no bond yet, it locks that as far as the
-// balance reaches. Reward that rules 2 had left unpaid is added to the balance.
+// all but the stake and the weighted epoch, which is 1 for a weight or a marked host. If one with weight has no bond yet,
+// it locks that as far as the balance reaches. Reward that rules 2 had left unpaid is added to the balance.
 // If the params name a module, the caller adds it to the checkpoint.
 func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64) (*pb.Checkpoint, error) {
 	c := &pb.Checkpoint{Version: protocol.Version, Epoch: 1, Params: params, Roster: roster, HoldEpoch: holdEpoch, Totals: new(pb.Totals)}
@@ -31,6 +31,8 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 		if a.Weight > 0 {
 			a.Bond, a.WeightedEpoch = min(a.Balance, cmp.Or(from.GetBond(), protocol.Bond(params, a.Weight))), 1
 			a.Balance -= a.Bond
+		} else if protocol.IsMarkedHost(from) {
+			a.WeightedEpoch = 1
 		}
 		c.Accounts = append(c.Accounts, a)
 	}

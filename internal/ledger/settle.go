@@ -49,8 +49,7 @@ func (l *Ledger) settle() (Record, error) {
 		} else if a.read().leaving {
 			next.Allowance = 0
 		}
-		// Accounts with nothing left are forgotten, so that throwaway identities do not pile up.
-		if next.GetBalance()|next.GetBond()|next.GetWeight() != 0 || protocol.Known(next.GetWeightedEpoch(), l.number()+1) || protocol.Tied(next) {
+		if l.keeps(next) {
 			accounts = append(accounts, next)
 		}
 	}
@@ -64,6 +63,12 @@ func (l *Ledger) settle() (Record, error) {
 		return nil, fmt.Errorf("settling epoch %d: %w", settled.Number(), err)
 	}
 	return settled, nil
+}
+
+// keeps reports whether an account goes into the next epoch. Those with nothing left are forgotten, so that throwaway identities do not pile up.
+func (s *state) keeps(next *pb.Account) bool {
+	return next.GetBalance()|next.GetBond()|next.GetWeight() != 0 || protocol.Known(next.GetWeightedEpoch(), s.number()+1) ||
+		protocol.Tied(next) || s.rules() >= protocol.Version4 && protocol.IsMarkedHost(next)
 }
 
 // due says what the slots of one committee answer for.

@@ -36,3 +36,25 @@ func TestASuccessorKeepsTheUnitsOfItsWeights(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormerHostsKeyBecomesNoOwnerInASuccessor(t *testing.T) {
+	// One key in 4,096 of an earlier release has the owners' mark.
+	for _, marked := range []bool{false, true} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000}})
+		former := protocol.Signer{Key: protocol.DeriveKey([]byte("former"), marked)}
+		last := n.Genesis
+		last.Accounts = append(last.Accounts, &pb.Account{Key: former.Public(), Balance: ledgertest.Funds, WeightedEpoch: 7})
+		var err error
+		if n.Genesis, err = Succeeding(last).Genesis(last.GetRoster(), t.TempDir()); err != nil {
+			t.Fatal(err)
+		}
+		n.Start("successor")
+		thief := n.NewOwner("unused", 1)
+		thief.Key = former.Key
+		order := thief.Adoption(n.NewHost("fresh"), ledgertest.Funds/2)
+		order.Consent.Approver, order.Consent.Approval = nil, nil
+		if err := thief.Give(order).Err; pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
+			t.Errorf("an adoption by the key %x gives %v", former.Public(), err)
+		}
+	}
+}

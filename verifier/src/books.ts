@@ -20,6 +20,9 @@ export function isKnown(account: pb.Account, epoch: bigint): boolean {
   return account.weightedEpoch !== 0n && account.weightedEpoch + KNOWN_EPOCHS > epoch;
 }
 
+/** Whether a key ends as those of owners do. */
+export const hasMark = (key: Uint8Array) => hex(key).endsWith("000");
+
 /** Whether a roster is a group that holds the network's key with a majority threshold. */
 export function isRoster({ keepers, commits }: pb.Roster, groupKey: Uint8Array): boolean {
   const rising = keepers.every((keeper, i) => keeper.id > (keepers[i - 1]?.id ?? 0n));
@@ -167,11 +170,10 @@ export class Books {
   /** The checkpoint that a settled epoch ends in. */
   close(): pb.Checkpoint {
     const epoch = this.epoch + 1n;
+    const holds = (a: pb.Account) => a.balance > 0n || a.bond > 0n || a.weight > 0n;
+    const markedHost = (a: pb.Account) => this.rules >= 4 && a.weightedEpoch > 0n && hasMark(a.key);
     const accounts = [...this.accounts.values()]
-      .filter(
-        (a) =>
-          a.balance > 0n || a.bond > 0n || a.weight > 0n || isKnown(a, epoch) || a.owner.length > 0 || a.nonce > 0n,
-      )
+      .filter((a) => holds(a) || isKnown(a, epoch) || a.owner.length > 0 || a.nonce > 0n || markedHost(a))
       .sort((a, b) => Buffer.compare(a.key, b.key));
     const lasts = (since: { epoch: bigint }) => since.epoch + ORDER_EPOCHS >= epoch;
     const orders = [...this.orders.values()].filter((order) => this.rules >= 4 || lasts(order));

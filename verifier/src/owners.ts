@@ -1,7 +1,7 @@
 // Owners' orders, and the sweeps of their machines.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
-import type { Books } from "./books.js";
+import { hasMark, type Books } from "./books.js";
 import type { Pool } from "./claims.js";
 import { cutOff, isLive, openedSubject } from "./cutoffs.js";
 import { isUsableKey, signedBy } from "./ed25519.js";
@@ -119,7 +119,7 @@ export class Owners {
     const free = machine.owner.length === 0 && machine.nonce === 0n;
     const cold = owner.owner.length === 0 && owner.weight === 0n && !this.pool.has(owner.key);
     const { rules, accounts, network, roster } = this.books;
-    const harmless = !accounts.has(hex(machine.key)) && (owner.nonce > 0n || hex(owner.key).endsWith("000"));
+    const harmless = !accounts.has(hex(machine.key)) && (owner.nonce > 0n || hasMark(owner.key));
     const approved = rules < 4 || harmless || same(consent.approver, operatorKey(network, roster));
     const formerHost = rules >= 4 && owner.nonce === 0n && owner.weightedEpoch > 0n;
     return (
