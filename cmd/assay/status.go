@@ -189,8 +189,12 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 			n.GetPassed(), n.GetFailed(), n.GetUndecided(), n.GetUpheld(), n.GetRejected(), n.GetAbandoned())
 	}
 	fmt.Fprintln(w)
-	if e.GetCarriedEpochs() > 0 {
-		fmt.Fprintf(w, "For lack of accepted scores, old weights have been carried over since epoch %d.\n",
-			e.GetNumber()-uint64(e.GetCarriedEpochs()))
+	if carried := uint64(e.GetCarriedEpochs()); carried > 0 {
+		// A network that was founded from a backup goes on with the count of the old one.
+		since := "before this network was founded"
+		if carried < e.GetNumber() {
+			since = fmt.Sprint("epoch ", e.GetNumber()-carried)
+		}
+		fmt.Fprintf(w, "For lack of accepted scores, old weights have been carried over since %s.\n", since)
 	}
 }

@@ -81,3 +81,12 @@ func TestStatusDoubtsNoDiskThatEndsAMomentBeforeAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesNoEpochForATableThatARefoundingCarriedOver(t *testing.T) {
+	for _, carried := range []uint32{1, 3} {
+		out := statusText(t, &pb.NetworkStatus{Epoch: &pb.Epoch{Number: 1, CarriedEpochs: carried}})
+		if !strings.Contains(out, "over since before this network was founded.") {
+			t.Errorf("got %s", out)
+		}
+	}
+}
