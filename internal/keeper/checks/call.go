@@ -46,7 +46,11 @@ func (t *timedJobs) usualSampleTime() time.Duration {
 // so it does that only if the keeper alone would take longer than the first round did.
 func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
 	e := p.epoch
-	if e.calling || e.voted == 0 || e.tooManySilent(view.Summary().GetCounts()) {
+	if e.calling || e.voted == 0 {
+		return
+	}
+	spare := e.spareVotes(view.Summary().GetCounts())
+	if spare < 0 {
 		return
 	}
 	firstRound := float64(e.lastVotes) / float64(e.voted)
@@ -62,13 +66,13 @@ func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
 			committeeTime += committeeCost * float64(t.samples.Len())
 		}
 	}
-	if keeperTime < firstRound {
+	if keeperTime < firstRound || float64(e.usualInvalid()) > spare {
 		return
 	}
 	call := &pb.Call{Epoch: view.Number(), Keeper: p.config.Keeper}
 	for _, t := range slices.Backward(e.queue) {
 		samples := float64(t.samples.Without(vote.Spot()).Len())
-		if t.kind >= called || !t.callable || samples == 0 {
+		if t.kind >= called || !t.callable || samples == 0 || float64(t.invalid) > spare {
 			continue
 		}
 		keeperTime, committeeTime = keeperTime-keeperCost*samples, committeeTime+committeeCost*samples
@@ -88,9 +92,26 @@ func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
 	})
 }
 
-// tooManySilent reports whether a second committee would have too few votes to cover a sample. The epoch's counts
-// include false claims, on which validators vote last. The planner's own leave those out, but may lag. Either will do.
-func (e *epoch) tooManySilent(counts *pb.Counts) bool {
-	tooFew := func(votes, slots uint64) bool { return votes*secondCheckers < slots*vote.SecondNeed }
-	return tooFew(counts.GetSlotsVoted(), counts.GetSlots()) && tooFew(uint64(e.votes), uint64(e.voted)*committee.Slots)
+// spareVotes returns how many of a committee's 128 slots have voted beyond the share that a second committee needs to cover
+// a sample. The epoch's counts include false claims, on which validators vote last. The planner's own leave those out,
+// but may lag. Either will do.
+func (e *epoch) spareVotes(counts *pb.Counts) float64 {
+	turnout := max(float64(counts.GetSlotsVoted())/float64(max(counts.GetSlots(), 1)), float64(e.votes)/float64(e.voted*committee.Slots))
+	return (turnout - float64(vote.SecondNeed)/secondCheckers) * committee.Slots
+}
+
+// usualInvalid returns the median number of invalid votes on the queued claims. Such votes cover no more than silence
+// does. One claim's number is a poor guide to its second committee, and a few false claims would mislead a mean.
+func (e *epoch) usualInvalid() uint8 {
+	var invalid []uint8
+	for _, t := range e.queue {
+		if t.kind < called && t.callable {
+			invalid = append(invalid, t.invalid)
+		}
+	}
+	if len(invalid) == 0 {
+		return 0
+	}
+	slices.Sort(invalid)
+	return invalid[len(invalid)/2]
 }

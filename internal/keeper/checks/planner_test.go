@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -330,6 +331,24 @@ func TestAFloodOfFalseClaimsDoesNotPassForSilence(t *testing.T) {
 func TestKeepersCallNoCommitteeThatIsTooSilentToCover(t *testing.T) {
 	if called := shortOfTime(t, 40, true).counts().GetCalled(); called > 0 {
 		t.Errorf("%d claims were called", called)
+	}
+}
+
+func TestInvalidVotesDoNotPassForTurnout(t *testing.T) {
+	for cartel, wantCalls := range map[int]bool{25: true, 40: false} {
+		w := newWorld(t, 3, equalWeights(100), 0)
+		w.sampleTime = 4 * ms
+		w.open(w.Hosts)
+		w.at(300*ms, func() {
+			for _, h := range w.Hosts[:cartel] {
+				w.batch = append(w.batch, h.BallotCommand(h.BallotOf(protocol.FirstRound, h.Votes(protocol.FirstRound, ledgertest.Guessing)...)))
+			}
+		})
+		w.vote(w.Hosts[cartel:], protocol.FirstRound, 300*ms, 600*ms)
+		w.wantFinalBy(20 * time.Second)
+		if called := w.counts().GetCalled() > 0; called != wantCalls {
+			t.Errorf("with %d of 100 validators voting invalid: {%v}", cartel, w.counts())
+		}
 	}
 }
 

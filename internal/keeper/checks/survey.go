@@ -41,7 +41,9 @@ type task struct {
 	claim    uint32
 	kind     uint8
 	callable bool
-	samples  vote.Samples
+	// invalid counts such votes of the claim's first committee.
+	invalid uint8
+	samples vote.Samples
 }
 
 // survey looks at each claim that is not final, and queues the samples that are due, cheapest claim first.
@@ -106,7 +108,7 @@ func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover ledg
 	}
 	c.due = !samples.Empty()
 	samples = c.worthRunning(samples, cover, now.Now)
-	t := task{claim: index, kind: newcomer, callable: cover.Callable && cover.Disputed.Empty(), samples: samples.Without(c.running)}
+	t := task{claim: index, kind: newcomer, callable: cover.Callable && cover.Disputed.Empty(), invalid: uint8(cover.Invalid), samples: samples.Without(c.running)}
 	if t.samples.Empty() {
 		return
 	}
