@@ -8,9 +8,15 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -202,4 +208,57 @@ func TestADebitThatWasRefusedForAClosedNameIsNotCarriedOutByItsFirstTry(t *testi
 	}
 	expectBalance(t, c, "payee", 1000)
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "invoice", "payee", "500")
+}
+
+// operatorThatWaits returns an operator that has something happen just after it has first asked what an ID was used for.
+func operatorThatWaits(t *testing.T, c *keepertest.Cluster, meanwhile func()) operator.Operator {
+	t.Helper()
+	var once sync.Once
+	slow, err := client.New(c.Network, client.Options{Direct: true, Observe: func(a client.Attempt) {
+		if asked, _ := a.Request.(*pb.GetSettingsRequest); asked.GetOrderId() != "" && a.Err == nil {
+			once.Do(meanwhile)
+		}
+	}})
+	noError(t, err)
+	t.Cleanup(slow.Close)
+	return operator.Operator{Client: slow, Signer: c.Operator}
+}
+
+func TestARepeatSucceedsThoughTheAccountClosesWhileItRuns(t *testing.T) {
+	t.Parallel()
+	for _, landsLate := range []bool{false, true} {
+		for _, passesOn := range []bool{false, true} {
+			c := keepertest.New(t, keepertest.Options{})
+			key := openAccount(t, c, "first holder", "leaver", "500")
+			firstTry := sync.OnceFunc(func() { expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "refund", "leaver", "500") })
+			if !landsLate {
+				firstTry()
+			}
+			o := operatorThatWaits(t, c, func() {
+				firstTry()
+				c.Play()
+				if passesOn {
+					openAccount(t, c, "next holder", "leaver", "500")
+				}
+			})
+			count, err := o.Transfer(t.Context(), "refund", []weights.Amount{{Name: "leaver", Amount: 500}}, operator.Debit)
+			if err != nil || count.Repeated != 1 || hex.EncodeToString(count.Carried[0].Key) != key {
+				t.Errorf("if the first try lands late (%v) and the name passes on (%v), the repeat gives %+v (%v)", landsLate, passesOn, count, err)
+			}
+		}
+	}
+}
+
+func TestARepeatByKeyAndAnOldUntidyNameOutlastsTheAccount(t *testing.T) {
+	t.Parallel()
+	first := keepertest.New(t, keepertest.Options{})
+	key, old := first.NewHost("leaver").Public(), proto.CloneOf(first.Genesis)
+	old.Accounts = append(old.Accounts, &pb.Account{Key: key, Name: "lab ", Balance: 500})
+	c := keepertest.New(t, keepertest.Options{From: old})
+	debit := []string{"--id", "refund", "--csv", fileHolding(t, fmt.Sprintf("key,name,amount\n%x,lab ,500\n", key))}
+	expectOn(t, c, debitCommand(), 0, "1 debited now", debit...)
+	c.Play()
+	expectOn(t, c, accountCommand(), exitBadInput, "no account", hex.EncodeToString(key))
+	expectOn(t, c, debitCommand(), 0, "1 already", debit...)
+	expectOn(t, c, debitCommand(), exitBadInput, "a different order", "--id", "refund", "--csv", fileHolding(t, fmt.Sprintf("key,name,amount\n%x,other,500\n", key)))
 }

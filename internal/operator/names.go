@@ -63,6 +63,17 @@ func (o Operator) withKeys(ctx context.Context, given []*pb.Transfer) ([]*pb.Tra
 	return withoutAddedNames(given, transfers), err
 }
 
+// findHosts gives a new order's rows their keys. An earlier try may be carried out meanwhile, and a name pass on after it.
+// It reports whether that may have happened, and the order must then be made again as a repeat.
+func (o Operator) findHosts(ctx context.Context, order *pb.Order) (overtaken bool, err error) {
+	byName := slices.ContainsFunc(order.GetTransfers(), func(t *pb.Transfer) bool { return t.GetHost() == nil })
+	if order.Transfers, err = o.withKeys(ctx, order.GetTransfers()); err != nil || !byName {
+		return false, err
+	}
+	now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})
+	return now.GetOrder() != nil, err
+}
+
 // withoutAddedNames takes the name from each row that was given by key, or one that its account gets later would make a repeat differ.
 func withoutAddedNames(given, found []*pb.Transfer) []*pb.Transfer {
 	transfers := slices.Clone(found)
@@ -113,8 +124,8 @@ func (o Operator) findKeys(ctx context.Context, transfers []*pb.Transfer) error 
 
 // makeRepeat gives an order the content that was carried out under its ID, or fails if its rows do not stand for that.
 // Accounts may have closed since, and their names have passed to other keys.
-func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, now *pb.GetSettingsResponse) error {
-	past, given := now.GetOrder(), order.GetTransfers()
+func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, past *pb.PastOrder) error {
+	given := order.GetTransfers()
 	current, unknown := o.withAccounts(ctx, given)
 	if unknown != nil && pb.ReasonOf(unknown) != pb.Reason_REASON_NOT_FOUND {
 		return unknown
@@ -128,12 +139,17 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, now *pb.GetSe
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the ID %q has a different order, a longer list. These rows WERE carried out as part of it, so do not give them again. "+
 			"To repeat the command, leave a row after them", past.GetId())
 	}
-	byName := slices.ContainsFunc(given, func(t *pb.Transfer) bool { return t.GetHost() == nil })
+	named := slices.ContainsFunc(given, func(t *pb.Transfer) bool { return t.GetName() != "" })
 	if past.GetEpoch() == 0 {
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "an order with the ID %q WAS carried out before this network was founded, so do not give it under "+
 			"another ID. These rows cannot be matched with it, as a name may have closed or passed on: give each with both the key that it had and its name", past.GetId())
 	}
-	if byName && past.GetEpoch() < now.GetEpoch().GetNumber() {
+	// The epoch is read after the names, since a settlement may have come between.
+	now, err := o.settings(ctx)
+	if err != nil {
+		return err
+	}
+	if named && past.GetEpoch() < now.GetEpoch().GetNumber() {
 		first, err := o.carriedOut(ctx, past)
 		if err != nil {
 			return fmt.Errorf("the order %q was carried out in epoch %d, which is needed to tell whom its names stood for: %w", past.GetId(), past.GetEpoch(), err)
@@ -177,12 +193,14 @@ func (o Operator) carriedOut(ctx context.Context, past *pb.PastOrder) ([]*pb.Tra
 
 // standsFor reports whether a transfer as it was given, perhaps by name alone, can have become one in an order.
 func standsFor(given, ordered *pb.Transfer) bool {
-	if given.GetHost() != nil {
-		return proto.Equal(given, ordered)
-	}
-	host := protocol.CanonicalHost(given.GetName())
 	// A name from an earlier release reads as a tidy one once its account has closed.
-	sameName := slices.Contains([]string{ordered.GetName(), weights.Name(strings.TrimSpace(ordered.GetName()))}, host)
-	sameHost := host == fmt.Sprintf("%x", ordered.GetHost()) || sameName || given.GetName() == ordered.GetName()
+	names := []string{ordered.GetName(), weights.Name(strings.TrimSpace(ordered.GetName()))}
+	sameHost := slices.Contains(names, given.GetName())
+	if given.GetHost() != nil {
+		sameHost = sameHost && bytes.Equal(given.GetHost(), ordered.GetHost())
+	} else {
+		host := protocol.CanonicalHost(given.GetName())
+		sameHost = sameHost || host == fmt.Sprintf("%x", ordered.GetHost()) || slices.Contains(names, host)
+	}
 	return sameHost && given.GetCredit() == ordered.GetCredit() && given.GetDebit() == ordered.GetDebit()
 }

@@ -75,9 +75,12 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 			return nil, err
 		}
 		if now.GetOrder() != nil {
-			err = o.makeRepeat(ctx, order, now)
+			err = o.makeRepeat(ctx, order, now.GetOrder())
 		} else if err = o.refuseTooSoon(ctx, order, now); err == nil {
-			order.Transfers, err = o.withKeys(ctx, order.GetTransfers())
+			var overtaken bool
+			if overtaken, err = o.findHosts(ctx, order); overtaken {
+				return o.makeParts(ctx, id, rows, direction)
+			}
 		}
 		if now.GetOrder() == nil && pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
 			// An earlier run may have found the name. Only its first part that is not carried out can be on its way.
