@@ -113,7 +113,7 @@ func recallHash(r *pb.Recall) []byte {
 func OrderHash(network []byte, o *pb.Order) []byte {
 	f := canon.New("order").Bytes(network).Text(o.GetId()).Uint(o.GetEpoch()).Bytes(OrderContentHash(o))
 	funds := oneIf(o.GetEarnings()) + 2*oneIf(o.GetDeposit())
-	rules4 := o.GetSeenIndex() > 0 || funds > 0 || len(o.GetLeaveOut()) > 0
+	rules4 := o.GetSeenIndex() > 0 || funds > 0 || len(o.GetLeaveOut()) > 0 || o.GetSetsParams() > 0
 	if len(o.GetReplacesParams()) > 0 || o.GetSkipShort() || rules4 {
 		f = f.Bytes(o.GetReplacesParams())
 	}
@@ -122,6 +122,9 @@ func OrderHash(network []byte, o *pb.Order) []byte {
 	}
 	if rules4 {
 		f = list(f.Uint(o.GetSeenIndex()).Uint(funds), o.GetLeaveOut())
+	}
+	if o.GetSetsParams() > 0 {
+		f = f.Uint(o.GetSetsParams())
 	}
 	return f.Sum()
 }

@@ -1,16 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -75,6 +78,16 @@ func paramFlags(cmd *cobra.Command, shown *pb.Params) *paramChanges {
 func (c *paramChanges) given() (flags []*pflag.Flag) {
 	c.flags.VisitAll(func(f *pflag.Flag) { flags = append(flags, f) })
 	return slices.DeleteFunc(flags, func(f *pflag.Flag) bool { return !f.Changed })
+}
+
+// named returns the fields of the settings that are given. Each has the name of its flag, and a window's has its unit too.
+func (c *paramChanges) named() (named []protoreflect.FieldDescriptor) {
+	fields := new(pb.Params).ProtoReflect().Descriptor().Fields()
+	for _, f := range c.given() {
+		name := protoreflect.Name(strings.ReplaceAll(f.Name, "-", "_"))
+		named = append(named, cmp.Or(fields.ByName(name), fields.ByName(name+"_ms")))
+	}
+	return named
 }
 
 // apply changes p, and checks the result. If that changes the puzzle or the cost, it returns the module, if there is one.

@@ -84,7 +84,7 @@ func (f *paramsFlags) change(cmd *cobra.Command, o operator.Operator, _ []string
 	if f.atOnce {
 		order = o.ChangeParamsAtOnce
 	}
-	settings, err := order(cmd.Context(), func(p *pb.Params) ([]byte, error) { return f.edit(cmd, o, p) })
+	settings, err := order(cmd.Context(), func(p *pb.Params) ([]byte, error) { return f.edit(cmd, o, p) }, f.changes.named()...)
 	if err != nil {
 		return err
 	}

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
@@ -131,4 +135,53 @@ func TestADelayedChangeOfSettingsUndoesNoLaterOne(t *testing.T) {
 			t.Errorf("the fee is %d, and the delayed change gives %v", fee, err)
 		}
 	}
+}
+
+func TestADelayedChangeUndoesNoSettingThatALaterOneLeftAsItWas(t *testing.T) {
+	t.Parallel()
+	for name, later := range map[string][][]string{
+		"confirmed beside another": {{"--fee", "20", "--bond-fixed", "9"}},
+		"put back beside another":  {{"--fee", "30"}, {"--bond-fixed", "9"}, {"--fee", "20"}},
+		"confirmed at once":        {{"--bond-fixed", "9"}, {"--fee", "20", "--at-once"}},
+	} {
+		c := keepertest.New(t, keepertest.Options{})
+		expectOn(t, c, paramsCommand(), 0, "", "--fee", "20")
+		_, err := c.AsOperator().ChangeParams(t.Context(), func(p *pb.Params) ([]byte, error) {
+			for _, args := range later {
+				expectOn(t, c, paramsCommand(), 0, "", args...)
+			}
+			later, p.Fee = nil, 500
+			return nil, nil
+		})
+		now, unread := c.Client.GetSettings(t.Context(), new(pb.GetSettingsRequest))
+		noError(t, unread)
+		if fee := now.GetNextParams().GetFee(); fee != 20 || pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+			t.Errorf("%s, the fee is %d, and the delayed change gives %v", name, fee, err)
+		}
+	}
+}
+
+func TestADelayedChangeAtOnceBringsNoLaterOneForward(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	later := sync.OnceFunc(func() { expectOn(t, c, paramsCommand(), 0, "", "--bond-fixed", "9") })
+	_, err := c.AsOperator().ChangeParamsAtOnce(t.Context(), func(p *pb.Params) ([]byte, error) {
+		later()
+		p.Fee = 7
+		return nil, nil
+	})
+	if open := c.Epoch().GetParams(); open.GetBondFixed() == 9 || pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+		t.Errorf("the open epoch has %v, and the delayed change gives %v", open, err)
+	}
+}
+
+func TestEachFlagOfASettingNamesItsOwnField(t *testing.T) {
+	paramsAsFlags(new(pb.Params)).VisitAll(func(flag *pflag.Flag) {
+		given := new(pb.Params)
+		changes := paramFlags(new(cobra.Command), given)
+		noError(t, changes.flags.Set(flag.Name, cmp.Or(map[string]string{"duration": "1s"}[flag.Value.Type()], "1")))
+		if named := changes.named(); len(named) != 1 || named[0] == nil || !given.ProtoReflect().Has(named[0]) {
+			t.Errorf("--%s sets {%v}, and names %v", flag.Name, given, named)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -21,6 +22,8 @@ const (
 	paramsSubject   = "params"
 	operatorSubject = "operator key"
 	paymentsSubject = "payments key"
+	// someParamsSubject is cut off by an order that says which settings it sets, and paramsSubject by one that sets all.
+	someParamsSubject = "some params"
 )
 
 func idSubject(id string) string { return "id " + id }
@@ -44,13 +47,16 @@ type dated interface {
 	GetSeenIndex() uint64
 }
 
-// subjectsSetBy returns the subjects that an order cuts off when it is carried out.
+// subjectsSetBy returns the subjects that can void an order, and that it cuts off when it is carried out.
 func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	if o.PaymentsKey != nil {
 		subjects = append(subjects, paymentsSubject)
 	}
-	if o.GetParams() != nil {
+	if o.GetParams() != nil && o.GetSetsParams() == 0 {
 		subjects = append(subjects, paramsSubject)
+	}
+	for left := o.GetSetsParams(); left != 0; left &= left - 1 {
+		subjects = append(subjects, fmt.Sprint("param ", bits.TrailingZeros64(left)))
 	}
 	if o.HoldEpoch != nil {
 		subjects = append(subjects, holdSubject)
@@ -63,11 +69,18 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 
 // subjectsReliedOnBy returns the subjects that can void an order, and that it does not set.
 // A roster is a change of the one in force, which a join replaces without using up a generation.
-func subjectsReliedOnBy(o *pb.Order) []string {
-	if o.GetRoster() == nil {
-		return nil
+func subjectsReliedOnBy(o *pb.Order) (subjects []string) {
+	if o.GetRoster() != nil {
+		subjects = append(subjects, keepersSubject)
 	}
-	return []string{keepersSubject}
+	if o.GetSetsParams() > 0 {
+		subjects = append(subjects, paramsSubject)
+	}
+	// With at_once, an order sets all of the open epoch's settings.
+	if o.GetParams() != nil && (o.GetSetsParams() == 0 || o.GetAtOnce()) {
+		subjects = append(subjects, someParamsSubject)
+	}
+	return subjects
 }
 
 // needLive refuses an order that is dated too early or too late, or that a cutoff on one of the subjects has made void.
@@ -100,6 +113,8 @@ func errVoid(o dated, c *pb.Cutoff) error {
 		cause = "the rules were upgraded"
 	case c.GetSubject() == keepersSubject:
 		cause = "a new keeper joined"
+	case c.GetSubject() == someParamsSubject, strings.HasPrefix(c.GetSubject(), "param "):
+		cause = "another order set one of its settings"
 	case strings.HasPrefix(c.GetSubject(), "opened "):
 		cause = "its owner's account may have been opened"
 	}
@@ -147,7 +162,7 @@ func (l *Ledger) lastingCutoffs(epoch uint64) []*pb.Cutoff {
 // checkPredatesCutoffs refuses a command of rules 1 to 3 with a field of an order that those would not look at.
 func checkPredatesCutoffs(cmd *pb.Command) error {
 	o, c := cmd.GetOrder(), cmd.GetOwnerOrder().GetConsent()
-	if o.GetSeenIndex()|cmd.GetOwnerOrder().GetSeenIndex() != 0 || o.GetEarnings() || o.GetDeposit() || o.GetRecall() != nil ||
+	if o.GetSeenIndex()|o.GetSetsParams()|cmd.GetOwnerOrder().GetSeenIndex() != 0 || o.GetEarnings() || o.GetDeposit() || o.GetRecall() != nil ||
 		len(o.GetLeaveOut())+len(o.GetListHash())+len(c.GetApprover())+len(c.GetApproval()) > 0 {
 		return malformed("rules 1 to 3 have no such order")
 	}

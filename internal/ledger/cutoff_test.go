@@ -75,6 +75,35 @@ func TestAnOrderIsVoidOnceALaterOneHasSetTheSameThing(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatNamesItsSettingsIsVoidOnlyByALaterOneOnThose(t *testing.T) {
+	const fee, bond, all = 1 << 8, 1 << 9, 0
+	for _, c := range []struct {
+		old, later   uint64
+		atOnce, void bool
+	}{
+		{old: fee, later: bond}, {old: fee, later: bond, atOnce: true, void: true},
+		{old: fee, later: fee | bond, void: true}, {old: fee, later: all, void: true}, {old: all, later: bond, void: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			n, dearer, replaces := smallNet(t), ledgertest.Params(), protocol.ParamsHash(ledgertest.Params())
+			dearer.Fee++
+			old := signedNow(n, n.Operator, &pb.Order{Id: "old", Params: dearer, ReplacesParams: replaces, SetsParams: c.old, AtOnce: c.atOnce})
+			accept(t, n.Order(&pb.Order{Id: "later", Params: ledgertest.Params(), ReplacesParams: replaces, SetsParams: c.later}))
+			if c.void {
+				wantVoid(t, n, old)
+				return
+			}
+			n.Settle()
+			accept(t, n.Post(old))
+		})
+	}
+	n := smallNet(t)
+	wantRefusal(t, n.Order(&pb.Order{Id: "blind", Params: ledgertest.Params(), SetsParams: fee}), pb.Reason_REASON_MALFORMED)
+	altered := signedNow(n, n.Operator, &pb.Order{Id: "altered", Params: ledgertest.Params(), ReplacesParams: protocol.ParamsHash(ledgertest.Params()), SetsParams: fee})
+	altered.GetOrder().SetsParams = bond
+	wantRefusal(t, n.Post(altered), pb.Reason_REASON_BAD_SIGNATURE)
+}
+
 func TestAnOrderThatWasRefusedForItsKeyStaysSoOnceTheKeyIsInForce(t *testing.T) {
 	n := smallNet(t)
 	debit := func(id string) *pb.Order {

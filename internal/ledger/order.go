@@ -48,6 +48,9 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	return func(l *Ledger) {
 		l.carryOut(o, done)
 		l.cutOff(sets...)
+		if o.GetSetsParams() > 0 {
+			l.cutOff(someParamsSubject)
+		}
 	}, nil
 }
 

@@ -128,6 +128,9 @@ func checkOrderShape(o *pb.Order) error {
 	if err := checkOrderedModule(o); err != nil {
 		return err
 	}
+	if o.GetSetsParams() > 0 && (o.GetParams() == nil || len(o.GetReplacesParams()) == 0) {
+		return malformed("sets_params needs params and replaces_params")
+	}
 	if o.GetParams() != nil {
 		return protocol.CheckParams(o.GetParams())
 	}

@@ -2,8 +2,10 @@ package operator
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -15,58 +17,57 @@ const paramsTries = 8
 // An Edit changes settings in place, or refuses to. If it changes their puzzle to a module, it returns the module.
 type Edit = func(*pb.Params) (module []byte, _ error)
 
-// ChangeParams edits the settings that the next epoch has so far, so that two
-// changes in one epoch add up. If another order changes them meanwhile, edit is
-// called again on the new ones, and refused if it would undo that order. It returns the settings after the order.
-func (o Operator) ChangeParams(ctx context.Context, edit Edit) (*pb.GetSettingsResponse, error) {
-	return o.changeParams(ctx, edit, false)
+// ChangeParams edits the settings that the next epoch has so far, so that two changes in one epoch add up. If another order
+// changes them meanwhile, edit is called again on the new ones. The change is refused if that order has set a setting
+// that edit changes, or that is named: one that edit sets, perhaps to the value that it has. It returns the settings after the order.
+func (o Operator) ChangeParams(ctx context.Context, edit Edit, named ...protoreflect.FieldDescriptor) (*pb.GetSettingsResponse, error) {
+	return o.changeParams(ctx, edit, named, false)
 }
 
-// ChangeParamsAtOnce is ChangeParams that also restarts the open epoch under
-// the new settings or, if that is sealed, shortens its windows to them.
-func (o Operator) ChangeParamsAtOnce(ctx context.Context, edit Edit) (*pb.GetSettingsResponse, error) {
-	return o.changeParams(ctx, edit, true)
+// ChangeParamsAtOnce is ChangeParams that also restarts the open epoch under the new settings or,
+// if that is sealed, shortens its windows to them. It is refused if another order sets any setting meanwhile.
+func (o Operator) ChangeParamsAtOnce(ctx context.Context, edit Edit, named ...protoreflect.FieldDescriptor) (*pb.GetSettingsResponse, error) {
+	return o.changeParams(ctx, edit, named, true)
 }
 
-func (o Operator) changeParams(ctx context.Context, edit Edit, atOnce bool) (*pb.GetSettingsResponse, error) {
-	var first *pb.Params
-	for try := 1; ; try++ {
-		now, err := o.settings(ctx)
-		if err != nil {
-			return nil, err
-		}
-		params := proto.CloneOf(now.GetNextParams())
+func (o Operator) changeParams(ctx context.Context, edit Edit, named []protoreflect.FieldDescriptor, atOnce bool) (*pb.GetSettingsResponse, error) {
+	first, err := o.settings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for try, from := 1, first.GetNextParams(); ; try++ {
+		params := proto.CloneOf(from)
 		module, err := edit(params)
 		if err != nil {
 			return nil, err
 		}
-		if first == nil {
-			first = now.GetNextParams()
-		} else if err := checkUndoesNothing(first, now.GetNextParams(), params); err != nil {
-			return nil, err
+		order := &pb.Order{Params: params, Module: module, ReplacesParams: protocol.ParamsHash(from), AtOnce: atOnce}
+		if first.GetEpoch().GetVersion() >= protocol.Version4 {
+			order.SetsParams = settingsSet(from, params, named)
 		}
-		order := &pb.Order{Params: params, Module: module, ReplacesParams: protocol.ParamsHash(now.GetNextParams()), AtOnce: atOnce}
-		_, err = o.give(ctx, now, order)
-		if err == nil {
-			return o.settings(ctx)
+		// Every try has the first one's date, so the record voids it if a later order has set the same.
+		_, refusal := o.give(ctx, first, order)
+		if refusal != nil && (pb.ReasonOf(refusal) != pb.Reason_REASON_CONFLICT || order.GetSetsParams() == 0 || try == paramsTries) {
+			return nil, refusal
 		}
-		if pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT || try == paramsTries {
-			return nil, err
+		now, err := o.settings(ctx)
+		if refusal == nil || err != nil {
+			return now, err
 		}
+		if proto.Equal(now.GetNextParams(), from) {
+			return nil, refusal
+		}
+		from = now.GetNextParams()
 	}
 }
 
-// checkUndoesNothing refuses to sign a change again if a setting that it changes has been ordered since it was first made.
-func checkUndoesNothing(first, now, wanted *pb.Params) error {
-	fields := now.ProtoReflect().Descriptor().Fields()
+// settingsSet returns an order's sets_params.
+func settingsSet(from, to *pb.Params, named []protoreflect.FieldDescriptor) (set uint64) {
+	fields := from.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
-		field := fields.Get(i)
-		differs := func(p *pb.Params) bool { return !p.ProtoReflect().Get(field).Equal(now.ProtoReflect().Get(field)) }
-		// If all is as it was, the other orders have put something back, and nothing says what.
-		if differs(wanted) && (differs(first) || proto.Equal(first, now)) {
-			return pb.Refuse(pb.Reason_REASON_CONFLICT, "another order came first, and left %s at %v; this one is void, so give it again if you still want it",
-				field.Name(), now.ProtoReflect().Get(field))
+		if field := fields.Get(i); slices.Contains(named, field) || !from.ProtoReflect().Get(field).Equal(to.ProtoReflect().Get(field)) {
+			set |= 1 << field.Number()
 		}
 	}
-	return nil
+	return set
 }

@@ -121,6 +121,7 @@ export function orderHash(network: Bytes, o: pb.Order): Bytes {
     o.seenIndex,
     Number(o.earnings) + 2 * Number(o.deposit),
     ...list(o.leaveOut, (place) => place),
+    ...optional(o.setsParams),
   );
   return H(
     "order",

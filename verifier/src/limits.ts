@@ -51,15 +51,16 @@ export function checkOrder(
 }
 
 export function checkOrderRows(version: number, order: Order): void {
-  const { transfers, skipShort, seenIndex, earnings, deposit, leaveOut, listHash, recall } = order;
+  const { transfers, skipShort, seenIndex, earnings, deposit, leaveOut, listHash, recall, setsParams } = order;
   demand(
-    version >= 4 || !(seenIndex || earnings || deposit || leaveOut.length || listHash.length || recall),
+    version >= 4 || !(seenIndex || earnings || deposit || leaveOut.length || listHash.length || recall || setsParams),
     "it has a field of version 4",
   );
   const rising = leaveOut.every((place, i) => place > (leaveOut[i - 1] ?? -1) && place < transfers.length);
   demand(rising && !(skipShort && leaveOut.length > 0), "its leave_out is malformed");
   demand(!(earnings && deposit), "it has both earnings and deposit");
   demand([0, 32].includes(listHash.length), "its list_hash is malformed");
+  demand(!setsParams || (!!order.params && order.replacesParams.length > 0), "its sets_params stands alone");
   if (!recall) return;
   const sized = recall.earnings.length + recall.orders.length <= 10_000;
   const keyed = recall.earnings.every(({ host }) => host.length === 32);

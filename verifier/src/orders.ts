@@ -15,20 +15,34 @@ export function carryOut(books: Books, order: pb.Order): boolean {
   const author = authorOf(books, order);
   if (!author || books.orders.has(order.id)) return false;
   const [ownSubject, sets] = [`id ${order.id}`, subjectsSetBy(books, order)];
-  if (!isLive(books, order, [ownSubject, `${author} key`, ...sets, ...(order.roster ? [KEEPERS] : [])])) return false;
+  if (!isLive(books, order, [ownSubject, `${author} key`, ...sets, ...subjectsHeededBy(order)])) return false;
   const done = enter(books, order, author === "operator");
   for (const subject of done ? sets : [ownSubject]) cutOff(books, subject);
+  if (done && order.setsParams) cutOff(books, "some params");
   return done;
 }
 
-function subjectsSetBy(books: Books, { paymentsKey, params, holdEpoch, roster }: pb.Order): string[] {
-  const sets = {
-    "payments key": paymentsKey !== undefined,
+function subjectsHeededBy({ roster, params, setsParams, atOnce }: pb.Order): string[] {
+  return subjectsWhere({
+    [KEEPERS]: roster !== undefined,
     params: params !== undefined,
+    "some params": params !== undefined && (setsParams === 0n || atOnce),
+  });
+}
+
+function subjectsWhere(holds: Record<string, boolean>): string[] {
+  return Object.entries(holds).flatMap(([subject, isSo]) => (isSo ? [subject] : []));
+}
+
+function subjectsSetBy(books: Books, { paymentsKey, params, setsParams, holdEpoch, roster }: pb.Order): string[] {
+  const bits = Array.from({ length: 64 }, (_, n) => [`param ${n}`, (setsParams >> BigInt(n)) % 2n === 1n] as const);
+  return subjectsWhere({
+    "payments key": paymentsKey !== undefined,
+    params: params !== undefined && setsParams === 0n,
+    ...Object.fromEntries(bits),
     hold: holdEpoch !== undefined,
     "operator key": (roster?.successions.length ?? 0) > books.roster.successions.length,
-  };
-  return Object.entries(sets).flatMap(([subject, isSet]) => (isSet ? [subject] : []));
+  });
 }
 
 function enter(books: Books, order: pb.Order, mayName: boolean): boolean {

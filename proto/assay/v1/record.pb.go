@@ -3017,6 +3017,9 @@ type Order struct {
 	ListHash []byte `protobuf:"bytes,66,opt,name=list_hash,json=listHash,proto3" json:"list_hash,omitempty"`
 	// A debit leaves the earnings, and takes only the rest of the free balance. It cannot go with `earnings`.
 	Deposit bool `protobuf:"varint,67,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// The settings that params is meant to set, changed or not, with bit N for field N of Params. It needs replaces_params.
+	// A later order on other settings alone then does not make this one void. 0 stands for all.
+	SetsParams uint64 `protobuf:"varint,68,opt,name=sets_params,json=setsParams,proto3" json:"sets_params,omitempty"`
 	// Puts back what rules 1 to 3 forgot.
 	Recall        *Recall `protobuf:"bytes,80,opt,name=recall,proto3" json:"recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3177,6 +3180,13 @@ func (x *Order) GetDeposit() bool {
 		return x.Deposit
 	}
 	return false
+}
+
+func (x *Order) GetSetsParams() uint64 {
+	if x != nil {
+		return x.SetsParams
+	}
+	return 0
 }
 
 func (x *Order) GetRecall() *Recall {
@@ -5427,7 +5437,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\x87\x05\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xa8\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -5449,7 +5459,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\bearnings\x18@ \x01(\bR\bearnings\x12\x1b\n" +
 	"\tleave_out\x18A \x03(\rR\bleaveOut\x12\x1b\n" +
 	"\tlist_hash\x18B \x01(\fR\blistHash\x12\x18\n" +
-	"\adeposit\x18C \x01(\bR\adeposit\x12(\n" +
+	"\adeposit\x18C \x01(\bR\adeposit\x12\x1f\n" +
+	"\vsets_params\x18D \x01(\x04R\n" +
+	"setsParams\x12(\n" +
 	"\x06recall\x18P \x01(\v2\x10.assay.v1.RecallR\x06recallB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_key\"m\n" +

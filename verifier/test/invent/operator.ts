@@ -3,7 +3,7 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { ORDER_EPOCHS } from "../../src/books.js";
 import { KEEPERS } from "../../src/cutoffs.js";
-import { EMPTY, greatest } from "../../src/frame.js";
+import { at, EMPTY, greatest } from "../../src/frame.js";
 import { orderHash, orderedRosterHash, paramsHash } from "../../src/hashes.js";
 import { nextGeneration } from "../../src/rosters.js";
 import { newSigner } from "./cast.js";
@@ -40,6 +40,8 @@ export function order(scene: Scene): Kind {
     value.deposit = !value.earnings && dice.oneIn(3);
     value.leaveOut = transfers.flatMap((_, place) => (dice.oneIn(5) ? [place] : []));
     if (dice.oneIn(5)) value.listHash = paramsHash(books.params);
+    if (value.replacesParams.length > 0)
+      value.setsParams = at([0n, 1n << 8n, 1n << 9n, 3n << 8n], Number(books.index % 4n));
     if (dice.oneIn(5)) value.recall = recall(scene);
   }
   return signOrder(scene, value);
