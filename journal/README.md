@@ -422,5 +422,10 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | new | [A claim whose samples failed slowly held an epoch open at no cost](bug-new-slow-failures-hold-an-epoch.md) |
 |  | [Distant keepers split their votes for a minute](bug-new-split-votes-for-a-minute.md) |
 | new | [A thief with a host's key could leave, become an owner, and move the funds](bug-new-stolen-key-becomes-an-owner.md) |
+| new | [A former host's key could become an owner once the record had forgotten it](bug-new-former-host-is-forgotten.md) |
+| new | [A delayed `assay params` undid a later one that left the value as it was](bug-new-params-undid-a-value-that-stayed.md) |
+| new | [A repeated debit read as refused if its account closed while the command ran](bug-new-account-closes-during-a-repeat.md) |
+| new | [`assay status` named epoch 18446744073709551614](bug-new-status-underflow.md) |
+| new | [A cartel's invalid votes had keepers call second committees that could not cover](bug-new-invalid-votes-pass-for-turnout.md) |
 | new | [Keepers took a signer with no owner, which both verifiers refuse](bug-new-signer-with-no-owner.md) |
 | new | [A retried ballot could get a receipt of duplicates](bug-new-retry-got-a-receipt-of-duplicates.md) |

@@ -8,7 +8,7 @@ that had been cut off, and K debited 1,000,000. Settings that had been put back 
 **Cause.** Each run draws a new ID, so a repeat does not use up the first try. Nothing tied an order to what it replaced but
 `replaces_params`, a hash of values, which holds again once they are put back.
 
-**Fix.** [Cutoffs](order-cutoffs.md) on the hold, the settings and both keys. `assay params` reads the settings again and retries, as its
+**Fix.** [Cutoffs](order-cutoffs.md) on the hold, the settings and both keys. `assay params` reads the settings again and [retries under its first date](bug-new-params-undid-a-value-that-stayed.md), as its
 edits add up. `hold`, `release` and `keys payments` do not, since signing again would be the very bug.
 
 **Tests.** `TestAnOrderIsVoidOnceALaterOneHasSetTheSameThing` and the seeded history in `internal/ledger`.

@@ -142,6 +142,7 @@ We matched each to the page of its fix, and did not run it again.
 | Stalled exports | [its page](bug-new-stalled-exports-hold-up-others.md) |
 | A relay forges `keeper_gone`; `Via` takes it as final | [its page](bug-new-a-relays-word-that-a-keeper-is-gone.md) |
 | A retried ballot's receipt of duplicates | [its page](bug-new-retry-got-a-receipt-of-duplicates.md) |
+| A cartel's invalid votes count as turnout | [its page](bug-new-invalid-votes-pass-for-turnout.md) |
 | A signer with no owner splits the verifiers | [its page](bug-new-signer-with-no-owner.md) |
 | A refill under 2.5 MiB/s never ends | [its page](bug-new-refill-over-a-slow-link.md) |
 
@@ -151,7 +152,6 @@ We matched each to the page of its fix, and did not run it again.
 | --- | --- |
 | A lying relay marks unopened fakes as opened | Its validators spend their window on them, and lose duties' pay. |
 | Strangers' large junk posts fill a relay's room at a keeper; junk votes with many fakes and validators | Known hosts' posts are delayed by up to 10 s. |
-| A cartel's invalid votes count as turnout | Keepers call second committees that cannot cover, and honest hosts owe those votes. No verdict changes. |
 | Calls ignore validators' backlog; a validator with 8 times too much work tries every check and ends none | Hosts that barely keep up lose more duties' pay than they need to. |
 | Earnings that a refounding by an earlier release forgot | No recall can read them, as the old statements are not on the new record. The funds stay, as deposit. |
 | Four hosts with adjacent process IDs fell silent once | No log was kept, and two runs of that seed did not repeat it. |

@@ -7,7 +7,7 @@
 **Cause.** The command tried again after any conflict, so that changes of different settings add up. [Bug 14](bug-14-old-order-undoes-a-later-one.md) assumed that they always are different.
 
 **Fix.** It tries again only if it would leave each setting that was changed meanwhile as it is. If all settings are as they were, others have put something back, and it gives up too.
-It cannot see one setting put back while another changed, but the two commands then overlapped, so either may count as the later.
+That missed one setting put back while another changed, so [the rules now decide](bug-new-params-undid-a-value-that-stayed.md).
 
 **Test.** `TestADelayedChangeOfSettingsUndoesNoLaterOne` in `cmd/assay`.
 

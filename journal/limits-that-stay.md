@@ -29,7 +29,7 @@ Each needs a theft, a lying keeper or an attacker with over half the weight, whi
 
 | limit | the fix, and why not |
 | --- | --- |
-| Keepers are trusted not to lie (K49). | A Byzantine log, with every keeper checking every signature and two running every sample. The first design chose crash faults. Bug 11 closed the one case that the pages said was closed. |
+| Keepers are trusted not to lie (K49). | A Byzantine log, with every keeper checking every claim, opening and ballot, and two running every sample. The first design chose crash faults. A [false brief](bug-11-a-false-brief.md) burns nothing, and every keeper [checks orders and goodbyes](bug-new-one-keeper-forges-an-order.md), so no one keeper can take funds or change the keepers. |
 | A majority of old shares makes every later seed (K52, X31). | A new group key at each change of keepers. Proofs of outcomes are checked against the one key of the genesis, so each would need a chain of keys, in both verifiers and every client. Old shares are overwritten, so this takes a thief on a majority of machines, who could as well read the seeds there. |
 | An owner's key cannot be replaced, nor a lost operator's key (K13). | A second, recovery key. That is a feature, and one more key to steal. |
 | Second committees help an attacker with over half the weight (K21). | `escalation_slots` of 0 removes them, and keepers then run those samples. Below half, where the promise holds, they are within the stated odds. |
