@@ -1,0 +1,23 @@
+# The finders' cases that no longer pass
+
+Each bug of 12f23fd came with cases: 154 scripts, outside this repository, that play it on the real programs. Seven fail every time at 9181ff8.
+Five take a step that a fix has changed, one cannot see a process end, and one shows a limit.
+
+To check that nothing else hides behind the first six, a model that wrote none of the fixes ran a copy of each, with only that step changed and the
+same verdict. All six copies passed on their first run. It also read each test below against its case, and ran it.
+
+| bug, case | why it fails | the copy | the tests that count in its place |
+| --- | --- | --- | --- |
+| [15](bug-15a-payout-takes-deposits.md), `adoption_in_a_payout_pays_twice` | It adopts a host that has an account, which now [needs an approval](bug-44-stolen-key-adopts-a-host.md). | With `assay approve`, the bank pays 39,025 of 39,220 earned. | `TestTheRecipePaysExactlyOnceInAnyOrderAndAcrossARefounding` in `deploy` adopts between the file and the debit. It wants the bank's sum to equal the earnings, where the case allows less. |
+| [15](bug-15b-payout-across-a-refounding.md), `payout_twice_across_a_refounding` | It follows the old procedure: the debit again with a new receipt file, and the lost rewards as a deposit. That still pays 107,855 for 78,440. The bug's page says why the procedure had to change. | With the first receipt and `credit --earnings`, the bank pays 78,440. | The same test, which also checks the deposits, and `TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt` in `cmd/assay`. |
+| [17](bug-17-earnings-forgotten.md), `adoption_wipes_unpaid_earnings` | It lacks the approval. | With it, all 48,830 are listed. | `TestEarningsOutlastAnAdoptionAndAnyFunding` in `internal/ledger` also adopts with an allowance above the host's funds. It wants the exact sum, where the case allows more. |
+| [17](bug-17b-earnings-from-before-the-upgrade.md), `upgrade_forgets_unpaid_earnings` | It starts a held epoch with a later hold, which is [now refused](bug-new-later-hold.md). | With `assay release` first, all 68,635 are listed. | `TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce` in `internal/lab/upgrade` holds the list against the statements, on the files of two releases, and then pays it. |
+| [18](bug-18b-short-name-of-two-machines.md), `owner_fund_hits_the_wrong_machine` | It lacks the approval. | With it, the name is refused and neither machine changes. | `TestAShortNameThatFitsTwoMachinesIsRefused` in `cmd/assay` has the same two machines. It wants the refusal, where the case also allows the exact name to win. |
+| [32](bug-32-hung-disk-never-exits.md), `hung_disk_never_exits` | `strace` holds the delayed thread, so the keeper that has exited is never reaped. | With the exit read from `/proc`, the code is 1 after 320 s. | `TestRunnerReturnsAfterFiveMinutesThoughItsSyncStillHangs` in `internal/consensus/replica` has the case's six minutes. `TestAKeeperThatFailsEndsThoughAWriteStillHangs` in `internal/keeper` takes a failure out of the keeper, and `TestARunningKeeperWhoseDiskFailsExitsWith1` in `cmd/assay` out of the process. |
+| [36](bug-36-restart-called-needless-committees.md), `k20_half_silent_makes_the_next_epoch_late` | Three keepers on one busy core cannot run 117 samples of each claim within the period. This is [a limit](limits-that-stay.md). | None. | None is as strict. `TestWithHalfSilentKeepersFinishWithinThePeriodAt200000Claims` in `internal/lab/tournament` pins where the limit lies: 200,000 claims fit, and 300,000 do not. |
+
+**What the comparison found.** The case of bug 32 wants the exit code 1, and no test checked the code of a keeper that halts while it runs. The last test of that row is new, and fails if the code is changed.
+
+**A case that depends on the machine.** `claim_not_repeated_after_funds_return`, of [bug 50](bug-50a-no-claim-after-funds-return.md), failed in the same run, at a load of about 200 on 32 cores.
+The host did claim again, which is the fix, but the claim was abandoned. The case leaves 3 s to open it, and at its cost the host's check of its own samples took about 2 s of those at a load of 120 to 160.
+The same row comes back, for the host with no debit too, if both hosts share a core with a busy loop after the seal.
