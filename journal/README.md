@@ -378,6 +378,10 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [The recall took old fees and burns out of later rewards](bug-new-recall-took-old-fees-from-later-rewards.md) |
 |  | [Two refusals of a repeat read as if nothing had been carried out](bug-new-refusals-of-repeats-misled.md) |
 |  | [The guard against subtotals refused plain credit files](bug-new-subtotal-guard-refused-credits.md) |
+| new | [A refounding locked a bond that had been freed](bug-new-refounding-locked-a-freed-bond.md) |
+| new | [After a refounding, a machine's burn was paid out as earnings](bug-new-an-offending-machine-stayed-funded.md) |
+| new | [The recall hid a credit, and counted an adopted host twice](bug-new-the-recall-miscounted.md) |
+| new | [A refounding from version 2 paid the back pay twice](bug-new-back-pay-made-good-twice.md) |
 | new | [A typed 2,500 credited 2](bug-new-a-comma-split-an-amount.md) |
 |  | [A keeper that did not know record time served its own clock, or led and stamped nothing](bug-new-keeper-without-record-time.md) |
 | new | [A later hold started a held epoch](bug-new-later-hold.md) |

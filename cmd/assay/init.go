@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/load"
@@ -55,7 +56,7 @@ one whose keepers are lost. What happened after the backup's last epoch is lost 
 	flags.StringVar(&f.name, "name", "assay", "the network's name")
 	flags.StringVar(&f.hosts, "hosts", "", "today's hosts and weights, as a CSV `file`")
 	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from a backup `folder`")
-	flags.StringArrayVar(&f.offenders, "offender", nil, "with --from-backup, end the weight of a `HOST` that was caught after the backup, and free its bond to be debited; may be repeated")
+	flags.StringArrayVar(&f.offenders, "offender", nil, "with --from-backup, end the weight of a `HOST` that was caught after the backup, and free its bond to be debited, from its owner if it has one; may be repeated")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
@@ -81,7 +82,12 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 		return fmt.Errorf("%w; add --force if you mean it", objection)
 	}
 	layout := setup.Layout(f.dir)
-	plan := setup.Plan{Name: f.name, Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) { return start.Genesis(roster, layout.Hosts()) }}
+	plan := setup.Plan{Name: f.name, Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
+		if err := writeBackPay(layout, start.BackPay); err != nil {
+			return nil, err
+		}
+		return start.Genesis(roster, layout.Hosts())
+	}}
 	plan.Relays = f.relays
 	found := foundInvited
 	if f.deal {
@@ -143,6 +149,13 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost strin
 	return start, lost, err
 }
 
+func writeBackPay(layout setup.Layout, rows []weights.Amount) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	return disk.Replace(layout.BackPay(), weights.FormatAmounts(rows), 0o644)
+}
+
 func foundInvited(ctx context.Context, layout setup.Layout, plan setup.Plan, keepers []string) (*setup.Dealt, error) {
 	invitations := make([]enrol.Invitation, len(keepers))
 	for i, text := range keepers {
@@ -198,6 +211,10 @@ func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Sta
 		if note.hosts > 0 {
 			fmt.Fprintf(w, "%d of the hosts %s.\n", note.hosts, note.text)
 		}
+	}
+	if len(start.BackPay) > 0 {
+		fmt.Fprintf(w, "%d of the hosts got back pay, which later rewards include. Before you make good anything that is lost, run: assay debit --network %s --id %s --csv %s\n",
+			len(start.BackPay), layout.Network(), operator.TakeBackID, layout.BackPay())
 	}
 	fmt.Fprintf(w, "Publish %s. Keep %s and %s secret, and back them up.\nOnce keepers and hosts run, begin epoch 1 with: assay release --network %[1]s\n",
 		layout.Network(), layout.OperatorKey(), layout.AuthorityKey())

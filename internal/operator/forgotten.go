@@ -22,7 +22,7 @@ const (
 	accountEpochs = 50_000
 )
 
-// Earners returns the accounts that have earnings, in order of key. Those include any that
+// Earners returns the hosts and owners that have earnings, in order of key. Those include any that
 // rules 1 to 3 forgot. It reports whether there are such, as they cannot be debited before a recall.
 func Earners(ctx context.Context, c *client.Client) (accounts []*pb.Account, recallIsDue bool, _ error) {
 	lacking, err := forgottenEarnings(ctx, c)
@@ -34,7 +34,8 @@ func Earners(ctx context.Context, c *client.Client) (accounts []*pb.Account, rec
 		accounts = append(accounts, f.account)
 	}
 	listed, err := c.Accounts(ctx, &pb.ListAccountsRequest{WithEarnings: true})
-	accounts = append(accounts, listed...)
+	// What a machine has goes to its owner at the next settlement.
+	accounts = append(accounts, slices.DeleteFunc(listed, func(a *pb.Account) bool { return len(a.GetOwner()) > 0 })...)
 	byKey := func(a, b *pb.Account) int { return bytes.Compare(a.GetKey(), b.GetKey()) }
 	slices.SortStableFunc(accounts, byKey)
 	return slices.CompactFunc(accounts, func(a, b *pb.Account) bool { return byKey(a, b) == 0 }), len(lacking) > 0, err
@@ -44,6 +45,8 @@ func Earners(ctx context.Context, c *client.Client) (accounts []*pb.Account, rec
 type forgotten struct {
 	account *pb.Account
 	amount  uint64
+	// machines are those whose earnings the amount includes.
+	machines []*pb.Account
 }
 
 // forgottenEarnings returns what rules 1 to 3 have left out of accounts' earnings, unless that has been recalled.
@@ -71,7 +74,14 @@ func forgottenEarnings(ctx context.Context, c *client.Client) ([]forgotten, erro
 	if err := readers.Wait(); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(found, func(f forgotten) bool { return f.amount == 0 }), nil
+	// A host that was adopted meanwhile may have been read by itself, and then again with its owner.
+	withOwner := map[string]bool{}
+	for _, f := range found {
+		for _, machine := range f.machines {
+			withOwner[string(machine.GetKey())] = true
+		}
+	}
+	return slices.DeleteFunc(found, func(f forgotten) bool { return f.amount == 0 || withOwner[string(f.account.GetKey())] }), nil
 }
 
 // payees returns the keys, in hex, to which the accounts at the end of an epoch are paid now: their own, or their owners'.
@@ -103,7 +113,7 @@ func forgottenOf(ctx context.Context, c *client.Client, key string, open uint64)
 		if err != nil {
 			return forgotten{}, err
 		}
-		f := forgotten{account: group[0]}
+		f := forgotten{account: group[0], machines: group[1:]}
 		if len(f.account.GetOwner()) > 0 {
 			return f, pb.Refuse(pb.Reason_REASON_CONFLICT, "host %s was adopted while its statement was read; try again", key)
 		}
@@ -203,8 +213,10 @@ func (e earned) add(lines []*pb.Line, owners map[protocol.Key][]byte) {
 		}
 		s, amount := e[key], line.GetAmount()
 		switch line.GetKind() {
-		case pb.LineKind_LINE_KIND_REWARD, pb.LineKind_LINE_KIND_BURN:
+		case pb.LineKind_LINE_KIND_REWARD:
 			s.sum += amount
+		case pb.LineKind_LINE_KIND_BURN:
+			s.sum, s.fee, s.uncovered = s.sum+amount, 0, 0 // an offence forfeits what is unpaid, so any back pay is for later epochs
 		case pb.LineKind_LINE_KIND_FEE:
 			s.sum, s.fee = s.sum+amount, -amount
 		case pb.LineKind_LINE_KIND_BACK_PAY:

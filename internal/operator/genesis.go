@@ -29,7 +29,11 @@ type Start struct {
 	// Module is the one that Params names, if any.
 	Module   []byte
 	Accounts []*pb.Account
-	orders   []*pb.PastOrder
+	// BackPay lists what rules 2 had left unpaid, which the accounts now hold.
+	BackPay []weights.Amount
+	orders  []*pb.PastOrder
+	// unbonded has the keys that the last network held no bond of. They get none, though they may have weight.
+	unbonded map[string]bool
 	// origin has the units of the weights, if they are known.
 	origin *pb.TableOrigin
 	// MadeKeys counts the hosts that had no key, Funded those that had no
@@ -60,33 +64,55 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 // settings, and the IDs of its orders, so that none is carried out twice.
 // What rules 2 had left unpaid is paid, as in an upgrade.
 func Succeeding(last *pb.Checkpoint) *Start {
-	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(ledger.OriginOf(last))}
+	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(ledger.OriginOf(last)), unbonded: map[string]bool{}}
 	if last.GetVersion() < protocol.Version2 {
 		// As in an upgrade: under rules 2 an unopened fake loses only its fee.
 		s.Params.Fee = max(s.Params.GetFee(), protocol.DefaultFee(s.Params))
 	}
 	for _, a := range last.GetAccounts() {
+		if a.GetUnpaid() > 0 {
+			s.BackPay = append(s.BackPay, weights.Amount{Key: a.GetKey(), Amount: a.GetUnpaid()})
+		}
+		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
 		a = proto.CloneOf(a)
 		a.Balance, a.Unpaid = a.GetBalance()+a.GetUnpaid(), 0
 		s.Accounts = append(s.Accounts, a)
 	}
+	mark := backPayMark()
 	for _, o := range last.GetOrders() {
-		s.orders = append(s.orders, inherited(o))
+		// The mark is of no more use once epoch 1 has settled.
+		if last.GetEpoch() == 1 || !proto.Equal(o, mark) {
+			s.orders = append(s.orders, inherited(o))
+		}
+	}
+	if len(s.BackPay) > 0 {
+		s.orders = append(s.orders, mark)
 	}
 	return s
 }
 
-// EndWeight takes a host out of the weight table, which frees its bond. It is given by name or key.
+// EndWeight does to a host what an offence does, but for the burn. It leaves the weight table, which frees its
+// bond, and a machine's funds return to its owner. It is given by name or key.
 func (s *Start) EndWeight(host string) error {
 	text := protocol.CanonicalHost(host)
 	key, isKey := protocol.ParseKey(text)
 	for _, a := range s.Accounts {
 		if isKey && bytes.Equal(a.GetKey(), key[:]) || !isKey && text != "" && a.GetName() == text {
 			a.Weight = 0
+			s.returnFunds(a)
 			return nil
 		}
 	}
 	return fmt.Errorf("the backup has no account %q", host)
+}
+
+func (s *Start) returnFunds(machine *pb.Account) {
+	for _, owner := range s.Accounts {
+		if len(machine.GetOwner()) > 0 && bytes.Equal(owner.GetKey(), machine.GetOwner()) {
+			owner.Balance += protocol.Total(machine)
+			machine.Balance, machine.Bond, machine.Allowance = 0, 0, 0
+		}
+	}
 }
 
 // inherited returns another network's order as a new one keeps it. None of its own epochs has the order, so its epoch is 0.
@@ -115,6 +141,11 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 	genesis, err := ledger.Genesis(s.Params, roster, s.Accounts, 1)
 	if err != nil {
 		return nil, err
+	}
+	for _, a := range genesis.GetAccounts() {
+		if s.unbonded[string(a.GetKey())] {
+			a.Balance, a.Bond = protocol.Total(a), 0
+		}
 	}
 	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
 	return genesis, nil

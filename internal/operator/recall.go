@@ -118,19 +118,29 @@ func recallIsDue(ctx context.Context, c *client.Client) (open uint64, due bool, 
 
 // refuseTooSoon refuses new transfers that would be wrong until what earlier rules left behind is put right.
 func (o Operator) refuseTooSoon(ctx context.Context, order *pb.Order, now *pb.GetSettingsResponse) error {
-	return cmp.Or(o.refuseIfForgotten(ctx, order.GetId(), now), o.refuseDepositBeforeRecall(ctx, order))
+	return cmp.Or(o.refuseIfForgotten(ctx, order.GetId(), now), o.refuseBeforeRecall(ctx, order), o.refuseBeforeTakeBack(ctx, order, now))
 }
 
-// refuseDepositBeforeRecall keeps a debit that is to leave the earnings from taking those that are yet to be recalled.
-func (o Operator) refuseDepositBeforeRecall(ctx context.Context, order *pb.Order) error {
-	if !order.GetDeposit() {
+// refuseBeforeRecall refuses the transfers that the recall would misread: it takes every debit for one of earnings, and no credit.
+func (o Operator) refuseBeforeRecall(ctx context.Context, order *pb.Order) error {
+	var harm string
+	switch {
+	case order.GetDeposit():
+		harm = "a debit of the deposit would take"
+	case order.GetEarnings() && credits(order):
+		harm = "a credit of earnings would hide"
+	default:
 		return nil
 	}
 	_, due, err := recallIsDue(ctx, o.Client)
 	if due {
-		return errors.New("a debit of the deposit would take earnings that earlier rules forgot: run `assay recall`, and then repeat this")
+		return errors.New(harm + " earnings that earlier rules forgot: run `assay recall`, and then repeat this")
 	}
 	return err
+}
+
+func credits(order *pb.Order) bool {
+	return slices.ContainsFunc(order.GetTransfers(), func(t *pb.Transfer) bool { return t.GetCredit() > 0 })
 }
 
 // refuseIfForgotten keeps an order whose ID the record lacks from being carried out again before the recall.

@@ -54,10 +54,11 @@ func (s *Start) Recall(ctx context.Context, h History, last *pb.Checkpoint) erro
 	}
 	groups := map[protocol.Key][]*pb.Account{}
 	for _, a := range last.GetAccounts() {
-		key, payee := protocol.Key(a.GetKey()), protocol.Key(protocol.SigningKey(a.GetKey(), a.GetOwner()))
+		payee := protocol.Key(protocol.SigningKey(a.GetKey(), a.GetOwner()))
 		groups[payee] = append(groups[payee], a)
-		// What rules 2 had left unpaid is paid now, with no line.
-		sums[key] = share{sum: sums[key].sum + int64(a.GetUnpaid())}
+	}
+	for _, paid := range s.BackPay {
+		sums.add([]*pb.Line{{Host: paid.Key, Kind: pb.LineKind_LINE_KIND_BACK_PAY, Amount: int64(paid.Amount)}}, owners)
 	}
 	for _, a := range s.Accounts {
 		a.Earnings += sums.beyond(groups[protocol.Key(a.GetKey())])

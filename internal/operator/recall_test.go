@@ -103,3 +103,15 @@ func TestAFeeOrBurnIsNotTakenFromLaterRewards(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFeeOfAnOffenceIsNotTakenFromBackPay(t *testing.T) {
+	host, sums := protocol.Key{1}, earned{}
+	sums.add([]*pb.Line{
+		{Epoch: 1, Host: host[:], Kind: pb.LineKind_LINE_KIND_FEE, Amount: -100},
+		{Epoch: 1, Host: host[:], Kind: pb.LineKind_LINE_KIND_BURN, Amount: -30_000},
+		{Epoch: 3, Host: host[:], Kind: pb.LineKind_LINE_KIND_BACK_PAY, Amount: 8500},
+	}, nil)
+	if got := sums.beyond([]*pb.Account{{Key: host[:]}}); got != 8500 {
+		t.Errorf("%d are forgotten, not 8500", got)
+	}
+}

@@ -41,6 +41,9 @@ func (l Layout) OperatorKey() string { return l.path("operator.key") }
 // Hosts returns the folder of the hosts whose keys were made at set-up.
 func (l Layout) Hosts() string { return l.path("hosts") }
 
+// BackPay returns the list of what rules 2 had left unpaid in the backup that the network was founded from.
+func (l Layout) BackPay() string { return l.path("back-pay.csv") }
+
 // Keys returns a keeper's key folder.
 func (l Layout) Keys(id uint64) keys.Folder { return keys.Folder(l.keeperPath(id, "keys")) }
 

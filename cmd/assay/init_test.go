@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/lab/upgrade"
+	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestInitListsTheBackPayThatAMakeGoodMustTakeBack(t *testing.T) {
+	t.Parallel()
+	folder, layout := filepath.Join(upgrade.Unpack(t, protocol.Version2, "backup"), "backup"), setup.Layout(filepath.Join(t.TempDir(), "new"))
+	said, err := outputOf(initCommand(), "--dir", string(layout), "--force", "--from-backup", folder, "--deal", "127.0.0.1:7410")
+	noError(t, err)
+	b, err := backup.Open(folder)
+	noError(t, err)
+	defer b.Close()
+	last, err := b.Checkpoint()
+	noError(t, err)
+	want := "key,amount\n"
+	for _, a := range last.GetAccounts() {
+		if a.GetUnpaid() > 0 {
+			want += fmt.Sprintf("%x,%d\n", a.GetKey(), a.GetUnpaid())
+		}
+	}
+	if got := textOf(t, layout.BackPay()); got != want || !strings.Contains(said, "--id undo-back-pay --csv "+layout.BackPay()) {
+		t.Errorf("it says %q, and lists %q for %q", said, got, want)
+	}
+}

@@ -1,0 +1,163 @@
+package operator
+
+import (
+	"encoding/hex"
+	"flag"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/assay/internal/operator/weights"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+var histories = flag.Uint64("histories", 60, "how many seeded histories of upgrades and refoundings to play")
+
+func TestEachUnitOfEarningsIsPaidOnceInAnyHistory(t *testing.T) {
+	for seed := range *histories {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(t, seed, protocol.Version2+uint32(seed%3)/2)
+				m.playEpoch()
+				for range 25 {
+					m.step()
+				}
+				m.payAll()
+			})
+		})
+	}
+}
+
+func (m *model) step() {
+	h, action := m.anyHost(), m.random.IntN(12)
+	switch payee := m.payee(h); {
+	case action < 3:
+		m.playEpoch()
+	case action == 3 && m.account(payee) != nil:
+		// An operator pays by the statements, or returns some of a deposit too.
+		m.debit(payee, min(uint64(m.book(payee).owed*m.random.Int64N(4)/2), m.account(payee).GetBalance()))
+	case action == 4 && m.gone[h] > 0 && !m.adopted[h] && m.account(payee) != nil:
+		m.debit(payee, m.account(payee).GetBalance())
+	case action == 5 && m.version > protocol.Version2:
+		m.adopt(h)
+	case action == 6 && len(m.settled) > 0 && m.random.IntN(2) == 0:
+		m.refound(1 + m.random.IntN(len(m.settled)))
+	case action == 7 && m.version == protocol.Version2:
+		m.playEpoch() // the made-up epochs hand over no open one
+		m.upgrade(protocol.Version3 + m.random.Uint32N(2))
+	case action == 7 && m.version == protocol.Version3:
+		m.upgrade(protocol.Version)
+	case m.version < protocol.Version4:
+	case action == 8:
+		m.recall(m.random.IntN(5), m.moveOn)
+	case action == 9:
+		m.undo(weights.Amount{Key: payee, Amount: 700, Earnings: true}, Credit)
+	case action == 10 && m.account(payee).GetBalance() > modelDeposit/4:
+		m.undo(weights.Amount{Key: payee, Amount: 900, Deposit: true}, Debit)
+	case action == 11:
+		m.payout()
+	}
+}
+
+// undo gives a credit of earnings or a debit of the deposit, unless it must wait for the recall.
+func (m *model) undo(row weights.Amount, direction Direction) {
+	id := m.newID()
+	err := m.transfer(id, row, direction)
+	m.t.Logf("transfer of %d for %.4x, with earnings %v: %v", row.Amount, row.Key, row.Earnings, err)
+	if err != nil && !m.recalled && strings.Contains(err.Error(), "assay recall") {
+		return
+	}
+	m.must(err)
+	m.ifLost(func() { m.must(m.transfer(id, row, direction)) })
+	if row.Earnings {
+		m.book(row.Key).add(int64(row.Amount))
+	}
+}
+
+func (m *model) moveOn() {
+	switch m.random.IntN(4) {
+	case 0:
+		m.adopt(m.anyHost())
+	case 1:
+		m.playEpoch()
+	}
+}
+
+// recall crashes before its first order, after it, before or after its second, or not at all. meanwhile runs while each is on its way.
+func (m *model) recall(crashAt int, meanwhile func()) {
+	m.t.Log("recall, with a crash at ", crashAt)
+	crash, points := pb.Refuse(pb.Reason_REASON_MALFORMED, "crash"), 0
+	m.aroundOrder = func(post func()) error {
+		meanwhile()
+		if points += 2; crashAt != points-2 {
+			post()
+		}
+		if crashAt == points-2 || crashAt == points-1 {
+			return crash
+		}
+		return nil
+	}
+	_, err := m.operator().Recall(m.t.Context())
+	if m.aroundOrder, m.recalled = nil, m.recalled || err == nil; pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED {
+		m.must(err)
+	}
+}
+
+// payAll ends a history. Each payee must then have had what it earned, and so still have its deposit.
+func (m *model) payAll() {
+	if m.version < protocol.Version4 {
+		m.playEpoch()
+		m.upgrade(protocol.Version)
+	}
+	m.recall(-1, m.moveOn)
+	m.playEpoch()
+	m.payout()
+	m.payout()
+	for key, b := range m.books {
+		// What the free balance does not cover waits.
+		a := m.account(key[:])
+		if waits := int64(a.GetEarnings()); waits < b.owed-b.slack || waits > b.owed+b.slack || protocol.Payable(a) > 0 {
+			m.t.Errorf("%.4x is still owed %+v, and has %v", key, b, a)
+		}
+	}
+}
+
+func TestAHostThatIsAdoptedDuringARecallIsCountedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1, protocol.Version2)
+		m.playEpoch()
+		m.playEpoch()
+		m.upgrade(protocol.Version)
+		var reads atomic.Int32
+		m.beforeRead = func(host string) {
+			// The owner's second read waits until all the hosts' are done.
+			if host == hex.EncodeToString(m.owner.Public()) && reads.Add(1) == 2 {
+				time.Sleep(time.Millisecond)
+				synctest.Wait()
+				m.adopt(m.n.Hosts[0])
+			}
+		}
+		m.recall(-1, func() {})
+		m.payAll()
+		if !m.adopted[m.n.Hosts[0]] {
+			t.Error("no host was adopted")
+		}
+	})
+}
+
+func TestAMachinesEarningsArePaidToItsOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1, protocol.Version)
+		machine := m.n.Hosts[0]
+		m.adopt(machine)
+		m.must(m.transfer("bounced", weights.Amount{Key: machine.Public(), Amount: 7000, Earnings: true}, Credit))
+		m.book(m.owner.Public()).add(7000)
+		m.payout()
+		m.payAll()
+	})
+}
