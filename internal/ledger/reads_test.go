@@ -40,7 +40,7 @@ func TestNoOrderIsLoggedThatGivesANameWhichReadsAsAnother(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score}})
 	key := protocol.Key{1}
 	for name, refused := range map[string]bool{
-		base64.StdEncoding.EncodeToString(n.Hosts[0].Public()): true, "Zoe\u0308": true, " lab": true, "lab\u00a0": true, "Zo\u00eb": false,
+		base64.StdEncoding.EncodeToString(n.Hosts[0].Public()): true, "Zoe\u0308": true, "\x20lab": true, "lab\u00a0": true, "Zo\u00eb": false,
 	} {
 		order := &pb.Order{Id: "name", Epoch: 1, SeenIndex: n.Open().Index(), Transfers: []*pb.Transfer{{Host: key[:], Name: name, Credit: 1}}}
 		err := n.Open().Preview(&pb.Command{Kind: &pb.Command_Order{Order: order}}).Err

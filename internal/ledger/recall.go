@@ -37,6 +37,10 @@ func (l *Ledger) recall(r *pb.Recall) {
 	var changed []*account
 	for _, e := range r.GetEarnings() {
 		if a := l.bank.of(e.GetHost()); a != nil {
+			// A host that was adopted since it was read has had its funds swept, so a debit of its owner must find the earnings.
+			if owner := a.readTies().owner; len(owner) > 0 {
+				a = l.bank.of(owner)
+			}
 			l.remember(a)
 			a.change(func(h *holding) { h.earnings = netEarnings(h.earnings, min(e.GetAmount(), maxSupply), 0) })
 			changed = append(changed, a)

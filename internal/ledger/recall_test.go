@@ -39,3 +39,12 @@ func TestARecallPutsBackEarningsAndIDsAndMovesNoFunds(t *testing.T) {
 		n.Settle()
 	}
 }
+
+func TestWhatIsRecalledForAMachineIsItsOwnersAtOnce(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000}})
+	owner, host := n.NewOwner("acme", 100_000), n.Hosts[0]
+	accept(t, owner.Give(owner.Adoption(host, 0)))
+	accept(t, n.Order(&pb.Order{Id: "recall", Recall: &pb.Recall{Earnings: []*pb.RecalledEarnings{{Host: host.Public(), Amount: 500}}}}))
+	equal(t, "the owner's earnings", n.AccountOf(owner.Public()).GetEarnings(), 500)
+	equal(t, "the machine's", n.AccountOf(host.Public()).GetEarnings(), 0)
+}

@@ -75,7 +75,8 @@ function enter(books: Books, order: pb.Order, mayName: boolean): boolean {
 
 function recall(books: Books, { earnings, orders }: pb.Recall): void {
   for (const { host, amount } of earnings) {
-    const account = books.accounts.get(hex(host));
+    const owner = books.accounts.get(hex(host))?.owner;
+    const account = books.accounts.get(hex(owner?.length ? owner : host));
     if (account) account.earnings = inRange(account.earnings + amount);
   }
   for (const past of orders) if (!books.orders.has(past.id)) books.orders.set(past.id, past);
