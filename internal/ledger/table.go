@@ -16,6 +16,8 @@ const (
 	floorDivisor = 16
 	// When weights in unknown units are scaled, the keys that have a pace stand for at least this part of them.
 	leastShareDivisor = 128
+	// The keys that put a floor under that scale hold at least this part of the table.
+	floorShareDivisor = 12
 )
 
 func stays(p *pb.Payout) bool {
@@ -150,7 +152,8 @@ type showing struct{ pace, weight uint64 }
 //
 // Keys that joined lately have little weight for their pace, and would inflate the mean. So the limit is what two thirds of the scoring weight do not exceed.
 // A cartel's token claims would shrink the table, and the next epoch's paces would then make most of it. So the floor is
-// the middle showing of what is left once half of the table is taken from below, which no cartel can lower.
+// a third of the way up what is left once half of the table is taken from below, which no cartel can lower.
+// If too little is left there is none, as a small key could raise it at will.
 func (s *state) scaleBounds() (floor, limit showing) {
 	var all []showing
 	var total uint64
@@ -173,7 +176,10 @@ func (s *state) scaleBounds() (floor, limit showing) {
 		}
 		return showing{}
 	}
-	return firstOver((s.table.Total()/2 + total) / 2), firstOver(protocol.MulDiv(total, 2, 3))
+	if half, least := s.table.Total()/2, s.table.Total()/floorShareDivisor; total >= half+least {
+		floor = firstOver(min(half+(total-half)/3, total-least))
+	}
+	return floor, firstOver(protocol.MulDiv(total, 2, 3))
 }
 
 // fourFifthsOf returns four fifths of a weight at a showing. The fifth leaves the mean alone where machines merely differ.

@@ -74,8 +74,10 @@ function boundingKeys(all: readonly Standing[]): Bounds {
     let soFar = 0n;
     return scoring.find(({ tableWeight }) => (soFar += tableWeight) > mark);
   };
-  const half = sum(all, ({ tableWeight }) => tableWeight) / 2n;
-  return { floor: firstOver((half + total) / 2n), limit: firstOver((2n * total) / 3n) };
+  const table = sum(all, ({ tableWeight }) => tableWeight);
+  const [half, highest] = [table / 2n, total - table / 12n];
+  const floor = highest >= half ? firstOver(least((2n * half + total) / 3n, highest)) : undefined;
+  return { floor, limit: firstOver((2n * total) / 3n) };
 }
 
 function needsNoNewcomer(all: readonly Standing[]): boolean {

@@ -116,7 +116,10 @@ func (e *epoch) conversion(duties map[string]*duty, capped bool) (convert func(u
 	}
 	for key, d := range duties {
 		w := e.hosts[key].GetSeat().GetWeight()
-		if capped && w > 0 && d.pace > 0 && e.weightUpTo(duties, d.pace, w) > (total/2+scored)/2 && (floorUnder == 0 || d.pace*floorUnder < floorOver*w) {
+		if !capped || w == 0 || d.pace == 0 || scored < total/2+total/12 {
+			continue
+		}
+		if e.weightUpTo(duties, d.pace, w) > min((total/2*2+scored)/3, scored-total/12) && (floorUnder == 0 || d.pace*floorUnder < floorOver*w) {
 			floorOver, floorUnder = d.pace, w
 		}
 	}

@@ -147,7 +147,11 @@ func (rec *record) scoring() (pace, scored uint64) {
 // scaleFloor returns the first scale that half of the weight cannot lower, or 0 if there is none.
 func (rec *record) scaleFloor() float64 {
 	_, scored := rec.scoring()
-	if floor := rec.scaleOver((rec.table.Total()/2 + scored) / 2); !math.IsInf(floor, 1) {
+	half, twelfth := rec.table.Total()/2, rec.table.Total()/12
+	if scored < half+twelfth {
+		return 0
+	}
+	if floor := rec.scaleOver(min((2*half+scored)/3, scored-twelfth)); !math.IsInf(floor, 1) {
 		return floor * 4 / 5
 	}
 	return 0
