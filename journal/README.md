@@ -411,6 +411,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Three tests had become less strict](bug-new-three-tests-went-slack.md) |
 | new | [More tests had become less strict under version 4](bug-new-more-tests-went-slack.md) |
 | new | [A cartel's token claims shrank the table in epoch 1](bug-new-token-claims-shrink-the-table.md) |
+| new | [One small key could inflate the table through the scale's floor](bug-new-one-small-key-raises-the-floor.md) |
 | new | [A fake with some zeros that opened at the last moment paid only the base fee](bug-new-fake-with-zeros-pays-the-base-fee.md) |
 | new | [The test network took a failed unit's zeros for a leak](bug-new-zeros-taken-for-a-leak.md) |
 | new | [A refounding forgot the units of the weights](bug-new-refounding-rescales-weights.md) |

@@ -7,7 +7,7 @@ The cartel then had 66% with no flood, and 84% after one.
 
 **Cause.** The limit on the scale went by two thirds of the weight that *scored*, which is the cartel's own once a quarter is absent. The mean was open to the same play, and gave 60% before that fix.
 
-**Fix.** The scale has a floor. Take half of the table's weight from the lowest showings, which removes all that a cartel can lower. The floor is four fifths of the middle showing of the rest.
+**Fix.** The scale has a floor. Take half of the table's weight from the lowest showings, which removes all that a cartel can lower. The floor is four fifths of a showing of the rest. It was first the middle one, which [a small key could raise](bug-new-one-small-key-raises-the-floor.md).
 
 | absent | the cartel's share after the flood, with its best claims | in ordinary epochs |
 | --- | --- | --- |
@@ -24,5 +24,5 @@ The cartel then had 66% with no flood, and 84% after one.
 
 **Test.** `TestACartelsLowClaimsInEpoch1DoNotMakeTheNextFloodWorse`, which gives the table.
 
-**Cost.** If a quarter of the weight is over a quarter faster for its weight than the mean, the first weights are higher than the work, and some count as unbacked for a few epochs.
-If half the weight or more is absent there is no floor.
+**Cost.** If many are absent, and two thirds of that rest are over a quarter faster for their weight than the mean, the first weights are higher than the work, and some count as unbacked for a few epochs.
+If over five twelfths of the weight is absent there is no floor.

@@ -20,6 +20,7 @@ that we did not. Nothing here was run; the arguments are from the code and the m
 | A host that cannot reach the record loses pay and weight, and a lasting flood takes the table (K51, X24, X27). | The record cannot tell a host that is shut out from one that has stopped. If absent weight never fell, stopped hosts would keep their slots for ever, and no claim would pass. So only the pace can be chosen, and the operator can hold the network. |
 | A thief with the operator's key who replaces it first owns the network, and hosts that it led away never hear otherwise (K13, K14). | With the key, the thief can sign all that the operator can. A host that hears only the thief sees a valid history. Only another channel, a new network file, tells them apart. |
 | A majority of clocks that jump ahead close windows early (X10). | Those clocks are the only time there is. It counts as an outage, so duties are excused. |
+| With nearly half of the weight absent when the weights are scaled, a cartel can shrink the table. | Its token claims beside a few honest hosts write the same log as an honest half beside a few fast ones. [A rule only chooses how few it believes](bug-new-one-small-key-raises-the-floor.md). |
 | Old epochs keep their old rules (X38). | They are settled, and a verdict may not change. |
 | Keepers that are short of cores start the next epoch late (K20, X14, X15, X63), and outages stretch a phase (X16). | With silent validators the samples have to be run by someone. The alternatives are to accept unchecked claims or to drop honest ones. Nothing is lost and no answer is wrong. |
 
