@@ -71,6 +71,10 @@ func TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes(t *testing.T) {
 	sixth := func(request, _ int) bool { return request == 6 }
 	tenths := func(request, _ int) bool { return request%10 == 0 }
 	small := func(_, units int) bool { return units <= 8 }
+	// By request 300, its units take six times as long.
+	slowing := func(_ *rand.Rand, request, units int) time.Duration {
+		return 300*ms + time.Duration(units*min(request, 300)/60)*perUnit
+	}
 	for name, test := range map[string]struct {
 		latency latencyFunc
 		// share is the least part of the time that goes to work.
@@ -80,6 +84,9 @@ func TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes(t *testing.T) {
 		"300 ms":                      {between(300*ms, 300*ms), 0.6},
 		"10 to 300 ms":                {between(10*ms, 300*ms), 0.6},
 		"0 to 1.5 s":                  {between(0, 1500*ms), 0.15},
+		"0.2 to 2.4 s":                {between(200*ms, 2400*ms), 0.08},
+		"500 ms, but once 2.2 s":      {either(func(request, _ int) bool { return request == 40 }, 2200*ms, 500*ms), 0.5},
+		"300 ms, and slowing down":    {slowing, 0.1},
 		"110 ms, but once none":       {either(sixth, 0, 110*ms), 0.6},
 		"1.5 s, but once none":        {either(sixth, 0, 1500*ms), 0.1},
 		"300 ms, but none when small": {either(small, 0, 300*ms), 0.5},

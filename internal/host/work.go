@@ -39,7 +39,7 @@ type method struct {
 func (w *work) method(length time.Duration) method {
 	if s := w.session; s != nil {
 		// Requests grow with the pace, so a GPU soon gets enough units to fill it.
-		chunk := uint64(math.Ceil(w.perSecond * s.timings.requestTime(length).Seconds() / float64(s.copies)))
+		chunk := uint64(math.Ceil(s.timings.requestSize(length, w.perSecond/float64(s.copies))))
 		return method{
 			chunk:   min(max(chunk, 1), runner.MaxCount),
 			workers: func(uint64) int { return s.copies },
