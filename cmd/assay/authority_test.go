@@ -44,7 +44,7 @@ func TestOnlyTheOperatorReplacesTheAuthorityAndLaterKeepersGetTheNewOne(t *testi
 	// The operator's commands work from the original file too.
 	check(setup.WriteNetwork(c.Layout.Network(), c.Network, c.Network.GetKeepers()))
 	invitation, await := c.Invite(4)
-	expectOn(t, c, keepersCommand(), 0, "Start keeper 4", "add", invitation.String())
+	expectOn(t, c, keepersCommand(), 0, "Start keeper 4 on its machine.\nThe change waits for it", "add", invitation.String())
 	await()
 	c.Start(4)
 	browser, err := pki.ClientConfig([]byte(fresh))

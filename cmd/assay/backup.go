@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func dataFlag(cmd *cobra.Command) *string {
@@ -57,12 +61,13 @@ answers. What could be copied is kept.`,
 			return badIfDamaged(err)
 		}
 		defer b.Close()
-		var sure bool
-		if b.AtLeast, sure, err = settledEpochs(cmd.Context(), file); err != nil {
+		survey, err := surveyKeepers(cmd.Context(), file)
+		if err != nil {
 			return err
 		}
-		if err = b.Update(cmd.Context(), *data, *keep); err == nil && !sure {
-			err = errUnconfirmed
+		b.AtLeast = max(survey.GetEpoch().GetNumber(), 1) - 1
+		if err = b.Update(cmd.Context(), *data, *keep); err == nil && !survey.GetReady() {
+			err = checkAlone(b, network, survey)
 		}
 		if *verify && (err == nil || errors.Is(err, backup.ErrIncomplete)) {
 			err = errors.Join(err, b.Verify())
@@ -81,16 +86,28 @@ answers. What could be copied is kept.`,
 
 var errUnconfirmed = fmt.Errorf("%w: no keeper with a quorum answers, so later epochs may have settled elsewhere; what this keeper has is copied", backup.ErrIncomplete)
 
-// settledEpochs asks the keepers how far the record has come, since a keeper that is down or cut off cannot tell.
-// That is sure if one of them has a quorum, or if there is only one.
-func settledEpochs(ctx context.Context, file *networkFile) (settled uint64, sure bool, _ error) {
+// surveyKeepers asks the keepers how far the record has come, since a keeper that is down or cut off cannot tell.
+func surveyKeepers(ctx context.Context, file *networkFile) (*pb.NetworkStatus, error) {
 	c, err := file.connectDirectly()
 	if err != nil {
-		return 0, false, err
+		return nil, err
 	}
 	defer c.Close()
-	survey := c.Survey(ctx, statusTimeout)
-	return max(survey.GetEpoch().GetNumber(), 1) - 1, survey.GetReady() || len(survey.GetKeepers()) == 1, nil
+	return c.Survey(ctx, statusTimeout), nil
+}
+
+// checkAlone fails unless the keeper is the only one, so that nothing can have settled elsewhere.
+// The network file may be older than the backup.
+func checkAlone(b *backup.Backup, network *pb.Network, survey *pb.NetworkStatus) error {
+	last, err := b.Checkpoint()
+	if err != nil {
+		return err
+	}
+	ordered := protocol.OrderedRoster(last.GetRoster(), last.GetNextRoster())
+	if len(survey.GetKeepers()) > 1 || ordered.GetGeneration() > network.GetGeneration() && !slices.Equal(setup.IDs(ordered.GetKeepers()), setup.IDs(network.GetKeepers())) {
+		return errUnconfirmed
+	}
+	return nil
 }
 
 func keeperRestoreCommand(file *networkFile) *cobra.Command {

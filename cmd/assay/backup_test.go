@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -59,6 +60,26 @@ func TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome(t *testing.T) {
 	last := filepath.Join(t.TempDir(), "last")
 	expectOn(t, c, keeperCommand(), exitUnavailable, "no keeper with a quorum", "backup", "--data", data, last)
 	expectOn(t, c, exportCommand(), 0, "", "--from-backup", last, "--epoch", "1", "--out", filepath.Join(t.TempDir(), "export"))
+}
+
+func TestTheFirstFileOfANetworkThatGrewConfirmsNoBackup(t *testing.T) {
+	t.Parallel()
+	data := t.TempDir()
+	files, err := disk.OS(data)
+	noError(t, err)
+	c := keepertest.New(t, keepertest.Options{Configure: func(id uint64, config *keeper.Config) {
+		if id == 2 {
+			config.Data = files
+		}
+	}})
+	first := fileHolding(t, textOf(t, c.Layout.Network()))
+	addKeeper(c, 2)
+	c.Play()
+	c.Stop(1)
+	_, err = outputOf(keeperCommand(), "backup", "--data", data, "--genesis", c.Layout.Genesis(), "--network", first, filepath.Join(t.TempDir(), "backup"))
+	if !errors.Is(err, errUnconfirmed) {
+		t.Errorf("with its only listed keeper down, the backup gives %v", err)
+	}
 }
 
 func TestADamagedManifestHasTheExitCodeOfDamage(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 type keepersFlags struct {
@@ -79,7 +80,12 @@ func (f *keepersFlags) change(cmd *cobra.Command, o operator.Operator, leave, jo
 	out := cmd.OutOrStdout()
 	fmt.Fprintf(out, "The keepers are now %v.\n", setup.IDs(roster.GetKeepers()))
 	if joined != 0 {
-		fmt.Fprintf(out, "Start keeper %[1]d on its machine. A change waits for its new keeper, and until then `assay keepers remove %[1]d` undoes it.\n", joined)
+		fmt.Fprintf(out, "Start keeper %d on its machine.\n", joined)
+		// A keeper that only got its files again has no change to undo.
+		now, err := o.Client.GetSettings(cmd.Context(), new(pb.GetSettingsRequest))
+		if err == nil && protocol.FindKeeper(now.GetRoster().GetKeepers(), joined) == nil {
+			fmt.Fprintf(out, "The change waits for it, and until then `assay keepers remove %d` undoes it.\n", joined)
+		}
 	}
 	if change.Leave != 0 {
 		fmt.Fprintf(out, "If keeper %d still runs, stop it once `assay status --wait 10m` succeeds.\n", change.Leave)

@@ -143,6 +143,13 @@ func TestACommandWhoseOutputIsLostFails(t *testing.T) {
 	if err := execute(t.Context(), cmd); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("a consent that could not be written gives the error %v", err)
 	}
+	cmd = creditCommand()
+	cmd.SetOut(fullDisk{})
+	cmd.SetErr(io.Discard)
+	cmd.SetArgs([]string{"--id", "a", "host-0", "5", "--network", c.Layout.Network()})
+	if err := execute(t.Context(), cmd); err == nil || !strings.Contains(err.Error(), "the command ran") {
+		t.Errorf("a credit that was carried out gives the error %v", err)
+	}
 }
 
 func TestAnInterruptedCommandCallsNoServerDown(t *testing.T) {

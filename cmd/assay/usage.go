@@ -44,8 +44,8 @@ func execute(ctx context.Context, top *cobra.Command) error {
 	out := &checkedWriter{Writer: top.OutOrStdout()}
 	top.SetOut(out)
 	cmd, err := top.ExecuteContextC(ctx)
-	if err == nil && out.failure.Load() != nil {
-		return fmt.Errorf("the command ran, but its output was not written: %w", *out.failure.Load())
+	if lost := out.failure.Load(); lost != nil && (err == nil || errors.Is(err, *lost)) {
+		return fmt.Errorf("the command ran, but its output was not written: %w", *lost)
 	}
 	switch {
 	case ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))):
