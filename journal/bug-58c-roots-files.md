@@ -6,7 +6,7 @@
 
 **Cause.** Every file is made with mode 0600, for whoever runs the command.
 
-**Fix.** In `disk`, what root makes in another user's private folder is given to that user. That user can plant links there, so root holds the folder open, makes each file anew, and changes the owner only through the open file. Before, it wrote through such a link. A file that root replaces keeps its owner. A new secret is never given away, and nor is anything in a folder that others can write.
+**Fix.** In `disk`, what root makes in another user's private folder is given to that user. That user can plant links there, so root holds the folder open, makes each file anew, and changes the owner only through the open file. Before, it wrote through such a link. A file that root replaces keeps its owner. Nothing is given away in a folder that others can write. New secrets were left out, [at first](bug-new-more-of-roots-files.md).
 
 **Tests.** The four in `cmd/assay/root_linux_test.go`, tagged `external`. All fail without the fix.
 

@@ -52,7 +52,7 @@ func (f *hostFlags) initKey(ctx context.Context, replaced string) (public, advic
 	if err != nil {
 		return "", "", err
 	}
-	key, err := keys.LoadOrGenerate(f.keyPath())
+	key, err := keys.LoadOrGenerateNodes(f.keyPath())
 	if err != nil {
 		return "", "", err
 	}
@@ -80,7 +80,7 @@ func (f *hostFlags) initNextKey(ctx context.Context, host string) (public, advic
 	if err != nil {
 		return "", "", err
 	}
-	key, err := keys.LoadOrGenerate(f.keyPath())
+	key, err := keys.LoadOrGenerateNodes(f.keyPath())
 	if err != nil {
 		return "", "", err
 	}

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator/enrol"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
@@ -76,12 +78,47 @@ func TestAFileThatRootReplacesKeepsItsOwner(t *testing.T) {
 	expectOwner(t, dir, serviceUser)
 }
 
+func TestWhatRootSetsUpForANodeBelongsToItsUser(t *testing.T) {
+	t.Parallel()
+	c, data := settledOnDisk(t)
+	backups, host, keeper := servicesFolder(t, 0o700), servicesFolder(t, 0o700), servicesFolder(t, 0o700)
+	expectOn(t, c, keeperCommand(), 0, "holds 1 settled", "backup", "--data", data, backups)
+	expectOn(t, c, hostCommand(), 0, "", "init", "--dir", filepath.Join(host, "new"))
+	_, err := enrol.NewCandidate(enrol.Home{Dir: keeper, Public: setup.Layout(keeper), Data: filepath.Join(keeper, "data")}, c.Reserve(4))
+	noError(t, err)
+	_, _, err = keys.Folder(filepath.Join(keeper, "keys")).Generate()
+	noError(t, err)
+	noError(t, keys.Replace(filepath.Join(keeper, "keys", keys.CertificateFile), []byte("certificate")))
+	for _, dir := range []string{backups, host, keeper} {
+		expectOwner(t, dir, serviceUser)
+	}
+}
+
+func TestAKeyThatRootReplacesKeepsItsOwner(t *testing.T) {
+	t.Parallel()
+	for _, owner := range []int{0, serviceUser} {
+		dir := servicesFolder(t, 0o700)
+		key := keys.Replaceable(filepath.Join(dir, "operator.key"))
+		_, err := keys.Generate(string(key))
+		noError(t, err)
+		noError(t, os.Chown(string(key), owner, owner))
+		_, err = key.Next()
+		noError(t, err)
+		noError(t, key.Promote())
+		expectOwner(t, dir, uint32(owner))
+	}
+}
+
 func TestRootGivesAwayNothingElse(t *testing.T) {
 	t.Parallel()
 	secrets, shared, linking, linked := servicesFolder(t, 0o700), servicesFolder(t, 0o777), servicesFolder(t, 0o700), fileHolding(t, "root's")
 	_, err := keys.Generate(filepath.Join(secrets, "operator.key"))
 	noError(t, err)
 	noError(t, keys.Replace(filepath.Join(secrets, "operator.key"), nil))
+	_, err = keys.LoadOrGenerateOwners(filepath.Join(secrets, "owner.key"))
+	noError(t, err)
+	_, err = setup.Layout(t.TempDir()).ReplaceAuthority(filepath.Join(secrets, "ca.key"), "test")
+	noError(t, err)
 	noError(t, os.Symlink(linked, filepath.Join(linking, "outputs.draft")))
 	for _, path := range []string{shared, linking} {
 		dir, err := disk.OS(path)

@@ -113,7 +113,7 @@ func (l Layout) Charter(plan Plan, roster *pb.Roster) (*Dealt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(keys.WriteNew(l.Authority(), authority.CertPEM), keys.WriteNew(l.AuthorityKey(), authority.KeyPEM)); err != nil {
+	if err := errors.Join(keys.WriteNew(l.Authority(), authority.CertPEM), keys.WriteSecret(l.AuthorityKey(), authority.KeyPEM)); err != nil {
 		return nil, err
 	}
 	// That refused to write over somebody's certificate, but made this one private.

@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -105,7 +106,11 @@ func (l Layout) ReplaceAuthority(keyPath, name string) (*pki.Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := keys.Replace(keyPath, slices.Concat(authority.KeyPEM, authority.CertPEM)); err != nil {
+	secret := slices.Concat(authority.KeyPEM, authority.CertPEM)
+	if err = keys.WriteSecret(keyPath, secret); errors.Is(err, fs.ErrExist) {
+		err = keys.Replace(keyPath, secret)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return authority, writePublic(l.Authority(), authority.CertPEM)

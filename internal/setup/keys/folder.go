@@ -42,7 +42,7 @@ func (f Folder) Generate() (entry *pb.Keeper, tlsPEM []byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	_, signingErr := Generate(f.Path(SigningFile))
+	_, signingErr := generate(f.Path(SigningFile), false, WriteNew)
 	for _, err := range []error{signingErr, WriteNew(f.Path(TLSKeyFile), tlsSecret)} {
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, nil, err

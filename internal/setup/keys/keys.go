@@ -43,25 +43,37 @@ var publicLine = regexp.MustCompile(`(?m)^` + publicLabel + `(.*)$`)
 const otherUsers = 0o007
 
 // Generate makes an Ed25519 key that lacks the owners' mark, and saves it to a new file.
-func Generate(path string) (ed25519.PrivateKey, error) { return generate(path, false) }
+func Generate(path string) (ed25519.PrivateKey, error) { return generate(path, false, WriteSecret) }
 
-func generate(path string, marked bool) (ed25519.PrivateKey, error) {
+// writer writes a new file. It decides whose the file is if root makes it.
+type writer func(path string, data []byte) error
+
+func generate(path string, marked bool, write writer) (ed25519.PrivateKey, error) {
 	secret := make([]byte, ed25519.SeedSize)
 	if _, err := rand.Read(secret); err != nil {
 		return nil, err
 	}
 	key := protocol.DeriveKey(secret, marked)
-	return key, Save(path, key)
+	return key, save(path, key, write)
 }
 
 // LoadOrGenerate is LoadPrivate, but makes the key if there is none.
-func LoadOrGenerate(path string) (ed25519.PrivateKey, error) { return loadOrGenerate(path, false) }
+func LoadOrGenerate(path string) (ed25519.PrivateKey, error) {
+	return loadOrGenerate(path, false, WriteSecret)
+}
+
+// LoadOrGenerateNodes is LoadOrGenerate for a node's own key, which root gives to the owner of the node's folder.
+func LoadOrGenerateNodes(path string) (ed25519.PrivateKey, error) {
+	return loadOrGenerate(path, false, WriteNew)
+}
 
 // LoadOrGenerateOwners is LoadOrGenerate for an owner's key.
-func LoadOrGenerateOwners(path string) (ed25519.PrivateKey, error) { return loadOrGenerate(path, true) }
+func LoadOrGenerateOwners(path string) (ed25519.PrivateKey, error) {
+	return loadOrGenerate(path, true, WriteSecret)
+}
 
-func loadOrGenerate(path string, marked bool) (ed25519.PrivateKey, error) {
-	if _, err := generate(path, marked); err != nil && !errors.Is(err, fs.ErrExist) {
+func loadOrGenerate(path string, marked bool, write writer) (ed25519.PrivateKey, error) {
+	if _, err := generate(path, marked, write); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	return LoadPrivate(path)
@@ -69,14 +81,16 @@ func loadOrGenerate(path string, marked bool) (ed25519.PrivateKey, error) {
 
 // Save writes a private key to a new file as PKCS #8, making its folder if need be.
 // A line after the PEM block, which other readers ignore, gives the public half.
-func Save(path string, key ed25519.PrivateKey) error {
+func Save(path string, key ed25519.PrivateKey) error { return save(path, key, WriteSecret) }
+
+func save(path string, key ed25519.PrivateKey, write writer) error {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
 	}
 	disk.RemoveDraftsBeside(path)
 	text := pem.EncodeToMemory(&pem.Block{Type: blockKey, Bytes: der})
-	return WriteNew(path, fmt.Appendf(text, "%s %x\n", publicLabel, Public(key)))
+	return write(path, fmt.Appendf(text, "%s %x\n", publicLabel, Public(key)))
 }
 
 // Load reads an Ed25519 key. A missing file is an error that matches fs.ErrNotExist.
@@ -152,8 +166,14 @@ func writeBlock(path, kind string, der []byte) error {
 
 // WriteNew durably writes a file that only its owner can read, making its
 // folder if need be. If the file exists, the error matches fs.ErrExist.
-func WriteNew(path string, data []byte) error {
-	err := disk.WriteNew(path, data)
+func WriteNew(path string, data []byte) error { return explainTaken(disk.WriteNew(path, data)) }
+
+// WriteSecret is WriteNew for a secret that is no node's. What root writes stays root's.
+func WriteSecret(path string, data []byte) error {
+	return explainTaken(disk.WriteNewSecret(path, data, ""))
+}
+
+func explainTaken(err error) error {
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%w, and a key is never replaced", err)
 	}

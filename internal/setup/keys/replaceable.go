@@ -64,7 +64,9 @@ func (r Replaceable) Next() (ed25519.PrivateKey, error) {
 	if err := Replace(string(r), present); err != nil {
 		return nil, err
 	}
-	return LoadOrGenerate(r.NextPath())
+	return loadOrGenerate(r.NextPath(), false, func(path string, data []byte) error {
+		return disk.WriteNewSecret(path, data, string(r))
+	})
 }
 
 // Promote gives the next key the present one's name. The caller holds LockReplacing, and has seen that key in force.

@@ -16,8 +16,11 @@ var draftEnding = regexp.MustCompile(`^\.[A-Z2-7]{26,}` + regexp.QuoteMeta(draft
 
 // NewDraftBeside starts a hidden draft in the folder of a path, making that if
 // need be. Its label is its own, so the folder may be one that other processes write to.
-// A draft of root's belongs to the owner of the file that it will replace, if there is one.
-func NewDraftBeside(path string) (*Draft, error) {
+// A draft of root's belongs to the owner of the file that it will replace, or else of the private folder that it is in.
+func NewDraftBeside(path string) (*Draft, error) { return newDraftBeside(path, heirOf) }
+
+// newDraftBeside gives a draft of root's to the user that heir names for the path.
+func newDraftBeside(path string, heir func(path string) user) (*Draft, error) {
 	folder, err := OS(filepath.Dir(path))
 	if err != nil {
 		return nil, err
@@ -31,12 +34,24 @@ func NewDraftBeside(path string) (*Draft, error) {
 	locking := hold(file)
 	if _, err := os.Lstat(file.Name()); errors.Is(locking, syscall.EWOULDBLOCK) || errors.Is(err, fs.ErrNotExist) {
 		_ = file.Close() // it was taken for abandoned before it had its lock
-		return NewDraftBeside(path)
+		return newDraftBeside(path, heir)
 	}
-	if old, err := os.Lstat(path); err == nil && ownerOf(old).isOtherThanRoot() {
-		ownerOf(old).give(file)
+	if owner := heir(path); owner.isOtherThanRoot() {
+		owner.give(file)
 	}
 	return draftIn(folder, name, osFile{file}), nil
+}
+
+func heirOf(path string) user {
+	if old, err := os.Lstat(path); err == nil {
+		return ownerOf(old)
+	}
+	folder := openIfHosted(filepath.Dir(path))
+	if folder == nil {
+		return user{}
+	}
+	defer folder.Close()
+	return folder.owner
 }
 
 // RemoveDraftsBeside deletes the drafts of a path whose writers have died, as one may be a copy or a second name of a secret.

@@ -12,12 +12,25 @@ import (
 // WriteNew durably writes a file that only its owner can read, unless the path
 // is taken: then the error matches fs.ErrExist. Of processes that race for one
 // path, exactly one succeeds, and no reader sees part of its file.
-func WriteNew(path string, data []byte) error {
+func WriteNew(path string, data []byte) error { return writeNew(path, data, heirOf) }
+
+// WriteNewSecret is WriteNew for what the owner of the folder may have no right to read.
+// Root gives it only to the owner of the file that it succeeds, whose path may be empty.
+func WriteNewSecret(path string, data []byte, succeeded string) error {
+	return writeNew(path, data, func(string) user {
+		if old, err := os.Lstat(succeeded); err == nil {
+			return ownerOf(old)
+		}
+		return user{}
+	})
+}
+
+func writeNew(path string, data []byte, heir func(string) user) error {
 	// The link below decides. Looking first spares a folder that may be read-only.
 	if _, err := os.Lstat(path); err == nil {
 		return taken(path)
 	}
-	draft, err := NewDraftBeside(path)
+	draft, err := newDraftBeside(path, heir)
 	if err != nil {
 		return err
 	}
