@@ -28,10 +28,13 @@ const (
 var ErrOutdatedHost = pb.Refuse(pb.Reason_REASON_OUTDATED,
 	"this network follows rules %d, and this host's program does not: upgrade assay, and start it again on the same folder", HostRules)
 
+// ErrUnknownVersion is what CheckVersion's errors match.
+var ErrUnknownVersion = fmt.Errorf("this program reads versions %d to %d", Version1, Version)
+
 // CheckVersion refuses stored data that this program cannot read. what names the data.
 func CheckVersion(what string, version uint32) error {
 	if version < Version1 || version > Version {
-		return fmt.Errorf("%s has format version %d, and this program reads versions %d to %d", what, version, Version1, Version)
+		return fmt.Errorf("%s has format version %d, and %w", what, version, ErrUnknownVersion)
 	}
 	return nil
 }

@@ -95,6 +95,15 @@ func TestADamagedManifestHasTheExitCodeOfDamage(t *testing.T) {
 	}
 }
 
+func TestABackupsDamagedNetworkFileOrGenesisHasTheExitCodeOfDamage(t *testing.T) {
+	t.Parallel()
+	c, folder := backedUp(t)
+	noError(t, os.Truncate(setup.Layout(folder).Genesis(), 10))
+	expectOn(t, c, keeperCommand(), exitBadAnswer, "genesis.bin is damaged", "restore", "--data", t.TempDir(), folder)
+	noError(t, os.Truncate(setup.Layout(folder).Network(), 10))
+	expectOn(t, c, keeperCommand(), exitBadAnswer, "network.json is damaged", "backup", "--data", t.TempDir(), folder)
+}
+
 func TestAnOffendersBondIsFreeToBeDebitedInANewNetwork(t *testing.T) {
 	t.Parallel()
 	c, folder := backedUp(t)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/setup"
@@ -74,22 +75,37 @@ func (b *Backup) Close() error { return b.lock.Close() }
 
 func (b *Backup) read() (err error) {
 	layout := setup.Layout(b.dir)
-	if b.Network, err = client.ReadNetwork(layout.Network()); err != nil {
+	if err := b.readNetwork(); err != nil {
 		return err
 	}
 	if err := b.readManifest(); err != nil {
 		return err
 	}
 	if b.Genesis, err = setup.LoadGenesis(layout.Genesis(), b.Network); err != nil {
-		return err
+		return asDamage(layout.Genesis(), err)
 	}
 	return b.findEpochs()
 }
 
+func (b *Backup) readNetwork() (err error) {
+	path := setup.Layout(b.dir).Network()
+	if b.Network, err = client.ReadNetwork(path); err != nil {
+		return asDamage(path, err)
+	}
+	return nil
+}
+
+// asDamage takes a file of the backup for damaged, unless it could not be read or is a later release's.
+func asDamage(path string, err error) error {
+	if _, unread := errors.AsType[*fs.PathError](err); unread || errors.Is(err, protocol.ErrUnknownVersion) {
+		return err
+	}
+	return &disk.CorruptError{Path: path, Reason: strings.TrimPrefix(err.Error(), path+": ")}
+}
+
 // adopt takes the folder for a network, unless anything in it is another's.
 func (b *Backup) adopt(network *pb.Network, genesis *pb.Checkpoint) error {
-	var networkErr error
-	b.Network, networkErr = client.ReadNetwork(setup.Layout(b.dir).Network())
+	networkErr := b.readNetwork()
 	if networkErr == nil {
 		networkErr = b.isOf(network)
 	}

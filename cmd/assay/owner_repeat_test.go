@@ -1,0 +1,36 @@
+package main
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/owner"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestAnOwnersRepeatSucceedsThoughItsFirstTryLandsAfterItsDraft(t *testing.T) {
+	t.Parallel()
+	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
+	keyFile := filepath.Join(dir, "owner.key")
+	run := func(cmd *cobra.Command, args ...string) string {
+		return strings.TrimSpace(expectOn(t, c, cmd, 0, "", args...))
+	}
+	run(creditCommand(), "--id", "a", "--name", "acme", run(ownerCommand(), "init", "--owner-key", keyFile), "100000")
+	run(hostCommand(), "init", "--dir", dir)
+	run(ownerCommand(), "add", "--owner-key", keyFile, "--name", "1", run(hostCommand(), "consent", "--dir", dir, "acme"), "30000")
+
+	firstTry := fileHolding(t, run(ownerCommand(), "sign", "--owner-key", keyFile, fileHolding(t, run(ownerCommand(), "fund", "--draft-for", "acme", "1", "20000"))))
+	run(creditCommand(), "--id", "b", "acme", "1") // so the repeat has seen a later entry
+	repeat := &cobra.Command{}
+	flags := &ownerFlags{network: networkFlag(repeat), keyFile: keyFile}
+	flags.giveOrder(repeat, func(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
+		run(ownerCommand(), "send", firstTry)
+		return fundMachine(ctx, d, args)
+	})
+	expectOn(t, c, repeat, 0, "holds 20000", "1", "20000")
+}
