@@ -48,6 +48,10 @@ func TestTheReleaseArchivesAreStaticAndRunTheDemo(t *testing.T) {
 		runIn(t, filepath.Join(out, name), nil, "ls", "LICENSE", "CHANGELOG.md", "examples/host.ts", "deploy/systemd/assay-keeper.service", "deploy/systemd/assay-host.service")
 		// Every module that a scenario names is there.
 		runIn(t, filepath.Join(out, name, "scenarios"), nil, "bash", "-o", "pipefail", "-c", `grep -ohP '[^"]+\.wasm' *.toml | xargs ls`)
+		// So is every page that the manual links to.
+		for _, folder := range []string{".", "docs"} {
+			runIn(t, filepath.Join(out, name, folder), nil, "bash", "-o", "pipefail", "-c", `grep -ohP '\]\(\K[^)#:]+(?=[)#])' *.md | xargs ls`)
+		}
 		binary, err := elf.Open(filepath.Join(out, name, "assay"))
 		if err != nil {
 			t.Fatal(err)
