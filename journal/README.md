@@ -435,3 +435,12 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | new | [A cartel's invalid votes had keepers call second committees that could not cover](bug-new-invalid-votes-pass-for-turnout.md) |
 | new | [Keepers took a signer with no owner, which both verifiers refuse](bug-new-signer-with-no-owner.md) |
 | new | [A retried ballot could get a receipt of duplicates](bug-new-retry-got-a-receipt-of-duplicates.md) |
+|  | [A backup's damaged network file or genesis exited with 2](bug-new-a-backups-damaged-network-file.md) |
+|  | [A repair advised the operator to remove a sound keeper](bug-new-a-repair-offered-an-undo.md) |
+|  | [An owner's repeat was refused, though its first try was carried out](bug-new-an-owners-repeat-met-its-first-try.md) |
+|  | [A backup exited with 0 by the first file of a network that had grown](bug-new-backup-by-the-first-file.md) |
+|  | [The release archive's manual had dead links](bug-new-dead-links-in-the-archive.md) |
+|  | [A credit whose output was lost looked as if it had failed](bug-new-lost-output-looked-like-a-failure.md) |
+|  | [Four more commands run as root left files that their user could not open](bug-new-more-of-roots-files.md) |
+|  | [One slow request of a runner cost a fifth of its score](bug-new-one-slow-request-shrank-the-rest.md) |
+|  | [A runner whose latency varied widely earned nothing](bug-new-widely-varying-latency.md) |
