@@ -33,6 +33,7 @@ type Host struct {
 	log      *slog.Logger
 	counters Counters
 	outputs  writer
+	limited  writer
 	receipts receipts
 	started  time.Time
 
@@ -40,7 +41,7 @@ type Host struct {
 	term atomic.Pointer[term]
 	// twinEpoch is the last epoch in which another process used the key.
 	twinEpoch atomic.Uint64
-	// lastScore is that of the last claim that this process saw sealed.
+	// lastScore is that of the last claim that was sealed. Of an earlier process's, it says only whether that was limited.
 	lastScore atomic.Pointer[pastScore]
 	// resumed is set once a claim has looked for what an earlier process left.
 	resumed atomic.Bool
@@ -63,6 +64,10 @@ func New(config Config) *Host {
 		pool: config.Pool, log: h.log, warning: "cannot save the outputs",
 		advice: "Claims go on, but a restart would compute them again. " + adviceDisk,
 	}
+	h.limited = writer{
+		pool: config.Pool, log: h.log, warning: "cannot note whether the funds limit the score",
+		advice: "After a restart, the metric of that would be wrong until the next seal. " + adviceDisk,
+	}
 	h.receipts.dir, h.receipts.network = config.Dir, config.Network
 	h.receipts.writer = writer{
 		pool: config.Pool, log: h.log,
@@ -83,6 +88,7 @@ func (h *Host) Run(ctx context.Context) error {
 	defer h.stop()
 	if c.Dir != nil {
 		go h.followLeaving(ctx)
+		go h.recallLimited()
 	}
 	for pause := newRetrier(); ctx.Err() == nil; {
 		known := h.view.Load()
@@ -102,6 +108,7 @@ func (h *Host) stop() {
 	defer cancel()
 	h.outputs.flush(ctx)
 	h.receipts.flush(ctx)
+	h.limited.flush(ctx)
 }
 
 // watch asks the record where the host stands, and acts on the answer.

@@ -39,8 +39,10 @@ func Leaving(dir disk.FS) (bool, error) {
 }
 
 // Join undoes Leave.
-func Join(dir disk.FS) error {
-	if err := dir.Remove(leavingFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func Join(dir disk.FS) error { return removeMarker(dir, leavingFile) }
+
+func removeMarker(dir disk.FS, name string) error {
+	if err := dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return dir.Sync()

@@ -2,12 +2,19 @@ package host
 
 import (
 	"bytes"
+	"slices"
 
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// A score that is below the one before by over one part in fallParts is worth a warning.
-const fallParts = 4
+const (
+	// A score that is below the one before by over one part in fallParts is worth a warning.
+	fallParts = 4
+	// limitedFile is in a host's folder while its last sealed score is limited, so that a restart clears no alert.
+	limitedFile = "limited"
+	limitedText = "The funds limited this host's last sealed score.\n"
+)
 
 // pastScore is a sealed score, with the hash of the settings that it was made under.
 type pastScore struct {
@@ -24,6 +31,9 @@ func (c *claimant) explainLowScore(v *view) {
 	now := &pastScore{score: v.standing.GetScore(), params: protocol.ParamsHash(p)}
 	now.limited = now.score < c.plan.Target && now.score >= protocol.Affordable(p, stakeable)
 	before := c.host.lastScore.Swap(now)
+	if dir := c.host.config.Dir; dir != nil && (before == nil || before.limited != now.limited) {
+		c.host.limited.submit(c.host.life, func() error { return saveLimited(dir, now.limited) })
+	}
 	switch {
 	case now.score >= c.plan.Target:
 	case now.limited:
@@ -35,6 +45,21 @@ func (c *claimant) explainLowScore(v *view) {
 		c.log.Warn("the score fell", "score", now.score, "before", before.score, "units", c.work.units(),
 			"advice", "If units is as low as the score, the machine did less work: look for other load, or for heat. "+
 				"Otherwise its last raise did not reach the keepers in time.")
+	}
+}
+
+func saveLimited(dir disk.FS, limited bool) error {
+	if limited {
+		return disk.WriteFile(dir, limitedFile, []byte(limitedText))
+	}
+	return removeMarker(dir, limitedFile)
+}
+
+// recallLimited takes up what an earlier process knew, unless this one has seen a seal. It may hang with the disk.
+func (h *Host) recallLimited() {
+	names, err := h.config.Dir.List()
+	if err == nil {
+		h.lastScore.CompareAndSwap(nil, &pastScore{limited: slices.Contains(names, limitedFile)})
 	}
 }
 

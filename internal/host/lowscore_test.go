@@ -5,7 +5,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAHostStaysShortOfFundsBetweenEpochs(t *testing.T) {
@@ -22,6 +24,44 @@ func TestAHostStaysShortOfFundsBetweenEpochs(t *testing.T) {
 		time.Sleep(time.Minute)
 		if s := h.Status(); !s.ShortOfFunds || s.Epoch.GetPhase() != pb.Phase_PHASE_WAITING {
 			t.Errorf("in %v, a host with no account is short of funds: %t", s.Epoch.GetPhase(), s.ShortOfFunds)
+		}
+	})
+}
+
+func TestARestartKeepsWhetherFundsLimitedTheScore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := tunedRecord(t, func(p *pb.Params) { p.PeriodMs = (10 * time.Minute).Milliseconds() }, testScore)
+		poor := r.net.NewHost("poor")
+		r.net.Hosts = append(r.net.Hosts, poor)
+		r.write(func() {
+			credit := protocol.Stake(r.net.View().Summary().GetParams(), 20*testScore)
+			if err := r.net.Order(&pb.Order{Id: "fund", Transfers: []*pb.Transfer{{Host: poor.Public(), Credit: credit}}}).Err; err != nil {
+				t.Error(err)
+			}
+		})
+		greedy, restake := Plan{Target: 100 * testScore}, func(c *Config) { c.Restake = true }
+		dir := onDisk(memdisk.New())
+		r.start(0, honest)
+		h := r.start(1, greedy, restake, dir)
+		r.settle()
+		time.Sleep(time.Minute)
+		if !h.Status().ShortOfFunds {
+			t.Fatal("a host whose funds limited its score is not short of them")
+		}
+		h.stop()
+		h = r.start(1, greedy, restake, dir)
+		time.Sleep(time.Minute)
+		if !h.Status().ShortOfFunds {
+			t.Error("after a restart, a host whose funds limited its last score is not short of them")
+		}
+		h.stop()
+		h = r.start(1, honest, restake, dir)
+		r.wantPaid(r.settle(), 1, testScore)
+		h.stop()
+		h = r.start(1, greedy, restake, dir)
+		time.Sleep(time.Minute)
+		if h.Status().ShortOfFunds {
+			t.Error("after a restart, a host whose last score was all that it wanted is short of funds")
 		}
 	})
 }
