@@ -84,7 +84,7 @@ func (r *round) sweep() {
 	if len(duties) == 0 {
 		return
 	}
-	slices.SortFunc(duties, func(a, b duty) int { return cmp.Compare(a.claim(), b.claim()) })
+	sortByClaim(duties)
 	if len(duties) <= maxBriefs {
 		r.fetch(duties, r.host.view.Load().pollMs())
 		return
@@ -103,18 +103,18 @@ func (r *round) sweep() {
 	}
 }
 
-// fetch asks for the briefs of some duties, which are sorted by claim, and queues those that come.
-func (r *round) fetch(batch []duty, waitMs int64) {
+func sortByClaim(duties []duty) {
+	slices.SortFunc(duties, func(a, b duty) int { return cmp.Compare(a.claim(), b.claim()) })
+}
+
+// askBriefs asks for the briefs of some duties, which are sorted by claim. With a validator, those that it has done are left out.
+func (r *round) askBriefs(batch []duty, waitMs int64, validator []byte) (got delivery, _ error) {
 	request := &pb.GetBriefsRequest{
-		Epoch: r.sealed.GetNumber(), Round: r.number, Claims: make([]uint32, len(batch)), WaitMs: waitMs,
+		Epoch: r.sealed.GetNumber(), Round: r.number, Claims: make([]uint32, len(batch)), WaitMs: waitMs, Validator: validator,
 	}
 	for i, d := range batch {
 		request.Claims[i] = d.claim()
 	}
-	if !r.fresh || r.limited.Load() {
-		request.Validator = r.host.signer.Public()
-	}
-	var got delivery
 	err := r.retryAndReport(r.ctx, "fetch briefs", func() error {
 		response, err := r.host.config.API.GetBriefs(r.ctx, request)
 		if err == nil {
@@ -122,6 +122,16 @@ func (r *round) fetch(batch []duty, waitMs int64) {
 		}
 		return err
 	})
+	return got, err
+}
+
+// fetch asks for the briefs of some duties, which are sorted by claim, and queues those that come.
+func (r *round) fetch(batch []duty, waitMs int64) {
+	var validator []byte
+	if !r.fresh || r.limited.Load() {
+		validator = r.host.signer.Public()
+	}
+	got, err := r.askBriefs(batch, waitMs, validator)
 	if err != nil {
 		return
 	}

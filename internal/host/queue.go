@@ -84,30 +84,46 @@ func (q *queue) len() (tasks int) {
 	return tasks
 }
 
-// rerank orders the first round's tasks by what has happened to their claims since the briefs came.
-func (q *queue) rerank(progress *pb.GetProgressResponse) {
-	opened, decided := protocol.Bitmap(progress.GetOpened()), protocol.Bitmap(progress.GetDecided())
-	old := *q
+// all returns the tasks, the most urgent first.
+func (q *queue) all() []*task { return slices.Concat(q[:]...) }
+
+// reorder gives each task a new rank.
+func (q *queue) reorder(rankOf func(*task) rank) {
+	tasks := q.all()
 	*q = queue{}
-	for t := old.pop(); t != nil; t = old.pop() {
-		switch {
-		case t.rank == rankFalse || !opened.Has(t.Claim):
-		case decided.Has(t.Claim):
-			t.rank = rankDecided
-		default:
-			t.rank = rankWaiting
-		}
+	for _, t := range tasks {
+		t.rank = rankOf(t)
 		q.push(t)
 	}
 }
 
+// rerank orders the first round's tasks whose rank is below a limit, by what has happened to their claims since the briefs came.
+func (q *queue) rerank(progress *pb.GetProgressResponse, limit rank) {
+	opened, decided := protocol.Bitmap(progress.GetOpened()), protocol.Bitmap(progress.GetDecided())
+	q.reorder(func(t *task) rank {
+		switch {
+		case t.rank >= limit || !opened.Has(t.Claim):
+			return t.rank
+		case decided.Has(t.Claim):
+			return rankDecided
+		}
+		return rankWaiting
+	})
+}
+
+// samples returns how many the tasks have.
+func (q *queue) samples() (samples int) {
+	for _, t := range q.all() {
+		samples += t.Samples.Len()
+	}
+	return samples
+}
+
 // paid returns how many of the tasks are sure to be paid, and their samples.
 func (q *queue) paid() (tasks, samples int) {
-	for _, ranked := range q {
-		for _, t := range ranked {
-			if t.rank < rankUnopened {
-				tasks, samples = tasks+1, samples+t.Samples.Len()
-			}
+	for _, t := range q.all() {
+		if t.rank < rankUnopened {
+			tasks, samples = tasks+1, samples+t.Samples.Len()
 		}
 	}
 	return tasks, samples

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -24,8 +25,15 @@ type backlog struct {
 	// reviewedAt is the time worked when the last review began.
 	reviewedAt time.Duration
 	reviewing  bool
+	// askKeeperAt is the time worked from which a review may ask a keeper for the ranks again.
+	askKeeperAt time.Duration
 	// behind is set while the checks will not be finished by the deadline.
 	behind bool
+}
+
+// timeFor returns how long some samples take at the pace so far.
+func (b *backlog) timeFor(samples int) time.Duration {
+	return b.worked / time.Duration(max(b.samples, 1)) * time.Duration(samples)
 }
 
 // noteStep records one worker's step, and starts a review if one is due. The caller holds the lock.
@@ -43,7 +51,16 @@ func (r *round) noteStep(samples int, took time.Duration) {
 }
 
 // review puts the claims that need a vote first, and warns if the checks will be late.
+//
+// A relay can say anything of which claims are opened. That does no harm while there is time to check them all.
+// Once time is short, only a keeper's word makes a task a paid one.
 func (r *round) review() {
+	limit := rankFalse
+	if r.shortOfTime() {
+		limit = rankUnopened
+		r.learnPatience()
+		r.rankByKeeper()
+	}
 	var progress *pb.GetProgressResponse
 	// Without an answer the order stays as it is.
 	_ = r.retryAndReport(r.ctx, "read the epoch's progress", func() (err error) {
@@ -52,16 +69,71 @@ func (r *round) review() {
 	})
 	r.change(func() {
 		r.backlog.reviewing = false
-		r.queue.rerank(progress)
+		r.queue.rerank(progress, limit)
 		r.judgePace()
 	})
 }
 
+func (r *round) timeLeft() time.Duration {
+	now := r.host.view.Load()
+	return millis(now.epoch.GetDeadline() - now.clock.now())
+}
+
+// shortOfTime reports whether the whole queue, paid or not, would take over half of the time that is left.
+func (r *round) shortOfTime() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.backlog.timeFor(r.queue.samples()) > r.timeLeft()/2
+}
+
+// rankByKeeper asks for the queued tasks' briefs in the validator's name, which no relay may answer, and takes their ranks.
+func (r *round) rankByKeeper() {
+	ranks := map[uint32]rank{}
+	for batch := range slices.Chunk(r.dutiesToRank(), maxBriefs) {
+		got, err := r.askBriefs(batch, 0, r.host.signer.Public())
+		if err != nil {
+			break // the others stay as they are
+		}
+		for _, d := range batch {
+			ranks[d.claim()] = rankFalse // unless it is named below, it needs no vote
+		}
+		for _, d := range got.notReady {
+			ranks[d.claim()] = rankUnopened
+		}
+		for i := range got.tasks {
+			ranks[got.tasks[i].Claim] = got.tasks[i].rank
+		}
+	}
+	r.change(func() {
+		r.queue.reorder(func(t *task) rank {
+			if told, found := ranks[t.Claim]; found && (told >= rankUnopened || t.rank >= rankUnopened) {
+				return told
+			}
+			return t.rank
+		})
+	})
+}
+
+// dutiesToRank returns those of the queue, sorted by claim, if it is time to ask again. The gaps grow as those between sweeps do.
+func (r *round) dutiesToRank() (duties []duty) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := &r.backlog
+	if b.worked < b.askKeeperAt {
+		return nil
+	}
+	b.askKeeperAt = b.worked + min(b.worked/2, millis(r.params().GetValidationMs()/sweepsPerWindow))
+	for _, t := range r.queue.all() {
+		duties = append(duties, t.slots)
+	}
+	sortByClaim(duties)
+	return duties
+}
+
 func (r *round) judgePace() {
-	b, now := &r.backlog, r.host.view.Load()
-	left := millis(now.epoch.GetDeadline() - now.clock.now())
+	b, left := &r.backlog, r.timeLeft()
 	_, samples := r.queue.paid()
-	needed := b.worked / time.Duration(max(b.samples, 1)) * time.Duration(samples)
+	needed := b.timeFor(samples)
 	behind := b.worked >= millis(r.params().GetValidationMs()/paceParts) && left > 0 && needed > left
 	if behind && !b.behind {
 		r.log.Warn("cannot finish the checks before the deadline",

@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -17,6 +18,8 @@ type validator struct {
 	seat   *pb.Seat
 	// fresh is set if no earlier validator or process can have voted for this key.
 	fresh bool
+	// patience is the time for a module's sample at the first level, in nanoseconds, or 0 until it has been learnt.
+	patience atomic.Int64
 
 	// first is nil if the seat has no vote in the epoch, and second until a second committee is called.
 	first, second *round

@@ -350,7 +350,7 @@ func TestQueuePutsFalseClaimsLast(t *testing.T) {
 	for claim, rank := range []rank{rankFalse, rankUnopened, rankUnopened, rankWaiting, rankUnopened} {
 		q.push(&task{Check: Check{Brief: vote.Brief{Claim: uint32(claim)}}, rank: rank})
 	}
-	q.rerank(&pb.GetProgressResponse{Opened: []byte{0b11101}, Decided: []byte{0b01000}})
+	q.rerank(&pb.GetProgressResponse{Opened: []byte{0b11101}, Decided: []byte{0b01000}}, rankFalse)
 	var order []uint32
 	for t := q.pop(); t != nil; t = q.pop() {
 		order = append(order, t.Claim)
