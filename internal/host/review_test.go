@@ -101,7 +101,11 @@ func TestAValidatorWithFarTooMuchWorkEndsWhatItCan(t *testing.T) {
 				// It has a slot on about 420 claims, and time for 50.
 				weights := append([]uint64{1 << 20, 127 << 20}, slices.Repeat([]uint64{1}, 660)...)
 				r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: weights, Module: wasmtest.Mix()}))
-				r.claimAll(2)
+				r.write(func() {
+					for _, h := range r.net.Hosts[2:] {
+						h.Claim(testScore, 0) // a check costs the same, and the test far less
+					}
+				})
 				h := r.start(0, Plan{}, oneCore, afterStep(func(ctx context.Context, checks []vote.Check) error {
 					sample := slices.Collect(checks[0].Samples.Each())[0]
 					return sleep(ctx, times[sample%len(times)])

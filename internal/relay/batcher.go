@@ -200,6 +200,11 @@ func (b *batcher) exchange(ctx context.Context, u *uplink, request *pb.ForwardRe
 	if b.kind == envelope.Opening || b.kind == envelope.Order {
 		service = u.bulk
 	}
+	if !b.known {
+		var call connect.CallInfo
+		ctx, call = connect.NewClientContext(ctx)
+		call.RequestHeader().Set(serve.StrangersHeader, "1")
+	}
 	stream, err := service.Forward(ctx, request)
 	if err != nil {
 		return err

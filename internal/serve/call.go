@@ -46,6 +46,9 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 	c.response = http.NewResponseController(w)
 	defer c.releaseOnceSent(w, r)
 	w.Header().Set(cacheControl, changeable)
+	if r.Header.Get(StrangersHeader) != "" {
+		c.hold.ForStrangers()
+	}
 	if err := c.admit(r.ContentLength); err != nil {
 		c.turnAway(w, r, err)
 		return

@@ -8,6 +8,9 @@ import (
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
+// StrangersHeader marks a relay's batch of strangers' questions. It is no field, since room is taken before a body is read.
+const StrangersHeader = "Assay-Strangers"
+
 // RelayLimits bounds the calls of the relay service and the uplink service.
 func RelayLimits() map[string]*Limits {
 	// A list of relays has up to a thousand entries.

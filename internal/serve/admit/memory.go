@@ -73,6 +73,8 @@ type Memory struct {
 // Hold is one call's part of a Memory.
 type Hold struct {
 	client *Client
+	// forStrangers is set on a relay's call that carries strangers' questions.
+	forStrangers bool
 	// waitingSince is when, in Unix nanoseconds, it began to wait for its client, or 0.
 	waitingSince atomic.Int64
 
@@ -149,7 +151,8 @@ func (h *Hold) take(pool Pool, bytes int64) bool {
 	case bytes > free,
 		pool != KnownHosts && float64(charged) > float64(free)*(1-m.fullness(pool)),
 		pool == FirstCalls && c.held[pool]+bytes > firstRoom,
-		pool == KnownHosts && c.held[pool]+bytes > c.known.Load()*keyRoom:
+		pool == KnownHosts && c.held[pool]+bytes > c.known.Load()*keyRoom,
+		pool == KnownHosts && h.forStrangers && !c.hasSpareRoom(bytes):
 		return false
 	}
 	if h.place == nil {
