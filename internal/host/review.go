@@ -58,7 +58,7 @@ func (r *round) review() {
 	limit := rankFalse
 	if r.shortOfTime() {
 		limit = rankUnopened
-		r.learnPatience()
+		r.pressed.Store(true)
 		r.rankByKeeper()
 	}
 	var progress *pb.GetProgressResponse

@@ -42,6 +42,8 @@ type round struct {
 	refusedBefore, damageIsWide atomic.Bool
 	// limited is set once a ballot was refused for votes that are not needed.
 	limited atomic.Bool
+	// pressed is set once a review has found time short, and timedUsual once a worker has then begun to time a module's samples.
+	pressed, timedUsual atomic.Bool
 
 	mu      sync.Mutex
 	drawn   bool

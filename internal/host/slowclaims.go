@@ -17,54 +17,63 @@ const (
 	levelFactor   = 8
 	// The last level has no limit of its own.
 	levels = 6
-	// An ordinary sample's time is the median of timedSamples, or of as many as fit in one part in timingParts of the window.
+	// An ordinary sample's time is the median of timedSamples, if those fit in one part in timingParts of the window.
 	timedSamples, timingParts = 5, 16
 )
 
 func (r *round) onModule() bool { return puzzle.IsModule(r.sealed.GetParams().GetPuzzle()) }
 
-// withinLevel returns the context for one sample of a task.
-func (r *round) withinLevel(level uint8) (context.Context, context.CancelFunc) {
-	if level == levels-1 {
-		return context.WithCancel(r.ctx)
-	}
-	patience := max(firstPatience, time.Duration(r.patience.Load()))
+// patienceOf returns the time that a level allows a sample.
+func patienceOf(level uint8) time.Duration {
+	patience := firstPatience
 	for range level {
 		patience *= levelFactor
 	}
-	return context.WithTimeout(r.ctx, patience)
+	return patience
 }
 
-// learnPatience lets the first level take an ordinary sample. Otherwise a validator that is short of time could spend
-// all of it on cutting tries short. It times samples of no claim, once, so that no fake can skew the figure.
+// withinLevel returns the context for one sample of a task, and the level to which it rises if that ends.
+func (r *round) withinLevel(level uint8) (_ context.Context, _ context.CancelFunc, next uint8) {
+	if level == levels-1 {
+		ctx, cancel := context.WithCancel(r.ctx)
+		return ctx, cancel, level
+	}
+	patience := max(patienceOf(level), time.Duration(r.leastPatience.Load()))
+	for next < levels-1 && patienceOf(next) <= patience {
+		next++
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	return ctx, cancel, next
+}
+
+// learnPatience lets every level take an ordinary sample. Otherwise a validator that is short of time could spend
+// all of it on cutting tries short. It times samples of no claim, so that no fake can skew the figure.
 func (r *round) learnPatience() {
-	if !r.onModule() || r.patience.Load() > 0 {
-		return
-	}
-	core := r.host.config.Pool.urgentLease()
-	defer core.release()
-	if core.hold(r.ctx) != nil {
-		return
-	}
 	ctx, cancel := context.WithTimeout(r.ctx, millis(r.params().GetValidationMs()/timingParts))
 	defer cancel()
 	check := vote.Check{Score: min(cmp.Or(r.score.Load(), r.seat.GetWeight()), puzzle.MaxScore), Into: new(vote.Outputs)}
-	var times []time.Duration
-	for sample := 0; sample == 0 || sample < timedSamples && ctx.Err() == nil; sample++ {
+	var times [timedSamples]time.Duration
+	for sample := range times {
 		start := time.Now()
 		check.Samples = vote.Only(sample)
 		_ = r.checker.Run(ctx, []vote.Check{check}) // one with no result has taken its time too
-		times = append(times, time.Since(start))
+		if ctx.Err() != nil {
+			return
+		}
+		times[sample] = time.Since(start)
 	}
-	slices.Sort(times)
-	r.patience.Store(int64(max(levelFactor*times[(len(times)-1)/2], firstPatience)))
+	slices.Sort(times[:])
+	r.leastPatience.Store(int64(levelFactor * times[timedSamples/2]))
 }
 
 // stepOnModule computes one sample of the worker's only task, and puts that back if quicker ones should go first.
 func (r *round) stepOnModule(w *worker) {
+	if r.pressed.Load() && !r.timedUsual.Swap(true) {
+		r.learnPatience()
+	}
 	t, start := &w.begun[0], time.Now()
 	left := t.left
-	ctx, cancel := r.withinLevel(t.level)
+	ctx, cancel, next := r.withinLevel(t.level)
 	defer cancel()
 	samples, err := w.compute(ctx, r.checker, 1)
 	switch {
@@ -72,7 +81,7 @@ func (r *round) stepOnModule(w *worker) {
 		return
 	case err != nil:
 		t.left, t.noResult, samples = left, nil, 0
-		t.level++
+		t.level = next
 	case t.level == 0 && t.hasFailedSample():
 		t.level++ // each of its other samples could be as slow to fail
 	}

@@ -18,8 +18,8 @@ type validator struct {
 	seat   *pb.Seat
 	// fresh is set if no earlier validator or process can have voted for this key.
 	fresh bool
-	// patience is the time for a module's sample at the first level, in nanoseconds, or 0 until it has been learnt.
-	patience atomic.Int64
+	// leastPatience is the time that any level allows a module's sample, in nanoseconds, or 0 until it has been learnt.
+	leastPatience atomic.Int64
 
 	// first is nil if the seat has no vote in the epoch, and second until a second committee is called.
 	first, second *round
