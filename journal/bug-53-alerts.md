@@ -17,6 +17,6 @@
 
 **Replaced test.** The test of overload raised the tickets with requests that were too large, which is the bug. It now uses up a known host's room, and checks that a stranger who does the same raises nothing.
 
-**What stays.** A holder of 5% that idles keeps `AssayWeightUnbacked` on. That is the alert's trouble: the record cannot tell it from a host that is shut out. `AssayManyUndecided` comes at the settlement, as those verdicts come at the deadline. A host keeps in memory alone that its funds limited its score, so a restart clears that until its next seal. A keeper that was removed while down still calls itself `recovering`. A burn is not reported at a start if someone has had a claim accepted with the key since.
+**What stays.** A holder of 5% that idles keeps `AssayWeightUnbacked` on. That is the alert's trouble: the record cannot tell it from a host that is shut out. `AssayManyUndecided` comes at the settlement, as those verdicts come at the deadline. A keeper that was removed while down still calls itself `recovering`. A burn is not reported at a start if someone has had a claim accepted with the key since.
 
 **Cost.** Three new series a keeper, and one for each keeper that it lists. A host's start reads one record of its history in place of one by epoch.

@@ -2,7 +2,7 @@
 
 **Found by** our own earlier runs, and by models' independent tests, each of which ended with leads that it had only read or seen once. This page says what became of each.
 
-Sixteen were real and still open, and have the pages 58a to 58p. Running them found one more: [a new account's earnings were not listed](bug-new-earnings-of-a-new-account.md).
+Nineteen were real and still open, and have the pages 58a to 58s. Running them found one more: [a new account's earnings were not listed](bug-new-earnings-of-a-new-account.md).
 
 ## The unexplained events
 
@@ -146,13 +146,20 @@ We matched each to the page of its fix, and did not run it again.
 | A signer with no owner splits the verifiers | [its page](bug-new-signer-with-no-owner.md) |
 | A refill under 2.5 MiB/s never ends | [its page](bug-new-refill-over-a-slow-link.md) |
 
+## Leads that were real when run last
+
+| lead | result |
+| --- | --- |
+| A lying relay marks unopened fakes as opened | A validator voted 25 of 131 owed slots. Fixed in [58q](bug-58q-a-relay-lied-about-openings.md). |
+| A validator with 8 times too much work tries every check and ends none | So it did, under a module. Fixed in [58r](bug-58r-tried-every-check-and-ended-none.md). |
+| Strangers' large junk posts fill a relay's room at a keeper | Known hosts' posts waited for as long as newcomers' did. Fixed in [58s](bug-58s-junk-filled-a-relays-room.md). |
+
 ## Not tried
 
 | lead | what could happen, by reading |
 | --- | --- |
-| A lying relay marks unopened fakes as opened | Its validators spend their window on them, and lose duties' pay. |
-| Strangers' large junk posts fill a relay's room at a keeper; junk votes with many fakes and validators | Known hosts' posts are delayed by up to 10 s. |
-| Calls ignore validators' backlog; a validator with 8 times too much work tries every check and ends none | Hosts that barely keep up lose more duties' pay than they need to. |
+| Junk votes with many fakes and validators | Known hosts' posts are delayed by up to 10 s. |
+| Calls ignore validators' backlog | Hosts that barely keep up lose more duties' pay than they need to. |
 | Earnings that a refounding by an earlier release forgot | No recall can read them, as the old statements are not on the new record. The funds stay, as deposit. |
 | Four hosts with adjacent process IDs fell silent once | No log was kept, and two runs of that seed did not repeat it. |
 | A leader's link at 8 KB/s stopped the record for 7.6 s, once; an election after a keeper's return to slow disks, once; a newcomer whose links fail in its first second | A short stall. |

@@ -11,4 +11,4 @@ So does one that meets a failed unit. No figure for a usual sample is needed, wh
 
 **Test.** `TestClaimsOfSlowUnitsCostAValidatorNoOtherVote`.
 
-**Cost.** Each check wastes its first sample's cut-short tries: at most 1.14 samples' time, of the 9 that a slot has. A brief that comes while a slow sample runs waits for that one sample.
+**Cost.** Each check wastes its first sample's cut-short tries: at most 1.14 samples' time, of the 9 that a slot has. That [could take the whole window](bug-58r-tried-every-check-and-ended-none.md). A brief that comes while a slow sample runs waits for that one sample.
