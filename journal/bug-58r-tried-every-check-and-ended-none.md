@@ -1,6 +1,6 @@
 # A validator with far too much work tried every check and ended none
 
-**Found by** reading, in a model's independent test of modules. It came with [the fix for slow fakes](bug-new-a-slow-fake-cost-other-votes.md).
+**Found by** reading, as [a lead](bug-58-leads.md). It came with [the fix for slow fakes](bug-new-a-slow-fake-cost-other-votes.md).
 
 **How it showed.** In virtual time, a validator had time for 50 of about 420 checks, with samples of 130 ms. It ended none.
 
@@ -8,7 +8,7 @@
 
 **Fix.** A validator that is short of time runs five samples of a key that has no claim, which no fake can skew. Every level then allows at least 8 times their median (`host/slowclaims.go`).
 
-**Wrong turns.** We first scaled all the levels by that figure, and used a timing that had been cut short. The test of slow fakes then failed in about half of its runs: the timed key had drawn slow samples, and every fake got 30 s for each. A timing that does not end in a sixteenth of the window is now dropped.
+**A wrong turn.** We first used a timing even if it had been cut short. The test of slow fakes, which can give the timed key slow samples too, then failed in 67 runs of 150. A timing that does not end in a sixteenth of the window is now dropped.
 
 **Test.** `TestAValidatorWithFarTooMuchWorkEndsWhatItCan`, with samples that are alike and that vary. Both end no check without the fix.
 

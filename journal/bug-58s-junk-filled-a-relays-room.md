@@ -1,6 +1,6 @@
 # Strangers' junk filled a relay's room at a keeper
 
-**Found by** reading. We reproduced it with a real keeper and relay in one process.
+**Found by** reading, as [a lead](bug-58-leads.md). We reproduced it with a real keeper and relay in one process.
 
 **How it showed.** After a flooded seal, strangers sent 1,500 junk ballots of 62 KB through a relay, and then 400 small ones. A known host's ballot through that relay got no answer for as long as newcomers were held back, which a running clock ends after 10 s. It now takes 3 ms.
 
