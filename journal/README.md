@@ -321,6 +321,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 51d | [Without a quorum, some decided claims had no page](bug-51d-final-outcomes-without-a-quorum.md) |
 | 52 | [The explorer and `explain` said things that were not so](bug-52-false-sentences.md) |
 | 53 | [Alerts flapped, never fired, or fired for good](bug-53-alerts.md) |
+| 53b | [A restart cleared the alert for a score that funds limit](bug-53b-restart-cleared-low-funds.md) |
 | 55a | [A claim that was sent again after a raise was refused](bug-55a-claim-repeated-after-a-raise.md) |
 | 54a | [Commands exited 0 when their result was not written](bug-54a-lost-output.md) |
 | 54b | [The release archive lacked the upgrade notes and the scenarios' modules](bug-54b-release-archive.md) |
@@ -351,6 +352,9 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 58n | [The first keeper was never refilled from an empty disk and its first network file](bug-58n-empty-disk-and-first-file.md) |
 | 58o | [A client with little patience never left an overloaded keeper](bug-58o-impatient-client-stays.md) |
 | 58p | [Calls for unknown modules made a relay's download start over](bug-58p-other-names-reset-a-download.md) |
+| 58q | [A relay that lied about openings cost its validators their duties' pay](bug-58q-a-relay-lied-about-openings.md) |
+| 58r | [A validator with far too much work tried every check and ended none](bug-58r-tried-every-check-and-ended-none.md) |
+| 58s | [Strangers' junk filled a relay's room at a keeper](bug-58s-junk-filled-a-relays-room.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |
 |  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |
