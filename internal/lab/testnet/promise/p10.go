@@ -6,7 +6,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/testnet/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/puzzle"
 )
 
 // honestBondsStay checks P10. A host is honest in an epoch unless it cheats
@@ -50,7 +49,8 @@ func checkPayout(rec *record, role *history.Role, h *pb.HostRecord, before uint6
 	var fee uint64
 	if c, params := h.GetClaim(), rec.summary.GetParams(); c != nil && !spoilt(c) {
 		fee = params.GetFee()
-		if c.GetOpenedAt() == 0 || c.GetOpenedAt() > rec.summary.GetMidpoint() && c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED && puzzle.IsModule(params.GetPuzzle()) {
+		unchecked := c.GetOpenedAt() > rec.summary.GetMidpoint() && c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED
+		if c.GetOpenedAt() == 0 || unchecked && rec.openedAFailedUnit(c) {
 			const tenth = 10
 			fee = max(fee, params.GetRewardPerUnit()*c.GetScore()/tenth)
 		}

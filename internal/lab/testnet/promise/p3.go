@@ -71,12 +71,12 @@ func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool
 	case fact.GetBasis() == pb.Basis_BASIS_FAILED_UNIT:
 		_, bare := h.uncoveredAt(fact.GetStamp())
 		return "a failed sample, every sample covered and no acceptance",
-			h.openedAFailedUnit() && !bare && !c.GetRuledFalse() && !protocol.Accepted(outcome)
+			h.openedAFailedUnit(c) && !bare && !c.GetRuledFalse() && !protocol.Accepted(outcome)
 	case outcome == pb.Outcome_OUTCOME_PASSED && !overTwoThirds(told.valid):
 		return "over two thirds valid", false
 	case protocol.Accepted(outcome) && c.GetRuledFalse():
 		return "not to be ruled false", false
-	case protocol.Accepted(outcome) && h.outputs != nil && h.openedAFailedUnit():
+	case protocol.Accepted(outcome) && h.outputs != nil && h.openedAFailedUnit(c):
 		return "no failed sample", false
 	case protocol.Accepted(outcome) && h.givenUp():
 		return "not to be given up", false
@@ -97,19 +97,20 @@ func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool
 }
 
 // openedAFailedUnit goes by what the claimant sent. If the history lacks that, any claim under a module may have.
-func (h *hearing) openedAFailedUnit() bool {
-	failed := h.outputs == nil
-	for output := range slices.Chunk(h.outputs, puzzle.ShortSize) {
+func (rec *record) openedAFailedUnit(c *pb.ClaimRecord) bool {
+	outputs := rec.opened[c.GetIndex()]
+	failed := outputs == nil
+	for output := range slices.Chunk(outputs, puzzle.ShortSize) {
 		failed = failed || [puzzle.ShortSize]byte(output) == [puzzle.ShortSize]byte{}
 	}
-	return failed && puzzle.IsModule(h.summary.GetParams().GetPuzzle())
+	return failed && puzzle.IsModule(rec.summary.GetParams().GetPuzzle())
 }
 
 // givenUp reports whether a keeper has said that it cannot decide the claim.
 func (h *hearing) givenUp() bool {
 	// Under a module, the rules give up a claim with a failed sample that is not covered in time.
 	ended := h.claim.GetResolution()
-	byRules := h.openedAFailedUnit() && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED &&
+	byRules := h.openedAFailedUnit(h.claim) && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED &&
 		ended.GetBasis() == pb.Basis_BASIS_RULING && ended.GetStamp() >= h.summary.GetSecondDeadline()
 	return byRules || slices.ContainsFunc(h.claim.GetRulings(), (*pb.Ruling).GetGivesUp)
 }

@@ -417,6 +417,11 @@ func TestTheRecordsWordOnOvertimeAndFailedUnitsIsNotTaken(t *testing.T) {
 		verdict := p.claim(2).GetVerdict()
 		verdict.Outcome, verdict.Basis = pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_FAILED_UNIT
 	}}})
+	expect(t, "P10", []ailment{{"the fee of late zeros, with none opened", "owed a fee of", func(p patient) {
+		p.summary.Params.Puzzle, p.summary.Params.RewardPerUnit = puzzle.ModuleKind([]byte("module")), 1000
+		p.claim(2).OpenedAt, p.claim(2).Resolution = p.summary.GetMidpoint()+1, &pb.Fact{Outcome: pb.Outcome_OUTCOME_ABANDONED}
+		p.hosts[2].Payout.Balance--
+	}}})
 }
 
 func TestZerosInAnAnswerRevealNoFailedUnits(t *testing.T) {
