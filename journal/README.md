@@ -413,6 +413,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A debit that the command itself refused was carried out by its first try](bug-new-refusal-that-no-keeper-saw.md) |
 |  | [A delayed `assay params` undid a later one](bug-new-params-signs-again.md) |
 |  | [Three tests had become less strict](bug-new-three-tests-went-slack.md) |
+|  | [Five checks had become less strict](bug-new-five-checks-went-slack.md) |
 | new | [More tests had become less strict under version 4](bug-new-more-tests-went-slack.md) |
 | new | [A cartel's token claims shrank the table in epoch 1](bug-new-token-claims-shrink-the-table.md) |
 | new | [One small key could inflate the table through the scale's floor](bug-new-one-small-key-raises-the-floor.md) |

@@ -9,4 +9,12 @@ In each the test raced the system, and the system was right. No limit, workload 
 | `TestAnOpenEpochFinishesAfterAnUpgrade` | It took the first status under the new rules for the upgraded epoch, which could have settled by then. | It reads that epoch by its number, and checks its rules. |
 | `TestAReleasedBackupRestoresAKeeper` | It asked a keeper that was still starting, once. | It waits for the keeper's first answer. |
 
+A model's review found three more races by reading. None of them showed in repeated runs on an overloaded machine, even with the process paused at random.
+
+| test | cause | fix |
+| --- | --- | --- |
+| `TestAMachineIsToldToAskItsOwnerForFunds` | It timed the machine for 10 ms, and a stall then changes the exit code and the advice. | It times it until it reaches the score that it is capped at. |
+| `TestOnlyAKeeperOfALaterSignedRosterStopsALoneKeeper`, `TestTheFirstKeepersOldDiskIsStoppedBeforeTheOthersMissIt` | They took a keeper that gave no status within a second for one that had stopped. | They wait for its end. |
+| those that read a roster, a stamp or an ID from one status | A status that took over a second read as empty. | They wait for the answer. |
+
 **Cost.** None.
