@@ -55,6 +55,11 @@ export function inventStart(dice: Dice, version: number, hosts: Signer[], roster
   }
   // A key with nothing but its weight, which no claim has renewed for long.
   if (version >= 3) Object.assign(at(accounts, 1), { balance: 0n, bond: 0n, weight: 40n * scale, weightedEpoch: 1n });
+  // Two empty accounts of former hosts, of which the one with the owners' mark must stay.
+  for (const end of version >= 4 ? ["000", "001"] : []) {
+    const key = Buffer.from(end.padStart(64, "f"), "hex");
+    start.accounts.push(create(pb.AccountSchema, { key, weightedEpoch: 1n }));
+  }
   if (dice.oneIn(2)) at(accounts, 0).balance += MAX_INT64 - ROOM - held();
   // Under rules 2 the totals are about to wrap around.
   const credited = (version === 1 ? MAX_INT64 : 2n ** 64n) - (version === 1 ? ROOM : 150n);
