@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,16 +17,21 @@ import (
 const (
 	// A client that no relay has served for seekAfter seeks a later list, at most once in seekEvery and for at most seekLimit.
 	seekAfter, seekEvery, seekLimit = 10 * time.Second, 30 * time.Second, 15 * time.Second
-	// seekStagger is how long one server may take before the next is asked too.
-	seekStagger = 500 * time.Millisecond
+	// seekStagger is how long one server may take before the next is asked too, and busyStagger how much longer once it has
+	// accepted the dial. When a network is overloaded all its hosts search, and each further dial adds to the load.
+	seekStagger, busyStagger = 500 * time.Millisecond, 4 * time.Second
 	// seekWait is how long, after the search has asked its last server, a call that is about to give up waits for it.
 	seekWait = 2 * time.Second
+	// A process that acts on a timer starvedAfter late is short of CPU.
+	starvedAfter = 100 * time.Millisecond
 )
 
 // seeker is the search for a later list of relays, in case all that the client knows are gone.
 type seeker struct {
 	// unservedAt is when a relay first failed after the last answer, or nil.
 	unservedAt atomic.Pointer[time.Time]
+	// served is set by each call that succeeds, and cleared when a search is due.
+	served atomic.Bool
 
 	mu       sync.Mutex
 	soughtAt time.Time
@@ -42,6 +48,9 @@ func (c *cluster) mayBeOutdated(e *endpoint) bool {
 // noteOutcome starts a search once relays have failed for long enough, however short each call's deadline is.
 func (c *cluster) noteOutcome(e *endpoint, err error) {
 	c.askIfStranger(e)
+	if err == nil {
+		c.seeker.served.Store(true)
+	}
 	since, reason := c.seeker.unservedAt.Load(), pb.ReasonOf(err)
 	silent := errors.Is(err, context.DeadlineExceeded) && !e.connected()
 	switch {
@@ -65,7 +74,7 @@ func (c *cluster) askIfStranger(e *endpoint) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), seekLimit)
 		defer cancel()
-		c.askForRelays(ctx, e.asStranger())
+		c.askForRelays(ctx, c.newEndpoint(e.asStranger()))
 	}()
 }
 
@@ -75,11 +84,16 @@ func (t target) asStranger() target {
 
 // seekIfSilent starts a search if nothing comes from an endpoint that is late, unless it is stopped first.
 func (c *cluster) seekIfSilent(e *endpoint) *time.Timer {
-	return time.AfterFunc(seekAfter, func() {
-		if c.mayBeOutdated(e) && e.quietFor() >= seekAfter {
-			c.seek()
-		}
-	})
+	due := time.Now().Add(seekAfter)
+	return time.AfterFunc(seekAfter, func() { c.judgeSilence(e, due) })
+}
+
+// judgeSilence draws no conclusion in a process that runs late, as the answer may lie unread. The call's failure will start a search.
+func (c *cluster) judgeSilence(e *endpoint, due time.Time) {
+	runtime.Gosched() // see awaitOwnBacklog
+	if time.Since(due) < starvedAfter && c.mayBeOutdated(e) && e.quietFor() >= seekAfter {
+		c.seek()
+	}
 }
 
 // foundOtherRelays gives a search the time to ask every server, and reports whether the client has left the list of a given relay.
@@ -96,12 +110,13 @@ func (c *cluster) seek() <-chan struct{} {
 	if s.done == nil || time.Since(s.soughtAt) >= seekEvery {
 		done := make(chan struct{})
 		s.soughtAt, s.done = time.Now(), done
+		s.served.Store(false)
 		go c.search(sync.OnceFunc(func() { close(done) }))
 	}
 	return s.done
 }
 
-// search asks one server after another, until a keeper has given the latest list or anybody a later one.
+// search asks one server after another, until a keeper has given the latest list or anybody a later one, or a call is served.
 // It calls release when it ends, or once the last has had seekWait to answer.
 func (c *cluster) search(release func()) {
 	defer release()
@@ -110,15 +125,19 @@ func (c *cluster) search(release func()) {
 	defer found()
 	var asking sync.WaitGroup
 	for _, t := range before.sourcesOfRelays() {
-		failed := make(chan struct{})
+		if ctx.Err() != nil || c.seeker.served.Load() {
+			break
+		}
+		e, failed := c.newEndpoint(t), make(chan struct{})
 		asking.Go(func() {
-			if latest := c.askForRelays(ctx, t); latest || c.members.Load().relays != before.relays {
+			if latest := c.askForRelays(ctx, e); latest || c.members.Load().relays != before.relays {
 				found()
 			}
 			close(failed)
 		})
-		if !wake.Sleep(ctx, seekStagger, failed) || ctx.Err() != nil {
-			break
+		wake.Sleep(ctx, seekStagger, failed)
+		if before.relayed() && (e.inHandshake() || e.connected()) {
+			wake.Sleep(ctx, busyStagger, failed)
 		}
 	}
 	defer time.AfterFunc(seekWait, release).Stop()
@@ -151,10 +170,10 @@ func (m *members) sourcesOfRelays() (sources []target) {
 }
 
 // askForRelays follows a server's list of relays, and reports whether that is known to be the latest.
-func (c *cluster) askForRelays(ctx context.Context, t target) (latest bool) {
-	e := c.newEndpoint(t)
+// It hangs up on the endpoint.
+func (c *cluster) askForRelays(ctx context.Context, e *endpoint) (latest bool) {
 	defer e.hangUp()
-	if !t.relay {
+	if !e.relay {
 		answer, err := c.offerRelays(e.bind(ctx), new(pb.OfferRelaysRequest))
 		return err == nil && !answer.GetStale()
 	}

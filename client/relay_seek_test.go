@@ -188,3 +188,61 @@ func TestAClientFindsTheRelayThatFollowsAnEmptyList(t *testing.T) {
 		}
 	}
 }
+
+// overloaded returns a client whose one relay needs the given time for a handshake, and its five keepers, which need longer.
+func overloaded(t *testing.T, handshake time.Duration) (*Client, []*mock) {
+	network, relays := startRelays(t, 1)
+	relays[0].handshake = handshake
+	direct, keepers := startMocks(t, 6)
+	keepers = keepers[1:]
+	for _, m := range keepers {
+		m.handshake = attemptLimit
+	}
+	network.Keepers = append(network.Keepers, direct.GetKeepers()[1:]...)
+	network.Keepers[0].Address = "private.invalid:7400"
+	c := must[*Client](t)(New(network, Options{Dial: func(ctx context.Context, kind, address string) (net.Conn, error) {
+		if address == network.Keepers[0].Address {
+			return nil, syscall.ECONNREFUSED
+		}
+		return dialMocks(append(relays, keepers...))(ctx, kind, address)
+	}}))
+	return c, keepers
+}
+
+func TestAClientOfAnOverloadedNetworkDialsFewKeepers(t *testing.T) {
+	for late, want := range map[time.Duration]int32{3 * time.Second: 1, 7 * time.Second: 2} {
+		t.Run(late.String(), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				c, keepers := overloaded(t, seekAfter+lateAfter+late)
+				defer c.Close()
+				if err := claim(t, c); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(seekLimit)
+				var dials int32
+				for _, m := range keepers {
+					dials += m.dials.Load()
+				}
+				if dials != want {
+					t.Errorf("it dialled keepers %d times, want %d", dials, want)
+				}
+			})
+		})
+	}
+}
+
+func TestAStarvedClientTakesNoSilenceForALostRelay(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, keeper, dial := hungRelays(t)
+		c := must[*Client](t)(New(network, Options{Dial: dial}))
+		defer c.Close()
+		time.Sleep(seekAfter)
+		for want, late := range []time.Duration{time.Second, 0} {
+			c.cluster.judgeSilence(c.next(), time.Now().Add(-late))
+			time.Sleep(seekLimit)
+			if dials := int(keeper.dials.Load()); dials != want {
+				t.Errorf("a client that runs %v late dials the keeper %d times", late, dials)
+			}
+		}
+	})
+}
