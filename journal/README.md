@@ -401,6 +401,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [With slow disks, no election ever ended](bug-new-slow-disks-elect-for-ever.md) |
 | new | [With syncs of 5 s, elections took minutes or never ended](bug-new-slower-disks-elect-for-minutes.md) |
 | new | [A refill over a slow link kept sending its snapshot again](bug-new-refill-over-a-slow-link.md) |
+| new | [The hosts of an overloaded network all dialled the keepers](bug-new-search-floods-the-keepers.md) |
 | new | [After each start, the first look-up of an old epoch read every later one](bug-new-first-look-up-walks-the-archive.md) |
 | new | [`host leave` said "has left" of a machine that had said no goodbye](bug-new-left-with-no-goodbye.md) |
 | new | [Tests that failed by chance](bug-new-tests-that-failed-by-chance.md) |

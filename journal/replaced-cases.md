@@ -21,3 +21,10 @@ same verdict. All six copies passed on their first run. It also read each test b
 **A case that depends on the machine.** `claim_not_repeated_after_funds_return`, of [bug 50](bug-50a-no-claim-after-funds-return.md), failed in the same run, at a load of about 200 on 32 cores.
 The host did claim again, which is the fix, but the claim was abandoned. The case leaves 3 s to open it, and at its cost the host's check of its own samples took about 2 s of those at a load of 120 to 160.
 The same row comes back, for the host with no debit too, if both hosts share a core with a busy loop after the seal.
+
+**Controls.** Each case also runs without its trigger. Those of the four cases that lack an approval or a release fail at the same step. So does that of
+`operator_key_gets_the_group_key_off_the_record`: it asks for shares with no order, which [the fix](bug-37-group-key-off-the-record.md) refuses even for a sound roster.
+`TestManyProposalsThatEachAddAKeeperAreRecordedAndMakeNoSignature` has such a roster dealt after its order.
+
+Two cases fill a log with orders of 10,000 rows, and come near their time limits on a busy machine: `known_k46_missing_newest_segment` and `deaf_follower_pins_the_log`.
+Both passed, and both controls ran out of time. Such an order costs a keeper 0.18 s of CPU, against 0.10 s at 12f23fd, mostly as it now [checks the keys again](bug-new-one-keeper-forges-an-order.md).
