@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -197,19 +198,35 @@ func (n *network) waitsForTime(e *pb.Epoch) bool {
 		if e.GetInheritedVotes() {
 			return counts.GetAccepted() == all
 		}
-		return counts.GetPassed() == all && counts.GetSlotsVoted()+n.absentSlots(e) == counts.GetSlots()
+		if counts.GetAccepted() < all {
+			return false
+		}
+		late := n.openedLate(e)
+		return counts.GetPassed()+uint32(len(late)) == all && counts.GetSlotsVoted()+n.absentSlots(e, late) == counts.GetSlots()
 	case pb.Phase_PHASE_ESCALATION:
 		return counts.GetOpened() == all
 	}
 	return false
 }
 
-// absentSlots counts the slots of the host that never runs. Only rules 3 have left it any weight.
-func (n *network) absentSlots(e *pb.Epoch) uint64 {
+// openedLate returns the claims that have no committee, as they were opened after the midpoint. The record can get
+// that far by itself on a machine that stalls, since a keeper takes the others' clocks to have run on since it last heard them.
+func (n *network) openedLate(e *pb.Epoch) (claims []uint32) {
+	for h, err := range n.client.Hosts(n.ctx, e.GetNumber()) {
+		if err == nil && h.GetClaim().GetOpenedAt() > e.GetMidpoint() {
+			claims = append(claims, h.GetClaim().GetIndex())
+		}
+	}
+	return claims
+}
+
+// absentSlots counts the slots of the host that never runs, but for those on some claims. Only rules 3 have left it any weight.
+func (n *network) absentSlots(e *pb.Epoch, but []uint32) uint64 {
 	answer, err := n.client.GetHost(n.ctx, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: "absent"})
 	if err != nil {
 		return 0
 	}
 	seat := answer.GetHost().GetSeat()
-	return uint64(len(protocol.NewDraw(e, protocol.FirstRound).Places(committee.Seat{Offset: seat.GetOffset(), Weight: seat.GetWeight()}, nil)))
+	places := protocol.NewDraw(e, protocol.FirstRound).Places(committee.Seat{Offset: seat.GetOffset(), Weight: seat.GetWeight()}, nil)
+	return uint64(len(slices.DeleteFunc(places, func(p committee.Place) bool { return slices.Contains(but, p.Claim) })))
 }
