@@ -14,7 +14,7 @@ func recallCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recall",
 		Short: "After an upgrade, put back the earnings and orders' IDs that earlier rules forgot",
-		Long: `Run this once on a network that began before version 4, and give no debit meanwhile.
+		Long: `Run this once on a network that began before version 4. A debit meanwhile makes it fail.
 It reads every account's statement, and moves no funds. It is safe to repeat.`,
 		Args: cobra.NoArgs,
 	}

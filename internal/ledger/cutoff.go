@@ -24,6 +24,8 @@ const (
 	paymentsSubject = "payments key"
 	// someParamsSubject is cut off by an order that says which settings it sets, and paramsSubject by one that sets all.
 	someParamsSubject = "some params"
+	// debitSubject is cut off by a plain debit, which takes the deposit in place of earnings that are not recalled yet.
+	debitSubject = "debit"
 )
 
 func idSubject(id string) string { return "id " + id }
@@ -80,6 +82,20 @@ func subjectsReliedOnBy(o *pb.Order) (subjects []string) {
 	if o.GetParams() != nil && (o.GetSetsParams() == 0 || o.GetAtOnce()) {
 		subjects = append(subjects, someParamsSubject)
 	}
+	if len(o.GetRecall().GetEarnings()) > 0 {
+		subjects = append(subjects, debitSubject)
+	}
+	return subjects
+}
+
+// subjectsDisturbedBy returns the subjects that an order cuts off when it is carried out, though they cannot void it.
+func subjectsDisturbedBy(o *pb.Order) (subjects []string) {
+	if o.GetSetsParams() > 0 {
+		subjects = append(subjects, someParamsSubject)
+	}
+	if !o.GetEarnings() && !o.GetDeposit() && slices.ContainsFunc(o.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 }) {
+		subjects = append(subjects, debitSubject)
+	}
 	return subjects
 }
 
@@ -113,6 +129,8 @@ func errVoid(o dated, c *pb.Cutoff) error {
 		cause = "the rules were upgraded"
 	case c.GetSubject() == keepersSubject:
 		cause = "a new keeper joined"
+	case c.GetSubject() == debitSubject:
+		cause, remedy = "an account was debited", "work out the recall again, while no debit is given"
 	case c.GetSubject() == someParamsSubject, strings.HasPrefix(c.GetSubject(), "param "):
 		cause = "another order set one of its settings"
 	case strings.HasPrefix(c.GetSubject(), "opened "):

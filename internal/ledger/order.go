@@ -48,9 +48,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	return func(l *Ledger) {
 		l.carryOut(o, done)
 		l.cutOff(sets...)
-		if o.GetSetsParams() > 0 {
-			l.cutOff(someParamsSubject)
-		}
+		l.cutOff(subjectsDisturbedBy(o)...)
 	}, nil
 }
 

@@ -150,6 +150,30 @@ func TestAHostThatIsAdoptedDuringARecallIsCountedOnce(t *testing.T) {
 	})
 }
 
+func TestADebitDuringARecallIsNotPaidAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1, protocol.Version2)
+		m.playEpoch()
+		m.playEpoch()
+		m.upgrade(protocol.Version)
+		var paid int64
+		m.aroundOrder = func(post func()) error {
+			m.aroundOrder = nil
+			for _, h := range m.n.Hosts {
+				owed := m.book(h.Public()).owed
+				m.debit(h.Public(), uint64(owed))
+				paid += owed
+			}
+			post()
+			return nil
+		}
+		if _, err := m.operator().Recall(t.Context()); paid == 0 || pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+			t.Errorf("after debits of %d, the recall gives %v", paid, err)
+		}
+		m.payAll()
+	})
+}
+
 func TestAMachinesEarningsArePaidToItsOwner(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, 1, protocol.Version)

@@ -57,11 +57,13 @@ func (o Operator) Recall(ctx context.Context) (count Recalled, _ error) {
 	if err != nil {
 		return count, err
 	}
+	// The orders are dated before the statements are read, so a debit that those lack makes the earnings' void.
+	before, err := o.settings(ctx)
+	if err != nil {
+		return count, err
+	}
 	give := func(id string, r *pb.Recall) error {
-		now, err := o.settings(ctx)
-		if err == nil {
-			_, err = o.give(ctx, now, &pb.Order{Id: id, Recall: r})
-		}
+		_, err := o.give(ctx, before, &pb.Order{Id: id, Recall: r})
 		next++
 		return err
 	}

@@ -19,14 +19,17 @@ export function carryOut(books: Books, order: pb.Order): boolean {
   const done = enter(books, order, author === "operator");
   for (const subject of done ? sets : [ownSubject]) cutOff(books, subject);
   if (done && order.setsParams) cutOff(books, "some params");
+  const plainDebit = !order.earnings && !order.deposit && order.transfers.some(({ debit }) => debit > 0n);
+  if (done && plainDebit) cutOff(books, "debit");
   return done;
 }
 
-function subjectsHeededBy({ roster, params, setsParams, atOnce }: pb.Order): string[] {
+function subjectsHeededBy({ roster, params, setsParams, atOnce, recall }: pb.Order): string[] {
   return subjectsWhere({
     [KEEPERS]: roster !== undefined,
     params: params !== undefined,
     "some params": params !== undefined && (setsParams === 0n || atOnce),
+    debit: (recall?.earnings.length ?? 0) > 0,
   });
 }
 
