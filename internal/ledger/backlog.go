@@ -92,12 +92,9 @@ type lateSlot struct {
 	committee.Place
 }
 
-// newlyDelayed yields those of a judged ballot's votes that are the first late ones of their slots in a backlog.
-func (s *state) newlyDelayed(b *ballot) iter.Seq2[int, lateSlot] {
+// firstLate yields those of a judged ballot's votes that are the first late ones of their slots.
+func (s *state) firstLate(b *ballot) iter.Seq2[int, lateSlot] {
 	return func(yield func(int, lateSlot) bool) {
-		if s.summary.GetBackloggedAt() == 0 {
-			return
-		}
 		for i, fate := range b.fates {
 			if fate != pb.Fate_FATE_LATE {
 				continue
@@ -110,23 +107,34 @@ func (s *state) newlyDelayed(b *ballot) iter.Seq2[int, lateSlot] {
 	}
 }
 
-func (s *state) hasNewlyDelayed(b *ballot) bool {
-	for range s.newlyDelayed(b) {
-		return true
+// newlyDelayed counts those, if a keeper has given its word by now.
+func (s *state) newlyDelayed(b *ballot) (votes int) {
+	if s.summary.GetBackloggedAt() == 0 {
+		return 0
 	}
-	return false
-}
-
-func (l *Ledger) noteDelayed(b *ballot) (votes int) {
-	for i, slot := range l.newlyDelayed(b) {
-		l.voting.delayed.Store(slot, b.marks[i])
+	for range s.firstLate(b) {
 		votes++
 	}
 	return votes
 }
 
-// excusedAsDelayed reports whether a slot's first late vote in a backlog was valid.
-func (v *voting) excusedAsDelayed(round uint32, p committee.Place) bool {
-	m, noted := v.delayed.Load(lateSlot{round, p})
-	return noted && m == valid
+// noteLate does not wait for a keeper's word, which follows the ballot that it was held up with.
+func (l *Ledger) noteLate(b *ballot) {
+	if l.rules() < protocol.Version4 {
+		return
+	}
+	for i, slot := range l.firstLate(b) {
+		l.voting.delayed.Store(slot, b.marks[i])
+	}
+}
+
+// excusedAsDelayed reports whether the epoch had a backlog, and a slot's first late vote was valid.
+func (s *state) excusedAsDelayed(round uint32, p committee.Place) bool {
+	m, noted := s.voting.delayed.Load(lateSlot{round, p})
+	return noted && m == valid && s.summary.GetBackloggedAt() != 0
+}
+
+// Awaits reports whether the record waits for votes of a round in any case.
+func (v *View) Awaits(round uint32) bool {
+	return !v.votingClosed(round) && (round == protocol.FirstRound || v.counts().GetCalled() > 0)
 }

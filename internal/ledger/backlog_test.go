@@ -158,3 +158,18 @@ func TestALateVoteInABacklogNeverCountsAndCostsNoPayIfItIsValid(t *testing.T) {
 		}
 	}
 }
+
+// A keeper learns that it has held a ballot up only once that is logged.
+func TestTheLateVotesThatCauseAKeepersWordCostNoPay(t *testing.T) {
+	for _, backlog := range []bool{false, true} {
+		n, queue := sealedQueue(t, 3)
+		n.Log(queue[:2]...) // the third keeps the epoch open
+		n.Rule()
+		late := n.Hosts[0].BallotCommand(n.Hosts[0].Draft(first, n.Honest))
+		n.RunTo(n.Open().Summary().GetDeadline() + 1000)
+		if accept(t, n.Post(late)); backlog {
+			report(n)
+		}
+		equal(t, "it is paid in full", n.Hosts[0].In(n.Settle()).GetPayout().GetReward() == full, backlog)
+	}
+}

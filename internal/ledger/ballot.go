@@ -254,7 +254,7 @@ func (s *state) notWorthLogging(b *ballot) *pb.Receipt {
 
 // logBallot notes a ballot whose votes have been judged and counted.
 func (l *Ledger) logBallot(b *ballot) Result {
-	counted, delayed := b.counted(), l.noteDelayed(b)
+	counted, delayed := b.counted(), l.newlyDelayed(b)
 	if counted+delayed == 0 {
 		if receipt := l.notWorthLogging(b); receipt != nil {
 			return Result{Receipt: receipt}
@@ -264,6 +264,7 @@ func (l *Ledger) logBallot(b *ballot) Result {
 	if refused > 0 {
 		logged.fates = slices.Clone(b.fates)
 		voter.noteRefused(b)
+		l.noteLate(b)
 		refused -= voter.excuseUncalled(b) + delayed
 	}
 	voter.present.Store(true)
@@ -295,7 +296,7 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 		}
 	}
 	// Its votes may have been judged by what their own copy did, which is being applied. The log then gives that one's receipt.
-	counted, delayed := b.counted(), v.hasNewlyDelayed(b)
+	counted, delayed := b.counted(), v.newlyDelayed(b) > 0
 	if slices.Contains(b.fates, pb.Fate_FATE_DUPLICATE) || slices.Contains(b.fates, pb.Fate_FATE_LATE) {
 		if v.voting.ballots.isArriving(&b.hash) {
 			return Result{Changes: true}

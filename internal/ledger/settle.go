@@ -145,7 +145,7 @@ func (s *state) assessVotes(p *pb.Payout, round *vote.Round, places []committee.
 		checks, isValid := round.Checks(place.Slot, listed), votes.has(round.Position(place.Slot), valid)
 		switch {
 		case checks.Empty():
-		case dues[place.Claim] == voteDue && !isValid && s.voting.excusedAsDelayed(round.Number, place):
+		case dues[place.Claim] == voteDue && !isValid && s.excusedAsDelayed(round.Number, place):
 		case dues[place.Claim] == voteDue:
 			p.SlotsOwed++
 			if isValid {

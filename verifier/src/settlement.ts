@@ -87,7 +87,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
 function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct[] {
   const conduct = sealed.table.rows.map((): Conduct => ({ owed: 0, done: 0 }));
   if (inheritedVotes) return conduct;
-  const { lastOwedCall } = sealed.deadlines;
+  const { lastOwedCall, backloggedAt } = sealed.deadlines;
   for (const { index, first, second, hasFirstCommittee, calledAt, wrongSample, givenUp, spoilt } of trials) {
     if (givenUp || spoilt) continue;
     const committees = [
@@ -99,7 +99,7 @@ function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct[] {
         const [holder, checks, valid] = [at(conduct, row), committee.checks(slot), committee.votes[slot] === VALID];
         if (wrongSample !== undefined) {
           if (valid && checks.includes(wrongSample)) holder.backed ??= index;
-        } else if (owed && checks.length > 0 && !committee.delayed.get(slot)) {
+        } else if (owed && checks.length > 0 && !(backloggedAt && committee.delayed.get(slot))) {
           holder.owed++;
           holder.done += Number(valid);
         }

@@ -174,7 +174,7 @@ func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.Vie
 	}
 	s.flow.submitted.Add(1)
 	s.Core.Submit(verified, func(result ledger.Result) {
-		if p.class != admit.Newcomer && (who.ballot || p.command.GetOpening() != nil) && heldUp(p.arrived, p.taken) {
+		if s.flow.showsBacklog(p) {
 			s.Core.ReportBacklog()
 		}
 		lastApplied.Store(s.Core.View().Index())

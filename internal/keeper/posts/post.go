@@ -47,6 +47,8 @@ type post struct {
 	confirmed bool
 	// arrived is when it came, and taken when a worker last took it.
 	arrived, taken reading
+	// overdue is set for a ballot that the record no longer waited for when it came.
+	overdue bool
 
 	// A worker sets result, or else stale, and then counts the post off its group.
 	result ledger.Result
@@ -170,6 +172,7 @@ func (s *Intake) refuseUntaken(tickets []*admit.Ticket[*post]) {
 
 func (s *Intake) newPost(view *ledger.View, command *pb.Command) *post {
 	p := &post{command: command, arrived: s.flow.read()}
+	p.overdue = command.GetBallot() != nil && !view.Awaits(command.GetBallot().GetRound())
 	signer, ok := s.signerOf(command)
 	if !ok {
 		// An empty command is refused.

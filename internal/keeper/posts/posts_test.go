@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // instantCore applies each command as it is submitted.
@@ -132,6 +133,39 @@ func TestAKeeperReportsABacklogOnlyIfItHeldUpAKnownHostsSoundOpening(t *testing.
 			take(p)
 			if core.reports != c.reports {
 				t.Errorf("%s gives %d reports", name, core.reports)
+			}
+		})
+	}
+}
+
+func TestABallotThatCameTooLateIsNoReasonForABacklogUnlessManyPostsWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		afterDeadline, beside int64
+		reports               int
+	}{
+		"one that came in time":        {afterDeadline: -1000, reports: 1},
+		"one that came late":           {afterDeadline: 1000, beside: 200},
+		"one that came late in a rush": {afterDeadline: 1000, beside: 300, reports: 1},
+	} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256, 256}})
+		for _, h := range n.Hosts {
+			h.Claim(256, 256)
+		}
+		n.Seal()
+		h, deadline := n.Hosts[0], n.Open().Summary().GetDeadline()
+		h.Open()
+		ballot := h.BallotCommand(h.Draft(protocol.FirstRound, n.Honest))
+		n.RunTo(deadline + c.afterDeadline)
+		synctest.Test(t, func(t *testing.T) {
+			core := &instantCore{Net: n, takes: 3 * time.Second}
+			s := New(Config{Network: n.Network, Core: core, Submitted: func() {}})
+			p := s.newPost(n.View(), ballot)
+			p.group = &group{done: make(chan struct{})}
+			n.RunTo(deadline + 2000)
+			s.flow.submitted.Add(c.beside)
+			s.take([]*admit.Ticket[*post]{{Item: p}})
+			if core.submitted != 1 || core.reports != c.reports {
+				t.Errorf("%s is submitted %d times, and gives %d reports", name, core.submitted, core.reports)
 			}
 		})
 	}

@@ -37,8 +37,9 @@ type epoch struct {
 	positions  map[uint32][]int
 	votes      map[place]vote
 	receipts   map[string]*pb.Receipt
-	// delayed says whether the first late vote of a slot in a backlog was valid. It is nil until a keeper has reported one.
-	delayed map[place]bool
+	// delayed says whether the first late vote of a slot was valid. That excuses it once a keeper has reported a backlog.
+	delayed    map[place]bool
+	backlogged bool
 }
 
 // readCopies reads the keepers' copies of one thing, which must all be there and be the same. It returns nil if there is none.

@@ -38,7 +38,7 @@ func (e *epoch) duties() map[string]*duty {
 				}
 			case owed && valid:
 				d.owed, d.done = d.owed+1, d.done+1
-			case owed && !e.GetDutiesExcused() && !e.delayed[place{p, slot}]:
+			case owed && !e.GetDutiesExcused() && (!e.backlogged || !e.delayed[place{p, slot}]):
 				d.owed++
 			}
 		}

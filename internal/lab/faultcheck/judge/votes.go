@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -111,7 +112,7 @@ func (e *epoch) tag(p place, from *outputs) []byte {
 // judgeVotes draws the committees and counts the log anew. Each slot must show its holder's first timely vote.
 func (j *judge) judgeVotes(e *epoch) {
 	e.committees, e.positions = map[panel][]string{}, map[uint32][]int{}
-	e.votes, e.receipts, e.delayed = map[place]vote{}, map[string]*pb.Receipt{}, nil
+	e.votes, e.receipts, e.delayed, e.backlogged = map[place]vote{}, map[string]*pb.Receipt{}, map[place]bool{}, false
 	for round, size := range slotsOf {
 		e.positions[round] = e.shuffle(round)
 		for claim, keys := range e.draw(round, uint64(size)) {
@@ -120,8 +121,8 @@ func (j *judge) judgeVotes(e *epoch) {
 	}
 	refused, seen := map[string]int{}, map[string]bool{}
 	for _, entry := range e.entries {
-		if e.delayed == nil && slices.ContainsFunc(entry.GetBatch().GetCommands(), func(c *pb.Command) bool { return c.GetBacklog().GetEpoch() == e.GetNumber() }) {
-			e.delayed = map[place]bool{}
+		if slices.ContainsFunc(entry.GetBatch().GetCommands(), func(c *pb.Command) bool { return c.GetBacklog().GetEpoch() == e.GetNumber() }) {
+			e.backlogged = true
 		}
 		for _, command := range entry.GetBatch().GetCommands() {
 			ballot := command.GetBallot()
@@ -151,14 +152,14 @@ func (j *judge) judgeVotes(e *epoch) {
 func (j *judge) count(e *epoch, entry *pb.Entry, ballot *pb.Ballot, refused map[string]int) {
 	key, size := string(ballot.GetValidator()), slotsOf[ballot.GetRound()]
 	receipt := &pb.Receipt{Index: entry.GetIndex(), Stamp: entry.GetStamp()}
-	noted := refused[key] < notedRefusals
+	noted, late := refused[key] < notedRefusals, map[place]bool{}
 	for v := range slices.Chunk(ballot.GetVotes(), placeSize+tagSize) {
 		number, tag := int(binary.BigEndian.Uint32(v)), v[placeSize:]
 		p := place{panel{ballot.GetRound(), uint64(number / size)}, number % size}
 		fate := e.fate(entry, key, p, tag)
 		receipt.Fates = append(receipt.Fates, fate)
-		if _, again := e.delayed[p]; fate == pb.Fate_FATE_LATE && e.delayed != nil && !again {
-			e.delayed[p], noted = bytes.Equal(tag, e.tag(p, &e.claims[p.claim].opened)), true
+		if _, again := e.delayed[p]; fate == pb.Fate_FATE_LATE && entry.GetBatch().GetVersion() >= 4 && !again {
+			late[p], noted = bytes.Equal(tag, e.tag(p, &e.claims[p.claim].opened)), noted || e.backlogged
 		}
 		if fate != pb.Fate_FATE_COUNTED {
 			refused[key]++
@@ -179,6 +180,7 @@ func (j *judge) count(e *epoch, entry *pb.Entry, ballot *pb.Ballot, refused map[
 	}
 	if noted {
 		e.receipts[contentOf(ballot)] = receipt
+		maps.Copy(e.delayed, late)
 	}
 }
 
