@@ -434,6 +434,9 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | new | [A claim whose samples failed slowly held an epoch open at no cost](bug-new-slow-failures-hold-an-epoch.md) |
 |  | [Distant keepers split their votes for a minute](bug-new-split-votes-for-a-minute.md) |
 | new | [A thief with a host's key could leave, become an owner, and move the funds](bug-new-stolen-key-becomes-an-owner.md) |
+| new | [One slow disk let one validator hold every epoch open](bug-new-late-votes-hold-an-epoch.md) |
+| new | [The votes whose delay caused a keeper's word were not excused](bug-new-votes-before-the-word.md) |
+| new | [A plain debit while the recall read was paid twice](bug-new-debit-during-the-recall.md) |
 | new | [A former host's key could become an owner once the record had forgotten it](bug-new-former-host-is-forgotten.md) |
 | new | [A delayed `assay params` undid a later one that left the value as it was](bug-new-params-undid-a-value-that-stayed.md) |
 | new | [A repeated debit read as refused if its account closed while the command ran](bug-new-account-closes-during-a-repeat.md) |

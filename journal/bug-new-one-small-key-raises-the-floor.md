@@ -4,11 +4,12 @@
 
 **How it showed.** Three hosts scored 1,000, and one that scored 6,000 joined just before a change of puzzle. The three got weights of 3,400, and the flood alert paged for over 9 epochs.
 In epoch 1, with 48% absent, a key with 3% that was 20 times as fast as its weight set the scale. The absent host still held 31% after 10 epochs.
+A key of weight 10 among weights of 10^8 raised all those to the cap of 2^40, so a holder of 40% in many keys had 93% of the table.
 
 **Cause.** The floor was the middle showing of what scored beyond half of the table. With all present that lay above the limit, and overrode it. With nearly half absent it was the largest showing of any key.
 
 **Fix.** It is now a third of the way up, which is the limit's own place when all are present. Keys with at least a twelfth of the table must show as much, and if less than that scores beyond the half, there is no floor.
-The finder's cases give 0% unbacked, and 5% for the absent host.
+The finder's cases give 0% unbacked, 5% for the absent host, and 36% for that holder.
 
 | rejected, on paper | why |
 | --- | --- |

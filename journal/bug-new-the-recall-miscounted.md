@@ -12,6 +12,6 @@
 
 **Tests.** `TestEachUnitOfEarningsIsPaidOnceInAnyHistory` in `internal/operator` plays 60 histories on the real ledger and tools, against books of its own: upgrades, crashed recalls, debits, payouts, adoptions, offences, closings and refoundings. `-histories 3000` plays more. Its epochs of rules 2 are made up. See also `TestAHostThatIsAdoptedDuringARecallIsCountedOnce`, `TestAMachinesEarningsArePaidToItsOwner`, `TestWhatIsRecalledForAMachineIsItsOwnersAtOnce` and `TestTheFeeOfAnOffenceIsNotTakenFromBackPay`.
 
-**What is left.** A burn between the recall's reading and its order comes out of the deposit, as the earnings are not there yet. No reward is paid twice by that. A plain debit in that moment still can be, which is why the upgrade says to give none.
+**What is left.** A burn between the recall's reading and its order comes out of the deposit, as the earnings are not there yet. No reward is paid twice by that. A plain debit in that moment [makes the recall void](bug-new-debit-during-the-recall.md).
 
 **Cost.** One or two more reads for a credit of earnings, and one rule of version 4.
