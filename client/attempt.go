@@ -53,7 +53,12 @@ type attempt struct {
 	// overHTTP is set once the request is on a connection of HTTP, or waits for one.
 	overHTTP atomic.Bool
 
+	// caller is the call's own context.
+	caller context.Context
+
+	// timer starts the monitor at lateAt.
 	timer       *time.Timer
+	lateAt      time.Time
 	stopLeaving func() bool
 }
 
@@ -67,6 +72,7 @@ func (c *Client) begin(ctx context.Context, e *endpoint, request proto.Message, 
 	e.use()
 	a := &attempt{client: c, endpoint: e, request: request, start: time.Now(), wait: wait, upload: uploadTime(request), stream: stream}
 	a.ctx, a.cancel = context.WithCancelCause(context.WithValue(e.bind(ctx), boundAttempt{}, a))
+	a.caller = ctx
 	c.cluster.catchUp(e)
 	if e.relay {
 		a.patience = c.signed.patienceFor(request)
@@ -79,6 +85,7 @@ func (c *Client) begin(ctx context.Context, e *endpoint, request proto.Message, 
 	if wait > 0 && e.connected() {
 		due += wait
 	}
+	a.lateAt = a.start.Add(due)
 	a.timer = time.AfterFunc(due, func() { a.cancel(a.monitor()) })
 	return a
 }
@@ -87,7 +94,9 @@ func (a *attempt) end() {
 	if a.stopLeaving != nil {
 		a.stopLeaving()
 	}
-	a.timer.Stop()
+	if !a.abandoned() || time.Until(a.lateAt) > lateAfter { // a poll that is cut short was owed no answer
+		a.timer.Stop()
+	}
 	a.cancel(nil)
 	a.endpoint.release()
 }
@@ -125,6 +134,9 @@ func (a *attempt) monitor() error {
 			continue
 		}
 		err := a.checkEndpoint(ctx)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 		// A keeper holds its calls through a short election, so it has to be unready twice.
 		unready := errors.Is(err, errNotReady)
 		if err != nil && (!unready || wasUnready && a.leavesUnready(ctx)) {
@@ -139,6 +151,7 @@ func (a *attempt) monitor() error {
 		}
 		sleep(ctx, max(gaps.NextBackOff(), time.Until(due.Add(lateAfter))))
 	}
+	a.compareIfAbandoned()
 	return context.Cause(ctx)
 }
 
@@ -163,7 +176,6 @@ func uploadTime(request proto.Message) time.Duration {
 
 // checkEndpoint returns errSilent or errNotReady if a probe shows it, and otherwise nil.
 func (a *attempt) checkEndpoint(ctx context.Context) error {
-	e := a.endpoint
 	if a.client.only != 0 {
 		start := time.Now()
 		limited, cancel := context.WithTimeout(ctx, silenceLimit)
@@ -174,11 +186,7 @@ func (a *attempt) checkEndpoint(ctx context.Context) error {
 		}
 		return nil
 	}
-	if !e.comparing.TryLock() {
-		return nil // the call that has the lock hangs up on a silent endpoint, which ends this one too, or the next check has its turn
-	}
-	defer e.comparing.Unlock()
-	return a.client.route.leaveIfSilent(ctx, a.lane)
+	return a.compare(ctx)
 }
 
 func sleep(ctx context.Context, d time.Duration) { wake.Sleep(ctx, d, nil) }

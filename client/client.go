@@ -140,8 +140,11 @@ func (c *Client) Network() *pb.Network { return c.cluster.network }
 // has been shown, and until then the network file's, at the addresses that it dials.
 func (c *Client) Keepers() []*pb.Keeper { return c.cluster.members.Load().roster.GetKeepers() }
 
-// Close drops the idle connections of c and of all that share them.
+// Close drops the idle connections of c and of all that share them. It ends the search
+// for another keeper that goes on after a call's context has ended.
 func (c *Client) Close() {
+	c.cluster.closed.Store(true)
+	c.cluster.onClose.Fire()
 	for _, e := range c.cluster.members.Load().all() {
 		e.closeIfIdle()
 	}

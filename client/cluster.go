@@ -26,6 +26,10 @@ type cluster struct {
 	// watchedAt is when a Watch was last begun.
 	watchedAt atomic.Pointer[time.Time]
 
+	// closed is set from a Client.Close, which fires onClose, until the next call.
+	closed  atomic.Bool
+	onClose wake.Signal
+
 	// successions is the longest chain of the operator's keys that it has been shown.
 	successions atomic.Pointer[[]*pb.Succession]
 

@@ -67,7 +67,10 @@ func (r *route) leaveIfSilent(ctx context.Context, own func() lane) error {
 			}
 		case <-down: // a rival that refuses connections holds up no other
 		}
-		if heard() || ctx.Err() != nil {
+		if ctx.Err() != nil {
+			return <-examined // so that no probe keeps the connection from closing
+		}
+		if heard() {
 			return nil
 		}
 		next.Reset(gap)

@@ -61,6 +61,7 @@ func (f *failures) pause(ctx context.Context, refusal error) error {
 // failover runs try on one endpoint after another until it gives a final answer
 // or patience runs out. Progress, as in a stream, renews the patience.
 func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress bool, err error)) error {
+	c.cluster.closed.Store(false)
 	if err := c.confirmRoster(ctx); err != nil {
 		return err
 	}

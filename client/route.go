@@ -58,6 +58,13 @@ func (r *route) current() *endpoint {
 	return r.home
 }
 
+// isHome is like current, but starts nothing.
+func (r *route) isHome(e *endpoint) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.home == e
+}
+
 // followRoster ranks the endpoints by a hash of the client's own, so the clients of a lost one spread evenly over the rest.
 func (r *route) followRoster() {
 	members := r.cluster.members.Load()
