@@ -20,8 +20,8 @@ func onDisk(dir disk.FS) func(*Config) { return func(c *Config) { c.Dir = dir } 
 
 func claimed(e *pb.Epoch) bool { return e.GetCounts().GetClaims() > 0 }
 
-// postsAnEpoch is how many claims a host posts if it never reaches its target.
-const postsAnEpoch = 4
+// postsAnEpoch is how many claims a host posts if it never reaches its target. A short work phase adds the reserve post.
+const postsAnEpoch, postsAShortEpoch = 4, 5
 
 func TestHostPostsEarlyAndRaisesUntilJustBeforeTheSeal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -39,12 +39,12 @@ func TestHostPostsEarlyAndRaisesUntilJustBeforeTheSeal(t *testing.T) {
 		r.until(sealed)
 		synctest.Wait()
 		posts, units := len(times), h.Status().Units
-		if posts != postsAnEpoch || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()*30/100+200 {
+		if posts != postsAShortEpoch || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()*30/100+200 {
 			t.Fatalf("posted at %v in a phase from %d", times, e.GetWorkAt())
 		}
-		safe, closing := e.GetSealAt()-times[posts-2], e.GetSealAt()-times[posts-1]
-		if safe < 1000 || safe > 2000 || closing > 200 || score < units*995/1000 {
-			t.Errorf("the last raises were %d and %d ms before the seal, for %d of %d units", safe, closing, score, units)
+		reserve, safe, closing := e.GetSealAt()-times[posts-3], e.GetSealAt()-times[posts-2], e.GetSealAt()-times[posts-1]
+		if reserve < 3500 || reserve > 4000 || safe < 1000 || safe > 2000 || closing > 200 || score < units*995/1000 {
+			t.Errorf("the last raises were %d, %d and %d ms before the seal, for %d of %d units", reserve, safe, closing, score, units)
 		}
 		want := score
 		r.wantPaid(r.settle(), 0, want)

@@ -121,7 +121,7 @@ func TestEachClaimsOutputsSurviveAPowerCutSoonAfter(t *testing.T) {
 			return nil
 		}}
 		r.start(0, Plan{Target: puzzle.MaxScore, Work: slowWork}, onDisk(dir), oneCore, spy.install)
-		for range postsAnEpoch {
+		for range postsAShortEpoch {
 			c := <-posted
 			synctest.Wait()
 			dir.Crash(nil)

@@ -48,7 +48,7 @@ func TestHostRaisesToWhatADebitNearTheSealLeaves(t *testing.T) {
 		r := timedRecord(t)
 		e := r.until(working)
 		r.start(0, steadyPlan(), oneCore)
-		r.sleepUntil(e.GetSealAt() - 3000)
+		r.sleepUntil(e.GetSealAt() - 4000) // just before the first of the last raises
 		covered := uint64(unitsPerMs * e.GetParams().GetWorkMs() * 9 / 10)
 		r.mustApply(func() ledger.Result {
 			standing := r.net.View().Standing(r.net.Hosts[0].Public())
@@ -138,5 +138,29 @@ func slowFirstPost(wait time.Duration) func(*Config) {
 			wait = 0
 			return post()
 		}}
+	}
+}
+
+func TestAKeeperThatHangsNearTheSealCostsAHostLittle(t *testing.T) {
+	// A client leaves a silent keeper after 2.5 s, and then needs a handshake.
+	const change = 2800 * time.Millisecond
+	for _, work := range []time.Duration{20 * time.Second, 100 * time.Second} {
+		for _, beforeSealMs := range []int64{4500, 3000} {
+			synctest.Test(t, func(t *testing.T) {
+				r := tunedRecord(t, func(p *pb.Params) { p.Cost, p.WorkMs = 16, work.Milliseconds() }, testScore)
+				hangsAt, left := r.until(working).GetSealAt()-beforeSealMs, false
+				hanging := distant{delay: func() time.Duration {
+					if left || r.clock.now() < hangsAt {
+						return 0
+					}
+					left = true
+					return change
+				}}
+				r.start(0, steadyPlan(), oneCore, hanging.install)
+				if lost := work.Seconds() * (1 - r.shareOfPossible(r.settle())); lost > 4.5 {
+					t.Errorf("a hang %d ms before the seal cost %.1f s of %v", beforeSealMs, lost, work)
+				}
+			})
+		}
 	}
 }

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// The safe post leaves time to change keepers: changeKeeperMs, or one part in safeParts of the work phase.
-	changeKeeperMs, safeParts = 1500, 60
+	// The safe post has one part in safeParts of the work phase to spare, and at least leastSpareMs.
+	leastSpareMs, safeParts = 1500, 60
+	// changeKeeperMs covers the 2.5 s in which a client leaves a silent keeper, and the handshake with the next.
+	changeKeeperMs = 3500
 	// closingSlackMs is for the error of the host's clock.
 	closingSlackMs = 100
 	// A host that waited for a time in the keepers' queue posts queueFactor times that long before the seal.
@@ -47,6 +49,7 @@ func (t *postTimes) note(took time.Duration, early bool) {
 //
 // Two early posts, after 30% and 75% of the work phase, measure how long the keepers
 // take when all hosts post at once. A safe post leaves time for that and for a change of keeper.
+// In a phase so short that it cannot, a reserve post before it does.
 // A closing one is as late as a healthy keeper allows. journal/seal-margin.md has the reasons.
 type postPlan struct {
 	epoch *pb.Epoch
@@ -62,7 +65,7 @@ type postPlan struct {
 // They are equal if the keepers have no room for the host's closing post.
 func (p postPlan) margins() (safeMs, closingMs int64) {
 	length := p.epoch.GetParams().GetWorkMs()
-	spareMs := max(length/safeParts, changeKeeperMs)
+	spareMs := max(length/safeParts, leastSpareMs)
 	aloneMs := (p.building + p.quickest).Milliseconds()
 	queuedMs := max(p.crowded-p.quickest, 0).Milliseconds()
 	if p.inDoubt() {
@@ -74,6 +77,18 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 		return safeMs, safeMs
 	}
 	return safeMs, closingMs
+}
+
+// reserveMs returns how long before the seal the reserve post is made, or the safe one if there is none. It is a
+// further post because an earlier safe one would cost work whenever the closing one is lost.
+func (p postPlan) reserveMs() int64 {
+	safeMs, _ := p.margins()
+	neededMs := changeKeeperMs + queueFactor*(p.building+p.quickest).Milliseconds()
+	reserveMs := safeMs + changeKeeperMs - leastSpareMs
+	if safeMs >= neededMs || reserveMs >= p.epoch.GetParams().GetWorkMs()/quarters || p.skipEarly {
+		return safeMs
+	}
+	return reserveMs
 }
 
 // gapMs is the least time between two of the last posts. The margins shift a little with each post, which must not make it due again.
@@ -113,14 +128,14 @@ func (p postPlan) next(after int64) (at int64, early bool) {
 		}
 	}
 	safeMs, closingMs := p.margins()
-	gapMs := p.gapMs()
+	reserveMs, gapMs := p.reserveMs(), p.gapMs()
 	if p.afterEarly {
 		gapMs = 1
 		if p.inDoubt() { // the safe post measures again, so it is made even if it is overdue
-			return max(sealAt-safeMs, after+gapMs), false
+			return max(sealAt-reserveMs, after+gapMs), false
 		}
 	}
-	for _, at := range [...]int64{sealAt - safeMs, sealAt - closingMs} {
+	for _, at := range [...]int64{sealAt - reserveMs, sealAt - safeMs, sealAt - closingMs} {
 		if at >= after+gapMs {
 			return at, false
 		}
