@@ -440,6 +440,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | new | [The votes whose delay caused a keeper's word were not excused](bug-new-votes-before-the-word.md) |
 | new | [A plain debit while the recall read was paid twice](bug-new-debit-during-the-recall.md) |
 | new | [A former host's key could become an owner once the record had forgotten it](bug-new-former-host-is-forgotten.md) |
+| new | [A credit to a leaked key reached whoever had adopted it](bug-new-credit-reached-an-adopter.md) |
 | new | [A delayed `assay params` undid a later one that left the value as it was](bug-new-params-undid-a-value-that-stayed.md) |
 | new | [A repeated debit read as refused if its account closed while the command ran](bug-new-account-closes-during-a-repeat.md) |
 | new | [`assay status` named epoch 18446744073709551614](bug-new-status-underflow.md) |

@@ -19,4 +19,4 @@ though the manual called such a key safe once it had had weight. Its account now
 **Cost.** Such an account keeps its name for good, and is known for the first 4 epochs of a refounded network.
 
 **What is left.** The record cannot know a key with the mark that never had weight, or that an earlier release closed. The operator can approve any forgotten key as an owner.
-And a closed host's key can be adopted like a new machine's, so that a later credit to it reaches that owner. Credit no key that may have leaked.
+A closed host's key can be adopted like a new machine's, so [a credit to it is then refused](bug-new-credit-reached-an-adopter.md).

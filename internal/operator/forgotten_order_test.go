@@ -47,6 +47,10 @@ func (*upgradedKeeper) Export(_ context.Context, r *pb.ExportRequest, stream *co
 	return stream.Send(&pb.ExportResponse{Item: &pb.ExportResponse_After{After: after}})
 }
 
+func (*upgradedKeeper) GetAccount(context.Context, *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
+	return &pb.GetAccountResponse{Account: new(pb.Account)}, nil
+}
+
 func (k *upgradedKeeper) PostOrder(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	k.orders.Add(1)
 	return new(pb.PostOrderResponse), nil

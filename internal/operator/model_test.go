@@ -179,7 +179,7 @@ func TestAMachinesEarningsArePaidToItsOwner(t *testing.T) {
 		m := newModel(t, 1, protocol.Version)
 		machine := m.n.Hosts[0]
 		m.adopt(machine)
-		m.must(m.transfer("bounced", weights.Amount{Key: machine.Public(), Amount: 7000, Earnings: true}, Credit))
+		m.must(m.n.Order(&pb.Order{Id: "bounced", Earnings: true, Transfers: []*pb.Transfer{{Host: machine.Public(), Credit: 7000}}}).Err)
 		m.book(m.owner.Public()).add(7000)
 		m.payout()
 		m.payAll()

@@ -82,8 +82,8 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 				return o.makeParts(ctx, id, rows, direction)
 			}
 		}
-		if now.GetOrder() == nil && pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
-			// An earlier run may have found the name. Only its first part that is not carried out can be on its way.
+		if reason := pb.ReasonOf(err); now.GetOrder() == nil && (reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_WRONG_KEY) {
+			// An earlier run may have found the name, or no machine. Only its first part that is not carried out can be on its way.
 			next := slices.IndexFunc(parts, func(p part) bool { return p.now.GetOrder() == nil })
 			if next < 0 {
 				next = len(parts)

@@ -1,0 +1,71 @@
+package operator
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// adoptUnapproved has the model's owner adopt a key that has no account, as a closed host's has none.
+func (m *model) adoptUnapproved(h *ledgertest.Host) {
+	m.adopt(m.n.Hosts[0]) // its key lacks the owners' mark, so its first adoption needs an approval
+	order := m.owner.Adoption(h, 0)
+	order.Name, order.Consent.Approver, order.Consent.Approval = "", nil, nil
+	m.must(m.owner.Give(order).Err)
+}
+
+func TestACreditDoesNotReachWhoeverAdoptedALeakedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1, protocol.Version)
+		leaked := m.n.NewHost("leaked")
+		m.adoptUnapproved(leaked)
+		for _, row := range []weights.Amount{{}, {Name: "leaked"}, {Earnings: true}} {
+			row.Key, row.Amount = leaked.Public(), 5000
+			err := m.transfer(m.newID(), row, Credit)
+			if a := m.account(leaked.Public()); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY || a.GetBalance() > 0 {
+				t.Errorf("the credit %+v gives %v, and the account %v", row, err, a)
+			}
+		}
+	})
+}
+
+func TestAMachineIsCreditedUnderItsNameAndAnOldCreditRepeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1, protocol.Version)
+		h := m.n.Hosts[0]
+		byKey, named := weights.Amount{Key: h.Public(), Amount: 1}, weights.Amount{Key: h.Public(), Name: "alpha", Amount: 1}
+		m.must(m.transfer("by key", byKey, Credit))
+		m.must(m.transfer("naming", named, Credit))
+		m.adopt(h)
+		before := m.account(h.Public()).GetBalance()
+		m.must(m.transfer("by key", byKey, Credit))
+		m.must(m.transfer("later", named, Credit))
+		if got := m.account(h.Public()).GetBalance() - before; got != 1 {
+			t.Errorf("the machine got %d, not 1", got)
+		}
+	})
+}
+
+func TestATryThatIsOnItsWayIsVoidOnceItsRepeatIsRefusedForAMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1, protocol.Version)
+		leaked := m.n.NewHost("leaked")
+		row := weights.Amount{Key: leaked.Public(), Amount: 5000}
+		m.aroundOrder = func(post func()) error {
+			m.aroundOrder = nil
+			m.adoptUnapproved(leaked)
+			if err := m.transfer("invoice", row, Credit); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
+				t.Errorf("the repeat gives %v", err)
+			}
+			post()
+			return nil
+		}
+		if err := m.transfer("invoice", row, Credit); err == nil || m.account(leaked.Public()).GetBalance() > 0 {
+			t.Errorf("the first try gives %v, and the account %v", err, m.account(leaked.Public()))
+		}
+	})
+}

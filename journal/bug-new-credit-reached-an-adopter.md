@@ -1,0 +1,22 @@
+# A credit to a leaked key reached whoever had adopted it
+
+**Found by** a model's reading, when [a forgotten host's key](bug-new-former-host-is-forgotten.md) was kept from becoming an owner.
+
+**How it showed.** In a test on the real ledger and tools, a key with no account was adopted with no approval. The operator then credited it, also under a name. The funds were the adopter's.
+
+**Cause.** An adoption needs an approval only if the key has an account. A closed host's has none, nor has a new host's before its first credit.
+
+**Fix.** `assay credit` refuses a new row for a machine, unless the row has the machine's name. Only the operator gives names, or an owner under its own, so no thief's machine has the name that the operator means.
+The refusal voids any earlier try. A repeat of a credit that was carried out still succeeds.
+
+| rejected | why |
+| --- | --- |
+| a rule against credits to machines | Released programs give them. |
+| an approval for every adoption | Owners add new machines without the operator. |
+| a [cutoff](order-cutoffs.md) on credits, set by an adoption | Any owner could void the operator's orders, for one fee each. |
+
+**Tests.** `TestACreditDoesNotReachWhoeverAdoptedALeakedKey`, `TestATryThatIsOnItsWayIsVoidOnceItsRepeatIsRefusedForAMachine` and `TestAMachineIsCreditedUnderItsNameAndAnOldCreditRepeats` in `internal/operator`.
+
+**Cost.** One read for each key in a new credit. A machine with no name is credited through its owner.
+
+**What is left.** An adoption between that read and the order still gets the credit: `TestKnownIssueCreditOvertakenByAnAdoption`. A program that signs its own orders has no such check.
