@@ -14,3 +14,5 @@ The finder's case now settles 12.5 s after the deadline. It allows 12, and so st
 **Cost.** In a small network with slow keepers, a ballot that first reaches a keeper over 30 s after the last timely one may find the epoch settled.
 
 **What is left.** Late openings still give a word one by one, since an honest claim that is abandoned loses all its pay. So a slow disk and a known host's claim for every 30 s can still make an epoch late.
+To ask for 256 posts there too would abandon honest claims: keepers that take one opening a second log 25 while a host's repeat waits. A shorter word would cost honest votes their pay.
+We keep the delay, which loses nothing. `TestKnownIssueOneSlowDiskHoldsAnEpoch` shows both remainders. Not tried: to judge a lone post by its stamp, which is early if only the keeper that took it is slow.

@@ -13,5 +13,8 @@
 **Tests.** `TestEachUnitOfEarningsIsPaidOnceInAnyHistory` in `internal/operator` plays 60 histories on the real ledger and tools, against books of its own: upgrades, crashed recalls, debits, payouts, adoptions, offences, closings and refoundings. `-histories 3000` plays more. Its epochs of rules 2 are made up. See also `TestAHostThatIsAdoptedDuringARecallIsCountedOnce`, `TestAMachinesEarningsArePaidToItsOwner`, `TestWhatIsRecalledForAMachineIsItsOwnersAtOnce` and `TestTheFeeOfAnOffenceIsNotTakenFromBackPay`.
 
 **What is left.** A burn between the recall's reading and its order comes out of the deposit, as the earnings are not there yet. No reward is paid twice by that. A plain debit in that moment [makes the recall void](bug-new-debit-during-the-recall.md).
+A burn could void it too, but then a recall that reads for longer than an epoch would never end while anyone cheats. To read again before each order only shortens the gap. Neither was built. `TestKnownIssueBurnDuringARecall` shows it.
+
+The lost payout's 250 still need the manual's step: `TestKnownIssueLostPayoutLacksAnOldFee`. The debit cannot tell that gap from a lost reward that is not credited yet, and the payments key cannot give the credit that fills it.
 
 **Cost.** One or two more reads for a credit of earnings, and one rule of version 4.

@@ -12,4 +12,4 @@
 
 **Cost.** Some memory for late votes in every epoch.
 
-**What is left.** If all claims are closed and no word has come, the epoch settles at its deadline. A ballot that a keeper is holding up just then finds it settled. To cover that, every epoch would have to wait for ballots that may not exist.
+**What is left.** If all claims are closed and no word has come, the epoch settles at its deadline. A ballot that a keeper is holding up just then finds it settled. To cover that, every epoch would have to wait for ballots that may not exist, and [no wait is long enough](limits-that-stay.md#no-fix-is-possible).

@@ -18,6 +18,7 @@ that we did not. Nothing here was run; the arguments are from the code and the m
 | A claim is accepted without 86 votes (X19, X20, X21). | With half the weight silent no claim gets 86, and each must get an outcome. |
 | A machine that is wrong twice in the same way loses its bond (K53, X29). | What it sends is what a cheat would send. |
 | A host that cannot reach the record loses pay and weight, and a lasting flood takes the table (K51, X24, X27). | The record cannot tell a host that is shut out from one that has stopped. If absent weight never fell, stopped hosts would keep their slots for ever, and no claim would pass. So only the pace can be chosen, and the operator can hold the network. |
+| A ballot that a keeper holds up across the deadline, with no word of a backlog logged, can find the epoch settled and lose its pay. | Pause the keeper that has just taken it. The other four hold what they would hold had that validator been silent. In that world they must settle, or one dead keeper or silent host stops the record, and settled pay is final. A longer wait, in every epoch with a silent slot, only moves the line. The word cannot come sooner, as it goes the ballot's way. The ballot had no receipt, so nothing acknowledged is lost. |
 | A thief with the operator's key who replaces it first owns the network, and hosts that it led away never hear otherwise (K13, K14). | With the key, the thief can sign all that the operator can. A host that hears only the thief sees a valid history. Only another channel, a new network file, tells them apart. |
 | A majority of clocks that jump ahead close windows early (X10). | Those clocks are the only time there is. It counts as an outage, so duties are excused. |
 | With nearly half of the weight absent when the weights are scaled, a cartel can shrink the table. | Its token claims beside a few honest hosts write the same log as an honest half beside a few fast ones. [A rule only chooses how few it believes](bug-new-one-small-key-raises-the-floor.md). |
