@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -46,5 +47,28 @@ func (a *attempt) compare(ctx context.Context) error {
 func (a *attempt) compareIfAbandoned() {
 	if a.abandoned() && !a.lane().heardSince(a.start) && a.client.route.isHome(a.endpoint) {
 		_ = a.compare(a.ctx) // there is no call left to give up
+	}
+}
+
+// debt says since when every call to an endpoint has run into its deadline.
+type debt struct {
+	endpoint *endpoint
+	since    time.Time
+}
+
+// leaveIfNeverInTime holds a run of short calls to the limit of one long one, for an endpoint that answers only probes.
+func (a *attempt) leaveIfNeverInTime() {
+	e, route := a.endpoint, a.client.route
+	last := route.debt.Load()
+	owes := last != nil && last.endpoint == e
+	switch err := a.caller.Err(); {
+	case err == nil && owes:
+		route.debt.Store(nil)
+	case !errors.Is(err, context.DeadlineExceeded) || !a.abandoned() || a.stream || time.Since(a.start) < a.wait || !route.isHome(e):
+	case !owes:
+		route.debt.Store(&debt{e, a.start.Add(a.wait)})
+	case time.Since(last.since) >= attemptLimit+a.upload:
+		route.debt.Store(nil)
+		route.leave(e)
 	}
 }

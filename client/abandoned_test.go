@@ -131,3 +131,36 @@ func TestCloseDropsTheConnectionOnWhichAnAbandonedCallsProbeWaits(t *testing.T) 
 		}
 	})
 }
+
+func TestShortCallsLeaveAServerThatGivesOnlyItsStatus(t *testing.T) {
+	const deadline = 2 * time.Second
+	for _, relays := range []bool{false, true} {
+		t.Run(fmt.Sprint("relays ", relays), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startServers(t, 3, relays)
+				c, preferred := newClient(t, network, mocks, Options{})
+				preferred[0].onClaim = dropCall
+				for start := time.Now(); claimWithin(t, c, deadline) != nil; {
+					if time.Since(start) > attemptLimit+deadline {
+						t.Fatal("the client has stayed")
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestShortCallsStayWithAKeeperThatAnswersSome(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].onClaim = answerAfter(5500 * time.Millisecond)
+		const calls = 40
+		for i := range calls {
+			_ = claimWithin(t, c, time.Duration(2+i%5)*time.Second)
+		}
+		if got := preferred[0].claims.Load(); got != calls {
+			t.Errorf("it got %d of the calls", got)
+		}
+	})
+}

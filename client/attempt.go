@@ -97,6 +97,7 @@ func (a *attempt) end() {
 	if !a.abandoned() || time.Until(a.lateAt) > lateAfter { // a poll that is cut short was owed no answer
 		a.timer.Stop()
 	}
+	a.leaveIfNeverInTime()
 	a.cancel(nil)
 	a.endpoint.release()
 }

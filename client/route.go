@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/retry"
@@ -27,6 +28,7 @@ const (
 type route struct {
 	cluster *cluster
 	spread  []byte
+	debt    atomic.Pointer[debt]
 
 	mu sync.Mutex
 	// order is the endpoints of members, the first choice first. The route is a user of home's link.

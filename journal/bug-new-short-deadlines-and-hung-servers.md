@@ -12,12 +12,17 @@ shorter call never got that far, and the next began afresh. [An earlier fix](bug
 is given up within its first second still begins one, if nothing has arrived by then. An endpoint has one comparison at a time, as before, so
 there are no more dials than a call without a deadline makes. `Close` ends it, and so does a move.
 
+**The same kind.** With mocks, short calls also stayed for good with a server that gives its status and drops all else. A client now leaves one
+at which every call has run into its deadline for 30 s, which is the limit for one call. Any answer starts that time afresh, so a relay that drops only
+some calls is left only by a call that outlasts its time limit.
+
 **Set aside.** Keeping only the time since which a home has been silent needs no goroutine. But a rival's handshake would then have to fit in one call, and
 a client that calls once a minute would lose a call for each rival.
 
 **What we got wrong.** The first form noted `Close` for each try, so a call that was under way at `Close` left a comparison behind from its next try.
 
-**Tests.** `TestShortDeadlinesKeepNoClientWithServersThatHang` and `TestRareShortCallsLeaveARelayWhoseDialRunsOut` fail without the fix. The other three in
+**Tests.** `TestShortDeadlinesKeepNoClientWithServersThatHang`, `TestRareShortCallsLeaveARelayWhoseDialRunsOut` and
+`TestShortCallsLeaveAServerThatGivesOnlyItsStatus` fail without the fix. The others in
 `client/abandoned_test.go` bound the dials and probes, and check `Close`.
 
 **Cost.** A client may probe, dial and move for up to 31 s after its last call, unless it is closed.
