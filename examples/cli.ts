@@ -1,14 +1,17 @@
 // What the example programs share: their arguments, and how they fail.
+import { setImmediate } from "node:timers/promises";
 import { reason } from "../verifier/src/errors.js";
+import { onOutputError } from "../verifier/src/output.js";
 
 export const networkOption = { network: { type: "string", default: "network.json" } } as const;
 
 /** Runs a program. An error is printed as one line, and the exit code is then 1. */
 export async function run(main: () => Promise<void>): Promise<never> {
   // This ends the program at once, or a write inside a retry would pass for a server's failure.
-  process.stdout.on("error", fail);
+  onOutputError(fail);
   try {
     await main();
+    await setImmediate(); // the error of a write comes a moment after it
     process.exit(0);
   } catch (error) {
     fail(error);

@@ -38,10 +38,18 @@ async function* framesOf(body: AsyncIterable<Buffer>): AsyncGenerator<{ flags: n
   }
 }
 
-/** Reads a keeper's stream. */
+/** Reads a keeper's stream, until the network has relays. */
 async function* streamed(keepers: Keepers, keeper: Server, cursor: bigint): AsyncGenerator<Fact> {
   const request = frame({ cursor: String(cursor) });
-  const response = await keepers.post(keeper, streamFacts, "application/connect+json", request, SILENCE_MS);
+  const { untilRelays } = keepers;
+  const response = await keepers.post(
+    keeper,
+    streamFacts,
+    "application/connect+json",
+    request,
+    SILENCE_MS,
+    untilRelays,
+  );
   for await (const { flags, json } of framesOf(response)) {
     if (flags & END_OF_STREAM) throw refusedBy((JSON.parse(json) as { error?: WireError }).error ?? {});
     yield* fromJsonString(StreamFactsResponseSchema, json, { ignoreUnknownFields: true }).facts;

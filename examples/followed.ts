@@ -22,6 +22,7 @@ export class Followed {
   /** The replacements of the operator's key, and how many of them the roster has. */
   successions: readonly Succession[];
   private rosterSuccessions: number;
+  private direct = new AbortController();
 
   constructor(readonly network: Network) {
     const { keepers, generation, successions, relays } = network;
@@ -32,6 +33,11 @@ export class Followed {
     this.known = { knownGeneration: generation || 1n, knownRelays: relays?.generation ?? 0n };
     this.successions = relays && relays.successions.length > successions.length ? relays.successions : successions;
     this.rosterSuccessions = successions.length;
+  }
+
+  /** Aborted when relays are next listed. The keepers' ports may be closed by then. */
+  get untilRelays(): AbortSignal {
+    return this.direct.signal;
   }
 
   /** Follows what is later in an answer. What an earlier key has signed comes first, or it would be refused. */
@@ -60,7 +66,10 @@ export class Followed {
     this.successions = successions;
     this.known.knownRelays = generation;
     this.relays = relays;
-    if (relays.length > 0) this.lastRelays = relays;
+    if (relays.length === 0) return;
+    this.lastRelays = relays;
+    this.direct.abort();
+    this.direct = new AbortController();
   }
 
   /** Whether the successions go on from the known ones to the key that signed. */

@@ -149,3 +149,25 @@ func TestTheExamplesRefuseWhatTheyCannotTrust(t *testing.T) {
 		t.Errorf("it printed\n%s\nwant\n%s", got, want)
 	}
 }
+
+func TestTheFactsExampleLeavesASilentKeeperOnceItHearsOfARelay(t *testing.T) {
+	m, silent, path := newMarket(t), listen(), filepath.Join(t.TempDir(), "network.json")
+	defer silent.Close()
+	get(0, setup.WriteNetwork(path, m.Network, m.Network.GetKeepers()))
+	m.RunTo(2, pb.Phase_PHASE_WORK)
+	m.addRelay(listen())
+	got := m.script(fmt.Sprintf(`
+		import { Keepers } from "./keepers.js";
+		const { post } = Keepers.prototype;
+		Keepers.prototype.post = function (server, method, ...rest) {
+			if (method.name !== "StreamFacts") return post.call(this, server, method, ...rest);
+			return post.call(this, { ...server, address: %q }, method, ...rest).catch((error) => {
+				console.log(error.message);
+				throw error;
+			});
+		};
+		await import("./facts.js");`, silent.Addr()), "--", "--network", path, "--last-epoch", "1")
+	if strings.Contains(got, "silent") || !strings.Contains(got, "OUTCOME_SETTLED") {
+		t.Errorf("it printed %.300q", got)
+	}
+}

@@ -369,6 +369,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Probes on one connection hid that the other was stuck](bug-new-probes-hide-a-stuck-connection.md) |
 |  | [Calls with short deadlines never left a hung keeper or relay](bug-new-short-deadlines-and-hung-servers.md) |
 |  | [In a short work phase, a keeper that hung near the seal cost its hosts a quarter](bug-new-no-time-to-change-keepers.md) |
+|  | [The facts example waited a minute at a keeper's private port](bug-new-facts-example-at-a-private-port.md) |
 |  | [After clocks are put back, an outage splits record time between keepers](bug-new-outage-splits-record-time.md) |
 |  | [A runner whose latency varied earned little](bug-new-uneven-latency.md) |
 |  | [A lying relay delayed a module](bug-new-relay-stretches-a-module.md) |

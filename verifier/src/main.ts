@@ -5,6 +5,7 @@ import { BadInput, Discrepancy, reason } from "./errors.js";
 import { readNetwork } from "./export.js";
 import { hex } from "./frame.js";
 import { checkpointHash } from "./hashes.js";
+import { onOutputError } from "./output.js";
 import { verifyProofFile } from "./proven.js";
 import { verifyPath, type Verified } from "./verify.js";
 
@@ -12,7 +13,7 @@ const USAGE = `Usage: assay-verifier PATH [--network FILE] [--without-openings] 
        assay-verifier --proof FILE --network FILE [--json]
 
 Recounts an export, or each file in a folder, from its log entries. With --proof, checks a proof of an outcome or a payment.
-The exit code is 0 if all agrees, 1 at the first discrepancy, and 2 for bad input.`;
+The exit code is 0 if all agrees, 1 at the first discrepancy, and 2 for bad input or a failed write.`;
 
 const OPTIONS = {
   network: { type: "string", default: process.env.ASSAY_NETWORK ?? "" },
@@ -109,6 +110,11 @@ async function main(args: string[]): Promise<number> {
   else print(report);
   return report.ok ? 0 : 1;
 }
+
+onOutputError((error) => {
+  console.error("assay-verifier:", reason(error));
+  process.exit(2);
+});
 
 // Node exits with 1 on an uncaught error, which would read as a discrepancy.
 process.exitCode = await main(process.argv.slice(2)).catch((error: unknown) => {
