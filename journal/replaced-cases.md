@@ -27,4 +27,4 @@ The same row comes back, for the host with no debit too, if both hosts share a c
 `TestManyProposalsThatEachAddAKeeperAreRecordedAndMakeNoSignature` has such a roster dealt after its order.
 
 Two cases fill a log with orders of 10,000 rows, and come near their time limits on a busy machine: `known_k46_missing_newest_segment` and `deaf_follower_pins_the_log`.
-Both passed, and both controls ran out of time. Such an order costs a keeper 0.18 s of CPU, against 0.10 s at 12f23fd, mostly as it now [checks the keys again](bug-new-one-keeper-forges-an-order.md).
+Both passed, the second in 179 and 199 s of its 200, and both controls once ran out of time. That control took 132 s at 12f23fd. Such an order costs a keeper 0.18 s of CPU, against 0.10 s at 12f23fd, mostly as it now [checks the keys again](bug-new-one-keeper-forges-an-order.md).
