@@ -150,13 +150,8 @@ func (v Verifier) verifyContent(cmd *pb.Command) error {
 
 // verifyOrder refuses a credit that no signature could ever use, and a roster that clients would not follow.
 func (v Verifier) verifyOrder(o *pb.Order) error {
-	for _, t := range o.GetTransfers() {
-		if t.GetCredit() == 0 {
-			continue
-		}
-		if err := protocol.CheckKey(t.GetHost()); err != nil {
-			return err
-		}
+	if err := checkCredited(o.GetTransfers()); err != nil {
+		return err
 	}
 	if key := o.GetPaymentsKey(); len(key) > 0 {
 		if err := protocol.CheckKey(key); err != nil {
@@ -170,6 +165,20 @@ func (v Verifier) verifyOrder(o *pb.Order) error {
 		return protocol.CheckSuccessions(v.network, o.GetRoster().GetSuccessions())
 	}
 	return protocol.CheckRoster(v.network, o.GetRoster())
+}
+
+// checkCredited refuses the first unusable key that gets a credit. Every keeper waits for this before it applies the order.
+func checkCredited(transfers []*pb.Transfer) error {
+	const keysAWorker = 256
+	errs := make([]error, len(transfers))
+	inParallel(len(transfers), keysAWorker, func(from, to int) {
+		for i, t := range transfers[from:to] {
+			if t.GetCredit() > 0 {
+				errs[from+i] = protocol.CheckKey(t.GetHost())
+			}
+		}
+	})
+	return cmp.Or(errs...)
 }
 
 func (v Verifier) verifyProof(o *pb.Opening) error {
