@@ -18,6 +18,8 @@
 
 We set aside the best pace of all time, since a runner that slows down would then be given too much.
 
+That floor [broke copies that share a device](bug-new-copies-on-one-device-were-killed.md), and now has a cap.
+
 **Tests.** "0.2 to 2.4 s" in `TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes` fails without the fix. "300 ms, and slowing down" guards the other side.
 
 **Cost.** That one run in 60, after which the host works with the module. With 1.5 s of latency and one request that had none, work fills 13% of the time, where it filled 19%.

@@ -79,7 +79,9 @@ func (t *timings) requestSize(step time.Duration, pace float64) float64 {
 	spare := runnerPatience - l.worst
 	wanted := pace * min(latencies*l.usual, l.usual+spare/partOfSpare).Seconds()
 	// One step's pace is a matter of luck if the latency varies, so it gets at least what a steady runner would.
-	wanted = max(wanted, l.bestPace*min(latencies*l.least, l.least+(runnerPatience-l.least)/partOfSpare).Seconds())
+	steady := l.bestPace * min(latencies*l.least, l.least+(runnerPatience-l.least)/partOfSpare).Seconds()
+	// But copies may take turns at one device, and then the last step's pace is the true one.
+	wanted = max(wanted, min(steady, pace*min(2*l.usual, runnerPatience*6/7).Seconds()))
 	// It must end in time if it meets a latency a little above the worst so far.
 	safe := l.bestPace * (l.least + spare/2).Seconds()
 	return max(pace*(step/requestsPerStep).Seconds(), min(wanted, safe))

@@ -54,7 +54,7 @@ func (p *timedProgram) Work(ctx context.Context, _ puzzle.Job, _ uint64, outputs
 }
 
 func TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes(t *testing.T) {
-	const perUnit, step, length, ms = time.Millisecond, time.Second, 10 * time.Minute, time.Millisecond
+	const perUnit, length, ms = time.Millisecond, 10 * time.Minute, time.Millisecond
 	between := func(least, most time.Duration) latencyFunc {
 		return func(random *rand.Rand, _, _ int) time.Duration {
 			return least + time.Duration(random.Int64N(int64(most-least+1)))
@@ -97,21 +97,79 @@ func TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes(t *testing.T) {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					s := &session{program: &timedProgram{perUnit: perUnit, latency: test.latency, random: rand.New(rand.NewPCG(seed, 1))}, copies: 1}
-					s.ctx, s.end = context.WithCancelCause(t.Context())
-					p, err := puzzle.New("sha256-chain", 1)
-					if err != nil {
-						t.Fatal(err)
-					}
-					w, start := &work{pool: NewPool(1), puzzle: p, session: s}, time.Now()
-					for time.Since(start) < length && s.ctx.Err() == nil {
-						w.step(s.ctx, puzzle.MaxScore, step)
-					}
-					share := float64(w.units()) * float64(perUnit) / float64(time.Since(start))
-					if share < test.share || s.ctx.Err() != nil {
-						t.Errorf("work took %.2f of %v, and the session's error is %v", share, time.Since(start), context.Cause(s.ctx))
-					}
+					wantShareOfWork(t, s, length, perUnit, test.share)
 				})
 			})
 		}
+	}
+}
+
+// copiedProgram stands for many copies of a runner. With a device, they take turns at it.
+type copiedProgram struct {
+	perUnit, least, most time.Duration
+	device               chan struct{}
+}
+
+func (*copiedProgram) Close() {}
+
+func (p *copiedProgram) Work(ctx context.Context, _ puzzle.Job, first uint64, outputs []byte) error {
+	for at := 0; at < len(outputs); at += puzzle.OutputSize {
+		outputs[at] = 1
+	}
+	// The latency goes by the first unit, and not by which copy runs first.
+	if err := sleep(ctx, p.least+time.Duration(rand.New(rand.NewPCG(first, 1)).Int64N(int64(p.most-p.least+1)))); err != nil {
+		return err
+	}
+	if p.device != nil {
+		p.device <- struct{}{}
+		defer func() { <-p.device }()
+	}
+	return sleep(ctx, time.Duration(len(outputs)/puzzle.OutputSize)*p.perUnit)
+}
+
+func TestManyCopiesOfARunnerWorkAndAreNotLate(t *testing.T) {
+	const perUnit, length, ms = time.Millisecond, 5 * time.Minute, time.Millisecond
+	for _, test := range []struct {
+		copies      int
+		least, most time.Duration
+		shared      bool
+		// share is the least part of each device's time that goes to work.
+		share float64
+	}{
+		{8, 100 * ms, 100 * ms, true, 0.8},
+		{16, 30 * ms, 30 * ms, true, 0.8},
+		{8, 300 * ms, 300 * ms, true, 0.6},
+		{8, 10 * ms, 300 * ms, true, 0.8},
+		{8, 200 * ms, 2400 * ms, false, 0.05},
+		{4, 200 * ms, 2400 * ms, false, 0.05},
+		{32, 200 * ms, 2400 * ms, false, 0.05},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				program, devices := &copiedProgram{perUnit: perUnit, least: test.least, most: test.most}, test.copies
+				if test.shared {
+					program.device, devices = make(chan struct{}, 1), 1
+				}
+				wantShareOfWork(t, &session{program: program, copies: test.copies}, length, perUnit/time.Duration(devices), test.share)
+			})
+		})
+	}
+}
+
+// wantShareOfWork works with a session for some time, which must then still last.
+func wantShareOfWork(t *testing.T, s *session, length, perUnit time.Duration, least float64) {
+	t.Helper()
+	s.ctx, s.end = context.WithCancelCause(t.Context())
+	p, err := puzzle.New("sha256-chain", 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, start := &work{pool: NewPool(s.copies), puzzle: p, session: s}, time.Now()
+	for time.Since(start) < length && s.ctx.Err() == nil {
+		w.step(s.ctx, puzzle.MaxScore, time.Second)
+	}
+	share := float64(w.units()) * float64(perUnit) / float64(time.Since(start))
+	if share < least || s.ctx.Err() != nil {
+		t.Errorf("work took %.2f of %v, and the session's error is %v", share, time.Since(start), context.Cause(s.ctx))
 	}
 }
