@@ -6,8 +6,10 @@
 
 **Cause.** The repeat drafted the same nonce with a later `seen_index`, so it was another order. The first try was logged between that draft and its sending.
 
-**Fix.** After a conflict the command drafts again, and sends that if the nonce has moved. A draft that follows its own first try changes nothing more.
+**A first fix, which was worse.** After a conflict the command drafted again. We had reasoned that two commands which overlap may land in either order. A model's independent test of that fix held up `fund x 1000001` on its way, and let `fund x 0` succeed meanwhile. The first then undid the second, which is [bug 14](bug-14-old-order-undoes-a-later-one.md) again. With `replace` it brought back an older key.
 
-**Test.** `TestAnOwnersRepeatSucceedsThoughItsFirstTryLandsAfterItsDraft`.
+**Fix.** Nothing is drafted again. After a conflict the command reads the machine, and succeeds only if it already is as the order asks.
 
-**Cost.** None. Two commands of one owner that overlap now both succeed, one after the other.
+**Test.** `TestAnOwnersOvertakenOrderSucceedsOnlyIfItsWorkIsDone` has both cases.
+
+**Cost.** One more read after a conflict.

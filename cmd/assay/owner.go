@@ -110,27 +110,18 @@ func (f *ownerFlags) giveOrder(cmd *cobra.Command, draft draft) *cobra.Command {
 			}
 			who = hex.EncodeToString(signer.Public())
 		}
-		// An order that is still on its way, such as that of an interrupted try, can take the nonce first.
-		var refusal error
-		for tried := uint64(0); ; {
-			drafter, err := owner.NewDrafter(cmd.Context(), c, who)
-			if err != nil {
-				return err
-			}
-			order, err := draft(cmd.Context(), drafter, args)
-			switch {
-			case err != nil:
-				return err
-			case *draftFor != "":
-				return printJSON(cmd, order)
-			case order.GetNonce() <= tried:
-				return refusal
-			}
-			tried, refusal = order.GetNonce(), sendOwnerOrder(cmd, c, signer.OwnerOrder(order))
-			if pb.ReasonOf(refusal) != pb.Reason_REASON_CONFLICT {
-				return refusal
-			}
+		drafter, err := owner.NewDrafter(cmd.Context(), c, who)
+		if err != nil {
+			return err
 		}
+		order, err := draft(cmd.Context(), drafter, args)
+		if err != nil {
+			return err
+		}
+		if *draftFor != "" {
+			return printJSON(cmd, order)
+		}
+		return sendOwnerOrder(cmd, c, signer.OwnerOrder(order))
 	}
 	return cmd
 }

@@ -13,7 +13,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-func TestAnOwnersRepeatSucceedsThoughItsFirstTryLandsAfterItsDraft(t *testing.T) {
+func TestAnOwnersOvertakenOrderSucceedsOnlyIfItsWorkIsDone(t *testing.T) {
 	t.Parallel()
 	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
 	keyFile := filepath.Join(dir, "owner.key")
@@ -24,13 +24,18 @@ func TestAnOwnersRepeatSucceedsThoughItsFirstTryLandsAfterItsDraft(t *testing.T)
 	run(hostCommand(), "init", "--dir", dir)
 	run(ownerCommand(), "add", "--owner-key", keyFile, "--name", "1", run(hostCommand(), "consent", "--dir", dir, "acme"), "30000")
 
-	firstTry := fileHolding(t, run(ownerCommand(), "sign", "--owner-key", keyFile, fileHolding(t, run(ownerCommand(), "fund", "--draft-for", "acme", "1", "20000"))))
-	run(creditCommand(), "--id", "b", "acme", "1") // so the repeat has seen a later entry
-	repeat := &cobra.Command{}
-	flags := &ownerFlags{network: networkFlag(repeat), keyFile: keyFile}
-	flags.giveOrder(repeat, func(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
-		run(ownerCommand(), "send", firstTry)
-		return fundMachine(ctx, d, args)
-	})
-	expectOn(t, c, repeat, 0, "holds 20000", "1", "20000")
+	// overtaken makes a command whose order is overtaken, after its draft, by one that sets an allowance.
+	overtaken := func(allowance string) *cobra.Command {
+		other := fileHolding(t, run(ownerCommand(), "sign", "--owner-key", keyFile, fileHolding(t, run(ownerCommand(), "fund", "--draft-for", "acme", "1", allowance))))
+		run(creditCommand(), "--id", allowance, "acme", "1") // so the command has seen a later entry
+		cmd := &cobra.Command{}
+		flags := &ownerFlags{network: networkFlag(cmd), keyFile: keyFile}
+		return flags.giveOrder(cmd, func(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
+			run(ownerCommand(), "send", other)
+			return fundMachine(ctx, d, args)
+		})
+	}
+	expectOn(t, c, overtaken("20000"), 0, "holds 20000", "1", "20000")
+	expectOn(t, c, overtaken("0"), exitBadInput, "next order has nonce", "1", "40000")
+	expectBalance(t, c, "acme/1", 0)
 }

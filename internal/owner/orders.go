@@ -122,10 +122,22 @@ func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Acco
 			return nil, fmt.Errorf("%w\n%w", err, ErrInDoubt)
 		}
 	}
-	if err != nil {
+	if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
 		return nil, err
 	}
-	return Account(ctx, c, hex.EncodeToString(order.GetMachine()))
+	machine, unread := Account(ctx, c, hex.EncodeToString(order.GetMachine()))
+	// An interrupted try may have taken the nonce. So may a later order, which must stand, so this one is never drafted again.
+	if err != nil && (unread != nil || !isAsOrdered(machine, order)) {
+		return nil, err
+	}
+	return machine, unread
+}
+
+func isAsOrdered(machine *pb.Account, order *pb.OwnerOrder) bool {
+	return bytes.Equal(machine.GetOwner(), order.GetOwner()) &&
+		(order.Allowance == nil || machine.GetAllowance() == order.GetAllowance()) &&
+		(order.GetName() == "" || machine.GetName() == order.GetName()) &&
+		(len(order.GetNewSigner()) == 0 || bytes.Equal(machine.GetSigner(), order.GetNewSigner()))
 }
 
 // Describe says in sentences all that an order does, for whoever is about to sign it.
