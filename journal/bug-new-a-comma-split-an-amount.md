@@ -12,4 +12,6 @@
 
 **Test.** `TestANumberThatItsCommaSplitsIsRefusedByLine`, for all three readers. The other CSV readers take only files that programs wrote.
 
+**A second fix.** A model's independent test of this fix still credited 2 with `b,2,500 (March bonus)`, and with keys under `host`, since any such file was taken for the product's own. `b,1,00,000` credited 1. A remark and groups of two digits are now seen, and only a file with the column `epoch` is exempt.
+
 **Cost.** An honest `b,2,500` needs a space after its comma, or quotes.

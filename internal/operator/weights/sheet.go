@@ -101,7 +101,7 @@ func (s *sheet) findKeysUnderHost(h header, rows string) {
 	first, _, _ := trial.next() // the row's own turn reports any error
 	if key, _ := parseKey(first.key); key != nil {
 		s.positions["key"], s.others = trial.positions["key"], slices.DeleteFunc(s.others, isHost)
-		s.escaped, s.own = true, true
+		s.escaped, s.own = true, slices.Contains(h, "epoch")
 	}
 }
 

@@ -7,10 +7,8 @@ import (
 	"strings"
 )
 
-var (
-	firstGroup = regexp.MustCompile(`^\+?[1-9]\d{0,2}$`)
-	laterGroup = regexp.MustCompile(`^\d{3}(\.\d+)?$`)
-)
+// grouped matches cells that begin with a number in groups, such as 2,500 or 1,00,000. A remark may follow it.
+var grouped = regexp.MustCompile(`^(\+?[1-9]\d{0,2}(?:,\d\d)*,\d{3}(?:\.\d+)?)(?:$|[, ])`)
 
 // splits finds a number such as 2,500 that was typed without quotes, and so fills two cells. A row that can be read
 // both ways stands only if the others show that its cells are meant: some cannot be, and all have numbers in the same columns.
@@ -36,13 +34,17 @@ func (s *splits) add(line int, cells []string, text string, positions map[string
 	}
 	s.mixed = s.mixed || !slices.Equal(numeric, s.numeric)
 	for i := range len(cells) - 1 {
-		if !firstGroup.MatchString(cells[i]) || !laterGroup.MatchString(cells[i+1]) {
+		match := grouped.FindStringSubmatch(strings.Join(cells[i:], ","))
+		if match == nil || strings.Contains(cells[i], ",") {
 			continue
 		}
-		if number := cells[i] + "," + cells[i+1]; strings.Contains(text, number) && readsJoined(cells, i, positions) {
+		number := match[1]
+		whole, after := strings.ReplaceAll(number, ",", ""), min(i+1+strings.Count(number, ","), len(cells))
+		joined := slices.Concat(cells[:i], []string{whole}, cells[after:], make([]string, after-i))
+		if strings.Contains(text, number) && readsJoined(cells, joined, i, positions) {
 			if s.doubt == nil {
 				s.doubt = fmt.Errorf("line %d: %s may be one number, which its comma splits into two cells: write it as %s or, if they are two, put a space after the comma",
-					line, number, cells[i]+cells[i+1])
+					line, number, whole)
 			}
 			return
 		}
@@ -59,9 +61,8 @@ func (s *splits) check() error {
 
 func isDigits(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
 
-// readsJoined reports whether a row is whole, and has other figures, once a cell is joined with the next.
-func readsJoined(cells []string, at int, positions map[string]int) (differs bool) {
-	joined := slices.Concat(cells[:at], []string{cells[at] + cells[at+1]}, cells[at+2:], []string{""})
+// readsJoined reports whether a row is whole, and has other figures, once a cell is joined with those after it.
+func readsJoined(cells, joined []string, at int, positions map[string]int) (differs bool) {
 	for column, i := range positions {
 		if i < at || i >= len(cells) || cells[i] == "" || column == "balance" && joined[i] == "" {
 			continue
