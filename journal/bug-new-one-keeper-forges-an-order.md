@@ -11,7 +11,7 @@ The batch's version does not matter, since its keeper chooses that. Both verifie
 
 **Test.** `TestAnOrderOrGoodbyeThatAKeeperForgesChangesNothing`.
 
-**Cost.** One to three signatures for each order on every keeper, and a check of each credited key, ahead of the entry's turn. The audit checks them twice.
+**Cost.** One to three signatures for each order on every keeper, and a check of each credited key, ahead of the entry's turn. The audit checks them twice. A credit of 10,000 rows cost a keeper 0.18 s against 0.10, which took the case of a deaf follower to the edge of its 200 s. So the keys are checked on all cores: side by side on a busy machine, it took 187 s, and ran out of time without that.
 
 **What is left.** Claims, openings and ballots are still checked once, so one keeper can still lock a stake or burn a bond, though no funds can reach it that way.
 

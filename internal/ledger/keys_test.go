@@ -2,7 +2,10 @@ package ledger_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -279,5 +282,21 @@ func TestACommandOfOlderRulesCannotNameASigner(t *testing.T) {
 	for _, cmd := range []*pb.Command{k.machine.ClaimCommand(k.machine.Work(score, score)), orderCommand(k.Operator.Order(&pb.Order{Id: "a"}))} {
 		accept(t, ledger.Result{Err: ledger.NewVerifier(k.Network).VerifySigned(protocol.Version3, cmd)})
 		wantRefusal(t, ledger.Result{Err: ledger.NewVerifier(k.Network).VerifySigned(protocol.Version2, cmd)}, pb.Reason_REASON_MALFORMED)
+	}
+}
+
+func TestALargeCreditIsRefusedForItsFirstUnusableKey(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}})
+	transfers := make([]*pb.Transfer, 1000)
+	for i := range transfers {
+		seed := sha256.Sum256([]byte{byte(i), byte(i >> 8)})
+		transfers[i] = &pb.Transfer{Host: ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey), Credit: 1}
+	}
+	// Both are points of small order.
+	transfers[600].Host, transfers[900].Host = make([]byte, 32), append([]byte{1}, make([]byte, 31)...)
+	r := n.Order(&pb.Order{Id: "large", Transfers: transfers})
+	wantRefusal(t, r, pb.Reason_REASON_MALFORMED)
+	if !strings.Contains(r.Err.Error(), strings.Repeat("0", 64)) {
+		t.Errorf("the refusal says %v", r.Err)
 	}
 }
