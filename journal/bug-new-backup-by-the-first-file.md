@@ -6,8 +6,10 @@
 
 **Cause.** A lone keeper needs no quorum to say how far the record has come, and the command took "lone" from the file.
 
-**Fix.** It also reads the roster in the backup's last checkpoint, with any ordered change. If that is later and has other keepers, the backup is unconfirmed and exits with 3.
+**A first fix, which failed.** It also read the roster in the backup's last checkpoint. A model's independent test of that fix still got exit code 0 with 3 of 7 epochs, in two ways. The network grew in the epoch in which the keeper went down. Or the lone keeper had moved to another machine, so its file listed one keeper, which was another. Our own test of the fix also failed once in CI, for the first of these reasons.
 
-**Test.** `TestTheFirstFileOfANetworkThatGrewConfirmsNoBackup`. Its first two forms were wrong: a lone keeper cannot be refilled, and one with its first file must be started twice.
+**Fix.** The command asks the folder's log. Others can go on without a lone keeper only after a change of members, which that keeper must have logged. So the log's snapshot must name this keeper alone, with no change after it. Otherwise the backup is unconfirmed, and exits with 3.
 
-**Cost.** None. If the keeper went down before any epoch with the new roster had settled, only the present network file shows that it has company.
+**Test.** `TestOnlyAKeeperThatIsStillAloneConfirmsItsOwnBackup`.
+
+**Cost.** The backup of a lone keeper that is down reads its log. One that has only just lost its company exits with 3 while it is down, until its next snapshot.

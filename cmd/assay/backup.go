@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +13,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 func dataFlag(cmd *cobra.Command) *string {
@@ -67,7 +65,7 @@ answers. What could be copied is kept.`,
 		}
 		b.AtLeast = max(survey.GetEpoch().GetNumber(), 1) - 1
 		if err = b.Update(cmd.Context(), *data, *keep); err == nil && !survey.GetReady() {
-			err = checkAlone(b, network, survey)
+			err = checkAlone(*data, survey)
 		}
 		if *verify && (err == nil || errors.Is(err, backup.ErrIncomplete)) {
 			err = errors.Join(err, b.Verify())
@@ -96,15 +94,15 @@ func surveyKeepers(ctx context.Context, file *networkFile) (*pb.NetworkStatus, e
 	return c.Survey(ctx, statusTimeout), nil
 }
 
-// checkAlone fails unless the keeper is the only one, so that nothing can have settled elsewhere.
-// The network file may be older than the backup.
-func checkAlone(b *backup.Backup, network *pb.Network, survey *pb.NetworkStatus) error {
-	last, err := b.Checkpoint()
-	if err != nil {
-		return err
+// checkAlone fails unless a data folder is the only keeper's, so that nothing can have settled elsewhere.
+// The network file may be older than the folder, or newer.
+func checkAlone(data string, survey *pb.NetworkStatus) error {
+	if len(survey.GetKeepers()) > 1 {
+		return errUnconfirmed
 	}
-	ordered := protocol.OrderedRoster(last.GetRoster(), last.GetNextRoster())
-	if len(survey.GetKeepers()) > 1 || ordered.GetGeneration() > network.GetGeneration() && !slices.Equal(setup.IDs(ordered.GetKeepers()), setup.IDs(network.GetKeepers())) {
+	if alone, err := setup.IsAlone(data); err != nil {
+		return fmt.Errorf("%w; its log cannot be read: %s", errUnconfirmed, err.Error())
+	} else if !alone {
 		return errUnconfirmed
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,23 +63,57 @@ func TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome(t *testing.T) {
 	expectOn(t, c, exportCommand(), 0, "", "--from-backup", last, "--epoch", "1", "--out", filepath.Join(t.TempDir(), "export"))
 }
 
-func TestTheFirstFileOfANetworkThatGrewConfirmsNoBackup(t *testing.T) {
-	t.Parallel()
+// aloneOnDisk returns a network of one keeper that has settled an epoch, and its data folder.
+func aloneOnDisk(t *testing.T) (*keepertest.Cluster, string) {
+	t.Helper()
 	data := t.TempDir()
 	files, err := disk.OS(data)
 	noError(t, err)
 	c := keepertest.New(t, keepertest.Options{Configure: func(id uint64, config *keeper.Config) {
-		if id == 2 {
+		if id == 1 {
+			noError(t, setup.Found(data, config.Network, id))
 			config.Data = files
 		}
 	}})
-	first := fileHolding(t, textOf(t, c.Layout.Network()))
-	addKeeper(c, 2)
 	c.Play()
-	c.Stop(1)
-	_, err = outputOf(keeperCommand(), "backup", "--data", data, "--genesis", c.Layout.Genesis(), "--network", first, filepath.Join(t.TempDir(), "backup"))
-	if !errors.Is(err, errUnconfirmed) {
-		t.Errorf("with its only listed keeper down, the backup gives %v", err)
+	expectOn(t, c, keeperCommand(), 0, "holds 1 settled", "backup", "--data", data, filepath.Join(t.TempDir(), "backup"))
+	return c, data
+}
+
+func TestOnlyAKeeperThatIsStillAloneConfirmsItsOwnBackup(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		// change returns a network file that lists one keeper.
+		change func(t *testing.T, c *keepertest.Cluster) string
+		want   error
+	}{
+		"alone": {func(_ *testing.T, c *keepertest.Cluster) string { return c.Layout.Network() }, nil},
+		"grown in the open epoch": {func(t *testing.T, c *keepertest.Cluster) string {
+			first := fileHolding(t, textOf(t, c.Layout.Network()))
+			addKeeper(c, 2)
+			return first
+		}, errUnconfirmed},
+		"moved": {func(t *testing.T, c *keepertest.Cluster) string {
+			addKeeper(c, 2)
+			c.Change(1, 0)
+			c.Until("keeper 2 is alone", func() bool { return slices.Equal(c.Status(2).GetMembers(), []uint64{2}) })
+			c.Stop(2)
+			path := filepath.Join(t.TempDir(), "network.json")
+			listed := c.Config(2).Network.GetKeepers()
+			noError(t, setup.WriteNetwork(path, c.Network, listed[len(listed)-1:]))
+			return path
+		}, errUnconfirmed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, data := aloneOnDisk(t)
+			network := test.change(t, c)
+			c.Stop(1)
+			_, err := outputOf(keeperCommand(), "backup", "--data", data, "--genesis", c.Layout.Genesis(), "--network", network, filepath.Join(t.TempDir(), "backup"))
+			if !errors.Is(err, test.want) {
+				t.Errorf("with the only listed keeper down, the backup gives %v", err)
+			}
+		})
 	}
 }
 
