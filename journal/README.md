@@ -457,3 +457,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [Four more commands run as root left files that their user could not open](bug-new-more-of-roots-files.md) |
 |  | [One slow request of a runner cost a fifth of its score](bug-new-one-slow-request-shrank-the-rest.md) |
 |  | [A runner whose latency varied widely earned nothing](bug-new-widely-varying-latency.md) |
+|  | [A runner whose copies share a device was killed again and again](bug-new-copies-on-one-device-were-killed.md) |
