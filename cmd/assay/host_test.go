@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -203,5 +204,27 @@ func TestAHostsSelfTestGoesByTheSettingsThatAreOrdered(t *testing.T) {
 	var forecast host.Forecast
 	if json.NewDecoder(strings.NewReader(out)).Decode(&forecast) != nil || forecast.Bond != 54321 {
 		t.Errorf("the self-test gave %s, %v", out, err)
+	}
+}
+
+func TestAHostsSelfTestConvertsItsWeightToAnOrderedCost(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Play()
+	cost := c.RunTo(2, pb.Phase_PHASE_WORK).GetParams().GetCost()
+	now, err := c.Client.GetAccount(t.Context(), &pb.GetAccountRequest{Host: "host-0"})
+	noError(t, err)
+	weight := now.GetAccount().GetWeight()
+	expectOn(t, c, paramsCommand(), 0, "", "--cost", fmt.Sprint(4*cost), "--force")
+	// At four times the cost, this score is twice the weight. A machine that stalls while it is timed seems too slow for it.
+	var forecast host.Forecast
+	dir := folderOf(t, c.Hosts[0])
+	c.Until("the machine is timed at its full score", func() bool {
+		out, _ := outputOf(hostCommand(), "test", "--json", "--for", "10ms", "--max-score", fmt.Sprint(weight/2), "--dir", dir, "--network", c.Layout.Network())
+		noError(t, json.NewDecoder(strings.NewReader(out)).Decode(&forecast))
+		return forecast.Score == weight/2
+	})
+	if forecast.FirstReward >= forecast.Reward {
+		t.Errorf("a weight of %d at a quarter of the cost is taken for a full one: %+v", weight, forecast)
 	}
 }

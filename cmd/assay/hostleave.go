@@ -235,8 +235,7 @@ func (l leaver) awaitFunds(ctx context.Context, now *pb.WatchResponse) error {
 				toldOfSeal = true
 				fmt.Fprint(l.out, claimMayLand)
 			}
-		// The last validator of a network keeps its weight, but not its bond or allowance.
-		case departure.Done || departure.Locked == 0 && now.GetStanding().GetAccount().GetAllowance() == 0 && now.GetEpoch().GetNumber() > first:
+		case departure.Done || now.GetEpoch().GetNumber() > first && l.leftAsTheLast(ctx, now):
 			l.printGone(now)
 			return nil
 		case departure.Epoch != told:
@@ -248,6 +247,17 @@ func (l leaver) awaitFunds(ctx context.Context, now *pb.WatchResponse) error {
 			return err
 		}
 	}
+}
+
+// leftAsTheLast reports whether the key has left in the last epoch, whatever its weight: the last validators of a network keep theirs.
+// If the keepers do not answer, it is asked again at the next news.
+func (l leaver) leftAsTheLast(ctx context.Context, now *pb.WatchResponse) bool {
+	account := now.GetStanding().GetAccount()
+	if host.DepartureOf(now).Locked > 0 || account.GetAllowance() > 0 {
+		return false
+	}
+	last, err := l.client.GetHost(ctx, &pb.GetHostRequest{Epoch: now.GetEpoch().GetNumber() - 1, Host: hex.EncodeToString(account.GetKey())})
+	return err == nil && last.GetHost().GetPayout().GetLeft()
 }
 
 func (l leaver) printDeparture(d host.Departure) {

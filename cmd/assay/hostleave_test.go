@@ -145,3 +145,30 @@ func TestLeaveWaitsForTheGoodbyeOfAMachineWithNoBond(t *testing.T) {
 	c.Play()
 	leave.await(t, c, "leaves when epoch 2 settles")
 }
+
+func TestLeaveWaitsForTheGoodbyeOfAKeyWithWeightAndNoBond(t *testing.T) {
+	t.Parallel()
+	first := keepertest.New(t, keepertest.Options{})
+	first.Play()
+	old := backupOf(t, first)
+	for _, a := range old.GetAccounts() {
+		a.Balance, a.Bond, a.Earnings = 0, 0, 0
+	}
+	c := keepertest.New(t, keepertest.Options{From: old})
+	dir := folderOf(t, c.Hosts[0])
+	// While the folder is held, nobody says goodbye.
+	lock, err := disk.TryLock(dir)
+	noError(t, err)
+	defer lock.Close()
+	leave := runHostOn(t, c, "leave", "--dir", dir)
+	leave.await(t, c, "leaves when epoch 1 settles")
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+	leave.await(t, c, "leaves when epoch 2 settles")
+	// The last validators keep their weight, and have left all the same.
+	for _, h := range c.Hosts {
+		_, err := c.Client.PostGoodbye(t.Context(), &pb.PostGoodbyeRequest{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: 2})})
+		noError(t, err)
+	}
+	c.RunTo(3, pb.Phase_PHASE_WORK)
+	leave.await(t, c, "can be stopped")
+}

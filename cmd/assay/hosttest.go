@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -83,8 +84,27 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 	if err != nil {
 		return host.Forecast{}, nil, err
 	}
-	forecast := host.NewForecast(params, pace, f.limits, now.GetStanding().GetAccount(), seal)
-	return forecast, cmp.Or(now.GetStanding().GetAccount(), &pb.Account{Key: m.signer.Public()}), nil
+	account := now.GetStanding().GetAccount()
+	if account != nil {
+		account.Weight, err = m.weightUnder(ctx, params, epoch.GetNumber(), account.GetWeight())
+	}
+	if seal != nil && err == nil {
+		seal.TotalWeight, err = m.weightUnder(ctx, params, seal.GetEpoch(), seal.GetTotalWeight())
+	}
+	if err != nil {
+		return host.Forecast{}, nil, err
+	}
+	return host.NewForecast(params, pace, f.limits, account, seal), cmp.Or(account, &pb.Account{Key: m.signer.Public()}), nil
+}
+
+// weightUnder converts a weight of an epoch's table, which the epoch before measured, to other settings.
+// What it comes to under another puzzle is not known ahead.
+func (m *machine) weightUnder(ctx context.Context, params *pb.Params, epoch, weight uint64) (uint64, error) {
+	before, err := m.client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: max(epoch-1, 1)})
+	if was := before.GetEpoch().GetParams(); err == nil && was.GetPuzzle() == params.GetPuzzle() {
+		return ledger.InUnitsOf(params, was, weight), nil
+	}
+	return weight, err
 }
 
 func printForecast(w io.Writer, f host.Forecast, account *pb.Account) {

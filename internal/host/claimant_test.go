@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -184,6 +185,50 @@ func TestHostNoticesItsKeyRunningElsewhereAndStillOpens(t *testing.T) {
 		}
 		r.wantPaid(r.settle(), 0, 2*testScore)
 	})
+}
+
+// claimsThrough has a function post a host's claims.
+type claimsThrough struct {
+	API
+	post func(*pb.PostClaimRequest) (*pb.PostClaimResponse, error)
+}
+
+func (c claimsThrough) PostClaim(_ context.Context, q *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+	return c.post(q)
+}
+
+func TestAnEarlierProcessWhoseClaimLandsLateIsNoTwin(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"refused first": 0, "seen first": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, delayed := newRecord(t, testScore), make(chan *pb.PostClaimRequest, 1)
+				var holding, landing sync.Once
+				old := r.start(0, Plan{Target: 2 * testScore}, func(c *Config) {
+					c.API = claimsThrough{c.API, func(q *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+						holding.Do(func() { delayed <- q })
+						return new(pb.PostClaimResponse), nil
+					}}
+				})
+				late := <-delayed
+				old.stop()
+				h := r.start(0, honest, func(c *Config) {
+					c.API = claimsThrough{c.API, func(q *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+						landing.Do(func() {
+							if _, err := r.PostClaim(t.Context(), late); err != nil {
+								t.Error(err)
+							}
+							time.Sleep(delay)
+						})
+						return r.PostClaim(t.Context(), q)
+					}}
+				})
+				r.wantPaid(r.settle(), 0, 2*testScore)
+				if strings.Contains(h.log.String(), "running elsewhere") {
+					t.Errorf("a false alarm:\n%s", &h.log)
+				}
+			})
+		})
+	}
 }
 
 func TestStatusSaysWhenARestartIsSafe(t *testing.T) {

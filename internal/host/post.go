@@ -31,6 +31,8 @@ type posts struct {
 	sent uint64
 	// inherited is set while a post of an earlier process may still reach the record.
 	inherited bool
+	// inheritedScore is that of such a post, once the record shows it.
+	inheritedScore uint64
 }
 
 // post is one try at putting a score on the record.
@@ -169,7 +171,10 @@ func (c *claimant) finish(p post) {
 		c.scoredAt = time.Now()
 		c.log.Info("claimed", "score", p.score)
 	case reason == pb.Reason_REASON_CONFLICT:
-		c.noteForeignClaim("a claim conflicts with one on the record")
+		// An earlier process's post shows twice, in either order: as this refusal, and as the record's score.
+		if !c.inherited && p.score > c.inheritedScore {
+			c.host.noticeTwin(c.epoch.GetNumber(), "a claim conflicts with one on the record")
+		}
 	case reason == pb.Reason_REASON_TOO_LATE && c.score.Load() > 0:
 		// The closing raise is timed so tightly that this is ordinary.
 		c.log.Info("a raise came after the seal", "score", p.score, "claimed", c.score.Load())
@@ -193,7 +198,7 @@ func (c *claimant) noteScore(v *view) {
 	score := v.standing.GetScore()
 	if score > c.sent {
 		c.sent = score
-		c.noteForeignClaim("the record holds a higher claim than this process has sent")
+		c.noteForeignClaim(score)
 	}
 	if score > c.score.Load() {
 		c.score.Store(score)
@@ -202,10 +207,10 @@ func (c *claimant) noteScore(v *view) {
 }
 
 // noteForeignClaim deals with a claim by the key that this process did not send.
-func (c *claimant) noteForeignClaim(evidence string) {
+func (c *claimant) noteForeignClaim(score uint64) {
 	if c.inherited {
-		c.inherited = false
+		c.inherited, c.inheritedScore = false, score
 		return
 	}
-	c.host.noticeTwin(c.epoch.GetNumber(), evidence)
+	c.host.noticeTwin(c.epoch.GetNumber(), "the record holds a higher claim than this process has sent")
 }

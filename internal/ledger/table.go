@@ -115,10 +115,7 @@ func (s *state) conversion(was *pb.Params) (convert func(weight uint64) uint64, 
 	bounded := func(weight, converted uint64) uint64 { return max(min(converted, most), min(weight, 1)) }
 	switch {
 	case was.GetPuzzle() == now.GetPuzzle():
-		return func(weight uint64) uint64 {
-			atCost := protocol.MulDiv(weight, uint64(was.GetCost()), uint64(now.GetCost()))
-			return bounded(weight, protocol.MulDiv(atCost, uint64(now.GetWorkMs()), uint64(was.GetWorkMs())))
-		}, pb.TableRule_TABLE_RULE_BLEND
+		return func(weight uint64) uint64 { return bounded(weight, InUnitsOf(now, was, weight)) }, pb.TableRule_TABLE_RULE_BLEND
 	case s.summary.GetTotalPace() == 0:
 		return func(weight uint64) uint64 { return weight }, pb.TableRule_TABLE_RULE_STANDS
 	}
@@ -143,6 +140,12 @@ func (s *state) conversion(was *pb.Params) (convert func(weight uint64) uint64, 
 		}
 		return bounded(weight, max(byPace, protocol.MulDiv(weight, leastTotal, s.table.Total())))
 	}, pb.TableRule_TABLE_RULE_BLEND_SHARES
+}
+
+// InUnitsOf converts a weight that was measured under other settings of the same puzzle.
+func InUnitsOf(now, was *pb.Params, weight uint64) uint64 {
+	atCost := protocol.MulDiv(weight, uint64(was.GetCost()), uint64(now.GetCost()))
+	return protocol.MulDiv(atCost, uint64(now.GetWorkMs()), uint64(was.GetWorkMs()))
 }
 
 // showing is a key's pace beside its weight in the table.

@@ -22,6 +22,9 @@ import (
 // ErrPruned is the error for an export without openings, unless Options.WithoutOpenings is set.
 var ErrPruned = errors.New("the export's openings are pruned, so their proofs cannot be checked")
 
+// whyUnsigned has a third cause, since any later keeper answers a ballot that is sent again.
+const whyUnsigned = "they are damaged, another network's, or signed by a keeper that joined later, which takes a network file that lists it"
+
 // Options holds what the auditor knows apart from the exports.
 type Options struct {
 	// Network is the network that the exports must be of. If it is nil, the first export names it.
@@ -114,7 +117,7 @@ func run(ctx context.Context, exports []export, options Options, combine ledger.
 		return nil, err
 	}
 	if unsigned > 0 {
-		report.unchecked("%d receipts for other epochs that no keeper of this network signed: they are damaged, or another network's.", unsigned)
+		report.unchecked("%d receipts for other epochs that no known keeper signed: %s.", unsigned, whyUnsigned)
 	}
 	for _, x := range exports {
 		epoch, err := auditEpoch(ctx, x, options, combine, report.find(x.epoch-1))
@@ -128,7 +131,7 @@ func run(ctx context.Context, exports []export, options Options, combine ledger.
 		unsigned += epoch.unsignedReceipts
 	}
 	if unsigned > 0 && unsigned == len(options.Receipts) {
-		return nil, errors.New("the receipts are not signed by a keeper of this network")
+		return nil, errors.New("the receipts are not signed by a keeper that this audit knows: " + whyUnsigned)
 	}
 	report.listGaps()
 	return report, nil
@@ -207,8 +210,7 @@ func (r *Report) listGaps() {
 			r.unchecked("That the keepers stand behind this ending of epoch %d: that takes epoch %d.", e.Number, e.Number+1)
 		}
 		if e.unsignedReceipts > 0 {
-			r.unchecked("%d receipts for epoch %d that no keeper of this network signed: "+
-				"they are damaged, or another network's.", e.unsignedReceipts, e.Number)
+			r.unchecked("%d receipts for epoch %d that no known keeper signed: %s.", e.unsignedReceipts, e.Number, whyUnsigned)
 		}
 		if e.withoutOutputs {
 			withoutOutputs = append(withoutOutputs, e.Number)
