@@ -72,3 +72,13 @@ func MulDiv(a, b, c uint64) uint64 {
 	quotient, _ := bits.Div64(high, low, c)
 	return quotient
 }
+
+// CheckNamesMachine refuses a credit to a machine that the transfer does not name. Whoever holds a key that has no account
+// can have it adopted unapproved, and so take what is credited to it. Only the operator, or an owner under its own name, gives names.
+func CheckNamesMachine(t *pb.Transfer, to *pb.Account) error {
+	if t.GetCredit() == 0 || len(to.GetOwner()) == 0 || t.GetName() != "" && t.GetName() == to.GetName() {
+		return nil
+	}
+	return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "key %x is a machine of owner %x, who would get this credit. "+
+		"If that is whom you mean to pay, credit the owner. If not, the key may have leaked: ask the host for a new one", to.GetKey(), to.GetOwner())
+}

@@ -112,7 +112,7 @@ func recallHash(r *pb.Recall) []byte {
 // OrderHash returns what the operator signs.
 func OrderHash(network []byte, o *pb.Order) []byte {
 	f := canon.New("order").Bytes(network).Text(o.GetId()).Uint(o.GetEpoch()).Bytes(OrderContentHash(o))
-	funds := oneIf(o.GetEarnings()) + 2*oneIf(o.GetDeposit())
+	funds := oneIf(o.GetEarnings()) + 2*oneIf(o.GetDeposit()) + 4*oneIf(o.GetNamesMachines())
 	rules4 := o.GetSeenIndex() > 0 || funds > 0 || len(o.GetLeaveOut()) > 0 || o.GetSetsParams() > 0
 	if len(o.GetReplacesParams()) > 0 || o.GetSkipShort() || rules4 {
 		f = f.Bytes(o.GetReplacesParams())

@@ -181,7 +181,7 @@ func (l *Ledger) lastingCutoffs(epoch uint64) []*pb.Cutoff {
 func checkPredatesCutoffs(cmd *pb.Command) error {
 	o, c := cmd.GetOrder(), cmd.GetOwnerOrder().GetConsent()
 	if o.GetSeenIndex()|o.GetSetsParams()|cmd.GetOwnerOrder().GetSeenIndex() != 0 || o.GetEarnings() || o.GetDeposit() || o.GetRecall() != nil ||
-		len(o.GetLeaveOut())+len(o.GetListHash())+len(c.GetApprover())+len(c.GetApproval()) > 0 {
+		o.GetNamesMachines() || len(o.GetLeaveOut())+len(o.GetListHash())+len(c.GetApprover())+len(c.GetApproval()) > 0 {
 		return malformed("rules 1 to 3 have no such order")
 	}
 	return nil

@@ -11,21 +11,6 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-func TestKnownIssueCreditOvertakenByAnAdoption(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := newModel(t, 1, protocol.Version)
-		leaked := m.n.NewHost("leaked")
-		m.aroundOrder = func(post func()) error {
-			m.adoptUnapproved(leaked)
-			post()
-			return nil
-		}
-		err := m.transfer("invoice", weights.Amount{Key: leaked.Public(), Amount: 5000}, Credit)
-		got := m.account(leaked.Public()).GetBalance()
-		knownbug.Want(t, got == 0, "the credit gives %v, and the thief's machine has %d", err, got)
-	})
-}
-
 func TestKnownIssueBurnDuringARecall(t *testing.T) {
 	// left returns the earnings of a host that is caught before the recall, or while its order is on its way.
 	left := func(during bool) (earnings uint64) {

@@ -69,3 +69,19 @@ func TestATryThatIsOnItsWayIsVoidOnceItsRepeatIsRefusedForAMachine(t *testing.T)
 		}
 	})
 }
+
+func TestACreditThatAnAdoptionOvertakesIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1, protocol.Version)
+		leaked := m.n.NewHost("leaked")
+		m.aroundOrder = func(post func()) error {
+			m.adoptUnapproved(leaked)
+			post()
+			return nil
+		}
+		err := m.transfer("invoice", weights.Amount{Key: leaked.Public(), Amount: 5000}, Credit)
+		if got := m.account(leaked.Public()).GetBalance(); got > 0 || pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
+			t.Errorf("the credit gives %v, and the thief's machine has %d", err, got)
+		}
+	})
+}

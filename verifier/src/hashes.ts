@@ -119,7 +119,7 @@ export function holdersHash({ roster, paymentsKey, accounts, orders }: pb.Checkp
 export function orderHash(network: Bytes, o: pb.Order): Bytes {
   const since4 = optional(
     o.seenIndex,
-    Number(o.earnings) + 2 * Number(o.deposit),
+    Number(o.earnings) + 2 * Number(o.deposit) + 4 * Number(o.namesMachines),
     ...list(o.leaveOut, (place) => place),
     ...optional(o.setsParams),
   );

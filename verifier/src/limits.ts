@@ -56,6 +56,7 @@ export function checkOrderRows(version: number, order: Order): void {
     version >= 4 || !(seenIndex || earnings || deposit || leaveOut.length || listHash.length || recall || setsParams),
     "it has a field of version 4",
   );
+  demand(version >= 4 || !order.namesMachines, "it has a field of version 4");
   const rising = leaveOut.every((place, i) => place > (leaveOut[i - 1] ?? -1) && place < transfers.length);
   demand(rising && !(skipShort && leaveOut.length > 0), "its leave_out is malformed");
   demand(!(earnings && deposit), "it has both earnings and deposit");

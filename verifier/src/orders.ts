@@ -86,7 +86,8 @@ function recall(books: Books, { earnings, orders }: pb.Recall): void {
 }
 
 /** Copies of the accounts as the transfers would leave them, and the places of those left out, unless one is refused. */
-function tryTransfers(books: Books, { transfers, skipShort, leaveOut, earnings, deposit }: pb.Order, mayName: boolean) {
+function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
+  const { transfers, skipShort, leaveOut, earnings, deposit, namesMachines } = order;
   const short: number[] = [];
   const changed = new Map<string, pb.Account>();
   const names = new Set([...books.accounts.values()].map((account) => account.name));
@@ -103,6 +104,8 @@ function tryTransfers(books: Books, { transfers, skipShort, leaveOut, earnings, 
       short.push(place);
       continue;
     }
+    const named = name !== "" && name === books.accounts.get(key)?.name;
+    if (namesMachines && credit > 0n && account.owner.length > 0 && !named) return undefined;
     room -= credit;
     if (room < 0n || isShort) return undefined;
     if (books.rules > 1) room += debit;

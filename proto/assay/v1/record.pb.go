@@ -3020,6 +3020,8 @@ type Order struct {
 	// The settings that params is meant to set, changed or not, with bit N for field N of Params. It needs replaces_params.
 	// A later order on other settings alone then does not make this one void. 0 stands for all.
 	SetsParams uint64 `protobuf:"varint,68,opt,name=sets_params,json=setsParams,proto3" json:"sets_params,omitempty"`
+	// Refuses the order if a transfer credits a machine, and does not have the name that the machine has already.
+	NamesMachines bool `protobuf:"varint,69,opt,name=names_machines,json=namesMachines,proto3" json:"names_machines,omitempty"`
 	// Puts back what rules 1 to 3 forgot.
 	Recall        *Recall `protobuf:"bytes,80,opt,name=recall,proto3" json:"recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3187,6 +3189,13 @@ func (x *Order) GetSetsParams() uint64 {
 		return x.SetsParams
 	}
 	return 0
+}
+
+func (x *Order) GetNamesMachines() bool {
+	if x != nil {
+		return x.NamesMachines
+	}
+	return false
 }
 
 func (x *Order) GetRecall() *Recall {
@@ -5437,7 +5446,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xa8\x05\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xcf\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -5461,7 +5470,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tlist_hash\x18B \x01(\fR\blistHash\x12\x18\n" +
 	"\adeposit\x18C \x01(\bR\adeposit\x12\x1f\n" +
 	"\vsets_params\x18D \x01(\x04R\n" +
-	"setsParams\x12(\n" +
+	"setsParams\x12%\n" +
+	"\x0enames_machines\x18E \x01(\bR\rnamesMachines\x12(\n" +
 	"\x06recall\x18P \x01(\v2\x10.assay.v1.RecallR\x06recallB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_key\"m\n" +

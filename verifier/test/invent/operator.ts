@@ -38,6 +38,7 @@ export function order(scene: Scene): Kind {
   if (version >= 4) {
     value.earnings = dice.oneIn(3);
     value.deposit = !value.earnings && dice.oneIn(3);
+    value.namesMachines = books.index % 3n === 0n;
     value.leaveOut = transfers.flatMap((_, place) => (dice.oneIn(5) ? [place] : []));
     if (dice.oneIn(5)) value.listHash = paramsHash(books.params);
     if (value.replacesParams.length > 0)
