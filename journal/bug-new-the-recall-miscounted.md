@@ -12,8 +12,9 @@
 
 **Tests.** `TestEachUnitOfEarningsIsPaidOnceInAnyHistory` in `internal/operator` plays 60 histories on the real ledger and tools, against books of its own: upgrades, crashed recalls, debits, payouts, adoptions, offences, closings and refoundings. `-histories 3000` plays more. Its epochs of rules 2 are made up. See also `TestAHostThatIsAdoptedDuringARecallIsCountedOnce`, `TestAMachinesEarningsArePaidToItsOwner`, `TestWhatIsRecalledForAMachineIsItsOwnersAtOnce` and `TestTheFeeOfAnOffenceIsNotTakenFromBackPay`.
 
-**What is left.** A burn between the recall's reading and its order comes out of the deposit, as the earnings are not there yet. No reward is paid twice by that. A plain debit in that moment [makes the recall void](bug-new-debit-during-the-recall.md).
-A burn could void it too, but then a recall that reads for longer than an epoch would never end while anyone cheats. To read again before each order only shortens the gap. Neither was built. `TestKnownIssueBurnDuringARecall` shows it.
+**A burn between the reading and the order** came out of the deposit, as the earnings were not there yet, and so did a fee that no reward covered. A settlement with such a loss now makes the recall void, [as a plain debit does](bug-new-debit-during-the-recall.md). The command keeps what it has read, adds the later epochs and orders again, up to 10 times. That costs one cutoff in a checkpoint. If even that short reading outlasts an epoch, the recall needs `assay hold`. See `TestABurnDuringARecallComesOutOfEarnings`, and `TestOnlyASettlementThatTakesFromADepositVoidsARecall` in `internal/ledger`.
+
+**What is left.** An owner's fee in that moment still comes out of its deposit: `TestKnownIssueOwnersFeeDuringARecall`. If it set the cutoff too, any owner could keep the recall, and so every payout, from ending, even under a hold. That was not built.
 
 The lost payout's 250 still need the manual's step: `TestKnownIssueLostPayoutLacksAnOldFee`. The debit cannot tell that gap from a lost reward that is not credited yet, and the payments key cannot give the credit that fills it.
 

@@ -26,6 +26,8 @@ const (
 	someParamsSubject = "some params"
 	// debitSubject is cut off by a plain debit, which takes the deposit in place of earnings that are not recalled yet.
 	debitSubject = "debit"
+	// lossSubject is cut off by a settlement that does so for a fee or a burn.
+	lossSubject = "loss"
 )
 
 func idSubject(id string) string { return "id " + id }
@@ -83,7 +85,7 @@ func subjectsReliedOnBy(o *pb.Order) (subjects []string) {
 		subjects = append(subjects, someParamsSubject)
 	}
 	if len(o.GetRecall().GetEarnings()) > 0 {
-		subjects = append(subjects, debitSubject)
+		subjects = append(subjects, debitSubject, lossSubject)
 	}
 	return subjects
 }
@@ -131,6 +133,8 @@ func errVoid(o dated, c *pb.Cutoff) error {
 		cause = "a new keeper joined"
 	case c.GetSubject() == debitSubject:
 		cause, remedy = "an account was debited", "work out the recall again, while no debit is given"
+	case c.GetSubject() == lossSubject:
+		cause, remedy = "a settlement took a fee or a burn from a deposit", "run `assay hold`, let the open epoch settle, and work out the recall again"
 	case c.GetSubject() == someParamsSubject, strings.HasPrefix(c.GetSubject(), "param "):
 		cause = "another order set one of its settings"
 	case strings.HasPrefix(c.GetSubject(), "opened "):

@@ -48,3 +48,21 @@ func TestWhatIsRecalledForAMachineIsItsOwnersAtOnce(t *testing.T) {
 	equal(t, "the owner's earnings", n.AccountOf(owner.Public()).GetEarnings(), 500)
 	equal(t, "the machine's", n.AccountOf(host.Public()).GetEarnings(), 0)
 }
+
+func TestOnlyASettlementThatTakesFromADepositVoidsARecall(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000}})
+	host := n.Hosts[0]
+	drafted := func(id string) *pb.Command {
+		return signedNow(n, n.Operator, &pb.Order{Id: id, Recall: &pb.Recall{Earnings: []*pb.RecalledEarnings{{Host: host.Public(), Amount: 1}}}})
+	}
+	first := drafted("over a quiet epoch")
+	n.Settle()
+	accept(t, n.Post(first))
+	n.RunWhile(func() bool { return n.Open().Phase() < pb.Phase_PHASE_WORK })
+	accept(t, host.Claim(1000, 1000)) // never opened, so it costs a fee and earns nothing
+	second := drafted("over a loss")
+	n.Settle()
+	wantRefusal(t, n.Post(second), conflict)
+	accept(t, n.Post(drafted("over a loss")))
+	equal(t, "earnings", n.AccountOf(host.Public()).GetEarnings(), 1)
+}

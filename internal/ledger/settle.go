@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -54,6 +55,9 @@ func (l *Ledger) settle() (Record, error) {
 		}
 	}
 	l.sweepMachines(accounts)
+	if slices.ContainsFunc(l.bank.all, func(a *account) bool { return a.uncoveredLoss > 0 }) {
+		l.cutOff(lossSubject)
+	}
 	l.addFact(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: digest})
 	l.summary.SettledAt = l.now
 	l.enter(pb.Phase_PHASE_SETTLED)

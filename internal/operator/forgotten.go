@@ -25,7 +25,7 @@ const (
 // Earners returns the hosts and owners that have earnings, in order of key. Those include any that
 // rules 1 to 3 forgot. It reports whether there are such, as they cannot be debited before a recall.
 func Earners(ctx context.Context, c *client.Client) (accounts []*pb.Account, recallIsDue bool, _ error) {
-	lacking, err := forgottenEarnings(ctx, c)
+	lacking, err := forgottenEarnings(ctx, c, statementsRead{})
 	if err != nil {
 		return nil, false, err
 	}
@@ -49,8 +49,40 @@ type forgotten struct {
 	machines []*pb.Account
 }
 
+// statementsRead keeps each payee's settled epochs from one try of a recall to the next.
+type statementsRead map[string]*settledSums
+
+// settledSums are those of a payee with its machines, which make so many accounts, over the first epochs.
+type settledSums struct {
+	sums     earned
+	accounts int
+	epochs   uint64
+}
+
+func (r statementsRead) of(key string) *settledSums {
+	if r[key] == nil {
+		r[key] = new(settledSums)
+	}
+	return r[key]
+}
+
+// readUpTo adds the epochs before open. It begins again if the group has grown.
+func (s *settledSums) readUpTo(ctx context.Context, c *client.Client, group []*pb.Account, open uint64) error {
+	if s.accounts != len(group) {
+		*s = settledSums{sums: earned{}, accounts: len(group)}
+	}
+	for s.epochs+1 < open {
+		last := min(s.epochs+max(accountEpochs/uint64(len(group)), 1), open-1)
+		if err := s.sums.read(ctx, c, group, s.epochs+1, last); err != nil {
+			return err
+		}
+		s.epochs = last
+	}
+	return nil
+}
+
 // forgottenEarnings returns what rules 1 to 3 have left out of accounts' earnings, unless that has been recalled.
-func forgottenEarnings(ctx context.Context, c *client.Client) ([]forgotten, error) {
+func forgottenEarnings(ctx context.Context, c *client.Client, read statementsRead) ([]forgotten, error) {
 	open, due, err := recallIsDue(ctx, c)
 	if !due {
 		return nil, err
@@ -63,8 +95,9 @@ func forgottenEarnings(ctx context.Context, c *client.Client) ([]forgotten, erro
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(statementReaders)
 	for i, key := range groups {
+		settled := read.of(key)
 		readers.Go(func() (err error) {
-			found[i], err = forgottenOf(ctx, c, key, open)
+			found[i], err = forgottenOf(ctx, c, key, open, settled)
 			if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND && found[i].account == nil {
 				return nil // the account has closed
 			}
@@ -105,9 +138,7 @@ func payees(ctx context.Context, c *client.Client, epoch uint64) ([]string, erro
 }
 
 // forgottenOf holds an account's earnings, with its machines', against their statements. Epochs before open have settled.
-func forgottenOf(ctx context.Context, c *client.Client, key string, open uint64) (forgotten, error) {
-	var settled earned
-	read := 0
+func forgottenOf(ctx context.Context, c *client.Client, key string, open uint64, settled *settledSums) (forgotten, error) {
 	for {
 		group, err := withMachines(ctx, c, key)
 		if err != nil {
@@ -117,16 +148,10 @@ func forgottenOf(ctx context.Context, c *client.Client, key string, open uint64)
 		if len(f.account.GetOwner()) > 0 {
 			return f, pb.Refuse(pb.Reason_REASON_CONFLICT, "host %s was adopted while its statement was read; try again", key)
 		}
-		if read != len(group) {
-			settled, read = earned{}, len(group)
-			step := max(accountEpochs/uint64(len(group)), 1)
-			for first := uint64(1); first < open; first += step {
-				if err := settled.read(ctx, c, group, first, min(first+step, open)-1); err != nil {
-					return f, err
-				}
-			}
+		if err := settled.readUpTo(ctx, c, group, open); err != nil {
+			return f, err
 		}
-		all := maps.Clone(settled)
+		all := maps.Clone(settled.sums)
 		if err := all.read(ctx, c, group, open, 0); err != nil {
 			return f, err
 		}

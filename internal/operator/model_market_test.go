@@ -164,11 +164,11 @@ func (m *model) seen(order *pb.Order) *pb.Order {
 	return order
 }
 
-// paid books a host's payout. A loss may miss the earnings if they are an owner's, are unpaid under rules 2, or are on their way in a recall.
+// paid books a host's payout. A loss may miss the earnings if they are an owner's, or are unpaid under rules 2.
 func (m *model) paid(h *ledgertest.Host, p *pb.Payout) {
 	payee, loss := m.payee(h), p.GetFee()+p.GetBurnt()
 	m.t.Logf("  %.4x gets %d, loses %d, and has %d unpaid", h.Public(), p.GetReward(), loss, p.GetUnpaid())
-	if loss > p.GetReward() && (m.adopted[h] || p.GetUnpaid() > 0 || m.aroundOrder != nil) {
+	if loss > p.GetReward() && (m.adopted[h] || p.GetUnpaid() > 0) {
 		m.book(payee).slack += int64(loss - p.GetReward())
 	}
 	m.book(payee).add(int64(p.GetReward()) - int64(loss))

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -184,4 +185,44 @@ func TestAMachinesEarningsArePaidToItsOwner(t *testing.T) {
 		m.payout()
 		m.payAll()
 	})
+}
+
+func TestABurnDuringARecallComesOutOfEarnings(t *testing.T) {
+	// left returns the earnings of a host that is caught before the recall, or while its order is on its way.
+	left := func(during bool) (earnings uint64) {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(t, 1, protocol.Version2)
+			m.playEpoch()
+			m.playEpoch()
+			m.upgrade(protocol.Version)
+			cheat := m.n.Hosts[2]
+			offend := func() {
+				m.aroundOrder = nil
+				m.n.RunWhile(func() bool { return m.n.Open().Phase() < pb.Phase_PHASE_WORK })
+				m.must(cheat.Claim(modelScore, 0).Err)
+				m.n.Seal()
+				m.must(cheat.Open().Err)
+				ended, _ := m.n.Settle().(*ledger.View)
+				if cheat.In(ended).GetPayout().GetBurnt() == 0 {
+					t.Error("nothing is burnt")
+				}
+				m.settled = append(m.settled, settledEpoch{ended.After(), ended.Lines(protocol.Key(cheat.Public()))})
+			}
+			m.aroundOrder = func(post func()) error {
+				offend()
+				post()
+				return nil
+			}
+			if !during {
+				offend()
+			}
+			_, err := m.operator().Recall(t.Context())
+			m.must(err)
+			earnings = m.account(cheat.Public()).GetEarnings()
+		})
+		return earnings
+	}
+	if got, want := left(true), left(false); got != want {
+		t.Errorf("the host has earnings of %d, and %d if it is caught before the recall", got, want)
+	}
 }

@@ -52,38 +52,21 @@ func (o Operator) Recall(ctx context.Context) (count Recalled, _ error) {
 	if !due {
 		return count, err
 	}
-	// This is read first, so of two runs that found the same earnings, the second finds its ID used.
-	next, err := o.nextRecall(ctx)
-	if err != nil {
-		return count, err
-	}
-	// The orders are dated before the statements are read, so a debit that those lack makes the earnings' void.
-	before, err := o.settings(ctx)
-	if err != nil {
-		return count, err
-	}
-	give := func(id string, r *pb.Recall) error {
-		_, err := o.give(ctx, before, &pb.Order{Id: id, Recall: r})
-		next++
-		return err
-	}
-	lacking, err := forgottenEarnings(ctx, o.Client)
-	if err != nil {
-		return count, err
-	}
-	for some := range slices.Chunk(lacking, protocol.MaxTransfers) {
-		r := new(pb.Recall)
-		for _, f := range some {
-			r.Earnings = append(r.Earnings, &pb.RecalledEarnings{Host: f.account.GetKey(), Amount: f.amount})
-			count.Accounts, count.Earnings = count.Accounts+1, count.Earnings+f.amount
+	run, read := &recalling{Operator: o}, statementsRead{}
+	for try := 1; ; try++ {
+		if err := run.date(ctx); err != nil {
+			return count, err
 		}
-		if err := give(recallID(next), r); err != nil {
+		if err = run.earnings(ctx, read, &count); err == nil {
+			break
+		}
+		if try == recallTries || !run.overtakenBySettlement(ctx, err) {
 			return count, err
 		}
 	}
 	for orders, err := range forgottenOrders(ctx, archiveOf{o.Client}, open) {
 		if err == nil {
-			err = give(recallID(next), &pb.Recall{Orders: orders})
+			err = run.givePart(ctx, &pb.Recall{Orders: orders})
 		}
 		if err != nil {
 			return count, err
@@ -94,7 +77,61 @@ func (o Operator) Recall(ctx context.Context) (count Recalled, _ error) {
 	if err != nil {
 		return count, err
 	}
-	return count, give(end, new(pb.Recall))
+	_, err = o.give(ctx, run.before, &pb.Order{Id: end, Recall: new(pb.Recall)})
+	return count, err
+}
+
+// recallTries bounds how often a recall reads again after a settlement. It then reads only the later epochs.
+const recallTries = 10
+
+// recalling gives the parts of a recall.
+type recalling struct {
+	Operator
+	next int
+	// before dates the orders.
+	before *pb.GetSettingsResponse
+}
+
+// date comes before the statements are read, so a debit or a loss that those lack makes the orders of earnings void.
+func (r *recalling) date(ctx context.Context) (err error) {
+	// This is read first, so of two runs that found the same earnings, the second finds its ID used.
+	if r.next, err = r.nextRecall(ctx); err == nil {
+		r.before, err = r.settings(ctx)
+	}
+	return err
+}
+
+func (r *recalling) givePart(ctx context.Context, part *pb.Recall) error {
+	_, err := r.give(ctx, r.before, &pb.Order{Id: recallID(r.next), Recall: part})
+	r.next++
+	return err
+}
+
+func (r *recalling) earnings(ctx context.Context, read statementsRead, count *Recalled) error {
+	lacking, err := forgottenEarnings(ctx, r.Client, read)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(lacking, protocol.MaxTransfers) {
+		part, sum := new(pb.Recall), uint64(0)
+		for _, f := range some {
+			part.Earnings = append(part.Earnings, &pb.RecalledEarnings{Host: f.account.GetKey(), Amount: f.amount})
+			sum += f.amount
+		}
+		if err := r.givePart(ctx, part); err != nil {
+			return err
+		}
+		count.Accounts, count.Earnings = count.Accounts+len(some), count.Earnings+sum
+	}
+	return nil
+}
+
+func (r *recalling) overtakenBySettlement(ctx context.Context, refusal error) bool {
+	if pb.ReasonOf(refusal) != pb.Reason_REASON_CONFLICT {
+		return false
+	}
+	now, _ := r.settings(ctx)
+	return now.GetEpoch().GetNumber() > r.before.GetEpoch().GetNumber()
 }
 
 func recallID(part int) string { return fmt.Sprintf("%s, part %d", recalledID, part) }

@@ -30,6 +30,7 @@ function subjectsHeededBy({ roster, params, setsParams, atOnce, recall }: pb.Ord
     params: params !== undefined,
     "some params": params !== undefined && (setsParams === 0n || atOnce),
     debit: (recall?.earnings.length ?? 0) > 0,
+    loss: (recall?.earnings.length ?? 0) > 0,
   });
 }
 

@@ -4,6 +4,7 @@ import { Offence, PayoutSchema } from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
 import { bondOf, unopenedFee } from "./claims.js";
 import type { Court } from "./court.js";
+import { cutOff } from "./cutoffs.js";
 import { at, greatest, hex, least } from "./frame.js";
 import { inRange, paceOf, reward } from "./money.js";
 import { sweepAll } from "./owners.js";
@@ -70,6 +71,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     const due = reward(params.rewardPerUnit, payout.pace, payout.weight, payout.slotsDone, payout.slotsOwed);
     payout.reward = books.reward(account, due);
     const gained = account.earnings + payout.reward - payout.fee - payout.burnt;
+    if (gained < 0n) cutOff(books, "loss");
     if (books.rules < 4) account.earnings = least(greatest(gained, 0n), account.balance);
     // A machine's may be below 0 until its sweep, which passes them on.
     else account.earnings = account.owner.length > 0 ? gained : inRange(gained);
