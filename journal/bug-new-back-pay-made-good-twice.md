@@ -18,3 +18,17 @@
 **Tests.** `TestEachUnitOfEarningsIsPaidOnceInAnyHistory` and `TestAnUpgradeAndARefoundingRecallTheSame` in `internal/operator`, and `TestInitListsTheBackPayThatAMakeGoodMustTakeBack`.
 
 **Cost.** One file and one step, only after a backup that has back pay. Nothing is refused after the release, or to a program that signs its own orders.
+
+## The make-good forgot a fee
+
+**Found by** a model's independent test of the fix above. A newcomer had earnings of 44,025 in the old network, and 44,220 once made good. Its total was right.
+
+**Cause.** A fee of rules 2 that no reward covered comes out of the back pay. `init` takes it so, the debit of the back pay stopped at 0 and forgot it, and the back pay was then credited in full. The seeded test allowed that much slack.
+
+**Fix.** `init` lists those fees in `uncovered-fees.csv`, and the make-good credits that part of the back pay to the deposit. The test now has no slack for them, and 54 of 300 histories failed without the fix.
+
+**A wrong guess.** That list alone failed 175 of 2,000 histories. Where a host has earlier earnings, the debit does not stop at 0, so the fee was taken twice. `back-pay-fees.csv` lists what to put back.
+
+**Also.** A try of `init` that failed left its `back-pay.csv` to a founding from another backup: `TestInitLeavesNoListOfAnEarlierTry`. A second refounding before epoch 1 settles demands the take-back but cannot know the list, so it now says to use the first one's.
+
+**Cost.** Two more lists and up to three more steps by hand. They only move funds between deposit and earnings, and no command checks that they were taken.

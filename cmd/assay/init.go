@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -83,7 +85,7 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	}
 	layout := setup.Layout(f.dir)
 	plan := setup.Plan{Name: f.name, Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
-		if err := writeBackPay(layout, start.BackPay); err != nil {
+		if err := writeBackPay(layout, start); err != nil {
 			return nil, err
 		}
 		return start.Genesis(roster, layout.Hosts())
@@ -149,11 +151,23 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost strin
 	return start, lost, err
 }
 
-func writeBackPay(layout setup.Layout, rows []weights.Amount) error {
-	if len(rows) == 0 {
-		return nil
+func writeBackPay(layout setup.Layout, start *operator.Start) error {
+	if start.InheritsBackPay {
+		return nil // the lists here may be copies of the last network's
 	}
-	return disk.Replace(layout.BackPay(), weights.FormatAmounts(rows), 0o644)
+	return errors.Join(writeList(layout.BackPay(), start.BackPay), writeList(layout.BackPayFees(), start.BackPayFees),
+		writeList(layout.UncoveredFees(), start.UncoveredFees))
+}
+
+// writeList leaves no file for an empty list, as a try that failed may have written one from another backup.
+func writeList(path string, rows []weights.Amount) error {
+	if len(rows) > 0 {
+		return disk.Replace(path, weights.FormatAmounts(rows), 0o644)
+	}
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func foundInvited(ctx context.Context, layout setup.Layout, plan setup.Plan, keepers []string) (*setup.Dealt, error) {
@@ -215,6 +229,17 @@ func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Sta
 	if len(start.BackPay) > 0 {
 		fmt.Fprintf(w, "%d of the hosts got back pay, which later rewards include. Before you make good anything that is lost, run: assay debit --network %s --id %s --csv %s\n",
 			len(start.BackPay), layout.Network(), operator.TakeBackID, layout.BackPay())
+	}
+	if len(start.BackPayFees) > 0 {
+		fmt.Fprintf(w, "Then debit %s with --deposit, and credit it with --earnings.\n", layout.BackPayFees())
+	}
+	if len(start.UncoveredFees) > 0 {
+		fmt.Fprintf(w, "%d of the hosts have fees that no reward covered, listed in %s. When you make good back pay, credit that much of it without --earnings.\n",
+			len(start.UncoveredFees), layout.UncoveredFees())
+	}
+	if start.InheritsBackPay {
+		fmt.Fprintf(w, "The last network was founded with back pay, and this one has it too. Make good what is lost with %s and the other lists of that founding. "+
+			"If they are gone, found this one from that founding's backup instead.\n", setup.Layout("").BackPay())
 	}
 	fmt.Fprintf(w, "Publish %s. Keep %s and %s secret, and back them up.\nOnce keepers and hosts run, begin epoch 1 with: assay release --network %[1]s\n",
 		layout.Network(), layout.OperatorKey(), layout.AuthorityKey())

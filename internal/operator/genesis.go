@@ -31,7 +31,13 @@ type Start struct {
 	Accounts []*pb.Account
 	// BackPay lists what rules 2 had left unpaid, which the accounts now hold.
 	BackPay []weights.Amount
-	orders  []*pb.PastOrder
+	// UncoveredFees lists the fees of rules 1 and 2 that no reward had covered. They come out of back pay, also of any that is made good.
+	UncoveredFees []weights.Amount
+	// BackPayFees lists how much of those the debit of BackPay takes from earlier earnings, which must then get it back.
+	BackPayFees []weights.Amount
+	// InheritsBackPay is set if the last network was founded with back pay, and settled no epoch. Its lists hold for this one.
+	InheritsBackPay bool
+	orders          []*pb.PastOrder
 	// unbonded has the keys that the last network held no bond of. They get none, though they may have weight.
 	unbonded map[string]bool
 	// origin has the units of the weights, if they are known.
@@ -81,8 +87,8 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	mark := backPayMark()
 	for _, o := range last.GetOrders() {
 		// The mark is of no more use once epoch 1 has settled.
-		if last.GetEpoch() == 1 || !proto.Equal(o, mark) {
-			s.orders = append(s.orders, inherited(o))
+		if isMark := proto.Equal(o, mark); last.GetEpoch() == 1 || !isMark {
+			s.orders, s.InheritsBackPay = append(s.orders, inherited(o)), s.InheritsBackPay || isMark
 		}
 	}
 	if len(s.BackPay) > 0 {

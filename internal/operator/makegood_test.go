@@ -72,3 +72,17 @@ func TestAnUpgradeAndARefoundingRecallTheSame(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondRefoundingKnowsOfTheFirstOnesBackPayUntilAnEpochSettles(t *testing.T) {
+	old := &pb.Account{Key: protocol.Signer{Key: ledgertest.Key("host")}.Public(), Weight: 1000, Balance: 229_000, Unpaid: 9000}
+	last := &pb.Checkpoint{Version: protocol.Version2, Epoch: 5, Params: ledgertest.Params(), Accounts: []*pb.Account{old}}
+	genesis, err := Succeeding(last).Genesis(ledgertest.Roster(1, 3), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, epoch := range []uint64{1, 2} {
+		if genesis.Epoch = epoch; Succeeding(genesis).InheritsBackPay != (epoch == 1) {
+			t.Errorf("a refounding before epoch %d settles is wrong about the back pay", epoch)
+		}
+	}
+}

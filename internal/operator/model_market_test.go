@@ -45,10 +45,13 @@ type model struct {
 	gone    map[*ledgertest.Host]uint64
 	// makeGood has, by epoch, what docs/operations.md says to do for each of its events if they are lost.
 	makeGood map[uint64][]func()
+	// unpaidFees has, during a make-good, the fees that no earnings have covered.
+	unpaidFees map[protocol.Key]uint64
 }
 
-// A book has what a payee has earned and not been paid. slack counts the fees and burns that the rules may take from its deposit instead.
-type book struct{ owed, slack int64 }
+// A book has what a payee has earned and not been paid. slack counts the fees and burns that the rules may take from its deposit instead,
+// and uncovered the fees of rules 2 that wait for the back pay.
+type book struct{ owed, slack, uncovered int64 }
 
 func (b *book) add(amount int64) { b.owed = max(b.owed+amount, 0) }
 
@@ -164,16 +167,23 @@ func (m *model) seen(order *pb.Order) *pb.Order {
 	return order
 }
 
-// paid books a host's payout. A loss may miss the earnings if they are an owner's, or are unpaid under rules 2.
+// paid books a host's payout. A loss may miss the earnings if they are an owner's.
 func (m *model) paid(h *ledgertest.Host, p *pb.Payout) {
 	payee, loss := m.payee(h), p.GetFee()+p.GetBurnt()
 	m.t.Logf("  %.4x gets %d, loses %d, and has %d unpaid", h.Public(), p.GetReward(), loss, p.GetUnpaid())
-	if loss > p.GetReward() && (m.adopted[h] || p.GetUnpaid() > 0) {
+	if loss > p.GetReward() && m.adopted[h] {
 		m.book(payee).slack += int64(loss - p.GetReward())
+	}
+	old := m.version == protocol.Version2
+	if old {
+		m.book(payee).uncovered += max(int64(loss)-int64(p.GetReward())-m.book(payee).owed, 0)
 	}
 	m.book(payee).add(int64(p.GetReward()) - int64(loss))
 	m.ifLost(func() {
 		m.must(m.transfer(m.newID(), weights.Amount{Key: payee, Amount: p.GetReward(), Earnings: true}, Credit))
+		if old {
+			m.unpaidFees[protocol.Key(payee)] += loss - min(loss, m.account(payee).GetEarnings())
+		}
 		m.must(m.transfer(m.newID(), weights.Amount{Key: payee, Amount: loss}, Debit))
 	})
 }
@@ -232,9 +242,12 @@ func (m *model) playEpoch() {
 // backPay books what rules 2 leave unpaid.
 func (m *model) backPay() {
 	for _, a := range m.old.GetAccounts() {
-		m.book(a.GetKey()).add(int64(a.GetUnpaid()))
+		b := m.book(a.GetKey())
+		b.add(max(int64(a.GetUnpaid())-b.uncovered, 0))
 		m.ifLost(func() {
-			m.must(m.transfer(m.newID(), weights.Amount{Key: a.GetKey(), Amount: a.GetUnpaid(), Earnings: true}, Credit))
+			fees := min(m.unpaidFees[protocol.Key(a.GetKey())], a.GetUnpaid())
+			m.must(m.transfer(m.newID(), weights.Amount{Key: a.GetKey(), Amount: fees}, Credit))
+			m.must(m.transfer(m.newID(), weights.Amount{Key: a.GetKey(), Amount: a.GetUnpaid() - fees, Earnings: true}, Credit))
 		})
 	}
 }
@@ -335,6 +348,10 @@ func (m *model) refound(epochs int) {
 	m.must(err)
 	m.version, m.recalled, m.settled, m.makeGood = protocol.Version, true, nil, map[uint64][]func(){}
 	m.start(genesis)
+	m.unpaidFees = map[protocol.Key]uint64{}
+	for _, row := range start.UncoveredFees {
+		m.unpaidFees[protocol.Key(row.Key)] = row.Amount
+	}
 	if len(start.BackPay) > 0 {
 		some := weights.Amount{Key: start.BackPay[0].Key, Amount: 1, Earnings: true}
 		if m.transfer(m.newID(), some, Credit) == nil || m.transfer(m.newID(), some, Debit) == nil {
@@ -342,6 +359,10 @@ func (m *model) refound(epochs int) {
 		}
 		_, err := m.operator().Transfer(m.t.Context(), TakeBackID, start.BackPay, DebitCovered)
 		m.must(err)
+	}
+	for _, row := range start.BackPayFees {
+		m.must(m.transfer(m.newID(), weights.Amount{Key: row.Key, Amount: row.Amount, Deposit: true}, Debit))
+		m.must(m.transfer(m.newID(), weights.Amount{Key: row.Key, Amount: row.Amount, Earnings: true}, Credit))
 	}
 	for epoch := last.GetEpoch(); epoch <= open; epoch++ {
 		for _, do := range lost[epoch] {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -57,6 +58,9 @@ func (s *Start) Recall(ctx context.Context, h History, last *pb.Checkpoint) erro
 		payee := protocol.Key(protocol.SigningKey(a.GetKey(), a.GetOwner()))
 		groups[payee] = append(groups[payee], a)
 	}
+	if last.GetVersion() < protocol.Version3 {
+		s.listFees(last.GetAccounts(), sums)
+	}
 	for _, paid := range s.BackPay {
 		sums.add([]*pb.Line{{Host: paid.Key, Kind: pb.LineKind_LINE_KIND_BACK_PAY, Amount: int64(paid.Amount)}}, owners)
 	}
@@ -65,6 +69,19 @@ func (s *Start) Recall(ctx context.Context, h History, last *pb.Checkpoint) erro
 	}
 	s.orders = orders
 	return nil
+}
+
+// listFees notes what a make-good needs to take each uncovered fee from the back pay just once. sums lack the back pay.
+func (s *Start) listFees(accounts []*pb.Account, sums earned) {
+	for _, a := range accounts {
+		own := sums[protocol.Key(a.GetKey())]
+		if own.uncovered > 0 {
+			s.UncoveredFees = append(s.UncoveredFees, weights.Amount{Key: a.GetKey(), Amount: uint64(own.uncovered)})
+		}
+		if taken := min(uint64(own.uncovered), uint64(own.sum), a.GetUnpaid()); taken > 0 {
+			s.BackPayFees = append(s.BackPayFees, weights.Amount{Key: a.GetKey(), Amount: taken})
+		}
+	}
 }
 
 type archiveIn struct{ History }
