@@ -14,8 +14,8 @@
 
 **A burn between the reading and the order** came out of the deposit, as the earnings were not there yet, and so did a fee that no reward covered. A settlement with such a loss now makes the recall void, [as a plain debit does](bug-new-debit-during-the-recall.md). The command keeps what it has read, adds the later epochs and orders again, up to 10 times. That costs one cutoff in a checkpoint. If even that short reading outlasts an epoch, the recall needs `assay hold`. See `TestABurnDuringARecallComesOutOfEarnings`, and `TestOnlyASettlementThatTakesFromADepositVoidsARecall` in `internal/ledger`.
 
-**What is left.** An owner's fee in that moment still comes out of its deposit: `TestKnownIssueOwnersFeeDuringARecall`. If it set the cutoff too, any owner could keep the recall, and so every payout, from ending, even under a hold. That was not built.
+**What is left.** An owner's fee in that moment still comes out of its deposit: `TestKnownIssueOwnersFeeDuringARecall`. A build in which such a fee set the cutoff too passed that test. But an owner that adopted a new key during each try then made all 10 fail. That stops every payout, even under a hold, so it was dropped. To void that owner's row alone was not tried.
 
-The lost payout's 250 still need the manual's step: `TestKnownIssueLostPayoutLacksAnOldFee`. The debit cannot tell that gap from a lost reward that is not credited yet, and the payments key cannot give the credit that fills it.
+The lost payout's 250 still need the manual's step: `TestKnownIssueLostPayoutLacksAnOldFee`. A build in which the repeated debit first recalled any gap up to the account's fees in epoch 1 passed that test. But it cannot tell that gap from a lost credit that is not made good yet. A payout that came before a lost credit of 200 was taken, and the 200 were then payable again, where now it is only refused. So it was dropped. The payments key could not give that order either.
 
 **Cost.** One or two more reads for a credit of earnings, and one rule of version 4.
