@@ -65,7 +65,7 @@ func (t *timings) latency() (l latency) {
 		l.usual += max(beyond(r), l.least) / time.Duration(len(all))
 	}
 	for _, r := range t.latest {
-		l.worst, l.bestPace = max(l.worst, beyond(r)+l.least), max(l.bestPace, r.pace())
+		l.worst, l.bestPace = max(l.worst, min(beyond(r)+l.least, r.took)), max(l.bestPace, r.pace())
 	}
 	return l
 }
