@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Drafter makes an owner's next order from the record. It needs no secret, so the order can be signed offline.
@@ -135,7 +136,7 @@ func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Acco
 
 func isAsOrdered(machine *pb.Account, order *pb.OwnerOrder) bool {
 	return bytes.Equal(machine.GetOwner(), order.GetOwner()) &&
-		(order.Allowance == nil || machine.GetAllowance() == order.GetAllowance()) &&
+		(order.Allowance == nil || machine.GetAllowance() == order.GetAllowance() && protocol.Total(machine) >= order.GetAllowance()) &&
 		(order.GetName() == "" || machine.GetName() == order.GetName()) &&
 		(len(order.GetNewSigner()) == 0 || bytes.Equal(machine.GetSigner(), order.GetNewSigner()))
 }
