@@ -17,5 +17,6 @@ A model's review found three more races by reading. None of them showed in repea
 | `TestAMachineIsToldToAskItsOwnerForFunds` | It timed the machine for 10 ms, and a stall then changes the exit code and the advice. | It times it until it reaches the score that it is capped at. |
 | `TestOnlyAKeeperOfALaterSignedRosterStopsALoneKeeper`, `TestTheFirstKeepersOldDiskIsStoppedBeforeTheOthersMissIt` | They took a keeper that gave no status within a second for one that had stopped. | They wait for its end. |
 | those that read a roster, a stamp or an ID from one status | A status that took over a second read as empty. | They wait for the answer. |
+| `TestStatusWarnsOfADiskThatIsAnOldCopy`, `TestALoneKeeperNamesItsDamagedFileAndGoesOn`, `TestAChangeWhoseNewKeeperNeverStartsIsUndone`, `TestAKeeperIsNotReadyWhileAnotherMayHaveTheLastCopyOfAProof` | The same, found in a second reading. | The same. |
 
 **Cost.** None.

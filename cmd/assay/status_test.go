@@ -63,7 +63,7 @@ func TestStatusWarnsOfADiskThatIsAnOldCopy(t *testing.T) {
 		t.Errorf("it doubts the newest disk, or advises vouching:\n%s", out)
 	}
 	for id := uint64(1); id <= 2; id++ {
-		if reach := fmt.Sprintf("entry %d of term", c.Status(id).GetDiskIndex()); !strings.Contains(out, reach) {
+		if reach := fmt.Sprintf("entry %d of term", c.Answer(id).GetDiskIndex()); !strings.Contains(out, reach) {
 			t.Errorf("it does not show %q:\n%s", reach, out)
 		}
 	}

@@ -162,7 +162,7 @@ func TestALoneKeeperNamesItsDamagedFileAndGoesOn(t *testing.T) {
 	damage(c.Disk(1), firstIndex)
 	damage(c.Disk(1), archive.File{Epoch: 1, Part: archive.Record})
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(verdictOf(t, c, 1, 1)))
-	if waiting := c.Status(1).GetWaiting(); !strings.Contains(waiting, "0000000001.index is damaged") && !strings.Contains(waiting, "0000000001.record is damaged") {
+	if waiting := c.Answer(1).GetWaiting(); !strings.Contains(waiting, "0000000001.index is damaged") && !strings.Contains(waiting, "0000000001.record is damaged") {
 		t.Errorf("it says %q", waiting)
 	}
 	c.Play()

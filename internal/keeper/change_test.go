@@ -102,7 +102,7 @@ func TestAChangeWhoseNewKeeperNeverStartsIsUndone(t *testing.T) {
 			}
 			c.Change(keepers+2, 0)
 			awaitMembers(c, idsUpTo(keepers), idsUpTo(keepers)...)
-			if s := c.Status(1); s.GetRoster().GetGeneration() != 4 || len(s.GetLeaving()) > 0 {
+			if s := c.Answer(1); s.GetRoster().GetGeneration() != 4 || len(s.GetLeaving()) > 0 {
 				t.Errorf("keeper 1 has %v", s)
 			}
 			c.Play()

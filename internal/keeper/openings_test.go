@@ -119,7 +119,7 @@ func TestAKeeperIsNotReadyWhileAnotherMayHaveTheLastCopyOfAProof(t *testing.T) {
 	}
 	for id := uint64(2); id <= 3; id++ {
 		c.Until("it serves", func() bool { return client.Serves(c.Status(id)) })
-		if s := c.Status(id); s.GetReady() || !strings.Contains(s.GetWaiting(), "replace no other disk") {
+		if s := c.Answer(id); s.GetReady() || !strings.Contains(s.GetWaiting(), "replace no other disk") {
 			t.Errorf("keeper %d lacks proofs that only keeper 1 has, and says %v", id, s)
 		}
 	}
