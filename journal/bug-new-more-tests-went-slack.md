@@ -13,6 +13,17 @@
 | real networks ran a light module in place of the example | `verifier/test/matmul.test.ts` runs the example with the former hosts and cheats. It lets keepers decide what votes have no time for, so that it times no machine. |
 | the test network's checker took `unused_overtime_ms` and `FAILED_UNIT` on trust | It holds them against the claim's stamp in the export, and the outputs that the host sent. The upgrade tests work the pace out from the log. |
 
+A second comparison, of the later fixes, found three cases that had been dropped or moved.
+
+| what was lost | now |
+| --- | --- |
+| the backup of a keeper that joined, with the network's first file | `TestTheFirstFileOfANetworkThatGrewConfirmsNoBackup` is back, beside the cases of the first keeper. |
+| a debit that leaves a host only its safe and closing posts | `TestHostRaisesToWhatADebitNearTheSealLeaves` debits on either side of the reserve post, and wants 99% of what is covered, where it wanted 95%. |
+| a sheet with keys under `host`, a split amount and no `epoch` | It is a case again, and must be refused. |
+
 **A wrong guess.** The first form of the validator's test failed once in 30 runs: with equal weights, that validator sometimes met no failed sample.
 
-**Cost.** One more network of about 40 s in the verifier's tests. The example's page still runs at cost 1, where it ran at 18, since a sample now takes two engines.
+**Cost.** One more network of about 40 s in the verifier's tests. Two tests stay less strict than they were, since a sample now takes two engines:
+
+- The network of `docs/benchmarks.md` runs at cost 1 with a validation window of 20 s. It had cost 18 and 6 s.
+- `matmul.test.ts` has a window of 24 s, where `modules.test.ts` has 6 s. It counts an upheld claim as a passed one, and a rejected one as a failed one, so it does not show that votes decide them. `modules.test.ts` shows that votes pass claims, on a light module.

@@ -63,21 +63,34 @@ func TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome(t *testing.T) {
 	expectOn(t, c, exportCommand(), 0, "", "--from-backup", last, "--epoch", "1", "--out", filepath.Join(t.TempDir(), "export"))
 }
 
-// aloneOnDisk returns a network of one keeper that has settled an epoch, and its data folder.
-func aloneOnDisk(t *testing.T) (*keepertest.Cluster, string) {
+// withDataOnDisk returns a network of one keeper, and the data folder of that or a later one.
+func withDataOnDisk(t *testing.T, keeperID uint64) (*keepertest.Cluster, string) {
 	t.Helper()
 	data := t.TempDir()
 	files, err := disk.OS(data)
 	noError(t, err)
-	c := keepertest.New(t, keepertest.Options{Configure: func(id uint64, config *keeper.Config) {
+	return keepertest.New(t, keepertest.Options{Configure: func(id uint64, config *keeper.Config) {
+		if id != keeperID {
+			return
+		}
 		if id == 1 {
 			noError(t, setup.Found(data, config.Network, id))
-			config.Data = files
 		}
-	}})
+		config.Data = files
+	}}), data
+}
+
+func TestTheFirstFileOfANetworkThatGrewConfirmsNoBackup(t *testing.T) {
+	t.Parallel()
+	c, data := withDataOnDisk(t, 2)
+	first := fileHolding(t, textOf(t, c.Layout.Network()))
+	addKeeper(c, 2)
 	c.Play()
-	expectOn(t, c, keeperCommand(), 0, "holds 1 settled", "backup", "--data", data, filepath.Join(t.TempDir(), "backup"))
-	return c, data
+	c.Stop(1)
+	_, err := outputOf(keeperCommand(), "backup", "--data", data, "--genesis", c.Layout.Genesis(), "--network", first, filepath.Join(t.TempDir(), "backup"))
+	if !errors.Is(err, errUnconfirmed) {
+		t.Errorf("with its only listed keeper down, the backup gives %v", err)
+	}
 }
 
 func TestOnlyAKeeperThatIsStillAloneConfirmsItsOwnBackup(t *testing.T) {
@@ -106,7 +119,9 @@ func TestOnlyAKeeperThatIsStillAloneConfirmsItsOwnBackup(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, data := aloneOnDisk(t)
+			c, data := withDataOnDisk(t, 1)
+			c.Play()
+			expectOn(t, c, keeperCommand(), 0, "holds 1 settled", "backup", "--data", data, filepath.Join(t.TempDir(), "backup"))
 			network := test.change(t, c)
 			c.Stop(1)
 			_, err := outputOf(keeperCommand(), "backup", "--data", data, "--genesis", c.Layout.Genesis(), "--network", network, filepath.Join(t.TempDir(), "backup"))

@@ -44,23 +44,26 @@ func TestAPausedHostMakesItsLastRaises(t *testing.T) {
 }
 
 func TestHostRaisesToWhatADebitNearTheSealLeaves(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := timedRecord(t)
-		e := r.until(working)
-		r.start(0, steadyPlan(), oneCore)
-		r.sleepUntil(e.GetSealAt() - 4000) // just before the first of the last raises
-		covered := uint64(unitsPerMs * e.GetParams().GetWorkMs() * 9 / 10)
-		r.mustApply(func() ledger.Result {
-			standing := r.net.View().Standing(r.net.Hosts[0].Public())
-			needed := protocol.Stake(e.GetParams(), covered) - protocol.Stake(e.GetParams(), standing.GetScore())
-			debit := &pb.Transfer{Host: r.net.Hosts[0].Public(), Debit: standing.GetAccount().GetBalance() - needed}
-			return r.net.Order(&pb.Order{Id: "payout", Transfers: []*pb.Transfer{debit}})
+	// The debit comes before the reserve raise, or between that and the safe one.
+	for beforeSealMs, percent := range map[int64]int64{4000: 90, 3000: 97} {
+		synctest.Test(t, func(t *testing.T) {
+			r := timedRecord(t)
+			e := r.until(working)
+			r.start(0, steadyPlan(), oneCore)
+			r.sleepUntil(e.GetSealAt() - beforeSealMs)
+			covered := uint64(unitsPerMs * e.GetParams().GetWorkMs() * percent / 100)
+			r.mustApply(func() ledger.Result {
+				standing := r.net.View().Standing(r.net.Hosts[0].Public())
+				needed := protocol.Stake(e.GetParams(), covered) - protocol.Stake(e.GetParams(), standing.GetScore())
+				debit := &pb.Transfer{Host: r.net.Hosts[0].Public(), Debit: standing.GetAccount().GetBalance() - needed}
+				return r.net.Order(&pb.Order{Id: "payout", Transfers: []*pb.Transfer{debit}})
+			})
+			score := r.settledScore()
+			if score < covered*99/100 {
+				t.Errorf("the funds cover a score of %d, and the host keeps %d", covered, score)
+			}
 		})
-		score := r.settledScore()
-		if score < covered*95/100 {
-			t.Errorf("the funds cover a score of %d, and the host keeps %d", covered, score)
-		}
-	})
+	}
 }
 
 func TestOneWrongReadingOfTheTimeCostsNoRaise(t *testing.T) {

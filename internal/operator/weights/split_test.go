@@ -19,6 +19,7 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 		"name,N,note\nb,2,500 (March bonus)":                   "line 2: 2,500 may be",
 		"name,N,note,by\nb,1,00,000":                           "line 2: 1,00,000 may be",
 		"name,host,N,note\nb," + usableKey + ",2,500":          "line 2: 2,500 may be",
+		"host,name,N,total\n" + usableKey + ",b,2,500":         "line 2: 2,500 may be",
 		"name,N,note\nb,2,500th job":                           "",
 		"name,N,note\nb,2, 500":                                "",
 		"name,N,note\nb,2,\"500\"\nc,\"3\",500":                "",
