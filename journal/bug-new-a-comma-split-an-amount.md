@@ -14,4 +14,6 @@
 
 **A second fix.** A model's independent test of this fix still credited 2 with `b,2,500 (March bonus)`, and with keys under `host`, since any such file was taken for the product's own. `b,1,00,000` credited 1. A remark and groups of two digits are now seen, and only a file with the column `epoch` is exempt.
 
+**A third.** The next independent test found that one ordinary row let the remark or a decimal pass again, and that `500,12,101` was refused, though no country groups digits so. Both are mended. A hand-made file with the columns `epoch` and `host` is still taken for the product's own.
+
 **Cost.** An honest `b,2,500` needs a space after its comma, or quotes.

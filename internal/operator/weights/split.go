@@ -8,7 +8,9 @@ import (
 )
 
 // grouped matches cells that begin with a number in groups, such as 2,500 or 1,00,000. A remark may follow it.
-var grouped = regexp.MustCompile(`^(\+?[1-9]\d{0,2}(?:,\d\d)*,\d{3}(?:\.\d+)?)(?:$|[, ])`)
+var grouped = regexp.MustCompile(`^(\+?[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)(?:$|[, ])`)
+
+var beginsWithNumber = regexp.MustCompile(`^\d+(\.\d+)?($| )`)
 
 // splits finds a number such as 2,500 that was typed without quotes, and so fills two cells. A row that can be read
 // both ways stands only if the others show that its cells are meant: some cannot be, and all have numbers in the same columns.
@@ -25,7 +27,7 @@ type splits struct {
 func (s *splits) add(line int, cells []string, text string, positions map[string]int) {
 	var numeric []int
 	for i, cell := range cells {
-		if name, named := positions["name"]; isDigits(cell) && (!named || i != name) {
+		if name, named := positions["name"]; beginsWithNumber.MatchString(cell) && (!named || i != name) {
 			numeric = append(numeric, i)
 		}
 	}
@@ -58,8 +60,6 @@ func (s *splits) check() error {
 	}
 	return s.doubt
 }
-
-func isDigits(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
 
 // readsJoined reports whether a row is whole, and has other figures, once a cell is joined with those after it.
 func readsJoined(cells, joined []string, at int, positions map[string]int) (differs bool) {
