@@ -8,6 +8,6 @@
 
 **Fix.** A request's latency is at most its time.
 
-**Tests.** Five more rows of `TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes`, of which those for 2 s and 2.5 s fail without the fix. This time we compared all 27 kinds of runner with the code from before these fixes. Work fills as much of the time or more in 23, within 3 points in three, and 15% against 19% in the one with a single quick request.
+**Tests.** Five more rows of `TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes`, of which three fail without the fix. This time we compared all 27 kinds of runner with the code from before these fixes. Work fills as much of the time or more in 23, within 3 points in three, and 15% against 19% in the one with a single quick request.
 
 **Cost.** None more.

@@ -8,8 +8,10 @@
 
 **A first fix, which failed.** It also read the roster in the backup's last checkpoint. A model's independent test of that fix still got exit code 0 with 3 of 7 epochs, in two ways. The network grew in the epoch in which the keeper went down. Or the lone keeper had moved to another machine, so its file listed one keeper, which was another. Our own test of the fix also failed once in CI, for the first of these reasons.
 
-**Fix.** The command asks the folder's log. Others can go on without a lone keeper only after a change of members, which that keeper must have logged. So the log's snapshot must name this keeper alone, with no change after it. Otherwise the backup is unconfirmed, and exits with 3.
+**A second fix.** The command asked the folder's log whether it had ever had company. That closed both ways, but [a keeper that is alone can lack an epoch too](bug-new-a-lone-keepers-backup-after-a-crash.md).
 
-**Test.** `TestOnlyAKeeperThatIsStillAloneConfirmsItsOwnBackup`.
+**Fix.** A lone keeper is no special case: a backup that no keeper with a quorum confirms exits with 3. The code that read the log is gone.
 
-**Cost.** The backup of a lone keeper that is down reads its log. One that has only just lost its company exits with 3 while it is down, until its next snapshot.
+**Test.** `TestAKeeperThatIsDownConfirmsNoBackup`.
+
+**Cost.** A lone keeper must run while it is backed up, as others must.

@@ -9,7 +9,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator/backup"
-	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -65,7 +64,7 @@ answers. What could be copied is kept.`,
 		}
 		b.AtLeast = max(survey.GetEpoch().GetNumber(), 1) - 1
 		if err = b.Update(cmd.Context(), *data, *keep); err == nil && !survey.GetReady() {
-			err = checkAlone(*data, survey)
+			err = errUnconfirmed
 		}
 		if *verify && (err == nil || errors.Is(err, backup.ErrIncomplete)) {
 			err = errors.Join(err, b.Verify())
@@ -82,7 +81,7 @@ answers. What could be copied is kept.`,
 	return cmd
 }
 
-var errUnconfirmed = fmt.Errorf("%w: no keeper with a quorum answers, so later epochs may have settled elsewhere; what this keeper has is copied", backup.ErrIncomplete)
+var errUnconfirmed = fmt.Errorf("%w: no keeper with a quorum answers, so later epochs may have settled; what this keeper has archived is copied", backup.ErrIncomplete)
 
 // surveyKeepers asks the keepers how far the record has come, since a keeper that is down or cut off cannot tell.
 func surveyKeepers(ctx context.Context, file *networkFile) (*pb.NetworkStatus, error) {
@@ -92,20 +91,6 @@ func surveyKeepers(ctx context.Context, file *networkFile) (*pb.NetworkStatus, e
 	}
 	defer c.Close()
 	return c.Survey(ctx, statusTimeout), nil
-}
-
-// checkAlone fails unless a data folder is the only keeper's, so that nothing can have settled elsewhere.
-// The network file may be older than the folder, or newer.
-func checkAlone(data string, survey *pb.NetworkStatus) error {
-	if len(survey.GetKeepers()) > 1 {
-		return errUnconfirmed
-	}
-	if alone, err := setup.IsAlone(data); err != nil {
-		return fmt.Errorf("%w; its log cannot be read: %s", errUnconfirmed, err.Error())
-	} else if !alone {
-		return errUnconfirmed
-	}
-	return nil
 }
 
 func keeperRestoreCommand(file *networkFile) *cobra.Command {

@@ -93,19 +93,18 @@ func TestTheFirstFileOfANetworkThatGrewConfirmsNoBackup(t *testing.T) {
 	}
 }
 
-func TestOnlyAKeeperThatIsStillAloneConfirmsItsOwnBackup(t *testing.T) {
+func TestAKeeperThatIsDownConfirmsNoBackup(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		// change returns a network file that lists one keeper.
 		change func(t *testing.T, c *keepertest.Cluster) string
-		want   error
 	}{
-		"alone": {func(_ *testing.T, c *keepertest.Cluster) string { return c.Layout.Network() }, nil},
+		"alone": {func(_ *testing.T, c *keepertest.Cluster) string { return c.Layout.Network() }},
 		"grown in the open epoch": {func(t *testing.T, c *keepertest.Cluster) string {
 			first := fileHolding(t, textOf(t, c.Layout.Network()))
 			addKeeper(c, 2)
 			return first
-		}, errUnconfirmed},
+		}},
 		"moved": {func(t *testing.T, c *keepertest.Cluster) string {
 			addKeeper(c, 2)
 			c.Change(1, 0)
@@ -115,7 +114,7 @@ func TestOnlyAKeeperThatIsStillAloneConfirmsItsOwnBackup(t *testing.T) {
 			listed := c.Config(2).Network.GetKeepers()
 			noError(t, setup.WriteNetwork(path, c.Network, listed[len(listed)-1:]))
 			return path
-		}, errUnconfirmed},
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,7 +124,7 @@ func TestOnlyAKeeperThatIsStillAloneConfirmsItsOwnBackup(t *testing.T) {
 			network := test.change(t, c)
 			c.Stop(1)
 			_, err := outputOf(keeperCommand(), "backup", "--data", data, "--genesis", c.Layout.Genesis(), "--network", network, filepath.Join(t.TempDir(), "backup"))
-			if !errors.Is(err, test.want) {
+			if !errors.Is(err, errUnconfirmed) {
 				t.Errorf("with the only listed keeper down, the backup gives %v", err)
 			}
 		})

@@ -86,19 +86,6 @@ func ReadSettled(data string) (*pb.Checkpoint, error) {
 	return checkpoint, proto.Unmarshal(state, checkpoint)
 }
 
-// IsAlone reports whether a data folder's log shows its keeper to be the only one. The keeper should be down.
-func IsAlone(data string) (bool, error) {
-	found, err := readOwner(data)
-	if err != nil {
-		return false, err
-	}
-	log, err := disk.OS(filepath.Join(data, LogFolder))
-	if err != nil {
-		return false, err
-	}
-	return replica.PeekAlone(log, found.keeper)
-}
-
 // Found makes the data folder of one of a new network's first keepers. It is
 // for set-up only: a keeper that lost its disk starts empty and is refilled.
 func Found(path string, network *pb.Network, id uint64) error {

@@ -23,33 +23,25 @@ func (l *Log) replay() error {
 		}
 		return err
 	}
-	needless, err := l.readAll(names)
+	c, err := l.readCheckpoint(names)
 	if err != nil {
 		return err
 	}
+	l.index.base, l.index.baseTerm, l.state = c.base, c.baseTerm, c.state
+	needless, err := l.replaySegments(names, c)
+	if err != nil {
+		return err
+	}
+	if at := c.snapshot.GetMetadata().GetIndex(); at > l.index.last() {
+		return disk.Corrupt(l.dir, segmentName(l.tail().number), "the log ends before its snapshot at entry %d", at)
+	}
+	l.adopt(c.snapshot, l.state)
 	for _, name := range needless {
 		if err := l.dir.Remove(name); err != nil {
 			return err
 		}
 	}
 	return l.mend()
-}
-
-// readAll is the part of replay that only reads. It returns the names of the segments that are no longer needed.
-func (l *Log) readAll(names []string) (needless []string, _ error) {
-	c, err := l.readCheckpoint(names)
-	if err != nil {
-		return nil, err
-	}
-	l.index.base, l.index.baseTerm, l.state = c.base, c.baseTerm, c.state
-	if needless, err = l.replaySegments(names, c); err != nil {
-		return nil, err
-	}
-	if at := c.snapshot.GetMetadata().GetIndex(); at > l.index.last() {
-		return nil, disk.Corrupt(l.dir, segmentName(l.tail().number), "the log ends before its snapshot at entry %d", at)
-	}
-	l.adopt(c.snapshot, l.state)
-	return needless, nil
 }
 
 // mend finishes what a stop has cut short. A roll may have marked the last segment but one, and failed to sync that.
