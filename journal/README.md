@@ -458,3 +458,6 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [One slow request of a runner cost a fifth of its score](bug-new-one-slow-request-shrank-the-rest.md) |
 |  | [A runner whose latency varied widely earned nothing](bug-new-widely-varying-latency.md) |
 |  | [A runner whose copies share a device was killed again and again](bug-new-copies-on-one-device-were-killed.md) |
+|  | [A lone keeper's backup after a crash exited with 0, and lacked an epoch](bug-new-a-lone-keepers-backup-after-a-crash.md) |
+|  | [A runner with a long, steady latency lost its score](bug-new-a-long-latency-counted-twice.md) |
+|  | [An owner's refused top-up exited with 0](bug-new-a-refused-top-up-exited-with-0.md) |
