@@ -461,3 +461,9 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A lone keeper's backup after a crash exited with 0, and lacked an epoch](bug-new-a-lone-keepers-backup-after-a-crash.md) |
 |  | [A runner with a long, steady latency lost its score](bug-new-a-long-latency-counted-twice.md) |
 |  | [An owner's refused top-up exited with 0](bug-new-a-refused-top-up-exited-with-0.md) |
+|  | [`host test` did not convert weights to an ordered cost](bug-new-host-test-and-an-ordered-cost.md) |
+|  | [The audit called a later keeper's receipt damaged](bug-new-later-keepers-receipt.md) |
+|  | [`host leave` said that a key with weight and no bond had left](bug-new-leave-with-no-bond.md) |
+|  | [A lost adoption needs the machine's first key](bug-new-lost-adoption-needs-the-first-key.md) |
+|  | [A restarted host took its own late claim for another process's](bug-new-own-late-claim-taken-for-a-twin.md) |
+|  | [With very slow syncs on a majority, no epoch ends](bug-new-slow-commits-end-no-epoch.md) |

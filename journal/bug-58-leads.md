@@ -158,14 +158,15 @@ We matched each to the page of its fix, and did not run it again.
 
 | lead | tried | result |
 | --- | --- | --- |
-| With slow syncs on a majority, an epoch stays in its challenge phase | three real keepers; the rules, with entries 6 ticks apart | **Open.** With syncs of 1 s the epoch ended. With 2 s its work started again 5 times in 110 s. We had guessed at a timeout. The leader stamps nothing while a commit is 0.5 s overdue, a gap of 5 s is an outage, and a work phase that loses a quarter starts again. Both rules keep hosts from losing pay, so we left them: `TestKnownIssueSlowCommitsEndNoEpoch`. |
-| The audit calls a later keeper's receipt damaged | the audit, in a test | Real, with a network file that lacks that keeper. The audit now names that cause too, and bears the receipt out with a file that lists it: `TestAReceiptOfALaterKeeperIsNotCalledDamaged`. It still takes no key from a later export, which it has not yet checked. The second verifier reads no receipts. |
+| With slow syncs on a majority, an epoch stays in its challenge phase | three real keepers; the rules, with entries 6 ticks apart | **Open**, [its page](bug-new-slow-commits-end-no-epoch.md). |
+| The audit calls a later keeper's receipt damaged | the audit, in a test | Fixed, [its page](bug-new-later-keepers-receipt.md). |
 | A receipt with index 0 changes after a keeper's word | reading | It can. That receipt says that the ballot was not logged, and the audit holds no keeper to it. The repeat is logged, which only helps its host. Unchanged. |
-| `host leave` says that a key with weight and no bond has left | the command, on a keeper in a test | Fixed. It took "nothing locked" for the last validator's goodbye, and now reads the epoch's payout: `TestLeaveWaitsForTheGoodbyeOfAKeyWithWeightAndNoBond`. That costs such a key one read for each piece of news. |
+| `host leave` says that a key with weight and no bond has left | the command, on a keeper in a test | Fixed, [its page](bug-new-leave-with-no-bond.md). |
 | `debit --receipt` as root blocks the payout service | real programs under two users | Held, since [the fix of root's files](bug-new-more-of-roots-files.md): both files go to the folder's owner, whose repeat passes. |
-| `host test` does not convert weights to an ordered cost | the command, on a keeper in a test | Fixed, for the host's weight and the table's: `TestAHostsSelfTestConvertsItsWeightToAnOrderedCost`. It takes the table's units from the epoch before, which is wrong for a table that stood through a change. |
-| A lost adoption needs the machine's first key | the rules, in a test | **Open.** The new network knows no later key, and a way round a consent would be a new rule: `TestKnownIssueLostAdoptionNeedsTheFirstKey`. |
-| An earlier process's claim lands after a restart, and raises `AssayHostKeyElsewhere` | hosts in virtual time | Fixed. One late claim was excused, but it shows twice, as a refusal and as the record's score: `TestAnEarlierProcessWhoseClaimLandsLateIsNoTwin`. A higher one that lands after the new process's own was taken still raises it. |
+| `host test` does not convert weights to an ordered cost | the command, on a keeper in a test | Fixed, [its page](bug-new-host-test-and-an-ordered-cost.md). |
+| A lost adoption needs the machine's first key | the rules, in a test | **Open**, [its page](bug-new-lost-adoption-needs-the-first-key.md). |
+| An earlier process's claim lands after a restart, and raises `AssayHostKeyElsewhere` | hosts in virtual time | Fixed, [its page](bug-new-own-late-claim-taken-for-a-twin.md). |
+| A restart with `--max-score` does not clear `AssayHostLowFunds` while the network is held | seen by a model's independent test; not run again | **Open**, with no test yet. |
 | A keeper was never ready again after two pauses, with record time an hour ahead | a short reading of record time's code | **Still unexplained.** We found no wait without a bound there. No log was kept, and 45 runs did not repeat it. |
 
 ## Not tried
