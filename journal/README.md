@@ -467,3 +467,5 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A lost adoption needs the machine's first key](bug-new-lost-adoption-needs-the-first-key.md) |
 |  | [A restarted host took its own late claim for another process's](bug-new-own-late-claim-taken-for-a-twin.md) |
 |  | [With very slow syncs on a majority, no epoch ends](bug-new-slow-commits-end-no-epoch.md) |
+|  | [The soak ran out of open files as it started](bug-new-the-soak-ran-out-of-files.md) |
+|  | [A starved keeper held claims past the seal (open)](bug-new-a-starved-keeper-held-claims.md) |

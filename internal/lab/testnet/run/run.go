@@ -38,6 +38,8 @@ type Config struct {
 	Profile bool
 	// EqualPriority runs hosts at the keepers' priority, and not below it.
 	EqualPriority bool
+	// Begun, if set, is called when every process has started and the first epoch may begin.
+	Begun func()
 	// Linger, if set, is called once the scenario is played. Epochs go on until ctx ends.
 	Linger func(*report.Report, *stage.Stage) error
 }
@@ -175,6 +177,9 @@ func (r *runner) play(ctx context.Context) error {
 	}()
 	if err := r.Release(ctx, r.client); err != nil {
 		return err
+	}
+	if r.Begun != nil {
+		r.Begun()
 	}
 	if err := r.orderChanges(ctx); err != nil {
 		return err

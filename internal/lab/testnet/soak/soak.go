@@ -2,6 +2,7 @@
 package soak
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -9,9 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/assay/internal/lab/testnet/process"
 	"kestrelgrid.example/assay/internal/lab/testnet/report"
 	"kestrelgrid.example/assay/internal/lab/testnet/run"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
@@ -23,6 +26,8 @@ type Config struct {
 	FirstSeed int64
 	Runs      int
 	Parallel  int
+	// OpenFiles is how many files the schedules share. The default is this process's limit.
+	OpenFiles int
 	// Load is how many threads for each core are kept busy beside the runs.
 	Load int
 	// EqualPriority is as in [run.Config].
@@ -51,12 +56,13 @@ func Play(ctx context.Context, config Config, done func(Result)) error {
 		return err
 	}
 	defer stopLoad()
+	budget := newFiles(cmp.Or(config.OpenFiles, process.OpenFileLimit()))
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(config.Parallel)
 	for i := 0; i < config.Runs && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			result, err := playOne(ctx, config, config.FirstSeed+int64(i))
+			result, err := playOne(ctx, config, budget, config.FirstSeed+int64(i))
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
@@ -68,9 +74,14 @@ func Play(ctx context.Context, config Config, done func(Result)) error {
 	return group.Wait()
 }
 
-func playOne(ctx context.Context, config Config, seed int64) (Result, error) {
+func playOne(ctx context.Context, config Config, budget files, seed int64) (Result, error) {
 	s := scenario.Generate(seed)
 	result := Result{Seed: seed, Faults: len(s.Faults)}
+	started, ended, err := budget.reserve(ctx, s)
+	if err != nil {
+		return result, err
+	}
+	defer ended()
 	// A new name each time, so that playing a seed again keeps its earlier failure.
 	dir, err := os.MkdirTemp(config.Dir, fmt.Sprintf("seed-%d-", seed))
 	if err != nil {
@@ -79,6 +90,8 @@ func playOne(ctx context.Context, config Config, seed int64) (Result, error) {
 	var progress strings.Builder
 	figures, err := run.Play(ctx, run.Config{
 		Scenario: s, Binary: config.Binary, Dir: dir, Progress: &progress, EqualPriority: config.EqualPriority,
+		// Hosts close their spare connections well within a work phase.
+		Begun: func() { time.AfterFunc(s.Timing.Work.Duration, started) },
 	})
 	result.Failure = judge(s, figures, err)
 	result.PromisesKept = err == nil && len(figures.Violations) == 0

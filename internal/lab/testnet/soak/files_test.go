@@ -1,0 +1,57 @@
+package soak
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+)
+
+func TestSchedulesStartOnlyWhenTheirConnectionsFit(t *testing.T) {
+	const limit, schedules = 20_000, 8
+	synctest.Test(t, func(t *testing.T) {
+		budget := newFiles(limit)
+		var open, playing atomic.Int64
+		for seed := range int64(schedules) {
+			go func() {
+				s := scenario.Generate(seed + 1)
+				started, ended, err := budget.reserve(t.Context(), s)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				defer ended()
+				ends := 2 * int64(s.Populate().Weighted())
+				if n := open.Add(ends * int64(s.Keepers)); n > limit {
+					t.Errorf("%d files are open", n)
+				}
+				time.Sleep(time.Second)
+				open.Add(-ends * int64(s.Keepers-1))
+				started()
+				playing.Add(1)
+				time.Sleep(time.Minute)
+				open.Add(-ends)
+			}()
+			synctest.Wait() // they queue in order
+		}
+		time.Sleep(time.Minute)
+		if n := playing.Load(); n < schedules/2 {
+			t.Errorf("only %d schedules play side by side", n)
+		}
+		time.Sleep(time.Hour)
+		if playing.Load() != schedules || !budget.free.TryAcquire(limit) {
+			t.Error("some files were not given back")
+		}
+	})
+}
+
+func TestSchedulesThatLackFilesPlayOneByOne(t *testing.T) {
+	dir := t.TempDir()
+	config := Config{Binary: dir + "/missing", FirstSeed: 1, Runs: 3, Parallel: 3, OpenFiles: 100, Dir: dir}
+	var played int
+	if err := Play(t.Context(), config, func(Result) { played++ }); err != nil || played != 3 {
+		t.Errorf("%d schedules were played: %v", played, err)
+	}
+}
