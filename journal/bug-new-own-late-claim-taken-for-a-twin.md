@@ -10,4 +10,4 @@
 
 **Test.** `TestAnEarlierProcessWhoseClaimLandsLateIsNoTwin`.
 
-**Still open.** A higher claim that lands after the new process's own was taken still raises the alert. That has no test yet.
+**Still open.** A higher claim that lands after the new process's own was taken still raises the alert: `TestKnownIssueOwnHigherClaimLandsLate`.
