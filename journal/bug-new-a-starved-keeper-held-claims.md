@@ -4,7 +4,7 @@
 
 **How it showed.** 10 of 781 honest claims missed the seal of epoch 2. Nobody was punished, and every promise held. Under load, the seed failed again in 1 of 3 replays at 7eba269, and in 2 of 3 at 12f23fd.
 
-**Cause.** The leader was starved to 1.7% of a core, so it ran in short bursts about 1.8 s apart. Another took over, and the work phase of 5 s began again. Each of the ten hosts made one post, at 0.05 s or 1.76 s into that phase, which was refused as too late at 5.0 to 6.1 s. The starved keeper logged at 0.0, 1.76 and 5.37 s, and four of the refusals came at the last of these. Hosts that got through did so in waves, the last at 3.6 s.
+**Cause.** The leader was starved to 1.7% of a core, so it ran in short bursts about 1.8 s apart. Another took over, and the work phase of 5 s began again. Each of the ten hosts made one post, within 0.05 s or at 1.76 s into that phase, which ended without success just after the seal, at 5.0 to 6.1 s. The starved keeper logged at 0.0, 1.76 and 5.37 s, and four of the posts ended at the last of these. Hosts that got through did so in waves, the last at 3.6 s.
 
 A client leaves a keeper that is silent, or twice says that it is not ready. One that sends any byte before a rival answers counts as slow, and then gets no rival for eight times as long as it took. A host has one post under way at a time, so it sends no other meanwhile. Histories do not name the keeper of a post, so we infer from the times that these hosts stayed in this way.
 
